@@ -1,0 +1,1 @@
+//! Writers and sinks for a Wavefront cluster.

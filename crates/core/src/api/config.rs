@@ -1,0 +1,88 @@
+//! What a node is told when it starts.
+
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// A node's place in the world. None of it lives in the data folder.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Nodes and data folders of a cluster with another name are refused.
+    pub cluster: String,
+    pub profile: Profile,
+    /// Peer addresses of members, through which a node with an empty disk finds the cluster.
+    pub join: Vec<String>,
+    /// Fresh entropy for every start: it tells this run of the node from all others.
+    pub seed: u64,
+    pub settings: Settings,
+}
+
+/// How a node introduces itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    pub name: String,
+    /// Where peers reach the node. This is its identity.
+    pub address: Arc<str>,
+    /// Where clients reach the node.
+    pub http: String,
+    /// Nodes that may fail together share a zone.
+    pub zone: String,
+}
+
+/// Tunables. The defaults keep every promise. Give all nodes the same.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Live copies of each cell.
+    pub runners: usize,
+    /// Whether a runner listens to one runner of each cell upstream, and to the others only on silence.
+    pub paired_lanes: bool,
+    /// Whether cells run a wave while it is being saved, rather than afterwards.
+    pub speculate: bool,
+    /// Closes waves at this fixed pace instead of by load.
+    pub fixed_tick_us: Option<u64>,
+    /// How far back a sink can resume.
+    pub history_s: u64,
+    /// The most that a node keeps on disk for that.
+    pub history_disk_bytes: u64,
+    /// Recent outputs that a node keeps in memory. Older ones are computed again from the log.
+    pub history_memory_bytes: usize,
+    /// The size at which a node starts a new log file.
+    pub segment_bytes: u64,
+    /// How long a silent node stays a member.
+    pub evict_after_s: u64,
+    /// How long one reactor may take for one wave before it is quarantined.
+    pub reactor_timeout_ms: u64,
+    /// A bug that the simulator is expected to find.
+    #[cfg(feature = "planted-bugs")]
+    #[serde(skip)]
+    pub bug: Option<crate::Bug>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            runners: 2,
+            paired_lanes: false,
+            speculate: true,
+            fixed_tick_us: None,
+            history_s: 600,
+            history_disk_bytes: 8 << 30,
+            history_memory_bytes: 16 << 20,
+            segment_bytes: 16 << 20,
+            evict_after_s: 120,
+            reactor_timeout_ms: 5_000,
+            #[cfg(feature = "planted-bugs")]
+            bug: None,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("the data folder belongs to the cluster {found:?}, not {expected:?}: give this node an empty folder")]
+    OtherCluster { found: String, expected: String },
+    #[error("the data folder has format version {0}, which this program does not know: use a newer program")]
+    UnknownFormat(u8),
+    #[error("the data folder is empty and no address to join was given: join a cluster, or found a new one")]
+    NothingToJoin,
+}

@@ -1,0 +1,95 @@
+//! The node's inputs and outputs.
+
+use super::{Reply, Request, RequestId};
+use crate::{Done, Job, JobId, Program};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use wavefront_graph::SignalId;
+
+/// The number of a wave, which is also its place in the log. The first is 1.
+pub type Wave = u64;
+
+/// Microseconds on a clock that never goes back.
+pub type Micros = u64;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Now {
+    pub mono_us: Micros,
+    /// Unix time, which may jump.
+    pub wall_ms: u64,
+}
+
+/// The hash of a node's peer address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
+
+impl NodeId {
+    pub fn of(address: &str) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(address.as_bytes()))
+    }
+}
+
+pub enum Input {
+    /// The bytes of one [`Output::Send`], whole. Packets may be lost, repeated or reordered.
+    Packet { from: NodeId, bytes: Bytes },
+    /// A connection with this peer closed or was refused. Only a hint: it spares a time-out.
+    PeerLost(NodeId),
+    /// The end of the one outstanding [`DiskOp::Append`].
+    Appended(Result<(), String>),
+    /// The end of a [`DiskOp::Read`]: the bytes of each range, or no bytes for one that could not be read.
+    Read { token: u64, chunks: Vec<Bytes> },
+    Done(Done),
+    /// A reactor passed `reactor_timeout_ms` or tried to abort the process. Its job must never be reported done.
+    Stuck { job: JobId, reactor: SignalId, wave: Wave, cause: String },
+    Request { id: RequestId, request: Request },
+    /// The client of a request is gone, or reads too slowly. It gets no more replies.
+    Cancel(RequestId),
+}
+
+pub enum Output {
+    /// Never addressed to the node itself. A driver may drop packets for a peer that does not keep up.
+    Send { to: NodeId, address: Arc<str>, bytes: Bytes },
+    Disk(DiskOp),
+    /// To be run off the node's thread. Jobs are independent of each other.
+    Work(Job),
+    Reply { id: RequestId, reply: Reply },
+    /// The graph now in force, with which the driver resolves names and encodes batches.
+    Program(Arc<Program>),
+    Event(Event),
+    /// The node has left the cluster (`Ok`), or cannot be part of it.
+    Halt(Result<(), String>),
+}
+
+/// The disk is a set of numbered, append-only segments.
+#[derive(Debug)]
+pub enum DiskOp {
+    /// Write at the segment's end, creating it if `offset` is 0, and sync. One is outstanding at a time.
+    Append { segment: u64, offset: u64, bytes: Bytes },
+    Read { token: u64, ranges: Vec<DiskRange> },
+    /// Has no completion.
+    Delete { segment: u64 },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct DiskRange {
+    pub segment: u64,
+    pub offset: u64,
+    pub len: u64,
+}
+
+/// Something rare that happened: a line for the log, and a counter for the simulator.
+#[derive(Clone, Debug)]
+pub struct Event {
+    /// A fixed name in snake case, such as `elected`.
+    pub name: &'static str,
+    pub level: Level,
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Level {
+    Debug,
+    Info,
+    Warn,
+}

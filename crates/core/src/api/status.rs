@@ -1,0 +1,57 @@
+//! A node's account of itself and the cluster.
+
+use super::Wave;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub name: String,
+    /// Whether this node can take writes and serve frames now.
+    pub ready: bool,
+    /// Why it is not ready.
+    pub waiting_for: Option<String>,
+    pub leader: Option<String>,
+    pub saved_wave: Wave,
+    pub checkpoint_wave: Wave,
+    /// The oldest wave that a sink can resume after.
+    pub history_wave: Wave,
+    /// How many more nodes can be lost right now, disks and all, with the cluster going on.
+    pub can_lose: usize,
+    pub nodes: Vec<NodeStatus>,
+    pub quarantined: Vec<QuarantineStatus>,
+    pub usage: Usage,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub http: String,
+    pub zone: String,
+    pub up: bool,
+    /// Whether the node's vote counts.
+    pub replica: bool,
+    /// Whether the node stores whole blocks, and so is among the first to succeed the leader.
+    pub keeper: bool,
+    pub draining: bool,
+    pub reactors: usize,
+    pub cells: Vec<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QuarantineStatus {
+    pub reactor: String,
+    pub from_wave: Wave,
+    pub cause: String,
+}
+
+/// What this node holds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// The log since the last checkpoint, in memory.
+    pub log_bytes: usize,
+    /// Outputs kept for other runners and for sinks.
+    pub history_bytes: usize,
+    /// Writes, frames and disk records that wait for their turn.
+    pub queued_bytes: usize,
+    pub disk_bytes: u64,
+}

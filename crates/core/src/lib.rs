@@ -1,0 +1,1 @@
+//! A Wavefront node as a state machine without I/O.

@@ -1,0 +1,1 @@
+//! Reactors, signals and graphs for Wavefront.

@@ -1,0 +1,1 @@
+//! Runs a Wavefront node on real sockets, disks and threads.

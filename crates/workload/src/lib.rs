@@ -1,0 +1,1 @@
+//! Graphs, traffic and a sequential oracle for testing Wavefront.
