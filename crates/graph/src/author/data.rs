@@ -1,0 +1,159 @@
+//! The Rust types that signals carry.
+
+use crate::{Error, Result, Value};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// A type that a signal can carry: `i64`, `f64`, `bool` or any [`Custom`] type.
+pub trait Data: Sized + Default + 'static {
+    const TYPE: ValueType;
+
+    /// Fails on an error value, passing it on.
+    fn from_value(value: &Value) -> Result<Self>;
+
+    /// Fails on NaN and infinity.
+    fn into_value(self) -> Result<Value>;
+}
+
+/// A value type of your own. Clients write and read it as JSON, and a source without `initial` starts from `Default`.
+///
+/// ```
+/// #[derive(Default, serde::Serialize, serde::Deserialize)]
+/// struct Price { per_wh: i64 }
+///
+/// impl wavefront_graph::Custom for Price {
+///     const NAME: &str = "price";
+/// }
+/// ```
+pub trait Custom: Serialize + DeserializeOwned + Default + 'static {
+    /// What a graph file gives as a source's `type`.
+    const NAME: &str;
+}
+
+/// A [`Data`] type as a graph knows it.
+#[derive(Clone, Copy, Debug)]
+pub struct ValueType {
+    name: &'static str,
+    admit: fn(Value) -> Result<Value>,
+    default: fn() -> Result<Value>,
+}
+
+impl ValueType {
+    /// `int`, `float`, `bool` or a [`Custom::NAME`].
+    pub fn name(self) -> &'static str {
+        self.name
+    }
+
+    const fn new<T: Data>(name: &'static str, admit: fn(Value) -> Result<Value>) -> Self {
+        Self { name, admit, default: || T::default().into_value() }
+    }
+
+    /// Gives the one form in which this type holds a client's value.
+    pub(crate) fn admit(self, value: Value) -> Result<Value> {
+        (self.admit)(value)
+    }
+
+    pub(crate) fn default_value(self) -> Result<Value> {
+        (self.default)()
+    }
+
+    /// Whether a signal of this type may be wired to an input of that type.
+    pub(crate) fn feeds(self, input: Self) -> bool {
+        self == input || matches!((self.name, input.name), ("bool", "int") | ("bool" | "int", "float"))
+    }
+}
+
+impl PartialEq for ValueType {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+#[cold]
+fn mismatch(value: &Value, wanted: &str) -> Error {
+    match value {
+        Value::Error(cause) => Error::passed_on(cause.clone()),
+        _ => Error::new(format!("expected {wanted}")),
+    }
+}
+
+impl Data for i64 {
+    const TYPE: ValueType = ValueType::new::<Self>("int", |value| match value {
+        Value::Int(_) => Ok(value),
+        _ => Err(Error::new("expected a whole number that fits 64 bits")),
+    });
+
+    #[inline]
+    fn from_value(value: &Value) -> Result<Self> {
+        match value {
+            Value::Int(int) => Ok(*int),
+            Value::Bool(flag) => Ok(i64::from(*flag)),
+            _ => Err(mismatch(value, "an int")),
+        }
+    }
+
+    #[inline]
+    fn into_value(self) -> Result<Value> {
+        Ok(Value::Int(self))
+    }
+}
+
+impl Data for f64 {
+    const TYPE: ValueType = ValueType::new::<Self>("float", |value| match value {
+        Value::Int(_) | Value::Float(_) => Self::from_value(&value)?.into_value(),
+        _ => Err(Error::new("expected a number")),
+    });
+
+    #[inline]
+    fn from_value(value: &Value) -> Result<Self> {
+        match value {
+            Value::Float(float) => Ok(*float),
+            _ => i64::from_value(value).map(|int| int as f64),
+        }
+    }
+
+    #[inline]
+    fn into_value(self) -> Result<Value> {
+        if self.is_finite() { Ok(Value::Float(self)) } else { Err(Error::new("NaN and infinity are not values")) }
+    }
+}
+
+impl Data for bool {
+    const TYPE: ValueType = ValueType::new::<Self>("bool", |value| match value {
+        Value::Bool(_) => Ok(value),
+        _ => Err(Error::new("expected true or false")),
+    });
+
+    #[inline]
+    fn from_value(value: &Value) -> Result<Self> {
+        match value {
+            Value::Bool(flag) => Ok(*flag),
+            _ => Err(mismatch(value, "a bool")),
+        }
+    }
+
+    #[inline]
+    fn into_value(self) -> Result<Value> {
+        Ok(Value::Bool(self))
+    }
+}
+
+impl<T: Custom> Data for T {
+    const TYPE: ValueType = ValueType::new::<T>(T::NAME, |value| {
+        let admitted = serde_json::from_str::<T>(&value.to_string())?.into_value()?;
+        // Readers decode an update without a way to fail, so what is saved must read back.
+        T::from_value(&admitted)?;
+        Ok(admitted)
+    });
+
+    fn from_value(value: &Value) -> Result<Self> {
+        match value {
+            Value::Json(text) => Ok(serde_json::from_str(text)?),
+            _ => Err(mismatch(value, T::NAME)),
+        }
+    }
+
+    fn into_value(self) -> Result<Value> {
+        Ok(Value::Json(serde_json::to_string(&self)?.into()))
+    }
+}

@@ -1,0 +1,142 @@
+//! The trait that every reactor implements.
+
+use crate::{Data, Ports, View};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::fmt;
+use std::sync::Arc;
+
+/// A small component that turns input signals into one derived signal. The struct is its state.
+///
+/// A reactor must be deterministic: no clock, entropy, I/O or iteration over a hash map. It may be saved and restored
+/// between any two waves, so a field that serde skips may only be a cache.
+pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
+    /// [`Input`](crate::Input), [`Inputs`](crate::Inputs), their narrower forms, or a tuple of them.
+    type Inputs: Ports;
+    type Output: Data;
+    /// The graph file's `params`, or `()`. They are no part of the state, so they can change while the state stays.
+    type Params: DeserializeOwned + Send + Sync + 'static;
+
+    /// Raise it when the behaviour or the fields change. Programs that differ in it do not mix.
+    const VERSION: u32 = 0;
+
+    /// Runs once at the start, and then in each wave in which an input has an update or a wake-up is due.
+    /// An error or a panic becomes the signal's value until the next run.
+    fn react(&mut self, inputs: View<'_, Self::Inputs>, wave: &mut Wave<'_, Self::Params>) -> Result<Self::Output>;
+
+    /// Refuses params that make no sense for this many inputs, when the graph is loaded.
+    fn check(_params: &Self::Params, _inputs: usize) -> Result<()> {
+        Ok(())
+    }
+
+    /// A guess at the time that one run takes, by which placement balances the nodes.
+    fn cost_ns(_params: &Self::Params, inputs: usize) -> u64 {
+        40 + 4 * inputs as u64
+    }
+
+    /// Converts the state that another [`VERSION`](Self::VERSION) saved, in postcard's encoding.
+    fn migrate(_version: u32, _state: &[u8]) -> Result<Self> {
+        Err(Error::new("the kind has no `migrate`"))
+    }
+}
+
+/// The wave in which a reactor runs, and the reactor's params.
+pub struct Wave<'a, P = ()> {
+    pub(crate) moment: Moment,
+    pub(crate) params: &'a P,
+    pub(crate) wake_ms: &'a mut Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Moment {
+    pub number: u64,
+    pub time_ms: u64,
+    pub is_start: bool,
+    pub inputs_are_new: bool,
+}
+
+impl Moment {
+    pub const START: Self = Self { number: 0, time_ms: 0, is_start: true, inputs_are_new: true };
+
+    pub fn wave(number: u64, time_ms: u64) -> Self {
+        Self { number, time_ms, is_start: false, inputs_are_new: false }
+    }
+}
+
+impl<'a, P> Wave<'a, P> {
+    pub fn number(&self) -> u64 {
+        self.moment.number
+    }
+
+    /// Unix time. It never falls, and stands still while the wave runs.
+    pub fn time_ms(&self) -> u64 {
+        self.moment.time_ms
+    }
+
+    /// True in the one run before the reactor's first wave, which has no updates, and number and time 0.
+    pub fn is_start(&self) -> bool {
+        self.moment.is_start
+    }
+
+    /// True at the start, and in the first run after inputs or params changed: rebuild what was derived from them.
+    pub fn inputs_are_new(&self) -> bool {
+        self.moment.inputs_are_new
+    }
+
+    pub fn params(&self) -> &'a P {
+        self.params
+    }
+
+    /// Runs the reactor in the first later wave whose time is at least `time_ms`. Replaces the last request.
+    pub fn wake_at(&mut self, time_ms: u64) {
+        *self.wake_ms = Some(time_ms);
+    }
+
+    pub fn cancel_wake(&mut self) {
+        *self.wake_ms = None;
+    }
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a signal has no value. `?` converts any standard error into one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Error {
+    cause: Arc<str>,
+    /// It came from an input, and so names its origin already.
+    is_passed_on: bool,
+}
+
+impl Error {
+    #[cold]
+    pub fn new(cause: impl fmt::Display) -> Self {
+        Self { cause: cause.to_string().into(), is_passed_on: false }
+    }
+
+    #[cold]
+    pub fn overflow() -> Self {
+        Self::new("overflow: the result does not fit 64 bits")
+    }
+
+    pub(crate) fn passed_on(cause: Arc<str>) -> Self {
+        Self { cause, is_passed_on: true }
+    }
+
+    /// The value that the signal of this name shows.
+    #[cold]
+    pub(crate) fn into_value(self, signal: &str) -> crate::Value {
+        crate::Value::Error(if self.is_passed_on { self.cause } else { format!("{signal}: {}", self.cause).into() })
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(&self.cause)
+    }
+}
+
+impl<E: std::error::Error> From<E> for Error {
+    fn from(error: E) -> Self {
+        Self::new(error)
+    }
+}

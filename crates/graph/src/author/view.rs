@@ -1,0 +1,183 @@
+//! What a reactor sees of its inputs in one wave.
+
+use super::ports::reads::{self, Reads};
+use crate::live::{Live, UpdateLog, Wires};
+use crate::{Data, Error, ExactSum, Number, Result, Value};
+use std::marker::PhantomData;
+
+/// An update with all that its writer said about it. A reactor's update has key 0 and no time.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Reading<T> {
+    pub value: T,
+    pub key: u64,
+    pub at_ms: Option<u64>,
+}
+
+impl<T> Reading<T> {
+    /// An update with key 0 and no time.
+    pub fn new(value: T) -> Self {
+        Self { value, key: 0, at_ms: None }
+    }
+
+    /// `at_ms`, unless it lies too far after the wave's time to be believed. Such a reading counts as undated.
+    pub fn trusted_at_ms(&self, wave_time_ms: u64) -> Option<u64> {
+        self.at_ms.filter(|&at_ms| at_ms <= wave_time_ms.saturating_add(crate::limits::CLOCK_LEAD_MS_MAX))
+    }
+}
+
+/// One input in one wave.
+pub struct InputView<'a, T, R = reads::All> {
+    signal: &'a Live,
+    log: &'a UpdateLog,
+    index: usize,
+    types: PhantomData<(T, R)>,
+}
+
+impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
+    /// Its place in its list of inputs.
+    #[inline]
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    /// How many updates it has in this wave. A reactor's change to an error counts as one.
+    #[inline]
+    pub fn update_count(&self) -> u64 {
+        self.signal.update_count.into()
+    }
+
+    /// Passes on the input's error. A source's updates stay good when its value overflows, so that is no error to a
+    /// reactor which reads only those.
+    pub fn check(&self) -> Result<()> {
+        match &self.signal.value {
+            Value::Error(cause) if R::VALUE || !self.signal.is_source => Err(Error::passed_on(cause.clone())),
+            _ => Ok(()),
+        }
+    }
+
+    /// The value at the end of this wave, or the error that the input shows.
+    #[inline]
+    pub fn value(&self) -> Result<T>
+    where
+        R: reads::Value,
+    {
+        T::from_value(&self.signal.value)
+    }
+
+    /// The value at the end of the wave before.
+    #[inline]
+    pub fn previous(&self) -> Result<T>
+    where
+        R: reads::Value,
+    {
+        T::from_value(self.signal.previous())
+    }
+
+    /// The values of this wave's updates, in the order written. A change to an error has none.
+    pub fn updates(&self) -> impl Iterator<Item = T> + use<'a, T, R>
+    where
+        R: reads::EachUpdate,
+    {
+        self.readings().map(|reading| reading.value)
+    }
+
+    /// The same updates, with their keys and times.
+    pub fn readings(&self) -> impl Iterator<Item = Reading<T>> + use<'a, T, R>
+    where
+        R: reads::EachUpdate,
+    {
+        self.signal.readings(self.log).map(|Reading { value, key, at_ms }| {
+            let value = T::from_value(value).unwrap_or_else(|error| panic!("an update does not read back: {error}"));
+            Reading { value, key, at_ms }
+        })
+    }
+}
+
+/// A list of inputs in one wave. Everything but `iter` and `values` costs only what was updated.
+pub struct InputsView<'a, T, R = reads::All> {
+    wires: Wires<'a>,
+    types: PhantomData<(T, R)>,
+}
+
+impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
+    pub(crate) fn new(wires: Wires<'a>) -> Self {
+        Self { wires, types: PhantomData }
+    }
+
+    pub fn len(&self) -> usize {
+        self.wires.slots.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.wires.slots.is_empty()
+    }
+
+    /// # Panics
+    /// If the list has no such input.
+    #[inline]
+    pub fn get(&self, index: usize) -> InputView<'a, T, R> {
+        let signal = &self.wires.signals[self.wires.slots[index] as usize];
+        InputView { signal, log: self.wires.log, index, types: PhantomData }
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = InputView<'a, T, R>> + use<'a, T, R> {
+        let inputs = Self::new(self.wires);
+        (0..self.len()).map(move |index| inputs.get(index))
+    }
+
+    /// The inputs that have an update or a new value in this wave, in the list's order.
+    #[inline]
+    pub fn changed(&self) -> impl ExactSizeIterator<Item = InputView<'a, T, R>> + use<'a, T, R> {
+        let inputs = Self::new(self.wires);
+        self.wires.changed.iter().map(move |&edge| inputs.get((edge - inputs.wires.first_edge) as usize))
+    }
+
+    /// How many updates all inputs have in this wave.
+    pub fn update_count(&self) -> u64 {
+        self.changed().map(|input| input.update_count()).sum()
+    }
+
+    /// Passes on the first input's error, if any has one. See [`InputView::check`].
+    #[inline]
+    pub fn check(&self) -> Result<()> {
+        if self.wires.has_errors { self.iter().try_for_each(|input| input.check()) } else { Ok(()) }
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = Result<T>> + use<'a, T, R>
+    where
+        R: reads::Value,
+    {
+        self.iter().map(|input| input.value())
+    }
+
+    /// The values of this wave's updates: input by input, and for each in the order written.
+    pub fn updates(&self) -> impl Iterator<Item = T> + use<'a, T, R>
+    where
+        R: reads::EachUpdate,
+    {
+        self.changed().flat_map(|input| input.updates())
+    }
+
+    /// The same updates, with their keys and times.
+    pub fn readings(&self) -> impl Iterator<Item = Reading<T>> + use<'a, T, R>
+    where
+        R: reads::EachUpdate,
+    {
+        self.changed().flat_map(|input| input.readings())
+    }
+
+    /// The exact sum of this wave's updates.
+    #[inline]
+    pub fn update_sum(&self) -> T::Sum
+    where
+        T: Number,
+        R: reads::Sum,
+    {
+        // A wave has under 2^32 updates an input, and a list under 2^31 inputs, so this cannot overflow.
+        T::sum_of_tally(|| self.changed().map(|input| input.signal.update_sum).sum()).unwrap_or_else(|| {
+            let mut sum = T::Sum::default();
+            InputsView::<T>::new(self.wires).updates().for_each(|update| sum.add(update));
+            sum
+        })
+    }
+}

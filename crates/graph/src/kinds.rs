@@ -1,0 +1,163 @@
+//! The registry that turns the names in a graph file into code.
+
+use crate::author::ports::Port;
+use crate::runner::{Recipe, Tuned};
+use crate::{Data, Error, Ports, Reactor, Result, ValueType};
+use serde::de::DeserializeOwned;
+use std::any::TypeId;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The reactor kinds and value types that a program knows. Cheap to clone.
+#[derive(Clone)]
+pub struct Kinds(Arc<Registry>);
+
+#[derive(Clone, Default)]
+struct Registry {
+    kinds: BTreeMap<String, Vec<Arc<Kind>>>,
+    types: BTreeMap<&'static str, ValueType>,
+    version: String,
+}
+
+/// One Rust type under one name.
+pub(crate) struct Kind {
+    pub name: String,
+    pub rust_type: TypeId,
+    pub version: u32,
+    pub ports: Vec<Port>,
+    pub output: ValueType,
+    pub tune: fn(&serde_json::Value) -> Result<Arc<dyn Recipe>>,
+}
+
+impl Kinds {
+    /// The kinds in [`standard`](crate::standard), and the types `int`, `float` and `bool`.
+    pub fn standard() -> Self {
+        crate::standard::register(Self(Arc::default()).value_type::<i64>().value_type::<f64>().value_type::<bool>())
+    }
+
+    /// Adds a kind, and the value types of its inputs and output. It replaces any kind of that name.
+    #[must_use]
+    pub fn kind<R: Reactor>(mut self, name: &str) -> Self {
+        Arc::make_mut(&mut self.0).kinds.remove(name);
+        self.overload::<R>(name)
+    }
+
+    /// Adds a further form of a kind. A reactor gets the first form that suits its inputs' types and its params.
+    #[must_use]
+    pub fn overload<R: Reactor>(mut self, name: &str) -> Self {
+        let registry = Arc::make_mut(&mut self.0);
+        let kind = Kind::new::<R>(name);
+        let types = kind.ports.iter().map(|port| port.value_type).chain([kind.output]);
+        types.for_each(|value_type| _ = registry.types.entry(value_type.name()).or_insert(value_type));
+        registry.kinds.entry(name.to_owned()).or_default().push(Arc::new(kind));
+        self
+    }
+
+    /// Adds a type for sources that no kind mentions.
+    #[must_use]
+    pub fn value_type<T: Data>(mut self) -> Self {
+        Arc::make_mut(&mut self.0).types.entry(T::TYPE.name()).or_insert(T::TYPE);
+        self
+    }
+
+    /// Names this build of the program's reactors, so that it has a fingerprint of its own.
+    #[must_use]
+    pub fn version(mut self, version: &str) -> Self {
+        Arc::make_mut(&mut self.0).version = version.to_owned();
+        self
+    }
+
+    /// Differs between programs whose kinds' names, types or declared versions differ.
+    pub fn fingerprint(&self) -> u64 {
+        let kinds: Vec<_> = self.all().map(|kind| (kind.signature(), kind.version)).collect();
+        let described = (&self.0.version, kinds, self.type_names().collect::<Vec<_>>());
+        xxh3_64(&postcard::to_stdvec(&described).expect("text and numbers encode"))
+    }
+
+    /// The kinds' names, sorted.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.0.kinds.keys().map(String::as_str)
+    }
+
+    /// The value types' names, sorted.
+    pub fn type_names(&self) -> impl Iterator<Item = &str> {
+        self.0.types.keys().copied()
+    }
+
+    pub(crate) fn all(&self) -> impl Iterator<Item = &Arc<Kind>> {
+        self.0.kinds.values().flatten()
+    }
+
+    pub(crate) fn forms(&self, name: &str) -> Result<&[Arc<Kind>]> {
+        self.0.kinds.get(name).map(Vec::as_slice).ok_or_else(|| unknown("kind", name, self.names()))
+    }
+
+    pub(crate) fn find_type(&self, name: &str) -> Result<ValueType> {
+        self.0.types.get(name).copied().ok_or_else(|| unknown("type", name, self.type_names()))
+    }
+}
+
+fn unknown<'a>(what: &str, name: &str, known: impl Iterator<Item = &'a str>) -> Error {
+    let (name, known) = (crate::error::excerpt(name), known.collect::<Vec<_>>().join(", "));
+    Error::new(format!("unknown {what} {name:?}; this program has {known}"))
+}
+
+impl Default for Kinds {
+    fn default() -> Self {
+        Self::standard()
+    }
+}
+
+impl fmt::Debug for Kinds {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_list().entries(self.names()).finish()
+    }
+}
+
+impl Kind {
+    pub fn new<R: Reactor>(name: &str) -> Self {
+        let mut ports = Vec::new();
+        R::Inputs::describe(&mut ports);
+        let tune = |json: &_| Ok(Arc::new(Tuned::<R>::new(parse_params(json)?)?) as Arc<dyn Recipe>);
+        let (rust_type, version, output) = (TypeId::of::<R>(), R::VERSION, R::Output::TYPE);
+        Self { name: name.to_owned(), rust_type, version, ports, output, tune }
+    }
+
+    /// Such as `bill(int, int…) -> int`.
+    pub fn signature(&self) -> String {
+        let port = |port: &Port| format!("{}{}", port.value_type.name(), if port.is_list { "…" } else { "" });
+        let ports: Vec<_> = self.ports.iter().map(port).collect();
+        format!("{}({}) -> {}", self.name, ports.join(", "), self.output.name())
+    }
+
+    /// The port of each of that many inputs.
+    pub fn ports_for(&self, inputs: usize) -> Result<impl Iterator<Item = &Port>> {
+        let singles = self.ports.iter().filter(|port| !port.is_list).count();
+        let has_list = singles < self.ports.len();
+        if has_list && inputs < singles.max(1) {
+            return Err(Error::new(format!("{} takes at least {} input(s), not {inputs}", self.name, singles.max(1))));
+        }
+        if !has_list && inputs != singles {
+            return Err(Error::new(format!("{} takes exactly {singles} input(s), not {inputs}", self.name)));
+        }
+        Ok(self
+            .ports
+            .iter()
+            .flat_map(move |port| std::iter::repeat_n(port, if port.is_list { inputs - singles } else { 1 })))
+    }
+}
+
+/// Absent params are both `()` and a struct with all its defaults.
+fn parse_params<P: DeserializeOwned + 'static>(json: &serde_json::Value) -> Result<P> {
+    let empty = serde_json::Value::Object(serde_json::Map::new());
+    let json = if json.is_null() { &empty } else { json };
+    serde_path_to_error::deserialize(json).or_else(|error| match P::deserialize(serde_json::Value::Null) {
+        Ok(params) if *json == empty => Ok(params),
+        _ if TypeId::of::<P>() == TypeId::of::<()>() => {
+            Err(Error::new(format!("this kind takes no params, but has {}", crate::error::excerpt(&json.to_string()))))
+        }
+        _ => Err(Error::new(format!("bad params: {error}"))),
+    })
+}

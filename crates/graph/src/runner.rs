@@ -1,0 +1,187 @@
+//! One reactor with its type erased: running it, catching its panics, and saving it.
+
+use crate::author::reactor::Moment;
+use crate::graph::Setup;
+use crate::live::Wires;
+use crate::{Data, Error, Ports, Reactor, Result, Value, Wave};
+use serde::{Deserialize, Serialize};
+use std::cell::Cell;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::{Arc, Once};
+
+/// A kind with its params, from which reactors are made.
+pub(crate) trait Recipe: Send + Sync {
+    fn check(&self, inputs: usize) -> Result<()>;
+    fn cost_ns(&self, inputs: usize) -> u64;
+    fn create(&self) -> Box<dyn Body>;
+    fn restore(&self, version: u32, state: &[u8]) -> Result<Box<dyn Body>>;
+}
+
+pub(crate) trait Body: Send {
+    fn react(&mut self, wires: Wires<'_>, moment: Moment, wake_ms: &mut Option<u64>) -> Result<Value>;
+    fn save(&self, out: Vec<u8>) -> Result<Vec<u8>>;
+}
+
+pub(crate) struct Tuned<R: Reactor>(Arc<R::Params>);
+
+struct Typed<R: Reactor> {
+    state: R,
+    params: Arc<R::Params>,
+}
+
+impl<R: Reactor> Tuned<R> {
+    /// Fails early on a state that could never be restored.
+    pub fn new(params: R::Params) -> Result<Self> {
+        let tuned = Self(Arc::new(params));
+        guarded(|| tuned.restore(R::VERSION, &tuned.create().save(Vec::new())?)).map_err(|error| {
+            Error::new(format!(
+                "its state cannot be saved and restored ({error}): avoid serde's flatten, tag and untagged"
+            ))
+        })?;
+        Ok(tuned)
+    }
+}
+
+impl<R: Reactor> Recipe for Tuned<R> {
+    fn check(&self, inputs: usize) -> Result<()> {
+        guarded(|| R::check(&self.0, inputs))
+    }
+
+    fn cost_ns(&self, inputs: usize) -> u64 {
+        R::cost_ns(&self.0, inputs)
+    }
+
+    fn create(&self) -> Box<dyn Body> {
+        Box::new(Typed { state: R::default(), params: self.0.clone() })
+    }
+
+    fn restore(&self, version: u32, bytes: &[u8]) -> Result<Box<dyn Body>> {
+        let state = if version == R::VERSION {
+            let (state, rest) = postcard::take_from_bytes(bytes)?;
+            rest.is_empty().then_some(state).ok_or_else(|| Error::new("it has more fields than the kind"))?
+        } else {
+            let refusal = |error| Error::new(format!("it is of version {version}, not {}, and {error}", R::VERSION));
+            R::migrate(version, bytes).map_err(refusal)?
+        };
+        Ok(Box::new(Typed::<R> { state, params: self.0.clone() }))
+    }
+}
+
+impl<R: Reactor> Body for Typed<R> {
+    fn react(&mut self, wires: Wires<'_>, moment: Moment, wake_ms: &mut Option<u64>) -> Result<Value> {
+        self.state.react(R::Inputs::view(wires), &mut Wave { moment, params: &*self.params, wake_ms })?.into_value()
+    }
+
+    fn save(&self, out: Vec<u8>) -> Result<Vec<u8>> {
+        Ok(postcard::to_extend(&self.state, out)?)
+    }
+}
+
+/// A reactor's state, and what the runtime keeps beside it.
+pub(crate) struct Runner {
+    /// Or the cause of its quarantine.
+    body: Result<Box<dyn Body>, Arc<str>>,
+    wake_ms: Option<u64>,
+    /// A hash of the params and inputs that the graph gives it.
+    wiring: u32,
+    /// The same as of its last run.
+    wiring_seen: u32,
+}
+
+/// Comes before the reactor's own bytes.
+#[derive(Serialize, Deserialize)]
+struct Header {
+    kind: [u8; 4],
+    version: u32,
+    wiring: [u8; 4],
+    wake_ms: Option<u64>,
+    quarantine: Option<Arc<str>>,
+}
+
+impl Runner {
+    pub fn new(setup: &Setup, wiring: u32) -> Self {
+        Self { body: Ok(setup.recipe.create()), wake_ms: None, wiring, wiring_seen: wiring }
+    }
+
+    pub fn restore(&mut self, setup: &Setup, bytes: &[u8]) -> Result<()> {
+        let (header, state) = postcard::take_from_bytes::<Header>(bytes)?;
+        if header.kind != setup.kind_hash.to_le_bytes() {
+            return Err(Error::new(format!("it is not that of {}", setup.kind.signature())));
+        }
+        self.body = match header.quarantine {
+            Some(cause) => Err(cause),
+            None => Ok(guarded(|| setup.recipe.restore(header.version, state))?),
+        };
+        (self.wake_ms, self.wiring_seen) = (header.wake_ms, u32::from_le_bytes(header.wiring));
+        Ok(())
+    }
+
+    /// A state that will not serialise is saved as a quarantine, since any other stand-in would be a wrong value.
+    pub fn save(&self, setup: &Setup) -> Vec<u8> {
+        let header = |quarantine| {
+            let (kind, wiring) = (setup.kind_hash.to_le_bytes(), self.wiring_seen.to_le_bytes());
+            let header = Header { kind, version: setup.kind.version, wiring, wake_ms: self.wake_ms, quarantine };
+            postcard::to_extend(&header, Vec::with_capacity(32)).expect("a header encodes")
+        };
+        match &self.body {
+            Ok(body) => guarded(|| body.save(header(None)))
+                .unwrap_or_else(|error| header(Some(format!("its state could not be saved: {error}").into()))),
+            Err(cause) => header(Some(cause.clone())),
+        }
+    }
+
+    pub fn wake_ms(&self) -> Option<u64> {
+        self.wake_ms
+    }
+
+    /// Whether it must run in the next wave even without updates, given the value that it shows.
+    pub fn is_stale(&self, value: &Value) -> bool {
+        self.wiring != self.wiring_seen || self.body.as_ref().is_err_and(|cause| *value != Value::Error(cause.clone()))
+    }
+
+    /// The first cause stays.
+    pub fn quarantine(&mut self, cause: &str) {
+        if self.body.is_ok() {
+            self.body = Err(cause.into());
+        }
+    }
+
+    #[inline]
+    pub fn run(&mut self, wires: Wires<'_>, mut moment: Moment) -> Result<Value> {
+        moment.inputs_are_new |= std::mem::replace(&mut self.wiring_seen, self.wiring) != self.wiring;
+        self.wake_ms.take_if(|wake_ms| *wake_ms <= moment.time_ms);
+        match &mut self.body {
+            Ok(body) => guarded(|| body.react(wires, moment, &mut self.wake_ms)),
+            Err(cause) => {
+                self.wake_ms = None;
+                Err(Error::passed_on(cause.clone()))
+            }
+        }
+    }
+}
+
+thread_local! {
+    static IS_IN_REACTOR: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Turns a panic in an author's code into an error. Nothing is printed, as it may recur in every wave.
+#[inline]
+fn guarded<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    static QUIET_HOOK: Once = Once::new();
+    QUIET_HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            if !IS_IN_REACTOR.get() {
+                usual(info);
+            }
+        }));
+    });
+    IS_IN_REACTOR.set(true);
+    let outcome = panic::catch_unwind(AssertUnwindSafe(work));
+    IS_IN_REACTOR.set(false);
+    // The place of the panic is left out: paths differ between builds, and twins compare values.
+    outcome.unwrap_or_else(|payload| {
+        let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
+        Err(Error::new(format!("panicked: {}", crate::error::excerpt(text.unwrap_or("no message")))))
+    })
+}

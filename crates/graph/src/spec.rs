@@ -1,0 +1,188 @@
+//! A graph as its file has it, in JSON or TOML.
+
+use crate::{GraphError, limits};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use std::fmt;
+use std::io::Read;
+use std::path::Path;
+use std::sync::Arc;
+
+/// A graph that is not checked yet. [`Graph::new`](crate::Graph::new) checks it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct GraphSpec {
+    pub sources: Vec<SourceSpec>,
+    pub reactors: Vec<ReactorSpec>,
+    #[serde(skip)]
+    pub origin: Origin,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SourceSpec {
+    pub name: String,
+    /// `int` unless given.
+    #[serde(rename = "type", default = "int")]
+    pub value_type: String,
+    #[serde(default)]
+    pub merge: Merge,
+    /// Null stands for 0, false or the type's default.
+    #[serde(default, skip_serializing_if = "serde_json::Value::is_null")]
+    pub initial: serde_json::Value,
+}
+
+fn int() -> String {
+    "int".to_owned()
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReactorSpec {
+    pub name: String,
+    pub kind: String,
+    #[serde(default)]
+    pub inputs: Vec<String>,
+    #[serde(default, skip_serializing_if = "serde_json::Value::is_null")]
+    pub params: serde_json::Value,
+}
+
+/// How a source's updates make its value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Merge {
+    /// The latest update, or `initial` before the first.
+    #[default]
+    Last,
+    /// `initial` plus every update so far.
+    Sum,
+    /// `initial` plus the latest update of each key.
+    SumByKey,
+}
+
+impl GraphSpec {
+    /// Reads TOML if the file's name ends in `.toml`, and JSON otherwise.
+    pub fn load(path: &Path) -> Result<Self, GraphError> {
+        let text = read(path).map_err(|error| GraphError::new(format!("cannot read {}: {error}", path.display())))?;
+        let is_toml = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("toml"));
+        Text { file: Some(path.display().to_string()), text, is_toml }.parse()
+    }
+
+    pub fn from_json(text: &str) -> Result<Self, GraphError> {
+        Text { file: None, text: text.to_owned(), is_toml: false }.parse()
+    }
+
+    pub fn from_toml(text: &str) -> Result<Self, GraphError> {
+        Text { file: None, text: text.to_owned(), is_toml: true }.parse()
+    }
+}
+
+fn read(path: &Path) -> std::io::Result<String> {
+    let file = std::fs::File::open(path)?;
+    let too_large = || std::io::Error::other(format!("it is over the limit of {} bytes", limits::FILE_BYTES_MAX));
+    if file.metadata()?.len() > limits::FILE_BYTES_MAX {
+        return Err(too_large());
+    }
+    let mut bytes = Vec::new();
+    if file.take(limits::FILE_BYTES_MAX + 1).read_to_end(&mut bytes)? as u64 > limits::FILE_BYTES_MAX {
+        return Err(too_large());
+    }
+    String::from_utf8(bytes).map_err(|_| std::io::Error::other("it is not UTF-8 text: save it as UTF-8"))
+}
+
+/// The text that a spec was read from, if any, so that errors can point at a line. Comparisons ignore it.
+#[derive(Clone, Default)]
+pub struct Origin(Option<Arc<Text>>);
+
+impl Origin {
+    /// Adds the file, and the line that defines the signal at fault.
+    pub(crate) fn locate(&self, error: GraphError) -> GraphError {
+        let Some(text) = &self.0 else { return error };
+        let line = error.signal().and_then(|name| text.offset_of(name)).map(|offset| text.line_at(offset));
+        text.point(error, line)
+    }
+}
+
+impl PartialEq for Origin {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl fmt::Debug for Origin {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.as_ref().and_then(|text| text.file.as_ref()).fmt(out)
+    }
+}
+
+struct Text {
+    file: Option<String>,
+    text: String,
+    is_toml: bool,
+}
+
+/// Just the names of a file, each with its place.
+#[derive(Deserialize)]
+#[serde(bound = "N: Deserialize<'de>")]
+struct Outline<N> {
+    #[serde(default)]
+    sources: Vec<Named<N>>,
+    #[serde(default)]
+    reactors: Vec<Named<N>>,
+}
+
+#[derive(Deserialize)]
+struct Named<N> {
+    name: N,
+}
+
+impl<N> Outline<N> {
+    fn names(self) -> impl DoubleEndedIterator<Item = N> {
+        self.sources.into_iter().chain(self.reactors).map(|entry| entry.name)
+    }
+}
+
+impl Text {
+    fn body(&self) -> &str {
+        self.text.trim_start_matches('\u{feff}')
+    }
+
+    fn parse(self) -> Result<GraphSpec, GraphError> {
+        let parsed = if self.is_toml {
+            toml::from_str(self.body())
+                .map_err(|error| (error.message().to_owned(), error.span().map(|span| self.line_at(span.start))))
+        } else {
+            // The message ends in the line and column.
+            serde_json::from_str(self.body()).map_err(|error| (error.to_string(), None))
+        };
+        match parsed {
+            Ok(spec) => Ok(GraphSpec { origin: Origin(Some(Arc::new(self))), ..spec }),
+            Err((message, line)) => Err(self.point(GraphError::new(message), line)),
+        }
+    }
+
+    fn point(&self, error: GraphError, line: Option<usize>) -> GraphError {
+        match (&self.file, line) {
+            (Some(file), Some(line)) => error.at(format!("{file}, line {line}")),
+            (Some(file), None) => error.at(file),
+            (None, Some(line)) => error.at(format!("line {line}")),
+            (None, None) => error,
+        }
+    }
+
+    fn line_at(&self, offset: usize) -> usize {
+        self.body().bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1
+    }
+
+    /// Parses again, so that a good file does not pay for the places. Of duplicates, it gives the last.
+    fn offset_of(&self, name: &str) -> Option<usize> {
+        if self.is_toml {
+            let outline: Outline<toml::Spanned<String>> = toml::from_str(self.body()).ok()?;
+            Some(outline.names().rfind(|found| found.get_ref() == name)?.span().start)
+        } else {
+            let outline: Outline<&RawValue> = serde_json::from_str(self.body()).ok()?;
+            let is_it = |raw: &&RawValue| serde_json::from_str::<String>(raw.get()).is_ok_and(|found| found == name);
+            Some(outline.names().rfind(is_it)?.get().as_ptr().addr() - self.body().as_ptr().addr())
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Kinds that remember every update. Each takes in a wave's updates before it looks at errors, so none is skipped.
+
+use crate::{Error, ExactSum, Level, Levels, Number, Reactor, Result, Tally, View, Wave};
+use serde::{Deserialize, Serialize};
+use std::marker::PhantomData;
+
+/// `total`: the sum of all updates of all inputs so far.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Total<N: Number = i64> {
+    total: N::Sum,
+}
+
+impl<N: Number> Reactor for Total<N> {
+    type Inputs = Tally<N>;
+    type Output = N;
+    type Params = ();
+
+    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<N> {
+        self.total.add_sum(&inputs.update_sum());
+        inputs.check()?;
+        self.total.get()
+    }
+}
+
+/// `count`: how many updates all inputs have had so far. It needs no value, so no error passes to it.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Count<N: Number = i64> {
+    count: u64,
+    inputs: PhantomData<N>,
+}
+
+impl<N: Number> Reactor for Count<N> {
+    type Inputs = Tally<N>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        self.count = self.count.saturating_add(inputs.update_count());
+        i64::try_from(self.count).map_err(|_| Error::overflow())
+    }
+}
+
+/// `bill`: the running sum of each update of the other inputs × the first input's value in the same wave.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Bill<N: Number = i64> {
+    owed: N::Sum,
+    /// The updates that wait for a price that is not an error.
+    unpriced: N::Sum,
+}
+
+impl<N: Number> Reactor for Bill<N> {
+    type Inputs = (Level<N>, Tally<N>);
+    type Output = N;
+    type Params = ();
+
+    fn react(&mut self, (price, meters): View<Self::Inputs>, _: &mut Wave) -> Result<N> {
+        self.unpriced.add_sum(&meters.update_sum());
+        let price = price.value()?;
+        self.owed.add_scaled(&std::mem::take(&mut self.unpriced), price);
+        meters.check()?;
+        self.owed.get()
+    }
+}
+
+/// `digest`: a hash of the inputs' values in every wave in which one had an update. An error is hashed as 0.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Digest {
+    hash: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DigestParams {
+    /// Makes it as costly as a real solver.
+    pub rounds: u32,
+}
+
+impl Default for DigestParams {
+    fn default() -> Self {
+        Self { rounds: 1 }
+    }
+}
+
+impl Reactor for Digest {
+    type Inputs = Levels<i64>;
+    type Output = i64;
+    type Params = DigestParams;
+
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<DigestParams>) -> Result<i64> {
+        if inputs.update_count() > 0 {
+            for value in inputs.values() {
+                self.hash = (self.hash ^ value.unwrap_or(0) as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+            }
+            for _ in 0..wave.params().rounds {
+                self.hash = (self.hash ^ (self.hash >> 29)).wrapping_mul(0xBF58_476D_1CE4_E5B9).wrapping_add(1);
+            }
+        }
+        inputs.check()?;
+        Ok((self.hash >> 33) as i64)
+    }
+
+    fn cost_ns(params: &DigestParams, inputs: usize) -> u64 {
+        40 + 4 * inputs as u64 + 2 * u64::from(params.rounds)
+    }
+}
