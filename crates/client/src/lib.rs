@@ -1,1 +1,3 @@
 //! Writers and sinks for a Wavefront cluster.
+
+pub mod logic;

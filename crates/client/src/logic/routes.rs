@@ -1,0 +1,138 @@
+//! What one client knows of the nodes: which to use, and how long to wait for it.
+
+use super::{Micros, scatter};
+
+/// A node's place in the client's list.
+pub type NodeIndex = usize;
+
+/// Long enough to sit out a hiccup, and short enough that a stopped node costs its clients under 600 ms.
+const PATIENCE_US_MIN: Micros = 250_000;
+const PATIENCE_US_MAX: Micros = 4_000_000;
+/// How fast a slow answer is forgotten.
+const SLOWEST_HALF_LIFE_US: Micros = 1_000_000;
+/// A node that refused is alive, so it is tried again before one that went silent up to this much earlier.
+const SILENCE_PENALTY_US: Micros = 1_000_000;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Health {
+    /// 0 for a node in good standing. Otherwise it rises with the time of the last failure, and the lowest is tried first.
+    blame: Micros,
+    served_at: Option<Micros>,
+}
+
+/// Chooses nodes for the writers and sinks of one client, so that a failure which one of them meets spares the others.
+///
+/// Blame never expires, since going back to a stopped node would cost another time-out. It ends when the node serves
+/// something, and a blamed node is used only while all are blamed.
+#[derive(Clone, Debug)]
+pub struct Routes {
+    nodes: Vec<Health>,
+    seed: u64,
+    leader: Option<NodeIndex>,
+    spread: bool,
+    version: u64,
+    slowest_us: Micros,
+    slowest_at: Micros,
+}
+
+impl Routes {
+    /// Routes over `nodes` nodes, at least one. Clients with different seeds choose different nodes.
+    pub fn new(nodes: usize, seed: u64) -> Self {
+        assert!(nodes > 0, "a client needs a node");
+        let nodes = vec![Health::default(); nodes];
+        Self { nodes, seed, leader: None, spread: false, version: 0, slowest_us: 0, slowest_at: 0 }
+    }
+
+    pub fn add_node(&mut self) -> NodeIndex {
+        self.nodes.push(Health::default());
+        self.version += 1;
+        self.nodes.len() - 1
+    }
+
+    /// Changes whenever a choice of node may have changed.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// Going straight to the leader saves a hop.
+    pub fn set_leader(&mut self, leader: Option<NodeIndex>) {
+        self.version += u64::from(self.leader != leader);
+        self.leader = leader;
+    }
+
+    /// Whether writers spread over all nodes, to spare the leader. Otherwise they share one node.
+    pub fn set_spread(&mut self, spread: bool) {
+        self.version += u64::from(self.spread != spread);
+        self.spread = spread;
+    }
+
+    pub fn is_blamed(&self, node: NodeIndex) -> bool {
+        self.nodes[node].blame != 0
+    }
+
+    /// The node acknowledged a write, sent a frame or said that it is ready.
+    pub fn handle_served(&mut self, now: Micros, node: NodeIndex) {
+        self.version += u64::from(self.is_blamed(node));
+        self.nodes[node] = Health { blame: 0, served_at: Some(now) };
+    }
+
+    /// The node answered that it cannot serve now.
+    pub fn handle_refused(&mut self, now: Micros, node: NodeIndex) {
+        self.blame(node, now + 1);
+    }
+
+    /// The connection to the node broke or could not be made.
+    pub fn handle_lost(&mut self, now: Micros, node: NodeIndex) {
+        self.blame(node, now + SILENCE_PENALTY_US);
+    }
+
+    /// A request got no answer. That is held against the node only if it served nothing else lately.
+    pub(super) fn handle_silence(&mut self, now: Micros, node: NodeIndex) {
+        if self.nodes[node].served_at.is_none_or(|at| at + PATIENCE_US_MIN / 2 <= now) {
+            self.handle_lost(now, node);
+        }
+    }
+
+    fn blame(&mut self, node: NodeIndex, blame: Micros) {
+        self.nodes[node].blame = self.nodes[node].blame.max(blame);
+        self.version += 1;
+    }
+
+    /// The node for the writer with this key.
+    pub fn for_writer(&self, key: u64) -> NodeIndex {
+        if self.spread { self.choose(key, false) } else { self.choose(0, true) }
+    }
+
+    /// The node for the sink with this key. Only the sink of key 0 goes to the leader, so that many sinks spread out.
+    pub fn for_sink(&self, key: u64) -> NodeIndex {
+        self.choose(key, key == 0 && !self.spread)
+    }
+
+    fn choose(&self, key: u64, prefer_leader: bool) -> NodeIndex {
+        let key = scatter(self.seed, key);
+        let draw = |node: NodeIndex| scatter(key, node as u64);
+        let all = 0..self.nodes.len();
+        let home = self.leader.filter(|_| prefer_leader).or_else(|| all.clone().min_by_key(|&node| draw(node)));
+        // When a follower fails to serve, the cause may be a stopped leader: it is the last one to move to.
+        let fallback = || all.min_by_key(|&node| (self.nodes[node].blame, Some(node) == self.leader, draw(node)));
+        home.filter(|&node| !self.is_blamed(node)).or_else(fallback).expect("there is at least one node")
+    }
+
+    pub(super) fn handle_latency(&mut self, now: Micros, latency_us: Micros) {
+        if latency_us >= self.slowest_us(now) {
+            (self.slowest_us, self.slowest_at) = (latency_us, now);
+        }
+    }
+
+    /// The slowest recent acknowledgement. A mean would not do: a wave's answers come together and hide the spread.
+    fn slowest_us(&self, now: Micros) -> Micros {
+        let age = now.saturating_sub(self.slowest_at);
+        let halved = self.slowest_us >> (age / SLOWEST_HALF_LIFE_US).min(63);
+        halved - halved * (age % SLOWEST_HALF_LIFE_US) / (2 * SLOWEST_HALF_LIFE_US)
+    }
+
+    /// How long to wait for an acknowledgement before trying again.
+    pub fn patience_us(&self, now: Micros) -> Micros {
+        (2 * self.slowest_us(now)).clamp(PATIENCE_US_MIN, PATIENCE_US_MAX)
+    }
+}
