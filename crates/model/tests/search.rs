@@ -1,0 +1,114 @@
+//! Exhaustive searches. Each string is also a command line for the `wavefront-model` program.
+
+use clap::Parser;
+use wavefront_model::{Report, check, recovery::Recovery, rosters::Rosters};
+
+fn search(command: &str) -> Report {
+    // Tests run side by side, and one thread finds a shortest counterexample.
+    let report = match command.starts_with("recovery") {
+        true => check(Recovery::parse_from(command.split(' ')), 1),
+        false => check(Rosters::parse_from(command.split(' ')), 1),
+    };
+    println!("{command}: {report}");
+    report
+}
+
+fn is_safe(command: &str, situations: &[&str]) {
+    let report = search(command);
+    assert_eq!(report.counterexample, None);
+    for situation in situations {
+        assert!(report.reached.contains(situation), "never reached: {situation}");
+    }
+}
+
+/// The bounds are safe as they stand, so a loss without `rule` is that rule's doing.
+fn needs(command: &str, rule: &str) {
+    is_safe(command, &[]);
+    fails_without(command, rule);
+}
+
+fn fails_without(command: &str, rule: &str) {
+    assert!(search(&format!("{command} --without {rule}")).counterexample.is_some(), "safe without {rule}");
+}
+
+#[test]
+fn coded_blocks_survive_restarts_and_a_lost_minority() {
+    let command = "recovery --nodes 5 -k 2 --restarts 5";
+    let situations = [
+        "a saved block is recovered",
+        "an unsaved block is replaced",
+        "a recovered block is saved by its second leader",
+        "a block outlives a minority of its disks",
+    ];
+    is_safe(command, &situations);
+    for rule in ["suspects", "sealing", "coded-quorum"] {
+        fails_without(command, rule);
+    }
+}
+
+#[test]
+fn a_block_may_be_sent_in_several_encodings() {
+    needs("recovery --nodes 5 -k 1,2,3 --elections 1 --restarts 1", "one-encoding");
+}
+
+#[test]
+fn an_even_roster_is_safe() {
+    is_safe("recovery --nodes 4 -k 1,2 --restarts 1", &["a block outlives a minority of its disks"]);
+}
+
+#[test]
+fn the_highest_ballot_wins() {
+    needs("recovery --nodes 3 -k 1 --elections 3 --restarts 3", "ballots");
+}
+
+#[test]
+fn recovered_blocks_form_one_chain() {
+    needs("recovery --nodes 3 -k 2 --waves 2 --restarts 2", "parents");
+}
+
+#[test]
+fn a_restarted_node_is_readmitted() {
+    let command = "rosters --restarts 2 --changes 2";
+    is_safe(command, &["a readmitted node is in a majority"]);
+    for rule in ["suspects", "returning", "checkpoint"] {
+        fails_without(command, rule);
+    }
+}
+
+#[test]
+fn a_late_hello_does_no_harm() {
+    is_safe("rosters --restarts 1 --changes 3 --stale-hellos", &["a readmitted node is in a majority"]);
+}
+
+#[test]
+fn the_whole_cluster_restarts_and_a_wiped_majority_stalls() {
+    let command = "rosters --restarts 3 --changes 1 --disks intact,wiped";
+    is_safe(command, &["the whole cluster restarts and recovers a block", "a majority is wiped after saving a block"]);
+    fails_without(command, "lasting-damage");
+}
+
+#[test]
+fn rival_candidates_meet_witnesses() {
+    let command = "rosters --restarts 2 --elections 2 --changes 0";
+    is_safe(command, &["witnesses save a block"]);
+    fails_without(command, "own-promise-first");
+}
+
+#[test]
+fn members_change_through_a_joint_roster() {
+    let command = "rosters --restarts 0 --members 012 --targets 234";
+    is_safe(command, &["a joint roster elects a leader", "new members save a block alone"]);
+    for rule in ["joint", "checkpoint"] {
+        fails_without(command, rule);
+    }
+}
+
+#[test]
+fn rival_leaders_choose_different_members() {
+    needs("rosters --restarts 0 --members 0 --targets 012,01 --elections 2", "joint");
+}
+
+#[test]
+fn a_cluster_grows_while_nodes_restart() {
+    needs("rosters --restarts 2 --members 0 --targets 012", "minority-of-past-rosters");
+}
