@@ -1,0 +1,105 @@
+//! Cuts a graph into cells.
+//!
+//! A *stage* is one level of cells, and so one network hop. Within a stage, reactors that read each other form a
+//! *group*, and groups are independent of each other. [`stages`] finds the fewest stages that bounded groups allow, and
+//! [`pack`] deals each stage's groups into cells. Every edge between cells leads to a later stage, so they form a DAG.
+
+mod budget;
+mod pack;
+mod stages;
+mod topology;
+
+use super::{CellId, CellShape};
+use budget::Budget;
+use serde::{Deserialize, Serialize};
+use topology::Topology;
+use wavefront_graph::{Graph, SignalId};
+
+/// What a cell pays in a wave to take in one source's updates.
+const RECEIVE_NS: u64 = 8;
+/// Links of the average cell, in and out. Two runners double them.
+const MEAN_LINKS_MAX: usize = 8;
+
+/// Which cell holds each signal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// By signal. A source's cell is its home, which reports its value to sinks.
+    pub cell_of: Vec<CellId>,
+    pub cells: u32,
+}
+
+impl Cut {
+    /// Each cell's shape, with its estimated cost and its upstream cells in rising order.
+    pub fn shapes(&self, graph: &Graph) -> Vec<CellShape> {
+        let shape = |cost_ns| CellShape { upstream: Vec::new(), reactors: 0, cost_ns };
+        let mut shapes: Vec<_> = estimate_ns(graph, self).into_iter().map(shape).collect();
+        for reactor in reactors(graph) {
+            let cell = self.cell_of[reactor.index()];
+            let read = graph.inputs(reactor).iter().filter(|&&input| !graph.is_source(input));
+            let shape = &mut shapes[cell as usize];
+            shape.reactors += 1;
+            shape.upstream.extend(read.map(|input| self.cell_of[input.index()]).filter(|&other| other != cell));
+        }
+        for shape in &mut shapes {
+            shape.upstream.sort_unstable();
+            shape.upstream.dedup();
+        }
+        shapes
+    }
+}
+
+/// Cuts `graph` for a cluster of `nodes`: first for few hops, then for few links, then for balance.
+///
+/// There is at least one cell, and each holds a reactor if the graph has any. Names play no part.
+pub fn cut(graph: &Graph, nodes: usize) -> Cut {
+    let topology = Topology::new(graph);
+    let budget = Budget::new(graph, &topology, nodes);
+    let staging = stages::fewest(&topology, &budget);
+    let mut wanted = budget.cells;
+    let packing = loop {
+        let packing = pack::pack(&topology, &staging, &budget, wanted);
+        // In a mesh every cell reads nearly every other, so only fewer cells give fewer links.
+        if wanted <= budget.cells_min || 2 * packing.links <= MEAN_LINKS_MAX * packing.cells as usize {
+            break packing;
+        }
+        wanted = (wanted * 2 / 3).max(budget.cells_min);
+    };
+    let cells = packing.cells.max(1);
+    let home = |source: SignalId| {
+        let readers = graph.readers(source).iter();
+        readers.map(|reader| packing.cell_of[reader.index() - graph.source_count()]).min().unwrap_or(source.0 % cells)
+    };
+    Cut { cell_of: sources(graph).map(home).chain(packing.cell_of.iter().copied()).collect(), cells }
+}
+
+/// Each cell's work in a wave that updates every source once.
+pub fn estimate_ns(graph: &Graph, cut: &Cut) -> Vec<u64> {
+    let mut costs = vec![0u64; cut.cells as usize];
+    for reactor in reactors(graph) {
+        let cost = &mut costs[cut.cell_of[reactor.index()] as usize];
+        *cost = cost.saturating_add(hint_ns(graph, reactor));
+    }
+    let mut last_received = vec![None; cut.cells as usize];
+    for source in sources(graph) {
+        for signal in graph.readers(source).iter().chain([&source]) {
+            let cell = cut.cell_of[signal.index()] as usize;
+            if last_received[cell].replace(source) != Some(source) {
+                costs[cell] = costs[cell].saturating_add(RECEIVE_NS);
+            }
+        }
+    }
+    costs
+}
+
+/// Hints come from users' code, so they are bounded to keep sums in range.
+fn hint_ns(graph: &Graph, reactor: SignalId) -> u64 {
+    graph.cost_hint_ns(reactor).clamp(1, 1_000_000_000)
+}
+
+fn sources(graph: &Graph) -> impl Iterator<Item = SignalId> + use<> {
+    (0..graph.source_count() as u32).map(SignalId)
+}
+
+fn reactors(graph: &Graph) -> impl Iterator<Item = SignalId> + use<> {
+    (graph.source_count() as u32..graph.len() as u32).map(SignalId)
+}

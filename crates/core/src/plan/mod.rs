@@ -1,0 +1,15 @@
+//! Decides where reactors run: [`cut`] groups them into cells once, and [`place`] keeps seating cells on nodes.
+//!
+//! Both are pure functions of their arguments.
+
+mod cut;
+mod place;
+
+pub use cut::{Cut, cut, estimate_ns};
+pub use place::{CellShape, Host, Seat, place};
+
+/// A cell's number. Every cell upstream of it has a lower one.
+pub type CellId = u32;
+
+/// The most reactors that a cell or a node should run, unless the cluster is too small for that.
+const CROWD_REACTORS: u64 = 400;

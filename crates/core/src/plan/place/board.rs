@@ -1,0 +1,340 @@
+//! The seats of all cells and the load that they put on each node, during one call of [`place`](super::place).
+
+use super::{CellShape, Host, Seat};
+use crate::api::NodeId;
+use crate::plan::CROWD_REACTORS;
+use std::cmp::Reverse;
+
+/// What any cell costs in a wave: the hand-off to its thread and back.
+const HAND_OFF_NS: u64 = 20_000;
+/// What a link adds to a node's load. A message costs more, but not on the threads that run cells.
+const LINK_NS: u64 = 5_000;
+/// The leader's own work, besides its links, as a part of the average node's load.
+const LEADER_PART: u64 = 16;
+/// Keeps sums of measured costs in range.
+const COST_NS_MAX: u64 = 1 << 40;
+
+/// A seat, with its node as an index.
+#[derive(Clone, Copy)]
+struct Runner {
+    host: usize,
+    caught_up: bool,
+}
+
+struct Row {
+    lanes: Vec<Option<Runner>>,
+    /// Seats that wait to take over a lane.
+    arriving: Vec<Runner>,
+    /// The load of one runner.
+    weight: u64,
+}
+
+struct Slot {
+    id: NodeId,
+    zone: usize,
+    round_trip_us: u64,
+    draining: bool,
+    /// The lane that this node should serve.
+    lane: Option<usize>,
+    /// As they will be once the moves under way are over.
+    load: u64,
+    reactors: u64,
+}
+
+pub(super) struct Board<'a> {
+    shapes: &'a [CellShape],
+    rows: Vec<Row>,
+    /// In order of id.
+    hosts: Vec<Slot>,
+    /// Zones with a node that is not draining.
+    open_zones: usize,
+    reactors_max: u64,
+}
+
+impl<'a> Board<'a> {
+    pub fn new(shapes: &'a [CellShape], hosts: &[Host], current: &[Vec<Seat>], runners: usize) -> Self {
+        let mut hosts: Vec<&Host> = hosts.iter().collect();
+        hosts.sort_unstable_by_key(|host| host.id);
+        hosts.dedup_by_key(|host| host.id);
+        let (slots, open_zones) = slots(&hosts);
+        let open = slots.iter().filter(|slot| !slot.draining).count();
+        let lanes = runners.max(1).min(open);
+
+        let mut links: Vec<usize> = shapes.iter().map(|shape| shape.upstream.len()).collect();
+        for &upstream in shapes.iter().flat_map(|shape| &shape.upstream) {
+            links[upstream as usize] += 1;
+        }
+        let row = |(cell, shape): (usize, &CellShape)| {
+            let links_ns = (links[cell] * lanes).min(2 * slots.len()) as u64 * LINK_NS;
+            let weight = shape.cost_ns.min(COST_NS_MAX) + HAND_OFF_NS + links_ns;
+            Row::new(current.get(cell).map_or(&[], Vec::as_slice), &slots, lanes, weight)
+        };
+        let rows: Vec<Row> = shapes.iter().enumerate().map(row).collect();
+        let mean = |total: u64| total * lanes as u64 / open.max(1) as u64;
+        let reactors_max = CROWD_REACTORS.max(2 * mean(shapes.iter().map(|shape| u64::from(shape.reactors)).sum()));
+        let leader_ns = mean(rows.iter().map(|row| row.weight).sum()) / LEADER_PART + slots.len() as u64 * LINK_NS;
+
+        let mut board = Self { shapes, rows, hosts: slots, open_zones, reactors_max };
+        if let Some(leader) = hosts.iter().position(|host| host.is_leader) {
+            board.hosts[leader].load = leader_ns;
+        }
+        for cell in 0..shapes.len() {
+            for lane in 0..lanes {
+                if let Some(runner) = board.rows[cell].lanes[lane] {
+                    board.charge(cell, runner.host);
+                    board.hosts[runner.host].lane.get_or_insert(lane);
+                }
+            }
+        }
+        board.deal_lanes(lanes);
+        board
+    }
+
+    /// Gives each idle node a lane. The first lane gets those nearest to the leader, so that one runner of every cell
+    /// hears of a wave early.
+    fn deal_lanes(&mut self, lanes: usize) {
+        let mut idle: Vec<&mut Slot> = Vec::new();
+        let mut members = vec![0; lanes];
+        for slot in self.hosts.iter_mut().filter(|slot| !slot.draining) {
+            match slot.lane {
+                Some(lane) => members[lane] += 1,
+                None => idle.push(slot),
+            }
+        }
+        let quota = (idle.len() + members.iter().sum::<usize>()).div_ceil(lanes.max(1));
+        idle.sort_by_key(|slot| slot.round_trip_us);
+        let vacancies = (0..lanes).flat_map(|lane| std::iter::repeat_n(lane, quota.saturating_sub(members[lane])));
+        for (slot, lane) in idle.into_iter().zip(vacancies) {
+            slot.lane = Some(lane);
+        }
+    }
+
+    pub fn cells(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub fn weight(&self, cell: usize) -> u64 {
+        self.rows[cell].weight
+    }
+
+    pub fn load(&self, host: usize) -> u64 {
+        self.hosts[host].load
+    }
+
+    pub fn lightest_load(&self) -> u64 {
+        self.hosts.iter().filter(|slot| !slot.draining).map(|slot| slot.load).min().unwrap_or(0)
+    }
+
+    pub fn moves(&self) -> usize {
+        self.rows.iter().map(|row| row.arriving.len()).sum()
+    }
+
+    /// As (cell, lane).
+    pub fn empty_lanes(&self) -> Vec<(usize, usize)> {
+        let lanes = self.rows.iter().enumerate().flat_map(|(cell, row)| (0..row.lanes.len()).map(move |l| (cell, l)));
+        lanes.filter(|&(cell, lane)| self.rows[cell].lanes[lane].is_none()).collect()
+    }
+
+    /// The seats of cells at rest, as (cell, lane, host).
+    pub fn movable_seats(&self) -> impl Iterator<Item = (usize, usize, usize)> {
+        let rows = self.rows.iter().enumerate().filter(|(_, row)| row.at_rest());
+        rows.flat_map(|(cell, row)| row.seated().map(move |(lane, runner)| (cell, lane, runner.host)))
+    }
+
+    /// A lane on a draining node, unless the cell is moving already.
+    pub fn draining_lane(&self, cell: usize) -> Option<usize> {
+        let row = &self.rows[cell];
+        let lane = row.seated().find(|(_, runner)| self.hosts[runner.host].draining)?.0;
+        row.arriving.is_empty().then_some(lane)
+    }
+
+    /// A lane of a cell at rest that shares its zone with another, while some zone has none.
+    pub fn lane_in_shared_zone(&self, cell: usize) -> Option<usize> {
+        let row = &self.rows[cell];
+        let shared = row.seated().filter(|&(lane, runner)| self.clashes(cell, lane, runner.host) > 0);
+        let lane = shared.max_by_key(|(_, runner)| self.load(runner.host))?.0;
+        (self.open_zones > 1 && row.at_rest()).then_some(lane)
+    }
+
+    /// How many of the cell's other lanes are in the host's zone.
+    pub fn clashes(&self, cell: usize, lane: usize, host: usize) -> usize {
+        let others = self.rows[cell].seated().filter(|&(other, _)| other != lane);
+        others.filter(|(_, runner)| self.hosts[runner.host].zone == self.hosts[host].zone).count()
+    }
+
+    pub fn would_crowd(&self, cell: usize, host: usize) -> bool {
+        let held = self.hosts[host].reactors;
+        held > 0 && held + u64::from(self.shapes[cell].reactors) > self.reactors_max
+    }
+
+    /// The node that should get a new seat for this lane: by zone, then by load, then by distance from the leader.
+    pub fn best_host(&self, cell: usize, lane: usize, suits: impl Fn(usize) -> bool) -> Option<usize> {
+        let row = &self.rows[cell];
+        let mut feeds = vec![false; self.hosts.len()];
+        for &upstream in &self.shapes[cell].upstream {
+            if let Some(runner) = self.rows[upstream as usize].lanes[lane] {
+                feeds[runner.host] = true;
+            }
+        }
+        let lagging_zone = self.lagging_zone(row.weight);
+        let free = (0..self.hosts.len()).filter(|&host| !self.hosts[host].draining && suits(host) && !row.uses(host));
+        free.min_by_key(|&host| {
+            let slot = &self.hosts[host];
+            // Together these weigh less than the cell, so they never leave a node idle beside one with two cells.
+            let other_lane = if slot.lane == Some(lane) { 0 } else { row.weight / 4 };
+            let extra_hop = if feeds[host] { 0 } else { row.weight / 16 };
+            let other_zone = if lagging_zone == Some(slot.zone) { 0 } else { row.weight / 2 };
+            let load = slot.load + other_lane + extra_hop + other_zone;
+            (self.clashes(cell, lane, host), self.would_crowd(cell, host), load, slot.round_trip_us)
+        })
+    }
+
+    /// The zone that holds half of the least loaded nodes, if there is one. Unless it gets a seat of the next cell, its
+    /// nodes are left over at the end, and cannot be each other's twins.
+    fn lagging_zone(&self, weight: u64) -> Option<usize> {
+        let bound = self.lightest_load() + weight * 3 / 4;
+        let mut lagging = vec![0; self.open_zones];
+        for slot in self.hosts.iter().filter(|slot| !slot.draining && slot.load < bound) {
+            lagging[slot.zone] += 1;
+        }
+        let total: usize = lagging.iter().sum();
+        lagging.iter().position(|&nodes| nodes > 1 && 2 * nodes >= total)
+    }
+
+    /// Fills an empty lane.
+    pub fn seat(&mut self, cell: usize, lane: usize) {
+        if let Some(host) = self.best_host(cell, lane, |_| true) {
+            self.rows[cell].lanes[lane] = Some(Runner { host, caught_up: false });
+            self.charge(cell, host);
+        }
+    }
+
+    pub fn unseat(&mut self, cell: usize, lane: usize) {
+        if let Some(runner) = self.rows[cell].lanes[lane].take() {
+            self.refund(cell, runner.host);
+        }
+    }
+
+    pub fn start_move(&mut self, cell: usize, lane: usize, taker: usize) {
+        self.rows[cell].arriving.push(Runner { host: taker, caught_up: false });
+        self.shift_load(cell, lane, taker);
+    }
+
+    /// Lets the cell's arriving seats take over if they are ready, and otherwise books the load as if they had.
+    pub fn finish_move(&mut self, cell: usize) {
+        let mut booked = false;
+        for runner in std::mem::take(&mut self.rows[cell].arriving) {
+            let row = &self.rows[cell];
+            if let Some(lane) = row.lanes.iter().position(Option::is_none) {
+                self.rows[cell].lanes[lane] = Some(runner);
+                self.charge(cell, runner.host);
+            } else if self.hosts[runner.host].draining {
+                // Called off, unless this seat is still needed to keep the cell running.
+                if runner.caught_up && row.seated().any(|(_, other)| !other.caught_up) {
+                    self.rows[cell].arriving.push(runner);
+                }
+            } else if !booked && let Some(lane) = self.least_wanted_lane(cell, runner.host) {
+                self.shift_load(cell, lane, runner.host);
+                let others_live = self.rows[cell].seated().all(|(other, stays)| other == lane || stays.caught_up);
+                if runner.caught_up && others_live {
+                    self.rows[cell].lanes[lane] = Some(runner);
+                } else {
+                    self.rows[cell].arriving.push(runner);
+                    booked = true;
+                }
+            } else {
+                self.rows[cell].arriving.push(runner);
+            }
+        }
+    }
+
+    /// Whether a new seat on `taker` would end up relieving `giver`, or a node that is just as busy.
+    pub fn would_relieve(&self, cell: usize, giver: usize, taker: usize) -> bool {
+        let leaver = self.least_wanted_lane(cell, taker).and_then(|lane| self.rows[cell].lanes[lane]);
+        leaver.is_some_and(|leaver| self.load(leaver.host) >= self.load(giver))
+    }
+
+    fn least_wanted_lane(&self, cell: usize, taker: usize) -> Option<usize> {
+        let worst = self.rows[cell].seated().max_by_key(|&(lane, runner)| {
+            let slot = &self.hosts[runner.host];
+            let clashes_after = self.clashes(cell, lane, taker);
+            (slot.draining, Reverse(clashes_after), self.clashes(cell, lane, runner.host), slot.load)
+        });
+        worst.map(|(lane, _)| lane)
+    }
+
+    fn shift_load(&mut self, cell: usize, lane: usize, taker: usize) {
+        if let Some(giver) = self.rows[cell].lanes[lane] {
+            self.refund(cell, giver.host);
+        }
+        self.charge(cell, taker);
+    }
+
+    fn charge(&mut self, cell: usize, host: usize) {
+        self.hosts[host].load += self.rows[cell].weight;
+        self.hosts[host].reactors += u64::from(self.shapes[cell].reactors);
+    }
+
+    fn refund(&mut self, cell: usize, host: usize) {
+        self.hosts[host].load -= self.rows[cell].weight;
+        self.hosts[host].reactors -= u64::from(self.shapes[cell].reactors);
+    }
+
+    pub fn into_nodes(self) -> Vec<Vec<NodeId>> {
+        self.rows.iter().map(|row| row.runners().map(|runner| self.hosts[runner.host].id).collect()).collect()
+    }
+}
+
+/// The hosts without any load, and the number of zones that can take work.
+fn slots(hosts: &[&Host]) -> (Vec<Slot>, usize) {
+    // The cells have to run somewhere.
+    let all_draining = hosts.iter().all(|host| host.draining);
+    let mut zones: Vec<&str> = hosts.iter().filter(|h| all_draining || !h.draining).map(|host| host.zone).collect();
+    zones.sort_unstable();
+    zones.dedup();
+    let slot = |host: &&Host| Slot {
+        id: host.id,
+        zone: zones.binary_search(&host.zone).unwrap_or(zones.len()),
+        round_trip_us: host.round_trip_us,
+        draining: host.draining && !all_draining,
+        lane: None,
+        load: 0,
+        reactors: 0,
+    };
+    (hosts.iter().map(slot).collect(), zones.len())
+}
+
+impl Row {
+    /// Keeps the seats on nodes that are up, each in the lane that it had.
+    fn new(seats: &[Seat], hosts: &[Slot], lanes: usize, weight: u64) -> Self {
+        let mut row = Self { lanes: vec![None; lanes], arriving: Vec::new(), weight };
+        for (lane, seat) in seats.iter().enumerate() {
+            let Ok(host) = hosts.binary_search_by_key(&seat.node, |slot| slot.id) else { continue };
+            let runner = Runner { host, caught_up: seat.caught_up };
+            if row.uses(host) {
+                continue;
+            }
+            match row.lanes.get_mut(lane) {
+                Some(place) => *place = Some(runner),
+                None => row.arriving.push(runner),
+            }
+        }
+        row
+    }
+
+    fn seated(&self) -> impl Iterator<Item = (usize, Runner)> {
+        self.lanes.iter().enumerate().filter_map(|(lane, runner)| Some((lane, (*runner)?)))
+    }
+
+    fn runners(&self) -> impl Iterator<Item = &Runner> {
+        self.lanes.iter().flatten().chain(&self.arriving)
+    }
+
+    fn uses(&self, host: usize) -> bool {
+        self.runners().any(|runner| runner.host == host)
+    }
+
+    fn at_rest(&self) -> bool {
+        self.arriving.is_empty() && self.runners().all(|runner| runner.caught_up)
+    }
+}
