@@ -1,1 +1,12 @@
-//! Graphs, traffic and a sequential oracle for testing Wavefront.
+//! What tests, benchmarks and the simulator feed to a cluster, and what they compare its outputs with.
+//!
+//! A [`Shape`] makes a graph and its [`Traffic`]. A [`Schedule`] turns traffic into batches. The [`Oracle`] says what
+//! every signal must be after each wave.
+
+mod oracle;
+mod shapes;
+mod traffic;
+
+pub use oracle::Oracle;
+pub use shapes::{Shape, Size, Workload, chain, halvard, mesh, scramble};
+pub use traffic::{Draw, Phase, Schedule, Stream, StreamSchedule, Traffic, TrafficError};

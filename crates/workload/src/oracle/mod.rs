@@ -1,0 +1,202 @@
+//! A sequential evaluator, written apart from the engine so that the two can check each other.
+
+mod kinds;
+mod merge;
+
+use kinds::Model;
+use merge::Merger;
+use rustc_hash::FxHashMap;
+use std::sync::Arc;
+use wavefront_graph::{Graph, Instance, Reading, Seen, SignalId, Update, Value};
+
+/// What every signal must be after each wave.
+///
+/// Each reactor with news is worked out afresh from all of its inputs, in topological order. The standard kinds on ints
+/// are written a second time here. Any other reactor runs as an [`Instance`], on inputs that the oracle supplies.
+pub struct Oracle {
+    graph: Arc<Graph>,
+    signals: Signals,
+    mergers: Vec<Merger>,
+    reactors: Vec<Reactor>,
+    /// One bit for each signal: whether it is a reactor that can change without news.
+    timed: Vec<u64>,
+    /// This wave's updates, for those sources that an [`Instance`] reads.
+    readings: FxHashMap<SignalId, Vec<Reading<Value>>>,
+    written: Vec<SignalId>,
+    changed: Vec<SignalId>,
+}
+
+struct Signals {
+    values: Vec<Value>,
+    /// How many updates each has had in this wave, and the sum of those that are ints or bools.
+    counts: Vec<u64>,
+    sums: Vec<i128>,
+    /// How many values are errors.
+    error_count: usize,
+    /// One bit for each signal: whether an input of it has had an update in this wave.
+    news: Vec<u64>,
+}
+
+impl Signals {
+    fn has_news(&self, id: SignalId) -> bool {
+        self.news[id.index() / 64] >> (id.index() % 64) & 1 == 1
+    }
+}
+
+enum Reactor {
+    Modelled(Model),
+    Foreign(Box<Instance>),
+    Quarantined(Arc<str>),
+}
+
+impl Oracle {
+    /// The state before the first wave.
+    pub fn new(graph: Arc<Graph>) -> Self {
+        let sources = graph.ids().take(graph.source_count());
+        let values = sources.clone().map(|id| graph.initial(id).clone()).collect();
+        let mut oracle = Self {
+            signals: Signals {
+                values,
+                counts: vec![0; graph.len()],
+                sums: vec![0; graph.len()],
+                error_count: 0,
+                news: vec![0; graph.len().div_ceil(64)],
+            },
+            mergers: sources.map(|id| Merger::new(graph.merge(id), graph.initial(id))).collect(),
+            reactors: Vec::new(),
+            timed: vec![0; graph.len().div_ceil(64)],
+            readings: FxHashMap::default(),
+            written: Vec::new(),
+            changed: Vec::new(),
+            graph: graph.clone(),
+        };
+        for (id, spec) in graph.ids().skip(graph.source_count()).zip(graph.to_spec().reactors) {
+            assert_eq!(spec.name, graph.name(id), "a graph lists its reactors in order of their ids");
+            oracle.add_reactor(id, Model::new(&graph, id, spec.params));
+        }
+        oracle
+    }
+
+    fn add_reactor(&mut self, id: SignalId, model: Option<Model>) {
+        let inputs = self.graph.inputs(id);
+        if model.as_ref().is_none_or(Model::is_timed) {
+            mark(&mut self.timed, &[id]);
+        }
+        let (value, reactor) = match model {
+            Some(mut model) => (model.evaluate(&self.graph, id, &self.signals, 0), Reactor::Modelled(model)),
+            None => {
+                let sources = inputs.iter().filter(|&&input| self.graph.is_source(input));
+                self.readings.extend(sources.map(|&source| (source, Vec::new())));
+                let mut instance = Box::new(self.graph.instance(id));
+                let value = instance.start(inputs.iter().map(|input| &self.signals.values[input.index()])).clone();
+                (value, Reactor::Foreign(instance))
+            }
+        };
+        self.signals.error_count += usize::from(value.is_error());
+        self.signals.values.push(value);
+        self.reactors.push(reactor);
+    }
+
+    pub fn graph(&self) -> &Arc<Graph> {
+        &self.graph
+    }
+
+    pub fn value(&self, id: SignalId) -> &Value {
+        &self.signals.values[id.index()]
+    }
+
+    /// From the next wave on, the reactor's value is an error with this cause. The first cause stays.
+    pub fn quarantine(&mut self, reactor: SignalId, cause: &str) {
+        let slot = &mut self.reactors[reactor.index() - self.graph.source_count()];
+        if !matches!(slot, Reactor::Quarantined(_)) {
+            *slot = Reactor::Quarantined(cause.into());
+            mark(&mut self.timed, &[reactor]);
+        }
+    }
+
+    /// A whole wave. Gives the signals whose value changed, rising.
+    pub fn step<'a>(&mut self, wave: u64, time_ms: u64, updates: impl IntoIterator<Item = &'a Update>) -> &[SignalId] {
+        updates.into_iter().for_each(|update| self.write(update, time_ms));
+        self.finish(wave, time_ms)
+    }
+
+    /// The next update of the wave whose time is `time_ms`.
+    #[inline]
+    pub fn write(&mut self, update: &Update, time_ms: u64) {
+        let at = update.source.index();
+        if self.signals.counts[at] == 0 {
+            self.written.push(update.source);
+        }
+        self.signals.counts[at] += 1;
+        self.signals.sums[at] += i128::from(kinds::number(&update.value));
+        self.mergers[at].apply(update, time_ms);
+        if !self.readings.is_empty()
+            && let Some(readings) = self.readings.get_mut(&update.source)
+        {
+            readings.push(Reading { value: update.value.clone(), key: update.key, at_ms: update.at_ms });
+        }
+    }
+
+    /// Ends the wave that [`write`](Self::write) has filled. Gives the signals whose value changed, rising.
+    pub fn finish(&mut self, wave: u64, time_ms: u64) -> &[SignalId] {
+        self.changed.clear();
+        self.written.sort_unstable();
+        for place in 0..self.written.len() {
+            let source = self.written[place];
+            let value = self.mergers[source.index()].value().unwrap_or_else(|| overflow(&self.graph, source));
+            self.set(source, value);
+            mark(&mut self.signals.news, self.graph.readers(source));
+        }
+        for word in self.graph.source_count() / 64..self.timed.len() {
+            let mut done = 0;
+            while let due @ 1.. = (self.signals.news[word] | self.timed[word]) & !done {
+                done |= 1 << due.trailing_zeros();
+                self.work_out(SignalId(word as u32 * 64 + due.trailing_zeros()), wave, time_ms);
+            }
+            self.signals.news[word] = 0;
+        }
+        for id in self.written.drain(..).chain(self.changed.iter().copied()) {
+            (self.signals.counts[id.index()], self.signals.sums[id.index()]) = (0, 0);
+        }
+        self.readings.values_mut().for_each(Vec::clear);
+        &self.changed
+    }
+
+    fn work_out(&mut self, id: SignalId, wave: u64, time_ms: u64) {
+        let value = match &mut self.reactors[id.index() - self.graph.source_count()] {
+            Reactor::Modelled(model) => model.evaluate(&self.graph, id, &self.signals, time_ms),
+            Reactor::Quarantined(cause) => Value::Error(cause.clone()),
+            Reactor::Foreign(instance) => {
+                let see = |input: &SignalId| Seen {
+                    value: &self.signals.values[input.index()],
+                    updates: self.readings.get(input).map_or(&[], Vec::as_slice),
+                };
+                instance.step(wave, time_ms, self.graph.inputs(id).iter().map(see)).clone()
+            }
+        };
+        let number = kinds::number(&value);
+        if self.set(id, value) {
+            (self.signals.counts[id.index()], self.signals.sums[id.index()]) = (1, number.into());
+            mark(&mut self.signals.news, self.graph.readers(id));
+        }
+    }
+
+    fn set(&mut self, id: SignalId, value: Value) -> bool {
+        let differs = self.signals.values[id.index()] != value;
+        if differs {
+            self.signals.error_count += usize::from(value.is_error());
+            let old = std::mem::replace(&mut self.signals.values[id.index()], value);
+            self.signals.error_count -= usize::from(old.is_error());
+            self.changed.push(id);
+        }
+        differs
+    }
+}
+
+fn mark(bits: &mut [u64], ids: &[SignalId]) {
+    ids.iter().for_each(|id| bits[id.index() / 64] |= 1 << (id.index() % 64));
+}
+
+fn overflow(graph: &Graph, id: SignalId) -> Value {
+    Value::Error(format!("{}: {}", graph.name(id), wavefront_graph::Error::overflow()).into())
+}

@@ -1,0 +1,83 @@
+//! The traffic file.
+
+mod alias;
+mod schedule;
+
+pub use schedule::{Draw, Schedule, StreamSchedule};
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Traffic {
+    #[serde(default)]
+    pub seed: u64,
+    /// The patterns of the measured sink.
+    pub sinks: Vec<String>,
+    /// These run side by side.
+    pub streams: Vec<Stream>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Stream {
+    /// A pattern. Reactors that match it are left out.
+    pub sources: String,
+    /// Into how many ranges the sources are cut. A batch stays within one.
+    #[serde(default = "one")]
+    pub gateways: usize,
+    /// The source of rank r has weight 1 / r^`zipf`.
+    #[serde(default)]
+    pub zipf: f64,
+    #[serde(default = "one")]
+    pub keys: u64,
+    /// The least and the greatest.
+    pub values: [i64; 2],
+    /// Updates in a batch.
+    pub batch: usize,
+    pub phases: Vec<Phase>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    #[serde(serialize_with = "whole_if_possible")]
+    pub seconds: f64,
+    /// Updates a second.
+    #[serde(serialize_with = "whole_if_possible")]
+    pub rate: f64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub values: Option<[i64; 2]>,
+}
+
+fn one<N: From<u8>>() -> N {
+    N::from(1)
+}
+
+fn whole_if_possible<S: serde::Serializer>(number: &f64, out: S) -> Result<S::Ok, S::Error> {
+    if *number as u64 as f64 == *number { out.serialize_u64(*number as u64) } else { out.serialize_f64(*number) }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct TrafficError(String);
+
+impl Traffic {
+    pub fn load(path: &Path) -> Result<Self, TrafficError> {
+        let text = std::fs::read_to_string(path)
+            .map_err(|error| TrafficError(format!("cannot read {}: {error}", path.display())))?;
+        serde_json::from_str(&text).map_err(|error| TrafficError(format!("{}: {error}", path.display())))
+    }
+
+    /// The same traffic with every rate multiplied.
+    pub fn with_rate_factor(mut self, factor: f64) -> Self {
+        self.streams.iter_mut().flat_map(|stream| &mut stream.phases).for_each(|phase| phase.rate *= factor);
+        self
+    }
+
+    /// How long the longest stream lasts.
+    pub fn seconds(&self) -> f64 {
+        let lengths = self.streams.iter().map(|stream| stream.phases.iter().map(|phase| phase.seconds).sum());
+        lengths.fold(0.0, f64::max)
+    }
+}

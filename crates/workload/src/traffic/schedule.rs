@@ -1,0 +1,192 @@
+//! Which batch is due when, and what it holds.
+
+use super::alias::AliasTable;
+use super::{Stream, Traffic, TrafficError};
+use rand::seq::SliceRandom;
+use rand::{RngCore, SeedableRng};
+use rand_xoshiro::SplitMix64;
+use wavefront_graph::{Graph, SignalId, Update, Value};
+
+/// Traffic laid out for one graph. A batch is a function of its stream and number alone, so any thread can make any
+/// batch, and make it again later.
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    pub streams: Vec<StreamSchedule>,
+    /// The signals of the measured sink, rising.
+    pub sinks: Vec<SignalId>,
+}
+
+/// One stream's batches, numbered from 0 in the order in which they are due.
+#[derive(Clone, Debug)]
+pub struct StreamSchedule {
+    seed: u64,
+    sources: Vec<SignalId>,
+    gateway_table: AliasTable,
+    source_tables: Vec<AliasTable>,
+    keys: u64,
+    batch_len: usize,
+    spans: Vec<Span>,
+}
+
+/// A phase that has batches.
+#[derive(Clone, Debug)]
+struct Span {
+    batches: std::ops::Range<u64>,
+    start_us: f64,
+    gap_us: f64,
+    values: [i64; 2],
+}
+
+/// One update, before it is given its source's type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Draw {
+    pub source: SignalId,
+    pub key: u64,
+    pub value: i64,
+}
+
+impl Draw {
+    /// A bool source gets whether the number is odd.
+    #[inline]
+    pub fn to_update(self, graph: &Graph) -> Update {
+        let value = match graph.value_type(self.source).name() {
+            "float" => Value::Float(self.value as f64),
+            "bool" => Value::Bool(self.value & 1 == 1),
+            _ => Value::Int(self.value),
+        };
+        Update { source: self.source, key: self.key, value, at_ms: None }
+    }
+}
+
+impl Schedule {
+    pub fn new(traffic: &Traffic, graph: &Graph) -> Result<Self, TrafficError> {
+        let patterns: Vec<&str> = traffic.sinks.iter().map(String::as_str).collect();
+        let sinks = graph.select(&patterns).map_err(|error| TrafficError(format!("the traffic's sinks: {error}")))?;
+        let mut seeds = SplitMix64::seed_from_u64(traffic.seed);
+        let lay_out = |stream: &Stream| {
+            StreamSchedule::new(stream, graph, seeds.next_u64())
+                .map_err(|cause| TrafficError(format!("the stream to {:?}: {cause}", stream.sources)))
+        };
+        Ok(Self { streams: traffic.streams.iter().map(lay_out).collect::<Result<_, _>>()?, sinks })
+    }
+
+    pub fn update_count(&self) -> u64 {
+        self.streams.iter().map(|stream| stream.batch_count() * stream.batch_len as u64).sum()
+    }
+}
+
+impl StreamSchedule {
+    fn new(stream: &Stream, graph: &Graph, seed: u64) -> Result<Self, String> {
+        if stream.batch == 0 || stream.keys == 0 || stream.gateways == 0 {
+            return Err("batch, keys and gateways must each be at least 1".into());
+        }
+        if !(0.0..=32.0).contains(&stream.zipf) {
+            return Err("zipf must be between 0 and 32".into());
+        }
+        let mut sources = graph.select(&[&stream.sources]).map_err(|error| error.to_string())?;
+        sources.retain(|&id| graph.is_source(id));
+        if sources.is_empty() {
+            return Err("the pattern matches only reactors".into());
+        }
+        let is_plain = |id| matches!(graph.value_type(id).name(), "int" | "float" | "bool");
+        if let Some(&odd) = sources.iter().find(|&&id| !is_plain(id)) {
+            return Err(format!("the source {:?} does not take numbers", graph.name(odd)));
+        }
+        let mut ranks: Vec<u32> = (1..=sources.len() as u32).collect();
+        ranks.shuffle(&mut SplitMix64::seed_from_u64(seed));
+        let weigh = |(source, &rank): (&SignalId, &u32)| (source.0, f64::from(rank).powf(-stream.zipf));
+        let weighted: Vec<_> = sources.iter().zip(&ranks).map(weigh).collect();
+        let (count, gateways) = (sources.len(), stream.gateways.min(sources.len()));
+        let ranges = (0..gateways).map(|at| &weighted[at * count / gateways..(at + 1) * count / gateways]);
+        let totals = ranges.clone().map(|range| range.iter().map(|(_, weight)| weight).sum());
+        Ok(Self {
+            seed,
+            sources,
+            gateway_table: AliasTable::new(&(0..).zip(totals).collect::<Vec<_>>()),
+            source_tables: ranges.map(AliasTable::new).collect(),
+            keys: stream.keys,
+            batch_len: stream.batch,
+            spans: spans(stream)?,
+        })
+    }
+
+    pub fn sources(&self) -> &[SignalId] {
+        &self.sources
+    }
+
+    pub fn gateway_count(&self) -> usize {
+        self.source_tables.len()
+    }
+
+    /// Updates in each batch.
+    pub fn batch_len(&self) -> usize {
+        self.batch_len
+    }
+
+    pub fn batch_count(&self) -> u64 {
+        self.spans.last().map_or(0, |span| span.batches.end)
+    }
+
+    pub fn batches_per_s_max(&self) -> f64 {
+        self.spans.iter().map(|span| 1e6 / span.gap_us).fold(0.0, f64::max)
+    }
+
+    /// Microseconds from the start. Like the other methods that take a number, it panics past the last batch.
+    #[inline]
+    pub fn due_us(&self, number: u64) -> u64 {
+        let span = self.span(number);
+        (span.start_us + (number - span.batches.start) as f64 * span.gap_us) as u64
+    }
+
+    /// The range of sources that the batch draws from.
+    pub fn gateway(&self, number: u64) -> usize {
+        self.begin(number).0
+    }
+
+    #[inline]
+    pub fn draws(&self, number: u64) -> impl ExactSizeIterator<Item = Draw> {
+        let (gateway, mut random) = self.begin(number);
+        let (table, keys, [least, greatest]) = (&self.source_tables[gateway], self.keys, self.span(number).values);
+        let below = |bound: u128, random: u64| ((u128::from(random) * bound) >> 64) as u64;
+        (0..self.batch_len).map(move |_| Draw {
+            source: SignalId(table.pick(random.next_u64())),
+            key: below(keys.into(), random.next_u64()),
+            value: least.wrapping_add_unsigned(below(u128::from(greatest.abs_diff(least)) + 1, random.next_u64())),
+        })
+    }
+
+    pub fn updates(&self, number: u64, graph: &Graph) -> Vec<Update> {
+        self.draws(number).map(|draw| draw.to_update(graph)).collect()
+    }
+
+    #[inline]
+    fn begin(&self, number: u64) -> (usize, SplitMix64) {
+        let mut random = SplitMix64::seed_from_u64(SplitMix64::seed_from_u64(self.seed ^ number).next_u64());
+        (self.gateway_table.pick(random.next_u64()) as usize, random)
+    }
+
+    #[inline]
+    fn span(&self, number: u64) -> &Span {
+        &self.spans[self.spans.partition_point(|span| span.batches.end <= number)]
+    }
+}
+
+fn spans(stream: &Stream) -> Result<Vec<Span>, String> {
+    let (mut spans, mut first, mut start_us) = (Vec::new(), 0, 0.0);
+    for phase in &stream.phases {
+        let values = phase.values.unwrap_or(stream.values);
+        if values[0] > values[1] {
+            return Err(format!("values {values:?} must be the least and then the greatest"));
+        }
+        if !(0.0..=1e7).contains(&phase.seconds) || !(0.0..=1e10).contains(&phase.rate) {
+            return Err("a phase takes 0 to 10^7 seconds, at a rate of 0 to 10^10".into());
+        }
+        let batches_per_s = phase.rate / stream.batch as f64;
+        let end = first + (phase.seconds * batches_per_s).round() as u64;
+        if end > first {
+            spans.push(Span { batches: first..end, start_us, gap_us: 1e6 / batches_per_s, values });
+        }
+        (first, start_us) = (end, start_us + phase.seconds * 1e6);
+    }
+    Ok(spans)
+}

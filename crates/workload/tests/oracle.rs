@@ -1,0 +1,114 @@
+//! The oracle and the engine were written apart. They must agree on every value, errors and their causes included.
+
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use wavefront_graph::{Engine, Graph, GraphSpec, Kinds, SignalId, Update, Value};
+use wavefront_workload::{Draw, Oracle, Schedule, Shape, Size, mesh};
+
+struct Pair {
+    graph: Arc<Graph>,
+    oracle: Oracle,
+    engine: Engine,
+}
+
+impl Pair {
+    fn new(spec: &GraphSpec) -> Self {
+        let graph = Arc::new(Graph::new(spec, &Kinds::standard()).unwrap());
+        let engine = Engine::new(graph.clone(), &graph.ids().collect::<Vec<_>>(), &mut |_| None).unwrap();
+        Self { oracle: Oracle::new(graph.clone()), engine, graph }
+    }
+
+    /// Gives how many signals changed.
+    fn step(&mut self, case: &str, wave: u64, time_ms: u64, updates: &[Update]) -> usize {
+        for update in updates {
+            let slot = self.engine.slot(update.source).unwrap();
+            self.engine.write(slot, update.key, update.value.clone(), update.at_ms);
+        }
+        let mut changed = Vec::new();
+        self.engine.run(wave, time_ms, &AtomicU32::new(0), &mut |id, _| changed.push(id));
+        changed.sort();
+        let expected = self.oracle.step(wave, time_ms, updates).to_vec();
+        for id in self.graph.ids() {
+            let (name, kind) = (self.graph.name(id), self.graph.kind(id));
+            assert_eq!(self.engine.value(id), Some(self.oracle.value(id)), "{case}, wave {wave}: {kind} {name}");
+        }
+        assert_eq!(changed, expected, "{case}, wave {wave}");
+        changed.len()
+    }
+}
+
+#[test]
+fn they_agree_on_every_shape_under_its_own_traffic() {
+    for shape in Shape::ALL {
+        let workload = shape.generate(Size { scale: 0.05, ..Size::default() });
+        let mut pair = Pair::new(&workload.graph);
+        let schedule = Schedule::new(&workload.day, &pair.graph).unwrap();
+        for wave in 1..50 {
+            let updates: Vec<_> =
+                schedule.streams.iter().flat_map(|stream| stream.updates(wave, &pair.graph)).collect();
+            assert!(pair.step(shape.name(), wave, wave * 400, &updates) > 0);
+        }
+        assert!(pair.graph.ids().all(|id| !pair.oracle.value(id).is_error()), "{shape:?}");
+    }
+}
+
+#[test]
+fn they_agree_on_overflows_dates_floats_and_quarantines() {
+    let (mut errors, mut floats) = (0, 0);
+    for seed in 0..300 {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let sources = random.random_range(1..6);
+        let mut spec = mesh(sources, random.random_range(1..40), Size { seed, ..Size::default() }).graph;
+        if seed % 4 == 0 {
+            spec.sources[0].value_type = "float".into();
+            for digest in spec.reactors.iter_mut().filter(|reactor| reactor.kind == "digest") {
+                (digest.kind, digest.params) = ("max".into(), serde_json::Value::Null);
+            }
+        }
+        let (mut pair, mut time_ms) = (Pair::new(&spec), 5000);
+        for wave in 1..60 {
+            time_ms += random.random_range(0..200);
+            let count = random.random_range(0..5);
+            let updates: Vec<_> = (0..count).map(|_| wild_update(&pair.graph, time_ms, &mut random)).collect();
+            if random.random_bool(0.01) {
+                let reactor = SignalId(random.random_range(sources..pair.graph.len()) as u32);
+                pair.engine.quarantine(reactor, "stuck");
+                pair.oracle.quarantine(reactor, "stuck");
+            }
+            pair.step(&format!("seed {seed}"), wave, time_ms, &updates);
+        }
+        errors += pair.graph.ids().filter(|&id| pair.oracle.value(id).is_error()).count();
+        floats += pair.graph.ids().filter(|&id| matches!(pair.oracle.value(id), Value::Float(_))).count();
+    }
+    assert!(errors > 100 && floats > 100, "{errors} errors and {floats} floats");
+}
+
+fn wild_update(graph: &Graph, time_ms: u64, random: &mut impl Rng) -> Update {
+    let value = match random.random_range(0..30) {
+        0 => i64::MAX,
+        1 => i64::MIN,
+        2 => random.random(),
+        _ => random.random_range(-500..500),
+    };
+    let source = SignalId(random.random_range(0..graph.source_count() as u32));
+    let key = [0, 1, 2, 15, 16, u64::MAX][random.random_range(0..6)];
+    let at_ms = random.random_bool(0.3).then(|| time_ms - 1500 + random.random_range(0..3000));
+    Update { at_ms, ..Draw { source, key, value }.to_update(graph) }
+}
+
+#[test]
+fn a_bill_holds_updates_while_its_price_is_an_error() {
+    let spec = r#"{"sources": [{"name": "price", "merge": "sum"}, {"name": "meter"}],
+                   "reactors": [{"name": "bill", "kind": "bill", "inputs": ["price", "meter"]}]}"#;
+    let mut oracle = Pair::new(&GraphSpec::from_json(spec).unwrap()).oracle;
+    let mut bill_after = |wave, price, meter| {
+        let update = |source, value| Update { source: SignalId(source), key: 0, value: Value::Int(value), at_ms: None };
+        oracle.step(wave, wave, &[update(0, price), update(1, meter)]);
+        oracle.value(SignalId(2)).clone()
+    };
+    assert_eq!(bill_after(1, 2, 10), Value::Int(20));
+    assert!(bill_after(2, i64::MAX, 5).is_error());
+    assert_eq!(bill_after(3, 1 - i64::MAX, 1), Value::Int(20 + 6 * 3));
+}
