@@ -1,0 +1,45 @@
+# Placement
+
+## The problem
+The leader seats each cell on two nodes in different zones, repairs that when nodes go, and hands work to nodes that
+come. It does so between waves, so it has to be quick, and any leader must be able to carry on from the seats alone.
+
+## The choice
+One pure function from the cells, the live nodes and the present seats to the next seats.
+
+- **Load** is a cell's cost per wave, plus 20 µs for the hand-off to its thread and 5 µs a link. The leader starts with
+  some load of its own. On a large cluster that keeps the leader free and gives each hub a node to itself.
+- **Empty lanes** are filled heaviest cell first: another zone, then no more than 400 reactors, then the least load,
+  then the nearest to the leader. Keeping a node in one lane, and beside a cell upstream, are preferences worth less
+  than one cell.
+- **A move** is a seat beyond the lanes. When it has caught up it takes the lane of a draining node, or else of one in
+  a shared zone, or else of the busier one. So no record of moves is kept, and a failure in the middle needs no undoing.
+- **Rebalancing** moves a cell only if the taker ends up 15% and 50 µs below where the giver was, or had nothing to do.
+  Each move lowers the sum of squared loads, so moves end. At most 2 + nodes / 12 are under way.
+
+For Halvard on 150 nodes a call with nothing to do takes 16 µs, and the first call 0.9 ms. For 100 times that on 1,000
+nodes they take 0.13 ms and 46 ms.
+
+## Options tried
+Halvard with two runners. [Cutting the graph](cutting-the-graph.md) explains the columns; "wave" is a model.
+
+| option | result | as chosen |
+|---|---|---|
+| ignore the distance to the leader (150 nodes) | wave 163 ms | 150 ms |
+| links add no load (150 nodes) | hubs share nodes: 250 links on the busiest, wave 168 ms | 149 links |
+| lanes worth half a cell, and the leader an eighth of a node (9 nodes) | busiest node 1.21 times the mean | 1.03 |
+| the least loaded node, whatever its zone's share (5 nodes, 3 zones) | busiest node 1.20 times the mean | 1.02 |
+
+In the last row the two nodes left for the last cell shared a zone. Now a zone that holds half of the least loaded nodes
+gets a seat first.
+
+## What the property test found
+- With three runners in two zones, a move meant to relieve one node ended by dropping a seat on an idler one, for the
+  zones' sake, and was then made again for ever. A move now starts only if the seat that it will replace is the busy one.
+- A draining node's live seat was dropped when its successor had caught up but its twin had not, which left one live
+  runner where there had been two. The handover now waits for both.
+
+## Limits
+- Zones come before load. If one zone has a single node and the other has all the rest, that node runs every cell.
+- Only distances to the leader are known, so the hub is not chosen for its distance to the other nodes.
+- Cells move one at a time and never swap, so a node can stay about one cell plus 15% above the lightest.
