@@ -16,7 +16,7 @@ Build the levels (*stages*) directly, and only then form cells.
    more than 6 stages (up to 24 for costly reactors), it is raised.
 3. A reactor that reads only sources moves to the group that needs it, if that group gets those sources anyway.
 4. Each stage's groups are packed into cells of even cost, by the neighbours that they share. A thin stage stays whole.
-   If cells average more than 8 links, the packing is done again with fewer cells.
+   If cells average more than 8 links, or sources more than 3 cells, the packing is done again with fewer cells.
 
 Halvard comes out as substations, a hub (regions, shortfalls, the price), tariffs and bills, and a last thin cell.
 
@@ -55,6 +55,7 @@ Each row changes one thing. Halvard on 150 nodes with two runners, unless it say
 | 72 cells | 396 links and 144 nodes, but only 72 nodes with one runner | 466 links |
 | 181 cells | 830 links, 273 on the hub | 466, 149 |
 | no bound on links (mesh of 6,000) | 149 nodes, 6,038 links, 72 on the median node, wave 135 ms | 34 nodes, 340 links |
+| no bound on copies (8 reactors on the same 50,000 sources, 16 nodes) | each source goes to 8 cells | 3 |
 | no bound on stages (deep mesh) | 15 levels, wave 269 ms | 5 levels, 113 ms |
 
 ## What it does not do

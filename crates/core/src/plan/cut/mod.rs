@@ -17,8 +17,6 @@ use wavefront_graph::{Graph, SignalId};
 
 /// What a cell pays in a wave to take in one source's updates.
 const RECEIVE_NS: u64 = 8;
-/// Links of the average cell, in and out. Two runners double them.
-const MEAN_LINKS_MAX: usize = 8;
 
 /// Which cell holds each signal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,8 +56,8 @@ pub fn cut(graph: &Graph, nodes: usize) -> Cut {
     let mut wanted = budget.cells;
     let packing = loop {
         let packing = pack::pack(&topology, &staging, &budget, wanted);
-        // In a mesh every cell reads nearly every other, so only fewer cells give fewer links.
-        if wanted <= budget.cells_min || 2 * packing.links <= MEAN_LINKS_MAX * packing.cells as usize {
+        // Where every cell reads nearly everything, as in a mesh, only fewer cells make for less traffic.
+        if wanted <= budget.cells_min || packing.is_quiet(&topology) {
             break packing;
         }
         wanted = (wanted * 2 / 3).max(budget.cells_min);

@@ -14,13 +14,33 @@ use xxhash_rust::xxh3::xxh3_64;
 const THIN_PART: u64 = 8;
 /// What so many groups share says nothing about which of them belong together.
 const TIE_GROUPS_MAX: usize = 1024;
+/// Links of the average cell, in and out. Two runners double them.
+const MEAN_LINKS_MAX: u64 = 8;
+/// Cells that the average source's updates are sent to.
+const MEAN_COPIES_MAX: u64 = 3;
+/// Sources that any cell may read beyond that, so that a few which everything reads do not prevent all spreading.
+const FREE_SOURCES: u64 = 32;
 
 pub(super) struct Packing {
     /// By reactor.
     pub cell_of: Vec<CellId>,
     pub cells: u32,
-    /// Pairs of cells with an edge between them.
-    pub links: usize,
+}
+
+impl Packing {
+    /// Whether the links between cells and the copies of sources' updates are both few enough.
+    pub fn is_quiet(&self, topology: &Topology) -> bool {
+        let members = Lists::from_rows(self.cell_of.iter().map(|&cell| [cell])).transposed(self.cells as usize);
+        let inputs = |cell| members[cell].iter().flat_map(|&member| &topology.inputs[member]);
+        let upstream = |cell| inputs(cell).map(|&input| self.cell_of[input as usize]).filter(move |&from| from != cell);
+        let links = Lists::from_rows((0..self.cells).map(upstream)).items().len() as u64;
+
+        let bundles = |cell| members[cell].iter().flat_map(|&member| &topology.bundles[member]).copied();
+        let received = Lists::from_rows((0..self.cells).map(bundles));
+        let copies: u64 = received.items().iter().map(|&bundle| topology.bundle_sources[bundle as usize]).sum();
+        let (cells, sources) = (u64::from(self.cells), topology.bundle_sources.iter().sum::<u64>());
+        2 * links <= MEAN_LINKS_MAX * cells && copies <= MEAN_COPIES_MAX * sources + FREE_SOURCES * cells
+    }
 }
 
 /// Packs all stages into about `wanted` cells, numbered stage by stage.
@@ -40,12 +60,7 @@ pub(super) fn pack(topology: &Topology, staging: &Staging, budget: &Budget, want
             cells += 1;
         }
     }
-    let members = Lists::from_rows(cell_of.iter().map(|&cell| [cell])).transposed(cells as usize);
-    let cells_read = |cell| members[cell].iter().flat_map(|&member| &topology.inputs[member]);
-    let upstream = |cell| cells_read(cell).map(|&input| cell_of[input as usize]).filter(move |&other| other != cell);
-    let upstream = Lists::from_rows((0..cells).map(upstream));
-    let links = (0..cells).map(|cell| upstream[cell].len()).sum();
-    Packing { cell_of, cells, links }
+    Packing { cell_of, cells }
 }
 
 fn cell_count(stage: Size, limit: Size, budget: &Budget, wanted: u64) -> u64 {

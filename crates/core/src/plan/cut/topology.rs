@@ -72,6 +72,11 @@ impl Lists {
         self.starts.len() as u32 - 1
     }
 
+    /// All sets, one after another.
+    pub fn items(&self) -> &[u32] {
+        &self.items
+    }
+
     /// For each number below `bound`, the sets that hold it.
     pub fn transposed(&self, bound: usize) -> Self {
         let mut starts = vec![0; bound + 1];
