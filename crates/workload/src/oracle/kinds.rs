@@ -63,12 +63,23 @@ impl Model {
         matches!(self, Self::Window { .. })
     }
 
+    /// A source's overflow does not spoil its updates, so it does not reach a reactor that needs only those.
+    fn first_error<'a>(&self, graph: &Graph, inputs: &[SignalId], signals: &'a Signals) -> Option<&'a Value> {
+        let values_needed = match self {
+            Self::Total(_) | Self::Window { .. } => 0,
+            Self::Bill { .. } => 1,
+            _ => inputs.len(),
+        };
+        let exposed = inputs.iter().enumerate().filter(|&(place, &id)| place < values_needed || !graph.is_source(id));
+        exposed.map(|(_, id)| &signals.values[id.index()]).find(|value| value.is_error())
+    }
+
     /// The first input that is an error shows in place of the result, though accumulators go on beneath it.
     pub fn evaluate(&mut self, graph: &Graph, id: SignalId, signals: &Signals, now_ms: u64) -> Value {
         let inputs = graph.inputs(id);
         let values = inputs.iter().map(|input| &signals.values[input.index()]);
-        let error = if signals.error_count == 0 { None } else { values.clone().find(|value| value.is_error()) };
-        let numbers = values.clone().map(number);
+        let error = if signals.error_count == 0 { None } else { self.first_error(graph, inputs, signals) };
+        let numbers = values.map(number);
         let first = || &signals.values[inputs[0].index()];
         let update_count = || inputs.iter().map(|input| signals.counts[input.index()]).sum::<u64>();
         let update_sum = |inputs: &[SignalId]| inputs.iter().map(|input| signals.sums[input.index()]).sum::<i128>();
