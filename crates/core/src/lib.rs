@@ -1,1 +1,52 @@
 //! A Wavefront node as a state machine without I/O.
+//!
+//! Start at [`Node`]. One update takes this path: `gateway` sends its batch to the `leader`, which numbers a wave,
+//! saves it in the `log` of every node and deals it out to the `cells`; `sinks` put their frames together.
+
+mod api;
+mod bugs;
+mod cells;
+mod checkpoint;
+mod context;
+mod follower;
+mod founding;
+mod gateway;
+mod job;
+mod leader;
+mod log;
+mod node;
+pub mod plan;
+mod post;
+mod program;
+mod sinks;
+mod status;
+mod succession;
+mod view;
+mod wire;
+
+pub use api::*;
+#[cfg(feature = "planted-bugs")]
+pub use bugs::Bug;
+pub use job::{Done, Job, JobId, Progress};
+pub use log::store::Stored;
+pub use node::Node;
+pub use program::batch::{BATCH_UPDATES_MAX, Batch, WRITER_NAME_BYTES_MAX};
+pub use program::{Genesis, Program};
+pub use wire::describe_packet;
+
+use bugs::planted;
+
+fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    encode_onto(value, Vec::with_capacity(256))
+}
+
+fn encode_onto(value: &impl serde::Serialize, mut bytes: Vec<u8>) -> Vec<u8> {
+    postcard::to_io(value, &mut bytes).expect("the core's types always serialise");
+    bytes
+}
+
+#[cfg(test)]
+fn seeded_cases() -> proptest::test_runner::Config {
+    use proptest::test_runner::{Config, RngSeed};
+    Config { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() }
+}

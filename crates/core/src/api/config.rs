@@ -70,7 +70,7 @@ impl Default for Settings {
             history_memory_bytes: 16 << 20,
             segment_bytes: 16 << 20,
             evict_after_s: 120,
-            reactor_timeout_ms: 5_000,
+            reactor_timeout_ms: 3_000,
             #[cfg(feature = "planted-bugs")]
             bug: None,
         }

@@ -32,28 +32,49 @@ impl NodeId {
 
 pub enum Input {
     /// The bytes of one [`Output::Send`], whole. Packets may be lost, repeated or reordered.
-    Packet { from: NodeId, bytes: Bytes },
+    Packet {
+        from: NodeId,
+        bytes: Bytes,
+    },
     /// A connection with this peer closed or was refused. Only a hint: it spares a time-out.
     PeerLost(NodeId),
     /// The end of the one outstanding [`DiskOp::Append`].
     Appended(Result<(), String>),
     /// The end of a [`DiskOp::Read`]: the bytes of each range, or no bytes for one that could not be read.
-    Read { token: u64, chunks: Vec<Bytes> },
+    Read {
+        token: u64,
+        chunks: Vec<Bytes>,
+    },
     Done(Done),
     /// A reactor passed `reactor_timeout_ms` or tried to abort the process. Its job must never be reported done.
-    Stuck { job: JobId, reactor: SignalId, wave: Wave, cause: String },
-    Request { id: RequestId, request: Request },
+    Stuck {
+        job: JobId,
+        reactor: SignalId,
+        wave: Wave,
+        cause: String,
+    },
+    Request {
+        id: RequestId,
+        request: Request,
+    },
     /// The client of a request is gone, or reads too slowly. It gets no more replies.
     Cancel(RequestId),
 }
 
 pub enum Output {
     /// Never addressed to the node itself. A driver may drop packets for a peer that does not keep up.
-    Send { to: NodeId, address: Arc<str>, bytes: Bytes },
+    Send {
+        to: NodeId,
+        address: Arc<str>,
+        bytes: Bytes,
+    },
     Disk(DiskOp),
     /// To be run off the node's thread. Jobs are independent of each other.
     Work(Job),
-    Reply { id: RequestId, reply: Reply },
+    Reply {
+        id: RequestId,
+        reply: Reply,
+    },
     /// The graph now in force, with which the driver resolves names and encodes batches.
     Program(Arc<Program>),
     Event(Event),
@@ -65,10 +86,19 @@ pub enum Output {
 #[derive(Debug)]
 pub enum DiskOp {
     /// Write at the segment's end, creating it if `offset` is 0, and sync. One is outstanding at a time.
-    Append { segment: u64, offset: u64, bytes: Bytes },
-    Read { token: u64, ranges: Vec<DiskRange> },
+    Append {
+        segment: u64,
+        offset: u64,
+        bytes: Bytes,
+    },
+    Read {
+        token: u64,
+        ranges: Vec<DiskRange>,
+    },
     /// Has no completion.
-    Delete { segment: u64 },
+    Delete {
+        segment: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -32,16 +32,26 @@ pub enum Start {
     Snapshot,
     After(Wave),
     /// After the position that this named sink committed, or after `at_least` if that is later. With neither, a snapshot.
-    Named { sink: String, at_least: Option<Wave> },
+    Named {
+        sink: String,
+        at_least: Option<Wave>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     /// Raises a named sink's position. The cluster keeps the history after it, within the disk budget.
-    CommitSink { sink: String, wave: Wave },
-    DropSink { sink: String },
+    CommitSink {
+        sink: String,
+        wave: Wave,
+    },
+    DropSink {
+        sink: String,
+    },
     /// Moves all work off the node of this name and takes it out of the roster. It then halts.
-    Drain { node: String },
+    Drain {
+        node: String,
+    },
     /// The operator's word that this node's disk holds all that the node ever synced. Acts on this node alone.
     Vouch,
 }

@@ -1,0 +1,140 @@
+//! One cell's reactors: a wave's share and frames go in, and a record of what changed comes out.
+
+use super::record::Record;
+use crate::job::Progress;
+use crate::plan::CellId;
+use crate::program::{batch, codec};
+use crate::wire::Slice;
+use crate::{Program, Wave};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use wavefront_graph::{Engine, SignalId, SignalState, Slot, Value};
+
+const WORK_NS_PER_BYTE: u64 = 6;
+
+pub struct Cell {
+    program: Arc<Program>,
+    engine: Engine,
+    /// For each route that ends here, the slots of its sources.
+    routes: FxHashMap<u64, Box<[Slot]>>,
+    /// For each reactor that other cells read, their parts of a record.
+    exports: FxHashMap<SignalId, Box<[usize]>>,
+    /// One for each cell downstream, then all changed reactors, then all changed sources.
+    parts: Vec<Vec<u8>>,
+}
+
+pub fn pack(states: &[(SignalId, SignalState)]) -> Bytes {
+    crate::encode(&states).into()
+}
+
+pub fn unpack(state: &[u8]) -> Result<Vec<(SignalId, SignalState)>, String> {
+    postcard::from_bytes(state).map_err(|error| format!("a cell's saved state is unreadable: {error}"))
+}
+
+impl Cell {
+    pub fn restore(program: &Arc<Program>, id: CellId, state: &[u8]) -> Result<Self, String> {
+        let (part, mut states) = (&program.cells[id as usize], FxHashMap::from_iter(unpack(state)?));
+        let engine = Engine::new(program.graph().clone(), &part.owned, &mut |signal| states.remove(&signal));
+        let engine = engine.map_err(|error| error.to_string())?;
+        let slots = |route: u32| {
+            let sources = program.routes[route as usize].sources.iter();
+            sources.map(|&source| engine.slot(source).expect("a cell holds the sources routed to it")).collect()
+        };
+        let routes = part.routes.iter().map(|&route| (route.into(), slots(route))).collect();
+        let readers = |reactor| -> Box<[usize]> {
+            program.cells_reached(reactor).iter().filter_map(|cell| part.downstream.binary_search(cell).ok()).collect()
+        };
+        let reactors = part.owned.iter().filter(|&&signal| !program.graph().is_source(signal));
+        let exports =
+            reactors.map(|&reactor| (reactor, readers(reactor))).filter(|(_, parts)| !parts.is_empty()).collect();
+        Ok(Self { program: program.clone(), engine, routes, exports, parts: vec![vec![]; part.downstream.len() + 2] })
+    }
+
+    pub fn value(&self, signal: SignalId) -> Option<&Value> {
+        self.engine.value(signal)
+    }
+
+    /// Runs one wave. `frames` has one from each cell upstream.
+    pub fn step(
+        &mut self,
+        wave: Wave,
+        share: &Slice,
+        frames: &[Bytes],
+        progress: &Progress,
+        work_ns: &mut u64,
+    ) -> Record {
+        self.take_share(&share.bytes);
+        for (signal, value) in frames.iter().flat_map(|frame| codec::changes(frame)) {
+            let slot = self.engine.slot(signal).expect("a frame holds only what its cell reads");
+            self.engine.import(slot, value);
+        }
+        *work_ns += WORK_NS_PER_BYTE * frames.iter().chain([&share.bytes]).map(Bytes::len).sum::<usize>() as u64;
+
+        let (graph, exports) = (self.program.graph(), &self.exports);
+        let [downstream @ .., reactors, sources] = &mut self.parts[..] else { unreachable!("there are two at least") };
+        progress.wave.store(wave, Relaxed);
+        self.engine.run(wave, share.time_ms, &progress.reactor, &mut |signal, value| {
+            if graph.is_source(signal) {
+                return codec::put_change(sources, signal, value);
+            }
+            *work_ns += graph.cost_hint_ns(signal);
+            codec::put_change(reactors, signal, value);
+            for &part in exports.get(&signal).into_iter().flatten() {
+                codec::put_change(&mut downstream[part], signal, value);
+            }
+        });
+        Record::of_parts(share.time_ms, &mut self.parts)
+    }
+
+    fn take_share(&mut self, share: &[u8]) {
+        for run in batch::runs(share) {
+            let Some(slots) = self.routes.get(&run.route) else {
+                let (reactor, cause) = super::shares::read_quarantine(run.updates);
+                self.engine.quarantine(reactor, cause);
+                continue;
+            };
+            for update in batch::updates(run.updates) {
+                self.engine.write(slots[update.place], update.key, update.value, update.at_ms);
+            }
+        }
+    }
+}
+
+/// A job: some waves in a row for one cell.
+pub struct Run {
+    pub cell: Body,
+    pub first: Wave,
+    /// For each wave, the share and the frames.
+    pub waves: Vec<(Slice, Vec<Bytes>)>,
+}
+
+pub enum Body {
+    Saved { program: Arc<Program>, id: CellId, state: Bytes },
+    Live(Box<Cell>),
+}
+
+pub struct Ran {
+    pub cell: Box<Cell>,
+    pub records: Vec<Record>,
+    /// The cell's state after each wave that asked for a checkpoint.
+    pub states: Vec<(Wave, Bytes)>,
+}
+
+impl Run {
+    pub fn run(self, progress: &Progress, work_ns: &mut u64) -> Result<Ran, String> {
+        let mut cell = match self.cell {
+            Body::Saved { program, id, state } => Box::new(Cell::restore(&program, id, &state)?),
+            Body::Live(cell) => cell,
+        };
+        let (mut records, mut states) = (Vec::with_capacity(self.waves.len()), vec![]);
+        for (wave, (share, frames)) in (self.first..).zip(&self.waves) {
+            records.push(cell.step(wave, share, frames, progress, work_ns));
+            if share.checkpoint {
+                states.push((wave, pack(&cell.engine.save())));
+            }
+        }
+        Ok(Ran { cell, records, states })
+    }
+}

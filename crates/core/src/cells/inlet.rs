@@ -1,0 +1,177 @@
+//! The receiving end of frames. Every runner of a producer sends the same, so the first copy of each wave is kept.
+
+use crate::context::Context;
+use crate::wire::{Flow, Message, Pull, Slice, Stream};
+use crate::{Micros, NodeId, Wave};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use wavefront_graph::SignalId;
+
+const QUEUE_BYTES_MAX: usize = 64 << 20;
+const QUEUE_WAVES_MAX: usize = 16_384;
+/// Even an idle cluster makes a wave more often than this.
+const SILENCE_US: Micros = 450_000;
+const UNANSWERED_US: Micros = 250_000;
+/// Frames that were on their way when a gap was reported do not report it again.
+const GAP_US: Micros = 100_000;
+
+pub struct Inlet {
+    pub stream: Stream,
+    signals: Option<Arc<[SignalId]>>,
+    /// The latest wave here. `None` until the values come that a snapshot starts from.
+    received: Option<Wave>,
+    queue: VecDeque<Slice>,
+    bytes: usize,
+    feeds: Vec<Feed>,
+    is_due: bool,
+}
+
+/// One runner of the producer.
+struct Feed {
+    node: NodeId,
+    state: FeedState,
+    since_us: Micros,
+    pulled_us: Micros,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum FeedState {
+    /// Pulled only if another feed fails.
+    Spare,
+    Due,
+    Pulled,
+    Flowing,
+    Gone,
+}
+
+impl Inlet {
+    pub fn new(stream: Stream, after: Option<Wave>, signals: Option<Arc<[SignalId]>>) -> Self {
+        Self { stream, signals, received: after, queue: VecDeque::new(), bytes: 0, feeds: vec![], is_due: false }
+    }
+
+    /// Follows the producer's runners: all of them, or at first only the one in `lane`.
+    pub fn aim(&mut self, nodes: &[NodeId], lane: Option<usize>) {
+        self.feeds.retain(|feed| nodes.contains(&feed.node));
+        for (seat, &node) in nodes.iter().enumerate() {
+            let state =
+                if lane.is_none_or(|lane| lane % nodes.len() == seat) { FeedState::Due } else { FeedState::Spare };
+            match self.feeds.iter_mut().find(|feed| feed.node == node) {
+                Some(feed) if feed.state == FeedState::Spare => feed.state = state,
+                Some(_) => {}
+                None => self.feeds.push(Feed { node, state, since_us: 0, pulled_us: 0 }),
+            }
+        }
+        self.is_due = true;
+    }
+
+    pub fn received(&self) -> Option<Wave> {
+        self.received
+    }
+
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The wave of the frame that [`Self::pop`] gives next.
+    pub fn front(&self) -> Option<Wave> {
+        Some(self.received? + 1 - self.queue.len() as Wave)
+    }
+
+    pub fn pop(&mut self) -> Option<Slice> {
+        self.queue.pop_front().inspect(|frame| self.bytes -= frame.bytes.len())
+    }
+
+    /// Whether no runner has the frames that are needed next.
+    pub fn is_gone(&self) -> bool {
+        !self.feeds.is_empty() && self.feeds.iter().all(|feed| feed.state == FeedState::Gone)
+    }
+
+    fn is_full(&self) -> bool {
+        self.bytes > QUEUE_BYTES_MAX || self.queue.len() > QUEUE_WAVES_MAX
+    }
+
+    pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, flow: Flow) {
+        let Some(position) = self.feeds.iter().position(|feed| feed.node == from) else {
+            return cx.send(from, Message::Stop(self.stream));
+        };
+        let state = match (flow, self.received) {
+            (Flow::Values { wave, values }, None) => {
+                self.received = Some(wave);
+                self.push(values);
+                FeedState::Flowing
+            }
+            (Flow::Values { .. }, Some(_)) => FeedState::Flowing,
+            (Flow::Gone { after }, received) if Some(after) == received => FeedState::Gone,
+            (Flow::Gone { .. }, _) => FeedState::Due,
+            (Flow::Frames { .. }, _) if self.is_full() => FeedState::Due,
+            (Flow::Frames { first, frames, more }, Some(received)) if first <= received.saturating_add(1) => {
+                let fresh = frames.into_iter().skip((received.saturating_add(1) - first) as usize);
+                self.received = Some(received + fresh.len() as Wave);
+                fresh.for_each(|frame| self.push(frame));
+                if more { FeedState::Due } else { FeedState::Flowing }
+            }
+            (Flow::Frames { .. }, _) => {
+                let feed = &self.feeds[position];
+                if feed.state == FeedState::Pulled && cx.since(feed.pulled_us) < GAP_US {
+                    return;
+                }
+                cx.debug("frames_missed", String::new());
+                FeedState::Due
+            }
+        };
+        (self.feeds[position].state, self.feeds[position].since_us) = (state, cx.mono_us());
+        self.is_due |= state == FeedState::Due;
+        if state == FeedState::Gone {
+            self.call_spares();
+        }
+    }
+
+    fn push(&mut self, frame: Slice) {
+        self.bytes += frame.bytes.len();
+        self.queue.push_back(frame);
+    }
+
+    fn call_spares(&mut self) {
+        for feed in self.feeds.iter_mut().filter(|feed| feed.state == FeedState::Spare) {
+            (feed.state, self.is_due) = (FeedState::Due, true);
+        }
+    }
+
+    /// Pulls again from feeds that have gone quiet.
+    pub fn tick(&mut self, cx: &mut Context) {
+        let mut is_starving = false;
+        for feed in &mut self.feeds {
+            match feed.state {
+                FeedState::Flowing | FeedState::Gone if cx.since(feed.since_us) > SILENCE_US => {}
+                FeedState::Pulled if cx.since(feed.since_us) > UNANSWERED_US => {
+                    if feed.node != cx.me && cx.post.detour(feed.node, cx.now.mono_us) {
+                        cx.debug("detour", String::new());
+                    }
+                }
+                _ => continue,
+            }
+            (feed.state, self.is_due, is_starving) = (FeedState::Due, true, true);
+        }
+        if is_starving {
+            self.call_spares();
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        if !self.is_due || self.is_full() {
+            return;
+        }
+        self.is_due = false;
+        for feed in self.feeds.iter_mut().filter(|feed| feed.state == FeedState::Due) {
+            (feed.state, feed.since_us, feed.pulled_us) = (FeedState::Pulled, cx.mono_us(), cx.mono_us());
+            cx.send(
+                feed.node,
+                Message::Pull(self.stream, Pull { after: self.received, signals: self.signals.clone() }),
+            );
+        }
+    }
+}

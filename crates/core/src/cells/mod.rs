@@ -1,0 +1,168 @@
+//! The runners on this node. Failover, migration, rollback and catching up are all one step: start a runner from the
+//! latest checkpoint and let it pull the waves since.
+
+pub mod cell;
+pub mod inlet;
+pub mod outlet;
+pub mod record;
+mod runner;
+pub mod shares;
+
+use crate::context::Context;
+use crate::job::JobId;
+use crate::plan::CellId;
+use crate::view::Outlook;
+use crate::wire::{Appeal, Flow, Message, Producer, Pull, RunnerReport, Stream, Stuck};
+use crate::{Micros, NodeId, Usage, Wave};
+use bytes::Bytes;
+use cell::Ran;
+use runner::Runner;
+use std::collections::{BTreeMap, VecDeque};
+
+const SEED_AGAIN_US: Micros = 500_000;
+/// Pulls can outrun the view or the seed that lets this node answer them. The consumer repeats one that is dropped.
+const PARKED_MAX: usize = 4096;
+const PARKED_US: Micros = 500_000;
+
+#[derive(Default)]
+pub struct Cells {
+    runners: BTreeMap<CellId, Runner>,
+    /// Cells whose state was asked for, and when.
+    seeding: BTreeMap<CellId, Micros>,
+    parked: VecDeque<(Micros, NodeId, Stream, Pull)>,
+}
+
+impl Cells {
+    pub fn on_outlook(&mut self, cx: &mut Context, old: Option<&Outlook>, new: &Outlook) {
+        let seated: Vec<CellId> = new.view.cells_on(cx.me).collect();
+        let is_same_term = old.is_some_and(|old| old.view.term == new.view.term);
+        self.seeding.retain(|cell, _| is_same_term && seated.contains(cell));
+        self.runners.retain(|cell, runner| {
+            let is_on_course = old.is_some_and(|old| {
+                old.view.epoch == new.view.epoch && old.view.lineage.agrees(&new.view.lineage, runner.taken)
+            });
+            if !is_on_course {
+                cx.debug("runner_rolled_back", format!("cell {cell} from wave {}", runner.taken));
+            }
+            seated.contains(cell) && (is_on_course || crate::planted!(cx, NoRollback))
+        });
+        for cell in seated {
+            match self.runners.get_mut(&cell) {
+                Some(runner) => runner.follow(cx, new),
+                None if self.seeding.contains_key(&cell) => {}
+                None => self.ask_for_seed(cx, new, cell),
+            }
+        }
+        self.unpark(cx, new);
+    }
+
+    fn ask_for_seed(&mut self, cx: &mut Context, outlook: &Outlook, cell: CellId) {
+        self.seeding.insert(cell, cx.mono_us());
+        outlook.appeal(cx, Appeal::WantSeed(cell));
+    }
+
+    pub fn on_seed(
+        &mut self,
+        cx: &mut Context,
+        outlook: &Outlook,
+        cell: CellId,
+        wave: Wave,
+        time_ms: u64,
+        state: Bytes,
+    ) {
+        if self.seeding.remove(&cell).is_some() {
+            cx.debug("runner_started", format!("cell {cell} from wave {wave}"));
+            self.runners.insert(cell, Runner::new(cx, outlook, cell, wave, time_ms, state));
+            self.unpark(cx, outlook);
+        }
+    }
+
+    pub fn on_pull(&mut self, cx: &mut Context, outlook: Option<&Outlook>, from: NodeId, stream: Stream, pull: Pull) {
+        if self.parked.len() < PARKED_MAX {
+            self.offer(cx, outlook, (cx.mono_us(), from, stream, pull));
+        }
+    }
+
+    fn offer(&mut self, cx: &mut Context, outlook: Option<&Outlook>, pull: (Micros, NodeId, Stream, Pull)) {
+        let (_, from, stream, _) = pull;
+        match (outlook.filter(|outlook| outlook.view.term == stream.term), self.producer(stream)) {
+            (Some(outlook), Some(runner)) => runner.on_pull(cx, outlook, from, stream, pull.3),
+            _ => self.parked.push_back(pull),
+        }
+    }
+
+    fn unpark(&mut self, cx: &mut Context, outlook: &Outlook) {
+        std::mem::take(&mut self.parked).into_iter().for_each(|pull| self.offer(cx, Some(outlook), pull));
+    }
+
+    fn producer(&mut self, stream: Stream) -> Option<&mut Runner> {
+        let Producer::Cell(cell) = stream.producer else { return None };
+        self.runners.get_mut(&cell)
+    }
+
+    pub fn on_stop(&mut self, from: NodeId, stopped: Stream) {
+        if let Some(runner) = self.producer(stopped) {
+            runner.outlet.retain_pullers(|node, stream| (node, stream) != (from, stopped));
+        }
+    }
+
+    pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, cell: CellId, stream: Stream, flow: Flow) {
+        match self.runners.get_mut(&cell) {
+            Some(runner) => runner.on_flow(cx, from, stream, flow),
+            // A stop could overtake the new runner's pull.
+            None if self.seeding.contains_key(&cell) => {}
+            None => cx.send(from, Message::Stop(stream)),
+        }
+    }
+
+    pub fn on_ran(
+        &mut self,
+        cx: &mut Context,
+        outlook: &Outlook,
+        job: JobId,
+        ran: Result<Ran, String>,
+        took_us: Micros,
+    ) {
+        if let Some(runner) = self.runners.values_mut().find(|runner| runner.has_job(job)) {
+            runner.on_ran(cx, outlook, ran, took_us);
+        }
+    }
+
+    pub fn on_stuck(&mut self, cx: &mut Context, job: JobId, stuck: Stuck) {
+        if let Some(runner) = self.runners.values_mut().find(|runner| runner.has_job(job)) {
+            runner.stop(cx, Some(stuck));
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, outlook: &Outlook) {
+        self.parked.retain(|(since_us, ..)| cx.since(*since_us) < PARKED_US);
+        let late = self.seeding.iter().filter(|(_, asked_us)| cx.since(**asked_us) > SEED_AGAIN_US);
+        let mut unseeded: Vec<CellId> = late.map(|(&cell, _)| cell).collect();
+        let history_bytes = cx.settings.history_memory_bytes / self.runners.len().max(1);
+        self.runners.retain(|&cell, runner| {
+            let reason = runner.reason_to_restart(cx, outlook);
+            match reason {
+                Some(reason) => cx.debug(reason, format!("cell {cell} at wave {}", runner.taken)),
+                None => runner.tick(cx, outlook.marks.checkpoint, history_bytes),
+            }
+            unseeded.extend(reason.and(Some(cell)));
+            reason.is_none()
+        });
+        unseeded.into_iter().for_each(|cell| self.ask_for_seed(cx, outlook, cell));
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) {
+        self.runners.values_mut().for_each(|runner| runner.flush(cx, outlook));
+    }
+
+    pub fn reports(&self, cx: &Context) -> Vec<RunnerReport> {
+        self.runners.values().map(|runner| runner.report(cx)).collect()
+    }
+
+    pub fn add_usage(&self, usage: &mut Usage) {
+        for runner in self.runners.values() {
+            usage.history_bytes += runner.outlet.bytes();
+            usage.queued_bytes += runner.queued_bytes();
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The sending end of frames: recent records, and who has pulled them.
+
+use super::record::Record;
+use crate::context::Context;
+use crate::program::codec;
+use crate::wire::{Consumer, Flow, Message, Slice, Stream};
+use crate::{NodeId, Program, Wave};
+use fixedbitset::FixedBitSet;
+use std::collections::{BTreeMap, VecDeque};
+use wavefront_graph::SignalId;
+
+/// A consumer that is further behind than this must ask for the rest.
+const BURST_BYTES_MAX: usize = 4 << 20;
+const BURST_WAVES_MAX: usize = 2048;
+
+pub struct Outlet {
+    /// The wave before the first record.
+    floor: Wave,
+    records: VecDeque<Record>,
+    bytes: usize,
+    pullers: BTreeMap<(NodeId, Consumer), Puller>,
+    is_dirty: bool,
+}
+
+struct Puller {
+    stream: Stream,
+    want: Want,
+    sent: Wave,
+}
+
+/// What of each record a consumer gets.
+pub enum Want {
+    Part(usize),
+    Signals { set: FixedBitSet, has_sources: bool },
+}
+
+impl Want {
+    pub fn signals(program: &Program, signals: &[SignalId]) -> Self {
+        let has_sources = signals.first().is_some_and(|&first| program.graph().is_source(first));
+        Self::Signals { set: signals.iter().map(|signal| signal.index()).collect(), has_sources }
+    }
+
+    pub fn cut(&self, record: &Record) -> Slice {
+        record.slice(match self {
+            Self::Part(index) => record.part(*index),
+            Self::Signals { set, has_sources } => {
+                let mut bytes = vec![];
+                let wanted =
+                    codec::changes(record.changes(*has_sources)).filter(|(signal, _)| set.contains(signal.index()));
+                wanted.for_each(|(signal, value)| codec::put_change(&mut bytes, signal, &value));
+                bytes.into()
+            }
+        })
+    }
+}
+
+impl Outlet {
+    pub fn new(floor: Wave) -> Self {
+        Self { floor, records: VecDeque::new(), bytes: 0, pullers: BTreeMap::new(), is_dirty: false }
+    }
+
+    /// Drops all records, for new ones after `floor`. Pullers keep their places.
+    pub fn restart(&mut self, floor: Wave) {
+        (self.floor, self.records, self.bytes) = (floor, VecDeque::new(), 0);
+    }
+
+    pub fn last(&self) -> Wave {
+        self.floor + self.records.len() as Wave
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn push(&mut self, record: Record) {
+        self.bytes += record.weight();
+        self.records.push_back(record);
+        self.is_dirty = true;
+    }
+
+    /// Drops the oldest records, up to `wave` at most, until those left fit in `bytes` and are newer than `time_ms`.
+    pub fn trim(&mut self, wave: Wave, bytes: usize, time_ms: u64) {
+        while self.floor < wave {
+            let Some(record) = self.records.pop_front_if(|record| self.bytes > bytes || record.time_ms < time_ms)
+            else {
+                break;
+            };
+            (self.floor, self.bytes) = (self.floor + 1, self.bytes - record.weight());
+        }
+    }
+
+    /// Always answers, so that the consumer knows that the link works.
+    pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, want: Want, after: Wave) {
+        self.pullers.insert((from, stream.consumer), Puller { stream, want, sent: after });
+        self.is_dirty = true;
+        if after >= self.last() {
+            cx.send(
+                from,
+                Message::Flow(stream, Flow::Frames { first: after.saturating_add(1), frames: vec![], more: false }),
+            );
+        }
+    }
+
+    pub fn retain_pullers(&mut self, keep: impl Fn(NodeId, Stream) -> bool) {
+        self.pullers.retain(|&(node, _), puller| keep(node, puller.stream));
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        if !std::mem::take(&mut self.is_dirty) {
+            return;
+        }
+        let last = self.last();
+        self.pullers.retain(|&(node, _), Puller { stream, want, sent }| {
+            if *sent >= last {
+                return true;
+            }
+            let Some(skipped) = sent.checked_sub(self.floor) else {
+                cx.send(node, Message::Flow(*stream, Flow::Gone { after: *sent }));
+                return false;
+            };
+            let (first, mut frames, mut bytes) = (*sent + 1, vec![], 0);
+            for record in self.records.range(skipped as usize..).take(BURST_WAVES_MAX) {
+                let frame = want.cut(record);
+                // A filter reads the whole record, however little of it is wanted.
+                bytes += if matches!(want, Want::Part(_)) { frame.bytes.len() } else { record.bytes.len() };
+                frames.push(frame);
+                if bytes > BURST_BYTES_MAX {
+                    break;
+                }
+            }
+            *sent += frames.len() as Wave;
+            let more = *sent < last;
+            cx.send(node, Message::Flow(*stream, Flow::Frames { first, frames, more }));
+            !more
+        });
+    }
+}

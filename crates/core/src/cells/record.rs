@@ -1,0 +1,46 @@
+//! What a producer made in one wave, in one buffer with a part for each consumer.
+
+use crate::wire::Slice;
+use bytes::Bytes;
+
+pub struct Record {
+    pub time_ms: u64,
+    pub checkpoint: bool,
+    pub bytes: Bytes,
+    /// Where each part ends. Empty if all parts are.
+    pub ends: Box<[u32]>,
+}
+
+impl Record {
+    /// Leaves the parts empty, for the next wave.
+    pub fn of_parts(time_ms: u64, parts: &mut [Vec<u8>]) -> Self {
+        let mut bytes = Vec::with_capacity(parts.iter().map(Vec::len).sum());
+        let mut append = |part: &mut Vec<u8>| {
+            bytes.append(part);
+            bytes.len() as u32
+        };
+        let ends =
+            if parts.iter().all(Vec::is_empty) { [].into() } else { parts.iter_mut().map(&mut append).collect() };
+        Self { time_ms, checkpoint: false, bytes: bytes.into(), ends }
+    }
+
+    pub fn part(&self, index: usize) -> Bytes {
+        let end = |index: Option<usize>| index.and_then(|index| self.ends.get(index)).map_or(0, |&end| end as usize);
+        self.bytes.slice(end(index.checked_sub(1))..end(Some(index)))
+    }
+
+    pub fn slice(&self, bytes: Bytes) -> Slice {
+        Slice { time_ms: self.time_ms, checkpoint: self.checkpoint, bytes }
+    }
+
+    /// The changes of a cell's reactors, and of its sources if they are wanted.
+    pub fn changes(&self, with_sources: bool) -> &[u8] {
+        let end =
+            |from_last: usize| self.ends.len().checked_sub(from_last).map_or(0, |index| self.ends[index] as usize);
+        &self.bytes[end(3)..end(if with_sources { 1 } else { 2 })]
+    }
+
+    pub fn weight(&self) -> usize {
+        size_of::<Self>() + self.bytes.len() + size_of_val(&*self.ends)
+    }
+}

@@ -1,0 +1,211 @@
+//! One live copy of a cell. It starts from a checkpoint, and runs a wave once it holds a frame from every producer.
+
+use super::cell::{Body, Ran, Run};
+use super::inlet::Inlet;
+use super::outlet::{Outlet, Want};
+use crate::context::Context;
+use crate::job::{JobId, Task};
+use crate::plan::CellId;
+use crate::program::codec;
+use crate::view::Outlook;
+use crate::wire::{Appeal, Consumer, Flow, Message, Producer, Pull, RunnerReport, Slice, Stream, Stuck};
+use crate::{Micros, NodeId, Wave};
+use bytes::Bytes;
+use std::sync::Arc;
+use wavefront_graph::SignalId;
+
+/// A job's first frame waits for its last, so a backlog is run in stretches of about this length.
+const JOB_US_MAX: Micros = 4_000;
+const JOB_WAVES_MAX: usize = 512;
+const SNAPSHOTS_MAX: usize = 4096;
+/// A runner that gave up tries again after this, in case the cause was its machine.
+const STUCK_US: Micros = 10_000_000;
+
+pub struct Runner {
+    id: CellId,
+    /// The checkpoint that it started from.
+    pub base: Wave,
+    /// The last wave that was handed to a job.
+    pub taken: Wave,
+    time_ms: u64,
+    state: State,
+    /// The log's first, then one for each cell upstream.
+    inlets: Vec<Inlet>,
+    pub outlet: Outlet,
+    /// Watches that wait for the cell to come back from a job.
+    snapshots: Vec<(NodeId, Stream, Arc<[SignalId]>)>,
+    work_us: Micros,
+    turnaround_us: Micros,
+}
+
+enum State {
+    Idle(Body),
+    Busy { job: JobId, since_us: Micros, is_typical: bool },
+    Stopped { stuck: Option<Stuck>, since_us: Micros },
+}
+
+impl Runner {
+    pub fn new(cx: &Context, outlook: &Outlook, id: CellId, base: Wave, time_ms: u64, state: Bytes) -> Self {
+        let mut runner = Self {
+            id,
+            base,
+            taken: base,
+            time_ms,
+            state: State::Idle(Body::Saved { program: outlook.program.clone(), id, state }),
+            inlets: vec![],
+            outlet: Outlet::new(base),
+            snapshots: vec![],
+            work_us: 0,
+            turnaround_us: 0,
+        };
+        runner.follow(cx, outlook);
+        runner
+    }
+
+    /// Turns to the runners of this view. Frames of another term may be of waves that are no longer in the log.
+    pub fn follow(&mut self, cx: &Context, outlook: &Outlook) {
+        let (view, consumer) = (&outlook.view, Consumer::Cell(self.id));
+        if self.inlets.first().is_none_or(|inlet| inlet.stream.term != view.term) {
+            let upstream = outlook.program.cells[self.id as usize].upstream.iter().copied().map(Producer::Cell);
+            let inlet = |producer| Inlet::new(Stream { term: view.term, producer, consumer }, Some(self.taken), None);
+            self.inlets = [Producer::Log].into_iter().chain(upstream).map(inlet).collect();
+            self.snapshots.clear();
+        }
+        let lane = view.seats[self.id as usize].iter().position(|&node| node == cx.me);
+        for inlet in &mut self.inlets {
+            inlet.aim(view.producers(&inlet.stream.producer), lane.filter(|_| cx.settings.paired_lanes));
+        }
+        self.outlet.retain_pullers(|node, stream| stream.term == view.term && view.is_up(node));
+    }
+
+    pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, stream: Stream, flow: Flow) {
+        if let Ok(position) = self.inlets.binary_search_by_key(&stream.producer, |inlet| inlet.stream.producer) {
+            self.inlets[position].on_flow(cx, from, flow);
+        }
+    }
+
+    pub fn on_pull(&mut self, cx: &mut Context, outlook: &Outlook, from: NodeId, stream: Stream, pull: Pull) {
+        match (stream.consumer, pull.after, pull.signals) {
+            (Consumer::Cell(consumer), Some(after), _) => {
+                if let Ok(part) = outlook.program.cells[self.id as usize].downstream.binary_search(&consumer) {
+                    self.outlet.on_pull(cx, from, stream, Want::Part(part), after);
+                }
+            }
+            (_, Some(after), Some(signals)) => {
+                self.outlet.on_pull(cx, from, stream, Want::signals(&outlook.program, &signals), after);
+            }
+            (_, None, Some(signals)) if self.snapshots.len() < SNAPSHOTS_MAX => {
+                self.snapshots.push((from, stream, signals))
+            }
+            _ => {}
+        }
+    }
+
+    pub fn has_job(&self, id: JobId) -> bool {
+        matches!(self.state, State::Busy { job, .. } if job == id)
+    }
+
+    pub fn on_ran(&mut self, cx: &mut Context, outlook: &Outlook, ran: Result<Ran, String>, took_us: Micros) {
+        let Ran { cell, records, states } = match ran {
+            Ok(ran) => ran,
+            Err(error) => {
+                cx.warn("cell_failed", format!("cell {}: {error}", self.id));
+                return self.stop(cx, None);
+            }
+        };
+        if let State::Busy { since_us, is_typical: true, .. } = self.state {
+            let blend = |mean: Micros, total: Micros| (3 * mean + total / records.len() as Micros) / 4;
+            self.work_us = blend(self.work_us, took_us);
+            self.turnaround_us = blend(self.turnaround_us, cx.since(since_us));
+        }
+        self.state = State::Idle(Body::Live(cell));
+        self.time_ms = records.last().map_or(self.time_ms, |record| record.time_ms);
+        records.into_iter().for_each(|record| self.outlet.push(record));
+        for (wave, state) in states {
+            outlook.appeal(cx, Appeal::State { cell: self.id, wave, base: self.base, state });
+        }
+    }
+
+    pub fn stop(&mut self, cx: &Context, stuck: Option<Stuck>) {
+        self.state = State::Stopped { stuck, since_us: cx.mono_us() };
+    }
+
+    /// Why this runner should make way for a new one from the latest checkpoint, if it should.
+    pub fn reason_to_restart(&self, cx: &Context, outlook: &Outlook) -> Option<&'static str> {
+        let is_freed = |stuck: &Stuck| {
+            let is_quarantined = outlook.view.quarantines.iter().any(|quarantine| quarantine.reactor == stuck.reactor);
+            is_quarantined || outlook.marks.checkpoint >= stuck.wave
+        };
+        match &self.state {
+            State::Stopped { stuck, since_us } => {
+                (stuck.as_ref().is_some_and(is_freed) || cx.since(*since_us) > STUCK_US).then_some("runner_retried")
+            }
+            _ if self.base < outlook.view.resync => Some("runner_resynced"),
+            _ => self.inlets.iter().any(Inlet::is_gone).then_some("runner_left_behind"),
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, checkpoint: Wave, history_bytes: usize) {
+        self.inlets.iter_mut().for_each(|inlet| inlet.tick(cx));
+        self.outlet.trim(checkpoint, history_bytes, self.time_ms.saturating_sub(cx.settings.history_s * 1000));
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) {
+        if let State::Idle(Body::Live(cell)) = &self.state {
+            for (node, stream, signals) in self.snapshots.drain(..) {
+                let (wave, mut bytes) = (self.outlet.last(), vec![]);
+                let values = signals.iter().filter_map(|&signal| Some((signal, cell.value(signal)?)));
+                values.for_each(|(signal, value)| codec::put_change(&mut bytes, signal, value));
+                let values = Slice { time_ms: self.time_ms, checkpoint: false, bytes: bytes.into() };
+                cx.send(node, Message::Flow(stream, Flow::Values { wave, values }));
+                self.outlet.on_pull(cx, node, stream, Want::signals(&outlook.program, &signals), wave);
+            }
+        }
+        self.outlet.flush(cx);
+        self.dispatch(cx);
+        self.inlets.iter_mut().for_each(|inlet| inlet.flush(cx));
+    }
+
+    /// How many waves could run now. This is the whole rule against glitches.
+    fn runnable(&self, cx: &Context) -> usize {
+        let awaited = self.inlets.len() - usize::from(crate::planted!(cx, FrameNotAwaited) && self.inlets.len() > 1);
+        self.inlets[..awaited].iter().map(Inlet::len).min().unwrap_or(0)
+    }
+
+    fn dispatch(&mut self, cx: &mut Context) {
+        let State::Idle(body) = &self.state else { return };
+        let is_live = matches!(body, Body::Live(_));
+        let count = self.runnable(cx).min(JOB_WAVES_MAX).min(1 + (JOB_US_MAX / (self.work_us + 1)) as usize);
+        // Until its cost is known, a restored cell runs one wave at a time.
+        let count = if is_live && self.turnaround_us > 0 { count } else { count.min(usize::from(is_live)) };
+        if count == 0 && is_live {
+            return;
+        }
+        let Some((log, upstream)) = self.inlets.split_first_mut() else { return };
+        let mut frames = || upstream.iter_mut().filter_map(|inlet| Some(inlet.pop()?.bytes)).collect();
+        let waves: Vec<(Slice, Vec<Bytes>)> = (0..count).filter_map(|_| Some((log.pop()?, frames()))).collect();
+        let is_typical = is_live && waves.iter().all(|(share, _)| !share.checkpoint);
+        let stopped = State::Stopped { stuck: None, since_us: 0 };
+        let State::Idle(cell) = std::mem::replace(&mut self.state, stopped) else { unreachable!("it was idle above") };
+        let job = cx.work(Task::Run(Run { cell, first: self.taken + 1, waves }));
+        self.state = State::Busy { job, since_us: cx.mono_us(), is_typical };
+        self.taken += count as Wave;
+    }
+
+    pub fn report(&self, cx: &Context) -> RunnerReport {
+        let Self { id: cell, work_us, turnaround_us, .. } = *self;
+        let stuck = if let State::Stopped { stuck, .. } = &self.state { stuck.clone() } else { None };
+        RunnerReport {
+            cell,
+            wave: self.outlet.last(),
+            work_us,
+            turnaround_us,
+            backlog: self.runnable(cx) as u64,
+            stuck,
+        }
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.inlets.iter().map(Inlet::bytes).sum()
+    }
+}

@@ -1,0 +1,50 @@
+//! All of a cluster's state after one wave. It is saved in chunks inside later blocks.
+
+use crate::Wave;
+use crate::log::block::{Block, Lineage};
+use crate::program::PackedProgram;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub wave: Wave,
+    pub time_ms: u64,
+    pub lineage: Lineage,
+    /// The earlier checkpoints from which history can be computed again, oldest first.
+    pub earlier: Vec<Bookmark>,
+    pub program: PackedProgram,
+    pub ledger: Bytes,
+    /// The state of each cell.
+    pub cells: Vec<Bytes>,
+}
+
+/// Where in the log a checkpoint lies.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Bookmark {
+    pub wave: Wave,
+    pub time_ms: u64,
+    /// The block with its last chunk.
+    pub end: Wave,
+}
+
+impl Checkpoint {
+    /// Puts the checkpoint of `wave` together from the blocks after it.
+    pub fn find<'a>(wave: Wave, blocks: impl IntoIterator<Item = &'a Block>) -> Option<(Self, Bookmark)> {
+        let mut bytes = vec![];
+        for block in blocks {
+            let Some(chunk) = block.chunk.as_ref().filter(|chunk| chunk.checkpoint == wave) else { continue };
+            bytes.extend_from_slice(&chunk.bytes);
+            if chunk.is_last {
+                let checkpoint: Self = postcard::from_bytes(&bytes).ok()?;
+                let bookmark = Bookmark { wave, time_ms: checkpoint.time_ms, end: block.wave };
+                return Some((checkpoint, bookmark));
+            }
+        }
+        None
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.ledger.len() + self.cells.iter().map(Bytes::len).sum::<usize>()
+    }
+}

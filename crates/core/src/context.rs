@@ -1,0 +1,91 @@
+//! What every part of a node needs: who it is, what time it is, and a way to act.
+
+use crate::job::{Job, JobId, Task};
+use crate::log::roster::Incarnation;
+use crate::post::Post;
+use crate::wire::Message;
+use crate::{Config, Event, Level, Micros, NodeId, Now, Output, Profile, Reply, RequestId, Settings};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use wavefront_graph::Kinds;
+
+pub struct Context {
+    pub now: Now,
+    pub me: NodeId,
+    pub incarnation: Incarnation,
+    pub profile: Profile,
+    pub settings: Settings,
+    pub kinds: Kinds,
+    pub rng: Xoshiro256PlusPlus,
+    pub post: Post,
+    pub outputs: Vec<Output>,
+    tokens: u64,
+}
+
+impl Context {
+    pub fn new(config: &Config, kinds: Kinds, now: Now) -> Self {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed);
+        Self {
+            now,
+            me: NodeId::of(&config.profile.address),
+            incarnation: rng.random(),
+            profile: config.profile.clone(),
+            settings: config.settings.clone(),
+            kinds,
+            // An answer to an earlier run of this node must not pass for one to this run.
+            tokens: rng.random::<u64>() >> 16,
+            rng,
+            post: Post::new(config.profile.address.clone(), &config.cluster),
+            outputs: vec![],
+        }
+    }
+
+    pub fn mono_us(&self) -> Micros {
+        self.now.mono_us
+    }
+
+    pub fn since(&self, then_us: Micros) -> Micros {
+        self.now.mono_us.saturating_sub(then_us)
+    }
+
+    /// What to add to this node's steady clock to get that wall clock.
+    pub fn clock_offset_ms(&self, wall_ms: u64) -> i64 {
+        wall_ms as i64 - (self.now.mono_us / 1000) as i64
+    }
+
+    /// A number higher than the last.
+    pub fn token(&mut self) -> u64 {
+        self.tokens += 1;
+        self.tokens
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        self.post.send(to, message);
+    }
+
+    pub fn output(&mut self, output: Output) {
+        self.outputs.push(output);
+    }
+
+    pub fn reply(&mut self, id: RequestId, reply: Reply) {
+        self.outputs.push(Output::Reply { id, reply });
+    }
+
+    pub fn work(&mut self, task: Task) -> JobId {
+        let id = JobId(self.token());
+        self.outputs.push(Output::Work(Job::new(id, task)));
+        id
+    }
+
+    pub fn debug(&mut self, name: &'static str, detail: String) {
+        self.outputs.push(Output::Event(Event { name, level: Level::Debug, detail }));
+    }
+
+    pub fn info(&mut self, name: &'static str, detail: String) {
+        self.outputs.push(Output::Event(Event { name, level: Level::Info, detail }));
+    }
+
+    pub fn warn(&mut self, name: &'static str, detail: String) {
+        self.outputs.push(Output::Event(Event { name, level: Level::Warn, detail }));
+    }
+}

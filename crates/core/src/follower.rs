@@ -1,0 +1,112 @@
+//! A node's tie to the leader: what it has been told, and its reports back. The leader's own node has one too.
+
+use crate::context::Context;
+use crate::log::block::Term;
+use crate::log::store::Store;
+use crate::view::{Marks, Outlook, View};
+use crate::wire::{Appeal, Beat, Message, Report, RunnerReport};
+use crate::{Micros, NodeId, Program};
+use std::sync::Arc;
+
+/// A report rides with the next acknowledgement. It goes alone only if the disk keeps a beat waiting this long.
+const REPORT_DELAY_US: Micros = 40_000;
+const PROGRAM_AGAIN_US: Micros = 2_000_000;
+
+#[derive(Default)]
+pub struct Follower {
+    /// Whose orders came last.
+    pub leader: Option<(NodeId, Term)>,
+    pub outlook: Option<Outlook>,
+    pub program: Option<Arc<Program>>,
+    /// The newest view, which may still wait for its program.
+    view: Option<Arc<View>>,
+    program_asked_us: Option<Micros>,
+    pub marks: Marks,
+    /// When the saved wave last rose.
+    pub saved_us: Micros,
+    /// The latest beat's `sent_us`, and when it came.
+    echo: (Micros, Micros),
+    synced_attempts: Vec<u64>,
+    report_us: Option<Micros>,
+    reported_watching: bool,
+}
+
+impl Follower {
+    pub fn follow(&mut self, cx: &Context, leader: NodeId, term: Term) {
+        if self.leader.replace((leader, term)) != Some((leader, term)) {
+            (self.echo, self.synced_attempts, self.program_asked_us) = ((0, cx.mono_us()), vec![], None);
+            self.report_us = Some(cx.mono_us());
+        }
+    }
+
+    /// The outlook, if it is of the latest leader's term.
+    pub fn current(&self) -> Option<&Outlook> {
+        self.outlook.as_ref().filter(|outlook| self.leader.is_some_and(|(_, term)| term == outlook.view.term))
+    }
+
+    pub fn on_beat(&mut self, cx: &Context, term: Term, beat: Beat) {
+        if beat.marks.saved > self.marks.saved {
+            self.saved_us = cx.mono_us();
+        }
+        self.marks.raise(beat.marks);
+        // Frames of an older term must not be released by a newer term's progress.
+        if let Some(outlook) = self.outlook.as_mut().filter(|outlook| outlook.view.term == term) {
+            outlook.marks = self.marks;
+        }
+        if beat.sent_us > self.echo.0 {
+            self.echo = (beat.sent_us, cx.mono_us());
+        }
+        self.report_us.get_or_insert(cx.mono_us() + REPORT_DELAY_US);
+    }
+
+    pub fn on_view(&mut self, view: Arc<View>) {
+        if self.view.as_ref().is_none_or(|own| (own.term, own.version) < (view.term, view.version)) {
+            self.view = Some(view);
+        }
+    }
+
+    /// Gives the outlook of the newest view, if that is not yet in force and its program is here.
+    pub fn next_outlook(&mut self, cx: &mut Context) -> Option<Outlook> {
+        let view = self.view.as_ref().filter(|view| self.leader == Some((view.leader, view.term)))?;
+        if self.outlook.as_ref().is_some_and(|outlook| Arc::ptr_eq(&outlook.view, view)) {
+            return None;
+        }
+        let program = self.program.clone().filter(|program| program.epoch() == view.epoch);
+        if program.is_none() && self.program_asked_us.is_none_or(|asked_us| cx.since(asked_us) > PROGRAM_AGAIN_US) {
+            self.program_asked_us = Some(cx.mono_us());
+            cx.send(view.leader, Message::ToLeader(view.term, Appeal::WantProgram));
+        }
+        Some(Outlook { view: view.clone(), program: program?, marks: self.marks })
+    }
+
+    pub fn on_synced(&mut self, cx: &Context, attempts: impl IntoIterator<Item = (Term, u64)>) {
+        let current = self.leader.map(|(_, term)| term);
+        self.synced_attempts.extend(attempts.into_iter().filter(|&(term, _)| Some(term) == current).map(|(_, id)| id));
+        if !self.synced_attempts.is_empty() {
+            self.report_us = Some(cx.mono_us());
+        }
+    }
+
+    pub fn is_report_due(&self, cx: &Context, is_watching: bool) -> bool {
+        self.report_us.is_some_and(|due_us| due_us <= cx.mono_us()) || (is_watching && !self.reported_watching)
+    }
+
+    pub fn report(&mut self, cx: &mut Context, store: &Store, runners: Vec<RunnerReport>, is_watching: bool) {
+        (self.report_us, self.reported_watching) = (None, is_watching);
+        let Some((leader, term)) = self.leader else { return };
+        let report = Report {
+            incarnation: cx.incarnation,
+            roster: store.synced.roster,
+            view: self.view.as_ref().filter(|view| view.term == term).map_or(0, |view| view.version),
+            synced_attempts: std::mem::take(&mut self.synced_attempts),
+            echo_us: self.echo.0,
+            held_us: cx.since(self.echo.1),
+            wall_ms: cx.now.wall_ms,
+            is_watching,
+            runners: if self.current().is_some() { runners } else { vec![] },
+            gap: store.gap(cx, self.marks.history),
+            dropped_through: store.dropped_through,
+        };
+        cx.send(leader, Message::ToLeader(term, Appeal::Report(report)));
+    }
+}

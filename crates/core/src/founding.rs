@@ -1,0 +1,46 @@
+//! A new cluster begins once all its first nodes have said hello, so it is never smaller than it was meant to be.
+
+use crate::context::Context;
+use crate::log::block::Term;
+use crate::log::roster::{Member, Role, Roster, Standing};
+use crate::wire::Hello;
+use crate::{Genesis, NodeId};
+use rand::Rng;
+use std::collections::BTreeMap;
+
+pub struct Founding {
+    pub genesis: Genesis,
+    members: BTreeMap<NodeId, Member>,
+}
+
+impl Founding {
+    pub fn new(genesis: Genesis, own: Hello) -> Self {
+        let mut founding = Self { genesis, members: BTreeMap::new() };
+        founding.members.insert(NodeId::of(&own.profile.address), founder(own));
+        founding
+    }
+
+    pub fn on_hello(&mut self, hello: Hello) -> Result<(), String> {
+        let member = founder(hello);
+        if let Some(other) =
+            self.members.values().find(|other| other.profile.name == member.profile.name && other.id != member.id)
+        {
+            return Err(other.name_is_taken());
+        }
+        self.members.insert(member.id, member);
+        Ok(())
+    }
+
+    pub fn missing(&self) -> usize {
+        self.genesis.nodes.saturating_sub(self.members.len())
+    }
+
+    pub fn finish(self, cx: &mut Context) -> (Genesis, Roster) {
+        let (cluster, version) = (cx.rng.random::<u64>().max(1), (Term::default().next(cx.rng.random()), 0));
+        (self.genesis, Roster { cluster, version, members: self.members.into_values().collect() })
+    }
+}
+
+fn founder(hello: Hello) -> Member {
+    Member { standing: Standing::Voter, role: Role::Full, ..Member::newcomer(hello.profile, hello.incarnation, 0) }
+}

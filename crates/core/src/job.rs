@@ -1,0 +1,103 @@
+//! Work that is too slow for the node's own thread, or that runs users' code.
+
+use crate::cells::cell::{Ran, Run};
+use crate::checkpoint::Checkpoint;
+use crate::leader::backfill::Recode;
+use crate::leader::ledger::Ledger;
+use crate::log::piece::Piece;
+use crate::sinks::replay::{Replay, Replayed};
+use crate::{Micros, Wave};
+use bytes::Bytes;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use wavefront_graph::SignalId;
+
+/// What a job costs in the simulator before it does anything.
+const OVERHEAD_NS: u64 = 5_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct JobId(pub u64);
+
+pub struct Job {
+    id: JobId,
+    task: Task,
+    progress: Arc<Progress>,
+}
+
+pub struct Done {
+    pub(crate) id: JobId,
+    pub(crate) outcome: Outcome,
+    work_ns: u64,
+    /// How long [`Job::run`] took. The driver sets it.
+    pub took_us: Micros,
+}
+
+/// Where a job is, for a watchdog on another thread.
+pub struct Progress {
+    pub(crate) reactor: AtomicU32,
+    pub(crate) wave: AtomicU64,
+}
+
+pub(crate) enum Task {
+    Run(Run),
+    Replay(Box<Replay>),
+    Pack(Box<Checkpoint>, Ledger),
+    Recode(Recode),
+}
+
+pub(crate) enum Outcome {
+    Ran(Result<Ran, String>),
+    Replayed(Result<Replayed, String>),
+    Packed(Box<Checkpoint>, Bytes),
+    /// For each block, the whole of it and then a piece for each node.
+    Recoded(Vec<(Piece, Vec<Piece>)>),
+}
+
+impl Job {
+    pub(crate) fn new(id: JobId, task: Task) -> Self {
+        Self { id, task, progress: Arc::new(Progress { reactor: AtomicU32::new(u32::MAX), wave: AtomicU64::new(0) }) }
+    }
+
+    pub fn id(&self) -> JobId {
+        self.id
+    }
+
+    pub fn progress(&self) -> Arc<Progress> {
+        self.progress.clone()
+    }
+
+    pub fn run(self) -> Done {
+        let mut work_ns = OVERHEAD_NS;
+        let outcome = match self.task {
+            Task::Run(run) => Outcome::Ran(run.run(&self.progress, &mut work_ns)),
+            Task::Replay(replay) => Outcome::Replayed(replay.run(&self.progress, &mut work_ns)),
+            Task::Pack(mut checkpoint, ledger) => {
+                checkpoint.ledger = crate::encode(&ledger).into();
+                let bytes = crate::encode_onto(&checkpoint, Vec::with_capacity(checkpoint.bytes() + 4096));
+                work_ns += bytes.len() as u64;
+                Outcome::Packed(checkpoint, bytes.into())
+            }
+            Task::Recode(recode) => Outcome::Recoded(recode.run()),
+        };
+        Done { id: self.id, outcome, work_ns, took_us: 0 }
+    }
+}
+
+impl Done {
+    pub fn id(&self) -> JobId {
+        self.id
+    }
+
+    /// An estimate of the job's cost that depends on nothing but the job.
+    pub fn work_ns(&self) -> u64 {
+        self.work_ns
+    }
+}
+
+impl Progress {
+    /// The reactor whose code runs at this moment, and in which wave.
+    pub fn running(&self) -> Option<(SignalId, Wave)> {
+        let reactor = self.reactor.load(Relaxed);
+        (reactor != u32::MAX).then(|| (SignalId(reactor), self.wave.load(Relaxed)))
+    }
+}

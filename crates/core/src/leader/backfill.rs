@@ -1,0 +1,125 @@
+//! Gives nodes their pieces of old blocks that they missed or lost. No update depends on this, as a checkpoint has
+//! replaced those blocks. It keeps the history that sinks resume from whole through one lost disk after another.
+
+use super::saver::Audience;
+use crate::context::Context;
+use crate::job::{JobId, Task};
+use crate::log::block::Term;
+use crate::log::gather::{Gather, Gathered};
+use crate::log::piece::{Code, Piece, Pile};
+use crate::view::View;
+use crate::{Micros, NodeId, Wave};
+
+/// Repair must not crowd out live waves.
+const BYTES_PER_US: usize = 8;
+const STEP_US: Micros = 20_000;
+/// Between two sweeps, so that the nodes' reports show what the last one did.
+const REST_US: Micros = 1_000_000;
+const REST_US_MAX: Micros = 30_000_000;
+
+#[derive(Default)]
+pub struct Backfill {
+    step: Step,
+    /// This sweep has dealt with all waves before this one.
+    cursor: Wave,
+    resume_us: Micros,
+    /// Sweeps in a row that met blocks which could not be found.
+    failures: u32,
+}
+
+#[derive(Default)]
+enum Step {
+    #[default]
+    Resting,
+    Gathering(Gather),
+    Recoding(JobId, Vec<Option<Code>>),
+}
+
+/// A job: rebuilds blocks and cuts them again.
+pub struct Recode {
+    piles: Vec<Pile>,
+    ballot: Term,
+    /// For blocks that were cut for a roster of another size.
+    code: Code,
+}
+
+impl Recode {
+    pub fn run(self) -> Vec<(Piece, Vec<Piece>)> {
+        let recode = |pile: &Pile| {
+            let whole = Piece::whole(&pile.rebuild()?, self.ballot);
+            let pieces = whole.cut(pile.code().filter(|code| code.n == self.code.n).unwrap_or(self.code));
+            Some((whole, pieces))
+        };
+        self.piles.iter().map_while(recode).collect()
+    }
+}
+
+impl Backfill {
+    pub fn is_gathering(&self, token: u64) -> bool {
+        matches!(&self.step, Step::Gathering(gather) if gather.token == token)
+    }
+
+    pub fn on_fetched(&mut self, view: &View, from: NodeId, pieces: Vec<Piece>) {
+        if let Step::Gathering(gather) = &mut self.step {
+            gather.on_fetched(view, from, pieces);
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, audience: Audience, view: &View, history: Wave) {
+        match &mut self.step {
+            Step::Resting if cx.mono_us() >= self.resume_us => {
+                let cursor = self.cursor.max(history + 1);
+                let gaps =
+                    audience.peers.up().filter_map(|(_, peer)| peer.gap).map(|(first, last)| (first.max(cursor), last));
+                match gaps.filter(|(first, last)| first <= last).min() {
+                    Some((first, last)) => self.step = Step::Gathering(Gather::start(cx, view, first, last)),
+                    None => self.rest(cx),
+                }
+            }
+            Step::Gathering(gather) => match gather.poll(cx, view) {
+                Gathered::Waiting => {}
+                Gathered::Missing => {
+                    cx.debug("history_missing", format!("wave {}", gather.first));
+                    self.failures += 1;
+                    (self.cursor, self.step) = (gather.last + 1, Step::Resting);
+                }
+                Gathered::Blocks(piles) => {
+                    let codes = piles.iter().map(Pile::code).collect();
+                    let recode = Recode { piles, ballot: audience.term, code: audience.code(cx, usize::MAX) };
+                    self.step = Step::Recoding(cx.work(Task::Recode(recode)), codes);
+                }
+            },
+            _ => {}
+        }
+    }
+
+    fn rest(&mut self, cx: &Context) {
+        // With a node that keeps missing waves, the next gap is soon there.
+        let rest_us = if self.cursor > 0 && self.failures == 0 { REST_US / 4 } else { REST_US << self.failures.min(5) };
+        self.failures -= u32::from(self.cursor == 0 && self.failures > 0);
+        (self.cursor, self.resume_us) = (0, cx.mono_us() + rest_us.min(REST_US_MAX));
+    }
+
+    pub fn on_recoded(&mut self, cx: &mut Context, audience: Audience, job: JobId, blocks: Vec<(Piece, Vec<Piece>)>) {
+        let Step::Recoding(recoding, codes) = &self.step else { return };
+        if *recoding != job {
+            return;
+        }
+        cx.debug("history_backfilled", format!("{} waves", blocks.len()));
+        let mut bytes = 0;
+        for ((whole, pieces), old_code) in blocks.into_iter().zip(codes) {
+            // Pieces of a new code are of no use beside the old ones, so everyone gets one.
+            let is_recut = pieces.first().is_some_and(|piece| piece.code.k > 1 && Some(piece.code) != *old_code);
+            let lacks = |id| {
+                audience
+                    .peers
+                    .get(id)
+                    .and_then(|peer| peer.gap)
+                    .is_some_and(|(first, last)| (first..=last).contains(&whole.wave))
+            };
+            (bytes, self.cursor) = (bytes + whole.bytes.len(), whole.wave + 1);
+            audience.send(cx, &whole, pieces, None, |_, member| is_recut || lacks(member.id));
+        }
+        (self.step, self.resume_us) = (Step::Resting, cx.mono_us() + STEP_US.max((bytes / BYTES_PER_US) as Micros));
+    }
+}

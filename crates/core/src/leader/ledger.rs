@@ -1,0 +1,139 @@
+//! The log's own state: which batches each writer has had saved, named sinks' positions, and quarantines.
+//! It is a function of the blocks, so a new leader arrives at the same.
+
+use crate::log::block::{Block, Edict, Quarantine};
+use crate::program::batch::{self, Entry};
+use crate::{Receipt, Refusal, Wave};
+use bytes::Bytes;
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+const RECEIPTS_MAX: usize = 64;
+const WRITERS_MAX: usize = 1_000_000;
+pub const SINKS_MAX: usize = 10_000;
+
+/// A clone shares the writers' receipts, so a checkpoint takes one without holding up the wave.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    writers: IndexMap<Bytes, Arc<Writer>, FxBuildHasher>,
+    pub sinks: BTreeMap<String, Wave>,
+    pub quarantines: Vec<Quarantine>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Writer {
+    seq: u64,
+    /// Of the latest batches, ending with `seq`.
+    receipts: VecDeque<Kept>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Kept {
+    receipt: Receipt,
+    #[serde(with = "postcard::fixint::le")]
+    digest: u64,
+}
+
+pub enum Verdict {
+    New,
+    Repeat(Receipt),
+    Refused(Refusal),
+}
+
+impl Ledger {
+    /// Gives the batch this receipt if it is its writer's next and there is room.
+    pub fn admit(&mut self, entry: &Entry, receipt: Receipt, has_room: bool) -> Verdict {
+        let known = self.writers.get_index_of(entry.writer);
+        let seq = known.map_or(0, |position| self.writers[position].seq);
+        if entry.seq == 0 || entry.seq > seq + 1 {
+            // Behind a batch that was turned away, a gap is no fault of the writer's.
+            let is_gap = has_room || entry.seq == 0;
+            return Verdict::Refused(if is_gap {
+                Refusal::SequenceGap { expected: seq + 1 }
+            } else {
+                Refusal::Overloaded
+            });
+        }
+        if let Some(position) = known.filter(|_| entry.seq <= seq) {
+            return match self.writers[position].receipts.iter().rev().nth((seq - entry.seq) as usize) {
+                Some(kept) if kept.digest == entry.digest => Verdict::Repeat(kept.receipt),
+                Some(_) => Verdict::Refused(Refusal::SequenceReused),
+                None => Verdict::Refused(Refusal::AlreadySaved),
+            };
+        }
+        if !has_room {
+            return Verdict::Refused(Refusal::Overloaded);
+        }
+        if known.is_none() && self.writers.len() >= WRITERS_MAX {
+            let cause = format!("the cluster knows {WRITERS_MAX} writers, which is the limit: reuse a writer's name");
+            return Verdict::Refused(Refusal::Invalid(cause));
+        }
+        let position =
+            known.unwrap_or_else(|| self.writers.insert_full(Bytes::copy_from_slice(entry.writer), Arc::default()).0);
+        let writer = Arc::make_mut(&mut self.writers[position]);
+        if writer.receipts.len() == RECEIPTS_MAX {
+            writer.receipts.pop_front();
+        }
+        writer.seq = entry.seq;
+        writer.receipts.push_back(Kept { receipt, digest: entry.digest });
+        Verdict::New
+    }
+
+    pub fn enact(&mut self, edict: &Edict) {
+        match edict {
+            Edict::CommitSink { sink, wave } => {
+                let position = self.sinks.entry(sink.clone()).or_default();
+                *position = (*position).max(*wave);
+            }
+            Edict::DropSink { sink } => _ = self.sinks.remove(sink),
+            Edict::Quarantine(quarantine) => self.quarantines.push(quarantine.clone()),
+        }
+    }
+
+    /// Catches up with a block that an earlier leader made.
+    pub fn replay(&mut self, block: &Block) {
+        for (index, entry) in (0..).zip(batch::entries(&block.batches)) {
+            self.admit(&entry, Receipt { wave: block.wave, time_ms: block.time_ms, index }, true);
+        }
+        block.edicts.iter().for_each(|edict| self.enact(edict));
+    }
+
+    /// A quarantine that reaches back changes waves that may be saved already, so it waits until it is saved itself.
+    pub fn quarantines_in_force(&self, saved: Wave) -> Vec<Quarantine> {
+        let is_in_force = |quarantine: &&Quarantine| quarantine.from == quarantine.logged || quarantine.logged <= saved;
+        self.quarantines.iter().filter(is_in_force).cloned().collect()
+    }
+
+    pub fn without_writers(self) -> Self {
+        Self { writers: IndexMap::default(), ..self }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn admit(ledger: &mut Ledger, seq: u64, digest: u64) -> Result<Wave, Refusal> {
+        let entry = Entry { writer: b"gateway", seq, digest, runs: &[], whole: &[] };
+        match ledger.admit(&entry, Receipt { wave: 1000 + seq, time_ms: 0, index: 0 }, true) {
+            Verdict::New => Ok(0),
+            Verdict::Repeat(receipt) => Ok(receipt.wave),
+            Verdict::Refused(refusal) => Err(refusal),
+        }
+    }
+
+    #[test]
+    fn each_row_of_the_write_table_survives_a_checkpoint() {
+        let mut ledger = Ledger::default();
+        (1..=70).for_each(|seq| assert_eq!(admit(&mut ledger, seq, seq), Ok(0)));
+        let mut ledger: Ledger = postcard::from_bytes(&crate::encode(&ledger)).unwrap();
+        assert_eq!(admit(&mut ledger, 7, 7), Ok(1007));
+        assert_eq!(admit(&mut ledger, 6, 6), Err(Refusal::AlreadySaved));
+        assert_eq!(admit(&mut ledger, 70, 1), Err(Refusal::SequenceReused));
+        assert_eq!(admit(&mut ledger, 72, 72), Err(Refusal::SequenceGap { expected: 71 }));
+        assert_eq!(admit(&mut ledger, 71, 71), Ok(0));
+    }
+}

@@ -1,0 +1,207 @@
+//! Changes the roster. Each change is complete once a checkpoint of a later wave is saved: from then on, nothing
+//! that is still needed rests on how things were before.
+
+use super::peers::Peers;
+use crate::context::Context;
+use crate::log::roster::{Incarnation, Member, Role, Roster, Standing};
+use crate::wire::{Hello, Message};
+use crate::{NodeId, Wave};
+use std::borrow::Cow;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+/// Fewer could not survive the loss of even one node.
+const EVICT_TO_MIN: usize = 3;
+const DISMISSED_MAX: usize = 256;
+
+pub struct Membership {
+    pub roster: Arc<Roster>,
+    /// The wave of the latest checkpoint that was both started and saved in this term.
+    pub settled: Wave,
+    /// The first wave under the present sides. They change again only once that is settled.
+    sides_since: Wave,
+    hellos: BTreeMap<NodeId, Hello>,
+    /// Drained nodes that may not have heard yet.
+    dismissed: VecDeque<(NodeId, Incarnation)>,
+    pub wants_checkpoint: bool,
+}
+
+impl Membership {
+    pub fn new(roster: Roster, first_wave: Wave) -> Self {
+        let (hellos, dismissed) = Default::default();
+        Self {
+            roster: Arc::new(roster),
+            settled: 0,
+            sides_since: first_wave,
+            hellos,
+            dismissed,
+            wants_checkpoint: false,
+        }
+    }
+
+    pub fn on_hello(&mut self, cx: &mut Context, peers: &Peers, hello: Hello) -> Result<(), String> {
+        let (id, incarnation) = (NodeId::of(&hello.profile.address), hello.incarnation);
+        self.roster.admits(&hello.profile, |other| peers.is_up(other))?;
+        if self.dismissed.contains(&(id, incarnation)) {
+            cx.send(id, Message::Farewell { incarnation });
+        } else if self.roster.member(id).is_none_or(|member| member.profile != hello.profile) {
+            self.hellos.insert(id, hello);
+        }
+        Ok(())
+    }
+
+    /// Of two nodes with one name, the one that is down is meant.
+    pub fn drain(&mut self, peers: &Peers, name: &str, next_wave: Wave) -> Result<(), String> {
+        let mut members = self.roster.members.clone();
+        let stays = |member: &Member| member.role == Role::Full && !member.draining && member.profile.name != name;
+        let is_last = !members.iter().any(stays);
+        let named =
+            members.iter_mut().filter(|member| member.profile.name == name).min_by_key(|member| peers.is_up(member.id));
+        let member = named.ok_or_else(|| format!("no node is called {name:?}: the status lists their names"))?;
+        if is_last {
+            return Err(format!("{name} is the last node that is staying: add another before you drain it"));
+        }
+        if !std::mem::replace(&mut member.draining, true) {
+            member.since = next_wave;
+            self.replace(members);
+        }
+        Ok(())
+    }
+
+    fn replace(&mut self, mut members: Vec<Member>) {
+        members.sort_by_key(|member| member.id);
+        let (term, count) = self.roster.version;
+        self.roster = Arc::new(Roster { cluster: self.roster.cluster, version: (term, count + 1), members });
+    }
+
+    /// Makes every change that is now safe. `is_seated` tells whether a node still runs cells.
+    pub fn review(&mut self, cx: &mut Context, peers: &Peers, next_wave: Wave, is_seated: impl Fn(NodeId) -> bool) {
+        let mut draft = Draft { members: Cow::Borrowed(&self.roster.members), next_wave, is_waiting: false };
+        draft.greet(cx, std::mem::take(&mut self.hellos));
+        draft.follow_incarnations(cx, peers, self.settled);
+
+        let is_gone = |member: &Member| {
+            let silent_us = peers.get(member.id).filter(|peer| !peer.is_up).map_or(0, |peer| cx.since(peer.heard_us));
+            silent_us > cx.settings.evict_after_s * 1_000_000
+        };
+        let is_drained = |member: &Member| member.draining && !is_seated(member.id) && member.id != cx.me;
+        let mut removed =
+            draft.remove(|member| member.role == Role::Learner && (is_gone(member) || is_drained(member)));
+        if draft.members.iter().any(Member::is_changing_sides) {
+            draft.is_waiting |= self.settled < self.sides_since;
+            if self.settled >= self.sides_since {
+                draft.admit_joiners();
+                removed.extend(draft.remove(|member| member.role == Role::Leaving));
+                self.sides_since = next_wave;
+            }
+        } else if let Some(joint) = draft.joint(&self.roster, peers, is_gone, is_drained) {
+            match self.settled >= self.sides_since {
+                true => (draft.members, self.sides_since) = (Cow::Owned(joint), next_wave),
+                false => draft.is_waiting = true,
+            }
+        }
+        self.wants_checkpoint = draft.is_waiting;
+        if let Cow::Owned(members) = draft.members {
+            self.replace(members);
+        }
+        removed.into_iter().for_each(|member| self.dismiss(cx, &member));
+    }
+
+    fn dismiss(&mut self, cx: &mut Context, member: &Member) {
+        cx.info(if member.draining { "node_left" } else { "node_evicted" }, member.profile.name.clone());
+        if member.draining {
+            if self.dismissed.len() == DISMISSED_MAX {
+                self.dismissed.pop_front();
+            }
+            self.dismissed.push_back((member.id, member.incarnation));
+            cx.send(member.id, Message::Farewell { incarnation: member.incarnation });
+        }
+    }
+}
+
+/// The next roster's members, copied only if something changes.
+struct Draft<'a> {
+    members: Cow<'a, [Member]>,
+    next_wave: Wave,
+    /// Whether a change waits for a checkpoint.
+    is_waiting: bool,
+}
+
+impl Draft<'_> {
+    fn greet(&mut self, cx: &mut Context, hellos: BTreeMap<NodeId, Hello>) {
+        for (id, Hello { profile, incarnation, .. }) in hellos {
+            match self.members.to_mut().iter_mut().find(|member| member.id == id) {
+                Some(member) => member.profile = profile,
+                None => {
+                    cx.info("node_joined", profile.name.clone());
+                    self.members.to_mut().push(Member::newcomer(profile, incarnation, self.next_wave));
+                }
+            }
+        }
+    }
+
+    fn follow_incarnations(&mut self, cx: &mut Context, peers: &Peers, settled: Wave) {
+        for position in 0..self.members.len() {
+            let member = &self.members[position];
+            let Some(peer) = peers.get(member.id).filter(|peer| peer.is_up) else { continue };
+            if peer.incarnation != member.incarnation {
+                cx.info("node_returned", member.profile.name.clone());
+                let member = &mut self.members.to_mut()[position];
+                (member.incarnation, member.standing, member.since) =
+                    (peer.incarnation, Standing::Returning, self.next_wave);
+                self.is_waiting = true;
+            } else if member.since > settled {
+                self.is_waiting |= member.standing != Standing::Voter || member.draining;
+            } else if member.standing != Standing::Voter {
+                cx.debug("node_readmitted", member.profile.name.clone());
+                self.members.to_mut()[position].standing = Standing::Voter;
+            }
+        }
+    }
+
+    fn remove(&mut self, test: impl Fn(&Member) -> bool) -> Vec<Member> {
+        match self.members.iter().any(&test) {
+            true => self.members.to_mut().extract_if(.., |member| test(member)).collect(),
+            false => vec![],
+        }
+    }
+
+    fn admit_joiners(&mut self) {
+        for member in self.members.to_mut().iter_mut().filter(|member| member.role == Role::Joining) {
+            member.role = Role::Full;
+        }
+    }
+
+    /// The members of a joint roster that adds nodes, or else of one that removes some. Never both, so that every
+    /// quorum holds a full member, who can lead.
+    fn joint(
+        &self,
+        roster: &Roster,
+        peers: &Peers,
+        is_gone: impl Fn(&Member) -> bool,
+        is_drained: impl Fn(&Member) -> bool,
+    ) -> Option<Vec<Member>> {
+        let joins = |member: &Member| {
+            member.role == Role::Learner
+                && member.standing == Standing::Voter
+                && !member.draining
+                && peers.counts(member)
+        };
+        let leaves = |member: &Member| member.role == Role::Full && (is_drained(member) || is_gone(member));
+        let is_joining = self.members.iter().any(joins);
+        if !is_joining && !self.members.iter().any(leaves) {
+            return None;
+        }
+        let mut joint = Roster { members: self.members.to_vec(), ..*roster };
+        let mut full = joint.members.iter().filter(|member| member.role == Role::Full).count();
+        for member in &mut joint.members {
+            if is_joining && joins(member) {
+                member.role = Role::Joining;
+            } else if !is_joining && leaves(member) && (member.draining || full > EVICT_TO_MIN) {
+                (member.role, full) = (Role::Leaving, full - 1);
+            }
+        }
+        let can_go_on = joint.spare(|_, member| peers.counts(member)).is_some();
+        (can_go_on && joint.members.iter().any(Member::is_changing_sides)).then_some(joint.members)
+    }
+}

@@ -1,0 +1,353 @@
+//! The node that orders waves. It also decides everything else that needs one mind: the roster, who runs which cell,
+//! and when to take a checkpoint.
+
+pub mod backfill;
+mod checkpoints;
+mod clock;
+pub mod ledger;
+mod membership;
+mod pace;
+mod peers;
+mod quarantine;
+mod saver;
+mod seating;
+mod takeover;
+mod waves;
+
+use crate::cells::outlet::{Outlet, Want};
+use crate::checkpoint::Checkpoint;
+use crate::context::Context;
+use crate::job::JobId;
+use crate::log::block::{Block, Lineage, Term};
+use crate::log::piece::Piece;
+use crate::log::roster::{Member, Role, RosterVersion};
+use crate::view::{Marks, View};
+use crate::wire::{Appeal, Beat, Consumer, Hello, Message, Order, Pull, Report, Stream};
+use crate::{Micros, NodeId, Program, Wave};
+use bytes::Bytes;
+use pace::IDLE_WAVE_US;
+use saver::{Audience, Saver};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// Under load a beat is promised this often, so that a stopped leader is missed sooner.
+const BUSY_BEAT_US: Micros = 50_000;
+const BUSY_US: Micros = 500_000;
+/// A node that lacks the roster or the view this long after they were sent gets them again.
+const TELL_AGAIN_US: Micros = 250_000;
+/// Nodes that fail together are dealt with together.
+const RESEAT_US: Micros = 5_000;
+
+pub struct Leader {
+    pub term: Term,
+    /// The last block's wave and time.
+    last: Wave,
+    time_ms: u64,
+    lineage: Lineage,
+    program: Arc<Program>,
+    /// The blocks since the checkpoint, and each cell's share of them.
+    blocks: VecDeque<Block>,
+    block_bytes: usize,
+    shares: Outlet,
+    desk: waves::Desk,
+    ledger: ledger::Ledger,
+    saver: Saver,
+    pace: pace::Pace,
+    clock: clock::Clock,
+    checkpoints: checkpoints::Checkpoints,
+    membership: membership::Membership,
+    peers: peers::Peers,
+    seating: seating::Seating,
+    inspector: quarantine::Inspector,
+    backfill: backfill::Backfill,
+    told: Told,
+    /// When the next beat is owed to the nodes that are up, and when the others were last called.
+    beat_us: Micros,
+    called_us: Micros,
+    written_us: Micros,
+    /// Whether waves were saved that the nodes with sinks have not heard of.
+    must_announce: bool,
+    /// The last wave that some disk had no room to keep.
+    dropped_through: Wave,
+}
+
+/// What the nodes were last sent.
+#[derive(Default)]
+struct Told {
+    roster: RosterVersion,
+    view: Option<Arc<View>>,
+    seated_us: Option<Micros>,
+    reason_to_resign: Option<&'static str>,
+}
+
+impl Leader {
+    pub fn program(&self) -> &Arc<Program> {
+        &self.program
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.block_bytes + self.shares.bytes() + self.saver.bytes() + self.desk.bytes
+    }
+
+    pub fn deadline_us(&self, cx: &Context) -> Micros {
+        let reseat_us = self
+            .told
+            .seated_us
+            .filter(|_| self.peers.has_changed)
+            .map_or(Micros::MAX, |seated_us| seated_us + RESEAT_US);
+        self.wave_due_us(cx).min(self.beat_us).min(reseat_us)
+    }
+
+    pub fn on_appeal(&mut self, cx: &mut Context, from: NodeId, appeal: Appeal) {
+        let latest = &self.checkpoints.latest;
+        match appeal {
+            Appeal::Report(report) => self.on_report(cx, from, report),
+            Appeal::WantProgram => self.order(cx, from, Order::Program(latest.program.clone())),
+            Appeal::WantSeed(cell) => {
+                if let Some(state) = latest.cells.get(cell as usize).cloned() {
+                    self.order(cx, from, Order::Seed { cell, wave: latest.wave, time_ms: latest.time_ms, state });
+                }
+            }
+            Appeal::State { cell, wave, base, state } => {
+                if base >= quarantine::last_disagreement(&self.ledger.quarantines) {
+                    self.inspector.on_state(cx, &self.program, cell, wave, &state);
+                }
+                self.checkpoints.on_state(cx, cell, wave, state);
+            }
+            Appeal::Ask { incarnation, ticket, question } => {
+                if let Some(peer) =
+                    self.peers.get_mut(from).filter(|peer| peer.incarnation == incarnation && peer.ticket < ticket)
+                {
+                    peer.ticket = ticket;
+                    self.desk.push(from, ticket, question);
+                }
+            }
+        }
+    }
+
+    fn on_report(&mut self, cx: &mut Context, from: NodeId, report: Report) {
+        let before = self.saver.saved;
+        self.saver.on_report(cx, from, &report);
+        self.dropped_through = self.dropped_through.max(report.dropped_through);
+        let (roster, view, attempt) = (report.roster, report.view, report.synced_attempts.iter().copied().max());
+        let is_new = self.peers.on_report(cx, from, report);
+        if let Some(peer) = self.peers.get_mut(from) {
+            peer.synced_attempt = peer.synced_attempt.max(attempt.unwrap_or(0));
+            let is_overdue = cx.since(peer.told_us) > TELL_AGAIN_US + peer.round_trip_us.unwrap_or(0);
+            let lacks_view = self.told.view.as_ref().is_some_and(|told| view < told.version);
+            if is_new || is_overdue {
+                self.tell(cx, from, roster < self.told.roster, lacks_view && !is_new);
+            }
+        }
+        if self.saver.saved > before {
+            self.on_saved(cx, before);
+        }
+    }
+
+    pub fn on_hello(&mut self, cx: &mut Context, hello: Hello) -> Result<(), String> {
+        let id = NodeId::of(&hello.profile.address);
+        if self.peers.get(id).is_some() {
+            self.order(cx, id, Order::Beat(self.next_beat(cx)));
+        }
+        self.membership.on_hello(cx, &self.peers, hello)
+    }
+
+    pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, pull: Pull) {
+        if let (Consumer::Cell(cell), Some(after)) = (stream.consumer, pull.after) {
+            self.shares.on_pull(cx, from, stream, Want::Part(cell as usize), after);
+        }
+    }
+
+    pub fn on_peer_lost(&mut self, cx: &mut Context, node: NodeId) {
+        self.peers.mark_down(cx, node);
+    }
+
+    pub fn on_packed(&mut self, job: JobId, checkpoint: Box<Checkpoint>, bytes: Bytes) {
+        self.checkpoints.on_packed(job, checkpoint, bytes);
+    }
+
+    pub fn is_gathering(&self, token: u64) -> bool {
+        self.backfill.is_gathering(token)
+    }
+
+    pub fn on_fetched(&mut self, from: NodeId, pieces: Vec<Piece>) {
+        if let Some(view) = &self.told.view {
+            self.backfill.on_fetched(view, from, pieces);
+        }
+    }
+
+    pub fn on_recoded(&mut self, cx: &mut Context, job: JobId, blocks: Vec<(Piece, Vec<Piece>)>) {
+        let audience = Audience {
+            term: self.term,
+            roster: &self.membership.roster,
+            peers: &self.peers,
+            keepers: &self.seating.keepers,
+        };
+        self.backfill.on_recoded(cx, audience, job, blocks);
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros) {
+        self.peers.tick(cx, overslept_us);
+        self.clock.adjust(cx, self.peers.up().filter_map(|(_, peer)| peer.clock_offset_ms).collect());
+        self.checkpoints.tick(cx);
+        let oldest_ms = self.time_ms.saturating_sub(cx.settings.history_s * 1000);
+        self.checkpoints.expire(oldest_ms, self.ledger.sinks.values().copied().min(), self.dropped_through);
+        self.lineage.forget_before(self.checkpoints.history());
+        self.review_membership(cx);
+        self.peers.has_changed |= self.seating.is_due(cx);
+        self.publish(cx);
+        let (saver, audience) = self.saver_and_audience();
+        saver.retry(cx, audience);
+        let audience = Audience {
+            term: self.term,
+            roster: &self.membership.roster,
+            peers: &self.peers,
+            keepers: &self.seating.keepers,
+        };
+        if let Some(view) = &self.told.view {
+            self.backfill.poll(cx, audience, view, self.checkpoints.history());
+        }
+    }
+
+    /// An error says why this node can no longer lead.
+    pub fn flush(&mut self, cx: &mut Context) -> Result<(), &'static str> {
+        if self.peers.has_changed && self.told.seated_us.is_none_or(|seated_us| cx.since(seated_us) >= RESEAT_US) {
+            self.publish(cx);
+            let (saver, audience) = self.saver_and_audience();
+            saver.retry(cx, audience);
+        }
+        if let Some(reason) = self.told.reason_to_resign {
+            return Err(reason);
+        }
+        self.pace.review(cx, &self.peers, &self.seating.seats, self.saver.latency_us);
+        if cx.mono_us() >= self.wave_due_us(cx) {
+            self.close_wave(cx);
+        } else if cx.mono_us() >= self.beat_us {
+            self.beat(cx, true);
+        } else if self.must_announce {
+            self.beat(cx, false);
+        }
+        self.shares.flush(cx);
+        Ok(())
+    }
+
+    pub fn resign(self, cx: &mut Context) {
+        self.peers.all().for_each(|(node, _)| self.order(cx, node, Order::Resign));
+    }
+
+    fn review_membership(&mut self, cx: &mut Context) {
+        self.membership.review(cx, &self.peers, self.last + 1, |node| self.seating.is_seated(node));
+        self.publish_roster(cx);
+    }
+
+    /// A roster must reach the nodes before any block that is sent under it.
+    fn publish_roster(&mut self, cx: &mut Context) {
+        let roster = self.membership.roster.clone();
+        if std::mem::replace(&mut self.told.roster, roster.version) != roster.version {
+            cx.debug("roster_changed", format!("{} members", roster.members.len()));
+            cx.post.learn_roster(&roster);
+            self.peers.follow_roster(cx, &roster);
+            self.tell_all(cx, true, false);
+        }
+    }
+
+    /// Brings the seats up to date with the nodes that are up, and tells the nodes what has changed.
+    fn publish(&mut self, cx: &mut Context) {
+        self.publish_roster(cx);
+        let roster = &self.membership.roster;
+        if std::mem::take(&mut self.peers.has_changed) {
+            self.seating.review(cx, roster, &self.peers, &self.pace);
+            self.told.seated_us = Some(cx.mono_us());
+        }
+        let is_drained = |me: &Member| me.draining && me.since <= self.membership.settled;
+        let has_heir =
+            roster.members.iter().any(|heir| heir.role == Role::Full && !heir.draining && self.peers.counts(heir));
+        if roster.spare(|_, member| self.peers.counts(member)).is_none() {
+            self.told.reason_to_resign = Some("too few nodes that count are in reach");
+        } else if roster.member(cx.me).is_some_and(is_drained) && has_heir {
+            self.told.reason_to_resign = Some("this node is draining");
+        }
+
+        let told = self.told.view.as_deref();
+        let disagreement = quarantine::last_disagreement(&self.ledger.quarantines);
+        let mut view = View {
+            term: self.term,
+            version: told.map_or(0, |view| view.version),
+            leader: cx.me,
+            epoch: self.program.epoch(),
+            lineage: self.lineage.clone(),
+            up: self.peers.up().map(|(node, _)| node).collect(),
+            keepers: self.seating.keepers.clone(),
+            seats: self.seating.seats.clone(),
+            quarantines: self.ledger.quarantines_in_force(self.saver.saved),
+            resync: if self.checkpoints.latest.wave >= disagreement { disagreement } else { 0 },
+        };
+        if told == Some(&view) {
+            return;
+        }
+        let went_down = |member: &&Member| told.is_some_and(|told| told.is_up(member.id)) && !view.is_up(member.id);
+        roster.members.iter().filter(went_down).for_each(|member| cx.info("node_down", member.profile.name.clone()));
+        view.version += 1;
+        self.shares.retain_pullers(
+            |node, stream| matches!(stream.consumer, Consumer::Cell(cell) if view.seats[cell as usize].contains(&node)),
+        );
+        self.told.view = Some(Arc::new(view));
+        self.tell_all(cx, false, true);
+    }
+
+    fn tell_all(&mut self, cx: &mut Context, roster: bool, view: bool) {
+        for node in self.peers.up().map(|(node, _)| node).collect::<Vec<_>>() {
+            self.tell(cx, node, roster, view);
+        }
+    }
+
+    fn tell(&mut self, cx: &mut Context, node: NodeId, roster: bool, view: bool) {
+        if roster {
+            let (roster, checkpoint) = (self.membership.roster.clone(), self.checkpoints.latest.wave);
+            self.order(cx, node, Order::Roster { roster, checkpoint });
+        }
+        if let Some(view) = self.told.view.clone().filter(|_| view) {
+            self.order(cx, node, Order::View(view));
+        }
+        if let Some(peer) = self.peers.get_mut(node).filter(|_| roster || view) {
+            peer.told_us = cx.mono_us();
+        }
+    }
+
+    fn next_beat(&self, cx: &Context) -> Beat {
+        let marks = Marks {
+            history: self.checkpoints.history(),
+            checkpoint: self.checkpoints.latest.wave,
+            saved: self.saver.saved,
+        };
+        let (sent_us, next_us) = (cx.mono_us(), self.beat_us.saturating_sub(cx.mono_us()));
+        Beat { marks, sent_us, next_us, round_trip_us: self.peers.round_trip_max_us() }
+    }
+
+    /// Tells everyone how far the log is saved, or only the nodes whose sinks wait to hear.
+    fn beat(&mut self, cx: &mut Context, to_all: bool) {
+        let calls_the_absent = to_all && cx.since(self.called_us) >= IDLE_WAVE_US;
+        if to_all {
+            self.beat_us = cx.mono_us() + if cx.since(self.written_us) < BUSY_US { BUSY_BEAT_US } else { IDLE_WAVE_US };
+        }
+        if calls_the_absent {
+            self.called_us = cx.mono_us();
+        }
+        let beat = self.next_beat(cx);
+        for (node, peer) in self.peers.all() {
+            if calls_the_absent || (peer.is_up && (to_all || peer.is_watching)) {
+                self.order(cx, node, Order::Beat(beat));
+            }
+        }
+        self.must_announce = false;
+    }
+
+    fn order(&self, cx: &mut Context, to: NodeId, order: Order) {
+        cx.send(to, Message::FromLeader(self.term, order));
+    }
+
+    fn saver_and_audience(&mut self) -> (&mut Saver, Audience<'_>) {
+        let Self { term, membership, peers, seating, saver, .. } = self;
+        (saver, Audience { term: *term, roster: &membership.roster, peers, keepers: &seating.keepers })
+    }
+}

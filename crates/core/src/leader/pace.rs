@@ -1,0 +1,84 @@
+//! How long a wave stays open, and whether writes are let in. Waves merge only here, before they have a number.
+
+use super::peers::Peers;
+use crate::context::Context;
+use crate::{Micros, NodeId, Wave};
+use std::collections::VecDeque;
+
+pub const IDLE_WAVE_US: Micros = 200_000;
+/// A wave costs each node a sync and some messages, whatever is in it.
+const WAVE_US_PER_NODE: Micros = 100;
+/// Writes are refused while some cell's faster runner is further behind than this.
+const LAG_US_MAX: Micros = 1_000_000;
+const CLOSED_MAX: usize = 4096;
+const REVIEW_US: Micros = 10_000;
+/// The quickest save of two such spans stands for the cost of the path.
+const BASELINE_US: Micros = 5_000_000;
+
+#[derive(Default)]
+pub struct Pace {
+    /// The least time between two waves.
+    pub gap_us: Micros,
+    pub has_room: bool,
+    /// What a wave costs the slowest cell.
+    pub work_us: Micros,
+    /// The latest waves, and when each was closed.
+    closed: VecDeque<(Wave, Micros)>,
+    /// The wave of each cell's faster runner, when one last reported.
+    reached: Vec<Wave>,
+    reviewed_us: Micros,
+    baselines_us: [Option<Micros>; 2],
+    baseline_since_us: Micros,
+}
+
+impl Pace {
+    pub fn closed_us(&self) -> Option<Micros> {
+        self.closed.back().map(|&(_, closed_us)| closed_us)
+    }
+
+    pub fn on_closed(&mut self, cx: &Context, wave: Wave) {
+        if self.closed.len() == CLOSED_MAX {
+            self.closed.pop_front();
+        }
+        self.closed.push_back((wave, cx.mono_us()));
+    }
+
+    /// How long ago the wave after this one was closed, as far as this leader knows.
+    pub fn lag_us(&self, cx: &Context, wave: Wave) -> Micros {
+        let first = self.closed.front().map_or(0, |&(first, _)| first);
+        self.closed.get((wave + 1).saturating_sub(first) as usize).map_or(0, |&(_, closed_us)| cx.since(closed_us))
+    }
+
+    pub fn review(&mut self, cx: &Context, peers: &Peers, seats: &[Vec<NodeId>], save_us: Micros) {
+        if cx.since(self.reviewed_us) < REVIEW_US && self.gap_us > 0 {
+            return;
+        }
+        self.reviewed_us = cx.mono_us();
+        let (mut cells_us, mut work_us) = (0, 0);
+        self.reached.resize(seats.len(), 0);
+        for ((cell, seats), reached) in (0..).zip(seats).zip(&mut self.reached) {
+            let runners = || seats.iter().filter_map(|&node| peers.runner(node, cell));
+            let Some(ahead) = runners().max_by_key(|runner| runner.wave) else { continue };
+            // A slower twin is waited for a little, or it would fall behind for good and be no use in a failure.
+            let needs_us = || runners().map(|runner| runner.turnaround_us * (10 + runner.backlog) / 8);
+            let least_us = ahead.turnaround_us * (10 + ahead.backlog) / 8;
+            cells_us = cells_us.max(needs_us().max().unwrap_or(0).min(least_us * 3 / 2));
+            (work_us, *reached) = (work_us.max(ahead.work_us), ahead.wave);
+        }
+        let messages_us = WAVE_US_PER_NODE * peers.up().count() as Micros;
+        let queues_us = (save_us.saturating_sub(self.baseline_us(cx, save_us)) / 4).min(IDLE_WAVE_US);
+        self.gap_us =
+            cx.settings.fixed_tick_us.unwrap_or(cells_us.min(LAG_US_MAX).max(messages_us).max(queues_us)).max(1);
+        let slowest = self.reached.iter().copied().min().unwrap_or(0);
+        (self.work_us, self.has_room) = (work_us, self.lag_us(cx, slowest) < LAG_US_MAX);
+    }
+
+    /// A long path is not overload, so only what a save takes beyond its best counts.
+    fn baseline_us(&mut self, cx: &Context, save_us: Micros) -> Micros {
+        if cx.since(self.baseline_since_us) > BASELINE_US {
+            (self.baselines_us, self.baseline_since_us) = ([None, self.baselines_us[0]], cx.mono_us());
+        }
+        self.baselines_us[0] = Some(self.baselines_us[0].map_or(save_us, |least| least.min(save_us)));
+        self.baselines_us.into_iter().flatten().min().unwrap_or(save_us)
+    }
+}

@@ -1,0 +1,137 @@
+//! What the leader knows of each member, itself included.
+
+use crate::context::Context;
+use crate::log::roster::{Incarnation, Member, Roster};
+use crate::plan::CellId;
+use crate::wire::{Report, RunnerReport};
+use crate::{Micros, NodeId, Wave};
+use std::collections::BTreeMap;
+
+/// An idle cluster's beat, a report's delay, and some slack. The round trip comes on top.
+const SILENCE_US: Micros = 550_000;
+/// A node whose disk is further behind than this is not counted on when a block is cut.
+const PROMPT_US: Micros = 450_000;
+
+#[derive(Default)]
+pub struct Peers {
+    by_id: BTreeMap<NodeId, Peer>,
+    /// Whether a node has come or gone since this was last cleared.
+    pub has_changed: bool,
+}
+
+#[derive(Default)]
+pub struct Peer {
+    pub incarnation: Incarnation,
+    pub is_up: bool,
+    pub heard_us: Micros,
+    echo_us: Micros,
+    /// The least of recent round trips: that of the path, without the queues on it.
+    pub round_trip_us: Option<Micros>,
+    pub clock_offset_ms: Option<i64>,
+    /// The latest attempt that it has synced. Attempts are numbered by the time at which they were made.
+    pub synced_attempt: u64,
+    /// When it was last sent the roster and the view.
+    pub told_us: Micros,
+    pub ticket: u64,
+    pub is_watching: bool,
+    pub runners: Vec<RunnerReport>,
+    pub gap: Option<(Wave, Wave)>,
+}
+
+impl Peers {
+    pub fn insert(&mut self, id: NodeId, incarnation: Incarnation, is_up: bool, heard_us: Micros) {
+        self.by_id.insert(id, Peer { incarnation, is_up, heard_us, synced_attempt: heard_us, ..Peer::default() });
+        self.has_changed = true;
+    }
+
+    pub fn follow_roster(&mut self, cx: &Context, roster: &Roster) {
+        self.by_id.retain(|&id, _| roster.member(id).is_some());
+        for member in &roster.members {
+            if !self.by_id.contains_key(&member.id) {
+                self.insert(member.id, member.incarnation, false, cx.mono_us());
+            }
+        }
+        self.has_changed = true;
+    }
+
+    pub fn get(&self, id: NodeId) -> Option<&Peer> {
+        self.by_id.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: NodeId) -> Option<&mut Peer> {
+        self.by_id.get_mut(&id)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
+        self.by_id.iter().map(|(&id, peer)| (id, peer))
+    }
+
+    pub fn up(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
+        self.all().filter(|(_, peer)| peer.is_up)
+    }
+
+    pub fn is_up(&self, id: NodeId) -> bool {
+        self.get(id).is_some_and(|peer| peer.is_up)
+    }
+
+    /// Whether the member is up, in the incarnation whose acknowledgements count.
+    pub fn counts(&self, member: &Member) -> bool {
+        self.get(member.id).is_some_and(|peer| peer.is_up && member.counts(peer.incarnation))
+    }
+
+    pub fn is_prompt(&self, cx: &Context, member: &Member) -> bool {
+        let keeps_up = |peer: &Peer| cx.since(peer.synced_attempt) < PROMPT_US + peer.round_trip_us.unwrap_or(0);
+        self.counts(member) && self.get(member.id).is_some_and(keeps_up)
+    }
+
+    pub fn runner(&self, id: NodeId, cell: CellId) -> Option<&RunnerReport> {
+        let runners = &self.get(id)?.runners;
+        runners.binary_search_by_key(&cell, |runner| runner.cell).ok().map(|position| &runners[position])
+    }
+
+    pub fn round_trip_max_us(&self) -> Micros {
+        self.up().filter_map(|(_, peer)| peer.round_trip_us).max().unwrap_or(0)
+    }
+
+    /// Returns whether the node is newly up, or newly restarted.
+    pub fn on_report(&mut self, cx: &Context, id: NodeId, report: Report) -> bool {
+        let Some(peer) = self.by_id.get_mut(&id) else { return false };
+        let is_restarted = peer.incarnation != report.incarnation;
+        // A report that others have overtaken may even be from an earlier incarnation.
+        if report.echo_us < peer.echo_us && (is_restarted || !peer.is_up) {
+            return false;
+        }
+        let is_new = is_restarted || !peer.is_up;
+        if is_restarted {
+            (peer.incarnation, peer.ticket) = (report.incarnation, 0);
+        }
+        if report.echo_us > peer.echo_us {
+            let sample_us = cx.since(report.echo_us).saturating_sub(report.held_us);
+            peer.round_trip_us =
+                Some(peer.round_trip_us.map_or(sample_us, |least| sample_us.min(least + least / 64 + 1)));
+            (peer.echo_us, peer.clock_offset_ms) = (report.echo_us, Some(cx.clock_offset_ms(report.wall_ms)));
+        }
+        (peer.is_up, peer.heard_us) = (true, cx.mono_us());
+        (peer.is_watching, peer.runners, peer.gap) = (report.is_watching, report.runners, report.gap);
+        self.has_changed |= is_new;
+        is_new
+    }
+
+    pub fn mark_down(&mut self, cx: &mut Context, id: NodeId) {
+        if let Some(peer) = self.by_id.get_mut(&id).filter(|peer| peer.is_up && id != cx.me) {
+            (peer.is_up, peer.runners, self.has_changed) = (false, vec![], true);
+        }
+    }
+
+    /// Time in which the leader itself did not run is not held against anyone.
+    pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros) {
+        let mut silent = vec![];
+        for (&id, peer) in &mut self.by_id {
+            peer.heard_us = (peer.heard_us + overslept_us).min(cx.mono_us());
+            if peer.is_up && cx.since(peer.heard_us) > SILENCE_US + peer.round_trip_us.unwrap_or(100_000) {
+                silent.push(id);
+            }
+        }
+        silent.into_iter().for_each(|id| self.mark_down(cx, id));
+    }
+}

@@ -1,0 +1,121 @@
+//! Decides who runs each cell and who keeps whole blocks.
+
+use super::pace::Pace;
+use super::peers::Peers;
+use crate::context::Context;
+use crate::log::roster::{Member, Role, Roster, Standing};
+use crate::plan::{self, CellShape, Host, Seat};
+use crate::{Micros, NodeId, Program};
+
+const KEEPERS_MAX: usize = 5;
+/// A new runner takes over from an old one once it is this close to the present, or as close as the old one.
+const CAUGHT_UP_US: Micros = 100_000;
+const REBALANCE_US: Micros = 1_000_000;
+/// A cell's cost is taken from measurement once it stands out from the noise of handing a job to a thread.
+const MEASURABLE_US: Micros = 1_000;
+
+pub struct Seating {
+    pub seats: Vec<Vec<NodeId>>,
+    pub keepers: Vec<NodeId>,
+    shapes: Vec<CellShape>,
+    estimates_ns: Vec<u64>,
+    rebalanced_us: Micros,
+}
+
+impl Seating {
+    pub fn new(cx: &Context, program: &Program, mut seats: Vec<Vec<NodeId>>, keepers: Vec<NodeId>) -> Self {
+        seats.resize(program.cells.len(), vec![]);
+        let estimates_ns: Vec<u64> = program.cells.iter().map(|part| part.estimate_ns).collect();
+        let shape = |part: &crate::program::Part| CellShape {
+            upstream: part.upstream.clone(),
+            reactors: part.reactors,
+            cost_ns: part.estimate_ns,
+        };
+        Self {
+            seats,
+            keepers,
+            shapes: program.cells.iter().map(shape).collect(),
+            estimates_ns,
+            rebalanced_us: cx.mono_us(),
+        }
+    }
+
+    pub fn is_seated(&self, node: NodeId) -> bool {
+        self.seats.iter().any(|seats| seats.contains(&node))
+    }
+
+    pub fn is_due(&self, cx: &Context) -> bool {
+        cx.since(self.rebalanced_us) > REBALANCE_US || self.seats.iter().any(|seats| seats.len() > cx.settings.runners)
+    }
+
+    pub fn review(&mut self, cx: &Context, roster: &Roster, peers: &Peers, pace: &Pace) {
+        let rebalance = cx.since(self.rebalanced_us) > REBALANCE_US;
+        if rebalance {
+            self.rebalanced_us = cx.mono_us();
+            self.measure(peers);
+        }
+        let up: Vec<&Member> = roster.members.iter().filter(|member| peers.is_up(member.id)).collect();
+        let round_trip_us = |member: &Member| peers.get(member.id).and_then(|peer| peer.round_trip_us).unwrap_or(0);
+        let host =
+            |member: &'_ Member| (member.id, round_trip_us(member), member.draining || member.role == Role::Leaving);
+        let hosts: Vec<Host> = up
+            .iter()
+            .map(|member| {
+                let (id, round_trip_us, draining) = host(member);
+                Host { id, zone: &member.profile.zone, round_trip_us, is_leader: id == cx.me, draining }
+            })
+            .collect();
+        let current: Vec<Vec<Seat>> = (0..)
+            .zip(&self.seats)
+            .map(|(cell, seats)| {
+                let lag_us = |node| peers.runner(node, cell).map(|runner| pace.lag_us(cx, runner.wave));
+                let least_us = seats.iter().filter_map(|&node| lag_us(node)).min().unwrap_or(0);
+                let is_close = |lag_us| lag_us <= least_us + CAUGHT_UP_US + pace.gap_us;
+                seats.iter().map(|&node| Seat { node, caught_up: lag_us(node).is_some_and(is_close) }).collect()
+            })
+            .collect();
+        if !(crate::planted!(cx, NoRepair) && self.seats.iter().all(|seats| !seats.is_empty())) {
+            self.seats = plan::place(&self.shapes, &hosts, &current, cx.settings.runners.max(1), rebalance);
+        }
+        self.choose_keepers(cx, &up, round_trip_us);
+    }
+
+    /// Measured costs are used only where some cell is really costly, and then for all, so that they compare.
+    fn measure(&mut self, peers: &Peers) {
+        let measured = |(cell, seats): (u32, &Vec<NodeId>)| {
+            seats
+                .iter()
+                .filter_map(|&node| peers.runner(node, cell))
+                .map(|runner| runner.work_us)
+                .filter(|&us| us > 0)
+                .min()
+        };
+        let measured_us: Vec<Option<Micros>> = (0..).zip(&self.seats).map(measured).collect();
+        let is_costly = measured_us.iter().any(|&us| us > Some(MEASURABLE_US));
+        for ((shape, estimate_ns), measured_us) in self.shapes.iter_mut().zip(&self.estimates_ns).zip(measured_us) {
+            shape.cost_ns = match measured_us {
+                _ if !is_costly => *estimate_ns,
+                Some(us) => us * 1000,
+                None => shape.cost_ns,
+            };
+        }
+    }
+
+    /// The leader, those who were keepers before, and then the nearest in the zones with the fewest.
+    fn choose_keepers(&mut self, cx: &Context, up: &[&Member], round_trip_us: impl Fn(&Member) -> Micros) {
+        let is_fit =
+            |member: &Member| member.role == Role::Full && !member.draining && member.standing == Standing::Voter;
+        let mut chosen: Vec<&Member> = vec![];
+        while chosen.len() < KEEPERS_MAX {
+            let preference = |member: &&&Member| {
+                let before = self.keepers.iter().position(|&keeper| keeper == member.id).unwrap_or(usize::MAX);
+                let in_zone = chosen.iter().filter(|keeper| keeper.profile.zone == member.profile.zone).count();
+                (member.id != cx.me, !is_fit(member), before, in_zone, round_trip_us(member))
+            };
+            let others = up.iter().filter(|member| chosen.iter().all(|keeper| keeper.id != member.id));
+            let Some(next) = others.min_by_key(preference) else { break };
+            chosen.push(next);
+        }
+        self.keepers = chosen.iter().map(|keeper| keeper.id).collect();
+    }
+}

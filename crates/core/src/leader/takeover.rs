@@ -1,0 +1,187 @@
+//! How a term begins: from a genesis, or from the log that an election has found.
+
+use super::Leader;
+use super::checkpoints::Checkpoints;
+use super::clock::Clock;
+use super::ledger::Ledger;
+use super::membership::Membership;
+use super::peers::Peers;
+use super::quarantine::Inspector;
+use super::saver::Saver;
+use super::seating::Seating;
+use crate::cells::outlet::Outlet;
+use crate::checkpoint::Checkpoint;
+use crate::context::Context;
+use crate::follower::Follower;
+use crate::log::block::{Block, Chunk, Lineage, Term};
+use crate::log::election::{Campaign, Tally};
+use crate::log::recovery::recover;
+use crate::log::roster::{Mandate, Roster, Standing};
+use crate::log::store::Store;
+use crate::view::View;
+use crate::{Genesis, Micros, NodeId, Program, Wave};
+use bytes::Bytes;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// A node that did not promise may only be slower than the quorum, but it has had its chance already.
+const HEAD_START_US: Micros = 300_000;
+
+/// What a leader starts from.
+struct Estate {
+    roster: Roster,
+    peers: Peers,
+    checkpoint: Wave,
+    /// All blocks after the checkpoint, of which those up to `saved` are known to be saved.
+    blocks: Vec<Block>,
+    saved: Wave,
+    clock_offsets_ms: Vec<i64>,
+    program: Option<Arc<Program>>,
+    view: Option<Arc<View>>,
+}
+
+impl Leader {
+    /// The first block holds the whole first checkpoint, so whatever is saved can be recovered.
+    pub fn found(cx: &mut Context, genesis: Genesis, roster: Roster) -> Self {
+        let (origin, time_ms) = (roster.version.0, cx.now.wall_ms);
+        let checkpoint = Checkpoint {
+            wave: 0,
+            time_ms,
+            lineage: Lineage::default(),
+            earlier: vec![],
+            program: genesis.program.pack(&cx.kinds),
+            ledger: crate::encode(&Ledger::default()).into(),
+            cells: genesis.cells,
+        };
+        let chunk = Some(Chunk { checkpoint: 0, is_last: true, bytes: crate::encode(&checkpoint).into() });
+        let (parent, batches) = (Term::default(), Bytes::new());
+        let block =
+            Block { wave: 1, origin, parent, saved: 0, time_ms, checkpoint: false, batches, edicts: vec![], chunk };
+        let mut peers = Peers::default();
+        roster.members.iter().for_each(|member| peers.insert(member.id, member.incarnation, true, cx.mono_us()));
+        cx.info("founded", format!("{} nodes, {} cells", roster.members.len(), genesis.program.cells.len()));
+        let (blocks, program) = (vec![block], Some(genesis.program));
+        let estate =
+            Estate { roster, peers, checkpoint: 0, blocks, saved: 0, clock_offsets_ms: vec![], program, view: None };
+        Self::new(cx, estate).expect("the checkpoint was made just now")
+    }
+
+    pub fn take_over(
+        cx: &mut Context,
+        store: &Store,
+        follower: &Follower,
+        campaign: Campaign,
+        mandate: Mandate,
+    ) -> Result<Self, String> {
+        let (mut tally, steady) = campaign.finish();
+        let (term, checkpoint) = (store.promised(), store.checkpoint());
+        let mut blocks = recover(checkpoint, std::mem::take(&mut tally.pieces));
+        let saved = blocks.iter().map(|block| block.saved).fold(tally.saved.max(checkpoint), Wave::max);
+        if crate::planted!(cx, TailNotRecovered) {
+            blocks.retain(|block| block.wave <= saved);
+        }
+        let next_wave = checkpoint + blocks.len() as Wave + 1;
+        if next_wave <= saved {
+            return Err(format!("the disks that hold wave {next_wave}: it was saved, and too little of it is left"));
+        }
+        let Some(roster) = store.roster() else { return Err("a roster".into()) };
+        let roster =
+            restamp(roster, term, next_wave, &tally, if mandate == Mandate::Suspects { &steady } else { &NOBODY });
+
+        let view = follower.outlook.as_ref().map(|outlook| outlook.view.clone());
+        let mut peers = Peers::default();
+        for member in &roster.members {
+            let was_up = view.as_ref().is_some_and(|view| view.is_up(member.id) && view.leader != member.id);
+            let has_promised = tally.promised.contains_key(&member.id);
+            let heard_us = cx.mono_us().saturating_sub(if has_promised { 0 } else { HEAD_START_US });
+            peers.insert(
+                member.id,
+                member.incarnation,
+                has_promised || (was_up && !tally.lost.contains(&member.id)),
+                heard_us,
+            );
+        }
+        let (clock_offsets_ms, program) = (tally.clock_offsets_ms, follower.program.clone());
+        let leader =
+            Self::new(cx, Estate { roster, peers, checkpoint, blocks, saved, clock_offsets_ms, program, view })?;
+        cx.info(
+            "elected",
+            format!("round {}, from wave {next_wave}, saved {saved}, checkpoint {checkpoint}", term.round()),
+        );
+        if mandate == Mandate::Suspects {
+            cx.debug("elected_by_restarted_nodes", String::new());
+        }
+        Ok(leader)
+    }
+
+    fn new(cx: &mut Context, estate: Estate) -> Result<Self, String> {
+        let Estate { roster, peers, checkpoint, blocks, saved, clock_offsets_ms, program, view } = estate;
+        let found = Checkpoint::find(checkpoint, &blocks);
+        let (latest, bookmark) =
+            found.ok_or_else(|| format!("the disks that hold the checkpoint of wave {checkpoint}"))?;
+        let program = match program.filter(|program| program.epoch() == latest.program.epoch) {
+            Some(program) => program,
+            None => latest.program.unpack(&cx.kinds)?,
+        };
+        let mut ledger: Ledger =
+            postcard::from_bytes(&latest.ledger).map_err(|error| format!("a readable checkpoint: {error}"))?;
+        let (term, mut lineage) = (roster.version.0, latest.lineage.clone());
+        for block in &blocks {
+            ledger.replay(block);
+            lineage.extend(block.wave, block.origin);
+        }
+        let (last, time_ms) = blocks.last().map_or((checkpoint, latest.time_ms), |block| (block.wave, block.time_ms));
+        lineage.extend(last + 1, term);
+
+        let view = view.filter(|view| view.epoch == program.epoch());
+        let (seats, keepers) = view.map(|view| (view.seats.clone(), view.keepers.clone())).unwrap_or_default();
+        cx.post.learn_roster(&roster);
+        let mut leader = Self {
+            term,
+            last: checkpoint,
+            time_ms,
+            lineage,
+            blocks: Default::default(),
+            block_bytes: 0,
+            shares: Outlet::new(checkpoint),
+            desk: Default::default(),
+            ledger,
+            saver: Saver::new(saved),
+            pace: Default::default(),
+            clock: Clock::new(cx, time_ms, clock_offsets_ms),
+            checkpoints: Checkpoints::new(cx, latest, bookmark),
+            membership: Membership::new(roster, last + 1),
+            peers,
+            seating: Seating::new(cx, &program, seats, keepers),
+            inspector: Inspector::new(&program),
+            backfill: Default::default(),
+            program,
+            told: Default::default(),
+            beat_us: 0,
+            called_us: 0,
+            written_us: cx.mono_us(),
+            must_announce: false,
+            dropped_through: 0,
+        };
+        leader.publish(cx);
+        blocks.into_iter().for_each(|block| leader.append(cx, block));
+        Ok(leader)
+    }
+}
+
+static NOBODY: BTreeSet<NodeId> = BTreeSet::new();
+
+/// The roster under a new term. Changes that were under way start again, since their waves may have been cut off.
+fn restamp(roster: &Roster, term: Term, next_wave: Wave, tally: &Tally, witnesses: &BTreeSet<NodeId>) -> Roster {
+    let mut roster = Roster { version: (term, 0), ..roster.clone() };
+    for member in &mut roster.members {
+        member.since = next_wave;
+        if let Some(said) = tally.promised.get(&member.id).filter(|said| said.incarnation != member.incarnation) {
+            (member.incarnation, member.standing) = (said.incarnation, Standing::Returning);
+        }
+        if member.standing == Standing::Returning && witnesses.contains(&member.id) {
+            member.standing = Standing::Witness;
+        }
+    }
+    roster
+}

@@ -1,0 +1,215 @@
+//! Makes waves out of what the nodes ask, and answers once they are saved.
+
+use super::ledger::{SINKS_MAX, Verdict};
+use super::pace::IDLE_WAVE_US;
+use super::{Leader, quarantine};
+use crate::cells::shares;
+use crate::context::Context;
+use crate::log::block::{Block, Edict, Quarantine};
+use crate::log::piece::Piece;
+use crate::program::batch;
+use crate::wire::{Answer, Order, Question};
+use crate::{Command, Micros, NodeId, Receipt, Refusal, Wave};
+use std::collections::VecDeque;
+
+/// Questions past this are dropped, and their nodes ask again.
+const ASKED_BYTES_MAX: usize = 128 << 20;
+const ASKED_MAX: usize = 1 << 18;
+/// Batches past this wait for the next wave.
+const WAVE_BYTES_MAX: usize = 16 << 20;
+/// Shares outlive the checkpoint by this much, for the sake of a twin that is a little slow.
+const SHARES_GRACE_MS: u64 = 1000;
+
+#[derive(Default)]
+pub struct Desk {
+    asked: VecDeque<(NodeId, u64, Question)>,
+    pub bytes: usize,
+    /// Every answer, a refusal too, waits for a wave that was made after the question. Once that is saved, no later
+    /// leader can have known better.
+    held: VecDeque<(Wave, NodeId, u64, Vec<Answer>)>,
+}
+
+impl Desk {
+    pub fn push(&mut self, from: NodeId, ticket: u64, question: Question) {
+        if self.bytes < ASKED_BYTES_MAX && self.asked.len() < ASKED_MAX {
+            self.bytes += if let Question::Writes { entries, .. } = &question { entries.len() } else { 0 };
+            self.asked.push_back((from, ticket, question));
+        }
+    }
+}
+
+/// A wave that is being made.
+struct Draft {
+    /// For the next batch.
+    receipt: Receipt,
+    batches: Vec<u8>,
+    edicts: Vec<Edict>,
+}
+
+impl Leader {
+    /// When the next wave is to be closed.
+    pub(super) fn wave_due_us(&self, cx: &Context) -> Micros {
+        let Some(closed_us) = self.pace.closed_us() else { return 0 };
+        let wants_checkpoint = self.membership.wants_checkpoint && self.checkpoints.is_idle();
+        let has_business = !self.desk.asked.is_empty() || self.checkpoints.has_chunks() || wants_checkpoint;
+        let gap_us = self.pace.gap_us;
+        match cx.settings.fixed_tick_us {
+            _ if self.saver.is_full() => Micros::MAX,
+            Some(tick_us) => closed_us + tick_us.clamp(1, IDLE_WAVE_US),
+            None if has_business => closed_us + gap_us,
+            None => closed_us + IDLE_WAVE_US.max(gap_us),
+        }
+    }
+
+    pub(super) fn close_wave(&mut self, cx: &mut Context) {
+        let receipt = Receipt { wave: self.last + 1, time_ms: self.clock.next_ms(cx), index: 0 };
+        let mut draft =
+            Draft { receipt, batches: Vec::with_capacity(self.desk.bytes.min(WAVE_BYTES_MAX)), edicts: vec![] };
+        while let Some((from, ticket, question)) =
+            self.desk.asked.pop_front_if(|_| draft.batches.len() < WAVE_BYTES_MAX)
+        {
+            let answers = self.answer(cx, &mut draft, question);
+            self.desk.held.push_back((receipt.wave, from, ticket, answers));
+        }
+        let known = &self.ledger.quarantines;
+        if let Some(verdict) = self.inspector.verdict(cx, &self.peers, &self.seating.seats, known, receipt.wave) {
+            cx.warn("quarantined", format!("{}: {}", self.program.graph().name(verdict.reactor), verdict.cause));
+            self.decree(&mut draft, Edict::Quarantine(verdict));
+        }
+        if !draft.batches.is_empty() {
+            self.written_us = cx.mono_us();
+        }
+
+        let Receipt { wave, time_ms, .. } = receipt;
+        self.checkpoints.count(draft.batches.len(), self.pace.work_us);
+        let is_mending = self.checkpoints.latest.wave < quarantine::last_disagreement(&self.ledger.quarantines);
+        let is_wanted = self.membership.wants_checkpoint || is_mending || self.checkpoints.is_due(cx, wave);
+        let block = Block {
+            wave,
+            origin: self.term,
+            parent: self.lineage.origin(wave - 1).unwrap_or_default(),
+            saved: self.saver.saved,
+            time_ms,
+            checkpoint: is_wanted && self.checkpoints.is_idle(),
+            batches: draft.batches.into(),
+            edicts: draft.edicts,
+            chunk: self.checkpoints.next_chunk(wave, self.pace.gap_us),
+        };
+        if block.checkpoint {
+            self.checkpoints.start(cx, &block, &self.lineage, &self.ledger);
+        }
+        self.pace.on_closed(cx, wave);
+        self.publish_roster(cx);
+        self.beat(cx, true);
+        self.append(cx, block);
+    }
+
+    /// Starts saving a block and, unless told to wait for that, running it.
+    pub(super) fn append(&mut self, cx: &mut Context, block: Block) {
+        if block.wave > self.saver.saved {
+            let (saver, audience) = self.saver_and_audience();
+            saver.push(cx, audience, Piece::whole(&block, audience.term));
+        }
+        (self.last, self.time_ms, self.block_bytes) =
+            (block.wave, block.time_ms, self.block_bytes + block.batches.len());
+        self.blocks.push_back(Block { chunk: None, ..block });
+        self.deal(cx);
+    }
+
+    fn deal(&mut self, cx: &Context) {
+        let quarantines = self.ledger.quarantines_in_force(self.saver.saved);
+        let undealt = self.blocks.len() - (self.last - self.shares.last()) as usize;
+        for block in
+            self.blocks.range(undealt..).take_while(|block| cx.settings.speculate || block.wave <= self.saver.saved)
+        {
+            self.shares.push(shares::deal(&self.program, block, &quarantines));
+        }
+    }
+
+    fn answer(&mut self, cx: &Context, draft: &mut Draft, question: Question) -> Vec<Answer> {
+        let answer = match question {
+            Question::Writes { epoch, entries } => {
+                self.desk.bytes -= entries.len();
+                return batch::entries(&entries).map(|entry| self.admit(cx, draft, epoch, &entry)).collect();
+            }
+            Question::Command(command) => self
+                .command(draft, command)
+                .map_or_else(|cause| Answer::Refused(Refusal::Invalid(cause)), |()| Answer::Done),
+            Question::Fresh { sink } => Answer::Fresh {
+                wave: draft.receipt.wave,
+                position: sink.and_then(|sink| self.ledger.sinks.get(&sink).copied()),
+            },
+            Question::Locate(wave) if wave > self.last => {
+                Answer::Refused(Refusal::Invalid(format!("wave {wave} is yet to come: the latest is {}", self.last)))
+            }
+            Question::Locate(wave) => match self.checkpoints.locate(wave) {
+                Some(bookmark) => Answer::Located(bookmark),
+                None => Answer::Refused(Refusal::HistoryGone { oldest: self.checkpoints.history() }),
+            },
+        };
+        vec![answer]
+    }
+
+    fn admit(&mut self, cx: &Context, draft: &mut Draft, epoch: u64, entry: &batch::Entry) -> Answer {
+        if epoch != self.program.epoch() {
+            return Answer::Refused(Refusal::Unavailable("the graph has changed".into()));
+        }
+        let receipt = match self.ledger.admit(entry, draft.receipt, self.pace.has_room) {
+            Verdict::Refused(refusal) => return Answer::Refused(refusal),
+            Verdict::Repeat(receipt) if !crate::planted!(cx, RetryAppliedTwice) => return Answer::Saved(receipt),
+            Verdict::Repeat(receipt) => receipt,
+            Verdict::New => draft.receipt,
+        };
+        draft.batches.extend_from_slice(entry.whole);
+        draft.receipt.index += 1;
+        Answer::Saved(receipt)
+    }
+
+    fn command(&mut self, draft: &mut Draft, command: Command) -> Result<(), String> {
+        match command {
+            Command::CommitSink { wave, .. } if wave > self.last => {
+                return Err(format!("wave {wave} is yet to come: commit a wave that the sink has received"));
+            }
+            Command::CommitSink { sink, .. }
+                if self.ledger.sinks.len() >= SINKS_MAX && !self.ledger.sinks.contains_key(&sink) =>
+            {
+                return Err(format!("there are {SINKS_MAX} named sinks, which is the limit: drop one"));
+            }
+            Command::CommitSink { sink, wave } => self.decree(draft, Edict::CommitSink { sink, wave }),
+            Command::DropSink { sink } => self.decree(draft, Edict::DropSink { sink }),
+            Command::Drain { node } => self.membership.drain(&self.peers, &node, draft.receipt.wave)?,
+            Command::Vouch => {}
+        }
+        Ok(())
+    }
+
+    fn decree(&mut self, draft: &mut Draft, edict: Edict) {
+        self.ledger.enact(&edict);
+        draft.edicts.push(edict);
+    }
+
+    /// Everything that waits for waves up to the saved one. `before` was the saved one last time.
+    pub(super) fn on_saved(&mut self, cx: &mut Context, before: Wave) {
+        let saved = self.saver.saved;
+        while let Some((_, node, ticket, answers)) = self.desk.held.pop_front_if(|(wave, ..)| *wave <= saved) {
+            self.order(cx, node, Order::Answers { ticket, answers });
+        }
+        if self.checkpoints.on_saved(cx, saved) {
+            let checkpoint = self.checkpoints.latest.wave;
+            self.membership.settled = checkpoint;
+            self.review_membership(cx);
+            while let Some(block) = self.blocks.pop_front_if(|block| block.wave <= checkpoint) {
+                self.block_bytes -= block.batches.len();
+            }
+        }
+        let reaches_back = |quarantine: &Quarantine| {
+            quarantine.from < quarantine.logged && (before + 1..=saved).contains(&quarantine.logged)
+        };
+        if self.ledger.quarantines.iter().any(reaches_back) {
+            self.shares.restart(self.checkpoints.latest.wave);
+        }
+        self.deal(cx);
+        self.shares.trim(self.checkpoints.latest.wave, usize::MAX, self.time_ms.saturating_sub(SHARES_GRACE_MS));
+        self.must_announce = true;
+    }
+}

@@ -1,0 +1,106 @@
+//! The log's entries, and how one history is told from another.
+
+use crate::Wave;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use wavefront_graph::SignalId;
+
+/// One leader's reign. The round is in the high half; the low half is random, so no two reigns share a term, even when
+/// a disk forgets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Term(#[serde(with = "postcard::fixint::le")] u64);
+
+impl Term {
+    pub fn next(self, entropy: u32) -> Self {
+        Self((self.round() + 1) << 32 | u64::from(entropy))
+    }
+
+    pub fn round(self) -> u64 {
+        self.0 >> 32
+    }
+}
+
+/// One wave. `(wave, origin)` names it, and with it all blocks before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Block {
+    pub wave: Wave,
+    pub origin: Term,
+    /// The origin of the block before.
+    pub parent: Term,
+    /// Every block up to here was saved when this one was made.
+    pub saved: Wave,
+    pub time_ms: u64,
+    /// Whether cells save their state after this wave.
+    pub checkpoint: bool,
+    pub batches: Bytes,
+    pub edicts: Vec<Edict>,
+    pub chunk: Option<Chunk>,
+}
+
+/// A change of the log's own state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Edict {
+    CommitSink { sink: String, wave: Wave },
+    DropSink { sink: String },
+    Quarantine(Quarantine),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quarantine {
+    pub reactor: SignalId,
+    /// The first wave in which the reactor is an error. For one that never finished a wave, it lies before `logged`.
+    pub from: Wave,
+    pub logged: Wave,
+    pub cause: String,
+}
+
+/// A part of a checkpoint. The parts come in order, in blocks of one origin.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub checkpoint: Wave,
+    pub is_last: bool,
+    pub bytes: Bytes,
+}
+
+/// The origin of every block of one history, as the first wave of each term. The last term has no end.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lineage(Vec<(Wave, Term)>);
+
+impl Lineage {
+    pub fn origin(&self, wave: Wave) -> Option<Term> {
+        self.0.iter().rev().find(|(first, _)| *first <= wave).map(|&(_, term)| term)
+    }
+
+    /// Whether both histories are known to hold the same blocks up to this wave.
+    pub fn agrees(&self, other: &Self, wave: Wave) -> bool {
+        wave == 0 || self.origin(wave).is_some_and(|origin| other.origin(wave) == Some(origin))
+    }
+
+    pub fn extend(&mut self, wave: Wave, origin: Term) {
+        if self.0.last().is_none_or(|&(_, last)| last != origin) {
+            self.0.push((wave, origin));
+        }
+    }
+
+    pub fn forget_before(&mut self, wave: Wave) {
+        let needed = self.0.partition_point(|&(first, _)| first <= wave).saturating_sub(1);
+        self.0.drain(..needed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn histories_agree_up_to_their_fork() {
+        let (first, mut old) = (Term::default().next(7), Lineage::default());
+        old.extend(1, first);
+        let mut new = old.clone();
+        new.extend(10, first.next(3));
+        assert!(old.agrees(&new, 9));
+        assert!(!old.agrees(&new, 10));
+        new.forget_before(10);
+        assert!(!old.agrees(&new, 9), "a forgotten origin proves nothing");
+    }
+}

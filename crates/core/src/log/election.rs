@@ -1,0 +1,178 @@
+//! One node's bid to lead: a probe that disturbs nobody, then promises that seal off every earlier term.
+
+use super::block::Term;
+use super::piece::Piece;
+use super::roster::{Mandate, Role, Roster, RosterVersion, Testimony};
+use super::store::Store;
+use crate::context::Context;
+use crate::wire::{Message, Probed, Promise};
+use crate::{Micros, NodeId, Wave};
+use rand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+const PROBE_AGAIN_US: Micros = 200_000;
+const PROBING_US: Micros = 1_000_000;
+
+pub struct Campaign {
+    token: u64,
+    pub rank: usize,
+    probed: BTreeMap<NodeId, Testimony>,
+    highest: Term,
+    probed_us: Micros,
+    pub deadline_us: Micros,
+    /// Set once the probe has passed.
+    pub term: Option<Term>,
+    /// The request for promises, until this node's own promise is synced.
+    unsent: Option<Message>,
+    /// The newest roster that the probe found.
+    probed_roster: RosterVersion,
+    tally: Tally,
+}
+
+/// All that the promises brought.
+#[derive(Default)]
+pub struct Tally {
+    pub promised: BTreeMap<NodeId, Testimony>,
+    /// Each promiser's wall clock less this node's steady one.
+    pub clock_offsets_ms: Vec<i64>,
+    pub pieces: Vec<Piece>,
+    pub saved: Wave,
+    pub lost: BTreeSet<NodeId>,
+}
+
+pub fn may_lead(roster: &Roster, node: NodeId) -> bool {
+    roster.member(node).is_some_and(|member| member.role == Role::Full)
+}
+
+impl Campaign {
+    pub fn start(cx: &mut Context, store: &Store, rank: usize) -> Self {
+        cx.debug("campaign", format!("rank {rank}"));
+        let mut campaign = Self {
+            token: cx.rng.random(),
+            rank,
+            probed: BTreeMap::new(),
+            highest: Term::default(),
+            probed_us: 0,
+            deadline_us: cx.mono_us() + PROBING_US,
+            term: None,
+            unsent: None,
+            probed_roster: RosterVersion::default(),
+            tally: Tally::default(),
+        };
+        campaign.probe(cx, store);
+        campaign
+    }
+
+    fn probe(&mut self, cx: &mut Context, store: &Store) {
+        self.probed_us = cx.mono_us();
+        let Some(roster) = store.roster() else { return };
+        for member in roster.members.iter().filter(|member| !self.probed.contains_key(&member.id)) {
+            cx.send(member.id, Message::Probe { token: self.token, rank: self.rank, roster: roster.version });
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, store: &Store) {
+        if self.term.is_none() && cx.since(self.probed_us) >= PROBE_AGAIN_US {
+            self.probe(cx, store);
+        }
+    }
+
+    pub fn on_peer_lost(&mut self, node: NodeId) {
+        self.tally.lost.insert(node);
+    }
+
+    /// Whether it is time to [`Self::prepare`].
+    pub fn on_probed(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, probed: Probed) -> bool {
+        if probed.token != self.token || self.term.is_some() {
+            return false;
+        }
+        if let Some(roster) = probed.roster {
+            store.adopt(cx, roster, probed.checkpoint);
+        }
+        self.highest = self.highest.max(probed.promised);
+        self.probed.insert(from, probed.testimony);
+        let roster = store.roster().filter(|roster| may_lead(roster, cx.me));
+        roster.is_some_and(|roster| roster.mandate(|id| self.probed.get(&id).copied()) != Mandate::None)
+    }
+
+    /// Asks for promises. `own` are whole, saved blocks from the checkpoint on, which nobody need send.
+    pub fn prepare(&mut self, cx: &mut Context, store: &mut Store, own: Vec<Piece>, within_us: Micros) {
+        let term = self.highest.max(store.promised()).next(cx.rng.random());
+        store.promise(term);
+        (self.term, self.deadline_us) = (Some(term), cx.mono_us() + within_us);
+        let have = own.last().map_or(store.checkpoint(), |piece| piece.wave);
+        (self.tally.saved, self.tally.pieces) = (have, own);
+        self.probed_roster = store.roster().map(|roster| roster.version).unwrap_or_default();
+        self.unsent = Some(Message::Prepare { term, have, roster: self.probed_roster, within_us });
+    }
+
+    /// A candidate that could forget its own term might go on to help a lower one win behind its back.
+    pub fn on_synced(&mut self, cx: &mut Context, store: &Store) {
+        let prepare = self.unsent.take_if(|_| Some(store.synced.promised) >= self.term);
+        if let (Some(prepare), Some(roster)) = (prepare, store.roster()) {
+            roster.members.iter().for_each(|member| cx.send(member.id, prepare.clone()));
+        }
+    }
+
+    /// Gives the mandate that the promises so far amount to.
+    pub fn on_promise(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, promise: Promise) -> Mandate {
+        if Some(promise.term) != self.term {
+            return Mandate::None;
+        }
+        store.advance_checkpoint(promise.checkpoint);
+        if let Some(roster) = promise.roster {
+            store.adopt(cx, roster, promise.checkpoint);
+        }
+        let tally = &mut self.tally;
+        tally.promised.insert(from, promise.testimony);
+        tally.lost.remove(&from);
+        tally.clock_offsets_ms.push(cx.clock_offset_ms(promise.wall_ms));
+        tally.saved = tally.saved.max(promise.saved);
+        tally.pieces.extend(promise.pieces);
+        store.roster().filter(|roster| may_lead(roster, cx.me)).map_or(Mandate::None, |roster| self.mandate(cx, roster))
+    }
+
+    fn mandate(&self, cx: &Context, roster: &Arc<Roster>) -> Mandate {
+        let promised = |id| self.tally.promised.get(&id).copied();
+        if crate::planted!(cx, RestartedNodesTrusted) {
+            return roster.mandate(|id| promised(id).map(|said| Testimony { vouched: true, damaged: false, ..said }));
+        }
+        // A node that restarted since the probe may have promised a rival before, and forgotten it.
+        let was_probed =
+            |id, said: &Testimony| self.probed.get(&id).is_some_and(|then| then.incarnation == said.incarnation);
+        match roster.mandate(promised) {
+            Mandate::Suspects if roster.version != self.probed_roster => Mandate::None,
+            Mandate::Suspects => roster.mandate(|id| promised(id).filter(|said| was_probed(id, said))),
+            mandate => mandate,
+        }
+    }
+
+    /// The promises, and those nodes among them that were running before the first was asked for.
+    pub fn finish(self) -> (Tally, BTreeSet<NodeId>) {
+        let is_same = |(id, then): &(&NodeId, &Testimony)| {
+            self.tally.promised.get(id).is_some_and(|now| now.incarnation == then.incarnation)
+        };
+        let steady = self.probed.iter().filter(is_same).map(|(&id, _)| id).collect();
+        (self.tally, steady)
+    }
+
+    /// Says why the answers to the probe are not enough.
+    pub fn obstacle(&self, roster: &Roster) -> String {
+        let names = |test: &dyn Fn(Option<&Testimony>) -> bool| {
+            let members = roster.members.iter().filter(|member| test(self.probed.get(&member.id)));
+            members.map(|member| member.profile.name.as_str()).collect::<Vec<_>>().join(", ")
+        };
+        let (silent, damaged) = (names(&|said| said.is_none()), names(&|said| said.is_some_and(|said| said.damaged)));
+        let remedy = "if the disks that are left are sure to be current, vouch for them with `wavefront recover`";
+        if self.term.is_some() {
+            "the nodes' promises to a new leader".into()
+        } else if silent.is_empty() {
+            format!("an operator: too many disks are empty or damaged ({damaged}) to be sure of the log; {remedy}")
+        } else if roster.spare(|_, member| self.probed.contains_key(&member.id)).is_none() {
+            format!("a majority of the nodes; no answer from {silent}")
+        } else {
+            format!("{silent}: too many of the others have restarted to be sure of the log without them; {remedy}")
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Reads a run of saved blocks back from the cluster's disks.
+
+use super::piece::{Piece, Pile};
+use crate::context::Context;
+use crate::view::View;
+use crate::wire::Message;
+use crate::{Micros, NodeId, Wave};
+use rand::seq::IndexedRandom;
+use std::collections::{BTreeMap, BTreeSet};
+
+const WAVES_MAX: Wave = 512;
+const KEEPER_PATIENCE_US: Micros = 400_000;
+const PATIENCE_US: Micros = 3_000_000;
+
+pub struct Gather {
+    pub token: u64,
+    pub first: Wave,
+    pub last: Wave,
+    piles: BTreeMap<Wave, Pile>,
+    awaited: BTreeSet<NodeId>,
+    asked_all: bool,
+    asked_us: Micros,
+}
+
+pub enum Gathered {
+    Waiting,
+    /// Enough pieces of the first block and of some that follow it.
+    Blocks(Vec<Pile>),
+    Missing,
+}
+
+impl Gather {
+    /// Asks one keeper first: its blocks are whole, and the rest are spared the reading.
+    pub fn start(cx: &mut Context, view: &View, first: Wave, last: Wave) -> Self {
+        let (token, last) = (cx.token(), last.min(first + WAVES_MAX - 1));
+        let (piles, awaited) = (BTreeMap::new(), BTreeSet::new());
+        let mut gather = Self { token, first, last, piles, awaited, asked_all: false, asked_us: 0 };
+        let keeper = match view.keepers.contains(&cx.me) {
+            true => Some(cx.me),
+            false => view.keepers.choose(&mut cx.rng).copied(),
+        };
+        gather.ask(cx, keeper);
+        gather
+    }
+
+    fn ask(&mut self, cx: &mut Context, nodes: impl IntoIterator<Item = NodeId>) {
+        (self.awaited, self.asked_us) = (nodes.into_iter().collect(), cx.mono_us());
+        for &node in &self.awaited {
+            cx.send(node, Message::Fetch { token: self.token, first: self.first, last: self.last });
+        }
+    }
+
+    pub fn on_fetched(&mut self, view: &View, from: NodeId, pieces: Vec<Piece>) {
+        self.awaited.remove(&from);
+        for piece in pieces.into_iter().filter(|piece| view.lineage.origin(piece.wave) == Some(piece.origin)) {
+            self.piles.entry(piece.wave).or_default().add(piece);
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, view: &View) -> Gathered {
+        let is_whole = |wave: &Wave| self.piles.get(wave).is_some_and(|pile| pile.code().is_some());
+        let count = (self.first..=self.last).take_while(is_whole).count();
+        if count > 0 {
+            return Gathered::Blocks(std::mem::take(&mut self.piles).into_values().take(count).collect());
+        }
+        let patience_us = if self.asked_all { PATIENCE_US } else { KEEPER_PATIENCE_US };
+        if !self.awaited.is_empty() && cx.since(self.asked_us) < patience_us {
+            return Gathered::Waiting;
+        }
+        if std::mem::replace(&mut self.asked_all, true) {
+            return Gathered::Missing;
+        }
+        cx.debug("gathered_from_all", format!("wave {}", self.first));
+        self.ask(cx, view.up.iter().copied());
+        Gathered::Waiting
+    }
+}

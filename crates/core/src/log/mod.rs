@@ -1,0 +1,11 @@
+//! The wave log: one erasure-coded log over all nodes. `docs/architecture.md` gives the protocol and why it is safe.
+
+pub mod block;
+pub mod election;
+pub mod gather;
+mod index;
+pub mod piece;
+mod record;
+pub mod recovery;
+pub mod roster;
+pub mod store;

@@ -1,0 +1,63 @@
+//! How a new leader finds the log in the pieces that it was promised.
+
+use super::block::{Block, Term};
+use super::piece::{Piece, Pile};
+use crate::Wave;
+use std::collections::BTreeMap;
+
+/// The blocks after `checkpoint`, up to the first wave that was surely not saved.
+pub fn recover(checkpoint: Wave, pieces: impl IntoIterator<Item = Piece>) -> Vec<Block> {
+    let mut waves = BTreeMap::<Wave, BTreeMap<(Term, Term), Pile>>::new();
+    for piece in pieces.into_iter().filter(|piece| piece.wave > checkpoint) {
+        waves.entry(piece.wave).or_default().entry((piece.origin, piece.parent)).or_default().add(piece);
+    }
+    let mut blocks: Vec<Block> = vec![];
+    for wave in checkpoint + 1.. {
+        let follows = |parent: Term| blocks.last().is_none_or(|last| last.origin == parent);
+        let rivals = waves.get(&wave).into_iter().flatten();
+        // If one of these was saved, every later leader has sent that one again, so it has the highest ballot.
+        let whole = rivals.filter(|((_, parent), pile)| follows(*parent) && pile.code().is_some());
+        let Some(block) = whole.max_by_key(|(_, pile)| pile.ballot).and_then(|(_, pile)| pile.rebuild()) else { break };
+        blocks.push(block);
+    }
+    blocks
+}
+
+#[cfg(test)]
+pub mod tests {
+    use super::*;
+    use crate::log::piece::Code;
+
+    fn term(round: u64) -> Term {
+        (0..round).fold(Term::default(), |term, _| term.next(0))
+    }
+
+    pub fn block(wave: Wave, origin: u64, parent: u64) -> Block {
+        let (origin, parent, batches) = (term(origin), term(parent), bytes::Bytes::new());
+        Block { wave, origin, parent, saved: 0, time_ms: 0, checkpoint: false, batches, edicts: vec![], chunk: None }
+    }
+
+    fn whole(wave: Wave, origin: u64, parent: u64, ballot: u64) -> Piece {
+        Piece::whole(&block(wave, origin, parent), term(ballot))
+    }
+
+    fn origins(pieces: impl IntoIterator<Item = Piece>) -> Vec<u64> {
+        recover(0, pieces).iter().map(|block| block.origin.round()).collect()
+    }
+
+    #[test]
+    fn the_ballot_decides_and_not_the_origin() {
+        assert_eq!(origins([whole(1, 1, 0, 3), whole(1, 2, 0, 2)]), [1]);
+    }
+
+    #[test]
+    fn a_block_of_an_abandoned_branch_stays_out() {
+        assert_eq!(origins([whole(1, 1, 0, 1), whole(2, 1, 1, 1), whole(1, 2, 0, 2)]), [2]);
+    }
+
+    #[test]
+    fn pieces_of_two_codes_do_not_add_up() {
+        let piece = |k| whole(2, 1, 1, 1).cut(Code { k, n: 5 }).swap_remove(k.into());
+        assert_eq!(origins([whole(1, 1, 0, 1), piece(2), piece(3), whole(3, 1, 1, 1)]), [1]);
+    }
+}

@@ -1,0 +1,316 @@
+//! A node's share of the log: its promise, the roster and its pieces. Nothing is confirmed before it is synced.
+
+use super::block::Term;
+use super::index::Index;
+use super::piece::Piece;
+use super::record::{self, Found, Record};
+use super::roster::{Roster, RosterVersion, Standing, Testimony};
+use crate::context::Context;
+use crate::wire::Message;
+use crate::{DiskOp, DiskRange, Micros, NodeId, Output, StartError, Wave};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::sync::Arc;
+
+/// Pieces that wait for the disk. Past this they are dropped, and the node counts as slow.
+const QUEUE_BYTES_MAX: usize = 128 << 20;
+const READ_BYTES_MAX: u64 = 2 << 20;
+const READS_MAX: usize = 64;
+const RETRY_AFTER_FAILURE_US: Micros = 100_000;
+/// A disk that was full is given no old history for this long.
+const SPARING_US: Micros = 10_000_000;
+
+/// What a node found on its disk.
+#[derive(Default)]
+pub struct Stored {
+    promised: Term,
+    checkpoint: Wave,
+    /// The disk has lost something, and the node has not been a voter since.
+    damaged: bool,
+    /// Unreadable bytes may have held waves up to this one.
+    damage_through: Wave,
+    identity: Option<(String, Arc<Roster>)>,
+    /// The pieces after the checkpoint, which an election may need.
+    tail: BTreeMap<Wave, Vec<Piece>>,
+    tail_bytes: usize,
+    index: Index,
+    /// The segment that the next record goes to.
+    segment: u64,
+}
+
+impl Stored {
+    /// Call this for each segment, in rising order.
+    pub fn load(&mut self, segment: u64, bytes: Bytes) -> Result<(), StartError> {
+        self.segment = segment + 1;
+        self.index.add(DiskRange { segment, offset: 0, len: 0 }, vec![]);
+        for found in record::scan(&bytes) {
+            let Found::Record(range, record) = found? else {
+                self.damage_through = Wave::MAX;
+                continue;
+            };
+            (self.promised, self.damaged) = (self.promised.max(record.promised), record.damaged);
+            self.identity = record.identity.or(self.identity.take());
+            if let Some(piece) = record.pieces.last().filter(|piece| piece.wave > record.checkpoint)
+                && self.damage_through == Wave::MAX
+            {
+                self.damage_through = piece.wave;
+            }
+            let at = DiskRange { segment, offset: range.start as u64, len: range.len() as u64 };
+            self.index.add(at, record.pieces.iter().map(|piece| piece.wave).collect());
+            self.advance_checkpoint(record.checkpoint);
+            record.pieces.into_iter().for_each(|piece| self.remember(piece));
+        }
+        Ok(())
+    }
+
+    fn remember(&mut self, piece: Piece) {
+        if piece.wave > self.checkpoint {
+            let pieces = self.tail.entry(piece.wave).or_default();
+            let key = |piece: &Piece| (piece.origin, piece.ballot, piece.code, piece.index);
+            if pieces.iter().all(|held| key(held) != key(&piece)) {
+                self.tail_bytes += piece.bytes.len();
+                pieces.push(piece);
+            }
+        }
+    }
+
+    fn advance_checkpoint(&mut self, wave: Wave) {
+        self.checkpoint = self.checkpoint.max(wave);
+        while let Some(entry) = self.tail.first_entry().filter(|entry| *entry.key() <= wave) {
+            self.tail_bytes -= entry.remove().iter().map(|piece| piece.bytes.len()).sum::<usize>();
+        }
+    }
+}
+
+/// What the disk is known to hold.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Synced {
+    pub promised: Term,
+    pub roster: RosterVersion,
+    checkpoint: Wave,
+}
+
+struct Appending {
+    at: DiskRange,
+    waves: Vec<Wave>,
+    acks: Vec<(Term, u64)>,
+    synced: Synced,
+}
+
+struct Reading {
+    asker: NodeId,
+    token: u64,
+    first: Wave,
+    last: Wave,
+}
+
+pub struct Store {
+    state: Stored,
+    cluster: String,
+    vouched: bool,
+    pub synced: Synced,
+    offset: u64,
+    queue: Vec<Piece>,
+    queue_bytes: usize,
+    queued_acks: Vec<(Term, u64)>,
+    appending: Option<Appending>,
+    failed_us: Option<Micros>,
+    reads: BTreeMap<u64, Reading>,
+    /// The last wave that was deleted to stay within the disk budget.
+    pub dropped_through: Wave,
+}
+
+impl Store {
+    pub fn new(mut state: Stored, cluster: &str) -> Result<Self, StartError> {
+        match &state.identity {
+            Some((found, _)) if found != cluster => {
+                return Err(StartError::OtherCluster { found: found.clone(), expected: cluster.into() });
+            }
+            Some(_) => state.damaged |= state.damage_through > state.checkpoint,
+            None => state.damaged = true,
+        }
+        Ok(Self {
+            state,
+            cluster: cluster.into(),
+            vouched: false,
+            // What was read may have come from the page cache, so it is written again before it is relied on.
+            synced: Synced::default(),
+            offset: 0,
+            queue: vec![],
+            queue_bytes: 0,
+            queued_acks: vec![],
+            appending: None,
+            failed_us: None,
+            reads: BTreeMap::new(),
+            dropped_through: 0,
+        })
+    }
+
+    pub fn promised(&self) -> Term {
+        self.state.promised
+    }
+
+    pub fn promise(&mut self, term: Term) {
+        self.state.promised = self.state.promised.max(term);
+    }
+
+    pub fn checkpoint(&self) -> Wave {
+        self.state.checkpoint
+    }
+
+    pub fn advance_checkpoint(&mut self, wave: Wave) {
+        self.state.advance_checkpoint(wave);
+    }
+
+    pub fn roster(&self) -> Option<&Arc<Roster>> {
+        self.state.identity.as_ref().map(|(_, roster)| roster)
+    }
+
+    /// Takes a newer roster, with the checkpoint on which its changes rest.
+    pub fn adopt(&mut self, cx: &mut Context, roster: Arc<Roster>, checkpoint: Wave) {
+        self.advance_checkpoint(checkpoint);
+        // The roster's voters may have forgotten its term, so whoever believes it must remember for them.
+        self.promise(roster.version.0);
+        if self.roster().is_some_and(|own| own.version >= roster.version) {
+            return;
+        }
+        if roster.member(cx.me).is_some_and(|me| me.incarnation == cx.incarnation && me.standing == Standing::Voter) {
+            (self.state.damaged, self.vouched) = (false, false);
+        }
+        cx.post.learn_roster(&roster);
+        self.state.identity = Some((self.cluster.clone(), roster));
+    }
+
+    pub fn testimony(&self, cx: &Context) -> Testimony {
+        Testimony { incarnation: cx.incarnation, damaged: self.state.damaged && !self.vouched, vouched: self.vouched }
+    }
+
+    pub fn vouch(&mut self) {
+        self.vouched = true;
+    }
+
+    pub fn pieces_after(&self, wave: Wave) -> impl Iterator<Item = &Piece> {
+        self.state.tail.range(wave.saturating_add(1)..).flat_map(|(_, pieces)| pieces)
+    }
+
+    /// Queues a piece for the disk. The attempt, if any, comes back from [`Self::on_appended`] once it is synced.
+    pub fn accept(&mut self, piece: Piece, attempt: Option<u64>) {
+        if self.queue_bytes > QUEUE_BYTES_MAX {
+            return;
+        }
+        self.queued_acks.extend(attempt.map(|attempt| (piece.ballot, attempt)));
+        self.queue_bytes += piece.bytes.len();
+        if attempt.is_some() {
+            self.state.remember(piece.clone());
+        }
+        self.queue.push(piece);
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        let roster = self.roster().map(|roster| roster.version).unwrap_or_default();
+        let is_current =
+            self.queue.is_empty() && (self.synced.promised, self.synced.roster) == (self.promised(), roster);
+        if is_current || self.appending.is_some() || self.failed_within(cx, RETRY_AFTER_FAILURE_US) {
+            return;
+        }
+        if self.offset >= cx.settings.segment_bytes {
+            self.start_segment();
+        }
+        let Stored { promised, checkpoint, damaged, segment, .. } = self.state;
+        let identity = self.state.identity.clone().filter(|_| self.offset == 0 || self.synced.roster != roster);
+        let record = Record { promised, checkpoint, damaged, identity, pieces: take(&mut self.queue) };
+        let bytes = Bytes::from(record.encode());
+        self.queue_bytes = 0;
+        self.appending = Some(Appending {
+            at: DiskRange { segment, offset: self.offset, len: bytes.len() as u64 },
+            waves: record.pieces.iter().map(|piece| piece.wave).collect(),
+            acks: take(&mut self.queued_acks),
+            synced: Synced { promised, roster, checkpoint },
+        });
+        cx.output(Output::Disk(DiskOp::Append { segment, offset: self.offset, bytes }));
+    }
+
+    /// Gives the attempts that are now synced, each with its term.
+    pub fn on_appended(&mut self, cx: &mut Context, outcome: Result<(), String>) -> Vec<(Term, u64)> {
+        let Some(Appending { at, waves, acks, synced }) = self.appending.take() else { return vec![] };
+        if let Err(error) = outcome {
+            if !self.failed_within(cx, SPARING_US) {
+                cx.warn("disk_failed", format!("this node acknowledges nothing until its disk works again: {error}"));
+            }
+            self.failed_us = Some(cx.mono_us());
+            // After a failed sync the file's end is unknown, so nothing more goes there.
+            if at.offset == 0 {
+                cx.output(Output::Disk(DiskOp::Delete { segment: at.segment }));
+            }
+            self.start_segment();
+            self.drop_segment(cx, Wave::MAX);
+            return vec![];
+        }
+        (self.offset, self.synced) = (at.offset + at.len, synced);
+        self.state.index.add(at, waves);
+        acks
+    }
+
+    fn start_segment(&mut self) {
+        (self.state.segment, self.offset) = (self.state.segment + 1, 0);
+    }
+
+    fn failed_within(&self, cx: &Context, span_us: Micros) -> bool {
+        self.failed_us.is_some_and(|failed_us| cx.since(failed_us) < span_us)
+    }
+
+    /// Deletes what lies before the history on offer, and what the disk budget has no room for.
+    pub fn trim(&mut self, cx: &mut Context, history: Wave) {
+        while self.drop_segment(cx, history).is_some() {}
+        while self.state.index.bytes() > cx.settings.history_disk_bytes {
+            let Some(last_wave) = self.drop_segment(cx, Wave::MAX) else { break };
+            self.dropped_through = self.dropped_through.max(last_wave);
+        }
+    }
+
+    fn drop_segment(&mut self, cx: &mut Context, through: Wave) -> Option<Wave> {
+        // The newest segment with a record holds the promise and the roster.
+        let newest = self.state.index.newest_segment()?;
+        let (segment, last_wave) = self.state.index.drop_segment(through.min(self.synced.checkpoint), newest)?;
+        cx.output(Output::Disk(DiskOp::Delete { segment }));
+        cx.debug("segment_deleted", String::new());
+        Some(last_wave)
+    }
+
+    /// The first run of waves of the history on offer that this node has no piece of, and room for.
+    pub fn gap(&self, cx: &Context, history: Wave) -> Option<(Wave, Wave)> {
+        let first = history.max(self.dropped_through) + 1;
+        self.state.index.gap(first, self.checkpoint()).filter(|_| !self.failed_within(cx, SPARING_US))
+    }
+
+    pub fn on_fetch(&mut self, cx: &mut Context, asker: NodeId, token: u64, first: Wave, last: Wave) {
+        if self.reads.len() < READS_MAX {
+            let (read, ranges) = (cx.token(), self.state.index.locate(first, last, READ_BYTES_MAX));
+            self.reads.insert(read, Reading { asker, token, first, last });
+            match ranges.is_empty() {
+                true => self.on_read(cx, read, &[]),
+                false => cx.output(Output::Disk(DiskOp::Read { token: read, ranges })),
+            }
+        }
+    }
+
+    pub fn on_read(&mut self, cx: &mut Context, read: u64, chunks: &[Bytes]) {
+        let Some(Reading { asker, token, first, last }) = self.reads.remove(&read) else { return };
+        let records = chunks.iter().flat_map(|chunk| record::scan(chunk));
+        let pieces =
+            records.flat_map(|found| if let Ok(Found::Record(_, record)) = found { record.pieces } else { vec![] });
+        let pieces = pieces.filter(|piece| (first..=last).contains(&piece.wave)).collect();
+        cx.send(asker, Message::Fetched { token, pieces });
+    }
+
+    pub fn usage(&self) -> crate::Usage {
+        let Stored { tail_bytes, index, .. } = &self.state;
+        crate::Usage {
+            log_bytes: *tail_bytes,
+            history_bytes: 0,
+            queued_bytes: self.queue_bytes,
+            disk_bytes: index.bytes(),
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! Takes each message to the part of the node that it is for, and drops those of past terms on the way.
+
+use super::Node;
+use crate::leader::Leader;
+use crate::log::block::Term;
+use crate::program::check_code;
+use crate::succession::Succession;
+use crate::wire::{Consumer, Hello, Message, Order, Packet, Producer, Promise};
+use crate::{NodeId, Output};
+
+impl Node {
+    pub(super) fn on_packet(&mut self, bytes: &[u8]) {
+        let Ok(packet) = postcard::from_bytes::<Packet>(bytes) else {
+            return self.cx.warn("bad_packet", format!("dropped {} bytes that are no packet", bytes.len()));
+        };
+        let from = self.cx.post.learn(packet.sender);
+        let is_foreign = self.cx.post.is_foreign(&packet);
+        for message in packet.messages {
+            match message {
+                Message::Hello(_) if is_foreign => {
+                    let reason = format!(
+                        "the node at {} is of another cluster: check the cluster's name, the data folder and the address to join",
+                        self.cx.profile.address
+                    );
+                    self.cx.send(from, Message::Reject(reason));
+                }
+                Message::Reject(_) => self.on_message(from, message),
+                _ if is_foreign => {}
+                _ => self.on_message(from, message),
+            }
+        }
+    }
+
+    pub(super) fn on_message(&mut self, from: NodeId, message: Message) {
+        let cx = &mut self.cx;
+        match message {
+            Message::Hello(hello) => self.on_hello(hello),
+            // An old member's address may have passed to a stranger, so only one that this node was told of is believed.
+            Message::Reject(reason) if self.follower.leader.is_none() && self.join.contains(&from) => {
+                cx.output(Output::Halt(Err(reason)));
+            }
+            Message::Farewell { incarnation } if incarnation == cx.incarnation => cx.output(Output::Halt(Ok(()))),
+            Message::Reject(_) | Message::Farewell { .. } => {}
+
+            Message::Probe { token, rank, roster } => {
+                self.founding = None;
+                self.vote(|succession, voter| succession.on_probe(voter, from, token, rank, roster));
+            }
+            Message::Probed(probed) => self.vote(|succession, voter| succession.on_probed(voter, from, probed)),
+            Message::Prepare { term, have, roster, within_us } => {
+                if self.heed(from, term) {
+                    self.vote(|succession, voter| succession.on_prepare(voter, from, term, have, roster, within_us));
+                }
+            }
+            Message::Promise(promise) => self.on_promise(from, promise),
+            Message::Outranked(term) => {
+                if self.leader.as_ref().is_some_and(|leader| leader.term < term) {
+                    self.heed(from, term);
+                }
+            }
+
+            Message::FromLeader(term, order) => self.on_order(from, term, order),
+            Message::ToLeader(term, appeal) => {
+                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
+                    leader.on_appeal(cx, from, appeal);
+                }
+            }
+
+            Message::Fetch { token, first, last } => self.store.on_fetch(cx, from, token, first, last),
+            Message::Fetched { token, pieces } => match (&mut self.leader, &self.follower.outlook) {
+                (Some(leader), _) if leader.is_gathering(token) => leader.on_fetched(from, pieces),
+                (_, Some(outlook)) => self.sinks.on_fetched(outlook, from, token, pieces),
+                _ => {}
+            },
+
+            Message::Pull(stream, pull) => match (stream.producer, &mut self.leader) {
+                (Producer::Log, Some(leader)) if leader.term == stream.term => leader.on_pull(cx, from, stream, pull),
+                (Producer::Log, _) => {}
+                (Producer::Cell(_), _) => self.cells.on_pull(cx, self.follower.outlook.as_ref(), from, stream, pull),
+            },
+            Message::Stop(stream) => self.cells.on_stop(from, stream),
+            Message::Flow(stream, flow) => match stream.consumer {
+                _ if self.follower.outlook.as_ref().is_none_or(|outlook| outlook.view.term != stream.term) => {}
+                Consumer::Cell(cell) => self.cells.on_flow(cx, from, cell, stream, flow),
+                Consumer::Watch(token) => self.sinks.on_flow(cx, from, token, stream, flow),
+            },
+
+            Message::Relay { to, messages } => cx.send(to, Message::Relayed { from, messages }),
+            Message::Relayed { from, messages } => {
+                // The answer to a pull must come back the same way, and the puller decides for how long.
+                if messages.iter().any(|message| matches!(message, Message::Pull(..))) {
+                    cx.post.detour(from, cx.now.mono_us);
+                }
+                messages.into_iter().for_each(|message| self.on_message(from, message));
+            }
+        }
+    }
+
+    fn on_hello(&mut self, hello: Hello) {
+        let (node, leader) = (self.cx.post.learn(&hello.profile.address), self.heard_leader());
+        // The cluster exists already: this node was its founder, and has lost its disk.
+        self.founding.take_if(|_| hello.has_roster);
+        let fits = check_code(self.cx.kinds.fingerprint(), hello.fingerprint);
+        let verdict = match (&mut self.founding, &mut self.leader, leader) {
+            (None, None, None) => Ok(()),
+            _ if fits.is_err() => fits,
+            (Some(founding), ..) => founding.on_hello(hello),
+            (_, Some(leader), _) => leader.on_hello(&mut self.cx, hello),
+            (.., Some(leader)) => {
+                let roster = self.store.roster().zip(self.follower.outlook.as_ref());
+                let verdict = roster
+                    .map_or(Ok(()), |(roster, outlook)| roster.admits(&hello.profile, |id| outlook.view.is_up(id)));
+                if verdict.is_ok() && !hello.is_forwarded {
+                    self.cx.send(leader, Message::Hello(Hello { is_forwarded: true, ..hello }));
+                }
+                verdict
+            }
+        };
+        if let Err(reason) = verdict {
+            self.cx.send(node, Message::Reject(reason));
+        }
+    }
+
+    /// Whether this node may still act for that term. If so, it never again acts for a lower one.
+    fn heed(&mut self, from: NodeId, term: Term) -> bool {
+        if term < self.store.promised() {
+            self.cx.send(from, Message::Outranked(self.store.promised()));
+            return false;
+        }
+        self.store.promise(term);
+        self.founding = None;
+        if self.leader.as_ref().is_some_and(|leader| leader.term < term) {
+            self.step_down("a later term has begun");
+            self.vote(Succession::release);
+        }
+        true
+    }
+
+    fn on_promise(&mut self, from: NodeId, promise: Promise) {
+        let Some((campaign, mandate)) = self.vote(|succession, voter| succession.on_promise(voter, from, promise))
+        else {
+            return;
+        };
+        match Leader::take_over(&mut self.cx, &self.store, &self.follower, campaign, mandate) {
+            Ok(leader) => self.lead(leader),
+            Err(obstacle) => {
+                self.cx.warn("takeover_failed", obstacle.clone());
+                self.succession.obstacle = Some(obstacle);
+            }
+        }
+    }
+
+    fn on_order(&mut self, from: NodeId, term: Term, order: Order) {
+        if matches!(order, Order::Resign) {
+            if self.follower.leader == Some((from, term)) && self.succession.has_leader {
+                self.vote(Succession::release);
+            }
+            return;
+        }
+        if !self.heed(from, term) {
+            return;
+        }
+        let cx = &mut self.cx;
+        self.follower.follow(cx, from, term);
+        match order {
+            Order::Beat(beat) => {
+                self.succession.on_beat(cx, from, beat);
+                self.follower.on_beat(cx, term, beat);
+                self.store.advance_checkpoint(beat.marks.checkpoint);
+            }
+            Order::Roster { roster, checkpoint } => self.store.adopt(cx, roster, checkpoint),
+            Order::View(view) => {
+                self.follower.on_view(view);
+                self.adopt_outlook();
+            }
+            Order::Program(packed) if self.follower.program.as_ref().is_some_and(|own| own.epoch() >= packed.epoch) => {
+            }
+            Order::Program(packed) => match packed.unpack(&cx.kinds) {
+                Ok(program) => {
+                    self.follower.program = Some(program);
+                    self.adopt_outlook();
+                }
+                Err(reason) => cx.output(Output::Halt(Err(reason))),
+            },
+            Order::Store { piece, attempt } => {
+                if crate::planted!(cx, AckBeforeSync) {
+                    self.follower.on_synced(cx, attempt.map(|attempt| (term, attempt)));
+                }
+                self.store.accept(piece, attempt);
+            }
+            Order::Seed { cell, wave, time_ms, state } => {
+                if let Some(outlook) = self.follower.current() {
+                    self.cells.on_seed(cx, outlook, cell, wave, time_ms, state);
+                }
+            }
+            Order::Answers { ticket, answers } => self.gateway.on_answers(cx, ticket, answers),
+            Order::Resign => {}
+        }
+    }
+}

@@ -1,0 +1,318 @@
+//! The node: its parts, and the order in which they act.
+
+mod messages;
+
+use crate::cells::Cells;
+use crate::context::Context;
+use crate::follower::Follower;
+use crate::founding::Founding;
+use crate::gateway::{Asker, Gateway};
+use crate::job::Outcome;
+use crate::leader::Leader;
+use crate::log::store::Store;
+use crate::sinks::{Sinks, Surroundings, Wish};
+use crate::succession::{Succession, Voter};
+use crate::wire::{Hello, Message, Question, Stuck};
+use crate::*;
+use rand::seq::IndexedRandom;
+use wavefront_graph::Kinds;
+
+/// How often time-outs are looked at. Only closing a wave and electing a leader need a finer clock.
+const TICK_US: Micros = 50_000;
+const HELLO_US: Micros = 300_000;
+/// A node that has seen no wave saved for this long sends its clients elsewhere.
+const CUT_OFF_US: Micros = 2_000_000;
+
+/// One member of a cluster.
+///
+/// A driver calls [`Node::handle`] for all inputs that are ready, then [`Node::flush`], and carries out the outputs.
+/// It calls `flush` again after further inputs, or by the time that the last call returned.
+pub struct Node {
+    cx: Context,
+    join: Vec<NodeId>,
+    store: Store,
+    follower: Follower,
+    succession: Succession,
+    founding: Option<Founding>,
+    leader: Option<Box<Leader>>,
+    gateway: Gateway,
+    cells: Cells,
+    sinks: Sinks,
+    tick_us: Micros,
+    hello_us: Micros,
+}
+
+impl Node {
+    /// `genesis` founds a cluster, unless the disk shows that this node already belongs to one.
+    pub fn new(
+        config: Config,
+        kinds: Kinds,
+        stored: Stored,
+        genesis: Option<Genesis>,
+        now: Now,
+    ) -> Result<Self, StartError> {
+        let (mut cx, mut store) = (Context::new(&config, kinds, now), Store::new(stored, &config.cluster)?);
+        let join: Vec<NodeId> = config.join.iter().map(|address| cx.post.learn(address)).collect();
+        match store.roster() {
+            Some(roster) => cx.post.learn_roster(roster),
+            None if genesis.is_none() && join.is_empty() => return Err(StartError::NothingToJoin),
+            None => {}
+        }
+        let follower = Follower::default();
+        let succession = Succession::new(&mut Voter { cx: &mut cx, store: &mut store, follower: &follower });
+        let (founding, leader, gateway, cells, sinks) = Default::default();
+        let (tick_us, hello_us) = (now.mono_us, now.mono_us);
+        let mut node =
+            Self { cx, join, store, follower, succession, founding, leader, gateway, cells, sinks, tick_us, hello_us };
+        let genesis = genesis.filter(|_| node.store.roster().is_none());
+        node.founding = genesis.map(|genesis| Founding::new(genesis, node.hello()));
+        Ok(node)
+    }
+
+    pub fn handle(&mut self, now: Now, input: Input) {
+        self.cx.now = now;
+        match input {
+            Input::Packet { bytes, .. } => self.on_packet(&bytes),
+            Input::PeerLost(node) => self.on_peer_lost(node),
+            Input::Appended(outcome) => {
+                let attempts = self.store.on_appended(&mut self.cx, outcome);
+                self.follower.on_synced(&self.cx, attempts);
+                self.vote(Succession::on_synced);
+            }
+            Input::Read { token, chunks } => self.store.on_read(&mut self.cx, token, &chunks),
+            Input::Done(done) => self.on_done(done),
+            Input::Stuck { job, reactor, wave, cause } => {
+                let name = self.follower.program.as_ref().map_or("", |program| program.graph().name(reactor));
+                self.cx.warn("reactor_stuck", format!("{name} in wave {wave}: {cause}"));
+                self.watch(|sinks, around| sinks.on_replayed(around, job, Err(cause.clone())));
+                self.cells.on_stuck(&mut self.cx, job, Stuck { reactor, wave, cause });
+            }
+            Input::Request { id, request } => self.on_request(id, request),
+            Input::Cancel(id) => self.sinks.cancel(id),
+        }
+    }
+
+    /// Returns the time by which it must be called again.
+    pub fn flush(&mut self, now: Now, outputs: &mut Vec<Output>) -> Micros {
+        self.cx.now = now;
+        if now.mono_us >= self.tick_us {
+            self.tick();
+        }
+        loop {
+            while let Some(message) = self.cx.post.local.pop_front() {
+                self.on_message(self.cx.me, message);
+            }
+            self.advance();
+            if self.cx.post.local.is_empty() {
+                break;
+            }
+        }
+        self.store.flush(&mut self.cx);
+        outputs.append(&mut self.cx.outputs);
+        self.cx.post.flush(now.mono_us, self.heard_leader(), outputs);
+        let wave_us = self.leader.as_ref().map_or(Micros::MAX, |leader| leader.deadline_us(&self.cx));
+        self.tick_us.min(self.succession.deadline_us()).min(wave_us)
+    }
+
+    fn advance(&mut self) {
+        if let Some(founding) = self.founding.take_if(|founding| founding.missing() == 0) {
+            let (genesis, roster) = founding.finish(&mut self.cx);
+            let leader = Leader::found(&mut self.cx, genesis, roster);
+            self.lead(leader);
+        }
+        if let Some(Err(reason)) = self.leader.as_mut().map(|leader| leader.flush(&mut self.cx)) {
+            self.step_down(reason);
+        }
+        if !self.cx.post.local.is_empty() {
+            return;
+        }
+        self.vote(Succession::flush);
+        if let Some(outlook) = &self.follower.outlook {
+            self.cells.flush(&mut self.cx, outlook);
+        }
+        self.watch(|sinks, around| {
+            for (token, answer) in std::mem::take(&mut around.gateway.for_watches) {
+                sinks.on_answer(around, token, answer);
+            }
+            sinks.flush(around);
+        });
+        let is_watching = self.sinks.is_watching();
+        if self.follower.is_report_due(&self.cx, is_watching) {
+            let runners = self.cells.reports(&self.cx);
+            self.follower.report(&mut self.cx, &self.store, runners, is_watching);
+        }
+        self.gateway.flush(&mut self.cx, self.follower.leader.filter(|_| self.succession.has_leader));
+    }
+
+    fn tick(&mut self) {
+        let overslept_us = self.cx.since(self.tick_us);
+        self.tick_us = self.cx.mono_us() + TICK_US;
+        if let Some(leader) = &mut self.leader {
+            leader.tick(&mut self.cx, overslept_us);
+        }
+        self.vote(Succession::tick);
+        self.store.trim(&mut self.cx, self.follower.marks.history);
+        self.gateway.tick(&mut self.cx);
+        self.adopt_outlook();
+        if let Some(outlook) = self.follower.current().filter(|_| self.succession.has_leader) {
+            self.cells.tick(&mut self.cx, outlook);
+        }
+        match self.cut_off() {
+            Some(refusal) => self.sinks.refuse_all(&mut self.cx, &refusal),
+            None => self.sinks.tick(&mut self.cx),
+        }
+        self.greet();
+    }
+
+    /// Asks to be taken in, until a leader's roster describes this node as it is.
+    fn greet(&mut self) {
+        let roster = self.store.roster();
+        let is_listed =
+            roster.and_then(|roster| roster.member(self.cx.me)).is_some_and(|me| me.profile == self.cx.profile);
+        if (is_listed && self.succession.has_leader) || self.cx.mono_us() < self.hello_us {
+            return;
+        }
+        self.hello_us = self.cx.mono_us() + HELLO_US;
+        let members = roster.into_iter().flat_map(|roster| roster.members.choose_multiple(&mut self.cx.rng, 2));
+        let contacts: Vec<NodeId> = members.map(|member| member.id).chain(self.join.iter().copied()).collect();
+        for node in contacts.into_iter().filter(|&node| node != self.cx.me).collect::<Vec<_>>() {
+            self.cx.send(node, Message::Hello(self.hello()));
+        }
+    }
+
+    fn hello(&self) -> Hello {
+        let (profile, incarnation, fingerprint) =
+            (self.cx.profile.clone(), self.cx.incarnation, self.cx.kinds.fingerprint());
+        Hello { profile, incarnation, fingerprint, has_roster: self.store.roster().is_some(), is_forwarded: false }
+    }
+
+    fn on_request(&mut self, id: RequestId, request: Request) {
+        if matches!(request, Request::Command(Command::Vouch)) {
+            self.cx.warn("vouched", "an operator has vouched for this node's disk".into());
+            self.store.vouch();
+            return self.cx.reply(id, Reply::Done);
+        }
+        if let Some(refusal) = self.cut_off() {
+            return self.cx.reply(id, Reply::Refused(refusal));
+        }
+        match request {
+            Request::Write(batch) => self.gateway.write(&mut self.cx, id, batch),
+            Request::Command(command) => {
+                self.gateway.ask(&self.cx, Asker::Clients(vec![id]), Question::Command(command))
+            }
+            Request::Read { signals, at } => {
+                self.watch(|sinks, around| sinks.open(around, id, signals, Wish::Read(at)))
+            }
+            Request::Subscribe { signals, start } => {
+                self.watch(|sinks, around| sinks.open(around, id, signals, Wish::Subscribe(start)));
+            }
+        }
+    }
+
+    fn on_done(&mut self, done: Done) {
+        match (done.outcome, &mut self.leader, &self.follower.outlook) {
+            (Outcome::Ran(ran), _, Some(outlook)) => {
+                self.cells.on_ran(&mut self.cx, outlook, done.id, ran, done.took_us)
+            }
+            (Outcome::Replayed(replayed), ..) => {
+                self.watch(|sinks, around| sinks.on_replayed(around, done.id, replayed))
+            }
+            (Outcome::Packed(checkpoint, bytes), Some(leader), _) => leader.on_packed(done.id, checkpoint, bytes),
+            (Outcome::Recoded(blocks), Some(leader), _) => leader.on_recoded(&mut self.cx, done.id, blocks),
+            _ => {}
+        }
+    }
+
+    fn on_peer_lost(&mut self, node: NodeId) {
+        if let Some(leader) = &mut self.leader {
+            leader.on_peer_lost(&mut self.cx, node);
+        }
+        if self.heard_leader() == Some(node) {
+            self.gateway.ask_again();
+        }
+        self.vote(|succession, voter| succession.on_peer_lost(voter, node));
+    }
+
+    fn lead(&mut self, leader: Leader) {
+        self.follower.program = Some(leader.program().clone());
+        self.leader = Some(Box::new(leader));
+    }
+
+    fn step_down(&mut self, reason: &str) {
+        if let Some(leader) = self.leader.take() {
+            self.cx.info("stepped_down", reason.into());
+            leader.resign(&mut self.cx);
+        }
+    }
+
+    fn adopt_outlook(&mut self) {
+        let Some(new) = self.follower.next_outlook(&mut self.cx) else { return };
+        let old = self.follower.outlook.as_ref();
+        if old.is_none_or(|old| old.view.epoch != new.view.epoch) {
+            self.cx.output(Output::Program(new.program.clone()));
+        }
+        self.cells.on_outlook(&mut self.cx, old, &new);
+        self.sinks.on_outlook(&mut self.cx, old, &new);
+        self.follower.outlook = Some(new);
+    }
+
+    fn vote<T>(&mut self, act: impl FnOnce(&mut Succession, &mut Voter) -> T) -> T {
+        act(&mut self.succession, &mut Voter { cx: &mut self.cx, store: &mut self.store, follower: &self.follower })
+    }
+
+    fn watch(&mut self, act: impl FnOnce(&mut Sinks, &mut Surroundings)) {
+        if let Some(outlook) = &self.follower.outlook {
+            act(&mut self.sinks, &mut Surroundings { cx: &mut self.cx, outlook, gateway: &mut self.gateway });
+        }
+    }
+
+    fn heard_leader(&self) -> Option<NodeId> {
+        self.follower.leader.filter(|_| self.succession.has_leader).map(|(node, _)| node)
+    }
+
+    fn is_flowing(&self, now: Now) -> bool {
+        self.follower.marks.saved > 0 && now.mono_us.saturating_sub(self.follower.saved_us) < CUT_OFF_US
+    }
+
+    /// Clients may wait through an election, but not on a node that has long been out of touch.
+    fn cut_off(&self) -> Option<Refusal> {
+        let is_useful = self.follower.outlook.is_some() && self.is_flowing(self.cx.now);
+        (!is_useful).then(|| Refusal::Unavailable("this node is not in touch with a leader and a majority".into()))
+    }
+
+    fn waiting_for(&self, now: Now) -> Option<String> {
+        Some(if let Some(founding) = &self.founding {
+            format!("{} more nodes to join before the cluster is founded", founding.missing())
+        } else if self.store.roster().is_none() {
+            "an answer from a leader, through the addresses to join".into()
+        } else if !self.succession.has_leader {
+            self.succession.obstacle.clone().unwrap_or_else(|| "a leader to be elected".into())
+        } else if self.follower.current().is_none() {
+            "the graph, from the leader".into()
+        } else if !self.is_flowing(now) {
+            "enough nodes to save a wave".into()
+        } else {
+            return None;
+        })
+    }
+
+    pub fn status(&self, now: Now) -> Status {
+        let outlook = self.follower.current().filter(|_| self.succession.has_leader);
+        let cluster =
+            self.store.roster().map(|roster| status::describe(self.cx.me, roster, outlook)).unwrap_or_default();
+        let (waiting_for, marks, mut usage) = (self.waiting_for(now), self.follower.marks, self.store.usage());
+        self.cells.add_usage(&mut usage);
+        usage.queued_bytes += self.gateway.bytes + self.sinks.queued_bytes();
+        usage.log_bytes += self.leader.as_ref().map_or(0, |leader| leader.bytes());
+        Status {
+            name: self.cx.profile.name.clone(),
+            ready: waiting_for.is_none(),
+            waiting_for,
+            saved_wave: marks.saved,
+            checkpoint_wave: marks.checkpoint,
+            history_wave: marks.history,
+            usage,
+            ..cluster
+        }
+    }
+}

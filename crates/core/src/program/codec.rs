@@ -1,0 +1,138 @@
+//! The packed form of updates and changes. It is by hand because the leader copies runs of updates without parsing
+//! them, and a cell feeds them to its engine without building anything in between.
+
+use std::sync::Arc;
+use wavefront_graph::{SignalId, Value};
+
+const TAG_BITS: u32 = 3;
+const INT: u64 = 0;
+const FLOAT: u64 = 1;
+const FALSE: u64 = 2;
+const TRUE: u64 = 3;
+const JSON: u64 = 4;
+const ERROR: u64 = 5;
+
+#[inline]
+pub fn put_varint(out: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    put_varint(out, bytes.len() as u64);
+    out.extend_from_slice(bytes);
+}
+
+/// Writes a value with a small label, which shares a varint with the value's type.
+#[inline]
+pub fn put_value(out: &mut Vec<u8>, label: u64, value: &Value) {
+    let head = label << TAG_BITS;
+    match value {
+        Value::Int(int) => {
+            put_varint(out, head | INT);
+            put_varint(out, ((int << 1) ^ (int >> 63)) as u64);
+        }
+        Value::Float(float) => {
+            put_varint(out, head | FLOAT);
+            out.extend_from_slice(&float.to_le_bytes());
+        }
+        Value::Bool(bool) => put_varint(out, head | if *bool { TRUE } else { FALSE }),
+        Value::Json(text) | Value::Error(text) => {
+            put_varint(out, head | if matches!(value, Value::Json(_)) { JSON } else { ERROR });
+            put_bytes(out, text.as_bytes());
+        }
+    }
+}
+
+pub fn put_change(out: &mut Vec<u8>, signal: SignalId, value: &Value) {
+    put_value(out, signal.0.into(), value);
+}
+
+/// Reads what [`put_change`] wrote.
+pub fn changes(bytes: &[u8]) -> impl Iterator<Item = (SignalId, Value)> {
+    let mut reader = Reader(bytes);
+    std::iter::from_fn(move || reader.value().map(|(label, value)| (SignalId(label as u32), value)))
+}
+
+/// Each method gives `None` at the end of the bytes.
+pub struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    #[inline]
+    pub fn varint(&mut self) -> Option<u64> {
+        let mut number = 0;
+        for (position, &byte) in self.0.iter().enumerate().take(10) {
+            number |= u64::from(byte & 0x7f) << (7 * position);
+            if byte < 0x80 {
+                self.0 = &self.0[position + 1..];
+                return Some(number);
+            }
+        }
+        None
+    }
+
+    #[inline]
+    pub fn bytes(&mut self) -> Option<&'a [u8]> {
+        let len = usize::try_from(self.varint()?).ok()?;
+        self.0.split_off(..len)
+    }
+
+    #[inline]
+    pub fn word(&mut self) -> Option<u64> {
+        Some(u64::from_le_bytes(self.0.split_off(..8)?.try_into().ok()?))
+    }
+
+    #[inline]
+    pub fn value(&mut self) -> Option<(u64, Value)> {
+        let head = self.varint()?;
+        let value = match head & ((1 << TAG_BITS) - 1) {
+            INT => self.varint().map(|zigzag| Value::Int((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)))?,
+            FLOAT => Value::Float(f64::from_bits(self.word()?)),
+            FALSE => Value::Bool(false),
+            TRUE => Value::Bool(true),
+            JSON => Value::Json(self.text()?),
+            ERROR => Value::Error(self.text()?),
+            _ => return None,
+        };
+        Some((head >> TAG_BITS, value))
+    }
+
+    fn text(&mut self) -> Option<Arc<str>> {
+        Some(str::from_utf8(self.bytes()?).ok()?.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    fn any_value() -> impl Strategy<Value = Value> {
+        prop_oneof![
+            any::<i64>().prop_map(Value::Int),
+            any::<f64>().prop_map(Value::Float),
+            any::<bool>().prop_map(Value::Bool),
+            ".*".prop_map(|text| Value::Json(text.into())),
+            ".*".prop_map(|text| Value::Error(text.into())),
+        ]
+    }
+
+    proptest! {
+        #![proptest_config(crate::seeded_cases())]
+
+        #[test]
+        fn changes_come_back_as_written(written in prop::collection::vec((any::<u32>().prop_map(SignalId), any_value()), 0..20)) {
+            let mut bytes = vec![];
+            written.iter().for_each(|(signal, value)| put_change(&mut bytes, *signal, value));
+            prop_assert_eq!(changes(&bytes).collect::<Vec<_>>(), written);
+        }
+
+        #[test]
+        fn noise_ends_the_list_without_a_panic(noise in any::<Vec<u8>>()) {
+            prop_assert!(changes(&noise).count() <= noise.len());
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! One selection of signals on its way to the sinks that want it: a cell without outputs.
+
+use super::replay::{Goal, Replay, Replayed};
+use crate::cells::inlet::Inlet;
+use crate::context::Context;
+use crate::gateway::{Asker, Gateway};
+use crate::job::{JobId, Task};
+use crate::log::gather::{Gather, Gathered};
+use crate::log::piece::Piece;
+use crate::plan::CellId;
+use crate::view::Outlook;
+use crate::wire::{Answer, Consumer, Flow, Message, Producer, Question, Stream};
+use crate::{Frame, Micros, NodeId, Refusal, Reply, RequestId, Selection, Start, Wave};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use wavefront_graph::SignalId;
+
+/// A watch that gets nowhere for this long ends, so that its sinks try another node.
+const STALL_US: Micros = 4_000_000;
+
+pub struct Watch {
+    token: u64,
+    pub selection: Selection,
+    pub opener: RequestId,
+    pub subscribers: Vec<RequestId>,
+    /// A read ends with its snapshot.
+    is_read: bool,
+    /// The last wave that the subscribers have. `None` before their snapshot.
+    position: Option<Wave>,
+    /// The oldest wave that will do for the snapshot, once the leader has said.
+    fresh: Option<Wave>,
+    phase: Phase,
+    moved_us: Micros,
+}
+
+enum Phase {
+    /// Waits for the position of a named sink, which is at least this.
+    Naming(Option<Wave>),
+    /// An inlet for each cell with a selected signal, in order of cell.
+    Live(Vec<Inlet>),
+    Locating(Goal),
+    /// Has a checkpoint to start from, and needs the next blocks.
+    Gathering(Box<Replay>, Option<Gather>),
+    Replaying(JobId),
+}
+
+/// What a watch needs from the rest of the node.
+pub struct Surroundings<'a> {
+    pub cx: &'a mut Context,
+    pub outlook: &'a Outlook,
+    pub gateway: &'a mut Gateway,
+}
+
+pub enum Wish {
+    Read(Option<Wave>),
+    Subscribe(Start),
+}
+
+impl Watch {
+    pub fn new(around: &mut Surroundings, token: u64, id: RequestId, selection: Selection, wish: Wish) -> Self {
+        let (is_read, moved_us) = (matches!(wish, Wish::Read(_)), around.cx.mono_us());
+        let phase = Phase::Naming(None);
+        let mut watch = Self {
+            token,
+            selection,
+            opener: id,
+            subscribers: vec![id],
+            is_read,
+            position: None,
+            fresh: None,
+            phase,
+            moved_us,
+        };
+        match wish {
+            Wish::Read(Some(wave)) => watch.locate(around, Goal::SnapshotAt(wave)),
+            Wish::Read(None) | Wish::Subscribe(Start::Snapshot) => {
+                watch.fresh = crate::planted!(around.cx, StaleSnapshot).then_some(0);
+                watch.ask(around, Question::Fresh { sink: None });
+                watch.go_live(around.outlook);
+            }
+            Wish::Subscribe(Start::After(wave)) => {
+                watch.position =
+                    Some(wave.min(Wave::MAX / 2) + Wave::from(crate::planted!(around.cx, ResumeSkipsWave)));
+                watch.go_live(around.outlook);
+            }
+            Wish::Subscribe(Start::Named { sink, at_least }) => {
+                watch.phase = Phase::Naming(at_least.map(|wave| wave.min(Wave::MAX / 2)));
+                watch.ask(around, Question::Fresh { sink: Some(sink) });
+            }
+        }
+        watch
+    }
+
+    fn ask(&self, around: &mut Surroundings, question: Question) {
+        around.gateway.ask(around.cx, Asker::Watch(self.token), question);
+    }
+
+    fn locate(&mut self, around: &mut Surroundings, goal: Goal) {
+        let (Goal::FramesAfter(wave) | Goal::SnapshotAt(wave)) = goal;
+        self.phase = Phase::Locating(goal);
+        self.ask(around, Question::Locate(wave));
+    }
+
+    fn go_live(&mut self, outlook: &Outlook) {
+        let mut by_cell = BTreeMap::<CellId, Vec<SignalId>>::new();
+        for &signal in self.selection.signals.iter() {
+            by_cell.entry(outlook.program.cell_of(signal)).or_default().push(signal);
+        }
+        let inlet = |(cell, signals): (CellId, Vec<SignalId>)| {
+            let stream = Stream {
+                term: outlook.view.term,
+                producer: Producer::Cell(cell),
+                consumer: Consumer::Watch(self.token),
+            };
+            Inlet::new(stream, self.position, Some(signals.into()))
+        };
+        self.phase = Phase::Live(by_cell.into_iter().map(inlet).collect());
+        self.follow(outlook);
+    }
+
+    pub fn follow(&mut self, outlook: &Outlook) {
+        let Phase::Live(inlets) = &mut self.phase else { return };
+        if inlets.iter().any(|inlet| inlet.stream.term != outlook.view.term) {
+            return self.go_live(outlook);
+        }
+        inlets.iter_mut().for_each(|inlet| inlet.aim(outlook.view.producers(&inlet.stream.producer), None));
+    }
+
+    /// The wave at which it stands, if it follows the present and could serve other subscribers too.
+    pub fn live_position(&self) -> Option<Wave> {
+        self.position.filter(|_| matches!(self.phase, Phase::Live(_)))
+    }
+
+    pub fn is_replaying(&self) -> bool {
+        matches!(self.phase, Phase::Gathering(..) | Phase::Replaying(_))
+    }
+
+    pub fn has_job(&self, id: JobId) -> bool {
+        matches!(self.phase, Phase::Replaying(job) if job == id)
+    }
+
+    pub fn on_answer(&mut self, around: &mut Surroundings, answer: Answer) -> Result<(), Refusal> {
+        match (answer, &self.phase) {
+            (Answer::Refused(refusal), _) => return Err(refusal),
+            (Answer::Fresh { wave, position }, &Phase::Naming(at_least)) => {
+                (self.fresh, self.position) = (Some(wave), position.max(at_least));
+                self.go_live(around.outlook);
+            }
+            (Answer::Fresh { wave, .. }, _) => self.fresh = Some(wave),
+            (Answer::Located(bookmark), &Phase::Locating(goal)) => {
+                around.cx.debug("replay", format!("from wave {}", bookmark.wave));
+                self.phase = Phase::Gathering(Box::new(Replay::new(self.selection.clone(), goal, bookmark)), None);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, stream: Stream, flow: Flow) {
+        let inlets = if let Phase::Live(inlets) = &mut self.phase { &mut inlets[..] } else { &mut [] };
+        match inlets.binary_search_by_key(&stream.producer, |inlet| inlet.stream.producer) {
+            Ok(position) => inlets[position].on_flow(cx, from, flow),
+            Err(_) => cx.send(from, Message::Stop(stream)),
+        }
+    }
+
+    pub fn is_gathering(&self, token: u64) -> bool {
+        matches!(&self.phase, Phase::Gathering(_, Some(gather)) if gather.token == token)
+    }
+
+    pub fn on_fetched(&mut self, outlook: &Outlook, from: NodeId, pieces: Vec<Piece>) {
+        if let Phase::Gathering(_, Some(gather)) = &mut self.phase {
+            gather.on_fetched(&outlook.view, from, pieces);
+        }
+    }
+
+    pub fn on_replayed(&mut self, around: &mut Surroundings, Replayed { replay, frames }: Replayed) {
+        self.moved_us = around.cx.mono_us();
+        let has_emitted = !frames.is_empty();
+        frames.into_iter().for_each(|frame| self.emit(around.cx, frame));
+        // Runners keep at least the frames since the checkpoint.
+        match has_emitted && self.position >= Some(around.outlook.marks.checkpoint) {
+            true => self.go_live(around.outlook),
+            false => self.phase = Phase::Gathering(replay, None),
+        }
+    }
+
+    fn emit(&mut self, cx: &mut Context, frame: Frame) {
+        (self.position, self.moved_us) = (Some(frame.wave), cx.mono_us());
+        let frame = Arc::new(frame);
+        self.subscribers.iter().for_each(|&id| cx.reply(id, Reply::Frame(frame.clone())));
+        if self.is_read {
+            self.subscribers.clear();
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) -> Result<(), Refusal> {
+        match &mut self.phase {
+            Phase::Replaying(_) => return Ok(()),
+            Phase::Live(inlets) => inlets.iter_mut().for_each(|inlet| inlet.tick(cx)),
+            _ => {}
+        }
+        match cx.since(self.moved_us) > STALL_US {
+            true => Err(Refusal::Unavailable("no frames are reaching this node".into())),
+            false => Ok(()),
+        }
+    }
+
+    pub fn flush(&mut self, around: &mut Surroundings) -> Result<(), Refusal> {
+        let saved = if crate::planted!(around.cx, UnsavedWaveEmitted) { Wave::MAX } else { around.outlook.marks.saved };
+        while let Some(frame) = self.next_frame(saved) {
+            self.emit(around.cx, frame);
+        }
+        match &mut self.phase {
+            Phase::Live(inlets) => {
+                let is_stranded = |inlet: &Inlet| inlet.is_gone() && (inlet.len() == 0 || self.position.is_none());
+                match (inlets.iter().any(is_stranded), self.position) {
+                    (false, _) => inlets.iter_mut().for_each(|inlet| inlet.flush(around.cx)),
+                    (true, None) => self.go_live(around.outlook),
+                    (true, Some(wave)) => self.locate(around, Goal::FramesAfter(wave)),
+                }
+                Ok(())
+            }
+            Phase::Gathering(..) => self.gather(around),
+            _ => Ok(()),
+        }
+    }
+
+    fn next_frame(&mut self, saved: Wave) -> Option<Frame> {
+        let Phase::Live(inlets) = &mut self.phase else { return None };
+        let wave = match self.position {
+            Some(position) => position + 1,
+            // Each cell sent its values at a wave of its own. The frames since bring them all to the latest of those.
+            None => inlets.iter().try_fold(self.fresh?, |wave, inlet| Some(wave.max(inlet.front()?)))?,
+        };
+        if wave > saved || inlets.is_empty() || inlets.iter().any(|inlet| inlet.received() < Some(wave)) {
+            return None;
+        }
+        let mut slices = Vec::with_capacity(inlets.len());
+        for inlet in inlets {
+            while inlet.front() <= Some(wave) {
+                slices.push(inlet.pop()?);
+            }
+        }
+        Some(super::merge(wave, self.position.is_none(), slices))
+    }
+
+    fn gather(&mut self, Surroundings { cx, outlook, .. }: &mut Surroundings) -> Result<(), Refusal> {
+        let Phase::Gathering(replay, gather) = &mut self.phase else { return Ok(()) };
+        if replay.read >= outlook.marks.saved {
+            return Ok(());
+        }
+        let gather =
+            gather.get_or_insert_with(|| Gather::start(cx, &outlook.view, replay.read + 1, outlook.marks.saved));
+        match gather.poll(cx, &outlook.view) {
+            Gathered::Waiting => Ok(()),
+            Gathered::Missing if replay.read < outlook.marks.history => {
+                Err(Refusal::HistoryGone { oldest: outlook.marks.history })
+            }
+            Gathered::Missing => {
+                Err(Refusal::Unavailable(format!("too few nodes that hold wave {} answered", replay.read + 1)))
+            }
+            Gathered::Blocks(piles) => {
+                (replay.piles, replay.quarantines) = (piles, outlook.view.quarantines.clone());
+                if let Phase::Gathering(replay, _) = std::mem::replace(&mut self.phase, Phase::Naming(None)) {
+                    self.phase = Phase::Replaying(cx.work(Task::Replay(replay)));
+                }
+                Ok(())
+            }
+        }
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        if let Phase::Live(inlets) = &self.phase { inlets.iter().map(Inlet::bytes).sum() } else { 0 }
+    }
+}

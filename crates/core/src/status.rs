@@ -1,0 +1,55 @@
+//! Describes the cluster from what this node knows.
+
+use crate::log::roster::{Member, Role, Roster, Standing};
+use crate::view::Outlook;
+use crate::{NodeId, NodeStatus, QuarantineStatus, Status};
+use std::collections::BTreeMap;
+
+/// `outlook` is given only while its leader is heard from.
+pub fn describe(me: NodeId, roster: &Roster, outlook: Option<&Outlook>) -> Status {
+    let is_up = |id| outlook.map_or(id == me, |outlook| outlook.view.is_up(id));
+    let is_voter =
+        |member: &Member| outlook.is_some() && member.standing == Standing::Voter && member.role != Role::Learner;
+    let mut cells = BTreeMap::<NodeId, (Vec<u32>, usize)>::new();
+    if let Some(Outlook { view, program, .. }) = outlook {
+        for ((cell, seats), part) in (0..).zip(&view.seats).zip(&program.cells) {
+            for &node in seats {
+                let (ids, reactors) = cells.entry(node).or_default();
+                ids.push(cell);
+                *reactors += part.reactors as usize;
+            }
+        }
+    }
+    let node = |member: &Member| {
+        let (cells, reactors) = cells.remove(&member.id).unwrap_or_default();
+        NodeStatus {
+            name: member.profile.name.clone(),
+            http: member.profile.http.clone(),
+            zone: member.profile.zone.clone(),
+            up: is_up(member.id),
+            replica: is_voter(member) && is_up(member.id),
+            keeper: outlook.is_some_and(|outlook| outlook.view.keepers.contains(&member.id)),
+            draining: member.draining,
+            reactors,
+            cells,
+        }
+    };
+    let mut nodes: Vec<NodeStatus> = roster.members.iter().map(node).collect();
+    nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
+    let quarantined = outlook.into_iter().flat_map(|Outlook { view, program, .. }| {
+        view.quarantines.iter().map(|quarantine| QuarantineStatus {
+            reactor: program.graph().name(quarantine.reactor).into(),
+            from_wave: quarantine.from,
+            cause: quarantine.cause.clone(),
+        })
+    });
+    Status {
+        leader: outlook
+            .and_then(|outlook| roster.member(outlook.view.leader))
+            .map(|leader| leader.profile.name.clone()),
+        can_lose: roster.spare(|_, member| is_voter(member) && is_up(member.id)).unwrap_or(0),
+        nodes,
+        quarantined: quarantined.collect(),
+        ..Status::default()
+    }
+}

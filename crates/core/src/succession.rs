@@ -1,0 +1,249 @@
+//! When a node gives up on its leader, whose bid it supports, and when it bids itself.
+
+use crate::context::Context;
+use crate::follower::Follower;
+use crate::log::block::Term;
+use crate::log::election::{Campaign, may_lead};
+use crate::log::piece::Piece;
+use crate::log::roster::{Mandate, RosterVersion, Standing};
+use crate::log::store::Store;
+use crate::wire::{Beat, Message, Probed, Promise};
+use crate::{Micros, NodeId, Wave};
+use rand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How late a beat may be. Recent lateness adds to it, up to the same again.
+const PATIENCE_US: Micros = 320_000;
+/// A node that starts gives a leader this long to find it.
+const START_US: Micros = 300_000;
+/// The time between two candidates' turns, before the network's share.
+const TURN_US: Micros = 15_000;
+/// How long another's probe keeps this node from bidding, and how long a probe waits for an answer.
+const YIELD_US: Micros = 400_000;
+/// How long a candidate may take over its promises. It doubles with each failure, for the sake of long logs.
+const PREPARING_US: Micros = 600_000;
+const DOUBLINGS_MAX: u32 = 4;
+
+#[derive(Default)]
+pub struct Succession {
+    /// The leader or candidate that this node stands by, and until when.
+    bound: Option<(NodeId, Micros)>,
+    pub has_leader: bool,
+    /// When the next beat is due, and the worst recent lateness.
+    beat_due_us: Micros,
+    lateness_us: Micros,
+    round_trip_us: Micros,
+    /// Probes that came while this node was bound: when, and what they asked.
+    deferred: BTreeMap<NodeId, (Micros, u64, RosterVersion)>,
+    /// Each rival is yielded to once, since it may be unable to win.
+    yielded: BTreeSet<NodeId>,
+    /// A promise that is sent once it is synced: to whom, for which term, and what the candidate has.
+    owed: Option<(NodeId, Term, Wave, RosterVersion)>,
+    /// Promises and bids since there was last a leader.
+    promises: u32,
+    bids: u32,
+    bid_us: Micros,
+    campaign: Option<Campaign>,
+    /// Why the last bid failed.
+    pub obstacle: Option<String>,
+}
+
+/// What the succession needs from the rest of the node.
+pub struct Voter<'a> {
+    pub cx: &'a mut Context,
+    pub store: &'a mut Store,
+    pub follower: &'a Follower,
+}
+
+impl Voter<'_> {
+    /// Keepers come first, as they hold the log already. The last leader and those who are not fit come last.
+    fn rank(&self) -> usize {
+        let (me, Some(roster)) = (self.cx.me, self.store.roster()) else { return 0 };
+        let keepers = self.follower.outlook.as_ref().map_or(&[][..], |outlook| &outlook.view.keepers);
+        let successors = keepers.iter().skip(1);
+        let by_roster = successors.len() + roster.position(me).unwrap_or(0);
+        let is_fit = keepers.first() != Some(&me)
+            && roster.member(me).is_some_and(|member| !member.draining && member.standing == Standing::Voter);
+        match is_fit {
+            true => successors.clone().position(|&keeper| keeper == me).unwrap_or(by_roster),
+            false => by_roster + roster.members.len().min(8),
+        }
+    }
+
+    /// The whole blocks that are known to be saved, from the checkpoint up to the first that is missing.
+    fn saved_blocks(&self) -> Vec<Piece> {
+        let Some(outlook) = &self.follower.outlook else { return vec![] };
+        let mut blocks: Vec<Piece> = vec![];
+        for piece in self.store.pieces_after(self.store.checkpoint()) {
+            let next = blocks.last().map_or(self.store.checkpoint(), |last| last.wave) + 1;
+            let is_saved =
+                piece.wave <= outlook.marks.saved && outlook.view.lineage.origin(piece.wave) == Some(piece.origin);
+            if piece.wave == next && piece.index.is_none() && is_saved {
+                blocks.push(piece.clone());
+            }
+        }
+        blocks
+    }
+}
+
+impl Succession {
+    pub fn new(voter: &mut Voter) -> Self {
+        let mut succession = Self::default();
+        let is_alone = voter.store.roster().is_some_and(|roster| roster.members.len() == 1);
+        succession.schedule(voter, if is_alone { 0 } else { START_US });
+        succession
+    }
+
+    pub fn deadline_us(&self) -> Micros {
+        match (&self.campaign, self.bound) {
+            (Some(campaign), _) => campaign.deadline_us,
+            (None, Some((_, until_us))) => until_us,
+            (None, None) => self.bid_us,
+        }
+    }
+
+    pub fn is_bound_to(&self, node: NodeId) -> bool {
+        self.bound.is_some_and(|(bound, _)| bound == node)
+    }
+
+    /// Far down the ranks, several share a turn, or a large cluster would wait for seconds.
+    fn schedule(&mut self, voter: &mut Voter, wait_us: Micros) {
+        let rank = voter.rank() as u64;
+        let turns = if rank < 8 { rank } else { 2 * u64::from(rank.ilog2()) + 2 };
+        let turn_us = TURN_US + self.round_trip_us / 2;
+        let jitter_us = voter.cx.rng.random_range(0..=turn_us * turns.min(2) / 2);
+        self.bid_us = voter.cx.mono_us() + wait_us + turns * turn_us + jitter_us;
+    }
+
+    pub fn on_beat(&mut self, cx: &Context, leader: NodeId, beat: Beat) {
+        if self.has_leader {
+            self.lateness_us = self.lateness_us.max(cx.since(self.beat_due_us)).min(PATIENCE_US);
+        }
+        self.beat_due_us = cx.mono_us() + beat.next_us;
+        self.bound = Some((leader, self.beat_due_us + PATIENCE_US + self.lateness_us));
+        (self.has_leader, self.round_trip_us, self.promises, self.bids) = (true, beat.round_trip_us, 0, 0);
+        (self.campaign, self.owed, self.obstacle) = (None, None, None);
+        self.yielded.clear();
+    }
+
+    pub fn on_peer_lost(&mut self, voter: &mut Voter, node: NodeId) {
+        if self.is_bound_to(node) {
+            self.release(voter);
+        }
+        if let Some(campaign) = &mut self.campaign {
+            campaign.on_peer_lost(node);
+        }
+    }
+
+    pub fn release(&mut self, voter: &mut Voter) {
+        (self.bound, self.has_leader) = (None, false);
+        self.schedule(voter, 0);
+        for (candidate, (since_us, token, roster)) in std::mem::take(&mut self.deferred) {
+            if voter.cx.since(since_us) < YIELD_US {
+                self.on_probe(voter, candidate, token, 0, roster);
+            }
+        }
+    }
+
+    pub fn on_probe(&mut self, voter: &mut Voter, from: NodeId, token: u64, rank: usize, roster: RosterVersion) {
+        if self.bound.is_some_and(|(bound, _)| bound != from) {
+            self.deferred.insert(from, (voter.cx.mono_us(), token, roster));
+            return;
+        }
+        let Voter { cx, store, .. } = voter;
+        let (testimony, promised, checkpoint) = (store.testimony(cx), store.promised(), store.checkpoint());
+        let roster = store.roster().filter(|own| own.version > roster).cloned();
+        cx.send(from, Message::Probed(Probed { token, testimony, promised, checkpoint, roster }));
+
+        let is_ahead = |own: &Campaign| own.term.is_some() || (own.rank, cx.me) <= (rank, from);
+        if !self.campaign.as_ref().is_some_and(is_ahead) && from != cx.me && self.yielded.insert(from) {
+            self.campaign = None;
+            if self.yielded.len() <= 2 || self.bid_us < cx.mono_us() {
+                self.schedule(voter, YIELD_US);
+            }
+        }
+    }
+
+    pub fn on_probed(&mut self, voter: &mut Voter, from: NodeId, probed: Probed) {
+        let Some(campaign) = &mut self.campaign else { return };
+        if campaign.on_probed(voter.cx, voter.store, from, probed) {
+            let own = voter.saved_blocks();
+            campaign.prepare(voter.cx, voter.store, own, PREPARING_US << self.promises.min(DOUBLINGS_MAX));
+        }
+    }
+
+    /// The term is at least the one promised so far.
+    pub fn on_prepare(
+        &mut self,
+        voter: &mut Voter,
+        from: NodeId,
+        term: Term,
+        have: Wave,
+        roster: RosterVersion,
+        within_us: Micros,
+    ) {
+        if voter.follower.leader.is_some_and(|(_, followed)| followed == term) {
+            return;
+        }
+        voter.store.promise(term);
+        self.campaign.take_if(|campaign| campaign.term != Some(term));
+        (self.bound, self.has_leader) = (Some((from, voter.cx.mono_us() + within_us)), false);
+        (self.owed, self.promises) = (Some((from, term, have, roster)), self.promises + 1);
+        self.on_synced(voter);
+    }
+
+    pub fn on_synced(&mut self, Voter { cx, store, follower }: &mut Voter) {
+        if let Some(campaign) = &mut self.campaign {
+            campaign.on_synced(cx, store);
+        }
+        if let Some((candidate, term, have, roster)) = self.owed.take_if(|owed| store.synced.promised >= owed.1) {
+            let promise = Promise {
+                term,
+                testimony: store.testimony(cx),
+                checkpoint: store.checkpoint(),
+                saved: follower.marks.saved,
+                wall_ms: cx.now.wall_ms,
+                roster: store.roster().filter(|own| own.version > roster).cloned(),
+                pieces: store.pieces_after(have).cloned().collect(),
+            };
+            cx.send(candidate, Message::Promise(promise));
+        }
+    }
+
+    /// Gives the campaign once it is won.
+    pub fn on_promise(&mut self, voter: &mut Voter, from: NodeId, promise: Promise) -> Option<(Campaign, Mandate)> {
+        let campaign = self.campaign.as_mut().filter(|campaign| campaign.term == Some(voter.store.promised()))?;
+        let mandate = campaign.on_promise(voter.cx, voter.store, from, promise);
+        Some((self.campaign.take_if(|_| mandate != Mandate::None)?, mandate))
+    }
+
+    pub fn tick(&mut self, voter: &mut Voter) {
+        self.lateness_us -= self.lateness_us / 200;
+        self.deferred.retain(|_, (since_us, ..)| voter.cx.since(*since_us) < YIELD_US);
+        if let Some(campaign) = &mut self.campaign {
+            campaign.tick(voter.cx, voter.store);
+        }
+    }
+
+    pub fn flush(&mut self, voter: &mut Voter) {
+        if self.deadline_us() > voter.cx.mono_us() {
+            return;
+        }
+        if let Some(campaign) = self.campaign.take() {
+            self.obstacle = voter.store.roster().map(|roster| campaign.obstacle(roster));
+            self.release(voter);
+            // Those far down the ranks try ever more rarely, so that a cluster that must wait does so quietly.
+            let rest_us =
+                voter.cx.rng.random_range(0..=campaign.rank as Micros * 20_000) << self.bids.min(DOUBLINGS_MAX);
+            self.schedule(voter, rest_us);
+        } else if self.bound.is_some() {
+            voter.cx.debug("leader_silent", String::new());
+            self.release(voter);
+        } else if voter.store.roster().is_some_and(|roster| may_lead(roster, voter.cx.me)) {
+            let rank = voter.rank();
+            (self.campaign, self.bids) = (Some(Campaign::start(voter.cx, voter.store, rank)), self.bids + 1);
+        } else {
+            self.schedule(voter, YIELD_US);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! What the leader tells every node about the cluster, and what a node knows as a result.
+
+use crate::context::Context;
+use crate::log::block::{Lineage, Quarantine, Term};
+use crate::plan::CellId;
+use crate::wire::{Appeal, Message, Producer};
+use crate::{NodeId, Program, Wave};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// None of this is in the log: any runner computes the same, so only speed depends on who runs what.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub term: Term,
+    pub version: u64,
+    pub leader: NodeId,
+    pub epoch: u64,
+    pub lineage: Lineage,
+    /// In order of id.
+    pub up: Vec<NodeId>,
+    /// The nodes that get whole blocks, in the order in which they would succeed the leader.
+    pub keepers: Vec<NodeId>,
+    /// The runners of each cell.
+    pub seats: Vec<Vec<NodeId>>,
+    pub quarantines: Vec<Quarantine>,
+    /// Runners that started from an earlier checkpoint start again, because twins have disagreed.
+    pub resync: Wave,
+}
+
+impl View {
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.up.binary_search(&node).is_ok()
+    }
+
+    pub fn producers(&self, producer: &Producer) -> &[NodeId] {
+        match producer {
+            Producer::Log => std::slice::from_ref(&self.leader),
+            Producer::Cell(cell) => &self.seats[*cell as usize],
+        }
+    }
+
+    pub fn cells_on(&self, node: NodeId) -> impl Iterator<Item = CellId> {
+        (0..).zip(&self.seats).filter(move |(_, seats)| seats.contains(&node)).map(|(cell, _)| cell)
+    }
+}
+
+/// A view with its program, and how far the log has come in its term.
+#[derive(Clone)]
+pub struct Outlook {
+    pub view: Arc<View>,
+    pub program: Arc<Program>,
+    pub marks: Marks,
+}
+
+impl Outlook {
+    pub fn appeal(&self, cx: &mut Context, appeal: Appeal) {
+        cx.send(self.view.leader, Message::ToLeader(self.view.term, appeal));
+    }
+}
+
+/// `history <= checkpoint <= saved`. None of them ever falls within a term.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Marks {
+    /// The oldest wave that a sink can resume after.
+    pub history: Wave,
+    pub checkpoint: Wave,
+    pub saved: Wave,
+}
+
+impl Marks {
+    pub fn raise(&mut self, other: Self) {
+        self.history = self.history.max(other.history);
+        self.checkpoint = self.checkpoint.max(other.checkpoint);
+        self.saved = self.saved.max(other.saved);
+    }
+}

@@ -1,0 +1,294 @@
+//! Everything that nodes say to each other.
+
+use crate::checkpoint::Bookmark;
+use crate::log::block::Term;
+use crate::log::piece::Piece;
+use crate::log::roster::{Incarnation, Roster, RosterVersion, Testimony};
+use crate::plan::CellId;
+use crate::program::PackedProgram;
+use crate::view::{Marks, View};
+use crate::{Command, Micros, NodeId, Profile, Receipt, Refusal, Wave};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use wavefront_graph::SignalId;
+
+#[derive(Serialize, Deserialize)]
+pub struct Packet<'a> {
+    /// A hash of the cluster's name.
+    pub name: u32,
+    /// The roster's cluster number, or 0 from a node that has no roster.
+    pub cluster: u64,
+    pub sender: &'a str,
+    pub messages: Vec<Message>,
+}
+
+#[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
+pub enum Message {
+    // Finding the cluster.
+    Hello(Hello),
+    /// The receiver cannot be a member, for this reason.
+    Reject(String),
+    /// The receiver is drained and out of the roster.
+    Farewell {
+        incarnation: Incarnation,
+    },
+
+    // Elections.
+    Probe {
+        token: u64,
+        rank: usize,
+        roster: RosterVersion,
+    },
+    Probed(Probed),
+    Prepare {
+        term: Term,
+        have: Wave,
+        roster: RosterVersion,
+        within_us: Micros,
+    },
+    Promise(Promise),
+    /// The sender has promised this term, and so ignores the receiver's.
+    Outranked(Term),
+
+    FromLeader(Term, Order),
+    ToLeader(Term, Appeal),
+
+    // Old blocks.
+    Fetch {
+        token: u64,
+        first: Wave,
+        last: Wave,
+    },
+    Fetched {
+        token: u64,
+        pieces: Vec<Piece>,
+    },
+
+    // Frames.
+    Pull(Stream, Pull),
+    Stop(Stream),
+    Flow(Stream, Flow),
+
+    /// For the leader to pass on, around a broken link.
+    Relay {
+        to: NodeId,
+        messages: Vec<Message>,
+    },
+    Relayed {
+        from: NodeId,
+        messages: Vec<Message>,
+    },
+}
+
+#[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
+pub enum Order {
+    Beat(Beat),
+    Roster {
+        roster: Arc<Roster>,
+        checkpoint: Wave,
+    },
+    View(Arc<View>),
+    Program(PackedProgram),
+    /// A piece to sync. Without an attempt it fills a gap in old history, and is not acknowledged.
+    Store {
+        piece: Piece,
+        attempt: Option<u64>,
+    },
+    /// The state of a cell at the latest checkpoint.
+    Seed {
+        cell: CellId,
+        wave: Wave,
+        time_ms: u64,
+        state: Bytes,
+    },
+    Answers {
+        ticket: u64,
+        answers: Vec<Answer>,
+    },
+    Resign,
+}
+
+#[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
+pub enum Appeal {
+    Report(Report),
+    WantProgram,
+    WantSeed(CellId),
+    /// `base` is the checkpoint from which the runner started.
+    State {
+        cell: CellId,
+        wave: Wave,
+        base: Wave,
+        state: Bytes,
+    },
+    /// Tickets rise. One that comes after a higher one is dropped, so a refusal stays true.
+    Ask {
+        incarnation: Incarnation,
+        ticket: u64,
+        question: Question,
+    },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Hello {
+    pub profile: Profile,
+    pub incarnation: Incarnation,
+    pub fingerprint: u64,
+    pub has_roster: bool,
+    pub is_forwarded: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Probed {
+    pub token: u64,
+    pub testimony: Testimony,
+    pub promised: Term,
+    pub checkpoint: Wave,
+    /// If it is newer than the candidate's.
+    pub roster: Option<Arc<Roster>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Promise {
+    pub term: Term,
+    pub testimony: Testimony,
+    pub checkpoint: Wave,
+    pub saved: Wave,
+    pub wall_ms: u64,
+    pub roster: Option<Arc<Roster>>,
+    pub pieces: Vec<Piece>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Beat {
+    pub marks: Marks,
+    pub sent_us: Micros,
+    /// The next beat comes within this time.
+    pub next_us: Micros,
+    /// The longest round trip to a node, by which candidates take turns.
+    pub round_trip_us: Micros,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Report {
+    pub incarnation: Incarnation,
+    /// The roster that is synced, and the version of this term's view.
+    pub roster: RosterVersion,
+    pub view: u64,
+    pub synced_attempts: Vec<u64>,
+    /// The latest beat's `sent_us`, and how long ago it came.
+    pub echo_us: Micros,
+    pub held_us: Micros,
+    pub wall_ms: u64,
+    /// Whether it has sinks, and so must hear at once when a wave is saved.
+    pub is_watching: bool,
+    pub runners: Vec<RunnerReport>,
+    pub gap: Option<(Wave, Wave)>,
+    pub dropped_through: Wave,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RunnerReport {
+    pub cell: CellId,
+    pub wave: Wave,
+    /// For one wave: the time spent running it, and that with the wait for a thread.
+    pub work_us: Micros,
+    pub turnaround_us: Micros,
+    /// Waves that could run but have not.
+    pub backlog: u64,
+    pub stuck: Option<Stuck>,
+}
+
+/// A runner's word that it will never finish this wave.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Stuck {
+    pub reactor: SignalId,
+    pub wave: Wave,
+    pub cause: String,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Question {
+    /// Gets an answer for each batch.
+    Writes {
+        epoch: u64,
+        entries: Bytes,
+    },
+    Command(Command),
+    /// Asks for a wave that is later than all that were saved before, and for a named sink's position.
+    Fresh {
+        sink: Option<String>,
+    },
+    /// Asks for the latest checkpoint that is not after this wave.
+    Locate(Wave),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Answer {
+    Saved(Receipt),
+    Done,
+    Fresh { wave: Wave, position: Option<Wave> },
+    Located(Bookmark),
+    Refused(Refusal),
+}
+
+/// Frames of one term, from one producer to one consumer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stream {
+    pub term: Term,
+    pub producer: Producer,
+    pub consumer: Consumer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Producer {
+    /// The leader, with each cell's share of the updates.
+    Log,
+    Cell(CellId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Consumer {
+    Cell(CellId),
+    /// A random number, since another watch may want other signals.
+    Watch(u64),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Pull {
+    /// `None` asks for the signals' present values first.
+    pub after: Option<Wave>,
+    /// What a watch wants, in rising order.
+    pub signals: Option<Arc<[SignalId]>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Flow {
+    /// Frames of `first` and the waves after it. With `more`, the rest wait for another pull.
+    Frames { first: Wave, frames: Vec<Slice>, more: bool },
+    /// All the wanted values at one wave.
+    Values { wave: Wave, values: Slice },
+    /// The producer no longer holds the frames after this wave.
+    Gone { after: Wave },
+}
+
+/// What one consumer needs of one wave. With no bytes it only says that the wave is complete.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Slice {
+    pub time_ms: u64,
+    pub checkpoint: bool,
+    pub bytes: Bytes,
+}
+
+/// The names of a packet's messages, for traces.
+pub fn describe_packet(bytes: &[u8]) -> String {
+    let name = |message: &Message| -> &str {
+        match message {
+            Message::FromLeader(_, order) => order.into(),
+            Message::ToLeader(_, appeal) => appeal.into(),
+            other => other.into(),
+        }
+    };
+    let names = |packet: Packet| packet.messages.iter().map(name).collect::<Vec<_>>().join(" ");
+    postcard::from_bytes(bytes).map_or_else(|_| "unreadable".into(), names)
+}
