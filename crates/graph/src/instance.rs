@@ -2,7 +2,7 @@
 
 use crate::author::reactor::Moment;
 use crate::graph::Setup;
-use crate::live::{Live, UpdateLog, Wires};
+use crate::live::{Live, SlotNames, UpdateLog, Wires};
 use crate::runner::Runner;
 use crate::{Graph, GraphError, Reading, SignalId, Value};
 
@@ -21,6 +21,7 @@ pub struct Instance {
     setup: Setup,
     runner: Runner,
     inputs: Vec<Live>,
+    input_names: Vec<String>,
     slots: Vec<u32>,
     value: Value,
 }
@@ -29,16 +30,26 @@ impl Graph {
     /// # Panics
     /// If the signal is a source.
     pub fn instance(&self, reactor: SignalId) -> Instance {
-        let are_sources = self.inputs(reactor).iter().map(|&input| self.is_source(input));
-        Instance::new(self.name(reactor), self.setup(reactor).clone(), self.wiring(reactor), are_sources)
+        let inputs = self.inputs(reactor).iter().map(|&input| (self.name(input).to_owned(), self.is_source(input)));
+        Instance::new(self.name(reactor), self.setup(reactor).clone(), self.wiring(reactor), inputs)
     }
 }
 
 impl Instance {
-    pub(crate) fn new(name: &str, setup: Setup, wiring: u32, are_sources: impl Iterator<Item = bool>) -> Self {
-        let inputs: Vec<_> = are_sources.map(|is_source| Live::new(Value::Int(0), is_source)).collect();
+    /// Each input is a name, and whether it is a source.
+    pub(crate) fn new(name: &str, setup: Setup, wiring: u32, inputs: impl Iterator<Item = (String, bool)>) -> Self {
+        let (input_names, inputs): (_, Vec<_>) =
+            inputs.map(|(name, is_source)| (name, Live::new(Value::Int(0), is_source))).unzip();
         let (runner, slots) = (Runner::new(&setup, wiring), (0..inputs.len() as u32).collect());
-        Self { name: name.to_owned(), setup, runner, inputs, slots, value: Value::Error("not started".into()) }
+        Self {
+            name: name.to_owned(),
+            setup,
+            runner,
+            inputs,
+            input_names,
+            slots,
+            value: Value::Error("not started".into()),
+        }
     }
 
     /// The evaluation before the first wave, on each input's first value.
@@ -78,7 +89,15 @@ impl Instance {
     }
 
     fn run(&mut self, log: &UpdateLog, changed: &[u32], moment: Moment) {
-        let wires = Wires { signals: &self.inputs, log, slots: &self.slots, changed, first_edge: 0, has_errors: true };
+        let wires = Wires {
+            signals: &self.inputs,
+            log,
+            names: &self.input_names,
+            slots: &self.slots,
+            changed,
+            first_edge: 0,
+            has_errors: true,
+        };
         self.value = self.runner.run(wires, moment).unwrap_or_else(|error| error.into_value(&self.name));
     }
 
@@ -106,5 +125,11 @@ impl Instance {
     /// As [`Engine::quarantine`](crate::Engine::quarantine). The next wave must not be left out.
     pub fn quarantine(&mut self, cause: &str) {
         self.runner.quarantine(cause);
+    }
+}
+
+impl SlotNames for Vec<String> {
+    fn name(&self, slot: u32) -> &str {
+        &self[slot as usize]
     }
 }

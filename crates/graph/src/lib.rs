@@ -1,6 +1,33 @@
 //! Reactors, signals and graphs: what an author of a Wavefront program writes, and the engine that evaluates it.
 //!
 //! Nothing here touches a clock, a thread or a socket. Outputs are a function of the waves alone.
+//!
+//! ```
+//! use serde::{Deserialize, Serialize};
+//! use wavefront_graph::{Harness, Input, Inputs, Reactor, Result, View, Wave};
+//!
+//! #[derive(Default, Serialize, Deserialize)]
+//! struct Bill {
+//!     owed: i64,
+//! }
+//!
+//! impl Reactor for Bill {
+//!     type Inputs = (Input<i64>, Inputs<i64>);
+//!     type Output = i64;
+//!     type Params = ();
+//!
+//!     fn react(&mut self, (price, meters): View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+//!         self.owed += meters.updates().sum::<i64>() * price.value()?;
+//!         Ok(self.owed)
+//!     }
+//! }
+//!
+//! let mut bill = Harness::<Bill>::new((), 3);
+//! assert_eq!(bill.write(0, 2).write(1, 10).write(2, 5).wave_at(1000), Ok(30));
+//! ```
+//!
+//! Authors start at [`Reactor`], then [`Kinds`] and [`GraphBuilder`] or [`GraphSpec`]. The runtime uses [`Graph`] and
+//! [`Engine`], and checkers use [`Instance`].
 
 mod author;
 mod engine;
@@ -15,13 +42,17 @@ mod spec;
 pub mod standard;
 mod value;
 
+pub use author::builder::{Feeds, GraphBuilder, Signal, WiresTo};
 pub use author::data::{Custom, Data, ValueType};
+pub use author::harness::Harness;
+pub use author::per_input::PerInput;
 pub use author::ports::{Input, Inputs, Level, Levels, Ports, Tally, Updates, View, reads};
 pub use author::reactor::{Error, Reactor, Result, Wave};
 pub use author::view::{InputView, InputsView, Reading};
 pub use engine::{Engine, SignalState, Slot};
 pub use error::GraphError;
 pub use exact::{ExactSum, FloatSum, IntSum, Number};
+pub use graph::change::ChangePlan;
 pub use graph::{Graph, limits};
 pub use instance::{Instance, Seen};
 pub use kinds::Kinds;

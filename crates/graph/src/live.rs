@@ -105,11 +105,16 @@ fn as_int(value: &Value) -> i64 {
     }
 }
 
+pub(crate) trait SlotNames {
+    fn name(&self, slot: u32) -> &str;
+}
+
 /// A reactor's inputs, or a run of them, without their types.
 #[derive(Clone, Copy)]
 pub struct Wires<'a> {
     pub(crate) signals: &'a [Live],
     pub(crate) log: &'a UpdateLog,
+    pub(crate) names: &'a dyn SlotNames,
     /// Where in `signals` each input is.
     pub(crate) slots: &'a [u32],
     /// The inputs with an update or a new value, rising, each as `first_edge` plus its index.

@@ -13,6 +13,8 @@ use std::sync::{Arc, Once};
 pub(crate) trait Recipe: Send + Sync {
     fn check(&self, inputs: usize) -> Result<()>;
     fn cost_ns(&self, inputs: usize) -> u64;
+    /// False if the kind saves no fields.
+    fn has_state(&self) -> bool;
     fn create(&self) -> Box<dyn Body>;
     fn restore(&self, version: u32, state: &[u8]) -> Result<Box<dyn Body>>;
 }
@@ -49,6 +51,10 @@ impl<R: Reactor> Recipe for Tuned<R> {
 
     fn cost_ns(&self, inputs: usize) -> u64 {
         R::cost_ns(&self.0, inputs)
+    }
+
+    fn has_state(&self) -> bool {
+        !self.create().save(Vec::new()).is_ok_and(|state| state.is_empty())
     }
 
     fn create(&self) -> Box<dyn Body> {

@@ -1,6 +1,9 @@
 //! What the author of a reactor sees.
 
+pub mod builder;
 pub mod data;
+pub mod harness;
+pub mod per_input;
 pub mod ports;
 pub mod reactor;
 pub mod view;

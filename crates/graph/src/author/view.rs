@@ -1,7 +1,7 @@
 //! What a reactor sees of its inputs in one wave.
 
 use super::ports::reads::{self, Reads};
-use crate::live::{Live, UpdateLog, Wires};
+use crate::live::{Live, SlotNames, UpdateLog, Wires};
 use crate::{Data, Error, ExactSum, Number, Result, Value};
 use std::marker::PhantomData;
 
@@ -29,6 +29,8 @@ impl<T> Reading<T> {
 pub struct InputView<'a, T, R = reads::All> {
     signal: &'a Live,
     log: &'a UpdateLog,
+    names: &'a dyn SlotNames,
+    slot: u32,
     index: usize,
     types: PhantomData<(T, R)>,
 }
@@ -38,6 +40,11 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     #[inline]
     pub fn index(&self) -> usize {
         self.index
+    }
+
+    /// The signal's name, which stays when a change of the graph moves it in the list.
+    pub fn name(&self) -> &'a str {
+        self.names.name(self.slot)
     }
 
     /// How many updates it has in this wave. A reactor's change to an error counts as one.
@@ -116,8 +123,8 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
     /// If the list has no such input.
     #[inline]
     pub fn get(&self, index: usize) -> InputView<'a, T, R> {
-        let signal = &self.wires.signals[self.wires.slots[index] as usize];
-        InputView { signal, log: self.wires.log, index, types: PhantomData }
+        let Wires { signals, log, names, slots, .. } = self.wires;
+        InputView { signal: &signals[slots[index] as usize], log, names, slot: slots[index], index, types: PhantomData }
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = InputView<'a, T, R>> + use<'a, T, R> {

@@ -10,7 +10,7 @@ mod source;
 
 use crate::author::reactor::Moment;
 use crate::graph::tables::Lists;
-use crate::live::{Live, UpdateLog, Wires};
+use crate::live::{Live, SlotNames, UpdateLog, Wires};
 use crate::runner::Runner;
 use crate::{Graph, Reading, SignalId, Value};
 use indexmap::IndexSet;
@@ -184,6 +184,7 @@ impl Engine {
         let wires = Wires {
             signals: &self.signals,
             log: &self.log,
+            names: &(&*self.graph, &self.ids),
             slots: &self.edge_slots[reactor.wake_edge as usize + 1..reactor.end_edge as usize],
             changed: self.changed_edges.strip_prefix(&[reactor.wake_edge]).unwrap_or(&self.changed_edges),
             first_edge: reactor.wake_edge + 1,
@@ -255,6 +256,12 @@ impl Engine {
             self.reactors[place].runner.quarantine(cause);
             self.marked.insert(self.reactors[place].wake_edge);
         }
+    }
+}
+
+impl SlotNames for (&Graph, &IndexSet<SignalId, FxBuildHasher>) {
+    fn name(&self, slot: u32) -> &str {
+        self.0.name(self.1[slot as usize])
     }
 }
 

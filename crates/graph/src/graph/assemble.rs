@@ -4,6 +4,7 @@ use super::tables::{Lists, Names};
 use super::{Graph, Setup, SourceSetup, limits, order};
 use crate::error::excerpt;
 use crate::kinds::Kind;
+use crate::runner::Recipe;
 use crate::{Data, Error, GraphError, GraphSpec, Kinds, Merge, Result, SignalId, Value};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -167,7 +168,11 @@ impl<'a> Assembly<'a> {
 impl Setup {
     pub fn new(kind: Arc<Kind>, params: &str) -> Result<Self> {
         let recipe = (kind.tune)(&serde_json::from_str(params)?)?;
-        Ok(Self { kind_hash: xxh3_64(kind.signature().as_bytes()) as u32, kind, params: params.into(), recipe })
+        Ok(Self::with_recipe(kind, params, recipe))
+    }
+
+    pub fn with_recipe(kind: Arc<Kind>, params: &str, recipe: Arc<dyn Recipe>) -> Self {
+        Self { kind_hash: xxh3_64(kind.signature().as_bytes()) as u32, kind, params: params.into(), recipe }
     }
 }
 

@@ -1,6 +1,7 @@
 //! A checked graph, in a compact form that every node holds.
 
 mod assemble;
+pub mod change;
 mod codec;
 pub mod limits;
 mod order;
@@ -14,7 +15,7 @@ use crate::{GraphError, GraphSpec, Kinds, Merge, ReactorSpec, SignalId, SourceSp
 use std::fmt;
 use std::sync::Arc;
 use tables::{Lists, Names};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Sources and reactors whose names, kinds, params and types fit together, with no cycle.
 ///
@@ -194,9 +195,18 @@ impl Graph {
 
     /// A hash of a reactor's params and inputs, which means the same in another graph.
     pub(crate) fn wiring(&self, reactor: SignalId) -> u32 {
-        let names = self.inputs(reactor).iter().map(|&input| self.name(input));
-        names.chain([&*self.setup(reactor).params]).fold(0, |hash, text| xxh3_64_with_seed(text.as_bytes(), hash))
-            as u32
+        let params = xxh3_64(self.setup(reactor).params.as_bytes());
+        let add = |hash, &input| xxh3_64_with_seed(self.name(input).as_bytes(), hash ^ self.shape(input));
+        self.inputs(reactor).iter().fold(params, add) as u32
+    }
+
+    /// A hash of a source's type and merge, or of a reactor's kind. State carries over only to the same shape.
+    pub(crate) fn shape(&self, id: SignalId) -> u64 {
+        if self.is_source(id) {
+            xxh3_64(self.value_type(id).name().as_bytes()) ^ self.merge(id) as u64
+        } else {
+            self.setup(id).kind_hash.into()
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Kinds that remember every update. Each takes in a wave's updates before it looks at errors, so none is skipped.
 
-use crate::{Error, ExactSum, Level, Levels, Number, Reactor, Result, Tally, View, Wave};
+use crate::{Data, Error, ExactSum, Level, Levels, Number, Reactor, Result, Tally, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 
@@ -26,13 +26,13 @@ impl<N: Number> Reactor for Total<N> {
 /// `count`: how many updates all inputs have had so far. It needs no value, so no error passes to it.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Count<N: Number = i64> {
+pub struct Count<T: Data = i64> {
     count: u64,
-    inputs: PhantomData<N>,
+    inputs: PhantomData<fn(T)>,
 }
 
-impl<N: Number> Reactor for Count<N> {
-    type Inputs = Tally<N>;
+impl<T: Data> Reactor for Count<T> {
+    type Inputs = Tally<T>;
     type Output = i64;
     type Params = ();
 

@@ -4,13 +4,25 @@
 //! are whole numbers, and otherwise the `f64` form.
 
 mod accumulate;
+mod calendar;
 mod combine;
+mod fresh;
+mod peak;
+mod periods;
+mod register;
+mod tariff;
 mod threshold;
 mod window;
 
 use crate::Kinds;
 pub use accumulate::{Bill, Count, Digest, DigestParams, Total};
+pub use calendar::{Day, Period, TimeOfDay, Zone};
 pub use combine::{Extreme, Linear, LinearParams, Max, Min, Sum};
+pub use fresh::{Fresh, FreshParams};
+pub use peak::{Peak, PeakParams};
+pub use periods::{Close, PeriodParams, SoFar, Statement};
+pub use register::{Register, RegisterParams};
+pub use tariff::{Rate, Tariff, TariffParams};
 pub use threshold::{Threshold, ThresholdParams};
 pub use window::{Window, WindowParams};
 
@@ -22,7 +34,10 @@ pub(crate) fn register(kinds: Kinds) -> Kinds {
     }
     with_both_forms!(
         "sum" => Sum, "min" => Min, "max" => Max, "linear" => Linear, "threshold" => Threshold,
-        "total" => Total, "count" => Count, "window" => Window, "bill" => Bill
+        "total" => Total, "count" => Count, "window" => Window, "bill" => Bill, "peak" => Peak,
+        "tariff" => Tariff, "close" => Close, "so_far" => SoFar
     )
     .kind::<Digest>("digest")
+    .kind::<Register>("register")
+    .kind::<Fresh>("fresh")
 }

@@ -1,0 +1,27 @@
+//! State that belongs to one input of a list.
+
+use super::ports::reads::Reads;
+use crate::{Data, InputsView, Wave};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A field for a reactor that keeps something for each input. It follows inputs by name when the graph changes.
+#[derive(Default, Serialize, Deserialize)]
+pub struct PerInput<S> {
+    name_hashes: Vec<[u8; 8]>,
+    states: Vec<S>,
+}
+
+impl<S: Clone + Default> PerInput<S> {
+    /// The states, by [`index`](crate::InputView::index). Call it in every run, before any early return.
+    /// An input that was added starts from `Default`, and the state of one that was removed is dropped.
+    pub fn of<T: Data, R: Reads, P>(&mut self, inputs: &InputsView<T, R>, wave: &Wave<P>) -> &mut [S] {
+        if wave.inputs_are_new() {
+            let old: BTreeMap<_, _> = self.name_hashes.drain(..).zip(self.states.drain(..)).collect();
+            self.name_hashes.extend(inputs.iter().map(|input| xxh3_64(input.name().as_bytes()).to_le_bytes()));
+            self.states.extend(self.name_hashes.iter().map(|hash| old.get(hash).cloned().unwrap_or_default()));
+        }
+        &mut self.states
+    }
+}

@@ -1,0 +1,83 @@
+//! What it takes to go from one graph to another. Signals are matched by name.
+
+use crate::{Graph, SignalId};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// The signals that differ between two graphs, by name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangePlan {
+    pub added: Vec<String>,
+    pub removed: Vec<String>,
+    /// Their kind, type or merge differs, so they start afresh.
+    pub replaced: Vec<String>,
+    /// Their inputs differ. They keep their state.
+    pub rewired: Vec<String>,
+    /// Their params or `initial` differ. They keep their state.
+    pub retuned: Vec<String>,
+    /// Those of `removed` and `replaced` that have state to lose: sources, and reactors that save any field.
+    pub drops_state: Vec<String>,
+}
+
+impl Graph {
+    pub fn plan_change(&self, new: &Graph) -> ChangePlan {
+        let mut plan = ChangePlan::default();
+        for id in new.ids() {
+            let name = || new.name(id).to_owned();
+            let Some(old) = new.predecessor(id, self) else {
+                if self.find(new.name(id)).is_some() { &mut plan.replaced } else { &mut plan.added }.push(name());
+                continue;
+            };
+            if !self.input_names(old).eq(new.input_names(id)) {
+                plan.rewired.push(name());
+            }
+            let is_retuned = match new.is_source(id) {
+                true => self.initial(old) != new.initial(id),
+                false => self.setup(old).params != new.setup(id).params,
+            };
+            plan.retuned.extend(is_retuned.then(name));
+        }
+        for old in self.ids().filter(|&old| self.predecessor(old, new).is_none()) {
+            let name = || self.name(old).to_owned();
+            plan.removed.extend(new.find(self.name(old)).is_none().then(name));
+            plan.drops_state.extend((self.is_source(old) || self.setup(old).recipe.has_state()).then(name));
+        }
+        plan
+    }
+
+    /// The signal of the `old` graph whose saved state [`Engine::new`](crate::Engine::new) takes for this one.
+    pub fn predecessor(&self, id: SignalId, old: &Graph) -> Option<SignalId> {
+        old.find(self.name(id)).filter(|&found| old.shape(found) == self.shape(id))
+    }
+
+    fn input_names(&self, id: SignalId) -> impl Iterator<Item = &str> {
+        self.inputs(id).iter().map(|&input| self.name(input))
+    }
+}
+
+impl ChangePlan {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// A line for each sort of change, with its first few names.
+impl fmt::Display for ChangePlan {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const NAMES_SHOWN_MAX: usize = 10;
+        let Self { added, removed, replaced, rewired, retuned, drops_state } = self;
+        let sorts = [
+            ("add", added),
+            ("remove", removed),
+            ("replace", replaced),
+            ("rewire", rewired),
+            ("retune", retuned),
+            ("drop the state of", drops_state),
+        ];
+        for (verb, names) in sorts.into_iter().filter(|(_, names)| !names.is_empty()) {
+            let shown = names[..names.len().min(NAMES_SHOWN_MAX)].join(", ");
+            writeln!(out, "{verb} {}: {shown}{}", names.len(), if names.len() > NAMES_SHOWN_MAX { ", …" } else { "" })?;
+        }
+        if self.is_empty() { writeln!(out, "no change") } else { Ok(()) }
+    }
+}
