@@ -1,1 +1,26 @@
-//! Runs a Wavefront node on real sockets, disks and threads.
+//! Runs a [`wavefront_core::Node`] on Linux's sockets, disks and threads.
+//!
+//! One thread owns the node and its peers' sockets, so a packet is read, handled and answered without a thread hop.
+//! All that can block or take long is done by other threads, which start when first needed and answer through one
+//! mailbox: the disk, reactors, and clients' connections.
+
+#[cfg(not(target_os = "linux"))]
+compile_error!("a Wavefront node needs Linux");
+
+mod clock;
+mod disk;
+mod driver;
+mod handle;
+mod http;
+mod mailbox;
+mod peers;
+mod process;
+mod requests;
+mod start;
+mod workers;
+
+pub use handle::{Answer, Handle, SharedFrame, Subscription};
+pub use http::{ErrorBody, NodeReport};
+pub use peers::LinkDelay;
+pub use process::raise_open_file_limit;
+pub use start::{Error, Options, run};

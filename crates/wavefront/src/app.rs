@@ -1,16 +1,53 @@
 //! A program made of the runtime and its author's reactors.
 
 use crate::commands::Cli;
+use anyhow::{Context, Result};
 use clap::Parser;
+use std::path::Path;
 use std::process::ExitCode;
+use wavefront_graph::{Data, GraphSpec, Kinds, Reactor};
 
 /// The whole `wavefront` command line, with this program's own reactor kinds and graph.
-#[derive(Default)]
-pub struct App {}
+#[must_use = "nothing runs until `main` is called"]
+pub struct App {
+    kinds: Kinds,
+    graph: Option<GraphSpec>,
+}
+
+impl Default for App {
+    fn default() -> Self {
+        Self::new()
+    }
+}
 
 impl App {
+    /// A program with the standard kinds.
     pub fn new() -> Self {
-        Self::default()
+        Self::with_kinds(Kinds::standard())
+    }
+
+    pub fn with_kinds(kinds: Kinds) -> Self {
+        Self { kinds, graph: None }
+    }
+
+    /// Lets graphs use `R` as the kind `name`.
+    pub fn kind<R: Reactor>(self, name: &str) -> Self {
+        Self { kinds: self.kinds.kind::<R>(name), ..self }
+    }
+
+    /// Adds a type for sources that no kind mentions.
+    pub fn value_type<T: Data>(self) -> Self {
+        Self { kinds: self.kinds.value_type::<T>(), ..self }
+    }
+
+    /// Names this build of the program's reactors. Nodes of different versions refuse each other.
+    pub fn version(self, version: &str) -> Self {
+        Self { kinds: self.kinds.version(version), ..self }
+    }
+
+    /// The graph to use where the command line names no file.
+    pub fn graph(self, graph: GraphSpec) -> Self {
+        Self { graph: Some(graph), ..self }
     }
 
     /// Runs the command that the process's arguments name.
@@ -19,5 +56,21 @@ impl App {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
         })
+    }
+
+    pub fn kinds(&self) -> &Kinds {
+        &self.kinds
+    }
+
+    pub fn own_graph(&self) -> Option<&GraphSpec> {
+        self.graph.as_ref()
+    }
+
+    /// The graph in `file`, or else the program's own.
+    pub(crate) fn graph_spec(&self, file: Option<&Path>) -> Result<GraphSpec> {
+        match file {
+            Some(file) => Ok(GraphSpec::load(file)?),
+            None => self.graph.clone().context("this program has no graph of its own: add --graph FILE"),
+        }
     }
 }

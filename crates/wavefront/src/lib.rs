@@ -1,6 +1,17 @@
 //! A distributed runtime for glitch-free reactive programs.
+//!
+//! Write [`Reactor`]s, wire them into a graph, and hand both to an [`App`]. The program then has the whole command
+//! line: it starts a cluster of itself with `up`, joins one with `node`, and runs in the simulator with `sim`.
 
 mod app;
 mod commands;
+pub mod local;
+mod operator;
 
 pub use app::App;
+pub use wavefront_graph::*;
+
+// A reactor that is stopped inside the system's allocator would keep that allocator's lock for ever.
+#[cfg(feature = "mimalloc")]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

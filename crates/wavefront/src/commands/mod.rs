@@ -1,4 +1,12 @@
-//! The command line. Each command is a file with `Args` and `run(args, &App) -> Result<ExitCode>`.
+//! The command line. Each command is a file with `Args` and a `run`.
+
+mod drain;
+mod node;
+mod recover;
+mod settings;
+mod status;
+mod target;
+mod up;
 
 use crate::App;
 use anyhow::Result;
@@ -7,17 +15,34 @@ use std::process::ExitCode;
 
 /// A distributed runtime for glitch-free reactive programs.
 #[derive(Parser)]
-#[command(version)]
+#[command(name = "wavefront", version)]
 pub struct Cli {
     #[command(subcommand)]
     command: Command,
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Run a cluster of processes on this machine, until interrupted
+    Up(up::Args),
+    /// Run one node
+    Node(Box<node::Args>),
+    /// Show a cluster's nodes and progress; fails if no node is ready
+    Status(status::Args),
+    /// Move all work off a node, and take it out of the cluster
+    Drain(drain::Args),
+    /// Vouch for a node's disk, so that a cluster can restart without its missing nodes
+    Recover(recover::Args),
+}
 
 impl Cli {
-    pub fn run(self, _app: &App) -> Result<ExitCode> {
-        match self.command {}
+    pub fn run(self, app: &App) -> Result<ExitCode> {
+        match self.command {
+            Command::Up(args) => up::run(args, app),
+            Command::Node(args) => node::run(*args, app),
+            Command::Status(args) => status::run(args),
+            Command::Drain(args) => drain::run(args),
+            Command::Recover(args) => recover::run(args),
+        }
     }
 }

@@ -1,0 +1,87 @@
+//! Writes and syncs the end of a segment.
+//!
+//! A sync that grows a file must also commit the file system's journal. So a small append that grows the file writes
+//! zeros beyond itself, and the next ones only overwrite.
+
+use super::Folder;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+/// Room is made for this many appends like the present one, so an idle node wastes only a few blocks.
+const APPENDS_AHEAD: usize = 256;
+const ZEROS_BYTES_MAX: usize = 256 << 10;
+/// Above this, writing every byte twice costs more than the journal does.
+const SMALL_APPEND_BYTES_MAX: usize = 32 << 10;
+
+pub struct Appender {
+    folder: Arc<Folder>,
+    open: Option<OpenSegment>,
+}
+
+struct OpenSegment {
+    segment: u64,
+    file: File,
+    /// Where the appended bytes end. Zeros follow, up to `file_len`.
+    end: u64,
+    file_len: u64,
+}
+
+impl Appender {
+    pub fn new(folder: Arc<Folder>) -> Self {
+        Self { folder, open: None }
+    }
+
+    pub fn append(&mut self, segment: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        // The file is put back only on success: after an error, nothing is known about its end.
+        let mut open = match self.open.take() {
+            Some(open) if open.segment == segment && open.end == offset => open,
+            _ => OpenSegment { segment, file: self.folder.open_at(segment, offset)?, end: offset, file_len: offset },
+        };
+        open.file.write_all_at(bytes, offset)?;
+        open.end += bytes.len() as u64;
+        if open.end > open.file_len {
+            open.file_len = open.end;
+            if bytes.len() <= SMALL_APPEND_BYTES_MAX {
+                let zeros = vec![0; ZEROS_BYTES_MAX.min(bytes.len() * APPENDS_AHEAD)];
+                // A disk too full for the zeros may still have had room for the append.
+                open.file_len += open.file.write_at(&zeros, open.end).unwrap_or(0) as u64;
+            }
+        }
+        open.file.sync_data()?;
+        self.open = Some(open);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 12, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn a_segment_is_its_appends_and_then_only_zeros(
+            appends in prop::collection::vec((prop_oneof![1..200usize, 1..60_000usize], any::<bool>()), 1..10),
+        ) {
+            let dir = tempfile::tempdir().unwrap();
+            let folder = Arc::new(Folder::lock(dir.path()).unwrap());
+            let (mut appender, mut expected) = (Appender::new(folder.clone()), vec![]);
+            for (index, (len, restart)) in appends.into_iter().enumerate() {
+                if restart {
+                    appender = Appender::new(folder.clone());
+                }
+                let bytes = vec![index as u8 + 1; len];
+                appender.append(3, expected.len() as u64, &bytes).unwrap();
+                expected.extend(bytes);
+            }
+            let stored = folder.read_segment(3).unwrap();
+            let (data, rest) = stored.split_at(expected.len());
+            prop_assert!(data == expected && rest.len() <= ZEROS_BYTES_MAX && rest.iter().all(|&byte| byte == 0));
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! A node's data folder: one file for each segment, and nothing else.
+
+use bytes::Bytes;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use wavefront_core::DiskRange;
+
+const SUFFIX: &str = ".segment";
+
+pub struct Folder {
+    path: PathBuf,
+    /// The lock is on the folder itself, so no lock file can be copied or deleted by mistake.
+    locked: File,
+}
+
+impl Folder {
+    /// Creates the folder if need be. Fails with `WouldBlock` if another process holds it.
+    pub fn lock(path: &Path) -> io::Result<Self> {
+        create_durably(&std::path::absolute(path)?)?;
+        let locked = File::open(path)?;
+        locked.try_lock()?;
+        Ok(Self { path: path.into(), locked })
+    }
+
+    /// In rising order.
+    pub fn segments(&self) -> io::Result<Vec<u64>> {
+        let mut segments = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let name = entry?.file_name();
+            segments.extend(name.to_str().and_then(|name| name.strip_suffix(SUFFIX)?.parse::<u64>().ok()));
+        }
+        segments.sort_unstable();
+        Ok(segments)
+    }
+
+    /// Syncs first: a process that was killed may have written bytes that the node is about to rely on.
+    pub fn read_segment(&self, segment: u64) -> io::Result<Bytes> {
+        let path = self.path_of(segment);
+        File::open(&path)?.sync_data()?;
+        Ok(fs::read(path)?.into())
+    }
+
+    pub fn read(&self, range: DiskRange) -> io::Result<Bytes> {
+        let mut bytes = vec![0; range.len as usize];
+        File::open(self.path_of(range.segment))?.read_exact_at(&mut bytes, range.offset)?;
+        Ok(bytes.into())
+    }
+
+    pub fn delete(&self, segment: u64) -> io::Result<()> {
+        match fs::remove_file(self.path_of(segment)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// Opens a segment for writing at `offset`, without whatever an unfinished write left beyond it.
+    pub(super) fn open_at(&self, segment: u64, offset: u64) -> io::Result<File> {
+        let file = File::options().write(true).create(offset == 0).open(self.path_of(segment))?;
+        file.set_len(offset)?;
+        self.locked.sync_all()?;
+        Ok(file)
+    }
+
+    pub(super) fn path_of(&self, segment: u64) -> PathBuf {
+        self.path.join(format!("{segment:012}{SUFFIX}"))
+    }
+}
+
+/// A folder whose own entry was never synced can vanish with all that was synced inside it.
+fn create_durably(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    if !parent.exists() {
+        create_durably(parent)?;
+    }
+    fs::create_dir_all(path)?;
+    File::open(parent)?.sync_all()
+}

@@ -1,0 +1,160 @@
+//! The node's thread: hand in every input that is ready, flush once, carry out the outputs, sleep.
+
+use crate::clock::{Alarm, Clock};
+use crate::disk::{Disk, Folder};
+use crate::mailbox::{Mailbox, Message};
+use crate::peers::Peers;
+use crate::requests::Requests;
+use crate::workers::Workers;
+use crate::{Error, Handle, LinkDelay, process};
+use mio::{Events, Poll, Token, Waker};
+use std::io::{self, ErrorKind};
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+use wavefront_core::{Config, Event, Input, Level, Micros, Node, Now, Output};
+
+/// The mailbox and the alarm. They only end a poll. All other tokens belong to [`Peers`].
+const WAKE: Token = Token(usize::MAX);
+/// How long the clients' threads get to send the last answers of a node that halts.
+const HALT_GRACE: Duration = Duration::from_millis(200);
+
+pub struct Driver {
+    node: Node,
+    clock: Clock,
+    poll: Poll,
+    alarm: Alarm,
+    mailbox: Arc<Mailbox>,
+    handle: Handle,
+    peers: Peers,
+    disk: Disk,
+    workers: Workers<wavefront_core::Job>,
+    requests: Requests,
+    halt: Option<Result<(), String>>,
+}
+
+impl Driver {
+    pub fn new(
+        node: Node,
+        config: &Config,
+        clock: Clock,
+        folder: Folder,
+        listener: TcpListener,
+        link_delay: Option<LinkDelay>,
+    ) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let mailbox = Arc::new(Mailbox::new(Waker::new(poll.registry(), WAKE)?));
+        let reactor_timeout_us = config.settings.reactor_timeout_ms.saturating_mul(1_000);
+        Ok(Self {
+            node,
+            clock,
+            alarm: Alarm::new(poll.registry(), WAKE)?,
+            handle: Handle::new(mailbox.clone()),
+            peers: Peers::new(&config.profile.address, listener, poll.registry(), mailbox.clone(), link_delay)?,
+            disk: Disk::new(folder, mailbox.clone())?,
+            workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us),
+            requests: Requests::default(),
+            halt: None,
+            poll,
+            mailbox,
+        })
+    }
+
+    pub fn handle(&self) -> Handle {
+        self.handle.clone()
+    }
+
+    pub fn run(mut self) -> Result<(), Error> {
+        let outcome = self.turn_until_halt().map_err(Error::System)?;
+        std::thread::sleep(HALT_GRACE);
+        outcome.map_err(Error::Halted)
+    }
+
+    fn turn_until_halt(&mut self) -> io::Result<Result<(), String>> {
+        let mut events = Events::with_capacity(1024);
+        let (mut messages, mut inputs, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
+        let mut node_deadline = 0;
+        loop {
+            let deadline = if inputs.is_empty() { node_deadline } else { 0 };
+            self.wait(&mut events, deadline.min(self.peers.deadline()).min(self.workers.deadline()))?;
+
+            let now = self.clock.now();
+            self.mailbox.take(&mut messages);
+            for event in events.iter().filter(|event| event.token() != WAKE) {
+                self.peers.on_event(event, now.mono_us);
+            }
+            self.peers.receive(now.mono_us, &mut inputs);
+            self.workers.watch(now.mono_us, &mut inputs)?;
+            for message in messages.drain(..) {
+                self.on_message(message, now, &mut inputs);
+            }
+
+            if !inputs.is_empty() || node_deadline <= now.mono_us {
+                inputs.drain(..).for_each(|input| self.node.handle(now, input));
+                node_deadline = self.node.flush(self.clock.now(), &mut outputs);
+            }
+            self.carry_out(&mut outputs, &mut inputs)?;
+            if let Some(outcome) = self.halt.take() {
+                return Ok(outcome);
+            }
+        }
+    }
+
+    fn wait(&mut self, events: &mut Events, deadline: Micros) -> io::Result<()> {
+        let now = self.clock.mono_us();
+        let may_sleep = now < deadline && self.mailbox.try_sleep();
+        if may_sleep {
+            self.alarm.ring_by(deadline, now)?;
+        }
+        match self.poll.poll(events, (!may_sleep).then_some(Duration::ZERO)) {
+            // A process that was stopped and continued. It must see what came meanwhile before it judges any silence.
+            Err(error) if error.kind() == ErrorKind::Interrupted => self.wait(events, deadline),
+            outcome => outcome,
+        }
+    }
+
+    fn on_message(&mut self, message: Message, now: Now, inputs: &mut Vec<Input>) {
+        match message {
+            Message::Input(input) => inputs.push(input),
+            Message::Request { id, request, recipient } => {
+                if self.requests.open(id, recipient) {
+                    inputs.push(Input::Request { id, request });
+                }
+            }
+            Message::Cancel(id) => {
+                if self.requests.close(id).is_some() {
+                    inputs.push(Input::Cancel(id));
+                }
+            }
+            Message::Status(asker) => drop(asker.send(self.node.status(now))),
+            Message::Resolved { peer, addresses } => self.peers.on_resolved(peer, addresses, now.mono_us),
+        }
+    }
+
+    /// Starts the disk and the workers first, so that they run while this thread writes to sockets. Clients come last.
+    fn carry_out(&mut self, outputs: &mut Vec<Output>, inputs: &mut Vec<Input>) -> io::Result<()> {
+        let now = self.clock.mono_us();
+        for output in outputs.drain(..) {
+            match output {
+                Output::Send { to, address, bytes } => self.peers.queue(to, address, bytes),
+                Output::Disk(operation) => self.disk.submit(operation)?,
+                Output::Work(job) => self.workers.submit(job, now)?,
+                Output::Reply { id, reply } => self.requests.queue(id, reply),
+                Output::Program(program) => self.handle.set_program(program),
+                Output::Event(event) => log(&event),
+                Output::Halt(outcome) => self.halt = Some(outcome),
+            }
+        }
+        self.peers.send(now);
+        self.requests.deliver(inputs);
+        Ok(())
+    }
+}
+
+fn log(Event { name, level, detail }: &Event) {
+    match level {
+        Level::Debug => tracing::debug!(event = %name, "{detail}"),
+        Level::Info => tracing::info!(event = %name, "{detail}"),
+        Level::Warn => tracing::warn!(event = %name, "{detail}"),
+    }
+}

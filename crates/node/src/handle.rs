@@ -1,0 +1,205 @@
+//! A running node as its servers see it, whatever protocol they speak.
+
+use crate::mailbox::{Mailbox, Message};
+use crate::requests::{Feed, Item, Recipient};
+use bytes::Bytes;
+use parking_lot::RwLock;
+use std::ops::Deref;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll, ready};
+use tokio::sync::{mpsc, oneshot};
+use wavefront_core::{
+    BATCH_UPDATES_MAX, Batch, Command, Frame, Program, Receipt, Refusal, Reply, Request, RequestId, Selection, Start,
+    Status, WRITER_NAME_BYTES_MAX, Wave,
+};
+use wavefront_graph::{SignalId, Value};
+
+const PATTERNS_MAX: usize = 4096;
+
+/// Sends requests to the node. Each is sent when its method is called, so one thread's requests keep their order.
+#[derive(Clone)]
+pub struct Handle {
+    mailbox: Arc<Mailbox>,
+    program: Arc<RwLock<Option<Arc<Program>>>>,
+}
+
+impl Handle {
+    pub(crate) fn new(mailbox: Arc<Mailbox>) -> Self {
+        Self { mailbox, program: Arc::default() }
+    }
+
+    pub(crate) fn set_program(&self, program: Arc<Program>) {
+        *self.program.write() = Some(program);
+    }
+
+    /// The graph in force, with which to resolve names and encode batches.
+    pub fn program(&self) -> Result<Arc<Program>, Refusal> {
+        let program = self.program.read().clone();
+        program.ok_or_else(|| Refusal::Unavailable("this node has not yet joined its cluster".into()))
+    }
+
+    /// The limits that a server must check before it calls [`Program::batch`].
+    pub fn check_batch(writer: &str, seq: u64, updates: usize) -> Result<(), Refusal> {
+        Err(Refusal::Invalid(if writer.is_empty() || writer.len() > WRITER_NAME_BYTES_MAX {
+            format!("a writer's name must have 1 to {WRITER_NAME_BYTES_MAX} bytes, not {}", writer.len())
+        } else if seq == 0 {
+            "a writer numbers its batches from seq 1, not 0".into()
+        } else if updates > BATCH_UPDATES_MAX {
+            format!("a batch may hold {BATCH_UPDATES_MAX} updates, not {updates}: split it")
+        } else {
+            return Ok(());
+        }))
+    }
+
+    /// Resolves patterns. This may go through every name of the graph.
+    pub fn select(&self, patterns: &[&str]) -> Result<Selection, Refusal> {
+        if patterns.len() > PATTERNS_MAX {
+            return Err(Refusal::Invalid(format!("at most {PATTERNS_MAX} patterns are allowed: use `*` in them")));
+        }
+        let program = self.program()?;
+        let signals = program.graph().select(patterns).map_err(|error| Refusal::Invalid(error.to_string()))?;
+        Ok(Selection { program, signals: signals.into() })
+    }
+
+    pub fn write(&self, batch: Batch) -> Answer<Receipt> {
+        self.ask(Request::Write(batch), |reply| if let Reply::Saved(receipt) = reply { Some(receipt) } else { None })
+    }
+
+    pub fn read(&self, signals: Selection, at: Option<Wave>) -> Answer<Arc<Frame>> {
+        let frame = |reply| if let Reply::Frame(frame) = reply { Some(frame) } else { None };
+        self.ask(Request::Read { signals, at }, frame)
+    }
+
+    pub fn command(&self, command: Command) -> Answer<()> {
+        self.ask(Request::Command(command), |reply| matches!(reply, Reply::Done).then_some(()))
+    }
+
+    /// Without `every_wave`, an empty frame comes only as the first, or after a second without any frame.
+    pub fn subscribe(&self, signals: Selection, start: Start, every_wave: bool) -> Subscription {
+        let (items, receiver) = mpsc::unbounded_channel();
+        let unread_bytes = Arc::<AtomicUsize>::default();
+        let feed = Feed { items, unread_bytes: unread_bytes.clone(), every_wave, last_time_ms: None };
+        let ticket = self.send(Request::Subscribe { signals: signals.clone(), start }, Recipient::Stream(feed));
+        Subscription { handle: self.clone(), signals, every_wave, ticket, items: receiver, unread_bytes }
+    }
+
+    pub async fn status(&self) -> Result<Status, Refusal> {
+        let (asker, status) = oneshot::channel();
+        self.mailbox.send(Message::Status(asker));
+        status.await.map_err(|_| halted())
+    }
+
+    fn ask<T>(&self, request: Request, expected: fn(Reply) -> Option<T>) -> Answer<T> {
+        let (asker, reply) = oneshot::channel();
+        Answer { ticket: self.send(request, Recipient::Once(asker)), reply, expected }
+    }
+
+    fn send(&self, request: Request, recipient: Recipient) -> Ticket {
+        Ticket { id: self.mailbox.send_request(request, recipient), mailbox: self.mailbox.clone() }
+    }
+}
+
+fn halted() -> Refusal {
+    Refusal::Unavailable("this node has stopped".into())
+}
+
+/// Cancels its request when dropped.
+struct Ticket {
+    mailbox: Arc<Mailbox>,
+    /// `None` once the request has ended, or if the mailbox had no room for it.
+    id: Option<RequestId>,
+}
+
+impl Ticket {
+    /// Why no reply came.
+    fn unanswered(&mut self) -> Refusal {
+        if self.id.take().is_some() { halted() } else { Refusal::Overloaded }
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        if let Some(id) = self.id {
+            self.mailbox.send(Message::Cancel(id));
+        }
+    }
+}
+
+/// The outcome of a request. A write whose answer is dropped may still be saved.
+pub struct Answer<T> {
+    ticket: Ticket,
+    reply: oneshot::Receiver<Reply>,
+    expected: fn(Reply) -> Option<T>,
+}
+
+impl<T> Future for Answer<T> {
+    type Output = Result<T, Refusal>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let reply = ready!(Pin::new(&mut self.reply).poll(context)).map_err(|_| self.ticket.unanswered())?;
+        self.ticket.id = None;
+        Poll::Ready(match reply {
+            Reply::Refused(refusal) => Err(refusal),
+            reply => Ok((self.expected)(reply).expect("the node answers each request in kind")),
+        })
+    }
+}
+
+/// A stream of frames. While its reader is too far behind, the node does no work for it.
+pub struct Subscription {
+    handle: Handle,
+    signals: Selection,
+    every_wave: bool,
+    ticket: Ticket,
+    items: mpsc::UnboundedReceiver<Item>,
+    unread_bytes: Arc<AtomicUsize>,
+}
+
+impl Subscription {
+    pub fn signals(&self) -> &Selection {
+        &self.signals
+    }
+
+    /// The next frame, or the refusal that ends the stream. Dropping this future loses nothing.
+    pub async fn next(&mut self) -> Result<Arc<SharedFrame>, Refusal> {
+        loop {
+            match self.items.recv().await.ok_or_else(|| self.ticket.unanswered())? {
+                Item::Frame(frame) => {
+                    self.unread_bytes.fetch_sub(frame.weight_bytes(), Relaxed);
+                    return Ok(frame);
+                }
+                Item::Lagged(wave) => {
+                    *self = self.handle.subscribe(self.signals.clone(), Start::After(wave), self.every_wave);
+                }
+                Item::Refused(refusal) => return Err(refusal),
+            }
+        }
+    }
+}
+
+/// A frame with its encodings, each made once for all sinks that get it.
+pub struct SharedFrame {
+    frame: Arc<Frame>,
+    pub(crate) server_sent_event: OnceLock<Bytes>,
+}
+
+impl SharedFrame {
+    pub(crate) fn new(frame: Arc<Frame>) -> Arc<Self> {
+        Arc::new(Self { frame, server_sent_event: OnceLock::new() })
+    }
+
+    /// Roughly the memory that holding this frame costs.
+    pub(crate) fn weight_bytes(&self) -> usize {
+        size_of::<Self>() + size_of::<Frame>() + self.values.len() * size_of::<(SignalId, Value)>()
+    }
+}
+
+impl Deref for SharedFrame {
+    type Target = Frame;
+
+    fn deref(&self) -> &Frame {
+        &self.frame
+    }
+}

@@ -1,0 +1,75 @@
+//! The status, named sinks' positions, and the operator's commands.
+
+use super::{ApiResult, in_time, json_response, parse_body, read_body, to_json};
+use crate::{Handle, process};
+use axum::body::Body;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use serde::{Deserialize, Serialize};
+use wavefront_core::{Command, Refusal, Status, Wave};
+
+const SINK_NAME_BYTES_MAX: usize = 256;
+
+/// The answer to `GET /v1/status`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    #[serde(flatten)]
+    pub status: Status,
+    /// CPU time of this node's process since its start.
+    pub cpu_s: f64,
+    pub resident_bytes: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CommitJson {
+    wave: Wave,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DrainJson {
+    node: String,
+}
+
+pub async fn status(State(handle): State<Handle>) -> ApiResult {
+    let status = in_time(handle.status()).await?;
+    let resident_bytes = process::resident_bytes().unwrap_or(0);
+    Ok(json_response(to_json(&NodeReport { status, cpu_s: process::cpu_seconds(), resident_bytes })))
+}
+
+pub async fn commit_sink(
+    State(handle): State<Handle>,
+    name: Result<Path<String>, PathRejection>,
+    body: Body,
+) -> ApiResult {
+    let CommitJson { wave } = parse_body(&read_body(body).await?)?;
+    done(in_time(handle.command(Command::CommitSink { sink: check_sink_name(name?.0)?, wave })).await)
+}
+
+pub async fn drop_sink(State(handle): State<Handle>, name: Result<Path<String>, PathRejection>) -> ApiResult {
+    done(in_time(handle.command(Command::DropSink { sink: check_sink_name(name?.0)? })).await)
+}
+
+pub async fn drain(State(handle): State<Handle>, body: Body) -> ApiResult {
+    let DrainJson { node } = parse_body(&read_body(body).await?)?;
+    // No time limit: moving a node's cells takes as long as their state is large.
+    done(handle.command(Command::Drain { node }).await)
+}
+
+pub async fn recover(State(handle): State<Handle>) -> ApiResult {
+    done(in_time(handle.command(Command::Vouch)).await)
+}
+
+pub fn check_sink_name(name: String) -> Result<String, Refusal> {
+    if name.is_empty() || name.len() > SINK_NAME_BYTES_MAX {
+        let cause = format!("a sink's name must have 1 to {SINK_NAME_BYTES_MAX} bytes, not {}", name.len());
+        return Err(Refusal::Invalid(cause));
+    }
+    Ok(name)
+}
+
+fn done(outcome: Result<(), Refusal>) -> ApiResult {
+    outcome?;
+    Ok(json_response(b"{}".into()))
+}

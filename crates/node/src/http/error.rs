@@ -1,0 +1,81 @@
+//! The one form of every error.
+
+use super::{json_response, to_json};
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde::{Deserialize, Serialize};
+use wavefront_core::{Refusal, Wave};
+
+/// Messages quote the request, which may be huge.
+const MESSAGE_BYTES_MAX: usize = 2048;
+
+/// The body of an HTTP answer that is not 200.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ErrorBody {
+    pub error: String,
+    pub message: String,
+    /// With `sequence_gap`: the writer's next `seq`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expected: Option<u64>,
+    /// With `history_gone`: the oldest wave to resume after.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub oldest: Option<Wave>,
+}
+
+#[derive(Debug)]
+pub struct ApiError {
+    status: StatusCode,
+    body: ErrorBody,
+}
+
+impl ApiError {
+    pub fn new(status: StatusCode, code: &str, message: impl Into<String>) -> Self {
+        let mut message: String = message.into();
+        message.truncate(message.floor_char_boundary(MESSAGE_BYTES_MAX));
+        Self { status, body: ErrorBody { error: code.into(), message, expected: None, oldest: None } }
+    }
+
+    pub fn malformed(message: impl Into<String>) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "malformed", message)
+    }
+}
+
+impl From<Refusal> for ApiError {
+    fn from(refusal: Refusal) -> Self {
+        let (status, code) = match refusal {
+            Refusal::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+            Refusal::AlreadySaved => (StatusCode::CONFLICT, "already_saved"),
+            Refusal::SequenceReused => (StatusCode::CONFLICT, "sequence_reused"),
+            Refusal::SequenceGap { .. } => (StatusCode::CONFLICT, "sequence_gap"),
+            Refusal::HistoryGone { .. } => (StatusCode::GONE, "history_gone"),
+            Refusal::Invalid(_) => (StatusCode::BAD_REQUEST, "invalid"),
+            Refusal::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+        };
+        let mut error = Self::new(status, code, refusal.to_string());
+        match refusal {
+            Refusal::SequenceGap { expected } => error.body.expected = Some(expected),
+            Refusal::HistoryGone { oldest } => error.body.oldest = Some(oldest),
+            _ => {}
+        }
+        error
+    }
+}
+
+impl From<QueryRejection> for ApiError {
+    fn from(rejection: QueryRejection) -> Self {
+        Self::malformed(rejection.body_text())
+    }
+}
+
+impl From<PathRejection> for ApiError {
+    fn from(rejection: PathRejection) -> Self {
+        Self::malformed(rejection.body_text())
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        (self.status, json_response(to_json(&self.body))).into_response()
+    }
+}

@@ -1,0 +1,117 @@
+//! `GET /v1/read` and `GET /v1/subscribe`.
+
+use super::admin::check_sink_name;
+use super::{ApiError, ApiResult, aside_if, in_time, json_response, to_json};
+use crate::{Handle, SharedFrame, Subscription};
+use axum::body::Body;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::HeaderMap;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, Serializer};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+use wavefront_core::{Frame, Selection, Start, Wave};
+use wavefront_graph::Graph;
+
+/// How long the answer's head waits for the first frame, so that a refusal can still have its own status.
+const FIRST_FRAME_PATIENCE: Duration = Duration::from_secs(5);
+/// Matching or printing more signals than this takes long enough to delay other connections.
+const FEW_SIGNALS_MAX: usize = 5_000;
+const KEEP_ALIVE: Bytes = Bytes::from_static(b":\n\n");
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReadQuery {
+    signals: String,
+    wave: Option<Wave>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SubscribeQuery {
+    signals: String,
+    after: Option<Wave>,
+    #[serde(default)]
+    empty: bool,
+    sink: Option<String>,
+}
+
+pub async fn read(State(handle): State<Handle>, query: Result<Query<ReadQuery>, QueryRejection>) -> ApiResult {
+    let Query(ReadQuery { signals, wave }) = query?;
+    let signals = select(&handle, signals).await?;
+    let graph = signals.program.graph().clone();
+    let frame = in_time(handle.read(signals, wave)).await?;
+    Ok(json_response(aside_if(frame.values.len() > FEW_SIGNALS_MAX, move || frame_json(&graph, &frame)).await))
+}
+
+pub async fn subscribe(
+    State(handle): State<Handle>,
+    headers: HeaderMap,
+    query: Result<Query<SubscribeQuery>, QueryRejection>,
+) -> ApiResult {
+    let Query(SubscribeQuery { signals, after, empty, sink }) = query?;
+    let start = match (sink, last_event_id(&headers)?.or(after)) {
+        (Some(sink), at_least) => Start::Named { sink: check_sink_name(sink)?, at_least },
+        (None, Some(wave)) => Start::After(wave),
+        (None, None) => Start::Snapshot,
+    };
+    let mut subscription = handle.subscribe(select(&handle, signals).await?, start, empty);
+    let first = tokio::time::timeout(FIRST_FRAME_PATIENCE, subscription.next()).await.ok().transpose()?;
+
+    let events = futures_util::stream::unfold((subscription, first), move |(mut subscription, first)| async move {
+        // A refusal ends the stream. The sink learns the cause when it resumes.
+        let frame = if let Some(frame) = first { frame } else { subscription.next().await.ok()? };
+        let is_shown = empty || frame.snapshot || !frame.values.is_empty();
+        let event = if is_shown { event(&subscription, frame).await } else { KEEP_ALIVE };
+        Some((Ok::<_, Infallible>(event), (subscription, None)))
+    });
+    let head = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
+    Ok((head, Body::from_stream(events)).into_response())
+}
+
+fn last_event_id(headers: &HeaderMap) -> Result<Option<Wave>, ApiError> {
+    let Some(header) = headers.get("last-event-id").filter(|header| !header.is_empty()) else { return Ok(None) };
+    let wave = header.to_str().ok().and_then(|text| text.parse().ok());
+    wave.map(Some).ok_or_else(|| ApiError::malformed(format!("Last-Event-ID must be a wave's number, not {header:?}")))
+}
+
+async fn select(handle: &Handle, patterns: String) -> Result<Selection, ApiError> {
+    let is_long = patterns.contains('*') && handle.program()?.graph().len() > FEW_SIGNALS_MAX;
+    let handle = handle.clone();
+    Ok(aside_if(is_long, move || handle.select(&patterns.split(',').collect::<Vec<_>>())).await?)
+}
+
+async fn event(subscription: &Subscription, frame: Arc<SharedFrame>) -> Bytes {
+    if let Some(event) = frame.server_sent_event.get() {
+        return event.clone();
+    }
+    let graph = subscription.signals().program.graph().clone();
+    aside_if(frame.values.len() > FEW_SIGNALS_MAX, move || {
+        let encode =
+            || [format!("id: {}\ndata: ", frame.wave).as_bytes(), &frame_json(&graph, &frame), b"\n\n"].concat();
+        frame.server_sent_event.get_or_init(|| encode().into()).clone()
+    })
+    .await
+}
+
+fn frame_json(graph: &Graph, frame: &Frame) -> Vec<u8> {
+    #[derive(Serialize)]
+    struct FrameJson<'a> {
+        wave: Wave,
+        time_ms: u64,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        snapshot: bool,
+        #[serde(serialize_with = "by_name")]
+        values: (&'a Graph, &'a Frame),
+    }
+
+    fn by_name<S: Serializer>((graph, frame): &(&Graph, &Frame), serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(frame.values.iter().map(|(signal, value)| (graph.name(*signal), value.as_json())))
+    }
+
+    to_json(&FrameJson { wave: frame.wave, time_ms: frame.time_ms, snapshot: frame.snapshot, values: (graph, frame) })
+}

@@ -1,0 +1,97 @@
+//! The HTTP API. `docs/http.md` describes it.
+
+mod admin;
+mod error;
+mod frames;
+mod server;
+mod write;
+
+pub use admin::NodeReport;
+pub use error::ErrorBody;
+pub use server::serve;
+
+use crate::Handle;
+use axum::Router;
+use axum::body::{Body, HttpBody};
+use axum::http::{HeaderValue, StatusCode, Uri, header::CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{delete, get, post};
+use bytes::Bytes;
+use error::ApiError;
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use wavefront_core::Refusal;
+
+const BODY_BYTES_MAX: usize = 16 << 20;
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+
+type ApiResult = Result<Response, ApiError>;
+
+fn router(handle: Handle) -> Router {
+    Router::new()
+        .route("/v1/write", post(write::write))
+        .route("/v1/read", get(frames::read))
+        .route("/v1/subscribe", get(frames::subscribe))
+        .route("/v1/status", get(admin::status))
+        .route("/v1/sinks/{name}", delete(admin::drop_sink))
+        .route("/v1/sinks/{name}/commit", post(admin::commit_sink))
+        .route("/v1/drain", post(admin::drain))
+        .route("/v1/recover", post(admin::recover))
+        .fallback(async |uri: Uri| {
+            let message = format!("there is no {}: try /v1/write, /v1/read, /v1/subscribe or /v1/status", uri.path());
+            ApiError::new(StatusCode::NOT_FOUND, "not_found", message)
+        })
+        .method_not_allowed_fallback(async || {
+            let message = "this route does not take that method: see the Allow header";
+            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
+        })
+        .with_state(handle)
+}
+
+fn to_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("answers have only strings for keys")
+}
+
+fn json_response(json: Vec<u8>) -> Response {
+    ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Body::from(json)).into_response()
+}
+
+async fn read_body(body: Body) -> Result<Bytes, ApiError> {
+    let too_large = || {
+        let message = format!("a request's body may have {BODY_BYTES_MAX} bytes: send smaller batches");
+        ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
+    };
+    if body.size_hint().lower() > BODY_BYTES_MAX as u64 {
+        return Err(too_large());
+    }
+    match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, BODY_BYTES_MAX).collect()).await {
+        Ok(Ok(collected)) => Ok(collected.to_bytes()),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(too_large()),
+        Ok(Err(error)) => Err(ApiError::malformed(format!("cannot read the request's body: {error}"))),
+        Err(_) => {
+            let message = format!("the request's body took more than {} s: send it again", BODY_TIMEOUT.as_secs());
+            Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", message))
+        }
+    }
+}
+
+fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
+    // Checking the text once spares the parser a check of every string.
+    let text = str::from_utf8(body).map_err(|error| ApiError::malformed(format!("the body is not UTF-8: {error}")))?;
+    serde_json::from_str(text).map_err(|error| ApiError::malformed(format!("the body is not as expected: {error}")))
+}
+
+async fn in_time<T>(answer: impl Future<Output = Result<T, Refusal>>) -> Result<T, Refusal> {
+    let late = |_| Refusal::Unavailable(format!("the cluster gave no answer in {} s", ANSWER_TIMEOUT.as_secs()));
+    tokio::time::timeout(ANSWER_TIMEOUT, answer).await.map_err(late)?
+}
+
+/// Does long work on another thread, where it does not hold up this thread's other connections.
+async fn aside_if<T: Send + 'static>(is_long: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if !is_long {
+        return work();
+    }
+    tokio::task::spawn_blocking(work).await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}

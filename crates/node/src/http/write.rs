@@ -1,0 +1,66 @@
+//! `POST /v1/write`.
+
+use super::{ApiError, ApiResult, aside_if, in_time, json_response, parse_body, read_body, to_json};
+use crate::Handle;
+use axum::body::Body;
+use axum::extract::State;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use std::borrow::Cow;
+use wavefront_core::{Batch, Program, Refusal};
+use wavefront_graph::{Graph, Update, Value};
+
+/// About a millisecond of parsing.
+const SHORT_BODY_BYTES_MAX: usize = 256 << 10;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WriteJson<'a> {
+    #[serde(borrow)]
+    writer: Cow<'a, str>,
+    seq: u64,
+    #[serde(borrow)]
+    updates: Vec<UpdateJson<'a>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct UpdateJson<'a> {
+    #[serde(borrow)]
+    source: Cow<'a, str>,
+    #[serde(default)]
+    key: u64,
+    #[serde(borrow)]
+    value: &'a RawValue,
+    at_ms: Option<u64>,
+}
+
+pub async fn write(State(handle): State<Handle>, body: Body) -> ApiResult {
+    let body = read_body(body).await?;
+    let program = handle.program()?;
+    let batch = aside_if(body.len() > SHORT_BODY_BYTES_MAX, move || encode(&program, &body)).await?;
+    let receipt = in_time(handle.write(batch)).await?;
+    Ok(json_response(to_json(&receipt)))
+}
+
+fn encode(program: &Program, body: &[u8]) -> Result<Batch, ApiError> {
+    let WriteJson { writer, seq, updates: named } = parse_body(body)?;
+    Handle::check_batch(&writer, seq, named.len())?;
+    let mut updates = Vec::with_capacity(named.len());
+    for update in &named {
+        updates.push(resolve(program.graph(), update).map_err(Refusal::Invalid)?);
+    }
+    Ok(program.batch(&writer, seq, &updates))
+}
+
+fn resolve(graph: &Graph, update: &UpdateJson) -> Result<Update, String> {
+    let source = graph.source(&update.source).map_err(|error| error.to_string())?;
+    let value = match update.value.get().parse() {
+        Ok(int) => Value::Int(int),
+        Err(_) => serde_json::from_str(update.value.get())
+            .map(|json| Value::from_json(&json))
+            .map_err(|error| format!("the value for {:?} cannot be used: {error}", update.source))?,
+    };
+    let value = graph.admit(source, value).map_err(|error| error.to_string())?;
+    Ok(Update { source, key: update.key, value, at_ms: update.at_ms })
+}

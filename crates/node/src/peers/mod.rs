@@ -1,0 +1,325 @@
+//! Carries packets between nodes, on the node's own thread.
+//!
+//! A peer is dialled when there is first something to send, and a connection serves both directions. Two nodes that
+//! dial each other at the same moment keep both connections, and each writes to one. Nothing is sent again here: the
+//! node copes with lost packets.
+
+mod connection;
+mod delay;
+#[cfg(test)]
+mod tests;
+mod wire;
+
+pub use delay::LinkDelay;
+
+use crate::clock::NEVER;
+use crate::mailbox::{Mailbox, Message};
+use crate::process::named;
+use bytes::Bytes;
+use connection::Connection;
+use delay::Arrivals;
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Registry, Token, event::Event};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::mem::take;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use wavefront_core::{Input, Micros, NodeId};
+use wire::{Outbox, Reading};
+
+const LISTENER: Token = Token(0);
+const SCRATCH_BYTES: usize = 256 << 10;
+const BACKOFF_US_MIN: Micros = 2_000;
+const BACKOFF_US_MAX: Micros = 100_000;
+/// Dialling afresh is sooner than the kernel's later retries.
+const DIAL_TIMEOUT_US: Micros = 1_000_000;
+const HELLO_TIMEOUT_US: Micros = 10_000_000;
+/// A peer that dials within this long of answering our own dial did so at the same moment as we.
+const CROSSED_DIALS_US: Micros = 1_000_000;
+const ACCEPT_RETRY_US: Micros = 100_000;
+
+pub struct Peers {
+    own: NodeId,
+    hello: Vec<u8>,
+    listener: TcpListener,
+    registry: Registry,
+    mailbox: Arc<Mailbox>,
+    peers: FxHashMap<NodeId, Peer>,
+    connections: FxHashMap<Token, Connection>,
+    last_token: Token,
+    readable: Vec<Token>,
+    writable: Vec<NodeId>,
+    timers: BTreeSet<(Micros, Timer)>,
+    arrivals: Arrivals,
+    scratch: Box<[u8]>,
+}
+
+#[derive(Default)]
+struct Peer {
+    address: Option<Arc<str>>,
+    outbox: Outbox,
+    /// Packets are written to the first.
+    connections: Vec<Token>,
+    /// Whether a back-off or a name look-up has to end before the next dial.
+    is_waiting: bool,
+    /// Since the peer's last hello.
+    failures: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Accept,
+    Backoff(NodeId),
+    Dial(Token),
+    Hello(Token),
+}
+
+impl Peers {
+    pub fn new(
+        address: &str,
+        listener: std::net::TcpListener,
+        registry: &Registry,
+        mailbox: Arc<Mailbox>,
+        delay: Option<LinkDelay>,
+    ) -> io::Result<Self> {
+        let mut listener = TcpListener::from_std(listener);
+        registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        let own = NodeId::of(address);
+        Ok(Self {
+            own,
+            hello: wire::hello(address),
+            listener,
+            registry: registry.try_clone()?,
+            mailbox,
+            peers: FxHashMap::default(),
+            connections: FxHashMap::default(),
+            last_token: LISTENER,
+            readable: Vec::new(),
+            writable: Vec::new(),
+            timers: BTreeSet::new(),
+            arrivals: Arrivals::new(own, delay),
+            scratch: vec![0; SCRATCH_BYTES].into(),
+        })
+    }
+
+    /// When to call [`Self::receive`] and [`Self::send`] again if no event comes.
+    pub fn deadline(&self) -> Micros {
+        if !self.readable.is_empty() || !self.writable.is_empty() {
+            return 0;
+        }
+        self.timers.first().map_or(NEVER, |&(due, _)| due).min(self.arrivals.deadline())
+    }
+
+    pub fn on_event(&mut self, event: &Event, now: Micros) {
+        let token = event.token();
+        if token == LISTENER {
+            return self.accept(now);
+        }
+        let Some(connection) = self.connections.get_mut(&token) else { return };
+        if !connection.is_open
+            && let Err(error) = connection.open(&self.hello)
+        {
+            return self.close(token, &error, now);
+        }
+        connection.is_closing |= event.is_read_closed() || event.is_error();
+        if (event.is_readable() || connection.is_closing) && !self.readable.contains(&token) {
+            self.readable.push(token);
+        }
+        let has_queue = |id: &NodeId| self.peers.get(id).is_some_and(|peer| !peer.outbox.is_empty());
+        self.writable.extend(connection.peer.filter(has_queue));
+    }
+
+    pub fn receive(&mut self, now: Micros, inputs: &mut Vec<Input>) {
+        let mut packets = Vec::new();
+        for token in take(&mut self.readable) {
+            let Some(connection) = self.connections.get_mut(&token) else { continue };
+            let outcome = connection.read(&mut self.scratch, &mut packets);
+            match packets.drain(..).try_for_each(|packet| self.on_packet(token, packet, now)).and(outcome) {
+                Ok(Reading::Drained) => {}
+                Ok(Reading::More) => self.readable.push(token),
+                Err(error) => self.close(token, &error, now),
+            }
+        }
+        while let Some(&(_, timer)) = self.timers.first().filter(|(due, _)| *due <= now) {
+            self.timers.pop_first();
+            self.on_timer(timer, now);
+        }
+        self.arrivals.take_due(now, inputs);
+    }
+
+    pub fn queue(&mut self, to: NodeId, address: Arc<str>, packet: Bytes) {
+        let peer = self.peers.entry(to).or_default();
+        // A peer with a queue is already listed, or waits for an event or a timer that will list it.
+        if peer.outbox.is_empty() {
+            self.writable.push(to);
+        }
+        if !peer.outbox.push(packet) {
+            tracing::debug!(%address, "dropped a packet for a peer that does not keep up");
+        }
+        peer.address.get_or_insert(address);
+    }
+
+    /// Writes what was queued, with one system call for each peer.
+    pub fn send(&mut self, now: Micros) {
+        for id in take(&mut self.writable) {
+            let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.outbox.is_empty()) else { continue };
+            match peer.connections.first().and_then(|token| Some((*token, self.connections.get_mut(token)?))) {
+                Some((token, connection)) => {
+                    if connection.write(&mut peer.outbox).is_err() {
+                        // Reading finds the same end, after the last packets that the peer sent.
+                        connection.is_closing = true;
+                        self.readable.push(token);
+                    }
+                }
+                None if peer.is_waiting => {}
+                None => self.resolve(id, now),
+            }
+        }
+    }
+
+    fn resolve(&mut self, id: NodeId, now: Micros) {
+        let peer = self.peers.entry(id).or_default();
+        let Some(address) = peer.address.clone() else { return };
+        peer.is_waiting = true;
+        if let Ok(address) = address.parse() {
+            return self.on_resolved(id, Ok(vec![address]), now);
+        }
+        let mailbox = self.mailbox.clone();
+        let look_up = move || {
+            mailbox.send(Message::Resolved { peer: id, addresses: address.to_socket_addrs().map(Vec::from_iter) });
+        };
+        if let Err(error) = named("resolve").spawn(look_up) {
+            self.on_resolved(id, Err(error), now);
+        }
+    }
+
+    pub fn on_resolved(&mut self, id: NodeId, addresses: io::Result<Vec<SocketAddr>>, now: Micros) {
+        let peer = self.peers.entry(id).or_default();
+        peer.is_waiting = false;
+        if !peer.connections.is_empty() {
+            return;
+        }
+        let attempt = peer.failures as usize;
+        let dialled = addresses.and_then(|addresses| {
+            let remote = *addresses.get(attempt % addresses.len().max(1)).ok_or(ErrorKind::AddrNotAvailable)?;
+            self.add(TcpStream::connect(remote)?, remote, Some(id))
+        });
+        match dialled {
+            Ok(token) => {
+                self.peers.entry(id).or_default().connections.push(token);
+                self.timers.insert((now + DIAL_TIMEOUT_US, Timer::Dial(token)));
+            }
+            Err(error) => self.lose(id, &error, now),
+        }
+    }
+
+    fn accept(&mut self, now: Micros) {
+        loop {
+            match self.listener.accept().and_then(|(stream, remote)| self.add(stream, remote, None)) {
+                Ok(token) => self.timers.insert((now + HELLO_TIMEOUT_US, Timer::Hello(token))),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a peer's connection");
+                    self.timers.insert((now + ACCEPT_RETRY_US, Timer::Accept));
+                    return;
+                }
+            };
+        }
+    }
+
+    fn add(&mut self, stream: TcpStream, remote: SocketAddr, dialled: Option<NodeId>) -> io::Result<Token> {
+        self.last_token.0 += 1;
+        let connection = Connection::new(stream, remote, dialled, &self.registry, self.last_token)?;
+        self.connections.insert(self.last_token, connection);
+        Ok(self.last_token)
+    }
+
+    fn on_packet(&mut self, token: Token, bytes: Bytes, now: Micros) -> io::Result<()> {
+        let connection = self.connections.get_mut(&token).ok_or(ErrorKind::NotConnected)?;
+        if let Some((from, _)) = connection.greeted {
+            self.arrivals.push(from, Input::Packet { from, bytes }, now);
+            return Ok(());
+        }
+        let from = NodeId::of(wire::parse_hello(&bytes)?);
+        if from == self.own {
+            return Err(io::Error::other("that address is this node's own"));
+        }
+        connection.greeted = Some((from, now));
+        let id = *connection.peer.get_or_insert(from);
+        if !connection.is_dialled {
+            self.adopt(id, token, now);
+        }
+        self.peers.entry(id).or_default().failures = 0;
+        Ok(())
+    }
+
+    /// A peer dials only when it has no connection. So, unless the dials crossed, those that we still hold are dead.
+    fn adopt(&mut self, id: NodeId, token: Token, now: Micros) {
+        let peer = self.peers.entry(id).or_default();
+        let writing_to = peer.connections.first().copied();
+        peer.connections.retain(|old| {
+            let has_crossed = self.connections.get(old).is_some_and(|old| {
+                old.is_dialled && old.is_open && old.greeted.is_none_or(|(_, at)| now < at + CROSSED_DIALS_US)
+            });
+            if !has_crossed {
+                self.connections.remove(old);
+            }
+            has_crossed
+        });
+        peer.connections.push(token);
+        if peer.connections.first().copied() != writing_to {
+            peer.outbox.rewind();
+            self.writable.push(id);
+        }
+    }
+
+    fn on_timer(&mut self, timer: Timer, now: Micros) {
+        let has_timed_out = |token, unless: fn(&Connection) -> bool| !self.connections.get(&token).is_none_or(unless);
+        match timer {
+            Timer::Accept => self.accept(now),
+            Timer::Backoff(id) => {
+                self.peers.entry(id).or_default().is_waiting = false;
+                self.writable.push(id);
+            }
+            Timer::Dial(token) if has_timed_out(token, |connection| connection.is_open) => {
+                self.close(token, &ErrorKind::TimedOut.into(), now);
+            }
+            Timer::Hello(token) if has_timed_out(token, |connection| connection.greeted.is_some()) => {
+                self.close(token, &ErrorKind::TimedOut.into(), now);
+            }
+            Timer::Dial(_) | Timer::Hello(_) => {}
+        }
+    }
+
+    fn close(&mut self, token: Token, cause: &io::Error, now: Micros) {
+        let Some(connection) = self.connections.remove(&token) else { return };
+        let Some(id) = connection.peer else {
+            if cause.kind() == ErrorKind::InvalidData {
+                tracing::warn!(remote = %connection.remote, "refused a connection: {cause}");
+            }
+            return;
+        };
+        let peer = self.peers.entry(id).or_default();
+        if peer.connections.first() == Some(&token) {
+            peer.outbox.rewind();
+            self.writable.push(id);
+        }
+        peer.connections.retain(|other| *other != token);
+        if peer.connections.is_empty() {
+            self.lose(id, cause, now);
+        }
+    }
+
+    fn lose(&mut self, id: NodeId, cause: &io::Error, now: Micros) {
+        let peer = self.peers.entry(id).or_default();
+        if let (0, Some(address)) = (peer.failures, &peer.address) {
+            tracing::info!(%address, "no connection with a peer: {cause}");
+        }
+        let backoff_us = BACKOFF_US_MAX.min(BACKOFF_US_MIN << peer.failures.min(16));
+        (peer.outbox, peer.is_waiting, peer.failures) = (Outbox::default(), true, peer.failures.wrapping_add(1));
+        self.timers.insert((now + backoff_us, Timer::Backoff(id)));
+        self.arrivals.push(id, Input::PeerLost(id), now);
+    }
+}

@@ -1,0 +1,232 @@
+//! The bytes of a peer connection: packets that each follow their length, the first of which is a hello.
+
+use bytes::Bytes;
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+
+const PACKET_BYTES_MAX: usize = 1 << 30;
+const HELLO_BYTES_MAX: usize = 1024;
+/// What may wait for one peer, beside one packet of any size.
+const QUEUED_BYTES_MAX: usize = 64 << 20;
+const PACKETS_PER_WRITE_MAX: usize = 32;
+const HEADER_BYTES: usize = 4;
+const MAGIC: &[u8] = b"wavefront";
+const VERSION: u8 = 1;
+
+pub fn hello(address: &str) -> Vec<u8> {
+    let body = [MAGIC, &[VERSION], address.as_bytes()].concat();
+    [&(body.len() as u32).to_le_bytes()[..], &body].concat()
+}
+
+/// Returns the sender's address.
+pub fn parse_hello(packet: &[u8]) -> io::Result<&str> {
+    match packet.strip_prefix(MAGIC) {
+        Some([VERSION, address @ ..]) => str::from_utf8(address).map_err(|_| not_a_peer()),
+        Some([other, ..]) => Err(invalid(format!("it speaks wire version {other}, and this program {VERSION}"))),
+        _ => Err(not_a_peer()),
+    }
+}
+
+fn not_a_peer() -> io::Error {
+    invalid("it is not a Wavefront peer: is a client port mixed up with a peer port?".into())
+}
+
+fn invalid(cause: String) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, cause)
+}
+
+/// Packets on their way to one peer.
+#[derive(Default)]
+pub struct Outbox {
+    packets: VecDeque<Queued>,
+    /// How much of the first packet, header included, is written.
+    written: usize,
+    /// Without the oversized packet, so that a checkpoint on its way does not push out the heartbeats behind it.
+    queued_bytes: usize,
+    has_oversized: bool,
+}
+
+struct Queued {
+    header: [u8; HEADER_BYTES],
+    body: Bytes,
+    is_oversized: bool,
+}
+
+impl Outbox {
+    pub fn is_empty(&self) -> bool {
+        self.packets.is_empty()
+    }
+
+    /// Returns false if the packet was dropped.
+    pub fn push(&mut self, body: Bytes) -> bool {
+        let is_oversized = self.queued_bytes + body.len() > QUEUED_BYTES_MAX;
+        if (is_oversized && self.has_oversized) || body.len() > PACKET_BYTES_MAX {
+            return false;
+        }
+        self.has_oversized |= is_oversized;
+        self.queued_bytes += if is_oversized { 0 } else { body.len() };
+        self.packets.push_back(Queued { header: (body.len() as u32).to_le_bytes(), body, is_oversized });
+        true
+    }
+
+    /// Starts the first packet again, for another connection.
+    pub fn rewind(&mut self) {
+        self.written = 0;
+    }
+
+    /// Writes until the outbox is empty or the stream is full.
+    pub fn write_to(&mut self, stream: &mut impl Write) -> io::Result<()> {
+        while !self.is_empty() {
+            let mut slices = [IoSlice::new(&[]); 2 * PACKETS_PER_WRITE_MAX];
+            let parts = self.packets.iter().flat_map(|packet| [&packet.header[..], &packet.body]);
+            let count = slices.iter_mut().zip(parts).map(|(slice, part)| *slice = IoSlice::new(part)).count();
+            let mut slices = &mut slices[..count];
+            IoSlice::advance_slices(&mut slices, self.written);
+            match stream.write_vectored(slices) {
+                Ok(0) => return Err(ErrorKind::WriteZero.into()),
+                Ok(written) => self.advance(written),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, bytes: usize) {
+        self.written += bytes;
+        while let Some(sent) = self.packets.pop_front_if(|first| HEADER_BYTES + first.body.len() <= self.written) {
+            self.written -= HEADER_BYTES + sent.body.len();
+            self.has_oversized &= !sent.is_oversized;
+            self.queued_bytes -= if sent.is_oversized { 0 } else { sent.body.len() };
+        }
+    }
+}
+
+/// Cuts a stream into packets. Each gets an allocation of its own, so that keeping one keeps no buffer alive.
+#[derive(Default)]
+pub struct Inbox {
+    header: [u8; HEADER_BYTES],
+    header_filled: usize,
+    body: Vec<u8>,
+    has_first_packet: bool,
+}
+
+pub enum Reading {
+    /// The stream had fewer bytes than were asked for.
+    Drained,
+    More,
+}
+
+impl Inbox {
+    /// Reads once, through a `scratch` buffer that all connections share.
+    pub fn read_from(
+        &mut self,
+        stream: &mut impl Read,
+        scratch: &mut [u8],
+        packets: &mut Vec<Bytes>,
+    ) -> io::Result<Reading> {
+        let len = match stream.read(scratch) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(len) => len,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(Reading::Drained),
+            Err(error) => return Err(error),
+        };
+        self.feed(&scratch[..len], packets)?;
+        Ok(if len < scratch.len() { Reading::Drained } else { Reading::More })
+    }
+
+    fn feed(&mut self, mut bytes: &[u8], packets: &mut Vec<Bytes>) -> io::Result<()> {
+        loop {
+            self.header_filled += bytes.read(&mut self.header[self.header_filled..])?;
+            if self.header_filled < HEADER_BYTES {
+                return Ok(());
+            }
+            let len = u32::from_le_bytes(self.header) as usize;
+            if len > if self.has_first_packet { PACKET_BYTES_MAX } else { HELLO_BYTES_MAX } {
+                return Err(not_a_peer());
+            }
+            let missing = len - self.body.len();
+            self.body.try_reserve_exact(missing).map_err(io::Error::other)?;
+            let (part, rest) = bytes.split_at(missing.min(bytes.len()));
+            self.body.extend_from_slice(part);
+            if self.body.len() < len {
+                return Ok(());
+            }
+            packets.push(std::mem::take(&mut self.body).into());
+            (self.header_filled, self.has_first_packet, bytes) = (0, true, rest);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    /// Takes `room` bytes and is then full.
+    struct Socket {
+        bytes: Vec<u8>,
+        room: usize,
+    }
+
+    impl Write for Socket {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.write_vectored(&[IoSlice::new(bytes)])
+        }
+
+        fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+            let before = self.bytes.len();
+            self.bytes.extend(slices.iter().flat_map(|slice| slice.iter()).take(self.room));
+            let taken = self.bytes.len() - before;
+            self.room -= taken;
+            if taken == 0 { Err(ErrorKind::WouldBlock.into()) } else { Ok(taken) }
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn packets_survive_any_cutting(
+            sent in prop::collection::vec(prop::collection::vec(any::<u8>(), 0..40), 0..80),
+            room in 1..3000usize,
+            read_len in 1..100usize,
+        ) {
+            let (mut outbox, mut socket) = (Outbox::default(), Socket { bytes: vec![], room });
+            for packet in &sent {
+                prop_assert!(outbox.push(packet.clone().into()));
+            }
+            while !outbox.is_empty() {
+                socket.room = room;
+                outbox.write_to(&mut socket).unwrap();
+            }
+            let (mut inbox, mut stream, mut received) = (Inbox::default(), &socket.bytes[..], vec![]);
+            while inbox.read_from(&mut stream, &mut vec![0; read_len], &mut received).is_ok() {}
+            prop_assert_eq!(received, sent);
+            prop_assert_eq!(outbox.queued_bytes, 0);
+        }
+    }
+
+    #[test]
+    fn one_oversized_packet_fits_and_leaves_room_for_small_ones() {
+        let (mut outbox, large) = (Outbox::default(), Bytes::from(vec![0; QUEUED_BYTES_MAX + 1]));
+        assert!(outbox.push(large.clone()));
+        assert!(!outbox.push(large.clone()));
+        assert!(outbox.push(Bytes::from_static(b"heartbeat")));
+        outbox.write_to(&mut io::sink()).unwrap();
+        assert!(outbox.push(large));
+    }
+
+    #[test]
+    fn strangers_and_other_versions_are_named() {
+        assert_eq!(parse_hello(&hello("a:1")[HEADER_BYTES..]).unwrap(), "a:1");
+        assert!(parse_hello(b"wavefront\x09a:1").unwrap_err().to_string().contains("wire version 9"));
+        let error = Inbox::default().feed(b"GET / HTTP/1.1\r\n", &mut vec![]).unwrap_err();
+        assert!(error.to_string().contains("not a Wavefront peer"));
+    }
+}

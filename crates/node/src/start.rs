@@ -1,0 +1,101 @@
+//! Claims a node's folder and ports, and runs it.
+
+use crate::clock::Clock;
+use crate::disk::Folder;
+use crate::driver::Driver;
+use crate::{LinkDelay, http, process};
+use socket2::{Domain, Socket, Type};
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+use wavefront_core::{Config, Genesis, Node, Profile, Settings, StartError, Stored};
+use wavefront_graph::Kinds;
+
+/// How long a start waits for a predecessor that was just killed to let go of the folder and the ports.
+const CLAIM_PATIENCE: Duration = Duration::from_millis(500);
+const LISTEN_BACKLOG: i32 = 4096;
+
+pub struct Options {
+    pub cluster: String,
+    pub profile: Profile,
+    pub join: Vec<String>,
+    pub settings: Settings,
+    pub dir: PathBuf,
+    pub listen_peers: SocketAddr,
+    pub listen_clients: SocketAddr,
+    pub link_delay: Option<LinkDelay>,
+    /// The most threads that serve clients. The default is a quarter of the cores, from 1 to 8.
+    pub client_threads: Option<usize>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the data folder {0} is in use by another node: stop that node, or give this one its own folder")]
+    FolderInUse(PathBuf),
+    #[error("cannot use the data folder {path}: {cause}")]
+    Folder { path: PathBuf, cause: io::Error },
+    #[error("cannot listen for {whom} on {address}: {cause}")]
+    Listen { whom: &'static str, address: SocketAddr, cause: io::Error },
+    #[error(transparent)]
+    Start(#[from] StartError),
+    #[error("the node stopped: {0}")]
+    Halted(String),
+    #[error("the operating system refused the node a resource: {0}")]
+    System(io::Error),
+}
+
+/// Runs a node on the calling thread until it leaves its cluster. With a `genesis` and an empty folder, it founds one.
+///
+/// The node takes over the process: it installs signal handlers, and its other threads end only with the process.
+/// There is no orderly shutdown, since a node may be killed at any moment.
+pub fn run(options: Options, kinds: Kinds, genesis: Option<Genesis>) -> Result<(), Error> {
+    process::raise_open_file_limit();
+    let Options { cluster, profile, join, settings, dir, link_delay, .. } = options;
+    let folder_error = |cause: io::Error| match cause.kind() {
+        ErrorKind::WouldBlock => Error::FolderInUse(dir.clone()),
+        _ => Error::Folder { path: dir.clone(), cause },
+    };
+    let folder = claim(|| Folder::lock(&dir)).map_err(folder_error)?;
+    let peer_listener = listen("peers", options.listen_peers)?;
+    let client_listener = listen("clients", options.listen_clients)?;
+
+    let mut stored = Stored::default();
+    for segment in folder.segments().map_err(folder_error)? {
+        stored.load(segment, folder.read_segment(segment).map_err(folder_error)?)?;
+    }
+    let seed = getrandom::u64().map_err(|cause| Error::System(io::Error::other(cause.to_string())))?;
+    let config = Config { cluster, profile, join, seed, settings };
+    let clock = Clock::start();
+    let node = Node::new(config.clone(), kinds, stored, genesis, clock.now())?;
+
+    let driver = Driver::new(node, &config, clock, folder, peer_listener, link_delay).map_err(Error::System)?;
+    let threads_max = options.client_threads.unwrap_or((process::cores() / 4).clamp(1, 8));
+    http::serve(client_listener, driver.handle(), threads_max).map_err(Error::System)?;
+    let Profile { name, address, http, zone } = &config.profile;
+    tracing::info!(name, %address, http, zone, dir = %dir.display(), "started");
+    driver.run()
+}
+
+fn listen(whom: &'static str, address: SocketAddr) -> Result<TcpListener, Error> {
+    let bind = || {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(LISTEN_BACKLOG)?;
+        Ok(socket.into())
+    };
+    claim(bind).map_err(|cause| Error::Listen { whom, address, cause })
+}
+
+fn claim<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let deadline = Instant::now() + CLAIM_PATIENCE;
+    let is_taken = |error: &io::Error| matches!(error.kind(), ErrorKind::AddrInUse | ErrorKind::WouldBlock);
+    loop {
+        match attempt() {
+            Err(error) if is_taken(&error) && Instant::now() < deadline => std::thread::sleep(CLAIM_PATIENCE / 50),
+            outcome => return outcome,
+        }
+    }
+}

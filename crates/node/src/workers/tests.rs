@@ -1,0 +1,103 @@
+use super::*;
+use crate::mailbox::testing::Reader;
+use std::hint::black_box;
+use std::sync::Barrier;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+/// Work that is one reactor call. Its reports are dressed as inputs that a test can make.
+struct Call(Box<dyn FnOnce() + Send>);
+
+#[derive(Clone)]
+struct InReactor;
+
+impl Work for Call {
+    type Probe = InReactor;
+
+    fn probe(&self) -> InReactor {
+        InReactor
+    }
+
+    fn run(self) -> Input {
+        self.0();
+        Input::Appended(Ok(()))
+    }
+}
+
+impl Probe for InReactor {
+    fn running(&self) -> Option<(SignalId, Wave)> {
+        Some((SignalId(1), 1))
+    }
+
+    fn stuck(&self, _: SignalId, _: Wave, cause: String) -> Input {
+        Input::Appended(Err(cause))
+    }
+}
+
+fn call(body: impl FnOnce() + Send + 'static) -> Call {
+    Call(Box::new(body))
+}
+
+/// Watches, `step_us` apart, until a worker is lost. Returns the cause and the number of looks.
+fn watch_until_stuck(workers: &mut Workers<Call>, step_us: Micros) -> (String, u64) {
+    let mut inputs = vec![];
+    for looks in 1..60_000 {
+        workers.watch(looks * step_us, &mut inputs).unwrap();
+        if let Some(Input::Appended(Err(cause))) = inputs.pop() {
+            return (cause, looks);
+        }
+        thread::sleep(Duration::from_millis(1));
+    }
+    panic!("no worker was reported stuck");
+}
+
+#[test]
+fn threads_are_started_only_for_jobs_that_overlap() {
+    let mut reader = Reader::new();
+    let mut workers = Workers::new(reader.mailbox.clone(), 3, NEVER);
+    for _ in 0..100 {
+        workers.submit(call(|| {}), 0).unwrap();
+        reader.next_input();
+    }
+    assert_eq!(workers.workers.len(), 1);
+    let together = Arc::new(Barrier::new(3));
+    for together in vec![together; 9] {
+        workers.submit(call(move || _ = together.wait()), 0).unwrap();
+    }
+    assert!((0..9).all(|_| matches!(reader.next_input(), Input::Appended(Ok(())))));
+    assert_eq!(workers.workers.len(), 3);
+}
+
+#[test]
+fn a_crash_costs_one_thread_and_not_the_process() {
+    fn recurse(depth: u64) -> u64 {
+        if black_box(depth) == u64::MAX { 0 } else { black_box(recurse(depth + 1)) + 1 }
+    }
+    let mut reader = Reader::new();
+    let mut workers = Workers::new(reader.mailbox.clone(), 2, NEVER);
+    for _ in 0..2 {
+        workers.submit(call(|| _ = black_box(recurse(0))), 0).unwrap();
+        assert!(watch_until_stuck(&mut workers, 0).0.contains("overflowed its stack"));
+        workers.submit(call(|| std::process::abort()), 0).unwrap();
+        assert!(watch_until_stuck(&mut workers, 0).0.contains("abort"));
+    }
+    workers.submit(call(|| {}), 0).unwrap();
+    assert!(matches!(reader.next_input(), Input::Appended(Ok(()))));
+}
+
+#[test]
+fn an_endless_reactor_is_stopped_and_a_paused_process_is_not_blamed() {
+    static SPINS: AtomicU64 = AtomicU64::new(0);
+    let reader = Reader::new();
+    let mut workers = Workers::new(reader.mailbox.clone(), 2, 8 * WATCH_EVERY_US);
+    workers.submit(call(|| while SPINS.fetch_add(1, SeqCst) < u64::MAX {}), 0).unwrap();
+    let an_hour_us = 3_600_000_000;
+    let (cause, looks) = watch_until_stuck(&mut workers, an_hour_us);
+    assert!(cause.contains("more than 2000 ms") && looks > 8, "{cause} after {looks} looks");
+    let has_stopped = || {
+        let before = SPINS.load(SeqCst);
+        thread::sleep(Duration::from_millis(100));
+        SPINS.load(SeqCst) == before
+    };
+    assert!((0..100).any(|_| has_stopped()));
+}

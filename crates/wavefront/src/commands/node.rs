@@ -1,0 +1,145 @@
+//! `wavefront node`.
+
+use crate::App;
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal};
+use std::fs::File;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::os::fd::AsFd;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use tracing::level_filters::LevelFilter;
+use wavefront_core::{Genesis, Profile};
+use wavefront_graph::Graph;
+use wavefront_node::{LinkDelay, Options};
+
+pub const DEFAULT_HTTP: &str = "127.0.0.1:7400";
+const LABEL_BYTES_MAX: usize = 255;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder for this node's data
+    #[arg(long)]
+    dir: PathBuf,
+    /// The node's name in the status [default: its advertised address]
+    #[arg(long, value_parser = label)]
+    name: Option<String>,
+    /// Where to listen for other nodes
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7401", value_parser = address)]
+    listen: String,
+    /// Where other nodes reach this one; this is the node's identity [default: --listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    advertise: Option<String>,
+    /// Where to listen for clients
+    #[arg(long, value_name = "HOST:PORT", default_value = DEFAULT_HTTP, value_parser = address)]
+    http: String,
+    /// Peer addresses of members, through which a node with an empty folder finds the cluster
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
+    join: Vec<String>,
+    /// Nodes that may fail together share a zone [default: the host's name]
+    #[arg(long, value_parser = label)]
+    zone: Option<String>,
+    /// Nodes and data folders of a cluster with another name are refused
+    #[arg(long, default_value = "wavefront", value_parser = label)]
+    cluster: String,
+    /// Found a new cluster if the folder is empty; give this to one node, once
+    #[arg(long)]
+    found: bool,
+    /// The new cluster's graph [default: this program's own]
+    #[arg(long, value_name = "FILE", requires = "found")]
+    graph: Option<PathBuf>,
+    /// How many nodes the new cluster waits for, this one included [default: 1]
+    #[arg(long, requires = "found", value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: Option<u16>,
+    /// Change a setting; give all nodes the same
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// The most threads that serve clients [default: a quarter of the cores, from 1 to 8]
+    #[arg(long, value_name = "N")]
+    client_threads: Option<usize>,
+    /// For tests: delay what comes from each peer by a fixed time from this range, such as 1..50
+    #[arg(long, value_name = "MIN..MAX")]
+    link_delay_ms: Option<LinkDelay>,
+    /// Fixes the draws of --link-delay-ms; give all nodes the same
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    link_seed: u64,
+    /// off, error, warn, info or debug
+    #[arg(long, value_name = "LEVEL", env = "WAVEFRONT_LOG", default_value = "info")]
+    log: LevelFilter,
+    /// The parent process, which this node must not outlive
+    #[arg(long, hide = true)]
+    parent: Option<i32>,
+}
+
+pub fn run(args: Args, app: &App) -> Result<ExitCode> {
+    if let Some(parent) = args.parent {
+        rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        ensure!(rustix::process::getppid() == Pid::from_raw(parent), "the process that started this node has ended");
+    }
+    // Not `io::stderr`, whose lock a stopped reactor may hold.
+    let log = Arc::new(File::from(std::io::stderr().as_fd().try_clone_to_owned()?));
+    let _ = tracing_subscriber::fmt().with_writer(log).with_max_level(args.log).with_target(false).try_init();
+
+    let options = args.options()?;
+    let genesis = args.found.then(|| args.genesis(app)).transpose()?;
+    wavefront_node::run(options, app.kinds().clone(), genesis)?;
+    tracing::info!("left the cluster");
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    fn genesis(&self, app: &App) -> Result<Genesis> {
+        let graph = Graph::new(&app.graph_spec(self.graph.as_deref())?, app.kinds())?;
+        Ok(Genesis::new(graph, self.nodes.unwrap_or(1).into())?)
+    }
+
+    fn options(&self) -> Result<Options> {
+        let (listen_peers, listen_clients) = (resolve(&self.listen)?, resolve(&self.http)?);
+        ensure!(
+            self.advertise.is_some() || !listen_peers.ip().is_unspecified(),
+            "other nodes cannot dial {listen_peers}: add --advertise with an address that they can"
+        );
+        let address = self.advertise.clone().unwrap_or_else(|| self.listen.clone());
+        let http = match address.rsplit_once(':') {
+            Some((host, _)) if listen_clients.ip().is_unspecified() => format!("{host}:{}", listen_clients.port()),
+            _ => self.http.clone(),
+        };
+        let host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+        Ok(Options {
+            cluster: self.cluster.clone(),
+            join: self.join.iter().filter(|other| **other != address).cloned().collect(),
+            profile: Profile {
+                name: self.name.clone().unwrap_or_else(|| address.clone()),
+                address: address.into(),
+                http,
+                zone: self.zone.clone().unwrap_or_else(host_name),
+            },
+            settings: super::settings::parse(&self.set)?,
+            dir: self.dir.clone(),
+            listen_peers,
+            listen_clients,
+            link_delay: self.link_delay_ms.map(|delay| delay.with_seed(self.link_seed)),
+            client_threads: self.client_threads,
+        })
+    }
+}
+
+fn resolve(address: &str) -> Result<SocketAddr> {
+    let context = || format!("cannot resolve {address}");
+    address.to_socket_addrs().with_context(context)?.next().with_context(context)
+}
+
+fn label(text: &str) -> Result<String, String> {
+    let is_good = (1..=LABEL_BYTES_MAX).contains(&text.len()) && !text.contains(char::is_control);
+    is_good.then(|| text.into()).ok_or(format!("expected 1 to {LABEL_BYTES_MAX} bytes without control characters"))
+}
+
+fn address(text: &str) -> Result<String, String> {
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && !host.contains('/') && matches!(port.parse(), Ok(1..=u16::MAX)) => {
+            label(text)
+        }
+        _ => Err("expected a host and a port from 1 to 65535, such as 10.0.0.5:7401".into()),
+    }
+}

@@ -1,0 +1,247 @@
+//! A cluster of processes on this machine, for `up`, the demo and tests.
+
+mod layout;
+mod process;
+
+use crate::operator;
+use anyhow::{Context, Result, bail, ensure};
+use layout::Layout;
+use process::Process;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+pub use wavefront_node::LinkDelay;
+
+const ZONES: usize = 3;
+const JOIN_ADDRESSES: usize = 5;
+const READY_TIMEOUT: Duration = Duration::from_secs(600);
+const READY_POLL: Duration = Duration::from_millis(20);
+
+/// What to start.
+pub struct Launch {
+    /// A program whose `main` is an [`App`](crate::App).
+    pub program: PathBuf,
+    pub dir: PathBuf,
+    pub nodes: usize,
+    /// `None` for the program's own graph.
+    pub graph: Option<PathBuf>,
+    /// If given, a restart with another digest is refused.
+    pub graph_digest: Option<u64>,
+    pub link_delay: Option<LinkDelay>,
+    /// Each is `key=value`.
+    pub settings: Vec<String>,
+}
+
+impl Launch {
+    pub fn new(program: impl Into<PathBuf>, dir: impl Into<PathBuf>, nodes: usize) -> Self {
+        let (program, dir) = (program.into(), dir.into());
+        Self { program, dir, nodes, graph: None, graph_digest: None, link_delay: None, settings: Vec::new() }
+    }
+}
+
+/// `cluster.json`, which exists while the cluster runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterFile {
+    pub nodes: Vec<NodeEntry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeEntry {
+    pub name: String,
+    pub pid: u32,
+    pub http: String,
+    pub dir: PathBuf,
+    /// Starts this node again, whatever is in `dir`. It never founds a cluster.
+    pub command: Vec<String>,
+}
+
+impl ClusterFile {
+    pub fn path(dir: &Path) -> PathBuf {
+        dir.join("cluster.json")
+    }
+
+    pub fn load(dir: &Path) -> Result<Self> {
+        read_json(&Self::path(dir))
+            .with_context(|| format!("no cluster runs in {}: start one with `up`", dir.display()))
+    }
+}
+
+/// Dropping it stops its nodes, and leaves their data.
+pub struct LocalCluster {
+    dir: PathBuf,
+    file: ClusterFile,
+    processes: Vec<Option<Process>>,
+    layout: Layout,
+    _lock: File,
+}
+
+impl LocalCluster {
+    /// Founds a cluster in the folder, or restarts the one that is there. Returns once every node is ready.
+    pub fn start(launch: Launch) -> Result<Self> {
+        ensure!(launch.nodes > 0, "a cluster needs a node");
+        wavefront_node::raise_open_file_limit();
+        let (dir, lock) = lock(&launch.dir)?;
+        let _ = fs::remove_file(ClusterFile::path(&dir));
+        let with_data = nodes_with_data(&dir)?;
+        let layout = Layout::claim(&dir, launch.nodes, launch.graph_digest, !with_data.is_empty())?;
+
+        let file = ClusterFile { nodes: Vec::new() };
+        let mut cluster = Self { dir, file, processes: Vec::new(), layout, _lock: lock };
+        for index in 0..launch.nodes {
+            let entry = cluster.entry(&launch, index)?;
+            let mut command = entry.command.clone();
+            // Data on any other node means that the cluster exists, even if the founder's own folder is empty.
+            if index == 0 && with_data.iter().all(|&node| node == 0) {
+                command.extend(["--found".into(), format!("--nodes={}", launch.nodes)]);
+                command.extend(launch.graph.as_deref().map(text).transpose()?.map(|path| format!("--graph={path}")));
+            }
+            cluster.file.nodes.push(entry);
+            cluster.processes.push(None);
+            cluster.spawn(index, &command)?;
+        }
+        cluster.wait_until_ready()?;
+        write_json(&ClusterFile::path(&cluster.dir), &cluster.file)?;
+        Ok(cluster)
+    }
+
+    pub fn nodes(&self) -> &[NodeEntry] {
+        &self.file.nodes
+    }
+
+    /// Kills a node, and waits until its process is gone.
+    pub fn kill(&mut self, index: usize) {
+        self.processes[index] = None;
+    }
+
+    /// Starts a node again, and does not wait for it.
+    pub fn restart(&mut self, index: usize) -> Result<()> {
+        self.kill(index);
+        self.spawn(index, &self.file.nodes[index].command.clone())?;
+        write_json(&ClusterFile::path(&self.dir), &self.file)
+    }
+
+    /// Describes each node that has ended by itself since the last call.
+    pub fn reap(&mut self) -> Vec<String> {
+        let reap = |(slot, node): (&mut Option<Process>, &NodeEntry)| {
+            let status = slot.as_mut()?.exit_status()?;
+            Some(format!("{} has ended ({status}); {}", node.name, slot.take()?.last_words()))
+        };
+        self.processes.iter_mut().zip(&self.file.nodes).filter_map(reap).collect()
+    }
+
+    /// Waits until every running node is ready and has a vote.
+    pub fn wait_until_ready(&mut self) -> Result<()> {
+        let deadline = Instant::now() + READY_TIMEOUT;
+        for index in 0..self.processes.len() {
+            while self.processes[index].is_some()
+                && let Err(cause) = readiness(&self.file.nodes[index])
+            {
+                for (slot, node) in self.processes.iter_mut().zip(&self.file.nodes) {
+                    // A node that was drained leaves again, with success.
+                    if let Some(mut ended) = slot.take_if(|process| process.exit_status().is_some()) {
+                        let has_left = ended.exit_status().is_some_and(|status| status.success());
+                        ensure!(has_left, "{} did not start: {}", node.name, ended.last_words());
+                    }
+                }
+                if Instant::now() > deadline {
+                    let (name, limit_s) = (&self.file.nodes[index].name, READY_TIMEOUT.as_secs());
+                    return Err(cause.context(format!("{name} is not ready after {limit_s} s")));
+                }
+                std::thread::sleep(READY_POLL);
+            }
+        }
+        Ok(())
+    }
+
+    fn entry(&self, launch: &Launch, index: usize) -> Result<NodeEntry> {
+        let (name, http) = (format!("n{index}"), self.layout.http(index));
+        let dir = self.dir.join(&name);
+        let mut command = vec![text(&launch.program)?, "node".into()];
+        let mut flag = |name: &str, value: &str| command.extend([format!("--{name}"), value.into()]);
+        flag("cluster", &self.layout.cluster);
+        flag("name", &name);
+        flag("zone", &format!("zone-{}", index % ZONES));
+        flag("dir", &text(&dir)?);
+        flag("listen", &self.layout.peer(index));
+        flag("http", &http);
+        let others = (0..launch.nodes).filter(|&other| other != index).take(JOIN_ADDRESSES);
+        let join: Vec<_> = others.map(|other| self.layout.peer(other)).collect();
+        if !join.is_empty() {
+            flag("join", &join.join(","));
+        }
+        if let Some(delay) = launch.link_delay {
+            flag("link-delay-ms", &delay.to_string());
+        }
+        launch.settings.iter().for_each(|setting| flag("set", setting));
+        Ok(NodeEntry { name, pid: 0, http, dir, command })
+    }
+
+    fn spawn(&mut self, index: usize, command: &[String]) -> Result<()> {
+        let node = &mut self.file.nodes[index];
+        let process = Process::spawn(command, &self.dir.join("logs").join(format!("{}.log", node.name)))?;
+        node.pid = process.pid();
+        self.processes[index] = Some(process);
+        Ok(())
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(ClusterFile::path(&self.dir));
+        // All at once, so that the last ones do not start to replace the first.
+        self.processes.iter_mut().flatten().for_each(Process::kill);
+    }
+}
+
+fn readiness(node: &NodeEntry) -> Result<()> {
+    let status = operator::status(&node.http)?.status;
+    ensure!(status.ready, "it waits for: {}", status.waiting_for.unwrap_or_default());
+    ensure!(status.nodes.iter().any(|listed| listed.name == node.name && listed.replica), "it has no vote yet");
+    Ok(())
+}
+
+/// Returns the folder's absolute path.
+fn lock(dir: &Path) -> Result<(PathBuf, File)> {
+    let opened = fs::create_dir_all(dir.join("logs")).and_then(|()| Ok((dir.canonicalize()?, File::open(dir)?)));
+    let (absolute, file) = opened.with_context(|| format!("cannot use the folder {}", dir.display()))?;
+    if file.try_lock().is_err() {
+        bail!("a cluster is already running in {}: stop it, or use another folder", dir.display());
+    }
+    Ok((absolute, file))
+}
+
+fn nodes_with_data(dir: &Path) -> Result<Vec<usize>> {
+    let mut nodes = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let index = entry.file_name().to_str().and_then(|name| name.strip_prefix('n')?.parse::<usize>().ok());
+        nodes.extend(index.filter(|_| fs::read_dir(entry.path()).is_ok_and(|mut files| files.next().is_some())));
+    }
+    Ok(nodes)
+}
+
+fn text(path: &Path) -> Result<String> {
+    let absolute = std::path::absolute(path)?;
+    Ok(absolute.to_str().with_context(|| format!("{} is not UTF-8", path.display()))?.into())
+}
+
+fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let read = || -> Result<T> { Ok(serde_json::from_slice(&fs::read(path)?)?) };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// A reader sees the whole file or none of it.
+fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    let write = || -> Result<()> {
+        let draft = path.with_extension("draft");
+        let mut file = File::create(&draft)?;
+        file.write_all(&serde_json::to_vec_pretty(value)?)?;
+        file.sync_all()?;
+        Ok(fs::rename(draft, path)?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

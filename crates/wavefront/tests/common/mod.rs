@@ -1,0 +1,156 @@
+//! Real processes, and a plain HTTP client for them.
+
+#![allow(dead_code, reason = "each test file uses a part")]
+
+use serde_json::{Value, json};
+use std::io::{BufRead, BufReader, Lines};
+use std::ops::{Deref, DerefMut};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+use ureq::http::Request;
+use ureq::{Agent, BodyReader};
+use wavefront::local::{Launch, LocalCluster};
+
+pub const WAVEFRONT: &str = env!("CARGO_BIN_EXE_wavefront");
+/// Only ends a test that hangs. No test depends on speed.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// A diamond: `zero` is `total` minus both of its parts, so any other value is a glitch.
+pub fn diamond() -> Value {
+    json!({
+        "sources": [{"name": "in/a", "merge": "sum"}, {"name": "in/b", "merge": "sum_by_key"},
+                    {"name": "ratio", "type": "float"}, {"name": "open", "type": "bool"}],
+        "reactors": [
+            {"name": "total", "kind": "sum", "inputs": ["in/a", "in/b"]},
+            {"name": "zero", "kind": "linear", "inputs": ["total", "in/a", "in/b"], "params": {"weights": [1, -1, -1]}}]
+    })
+}
+
+pub fn write_graph(dir: &Path, graph: &Value) -> PathBuf {
+    let path = dir.join("graph.json");
+    std::fs::write(&path, graph.to_string()).unwrap();
+    path
+}
+
+pub struct Cluster {
+    cluster: LocalCluster,
+    pub dir: TempDir,
+}
+
+impl Cluster {
+    pub fn start(nodes: usize) -> Self {
+        Self::of(WAVEFRONT.into(), nodes, Some(&diamond()), &[])
+    }
+
+    pub fn of(program: PathBuf, nodes: usize, graph: Option<&Value>, settings: &[&str]) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let graph = graph.map(|graph| write_graph(dir.path(), graph));
+        let settings = settings.iter().map(|setting| setting.to_string()).collect();
+        let cluster = LocalCluster::start(Launch { graph, settings, ..Launch::new(program, dir.path(), nodes) });
+        Self { cluster: cluster.unwrap(), dir }
+    }
+
+    pub fn node(&self, index: usize) -> Http {
+        Http(self.nodes()[index].http.clone())
+    }
+}
+
+impl Deref for Cluster {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.cluster
+    }
+}
+
+impl DerefMut for Cluster {
+    fn deref_mut(&mut self) -> &mut LocalCluster {
+        &mut self.cluster
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for node in self.nodes().iter().filter(|_| std::thread::panicking()) {
+            let log = std::fs::read_to_string(self.dir.path().join(format!("logs/{}.log", node.name)));
+            eprintln!("--- {}\n{}", node.name, log.unwrap_or_default());
+        }
+    }
+}
+
+pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(outcome) = attempt() {
+            return outcome;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting for {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// A node's client address.
+pub struct Http(pub String);
+
+impl Http {
+    /// Sends the request until an answer settles it, as the contract tells clients to.
+    fn open(&self, method: &str, path: &str, header: (&str, &str), body: &str) -> (u16, BodyReader<'static>) {
+        let config = Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(PATIENCE));
+        let agent = Agent::from(config.build());
+        eventually(path, || {
+            let request = Request::builder().method(method).uri(format!("http://{}{path}", self.0));
+            let response = agent.run(request.header(header.0, header.1).body(body).unwrap()).ok()?;
+            let status = response.status().as_u16();
+            (status < 500 && status != 429).then(|| (status, response.into_body().into_reader()))
+        })
+    }
+
+    pub fn call(&self, method: &str, path: &str, body: &str) -> (u16, Value) {
+        let (status, body) = self.open(method, path, ("content-type", "application/json"), body);
+        (status, serde_json::from_reader(BufReader::new(body)).unwrap())
+    }
+
+    pub fn get(&self, path: &str) -> Value {
+        let (status, body) = self.call("GET", path, "");
+        assert_eq!(status, 200, "{path}: {body}");
+        body
+    }
+
+    pub fn values(&self, signals: &str) -> Value {
+        self.get(&format!("/v1/read?signals={signals}"))["values"].take()
+    }
+
+    pub fn try_write(&self, seq: u64, updates: Value) -> (u16, Value) {
+        self.call("POST", "/v1/write", &json!({"writer": "test", "seq": seq, "updates": updates}).to_string())
+    }
+
+    /// Returns the batch's wave.
+    pub fn write(&self, seq: u64, source: &str, value: impl Into<Value>) -> u64 {
+        let (status, body) = self.try_write(seq, json!([{"source": source, "value": value.into()}]));
+        assert_eq!(status, 200, "{body}");
+        body["wave"].as_u64().unwrap()
+    }
+
+    pub fn subscribe(&self, query: &str) -> Sink {
+        self.subscribe_with(query, ("accept", "text/event-stream"))
+    }
+
+    pub fn subscribe_with(&self, query: &str, header: (&str, &str)) -> Sink {
+        let (status, body) = self.open("GET", &format!("/v1/subscribe?{query}"), header, "");
+        assert_eq!(status, 200);
+        Sink(BufReader::new(body).lines())
+    }
+}
+
+pub struct Sink(Lines<BufReader<BodyReader<'static>>>);
+
+impl Sink {
+    pub fn frame(&mut self) -> Value {
+        let mut field = |name| self.0.find_map(|line| Some(line.unwrap().strip_prefix(name)?.to_owned())).unwrap();
+        let id = field("id: ");
+        let frame: Value = serde_json::from_str(&field("data: ")).unwrap();
+        assert_eq!(frame["wave"].to_string(), id);
+        frame
+    }
+}

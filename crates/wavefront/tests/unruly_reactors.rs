@@ -1,0 +1,59 @@
+//! Reactors that panic, loop, overflow their stack or abort take down their own values, and no node.
+
+mod common;
+
+use common::{Cluster, eventually};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use std::hint::black_box;
+use std::process::ExitCode;
+use wavefront::{App, Input, Reactor, Result, View, Wave};
+
+#[derive(Default, Serialize, Deserialize)]
+struct Unruly;
+
+impl Reactor for Unruly {
+    type Inputs = Input<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, order: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        match order.value()? {
+            1 => panic!("as ordered"),
+            2 => loop {
+                std::hint::spin_loop();
+            },
+            3 => Ok(recurse(0)),
+            4 => std::process::abort(),
+            other => Ok(other),
+        }
+    }
+}
+
+fn recurse(depth: i64) -> i64 {
+    // It allocates, so that the overflow is likely to strike inside the allocator.
+    let held = black_box(vec![depth]);
+    if held[0] < 0 { 0 } else { recurse(depth + 1) + held[0] }
+}
+
+fn main() -> ExitCode {
+    if std::env::args().nth(1).as_deref() == Some("node") {
+        return App::new().kind::<Unruly>("unruly").main();
+    }
+    let sources: Vec<_> = (0..=4).map(|n| json!({"name": format!("order/{n}")})).collect();
+    let reactor = |n| json!({"name": format!("out/{n}"), "kind": "unruly", "inputs": [format!("order/{n}")]});
+    let graph = json!({"sources": sources, "reactors": (0..=4).map(reactor).collect::<Value>()});
+    let mut cluster = Cluster::of(std::env::current_exe().unwrap(), 3, Some(&graph), &["reactor_timeout_ms=2000"]);
+
+    for (order, cause) in [(1, "as ordered"), (2, "more than 2000 ms"), (3, "overflowed its stack"), (4, "abort")] {
+        cluster.node(0).write(order, &format!("order/{order}"), order);
+        let value = cluster.node(1).values("out/*")[format!("out/{order}")].take();
+        assert!(value["error"].as_str().is_some_and(|error| error.contains(cause)), "expected {cause}, got {value}");
+    }
+    cluster.node(2).write(5, "order/0", 42);
+    assert_eq!(cluster.node(0).values("out/0"), json!({"out/0": 42}));
+    let quarantined = || Some(cluster.node(0).get("/v1/status")["quarantined"].as_array()?.len());
+    eventually("the status to name three reactors", || quarantined().filter(|&count| count == 3));
+    assert_eq!(cluster.reap(), Vec::<String>::new());
+    ExitCode::SUCCESS
+}
