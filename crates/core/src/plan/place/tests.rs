@@ -1,6 +1,5 @@
 use super::*;
 use proptest::prelude::*;
-use proptest::test_runner::RngSeed;
 
 const ZONES: [&str; 4] = ["a", "b", "c", "d"];
 
@@ -143,7 +142,7 @@ fn a_node_of_a_large_cluster_serves_one_lane() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+    #![proptest_config(crate::seeded_cases())]
 
     #[test]
     fn any_churn_ends_in_full_spread_seats_at_rest(
