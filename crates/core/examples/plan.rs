@@ -2,6 +2,8 @@
 //!
 //! `cargo run --release -p wavefront-core --example plan -- 5,9,150 [halvard|mesh|graph.json|…]…`
 
+#![allow(clippy::disallowed_types, reason = "this program times the core from outside")]
+
 use std::collections::BTreeSet;
 use std::error::Error;
 use std::path::Path;

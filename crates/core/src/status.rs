@@ -1,15 +1,18 @@
 //! Describes the cluster from what this node knows.
 
+use crate::context::Context;
 use crate::log::roster::{Member, Role, Roster, Standing};
 use crate::view::Outlook;
 use crate::{NodeId, NodeStatus, QuarantineStatus, Status};
 use std::collections::BTreeMap;
 
 /// `outlook` is given only while its leader is heard from.
-pub fn describe(me: NodeId, roster: &Roster, outlook: Option<&Outlook>) -> Status {
-    let is_up = |id| outlook.map_or(id == me, |outlook| outlook.view.is_up(id));
-    let is_voter =
-        |member: &Member| outlook.is_some() && member.standing == Standing::Voter && member.role != Role::Learner;
+pub fn describe(cx: &Context, roster: &Roster, outlook: Option<&Outlook>) -> Status {
+    let is_up = |id| outlook.map_or(id == cx.me, |outlook| outlook.view.is_up(id));
+    let is_voter = |member: &Member| {
+        let is_current = outlook.is_some() && (member.id != cx.me || member.incarnation == cx.incarnation);
+        is_current && member.standing == Standing::Voter && matches!(member.role, Role::Full | Role::Leaving)
+    };
     let mut cells = BTreeMap::<NodeId, (Vec<u32>, usize)>::new();
     if let Some(Outlook { view, program, .. }) = outlook {
         for ((cell, seats), part) in (0..).zip(&view.seats).zip(&program.cells) {

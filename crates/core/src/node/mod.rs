@@ -298,8 +298,7 @@ impl Node {
 
     pub fn status(&self, now: Now) -> Status {
         let outlook = self.follower.current().filter(|_| self.succession.has_leader);
-        let cluster =
-            self.store.roster().map(|roster| status::describe(self.cx.me, roster, outlook)).unwrap_or_default();
+        let cluster = self.store.roster().map(|roster| status::describe(&self.cx, roster, outlook)).unwrap_or_default();
         let (waiting_for, marks, mut usage) = (self.waiting_for(now), self.follower.marks, self.store.usage());
         self.cells.add_usage(&mut usage);
         usage.queued_bytes += self.gateway.bytes + self.sinks.queued_bytes();
