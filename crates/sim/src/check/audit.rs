@@ -1,0 +1,213 @@
+//! Compares every value that a client saw with a sequential evaluation of the acknowledged batches.
+
+use super::determinism::{Shadows, differs};
+use super::ledger::{Ledger, Sighting};
+use crate::report::{Promise, Violation};
+use crate::time::{Micros, seconds};
+use std::sync::Arc;
+use std::time::Duration;
+use wavefront_core::Wave;
+use wavefront_graph::{Data, Graph, SignalId, Update, Value};
+use wavefront_workload::Oracle;
+
+/// Long enough for a reactor that reads the clock in whole seconds to give itself away.
+const CLOCK_MOVES_ON: Duration = Duration::from_millis(1_100);
+
+pub(crate) struct Invariant {
+    pub name: String,
+    pub holds: Box<dyn Fn(&Values) -> bool + Send + Sync>,
+}
+
+/// Every signal's value at the end of one wave.
+pub struct Values<'a> {
+    pub wave: Wave,
+    pub time_ms: u64,
+    oracle: &'a Oracle,
+}
+
+impl Values<'_> {
+    /// # Panics
+    /// If the graph has no signal of this name, so that a slip of the pen does not pass for a true invariant.
+    pub fn value(&self, name: &str) -> &Value {
+        self.oracle.value(self.oracle.graph().find(name).unwrap_or_else(|| panic!("there is no signal {name:?}")))
+    }
+
+    /// Nothing if the value is an error or of another type.
+    pub fn get<T: Data>(&self, name: &str) -> Option<T> {
+        T::from_value(self.value(name)).ok()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Audit {
+    pub waves: Wave,
+    pub values: u64,
+    pub violation: Option<Violation>,
+}
+
+/// An acknowledged batch. They sort in the order in which they apply.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    wave: Wave,
+    index: u32,
+    writer: usize,
+    seq: usize,
+}
+
+struct Auditor<'a> {
+    ledger: &'a Ledger,
+    graph: &'a Arc<Graph>,
+    invariants: &'a [Invariant],
+    audit: Audit,
+    /// The outputs of the user's own reactors, whenever they changed.
+    trail: Vec<(Wave, SignalId, Value)>,
+}
+
+pub(crate) fn audit(ledger: &Ledger, graph: &Arc<Graph>, invariants: &[Invariant]) -> Audit {
+    let run = || {
+        let mut auditor = Auditor { ledger, graph, invariants, audit: Audit::default(), trail: Vec::new() };
+        auditor.audit.violation = auditor.run().err();
+        (auditor.audit, auditor.trail)
+    };
+    let (mut audit, trail) = run();
+    if audit.violation.as_ref().is_some_and(|wrong| wrong.promise == Promise::GlitchFree) && !trail.is_empty() {
+        // Copies that run side by side see the same clock. The cluster's ran earlier, so try a later one too.
+        std::thread::sleep(CLOCK_MOVES_ON);
+        if let Some((first, second)) = trail.iter().zip(&run().1).find(|(first, second)| first != second) {
+            let (wave, reactor) = (first.0, first.1).min((second.0, second.1));
+            let message = differs(graph, reactor, wave, &first.2, &second.2);
+            audit.violation = Some(violation(Promise::Deterministic, 0, message));
+        }
+    }
+    audit
+}
+
+fn violation(promise: Promise, at: Micros, message: String) -> Violation {
+    Violation { promise, at_s: seconds(at), message }
+}
+
+impl Auditor<'_> {
+    fn run(&mut self) -> Result<(), Violation> {
+        let (ledger, graph) = (self.ledger, self.graph);
+        let (places, last_known) = self.places()?;
+        let mut sightings: Vec<&Sighting> = ledger.sightings.iter().collect();
+        sightings.sort_by_key(|sighting| sighting.frame.wave);
+        let (mut places, mut sightings) = (&places[..], &sightings[..]);
+
+        let mut oracle = Oracle::new(graph.clone());
+        let mut shadows = Shadows::new(graph);
+        shadows.start(&oracle).map_err(|message| violation(Promise::Deterministic, 0, message))?;
+        self.trail.extend(shadows.reactors().map(|reactor| (0, reactor, oracle.value(reactor).clone())));
+        let mut last_time_ms = 0;
+        for (&wave, &(time_ms, at)) in ledger.times.range(..=last_known) {
+            // Windows need every wave's time. If no sink saw one, the rest cannot be judged.
+            if wave > self.audit.waves + 1 {
+                break;
+            }
+            if time_ms < std::mem::replace(&mut last_time_ms, time_ms) {
+                return Err(violation(
+                    Promise::InOrder,
+                    at,
+                    format!("wave {wave} has an earlier time than the one before"),
+                ));
+            }
+            for (reactor, (_, cause)) in ledger.quarantines.iter().filter(|(_, (from, _))| *from == wave) {
+                graph.find(reactor).into_iter().for_each(|reactor| oracle.quarantine(reactor, cause));
+                shadows.forget(reactor);
+            }
+            let batches = take_while(&mut places, |place| place.wave == wave);
+            let updates = || batches.iter().flat_map(|place| self.updates(place));
+            let changed = if wave == 0 { Vec::new() } else { oracle.step(wave, time_ms, updates()).to_vec() };
+            let shadowed = shadows.step(wave, time_ms, updates(), &oracle);
+            shadowed.map_err(|message| violation(Promise::Deterministic, at, message))?;
+            let own_changes = shadows.reactors().filter(|reactor| changed.binary_search(reactor).is_ok());
+            self.trail.extend(own_changes.map(|reactor| (wave, reactor, oracle.value(reactor).clone())));
+
+            for sighting in take_while(&mut sightings, |sighting| sighting.frame.wave == wave) {
+                self.compare(sighting, &changed, &oracle)?;
+            }
+            let values = Values { wave, time_ms, oracle: &oracle };
+            if let Some(broken) = self.invariants.iter().find(|invariant| !(invariant.holds)(&values)) {
+                return Err(violation(Promise::Invariant, at, format!("{:?} is not true in wave {wave}", broken.name)));
+            }
+            self.audit.waves = wave;
+        }
+        Ok(())
+    }
+
+    fn updates(&self, place: &Place) -> &[Update] {
+        &self.ledger.writers[place.writer].batches[place.seq - 1].updates
+    }
+
+    /// All acknowledged batches, and the last wave in which no other batch can be.
+    fn places(&self) -> Result<(Vec<Place>, Wave), Violation> {
+        let (mut places, mut last_known) = (Vec::<Place>::new(), Wave::MAX);
+        let clash = |one: &Place, other: &Place, how: &str| {
+            let name = |place: &Place| {
+                let Place { wave, index, writer, seq } = place;
+                format!("batch {seq} of c{} (wave {wave}, index {index})", self.ledger.writers[*writer].client)
+            };
+            let at = self.ledger.times[&one.wave.max(other.wave)].1;
+            violation(Promise::ExactlyOnce, at, format!("{} {how} {}", name(one), name(other)))
+        };
+        for (writer, record) in self.ledger.writers.iter().enumerate() {
+            for (batch, seq) in record.batches.iter().zip(1..) {
+                let Some(receipt) = batch.receipt else {
+                    last_known = last_known.min(batch.made_after);
+                    continue;
+                };
+                let place = Place { wave: receipt.wave, index: receipt.index, writer, seq };
+                if let Some(earlier) = places.last().filter(|earlier| earlier.writer == writer && **earlier > place) {
+                    return Err(clash(&place, earlier, "comes before"));
+                }
+                places.push(place);
+            }
+        }
+        places.sort_unstable();
+        match places.windows(2).find(|pair| (pair[0].wave, pair[0].index) == (pair[1].wave, pair[1].index)) {
+            Some(pair) => Err(clash(&pair[0], &pair[1], "has the same place as")),
+            None => Ok((places, last_known)),
+        }
+    }
+
+    fn compare(&mut self, sighting: &Sighting, changed: &[SignalId], oracle: &Oracle) -> Result<(), Violation> {
+        let Sighting { at, client, node, signals, frame } = sighting;
+        let mut owed = match frame.snapshot {
+            true => signals.to_vec(),
+            false => changed.iter().copied().filter(|signal| signals.binary_search(signal).is_ok()).collect(),
+        }
+        .into_iter();
+        let wrong = |what: String| {
+            let kind = if frame.snapshot { "snapshot" } else { "frame" };
+            Err(violation(
+                Promise::GlitchFree,
+                *at,
+                format!("the {kind} of wave {} from n{node} to c{client} {what}", frame.wave),
+            ))
+        };
+        let lacks = |signal| format!("lacks a value; {:?} is {:?}", self.graph.name(signal), oracle.value(signal));
+        for (signal, value) in &frame.values {
+            let (name, right) = (self.graph.name(*signal), oracle.value(*signal));
+            match owed.next() {
+                Some(next) if next < *signal => return wrong(lacks(next)),
+                _ if value != right => {
+                    return wrong(format!("has a wrong value; {name:?} is {right:?}, not {value:?}"));
+                }
+                Some(next) if next == *signal => self.audit.values += 1,
+                _ => {
+                    return wrong(format!(
+                        "has a value that did not change or was not asked for; {name:?} is {value:?}"
+                    ));
+                }
+            }
+        }
+        owed.next().map_or(Ok(()), |signal| wrong(lacks(signal)))
+    }
+}
+
+/// Splits off the front of a list, as far as the test holds.
+fn take_while<'a, T>(list: &mut &'a [T], test: impl Fn(&T) -> bool) -> &'a [T] {
+    let (front, rest) = list.split_at(list.iter().take_while(|item| test(item)).count());
+    *list = rest;
+    front
+}

@@ -1,0 +1,100 @@
+//! Finds the user's reactors that are not deterministic, by running further copies beside the oracle's.
+
+use crate::hostile::{HANGS, PANICS};
+use rustc_hash::FxHashMap;
+use wavefront_graph::{Graph, Instance, Kinds, Reading, Seen, SignalId, Update, Value};
+use wavefront_workload::Oracle;
+
+/// Two copies of one reactor. They get what the oracle's copy gets, so they must give what it gives.
+struct Copies {
+    reactor: SignalId,
+    plain: Instance,
+    /// Made anew from its saved state before every wave.
+    restored: Instance,
+}
+
+pub(super) struct Shadows<'a> {
+    graph: &'a Graph,
+    /// In topological order, so that the first to differ is the cause.
+    copies: Vec<Copies>,
+}
+
+const OTHER_OUTPUTS: &str = "look for a clock, entropy, a static, or iteration over a hash map";
+
+impl<'a> Shadows<'a> {
+    pub fn new(graph: &'a Graph) -> Self {
+        let standard = Kinds::standard();
+        let is_own = |kind: &str| !standard.names().chain([HANGS, PANICS]).any(|name| name == kind);
+        let reactors = graph.ids().filter(|&id| !graph.is_source(id) && is_own(graph.kind(id)));
+        let copies = |reactor| Copies { reactor, plain: graph.instance(reactor), restored: graph.instance(reactor) };
+        Self { graph, copies: reactors.map(copies).collect() }
+    }
+
+    pub fn reactors(&self) -> impl Iterator<Item = SignalId> {
+        self.copies.iter().map(|copies| copies.reactor)
+    }
+
+    /// A quarantined reactor's code no longer runs.
+    pub fn forget(&mut self, reactor: &str) {
+        self.copies.retain(|copies| self.graph.name(copies.reactor) != reactor);
+    }
+
+    pub fn start(&mut self, oracle: &Oracle) -> Result<(), String> {
+        let value = |signal| oracle.value(signal).clone();
+        for Copies { reactor, plain, restored } in &mut self.copies {
+            let inputs: Vec<Value> = self.graph.inputs(*reactor).iter().map(|&input| value(input)).collect();
+            for copy in [plain, restored] {
+                if *copy.start(&inputs) != value(*reactor) {
+                    return Err(differs(self.graph, *reactor, 0, &value(*reactor), copy.value()));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The oracle has just finished this wave.
+    pub fn step<'u>(
+        &mut self,
+        wave: u64,
+        time_ms: u64,
+        updates: impl Iterator<Item = &'u Update>,
+        oracle: &Oracle,
+    ) -> Result<(), String> {
+        if self.copies.is_empty() {
+            return Ok(());
+        }
+        let value = |signal| oracle.value(signal).clone();
+        let mut readings = FxHashMap::<SignalId, Vec<Reading<Value>>>::default();
+        for Update { source, key, value, at_ms } in updates.cloned() {
+            readings.entry(source).or_default().push(Reading { key, value, at_ms });
+        }
+        for Copies { reactor, plain, restored } in &mut self.copies {
+            let (inputs, expected) = (self.graph.inputs(*reactor), value(*reactor));
+            let values: Vec<Value> = inputs.iter().map(|&input| value(input)).collect();
+            let updates_of = |input| readings.get(input).map_or(&[][..], Vec::as_slice);
+            let seen = || inputs.iter().zip(&values).map(|(input, value)| Seen { value, updates: updates_of(input) });
+            if *plain.step(wave, time_ms, seen()) != expected {
+                return Err(differs(self.graph, *reactor, wave, &expected, plain.value()));
+            }
+            let name = describe(self.graph, *reactor);
+            restored.restore(&restored.save()).map_err(|error| format!("{name} cannot read what it saved: {error}"))?;
+            if *restored.step(wave, time_ms, seen()) != expected {
+                return Err(format!(
+                    "{name} gives {:?} in wave {wave} after its state was saved and restored, but {expected:?} without \
+                     that: see that serde skips no field that matters, and that it does not iterate over a hash map",
+                    restored.value()
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn describe(graph: &Graph, reactor: SignalId) -> String {
+    format!("the reactor {:?} of kind {:?}", graph.name(reactor), graph.kind(reactor))
+}
+
+pub(super) fn differs(graph: &Graph, reactor: SignalId, wave: u64, one: &Value, other: &Value) -> String {
+    let name = describe(graph, reactor);
+    format!("{name} gives both {one:?} and {other:?} for the same inputs in wave {wave}: {OTHER_OUTPUTS}")
+}

@@ -1,0 +1,172 @@
+//! Everything that clients sent and heard.
+
+use crate::report::Promise;
+use crate::time::{Micros, unix_ms};
+use crate::world::{Health, Stage};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use wavefront_core::{Frame, QuarantineStatus, Receipt, Settings, Wave};
+use wavefront_graph::{SignalId, Update};
+
+/// How many of a writer's latest batches keep their receipts, by the contract.
+const RECEIPTS_KEPT: u64 = 64;
+/// How far a wave's time may be from clocks that are right: the contract's second, and the most that they are skewed.
+const TIME_ERROR_MS_MAX: u64 = 1_000 + crate::scenario::SKEW_MS_MAX as u64;
+
+pub(super) struct Batch {
+    pub updates: Rc<[Update]>,
+    pub receipt: Option<Receipt>,
+    /// The newest wave that had been heard of when the batch was made. It cannot land in that one or before.
+    pub made_after: Wave,
+    made_at: Micros,
+}
+
+pub(super) struct Writer {
+    pub client: usize,
+    /// In order of `seq`, from 1.
+    pub batches: Vec<Batch>,
+}
+
+/// A frame as some client got it.
+pub(super) struct Sighting {
+    pub at: Micros,
+    pub client: usize,
+    pub node: usize,
+    pub signals: Arc<[SignalId]>,
+    pub frame: Arc<Frame>,
+}
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    /// The newest wave that any client has heard of.
+    pub heard: Wave,
+    pub last_receipt_at: Micros,
+    /// The longest that a healthy sink has waited for an acknowledged wave while progress was owed.
+    pub sink_lag_max: Micros,
+    pub updates_saved: u64,
+    pub(super) writers: Vec<Writer>,
+    pub(super) sightings: Vec<Sighting>,
+    /// Each wave's `time_ms`, and when that was first heard.
+    pub(super) times: BTreeMap<Wave, (u64, Micros)>,
+    /// By reactor: the wave from which it is quarantined, and why.
+    pub(super) quarantines: BTreeMap<String, (Wave, String)>,
+    /// Each receipt that named a newer wave than all before it, and when it came.
+    newest_receipts: Vec<(Wave, Micros)>,
+    history_ms: u64,
+}
+
+impl Ledger {
+    pub fn new(settings: &Settings) -> Self {
+        let budget_may_bind = settings.history_disk_bytes < Settings::default().history_disk_bytes;
+        Self {
+            history_ms: if budget_may_bind { 0 } else { settings.history_s.saturating_mul(1_000) },
+            ..Self::default()
+        }
+    }
+
+    pub fn add_writer(&mut self, client: usize) {
+        self.writers.push(Writer { client, batches: Vec::new() });
+    }
+
+    pub fn on_batch(&mut self, now: Micros, writer: usize, updates: Rc<[Update]>) {
+        self.writers[writer].batches.push(Batch { updates, receipt: None, made_after: self.heard, made_at: now });
+    }
+
+    pub fn updates(&self, writer: usize, seq: u64) -> Rc<[Update]> {
+        self.writers[writer].batches[seq as usize - 1].updates.clone()
+    }
+
+    pub fn may_be_forgotten(&self, writer: usize, seq: u64) -> bool {
+        seq + RECEIPTS_KEPT <= self.writers[writer].batches.len() as u64
+    }
+
+    pub fn on_receipt(&mut self, stage: &mut Stage, health: &Health, writer: usize, seq: u64, receipt: Receipt) {
+        let Writer { client, batches } = &mut self.writers[writer];
+        let batch = &mut batches[seq as usize - 1];
+        let name = || format!("batch {seq} of c{client}");
+        if let Some(first) = batch.receipt {
+            if first != receipt {
+                stage.violate(Promise::ExactlyOnce, format!("{} got two receipts: {first:?} and {receipt:?}", name()));
+            }
+            return;
+        }
+        if receipt.wave <= batch.made_after {
+            let (wave, heard) = (receipt.wave, batch.made_after);
+            let message = format!("{} landed in wave {wave}, but was made after wave {heard} was heard of", name());
+            stage.violate(Promise::ExactlyOnce, message);
+        }
+        let plausible = unix_ms(batch.made_at) - TIME_ERROR_MS_MAX..=unix_ms(stage.now) + TIME_ERROR_MS_MAX;
+        if health.clocks_trusted && !plausible.contains(&receipt.time_ms) {
+            let error_s = (receipt.time_ms as f64 - unix_ms(stage.now) as f64) / 1e3;
+            let message =
+                format!("the time of wave {} is off by {error_s} s, though most clocks are right", receipt.wave);
+            stage.violate(Promise::InOrder, message);
+        }
+        batch.receipt = Some(receipt);
+        self.updates_saved += batch.updates.len() as u64;
+        self.last_receipt_at = stage.now;
+        if self.newest_receipts.last().is_none_or(|&(wave, _)| wave < receipt.wave) {
+            self.newest_receipts.push((receipt.wave, stage.now));
+        }
+        self.on_wave(stage, receipt.wave, receipt.time_ms);
+    }
+
+    /// The earliest receipt whose effect a sink at this position has not seen.
+    pub fn first_receipt_after(&self, position: Option<Wave>) -> Option<(Wave, Micros)> {
+        let seen = self.newest_receipts.partition_point(|&(wave, _)| Some(wave) <= position);
+        self.newest_receipts.get(seen).copied()
+    }
+
+    pub fn on_frame(
+        &mut self,
+        stage: &mut Stage,
+        client: usize,
+        node: usize,
+        signals: Arc<[SignalId]>,
+        frame: Arc<Frame>,
+    ) {
+        self.on_wave(stage, frame.wave, frame.time_ms);
+        self.sightings.push(Sighting { at: stage.now, client, node, signals, frame });
+    }
+
+    fn on_wave(&mut self, stage: &mut Stage, wave: Wave, time_ms: u64) {
+        self.heard = self.heard.max(wave);
+        let (first, _) = *self.times.entry(wave).or_insert((time_ms, stage.now));
+        if first != time_ms {
+            let message = format!("wave {wave} was first told with the time {first} and now with {time_ms}");
+            stage.violate(Promise::ExactlyOnce, message);
+        }
+    }
+
+    /// `wanted` is the wave after which history was asked for, and `pinned` tells whether a named sink holds it.
+    pub fn on_history_gone(
+        &self,
+        stage: &mut Stage,
+        health: &Health,
+        node: usize,
+        wanted: Option<Wave>,
+        pinned: bool,
+        oldest: Wave,
+    ) {
+        stage.counters.add("history_gone");
+        let Some(wanted) = wanted else {
+            return stage.violate(Promise::InOrder, format!("n{node} refused a snapshot as history that is gone"));
+        };
+        let time_ms = self.times.range(..=wanted).next_back().map_or(unix_ms(0), |(_, &(time_ms, _))| time_ms);
+        let age_ms = unix_ms(stage.now).saturating_sub(time_ms);
+        if health.history_is_owed() && self.history_ms > 0 && (pinned || age_ms + TIME_ERROR_MS_MAX < self.history_ms) {
+            let whose = if pinned { ", which a named sink holds" } else { "" };
+            let message =
+                format!("n{node} offers history only after wave {oldest}, not {wanted} of {age_ms} ms ago{whose}");
+            stage.violate(Promise::InOrder, message);
+        }
+    }
+
+    /// The status is where users, too, learn from which wave on a reactor is an error.
+    pub fn on_quarantines(&mut self, quarantines: &[QuarantineStatus]) {
+        for QuarantineStatus { reactor, from_wave, cause } in quarantines {
+            self.quarantines.insert(reactor.clone(), (*from_wave, cause.clone()));
+        }
+    }
+}

@@ -1,0 +1,12 @@
+//! Checks that need nothing but what clients sent and received.
+//!
+//! The [`Ledger`] judges each answer as it arrives. After the run, [`audit`] plays the acknowledged batches through a
+//! sequential oracle and compares every value that any client saw.
+
+mod audit;
+mod determinism;
+mod ledger;
+
+pub use audit::Values;
+pub(crate) use audit::{Invariant, audit};
+pub(crate) use ledger::Ledger;

@@ -1,0 +1,203 @@
+//! The cluster's clients. Writers and sinks run the client library's own logic, and tell the ledger all that they hear.
+//!
+//! Clients reach every machine that has power, whatever the faults between nodes.
+
+mod sinks;
+mod visits;
+mod wire;
+mod writers;
+
+pub(crate) use wire::{Call, Response};
+
+use crate::random::{Random, stream};
+use crate::scenario::Scenario;
+use crate::setup::{Batches, Setup};
+use crate::time::{Micros, from_millis, from_seconds};
+use crate::trace::{Actor, Kind};
+use crate::world::{Desk, Due, Stage};
+use rand::Rng;
+use std::collections::BTreeMap;
+use std::iter::Peekable;
+use wavefront_client::logic::{Routes, Ticket};
+use wavefront_core::{Reply, RequestId};
+
+pub(crate) struct Clients<'a> {
+    /// One way, between any client and any node.
+    pub delay: Micros,
+    scenario: &'a Scenario,
+    setup: &'a Setup<'a>,
+    random: Random,
+    batches: Peekable<Batches<'a>>,
+    /// When the traffic began, and when it ends.
+    traffic_span: [Micros; 2],
+    /// Client 0 makes the one-off visits. The sinks follow, and then the writers.
+    seats: Vec<Seat>,
+    sinks: Vec<sinks::Sink>,
+    writers: Vec<writers::Writer>,
+    calls: BTreeMap<RequestId, OpenCall>,
+    calls_made: RequestId,
+    final_read: visits::FinalRead,
+    /// Nodes that are to be drained, until the cluster has agreed.
+    drains: Vec<usize>,
+}
+
+/// What every client has.
+struct Seat {
+    routes: Routes,
+    /// The earliest timer on the agenda.
+    timer: Micros,
+    /// Set for the first sink and the first writer, which are led to good nodes so that the promises of progress
+    /// apply to them at all times. Holds the round for which the node was chosen, and the node.
+    guide: Option<(Option<u32>, usize)>,
+}
+
+struct OpenCall {
+    client: usize,
+    node: usize,
+    purpose: Purpose,
+}
+
+#[derive(Clone)]
+enum Purpose {
+    Write { writer: usize, ticket: Ticket },
+    Stream { sink: usize, round: u32 },
+    Visit(visits::Visit),
+}
+
+const VISITOR: usize = 0;
+
+impl<'a> Clients<'a> {
+    pub fn new(seed: u64, scenario: &'a Scenario, setup: &'a Setup<'a>) -> Self {
+        Self {
+            delay: from_millis(scenario.clients.delay_ms).max(1),
+            scenario,
+            setup,
+            random: stream(seed, "clients", 0),
+            batches: setup.batches().peekable(),
+            traffic_span: [0, from_seconds(scenario.seconds)],
+            seats: Vec::new(),
+            sinks: Vec::new(),
+            writers: Vec::new(),
+            calls: BTreeMap::new(),
+            calls_made: 0,
+            final_read: visits::FinalRead::NotAsked,
+            drains: Vec::new(),
+        }
+    }
+
+    pub fn start(&mut self, desk: &mut Desk) {
+        self.traffic_span[0] = desk.stage.now;
+        self.add_seat(desk, false);
+        self.add_sinks(desk);
+        self.add_writers(desk);
+        self.plan_visit(desk);
+    }
+
+    fn add_seat(&mut self, desk: &Desk, guided: bool) -> usize {
+        let mut routes = Routes::new(if guided { 1 } else { desk.health.node_count() }, self.random.random());
+        if !guided && self.random.random_bool(self.scenario.clients.at_leader) {
+            routes.set_leader(desk.health.leader());
+        }
+        self.seats.push(Seat { routes, timer: Micros::MAX, guide: guided.then_some((None, 0)) });
+        self.seats.len() - 1
+    }
+
+    pub fn add_node(&mut self) {
+        for seat in self.seats.iter_mut().filter(|seat| seat.guide.is_none()) {
+            seat.routes.add_node();
+        }
+    }
+
+    /// The machine behind the node that a client's logic chose.
+    fn route(&mut self, desk: &Desk, client: usize, round: u32, chosen: usize) -> usize {
+        let Some((guided_round, node)) = &mut self.seats[client].guide else { return chosen };
+        if guided_round.replace(round) != Some(round) {
+            *node = desk.health.best_node(&mut self.random);
+        }
+        *node
+    }
+
+    fn is_storm_over(&self, desk: &Desk) -> bool {
+        desk.stage.now >= self.traffic_span[1]
+    }
+
+    fn call(&mut self, desk: &mut Desk, client: usize, node: usize, call: Call, purpose: Purpose) -> RequestId {
+        self.calls_made += 1;
+        let id = self.calls_made;
+        desk.stage
+            .record(Actor::Client(client), Kind::Request, [id, node as u64], || format!("{call} (#{id} to n{node})"));
+        desk.stage.after(self.delay, Due::Call { node, id, call });
+        self.calls.insert(id, OpenCall { client, node, purpose });
+        id
+    }
+
+    fn cancel(&mut self, desk: &mut Desk, id: RequestId) {
+        if let Some(OpenCall { client, node, .. }) = self.calls.remove(&id) {
+            desk.stage.record(Actor::Client(client), Kind::Request, [id, u64::MAX], || format!("cancel: #{id}"));
+            desk.stage.after(self.delay, Due::Call { node, id, call: Call::Cancel });
+        }
+    }
+
+    /// All connections to the node close.
+    pub fn on_node_lost(&mut self, stage: &mut Stage, node: usize) {
+        for (&id, _) in self.calls.iter().filter(|(_, call)| call.node == node) {
+            stage.after(self.delay, Due::Response { id, response: Response::Lost });
+            stage.after(0, Due::Call { node, id, call: Call::Cancel });
+        }
+    }
+
+    pub fn on_response(&mut self, desk: &mut Desk, id: RequestId, response: Response) {
+        let Some(OpenCall { client, node, purpose }) = self.calls.get(&id) else { return };
+        let (client, node, purpose) = (*client, *node, purpose.clone());
+        desk.stage.record(Actor::Client(client), Kind::Reply, [id, response.digest()], || {
+            format!("{response} (#{id} from n{node})")
+        });
+        if !matches!((&purpose, &response), (Purpose::Stream { .. }, Response::Reply(Reply::Frame(_)))) {
+            self.calls.remove(&id);
+        }
+        match purpose {
+            Purpose::Write { writer, ticket } => self.on_write_answered(desk, writer, ticket, node, response),
+            Purpose::Stream { sink, round } => self.on_stream(desk, sink, round, response),
+            Purpose::Visit(visit) => self.on_visit_answered(desk, visit, node, response),
+        }
+    }
+
+    fn set_timer(&mut self, desk: &mut Desk, client: usize, deadline: Micros) {
+        let (timer, deadline) = (&mut self.seats[client].timer, deadline.max(desk.stage.now));
+        if deadline < *timer {
+            *timer = deadline;
+            desk.stage.agenda.add(deadline, Due::ClientTimer(client));
+        }
+    }
+
+    pub fn on_timer(&mut self, desk: &mut Desk, client: usize) {
+        if self.seats[client].timer != desk.stage.now {
+            return;
+        }
+        self.seats[client].timer = Micros::MAX;
+        match (client - 1).checked_sub(self.sinks.len()) {
+            None => self.poll_sink(desk, client - 1),
+            Some(writer) => self.poll_writer(desk, writer),
+        }
+    }
+
+    /// The two promises that have a time limit.
+    pub fn check_progress(&mut self, desk: &mut Desk) {
+        (0..self.sinks.len()).for_each(|sink| self.check_sink_lag(desk, sink));
+        self.check_acknowledgements(desk);
+    }
+
+    /// What some client still waits for, once the traffic has ended.
+    pub fn unfinished_business(&mut self, desk: &mut Desk) -> Option<String> {
+        if let Some(writer) = self.writers.iter().find(|writer| writer.logic.unsettled() > 0) {
+            let seq = writer.logic.next_seq() - writer.logic.unsettled() as u64;
+            return Some(format!("batch {seq} of c{} is still not acknowledged", writer.client));
+        }
+        if !self.read_everything(desk) {
+            return Some("no node has answered a read of all signals".into());
+        }
+        let goal = self.final_read.wave();
+        let sink = self.sinks.iter().find(|sink| sink.logic.position() < goal)?;
+        Some(format!("the sink c{} is at wave {:?}, not yet at {goal:?}", sink.client, sink.logic.position()))
+    }
+}

@@ -1,0 +1,242 @@
+//! Sinks: they follow every wave, across failures. Some start over from far back, and some keep their place by name.
+
+use super::visits::Visit;
+use super::{Call, Clients, Purpose, Response};
+use crate::report::Promise;
+use crate::time::{Micros, SECOND, seconds};
+use crate::world::{Desk, Due};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use std::sync::Arc;
+use wavefront_client::logic::SinkLogic;
+use wavefront_core::{Command, Frame, Refusal, Reply, RequestId, Start, Wave};
+use wavefront_graph::SignalId;
+
+/// The brief's longest time from an acknowledgement to its effect at a sink.
+const LAG_MAX: Micros = 2 * SECOND;
+const CHORE_INTERVAL_MAX: Micros = 8 * SECOND;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Habit {
+    Steady,
+    /// Now and then starts again, after some old wave or from a snapshot.
+    Rewinding,
+    /// Commits its position, and now and then forgets it.
+    Named,
+}
+
+pub(super) struct Sink {
+    pub client: usize,
+    pub logic: SinkLogic,
+    habit: Habit,
+    signals: Arc<[SignalId]>,
+    call: RequestId,
+    node: usize,
+    expected: Expected,
+    /// Since when the sink has been with good nodes only, and has not been replaying by its own choice.
+    healthy_since: Micros,
+    replaying: bool,
+    /// The highest position that the cluster has confirmed, and the highest that it was sent.
+    pub committed: Option<Wave>,
+    offered: Option<Wave>,
+}
+
+/// What the next frame of the open subscription may be.
+#[derive(Clone, Copy, Debug)]
+struct Expected {
+    /// A snapshot of at least this wave.
+    snapshot: Option<Wave>,
+    /// The frame after a wave in this range, both ends included.
+    after: Option<(Wave, Wave)>,
+}
+
+impl Expected {
+    fn after(wave: Wave) -> Self {
+        Self { snapshot: None, after: Some((wave, wave)) }
+    }
+
+    fn admits(&self, frame: &Frame) -> bool {
+        match frame.snapshot {
+            true => self.snapshot.is_some_and(|oldest| frame.wave >= oldest),
+            false => self.after.is_some_and(|(first, last)| (first + 1..=last + 1).contains(&frame.wave)),
+        }
+    }
+}
+
+impl Sink {
+    fn name(&self) -> String {
+        format!("c{}", self.client)
+    }
+
+    fn start(&self, after: Option<Wave>, heard: Wave) -> (Start, Expected) {
+        match (self.habit, after) {
+            (Habit::Named, at_least) => {
+                let (first, last) = (self.committed.max(at_least), self.offered.max(at_least));
+                let after = last.map(|last| (first.unwrap_or(0), last));
+                let snapshot = first.is_none().then_some(heard);
+                (Start::Named { sink: self.name(), at_least }, Expected { snapshot, after })
+            }
+            (_, Some(wave)) => (Start::After(wave), Expected::after(wave)),
+            (_, None) => (Start::Snapshot, Expected { snapshot: Some(heard), after: None }),
+        }
+    }
+}
+
+impl Clients<'_> {
+    /// The first sink follows the traffic's own sinks from the first wave on, which tells the oracle each wave's time.
+    pub(super) fn add_sinks(&mut self, desk: &mut Desk) {
+        let plan = &self.scenario.clients;
+        let counts = [(Habit::Steady, 1 + plan.sinks), (Habit::Rewinding, plan.rewinding), (Habit::Named, plan.named)];
+        for (sink, habit) in counts.into_iter().flat_map(|(habit, count)| std::iter::repeat_n(habit, count)).enumerate()
+        {
+            let client = self.add_seat(desk, sink == 0);
+            let signals = if sink == 0 { self.setup.sink_signals.clone() } else { self.draw_signals() };
+            self.sinks.push(Sink {
+                client,
+                logic: SinkLogic::new(0, (sink == 0).then_some(0)),
+                habit,
+                signals,
+                call: 0,
+                node: 0,
+                expected: Expected::after(0),
+                healthy_since: desk.stage.now,
+                replaying: false,
+                committed: None,
+                offered: None,
+            });
+            self.poll_sink(desk, sink);
+            if habit != Habit::Steady {
+                desk.stage.after(self.random.random_range(1..CHORE_INTERVAL_MAX), Due::Chore(sink));
+            }
+        }
+    }
+
+    pub(super) fn draw_signals(&mut self) -> Arc<[SignalId]> {
+        let count = 1 << self.random.random_range(0..7);
+        let mut signals = (0..self.setup.graph.len() as u32).map(SignalId).choose_multiple(&mut self.random, count);
+        signals.sort_unstable();
+        signals.into()
+    }
+
+    pub(super) fn poll_sink(&mut self, desk: &mut Desk, index: usize) {
+        let (now, sink) = (desk.stage.now, &mut self.sinks[index]);
+        let client = sink.client;
+        if let Some(&Purpose::Stream { round, .. }) = self.calls.get(&sink.call).map(|call| &call.purpose)
+            && sink.replaying
+            && desk.health.good_since(sink.node).is_some()
+        {
+            // A working driver shows signs of life while old history is computed again.
+            sink.logic.handle_working(now, round);
+        }
+        if let Some(subscription) = sink.logic.poll_subscribe(now, &mut self.seats[client].routes) {
+            self.check_sink_lag(desk, index);
+            self.cancel(desk, self.sinks[index].call);
+            let node = self.route(desk, client, subscription.round, subscription.node);
+            let sink = &mut self.sinks[index];
+            let (start, expected) = sink.start(subscription.after, desk.ledger.heard);
+            (sink.node, sink.expected) = (node, expected);
+            let call = Call::Subscribe { signals: sink.signals.clone(), start };
+            let purpose = Purpose::Stream { sink: index, round: subscription.round };
+            self.sinks[index].call = self.call(desk, client, node, call, purpose);
+        }
+        self.set_timer(desk, client, self.sinks[index].logic.deadline());
+    }
+
+    pub(super) fn on_stream(&mut self, desk: &mut Desk, index: usize, round: u32, response: Response) {
+        self.check_sink_lag(desk, index);
+        let (now, sink) = (desk.stage.now, &mut self.sinks[index]);
+        let (client, node) = (sink.client, sink.node);
+        let routes = &mut self.seats[client].routes;
+        match response {
+            Response::Reply(Reply::Frame(frame)) if sink.expected.admits(&frame) => {
+                sink.expected = Expected::after(frame.wave);
+                if sink.logic.handle_frame(now, routes, round, frame.wave) {
+                    sink.replaying &= frame.wave < desk.ledger.heard;
+                    desk.ledger.on_frame(desk.stage, client, node, sink.signals.clone(), frame);
+                }
+            }
+            Response::Reply(Reply::Refused(Refusal::HistoryGone { oldest })) => {
+                let wanted = sink.expected.after.map(|(first, _)| first);
+                let pinned = sink.committed.is_some();
+                desk.ledger.on_history_gone(desk.stage, desk.health, node, wanted, pinned, oldest);
+                if sink.habit == Habit::Named {
+                    sink.habit = Habit::Steady;
+                }
+                self.restart_sink(desk, index, None);
+            }
+            Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded)) => {
+                sink.logic.handle_refused(now, routes, round);
+            }
+            Response::Lost => sink.logic.handle_lost(now, routes, round),
+            other => {
+                let message =
+                    format!("n{node} sent the sink c{client} \"{other}\", where it was owed {:?}", sink.expected);
+                return desk.stage.violate(Promise::InOrder, message);
+            }
+        }
+        self.poll_sink(desk, index);
+    }
+
+    fn restart_sink(&mut self, desk: &mut Desk, index: usize, after: Option<Wave>) {
+        self.cancel(desk, self.sinks[index].call);
+        let sink = &mut self.sinks[index];
+        sink.logic = SinkLogic::new(self.random.random(), after);
+        sink.replaying = after.is_some() || sink.habit == Habit::Named;
+        sink.healthy_since = desk.stage.now;
+    }
+
+    pub fn on_chore(&mut self, desk: &mut Desk, index: usize) {
+        if self.is_storm_over(desk) {
+            return;
+        }
+        let sink = &mut self.sinks[index];
+        let mut pause = self.random.random_range(1..CHORE_INTERVAL_MAX);
+        match (sink.habit, sink.logic.position()) {
+            (Habit::Rewinding, _) => {
+                desk.stage.counters.add("sink_rewound");
+                let after = self.random.random_ratio(3, 4).then(|| self.draw_old_wave(desk));
+                self.restart_sink(desk, index, after);
+                pause += CHORE_INTERVAL_MAX / 2;
+            }
+            (Habit::Named, Some(wave)) if self.random.random_ratio(2, 3) => {
+                sink.offered = sink.offered.max(Some(wave));
+                let call = Call::Command(Command::CommitSink { sink: sink.name(), wave });
+                let (client, node) = (sink.client, sink.node);
+                self.call(desk, client, node, call, Purpose::Visit(Visit::Commit { sink: index, wave }));
+            }
+            (Habit::Named, _) => {
+                desk.stage.counters.add("named_sink_restarted");
+                self.restart_sink(desk, index, None);
+            }
+            (Habit::Steady, _) => return,
+        }
+        self.poll_sink(desk, index);
+        desk.stage.after(pause, Due::Chore(index));
+    }
+
+    /// Any wave that a client has heard of, recent ones more often.
+    pub(super) fn draw_old_wave(&mut self, desk: &Desk) -> Wave {
+        let reach = desk.ledger.heard >> self.random.random_range(0..5);
+        desk.ledger.heard - self.random.random_range(0..=reach)
+    }
+
+    pub(super) fn check_sink_lag(&mut self, desk: &mut Desk, index: usize) {
+        let (now, sink) = (desk.stage.now, &mut self.sinks[index]);
+        let node_good_since = desk.health.good_since(sink.node).filter(|_| !sink.replaying);
+        sink.healthy_since = sink.healthy_since.max(node_good_since.unwrap_or(now));
+        let Some(owed_since) = desk.health.owed_since() else { return };
+        let Some((wave, acknowledged_at)) = desk.ledger.first_receipt_after(sink.logic.position()) else { return };
+        let lag = now.saturating_sub(acknowledged_at.max(owed_since).max(sink.healthy_since));
+        desk.ledger.sink_lag_max = desk.ledger.sink_lag_max.max(lag);
+        if lag > LAG_MAX && desk.stage.violations.is_empty() {
+            let message = format!(
+                "wave {wave} was acknowledged at {:.3} s and did not reach the sink c{} on n{} within 2 s, though {}",
+                seconds(acknowledged_at),
+                sink.client,
+                sink.node,
+                desk.health.describe()
+            );
+            desk.stage.violate(Promise::Timely, message);
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! One-off requests to any node: reads, batches sent again, batches that break the rules, and the operator's commands.
+
+use super::{Call, Clients, Purpose, Response, VISITOR};
+use crate::report::Promise;
+use crate::scenario::node_name;
+use crate::time::{Micros, SECOND, from_seconds};
+use crate::world::{Desk, Due};
+use rand::Rng;
+use std::sync::Arc;
+use wavefront_core::{Command, Refusal, Reply, RequestId, Wave};
+use wavefront_graph::SignalId;
+
+const RETRY_INTERVAL: Micros = 2 * SECOND;
+/// Further ahead than any writer gets in a run.
+const SEQ_OUT_OF_REACH: u64 = 1 << 40;
+
+#[derive(Clone)]
+pub(super) enum Visit {
+    /// `waves` are those that may answer it, both ends included.
+    Read {
+        signals: Arc<[SignalId]>,
+        waves: (Wave, Wave),
+        is_final: bool,
+    },
+    Resend {
+        writer: usize,
+        seq: u64,
+    },
+    ReuseSeq {
+        writer: usize,
+        seq: u64,
+    },
+    SkipSeq {
+        writer: usize,
+        saved: u64,
+    },
+    Commit {
+        sink: usize,
+        wave: Wave,
+    },
+    Drain(usize),
+    Other,
+}
+
+/// The read of every signal with which a run ends.
+#[derive(Clone, Copy)]
+pub(super) enum FinalRead {
+    NotAsked,
+    Asked { call: RequestId, at: Micros },
+    Answered(Wave),
+}
+
+impl FinalRead {
+    pub fn wave(self) -> Option<Wave> {
+        if let Self::Answered(wave) = self { Some(wave) } else { None }
+    }
+}
+
+impl Clients<'_> {
+    pub(super) fn plan_visit(&mut self, desk: &mut Desk) {
+        let rate = self.scenario.clients.visits_per_s;
+        if rate > 0.0 && !self.is_storm_over(desk) {
+            desk.stage.after(self.random.random_range(0..=from_seconds(2.0 / rate)), Due::Visit);
+        }
+    }
+
+    pub fn on_visit(&mut self, desk: &mut Desk) {
+        self.plan_visit(desk);
+        let node = self.random.random_range(0..desk.health.node_count());
+        let visit = match self.random.random_range(0..8) {
+            0..3 => Some(self.draw_read(desk, None)),
+            3 => Some(self.draw_old_wave(desk)).filter(|&wave| wave > 0).map(|wave| self.draw_read(desk, Some(wave))),
+            _ => self.draw_write(desk),
+        };
+        if let Some((call, visit)) = visit {
+            self.call(desk, VISITOR, node, call, Purpose::Visit(visit));
+        }
+    }
+
+    fn draw_read(&mut self, desk: &Desk, at: Option<Wave>) -> (Call, Visit) {
+        let signals = self.draw_signals();
+        let waves = at.map_or((desk.ledger.heard, Wave::MAX), |wave| (wave, wave));
+        (Call::Read { signals: signals.clone(), at }, Visit::Read { signals, waves, is_final: false })
+    }
+
+    fn draw_write(&mut self, desk: &Desk) -> Option<(Call, Visit)> {
+        let writer = self.random.random_range(0..self.writers.len().max(1));
+        let logic = &self.writers.get(writer)?.logic;
+        let saved = (logic.next_seq() - logic.unsettled() as u64).checked_sub(1).filter(|&saved| saved > 0)?;
+        let reach = 1 << self.random.random_range(0..8);
+        let seq = saved - self.random.random_range(0..saved.min(reach));
+        let updates = desk.ledger.updates(writer, seq);
+        let (seq, updates, visit) = match self.random.random_range(0..4) {
+            0 => (seq, [&updates[..], updates.get(..1)?].concat().into(), Visit::ReuseSeq { writer, seq }),
+            1 => (SEQ_OUT_OF_REACH, updates, Visit::SkipSeq { writer, saved }),
+            _ => (seq, updates, Visit::Resend { writer, seq }),
+        };
+        Some((Call::Write { writer: self.writers[writer].name.clone(), seq, updates }, visit))
+    }
+
+    pub(super) fn on_visit_answered(&mut self, desk: &mut Desk, visit: Visit, node: usize, response: Response) {
+        let reply = match &response {
+            Response::Lost | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded)) => return,
+            Response::Reply(reply) => reply.clone(),
+        };
+        match (visit, reply) {
+            (Visit::Read { signals, waves, is_final }, Reply::Frame(frame))
+                if frame.snapshot && (waves.0..=waves.1).contains(&frame.wave) =>
+            {
+                if is_final {
+                    self.final_read = FinalRead::Answered(frame.wave);
+                }
+                desk.ledger.on_frame(desk.stage, VISITOR, node, signals, frame);
+            }
+            (Visit::Read { waves, .. }, Reply::Refused(Refusal::HistoryGone { oldest })) if waves.0 == waves.1 => {
+                desk.ledger.on_history_gone(desk.stage, desk.health, node, Some(waves.0), false, oldest);
+            }
+            (Visit::Resend { writer, seq }, Reply::Saved(receipt)) => {
+                desk.stage.counters.add("old_batch_resent");
+                desk.ledger.on_receipt(desk.stage, desk.health, writer, seq, receipt);
+            }
+            (
+                Visit::Resend { writer, seq } | Visit::ReuseSeq { writer, seq },
+                Reply::Refused(Refusal::AlreadySaved),
+            ) if desk.ledger.may_be_forgotten(writer, seq) => {}
+            (Visit::ReuseSeq { .. }, Reply::Refused(Refusal::SequenceReused)) => {}
+            (Visit::SkipSeq { saved, .. }, Reply::Refused(Refusal::SequenceGap { expected })) if expected > saved => {}
+            (Visit::Commit { sink, wave }, Reply::Done) => {
+                self.sinks[sink].committed = self.sinks[sink].committed.max(Some(wave));
+            }
+            (Visit::Drain(drained), Reply::Done) => self.drains.retain(|&node| node != drained),
+            (Visit::Drain(drained), Reply::Refused(Refusal::Invalid(_))) => {
+                desk.stage.counters.add("drain_refused");
+                desk.health.set_draining(drained, false);
+                self.drains.retain(|&node| node != drained);
+            }
+            (Visit::Commit { .. }, Reply::Refused(Refusal::HistoryGone { .. })) | (Visit::Other, _) => {}
+            (visit, _) => {
+                let (promise, request) = self.describe(&visit);
+                desk.stage.violate(promise, format!("n{node} answered {request} with \"{response}\""));
+            }
+        }
+    }
+
+    fn describe(&self, visit: &Visit) -> (Promise, String) {
+        let batch =
+            |writer: usize, what: String| (Promise::ExactlyOnce, format!("{what} of {}", self.writers[writer].name));
+        match *visit {
+            Visit::Read { waves: (first, Wave::MAX), .. } => {
+                (Promise::InOrder, format!("a read, made after wave {first} was heard of,"))
+            }
+            Visit::Read { waves: (wave, _), .. } => (Promise::InOrder, format!("a read of wave {wave}")),
+            Visit::Resend { writer, seq } => batch(writer, format!("a repeat of the saved batch {seq}")),
+            Visit::ReuseSeq { writer, seq } => batch(writer, format!("other updates under the saved seq {seq}")),
+            Visit::SkipSeq { writer, saved } => batch(writer, format!("a seq far beyond the saved batch {saved}")),
+            _ => (Promise::Running, "a command".into()),
+        }
+    }
+
+    pub fn command(&mut self, desk: &mut Desk, node: usize, command: Command) {
+        self.call(desk, VISITOR, node, Call::Command(command), Purpose::Visit(Visit::Other));
+    }
+
+    pub fn drain(&mut self, desk: &mut Desk, node: usize) {
+        self.drains.push(node);
+        self.ask_to_drain(desk, node);
+    }
+
+    /// Asks again for the drains that nobody has confirmed.
+    pub fn repeat_drains(&mut self, desk: &mut Desk) {
+        self.drains.clone().into_iter().for_each(|node| self.ask_to_drain(desk, node));
+    }
+
+    fn ask_to_drain(&mut self, desk: &mut Desk, node: usize) {
+        let via = desk.health.best_node(&mut self.random);
+        let call = Call::Command(Command::Drain { node: node_name(node) });
+        self.call(desk, VISITOR, via, call, Purpose::Visit(Visit::Drain(node)));
+    }
+
+    /// Whether the final read has been answered. Sees to it that it will be.
+    pub(super) fn read_everything(&mut self, desk: &mut Desk) -> bool {
+        match self.final_read {
+            FinalRead::Answered(_) => return true,
+            FinalRead::Asked { at, .. } if desk.stage.now < at + RETRY_INTERVAL => return false,
+            FinalRead::Asked { call, .. } => self.cancel(desk, call),
+            FinalRead::NotAsked => {}
+        }
+        let signals: Arc<[SignalId]> = (0..self.setup.graph.len() as u32).map(SignalId).collect();
+        let visit = Visit::Read { signals: signals.clone(), waves: (desk.ledger.heard, Wave::MAX), is_final: true };
+        let node = desk.health.best_node(&mut self.random);
+        let call = self.call(desk, VISITOR, node, Call::Read { signals, at: None }, Purpose::Visit(visit));
+        self.final_read = FinalRead::Asked { call, at: desk.stage.now };
+        false
+    }
+}

@@ -1,0 +1,85 @@
+//! What passes between a client and a node's driver.
+
+use crate::random::mix;
+use std::fmt;
+use std::rc::Rc;
+use std::sync::Arc;
+use wavefront_core::{Command, Input, Program, Reply, Request, RequestId, Selection, Start, Wave};
+use wavefront_graph::{SignalId, Update, Value};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub(crate) enum Call {
+    Write { writer: Rc<str>, seq: u64, updates: Rc<[Update]> },
+    Read { signals: Arc<[SignalId]>, at: Option<Wave> },
+    Subscribe { signals: Arc<[SignalId]>, start: Start },
+    Command(Command),
+    Cancel,
+}
+
+impl Call {
+    /// Does the driver's part. Returns nothing if that takes a program and the node has announced none.
+    pub fn into_input(self, id: RequestId, program: Option<&Arc<Program>>) -> Option<Input> {
+        let select = |signals| Some(Selection { program: program?.clone(), signals });
+        let request = match self {
+            Self::Write { writer, seq, updates } => Request::Write(program?.batch(&writer, seq, &updates)),
+            Self::Read { signals, at } => Request::Read { signals: select(signals)?, at },
+            Self::Subscribe { signals, start } => Request::Subscribe { signals: select(signals)?, start },
+            Self::Command(command) => Request::Command(command),
+            Self::Cancel => return Some(Input::Cancel(id)),
+        };
+        Some(Input::Request { id, request })
+    }
+}
+
+impl fmt::Display for Call {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Write { seq, updates, .. } => write!(f, "write: seq {seq}, {} updates", updates.len()),
+            Self::Read { signals, at } => write!(f, "read: {} signals at {at:?}", signals.len()),
+            Self::Subscribe { signals, start } => write!(f, "subscribe: {} signals from {start:?}", signals.len()),
+            Self::Command(command) => write!(f, "command: {command:?}"),
+            Self::Cancel => write!(f, "cancel"),
+        }
+    }
+}
+
+pub(crate) enum Response {
+    Reply(Reply),
+    /// The connection broke or was refused.
+    Lost,
+}
+
+impl Response {
+    /// For the trace's hash.
+    pub fn digest(&self) -> u64 {
+        let value_bits = |value: &Value| match value {
+            Value::Int(int) => *int as u64,
+            Value::Float(float) => float.to_bits(),
+            Value::Bool(bool) => u64::from(*bool),
+            Value::Json(text) | Value::Error(text) => xxh3_64(text.as_bytes()),
+        };
+        match self {
+            Self::Reply(Reply::Saved(receipt)) => mix(mix(receipt.wave, receipt.time_ms), receipt.index.into()),
+            Self::Reply(Reply::Frame(frame)) => {
+                let values = frame.values.iter().map(|(signal, value)| mix(signal.0.into(), value_bits(value)));
+                values.fold(mix(frame.wave << 1 | u64::from(frame.snapshot), frame.time_ms), mix)
+            }
+            other => xxh3_64(other.to_string().as_bytes()),
+        }
+    }
+}
+
+impl fmt::Display for Response {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Reply(Reply::Saved(receipt)) => write!(f, "saved: wave {}, index {}", receipt.wave, receipt.index),
+            Self::Reply(Reply::Frame(frame)) => {
+                let kind = if frame.snapshot { "snapshot" } else { "frame" };
+                write!(f, "{kind}: wave {}, {} values", frame.wave, frame.values.len())
+            }
+            Self::Reply(Reply::Done) => write!(f, "done"),
+            Self::Reply(Reply::Refused(refusal)) => write!(f, "refused: {refusal:?}"),
+            Self::Lost => write!(f, "connection lost"),
+        }
+    }
+}

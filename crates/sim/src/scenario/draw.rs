@@ -1,0 +1,202 @@
+//! Draws a scenario from a seed.
+//!
+//! Each seed switches on only a few kinds of fault, and crowds them around a few moments. That reaches deeper than an
+//! even mix of everything, in which the cluster would be down most of the time.
+
+use super::{
+    Action, Bounds, Clients, Count, Fault, GraphPlan, Links, Machines, Scenario, Shape, Storm, Target, TrafficPlan,
+};
+use crate::random::{Random, stream};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use wavefront_core::Settings;
+
+const SECONDS: f64 = 30.0;
+/// Batches a second times nodes, on average. It keeps the cost of a seed about the same at every size.
+const LOAD: f64 = 60.0;
+/// Moments at which a fault is most likely to find a bug.
+const TRIGGERS: [&str; 4] = ["roster_changed", "checkpoint_started", "campaign", "elected"];
+
+struct Draw(Random);
+
+impl Scenario {
+    pub(crate) fn draw(seed: u64, nodes: Option<usize>, seconds: Option<f64>) -> Self {
+        let mut draw = Draw(stream(seed, "scenario", 0));
+        let nodes = nodes.unwrap_or(draw.nodes());
+        let seconds = seconds.unwrap_or(SECONDS);
+        let zones = draw.pick(&[1, 2, 3, 3, 3, 5]);
+        Self {
+            seed: None,
+            nodes,
+            zones,
+            seconds,
+            graph: draw.graph(nodes, seconds),
+            traffic: draw.traffic(nodes, seconds),
+            clients: draw.clients(),
+            links: draw.links(),
+            machines: draw.machines(),
+            settings: draw.settings(),
+            bounds: Bounds::default(),
+            faults: draw.faults(zones, seconds),
+        }
+    }
+}
+
+impl Draw {
+    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices.choose(&mut self.0).expect("there are choices").clone()
+    }
+
+    fn percent(&mut self, chance: u32) -> bool {
+        self.0.random_ratio(chance, 100)
+    }
+
+    /// To three decimal places, which read well in a file.
+    fn between(&mut self, least: f64, most: f64) -> f64 {
+        self.0.random_range((least * 1e3) as u64..=(most * 1e3) as u64) as f64 / 1e3
+    }
+
+    fn nodes(&mut self) -> usize {
+        match self.0.random_range(0..1_000) {
+            0..3 => self.0.random_range(31..=70),
+            3..50 => self.0.random_range(10..=30),
+            50..450 => self.0.random_range(1..=9),
+            _ => self.pick(&[3, 3, 3, 4, 5, 5, 5, 7]),
+        }
+    }
+
+    fn graph(&mut self, nodes: usize, seconds: f64) -> GraphPlan {
+        GraphPlan {
+            file: None,
+            shape: self.pick(&[Shape::Mesh, Shape::Mesh, Shape::Mesh, Shape::Chain]),
+            reactors: self.0.random_range(1..=20 + 6 * nodes),
+            panicking: if self.percent(15) { self.0.random_range(1..=2) } else { 0 },
+            hanging_at: self.percent(5).then(|| self.between(0.1 * seconds, 0.9 * seconds)).into_iter().collect(),
+        }
+    }
+
+    fn traffic(&mut self, nodes: usize, seconds: f64) -> TrafficPlan {
+        let batch = self.pick(&[1, 2, 5, 10, 30]);
+        let batches_per_s = (LOAD * self.between(0.3, 1.7) / nodes.max(3) as f64).max(2.0).round();
+        let storm =
+            Storm { at: self.between(0.0, seconds), lasts: self.between(0.2, 2.0), times: self.pick(&[5.0, 20.0]) };
+        TrafficPlan {
+            file: None,
+            weather: None,
+            updates_per_s: batches_per_s * batch as f64,
+            batch,
+            writers: self.0.random_range(1..=5),
+            storm: self.percent(40).then_some(storm),
+        }
+    }
+
+    fn clients(&mut self) -> Clients {
+        Clients {
+            sinks: self.0.random_range(0..=2),
+            rewinding: self.percent(40).into(),
+            named: self.percent(30).into(),
+            visits_per_s: self.pick(&[0.0, 1.0, 4.0]),
+            pipelined: self.pick(&[0.0, 0.5, 1.0]),
+            at_leader: self.pick(&[0.0, 0.5]),
+            delay_ms: self.pick(&[0.1, 0.1, 5.0]),
+        }
+    }
+
+    fn links(&mut self) -> Links {
+        Links {
+            delay_ms: self.pick(&[[0.02, 0.1], [0.1, 0.5], [0.5, 5.0], [1.0, 50.0]]),
+            jitter_ms: self.pick(&[0.0, 0.05, 1.0, 5.0]),
+            loss: self.pick(&[0.0, 0.0, 0.0, 0.0, 0.0005, 0.003]),
+            mbit_s: self.pick(&[100, 10_000]),
+        }
+    }
+
+    fn machines(&mut self) -> Machines {
+        Machines {
+            cores: self.pick(&[1, 2, 4]),
+            sync_ms: self.pick(&[[0.05, 0.1], [0.4, 1.0], [0.4, 1.0], [2.0, 25.0]]),
+            disk_mb_s: self.pick(&[50, 500]),
+            skew_ms: self.pick(&[0, 20, 300]),
+            drift_ppm: self.pick(&[0, 50, 1_000]),
+        }
+    }
+
+    fn settings(&mut self) -> Settings {
+        let default = Settings::default();
+        Settings {
+            runners: self.pick(&[2, 2, 2, 2, 1, 3]),
+            paired_lanes: self.percent(25),
+            speculate: self.percent(80),
+            fixed_tick_us: self.percent(5).then_some(50_000),
+            history_s: self.pick(&[default.history_s, default.history_s, 5, 12]),
+            history_memory_bytes: self.pick(&[default.history_memory_bytes, 64 << 10, 4 << 10]),
+            segment_bytes: self.pick(&[default.segment_bytes, 64 << 10, 4 << 10]),
+            evict_after_s: self.pick(&[default.evict_after_s, default.evict_after_s, 3, 8]),
+            reactor_timeout_ms: self.pick(&[default.reactor_timeout_ms, 1_000]),
+            ..default
+        }
+    }
+
+    fn faults(&mut self, zones: usize, seconds: f64) -> Vec<Fault> {
+        let mut actions: Vec<Action> = (0..self.0.random_range(1..=6)).map(|_| self.pick(&Action::ALL)).collect();
+        // Restarts are where a log protocol is most delicate, and they are what sets off the triggers.
+        actions.push(self.pick(&[Action::Kill, Action::PowerLoss, Action::Wipe, Action::Rollback, Action::Partition]));
+        let mut faults = Vec::new();
+        for _ in 0..self.0.random_range(3..=6) {
+            let mut at = self.between(0.03 * seconds, 0.9 * seconds);
+            for _ in 0..self.pick(&[1, 1, 2, 3]) {
+                let action = self.pick(&actions);
+                faults.push(self.fault(at.min(seconds), action, zones));
+                let gap_max = self.pick(&[0.005, 0.3, 2.0]);
+                at = self.between(at, at + gap_max);
+            }
+        }
+        if self.percent(4) {
+            let (action, at) =
+                (self.pick(&[Action::Wipe, Action::Destroy]), self.between(0.6 * seconds, 0.9 * seconds));
+            let count = Some(Count::Majority);
+            faults.push(Fault { count, beyond_minority: true, ..self.fault(at, action, zones) });
+        }
+        faults.sort_by(|a, b| a.at.total_cmp(&b.at));
+        faults
+    }
+
+    fn fault(&mut self, at: f64, action: Action, zones: usize) -> Fault {
+        let on = self.percent(20).then(|| self.pick(&TRIGGERS).to_string());
+        let zone = Target::Zone(self.0.random_range(0..zones));
+        let nodes = match self.0.random_range(0..20) {
+            0..10 if on.is_some() => Target::Trigger,
+            0 => Target::All,
+            1 => zone,
+            _ => self.pick(&[
+                Target::Leader,
+                Target::Leader,
+                Target::Keepers,
+                Target::Busiest,
+                Target::Follower,
+                Target::Any,
+            ]),
+        };
+        let count = match self.0.random_range(0..10) {
+            _ if matches!(nodes, Target::All | Target::Zone(_)) => None,
+            0..4 => Some(Count::Minority),
+            4 => Some(Count::Majority),
+            5 => Some(Count::Exactly(2)),
+            _ => (nodes == Target::Keepers).then_some(Count::Minority),
+        };
+        let from = (action.is_network() && self.percent(30))
+            .then(|| self.pick(&[Target::Any, Target::Leader, Target::Busiest]));
+        let longest = self.pick(&[0.05, 0.5, 3.0, 3.0, 10.0]);
+        let is_small = nodes != Target::All && count != Some(Count::Majority);
+        let for_good = action.is_instant() || (is_small && self.percent(7));
+        let by = match action {
+            Action::Slow => Some(self.pick(&[10.0, 300.0, 10_000.0])),
+            Action::Lossy => Some(self.pick(&[0.02, 0.2, 0.7])),
+            Action::ClockJump => Some(self.pick(&[86_400.0, -86_400.0, 3.0, -3.0])),
+            _ => None,
+        };
+        let lasts = (!for_good).then(|| self.between(0.0, longest));
+        let count = if action == Action::Join { Some(Count::Exactly(self.0.random_range(1..=3))) } else { count };
+        Fault { on, count, from, lasts, by, ..Fault::new(at, action, nodes) }
+    }
+}

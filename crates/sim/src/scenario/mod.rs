@@ -1,0 +1,295 @@
+//! A scenario: the cluster, its load and its faults, as a TOML file has them. Everything has a default.
+
+mod draw;
+mod fault;
+mod limits;
+
+pub use fault::{Action, Count, Fault, Target};
+pub(crate) use fault::{node_name, node_named, zone_name};
+pub(crate) use limits::SKEW_MS_MAX;
+
+use crate::Error;
+use serde::{Deserialize, Serialize};
+use std::path::{Path, PathBuf};
+use wavefront_core::{Settings, Usage};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    /// The seed to use when none is given, such as the one with which the scenario found a bug.
+    pub seed: Option<u64>,
+    pub nodes: usize,
+    /// Nodes are dealt out over this many zones, named a, b and so on.
+    pub zones: usize,
+    /// When the traffic ends and no more faults strike. The run goes on until the cluster has come to rest.
+    pub seconds: f64,
+    pub graph: GraphPlan,
+    pub traffic: TrafficPlan,
+    pub clients: Clients,
+    pub links: Links,
+    pub machines: Machines,
+    pub settings: Settings,
+    pub bounds: Bounds,
+    #[serde(rename = "fault")]
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct GraphPlan {
+    /// A graph file. Without it, the seed generates a graph of this shape and about this size.
+    pub file: Option<PathBuf>,
+    pub shape: Shape,
+    pub reactors: usize,
+    /// Adds this many reactors that panic now and then.
+    pub panicking: usize,
+    /// Adds a reactor that loops for ever from each of these seconds on.
+    pub hanging_at: Vec<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TrafficPlan {
+    /// A traffic file.
+    pub file: Option<PathBuf>,
+    /// The traffic that goes with a generated graph. With neither, the other fields describe traffic to all sources.
+    pub weather: Option<Weather>,
+    pub updates_per_s: f64,
+    /// Updates in a batch.
+    pub batch: usize,
+    pub writers: usize,
+    pub storm: Option<Storm>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Shape {
+    /// All standard kinds, wired at random.
+    Mesh,
+    Chain,
+    /// Halvard Grid, which has 6,000 reactors at its real size.
+    Halvard,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Weather {
+    Calm,
+    /// Five times the updates.
+    Storm,
+    /// Calm, storm and calm, for a third of the time each.
+    Day,
+}
+
+/// A time of heavier traffic, in seconds from the traffic's start.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Storm {
+    pub at: f64,
+    #[serde(rename = "for")]
+    pub lasts: f64,
+    pub times: f64,
+}
+
+/// There is always one sink that follows the traffic's sinks from the first wave. The others choose signals by chance.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Clients {
+    pub sinks: usize,
+    /// Sinks that start again now and then, from far back or from a snapshot.
+    pub rewinding: usize,
+    /// Sinks whose position the cluster keeps.
+    pub named: usize,
+    /// Reads, repeats of old batches, and batches with a wrong `seq`.
+    pub visits_per_s: f64,
+    /// The share of writers that have many batches in flight. The others have one, as over HTTP.
+    pub pipelined: f64,
+    /// The share of clients that start at the leader.
+    pub at_leader: f64,
+    pub delay_ms: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Links {
+    /// Each pair of nodes has a fixed one-way delay from this range.
+    pub delay_ms: [f64; 2],
+    pub jitter_ms: f64,
+    /// The share of all packets that is lost, repeated or reordered. The promises still apply.
+    pub loss: f64,
+    /// What each machine can send.
+    pub mbit_s: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Machines {
+    /// Threads that run reactors.
+    pub cores: usize,
+    /// Each disk operation takes a time from this range, and more for its size.
+    pub sync_ms: [f64; 2],
+    pub disk_mb_s: u64,
+    /// Each clock is off, and runs fast or slow, by up to this much.
+    pub skew_ms: u32,
+    pub drift_ppm: u32,
+}
+
+/// The most that a node's status may report.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Bounds {
+    pub log_bytes: usize,
+    pub queued_bytes: usize,
+    /// Beyond the setting `history_memory_bytes`: runners keep what they sent since the last checkpoint.
+    pub extra_history_bytes: usize,
+    pub disk_bytes: u64,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            seed: None,
+            nodes: 5,
+            zones: 3,
+            seconds: 30.0,
+            graph: GraphPlan::default(),
+            traffic: TrafficPlan::default(),
+            clients: Clients::default(),
+            links: Links::default(),
+            machines: Machines::default(),
+            settings: Settings::default(),
+            bounds: Bounds::default(),
+            faults: Vec::new(),
+        }
+    }
+}
+
+impl Default for GraphPlan {
+    fn default() -> Self {
+        Self { file: None, shape: Shape::Mesh, reactors: 100, panicking: 0, hanging_at: Vec::new() }
+    }
+}
+
+impl Default for TrafficPlan {
+    fn default() -> Self {
+        Self { file: None, weather: None, updates_per_s: 1_000.0, batch: 50, writers: 4, storm: None }
+    }
+}
+
+impl Default for Clients {
+    fn default() -> Self {
+        Self { sinks: 1, rewinding: 0, named: 0, visits_per_s: 1.0, pipelined: 1.0, at_leader: 0.5, delay_ms: 0.1 }
+    }
+}
+
+impl Default for Links {
+    fn default() -> Self {
+        Self { delay_ms: [0.1, 0.5], jitter_ms: 0.05, loss: 0.0, mbit_s: 10_000 }
+    }
+}
+
+impl Default for Machines {
+    fn default() -> Self {
+        Self { cores: 2, sync_ms: [0.4, 1.0], disk_mb_s: 500, skew_ms: 20, drift_ppm: 50 }
+    }
+}
+
+impl Default for Bounds {
+    fn default() -> Self {
+        Self { log_bytes: 256 << 20, queued_bytes: 128 << 20, extra_history_bytes: 64 << 20, disk_bytes: 9 << 30 }
+    }
+}
+
+impl Bounds {
+    pub(crate) fn check(&self, settings: &Settings, usage: &Usage) -> Result<(), String> {
+        let history_bytes = settings.history_memory_bytes.saturating_add(self.extra_history_bytes);
+        let accounts = [
+            ("log", usage.log_bytes as u64, self.log_bytes as u64),
+            ("queues", usage.queued_bytes as u64, self.queued_bytes as u64),
+            ("history", usage.history_bytes as u64, history_bytes as u64),
+            ("disk", usage.disk_bytes, self.disk_bytes),
+        ];
+        match accounts.into_iter().find(|(_, used, bound)| used > bound) {
+            Some((what, used, bound)) => Err(format!("{used} bytes of {what}, over the bound of {bound}")),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Scenario {
+    /// Files that the scenario names are taken to lie relative to it.
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        let in_file = |cause: String| Error::Scenario(format!("{}: {cause}", path.display()));
+        let text = std::fs::read_to_string(path).map_err(|error| in_file(error.to_string()))?;
+        let mut scenario = Self::from_toml(&text).map_err(|error| in_file(error.to_string()))?;
+        for file in [&mut scenario.graph.file, &mut scenario.traffic.file].into_iter().flatten() {
+            let relative = path.with_file_name(&file);
+            *file = std::path::absolute(&relative).unwrap_or(relative);
+        }
+        Ok(scenario)
+    }
+
+    pub fn from_toml(text: &str) -> Result<Self, Error> {
+        let scenario: Self = toml::from_str(text).map_err(|error| Error::Scenario(error.to_string()))?;
+        scenario.check().map(|()| scenario)
+    }
+
+    /// Leaves out what has its default value.
+    pub fn to_toml(&self) -> Result<String, Error> {
+        fn prune(table: &mut toml::Table, defaults: &toml::Table) {
+            table.retain(|key, value| match (value, defaults.get(key)) {
+                (toml::Value::Table(inner), Some(toml::Value::Table(defaults))) => {
+                    prune(inner, defaults);
+                    !inner.is_empty()
+                }
+                (value, default) => Some(&*value) != default,
+            });
+        }
+        let unwritable = |error: toml::ser::Error| Error::Scenario(format!("the scenario has no TOML form: {error}"));
+        let mut table = toml::Table::try_from(self).map_err(unwritable)?;
+        prune(&mut table, &toml::Table::try_from(Self::default()).map_err(unwritable)?);
+        toml::to_string(&table).map_err(unwritable)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drawn_scenarios_are_valid_and_survive_their_file_form() {
+        for seed in 0..500 {
+            let scenario = Scenario::draw(seed, None, None);
+            assert_eq!(Scenario::from_toml(&scenario.to_toml().unwrap()).unwrap(), scenario, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn seeds_draw_every_fault() {
+        let faults: Vec<Fault> = (0..500).flat_map(|seed| Scenario::draw(seed, None, None).faults).collect();
+        for action in Action::ALL {
+            assert!(faults.iter().any(|fault| fault.action == action), "{action} is never drawn");
+        }
+    }
+
+    #[test]
+    fn mistakes_are_refused_by_name() {
+        for (text, cause) in [
+            ("nodes = 0", "nodes"),
+            ("node = 3", "unknown field `node`"),
+            ("seconds = nan", "seconds"),
+            ("links.delay_ms = [5, 1]", "delay_ms"),
+            ("fault = [{at = 1, do = 'explode'}]", "unknown variant `explode`"),
+            ("fault = [{at = 1, do = 'kill', nodes = 'boss'}]", "\"boss\" names no nodes"),
+            ("fault = [{at = 1, do = 'kill', nodes = 'n5'}]", "n5"),
+            ("fault = [{at = 1, do = 'kill', nodes = 'zone d'}]", "zone d"),
+            ("fault = [{at = 1, do = 'kill', nodes = 'trigger'}]", "`on`"),
+            ("fault = [{at = 1, do = 'kill', every = 0}]", "every"),
+            ("fault = [{at = 31, do = 'kill'}]", "at"),
+            ("fault = [{at = 1, do = 'lossy', by = 2}]", "by"),
+        ] {
+            let error = Scenario::from_toml(text).unwrap_err().to_string();
+            assert!(error.contains(cause), "{text}: {error}");
+        }
+    }
+}

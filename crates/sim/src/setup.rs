@@ -1,0 +1,161 @@
+//! The graph and the traffic of one run.
+
+use crate::random::{Random, stream};
+use crate::scenario::{GraphPlan, Scenario, Shape, TrafficPlan, Weather};
+use crate::time::{Micros, from_seconds};
+use crate::{Error, Simulation, hostile};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use std::sync::Arc;
+use wavefront_graph::{Graph, GraphSpec, Kinds, SignalId, Update, Value};
+use wavefront_workload::{Draw, Schedule, Size, Traffic, Workload};
+
+/// The first sink of generated traffic follows at most this many signals.
+const SINK_SIGNALS_MAX: usize = 1_000;
+const HALVARD_REACTORS: f64 = 6_000.0;
+
+/// Makes a source's value from its name and a drawn number.
+pub(crate) type Reader = dyn Fn(&str, i64) -> Option<Value> + Send + Sync;
+
+pub(crate) struct Setup<'a> {
+    pub kinds: Kinds,
+    pub graph: Arc<Graph>,
+    pub sink_signals: Arc<[SignalId]>,
+    pub writers: usize,
+    seed: u64,
+    load: Load<'a>,
+}
+
+enum Load<'a> {
+    File(Schedule),
+    /// Every writer writes to every source, so that the order of batches within a wave matters.
+    Even {
+        plan: &'a TrafficPlan,
+        sources: Vec<SignalId>,
+        reader: Option<&'a Reader>,
+    },
+}
+
+pub(crate) struct Batch {
+    /// From the traffic's start.
+    pub at: Micros,
+    pub writer: usize,
+    pub updates: Vec<Update>,
+}
+
+pub(crate) type Batches<'a> = Box<dyn Iterator<Item = Batch> + 'a>;
+
+fn generate(plan: &GraphPlan, seed: u64, seconds: f64) -> Workload {
+    let size = Size { seed, seconds: seconds.ceil() as u32, ..Size::default() };
+    match plan.shape {
+        Shape::Mesh => wavefront_workload::mesh(plan.reactors.div_ceil(3), plan.reactors, size),
+        Shape::Chain => wavefront_workload::chain(plan.reactors, size),
+        Shape::Halvard => wavefront_workload::halvard(Size { scale: plan.reactors as f64 / HALVARD_REACTORS, ..size }),
+    }
+}
+
+impl<'a> Setup<'a> {
+    pub fn new(simulation: &'a Simulation, seed: u64, scenario: &'a Scenario) -> Result<Self, Error> {
+        let mut random = stream(seed, "setup", 0);
+        let (mut spec, weathers) = match (&simulation.graph, &scenario.graph.file) {
+            (Some(spec), _) => (spec.clone(), None),
+            (None, Some(file)) => (GraphSpec::load(file)?, None),
+            (None, None) => {
+                let Workload { graph, calm, storm, day } = generate(&scenario.graph, seed, scenario.seconds);
+                (graph, Some([calm, storm, day]))
+            }
+        };
+        let traffic = match (&simulation.traffic, &scenario.traffic.file, scenario.traffic.weather.zip(weathers)) {
+            (Some(traffic), ..) => Some(traffic.clone()),
+            (None, Some(file), _) => Some(Traffic::load(file)?),
+            (None, None, Some((Weather::Calm, [traffic, ..]) | (Weather::Storm, [_, traffic, _]))) => Some(traffic),
+            (None, None, Some((Weather::Day, [.., traffic]))) => Some(traffic),
+            (None, None, None) => None,
+        };
+        let kinds = hostile::add(&scenario.graph, &mut spec, simulation.kinds.clone(), &mut random);
+        let graph = Arc::new(Graph::new(&spec, &kinds)?);
+        let (load, sink_signals, writers) = match traffic {
+            Some(traffic) => {
+                let schedule = Schedule::new(&traffic, &graph)?;
+                let (sinks, writers) =
+                    (schedule.sinks.clone(), schedule.streams.iter().map(|s| s.gateway_count()).sum());
+                (Load::File(schedule), sinks, writers)
+            }
+            None => {
+                let (plan, reader) = (&scenario.traffic, simulation.reader.as_deref());
+                let sources = writable_sources(&graph, reader)?;
+                (Load::Even { plan, sources, reader }, draw_sink_signals(&graph, &mut random), plan.writers)
+            }
+        };
+        Ok(Self { kinds, graph, sink_signals: sink_signals.into(), writers, seed, load })
+    }
+
+    /// A copy for the founder to own.
+    pub fn fresh_graph(&self) -> Graph {
+        Graph::decode(&self.graph.encode(), &self.kinds).expect("a graph decodes from its own encoding")
+    }
+
+    /// In order of time. They may go on for ever.
+    pub fn batches(&self) -> Batches<'_> {
+        match &self.load {
+            Load::File(schedule) => Box::new(self.scheduled(schedule)),
+            Load::Even { plan, sources, reader } => Box::new(self.even(plan, sources, *reader)),
+        }
+    }
+
+    fn scheduled(&self, schedule: &Schedule) -> impl Iterator<Item = Batch> {
+        let streams = &schedule.streams;
+        let mut numbers = vec![0; streams.len()];
+        std::iter::from_fn(move || {
+            let open = (0..streams.len()).filter(|&index| numbers[index] < streams[index].batch_count());
+            let (at, index) = open.map(|index| (streams[index].due_us(numbers[index]), index)).min()?;
+            let (stream, number) = (&streams[index], numbers[index]);
+            numbers[index] += 1;
+            let writer = streams[..index].iter().map(|s| s.gateway_count()).sum::<usize>() + stream.gateway(number);
+            Some(Batch { at, writer, updates: stream.updates(number, &self.graph) })
+        })
+    }
+
+    /// The gaps are uneven, so that some batches share a wave even when the load is light.
+    fn even(&self, plan: &TrafficPlan, sources: &[SignalId], reader: Option<&Reader>) -> impl Iterator<Item = Batch> {
+        let (mut random, mut at_s) = (stream(self.seed, "traffic", 0), 0.0);
+        std::iter::from_fn(move || {
+            let storm = plan.storm.filter(|storm| (storm.at..storm.at + storm.lasts).contains(&at_s));
+            let rate = Some(plan.updates_per_s * storm.map_or(1.0, |storm| storm.times)).filter(|&rate| rate > 0.0)?;
+            let chance: f64 = random.random();
+            at_s += 3.0 * chance * chance * plan.batch as f64 / rate;
+            let update = |_| {
+                let source = *sources.choose(&mut random).expect("there is a writable source");
+                let draw = Draw { source, key: random.random_range(0..3), value: random.random_range(-1_000..=1_000) };
+                let mut update = draw.to_update(&self.graph);
+                let own = reader.and_then(|read| read(self.graph.name(source), draw.value));
+                update.value = self.graph.admit(source, own.unwrap_or(update.value)).unwrap_or_else(|e| panic!("{e}"));
+                update
+            };
+            let updates = (0..plan.batch).map(update).collect();
+            Some(Batch { at: from_seconds(at_s.min(1e9)), writer: random.random_range(0..plan.writers), updates })
+        })
+    }
+}
+
+fn writable_sources(graph: &Graph, reader: Option<&Reader>) -> Result<Vec<SignalId>, Error> {
+    let mut sources = Vec::new();
+    for source in graph.ids().take(graph.source_count()) {
+        match reader.and_then(|read| read(graph.name(source), 0)) {
+            Some(value) => sources.push(graph.admit(source, value).map(|_| source)?),
+            None if matches!(graph.value_type(source).name(), "int" | "float" | "bool") => sources.push(source),
+            None => {}
+        }
+    }
+    let cause = "the graph has no source that takes numbers: make their values with `Simulation::readings`";
+    if sources.is_empty() { Err(Error::Scenario(cause.into())) } else { Ok(sources) }
+}
+
+/// Every signal, or only the ends of the graph.
+fn draw_sink_signals(graph: &Graph, random: &mut Random) -> Vec<SignalId> {
+    let everything = graph.len() <= SINK_SIGNALS_MAX && random.random();
+    let signals = graph.ids().rev().filter(|&id| everything || graph.readers(id).is_empty());
+    let mut signals: Vec<SignalId> = signals.take(SINK_SIGNALS_MAX).collect();
+    signals.reverse();
+    signals
+}

@@ -1,0 +1,95 @@
+//! Many seeds on many threads.
+
+use crate::report::{Report, Violation};
+use crate::{Error, Simulation};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, mpsc};
+
+/// The sum of many runs. It does not depend on the number of threads, unless the sweep was stopped early.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Sweep {
+    pub seeds: u64,
+    /// Combines the trace hashes of all seeds.
+    #[serde(serialize_with = "as_hex")]
+    pub trace_hash: u64,
+    pub events: u64,
+    pub simulated_s: f64,
+    pub values_checked: u64,
+    pub sink_lag_ms_max: f64,
+    /// The first violation of each seed that has one.
+    pub failures: BTreeMap<u64, Violation>,
+    pub reached: BTreeMap<String, Reach>,
+    #[serde(skip)]
+    simulated_us: u64,
+}
+
+/// How often something was counted.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Reach {
+    pub seeds: u64,
+    pub times: u64,
+}
+
+fn as_hex<S: serde::Serializer>(hash: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(&format_args!("{hash:016x}"))
+}
+
+impl Sweep {
+    fn add(&mut self, report: &Report) {
+        self.seeds += 1;
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(report.trace_hash.as_bytes(), report.seed);
+        self.trace_hash = self.trace_hash.wrapping_add(hash);
+        self.events += report.events;
+        self.simulated_us += crate::time::from_seconds(report.simulated_s);
+        self.simulated_s = crate::time::seconds(self.simulated_us);
+        self.values_checked += report.values_checked;
+        self.sink_lag_ms_max = self.sink_lag_ms_max.max(report.sink_lag_ms_max);
+        self.failures.extend(report.violations.first().map(|violation| (report.seed, violation.clone())));
+        for (name, times) in report.counters.iter() {
+            let reach = self.reached.entry(name.to_owned()).or_default();
+            *reach = Reach { seeds: reach.seeds + 1, times: reach.times + times };
+        }
+    }
+
+    /// The failing seeds, grouped by [`Violation::signature`]. The largest group is first, and in each the seed that
+    /// fails soonest.
+    pub fn distinct_failures(&self) -> Vec<Vec<(u64, &Violation)>> {
+        let mut groups = BTreeMap::<String, Vec<_>>::new();
+        for (&seed, violation) in &self.failures {
+            groups.entry(violation.signature()).or_default().push((seed, violation));
+        }
+        let mut groups: Vec<_> = groups.into_values().collect();
+        groups.iter_mut().for_each(|group| group.sort_by(|a, b| a.1.at_s.total_cmp(&b.1.at_s)));
+        groups.sort_by_key(|group| std::cmp::Reverse(group.len()));
+        groups
+    }
+}
+
+pub(crate) fn sweep(
+    simulation: &Simulation,
+    seeds: Range<u64>,
+    threads: usize,
+    mut on_report: impl FnMut(&Report) -> ControlFlow<()>,
+) -> Result<Sweep, Error> {
+    let (seeds, stop) = (&Mutex::new(seeds), &AtomicBool::new(false));
+    let next_seed = || seeds.lock().ok()?.next().filter(|_| !stop.load(Ordering::Relaxed));
+    let (sender, reports) = mpsc::sync_channel(threads);
+    std::thread::scope(|scope| {
+        for sender in std::iter::repeat_n(sender, threads.max(1)) {
+            scope.spawn(move || {
+                let play = |seed| simulation.play(seed, &simulation.scenario_for(seed), Default::default());
+                std::iter::from_fn(next_seed).try_for_each(|seed| sender.send(play(seed)).ok())
+            });
+        }
+        let mut sweep = Sweep::default();
+        for report in reports {
+            let report = report?;
+            sweep.add(&report);
+            stop.fetch_or(on_report(&report).is_break(), Ordering::Relaxed);
+        }
+        Ok(sweep)
+    })
+}

@@ -1,0 +1,183 @@
+//! A machine's disk.
+//!
+//! What a finished append wrote stays, unless a fault of the scenario takes the disk. An unfinished append may be cut
+//! anywhere, and after a power loss it may also have holes. A deletion is safe only once a later append has finished.
+
+use crate::random::Random;
+use bytes::Bytes;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use wavefront_core::DiskRange;
+
+/// How many old copies a rollback chooses from.
+const BACKUPS_MAX: usize = 8;
+
+/// Copies share the segments that have not changed since.
+type Segments = BTreeMap<u64, Rc<Vec<u8>>>;
+
+#[derive(Default)]
+pub(crate) struct Disk {
+    segments: Segments,
+    unfinished: Option<Append>,
+    unsynced_deletions: Segments,
+    backups: VecDeque<Segments>,
+}
+
+struct Append {
+    segment: u64,
+    offset: usize,
+    bytes: Bytes,
+}
+
+impl Disk {
+    /// Fails if the node breaks the rules of [`wavefront_core::DiskOp::Append`].
+    pub fn begin_append(&mut self, segment: u64, offset: u64, bytes: Bytes) -> Result<(), String> {
+        if self.unfinished.is_some() {
+            return Err("it began an append while another was outstanding".into());
+        }
+        let length = self.segments.get(&segment).map_or(0, |content| content.len());
+        if offset > length as u64 {
+            return Err(format!("it appended at {offset} to segment {segment}, which has {length} bytes"));
+        }
+        self.unfinished = Some(Append { segment, offset: offset as usize, bytes });
+        Ok(())
+    }
+
+    pub fn finish_append(&mut self) {
+        if let Some(append) = self.unfinished.take() {
+            self.write(&append, &append.bytes);
+            self.unsynced_deletions.clear();
+        }
+    }
+
+    /// Leaves none, some or all of the unfinished append.
+    pub fn abort_append(&mut self, random: &mut Random) {
+        let Some(append) = self.unfinished.take() else { return };
+        match random.random_range(0..3) {
+            0 => {}
+            1 => self.write(&append, &append.bytes[..random.random_range(0..=append.bytes.len())]),
+            _ => self.write(&append, &append.bytes),
+        }
+    }
+
+    pub fn lose_power(&mut self, random: &mut Random) {
+        if let Some(append) = self.unfinished.take_if(|_| random.random_ratio(1, 4)) {
+            let mut holed = append.bytes.to_vec();
+            let start = random.random_range(0..=holed.len());
+            let end = random.random_range(start..=holed.len());
+            holed[start..end].fill(0);
+            self.write(&append, &holed);
+        }
+        self.abort_append(random);
+        for (segment, content) in std::mem::take(&mut self.unsynced_deletions) {
+            if random.random() {
+                self.segments.entry(segment).or_insert(content);
+            }
+        }
+    }
+
+    pub fn is_appending(&self) -> bool {
+        self.unfinished.is_some()
+    }
+
+    fn write(&mut self, append: &Append, bytes: &[u8]) {
+        if append.offset > 0 && !self.segments.contains_key(&append.segment) {
+            return; // The segment was deleted meanwhile.
+        }
+        let content = Rc::make_mut(self.segments.entry(append.segment).or_default());
+        content.resize(append.offset, 0);
+        content.extend_from_slice(bytes);
+    }
+
+    pub fn read(&self, range: &DiskRange) -> Bytes {
+        let span = range.offset as usize..range.offset.saturating_add(range.len) as usize;
+        let bytes = self.segments.get(&range.segment).and_then(|content| content.get(span));
+        bytes.map(Bytes::copy_from_slice).unwrap_or_default()
+    }
+
+    pub fn delete(&mut self, segment: u64) {
+        self.unsynced_deletions.extend(self.segments.remove_entry(&segment));
+    }
+
+    pub fn segments(&self) -> impl Iterator<Item = (u64, Bytes)> {
+        self.segments.iter().map(|(&segment, content)| (segment, Bytes::copy_from_slice(content)))
+    }
+
+    pub fn wipe(&mut self) {
+        self.segments.clear();
+        self.unsynced_deletions.clear();
+    }
+
+    pub fn back_up(&mut self) {
+        if self.backups.len() == BACKUPS_MAX {
+            self.backups.pop_front();
+        }
+        self.backups.push_back(self.segments.clone());
+    }
+
+    pub fn roll_back(&mut self, random: &mut Random) {
+        self.segments = self.backups.make_contiguous().choose(random).cloned().unwrap_or_default();
+    }
+
+    /// Flips a few bits, half of them in the newest segment, whose records matter most.
+    pub fn flip_bits(&mut self, random: &mut Random) {
+        for _ in 0..random.random_range(1..=6) {
+            let from_newest = if random.random() { 0 } else { random.random_range(0..self.segments.len().max(1)) };
+            let content = self.segments.values_mut().nth_back(from_newest).filter(|content| !content.is_empty());
+            if let Some(content) = content.map(Rc::make_mut) {
+                let byte = random.random_range(0..content.len());
+                content[byte] ^= 1 << random.random_range(0..8);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random::stream;
+    use std::collections::BTreeSet;
+
+    fn disk_with(synced: &'static [u8]) -> Disk {
+        let mut disk = Disk::default();
+        disk.begin_append(1, 0, Bytes::from_static(synced)).unwrap();
+        disk.finish_append();
+        disk
+    }
+
+    #[test]
+    fn a_power_loss_spares_what_was_synced_and_loses_tears_or_keeps_the_rest() {
+        let mut tails = BTreeSet::new();
+        for seed in 0..200 {
+            let mut disk = disk_with(b"old");
+            disk.begin_append(1, 3, Bytes::from_static(b"new")).unwrap();
+            disk.lose_power(&mut stream(seed, "test", 0));
+            let (_, content) = disk.segments().next().unwrap();
+            assert_eq!(&content[..3], b"old");
+            tails.insert(content[3..].to_vec());
+        }
+        for tail in [&b""[..], b"ne", b"n\0w", b"new"] {
+            assert!(tails.contains(tail), "never left {tail:?}");
+        }
+    }
+
+    #[test]
+    fn a_rollback_restores_the_copy_and_not_later_writes() {
+        let mut disk = disk_with(b"old");
+        disk.back_up();
+        disk.begin_append(1, 3, Bytes::from_static(b"new")).unwrap();
+        disk.finish_append();
+        disk.roll_back(&mut stream(0, "test", 0));
+        assert_eq!(disk.segments().collect::<Vec<_>>(), [(1, Bytes::from_static(b"old"))]);
+    }
+
+    #[test]
+    fn refuses_appends_that_overlap_in_time_or_leave_a_gap() {
+        let mut disk = disk_with(b"old");
+        assert!(disk.begin_append(1, 4, Bytes::new()).is_err());
+        disk.begin_append(1, 3, Bytes::new()).unwrap();
+        assert!(disk.begin_append(1, 3, Bytes::new()).is_err());
+    }
+}

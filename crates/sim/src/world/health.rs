@@ -1,0 +1,274 @@
+//! The fairness model: when the promises apply, and how much damage they cover.
+//!
+//! A node is *good* while it runs free of faults, its vote counts, and it reaches all other good nodes. Progress is
+//! demanded while the good nodes are a majority of every roster that could be in force. The simulator learns of rosters
+//! only from the nodes' status, so wherever that leaves doubt, it takes the reading that is kinder to the cluster.
+
+use crate::random::Random;
+use crate::scenario::{Scenario, node_name, node_named};
+use crate::time::{MILLISECOND, Micros, SECOND};
+use rand::seq::IteratorRandom;
+use wavefront_core::{Status, Wave};
+
+/// How long after a leader drops a node from its list the new roster is taken to be on a majority's disks.
+const EVICTION_SETTLES: Micros = 500 * MILLISECOND;
+/// How long a returned node must be part of a working majority before no eviction of it can still be under way.
+const RETURN_SETTLES: Micros = 3 * SECOND;
+
+#[derive(Clone, Copy, Default)]
+struct Standing {
+    running: bool,
+    /// Running, free of faults, and connected with all others of which that is true.
+    sound: bool,
+    /// Whether its vote has counted since it last started.
+    counted: bool,
+    good_since: Option<Micros>,
+    unsound_since: Option<Micros>,
+    /// Whether its vote has counted since it last joined.
+    member: bool,
+    /// When, and at which saved wave, the leader was first seen not to list it.
+    unlisted: Option<(Micros, Wave)>,
+    /// Known to be in no roster.
+    outside: bool,
+    /// Whether it was away for long enough to be evicted.
+    shaky: bool,
+    draining: bool,
+    told_to_leave: bool,
+    /// The run in which the disk was damaged, until a later one has caught up.
+    damaged_in: Option<u32>,
+    deceptive: bool,
+    ever_lost: bool,
+    run: u32,
+}
+
+impl Standing {
+    /// Whether the node takes up a place in the minority that may lose its disks.
+    fn is_lost(&self) -> bool {
+        self.damaged_in.is_some() && !self.outside
+    }
+
+    fn is_staying(&self) -> bool {
+        self.member && self.damaged_in.is_none() && !self.draining && !self.shaky
+    }
+
+    /// A node that runs may join at any moment.
+    fn may_be_in_roster(&self) -> bool {
+        self.running || !self.outside
+    }
+}
+
+pub(crate) struct Health {
+    nodes: Vec<Standing>,
+    founders: usize,
+    evict_after: Micros,
+    /// The status of the leader that had saved the most when it was asked.
+    pub view: Status,
+    majority_since: Option<Micros>,
+    excused_until: Micros,
+    /// Whether more disks were lost than the promises cover.
+    pub doomed: bool,
+    /// Whether most clocks within reach have been right all along.
+    pub clocks_trusted: bool,
+}
+
+impl Health {
+    pub fn new(scenario: &Scenario) -> Self {
+        Self {
+            nodes: Vec::new(),
+            founders: scenario.nodes,
+            evict_after: scenario.settings.evict_after_s.saturating_mul(SECOND),
+            view: Status::default(),
+            majority_since: None,
+            excused_until: 0,
+            doomed: false,
+            clocks_trusted: true,
+        }
+    }
+
+    pub(super) fn add_node(&mut self) {
+        self.nodes.push(Standing::default());
+    }
+
+    pub(super) fn on_start(&mut self, node: usize) {
+        let standing = &mut self.nodes[node];
+        standing.run += 1;
+        (standing.counted, standing.good_since, standing.unlisted) = (false, None, None);
+        standing.outside = false;
+    }
+
+    pub fn leader(&self) -> Option<usize> {
+        node_named(&self.view.name)
+    }
+
+    /// Takes in what a node that believes that it leads says about the roster.
+    pub(super) fn on_leader_status(&mut self, now: Micros, status: &Status) {
+        if status.saved_wave <= self.view.saved_wave && self.view.name != status.name && self.leader().is_some() {
+            return;
+        }
+        let mut listed = vec![None; self.nodes.len()];
+        for entry in &status.nodes {
+            if let Some(place) = node_named(&entry.name).and_then(|node| listed.get_mut(node)) {
+                *place = Some(entry.replica);
+            }
+        }
+        for (standing, listed) in self.nodes.iter_mut().zip(listed) {
+            standing.counted &= listed == Some(true);
+            if listed.is_some() {
+                (standing.unlisted, standing.outside) = (None, false);
+                continue;
+            }
+            let (since, wave) = *standing.unlisted.get_or_insert((now, status.saved_wave));
+            standing.outside = now >= since + EVICTION_SETTLES && status.saved_wave > wave + 1;
+            standing.ever_lost |= std::mem::take(&mut standing.member);
+        }
+        self.view = status.clone();
+    }
+
+    /// Only a node itself can tell that the roster names this run of it, and not an earlier one.
+    pub(super) fn on_own_status(&mut self, node: usize, status: &Status) {
+        let name = node_name(node);
+        let is_replica = |status: &Status| status.nodes.iter().any(|entry| entry.replica && entry.name == name);
+        let standing = &mut self.nodes[node];
+        if !standing.counted && is_replica(status) && is_replica(&self.view) {
+            (standing.counted, standing.member) = (true, true);
+            standing.damaged_in.take_if(|&mut run| run < standing.run);
+        }
+    }
+
+    /// `sound` is sorted.
+    pub(super) fn reassess(&mut self, now: Micros, running: impl Iterator<Item = bool>, sound: &[usize]) {
+        for (node, (standing, running)) in self.nodes.iter_mut().zip(running).enumerate() {
+            standing.shaky |= standing.unsound_since.is_some_and(|since| now - since + SECOND >= self.evict_after);
+            (standing.running, standing.sound) = (running, sound.binary_search(&node).is_ok());
+            standing.counted &= running;
+            let good = standing.sound && standing.counted && !standing.draining;
+            standing.good_since = good.then(|| standing.good_since.unwrap_or(now));
+            standing.unsound_since = (!standing.sound).then(|| standing.unsound_since.unwrap_or(now));
+        }
+        let mut good: Vec<Micros> = self.nodes.iter().filter_map(|standing| standing.good_since).collect();
+        good.sort_unstable();
+        let quorum_since = good.get(self.roster_size_max() / 2).filter(|_| !self.doomed);
+        self.majority_since = quorum_since.map(|&since| since.max(self.majority_since.unwrap_or(now)));
+        for standing in &mut self.nodes {
+            let since = standing.good_since.zip(self.majority_since).map(|(own, all)| own.max(all));
+            standing.shaky &= since.is_none_or(|since| now < since + RETURN_SETTLES);
+        }
+    }
+
+    fn count(&self, test: impl Fn(&Standing) -> bool) -> usize {
+        self.nodes.iter().filter(|standing| test(standing)).count()
+    }
+
+    pub fn roster_size_max(&self) -> usize {
+        self.count(Standing::may_be_in_roster)
+    }
+
+    pub fn good_since(&self, node: usize) -> Option<Micros> {
+        self.nodes[node].good_since
+    }
+
+    /// Since when the cluster has owed its clients progress, if it does now.
+    pub fn owed_since(&self) -> Option<Micros> {
+        self.majority_since.map(|since| since.max(self.excused_until))
+    }
+
+    /// Nothing is owed while a reactor that hangs has not yet run out of time.
+    pub(super) fn excuse_until(&mut self, until: Micros) {
+        self.excused_until = self.excused_until.max(until);
+    }
+
+    /// A good node, or failing that the next best.
+    pub fn best_node(&self, random: &mut Random) -> usize {
+        let rank = |node: &usize| {
+            let standing = &self.nodes[*node];
+            (standing.good_since.is_some(), standing.sound, standing.running)
+        };
+        let best = (0..self.nodes.len()).map(|node| rank(&node)).max();
+        (0..self.nodes.len()).filter(|node| Some(rank(node)) == best).choose(random).expect("a cluster has a node")
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub(super) fn is_counted(&self, node: usize) -> bool {
+        self.nodes[node].counted
+    }
+
+    pub(super) fn is_sound(&self, node: usize) -> bool {
+        self.nodes[node].sound
+    }
+
+    /// Whether the sound members with honest disks would be a majority, once their votes count again.
+    pub(super) fn majority_is_possible(&self) -> bool {
+        let honest = self.count(|node| node.sound && node.member && node.damaged_in.is_none() && !node.draining);
+        2 * honest > self.roster_size_max()
+    }
+
+    pub(super) fn has_honest_disk(&self, node: usize) -> bool {
+        self.nodes[node].damaged_in.is_none()
+    }
+
+    /// Whether the disks that are lost stay a minority of the smallest roster possible, if this one is lost too.
+    pub(super) fn can_lose(&self, node: usize) -> bool {
+        let own = &self.nodes[node];
+        let lost = self.count(Standing::is_lost) + usize::from(!own.is_lost());
+        !self.doomed && lost < self.count(Standing::is_staying) - usize::from(own.is_staying())
+    }
+
+    pub(super) fn can_drain(&self, node: usize) -> bool {
+        self.nodes[node].is_staying() && self.count(Standing::is_lost) + 1 < self.count(Standing::is_staying)
+    }
+
+    /// Beyond a minority, even one disk that lies can make the cluster forget.
+    pub(super) fn has_deceptive_disk(&self) -> bool {
+        self.count(|node| node.damaged_in.is_some() && node.deceptive) > 0
+    }
+
+    pub(super) fn on_disk_lost(&mut self, node: usize, deceptive: bool) {
+        let standing = &mut self.nodes[node];
+        standing.deceptive = deceptive || (standing.deceptive && standing.damaged_in.is_some());
+        (standing.damaged_in, standing.ever_lost) = (Some(standing.run), true);
+    }
+
+    /// Old history is not repaired, so it outlives only a minority of all losses ever.
+    pub fn history_is_owed(&self) -> bool {
+        self.clocks_trusted && 2 * self.count(|node| node.ever_lost || node.told_to_leave) < self.founders
+    }
+
+    pub fn set_draining(&mut self, node: usize, draining: bool) {
+        self.nodes[node].draining = draining;
+        self.nodes[node].told_to_leave |= draining;
+    }
+
+    pub(super) fn was_told_to_leave(&self, node: usize) -> bool {
+        self.nodes[node].told_to_leave
+    }
+
+    pub(super) fn is_draining(&self, node: usize) -> bool {
+        self.nodes[node].draining
+    }
+
+    pub(super) fn is_outside(&self, node: usize) -> bool {
+        self.nodes[node].outside
+    }
+
+    /// One line on each node that is not good.
+    pub fn describe(&self) -> String {
+        let remarks = self.nodes.iter().enumerate().filter_map(|(node, standing)| {
+            let remark = match standing {
+                Standing { good_since: Some(_), .. } | Standing { running: false, outside: true, .. } => return None,
+                Standing { running: false, .. } => "down",
+                Standing { sound: false, .. } => "faulty or cut off",
+                Standing { draining: true, .. } => "draining",
+                _ => "not a replica",
+            };
+            Some(format!("n{node} {remark}{}", if standing.damaged_in.is_some() { " (lost its disk)" } else { "" }))
+        });
+        let (good, all) = (self.count(|node| node.good_since.is_some()), self.roster_size_max());
+        std::iter::once(format!("{good} of {all} nodes are good"))
+            .chain(remarks.take(12))
+            .collect::<Vec<_>>()
+            .join(", ")
+    }
+}

@@ -1,0 +1,199 @@
+//! Machines: their clocks, and starting and stopping the node on them.
+
+use super::disk::Disk;
+use super::process::Process;
+use super::{Packet, World};
+use crate::report::Promise;
+use crate::scenario::{node_name, zone_name};
+use crate::time::{MILLISECOND, Micros, SECOND, unix_ms};
+use rand::Rng;
+use rand::seq::SliceRandom;
+use std::sync::Arc;
+use wavefront_core::{Config, Genesis, Node, NodeId, Now, Profile, StartError, Status, Stored};
+
+/// How many addresses a founding node, and a later one, is told to join.
+const FIRST_JOIN_ADDRESSES: usize = 3;
+const JOIN_ADDRESSES_MAX: usize = 16;
+
+pub(super) struct Machine {
+    pub id: NodeId,
+    address: Arc<str>,
+    pub zone: usize,
+    pub clock: Clock,
+    pub disk: Disk,
+    pub process: Option<Process>,
+    /// How often the node was started.
+    pub run: u32,
+    pub condition: Condition,
+    /// Destroyed or drained: it never starts again.
+    pub retired: bool,
+    /// Whether packets to the machine vanish, rather than being refused.
+    pub dark: bool,
+}
+
+/// The sum of the faults that are on a machine now.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Condition {
+    pub down: bool,
+    pub paused: bool,
+    pub slowed_by: Option<f64>,
+    pub disk_stalled: bool,
+    pub disk_full: bool,
+    pub disk_rotten: bool,
+}
+
+impl Condition {
+    pub fn stretch(&self, work: Micros) -> Micros {
+        self.slowed_by.map_or(work, |factor| (work as f64 * factor) as Micros)
+    }
+}
+
+pub(super) struct Clock {
+    mono_start: Micros,
+    drift_ppm: i64,
+    skew_ms: i64,
+    pub jump_ms: i64,
+}
+
+impl Clock {
+    pub fn read(&self, now: Micros) -> Now {
+        let drift = now as i64 * self.drift_ppm / SECOND as i64;
+        Now {
+            mono_us: (self.mono_start + now).saturating_add_signed(drift),
+            wall_ms: unix_ms(now).saturating_add_signed(self.skew_ms + self.jump_ms),
+        }
+    }
+
+    /// The true time that passes while this clock advances by `span`, rounded up.
+    pub fn true_span(&self, span: Micros) -> Micros {
+        (span.min(3_600 * SECOND) * SECOND).div_ceil(SECOND.saturating_add_signed(self.drift_ppm)) + 1
+    }
+}
+
+impl Machine {
+    pub fn is_in_run(&self, run: u32) -> bool {
+        self.run == run && self.process.is_some()
+    }
+}
+
+impl World<'_> {
+    /// The machine is switched on by the next [`World::apply_faults`].
+    pub(super) fn add_machine(&mut self) {
+        let node = self.machines.len();
+        let address: Arc<str> = format!("{}.sim:7000", node_name(node)).into();
+        let (drift, skew) = (i64::from(self.scenario.machines.drift_ppm), i64::from(self.scenario.machines.skew_ms));
+        let clock = Clock {
+            mono_start: self.random.random_range(0..1_000 * SECOND),
+            drift_ppm: self.random.random_range(-drift..=drift),
+            skew_ms: self.random.random_range(-skew..=skew),
+            jump_ms: 0,
+        };
+        let id = NodeId::of(&address);
+        self.by_id.insert(id, node);
+        self.machines.push(Machine {
+            id,
+            address,
+            zone: node % self.scenario.zones,
+            clock,
+            disk: Disk::default(),
+            process: None,
+            run: 0,
+            condition: Condition::default(),
+            retired: false,
+            dark: false,
+        });
+        self.network.add_machine();
+        self.health.add_node();
+        self.clients.add_node();
+    }
+
+    pub(super) fn start(&mut self, node: usize) {
+        self.acting = Some(node);
+        match self.load(node) {
+            Ok(core) => {
+                let machine = &mut self.machines[node];
+                machine.run += 1;
+                machine.dark = false;
+                machine.process = Some(Process::new(core, self.scenario.machines.cores));
+                self.health.on_start(node);
+                if self.stage.now > 0 {
+                    self.stage.note("node_started", || node_name(node));
+                }
+                let boot = self.random.random_range(0..20 * MILLISECOND);
+                self.wake_at(node, self.stage.now + boot);
+            }
+            Err(StartError::NothingToJoin) if self.health.doomed => self.machines[node].retired = true,
+            Err(error) => self.stage.violate(Promise::Running, format!("{} did not start: {error}", node_name(node))),
+        }
+        self.acting = None;
+    }
+
+    fn load(&mut self, node: usize) -> Result<Node, StartError> {
+        let join = self.join_list(node);
+        let machine = &self.machines[node];
+        let name = node_name(node);
+        let (address, zone) = (machine.address.clone(), zone_name(machine.zone).to_string());
+        let profile = Profile { http: format!("{name}.sim:8000"), name, address, zone };
+        let settings = self.scenario.settings.clone();
+        let config = Config { cluster: "sim".into(), profile, join, seed: self.random.random(), settings };
+        let mut stored = Stored::default();
+        for (segment, bytes) in machine.disk.segments() {
+            // The real driver writes its files ahead with zeros.
+            let padding = vec![0; self.random.random_range(0..2) * self.random.random_range(0..64)];
+            stored.load(segment, [bytes, padding.into()].concat().into())?;
+        }
+        let genesis = (node == 0 && machine.run == 0).then(|| {
+            let graph = self.setup.fresh_graph();
+            Genesis::new(graph, self.scenario.nodes).expect("the oracle has evaluated this graph's initial values")
+        });
+        Node::new(config, self.setup.kinds.clone(), stored, genesis, machine.clock.read(self.stage.now))
+    }
+
+    /// Like an operator's list: other machines, those that are known to work first.
+    fn join_list(&mut self, node: usize) -> Vec<String> {
+        let mut others: Vec<usize> = (0..self.machines.len()).collect();
+        if self.stage.now == 0 {
+            others.truncate(FIRST_JOIN_ADDRESSES);
+        } else {
+            others.shuffle(&mut self.random);
+            others.sort_by_key(|&other| (self.health.good_since(other).is_none(), self.machines[other].retired));
+        }
+        let others = others.into_iter().filter(|&other| other != node).take(JOIN_ADDRESSES_MAX);
+        others.map(|other| self.machines[other].address.to_string()).collect()
+    }
+
+    pub(super) fn kill(&mut self, node: usize) {
+        if self.machines[node].process.take().is_none() {
+            return;
+        }
+        self.machines[node].disk.abort_append(&mut self.random);
+        for peer in 0..self.machines.len() {
+            if self.network.is_connected(node, peer) {
+                self.transmit(Packet { from: node, to: peer, sent: self.stage.now, bytes: None });
+            }
+        }
+        self.clients.on_node_lost(&mut self.stage, node);
+    }
+
+    pub(super) fn cut_power(&mut self, node: usize) {
+        let machine = &mut self.machines[node];
+        if machine.disk.is_appending() {
+            self.stage.counters.add("power_lost_in_append");
+        }
+        (machine.process, machine.dark) = (None, true);
+        machine.disk.lose_power(&mut self.random);
+    }
+
+    pub fn status(&mut self, node: usize) -> Option<Status> {
+        let machine = &mut self.machines[node];
+        self.acting = Some(node);
+        let now = machine.clock.read(self.stage.now);
+        let status = machine.process.as_ref().map(|process| process.core.status(now));
+        self.acting = None;
+        status
+    }
+
+    pub fn machine_count(&self) -> usize {
+        self.machines.len()
+    }
+}

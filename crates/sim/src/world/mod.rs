@@ -1,0 +1,199 @@
+//! One run: machines, their network and their clients on one thread and one clock.
+
+mod agenda;
+mod disk;
+mod faults;
+mod health;
+mod machine;
+mod network;
+mod phases;
+mod process;
+mod targets;
+
+pub(crate) use health::Health;
+
+use crate::check::Ledger;
+use crate::clients::{Call, Clients, Response};
+use crate::random::{Random, stream};
+use crate::report::{Counters, Promise, Violation};
+use crate::scenario::Scenario;
+use crate::setup::Setup;
+use crate::time::{Micros, seconds};
+use crate::trace::{Actor, Kind, Trace};
+use agenda::Agenda;
+use bytes::Bytes;
+use machine::Machine;
+use network::Network;
+use rustc_hash::FxHashMap;
+use wavefront_core::{Input, NodeId, RequestId};
+
+/// Something on the agenda. `run` counts a machine's starts, so that nothing meant for one process reaches the next.
+pub(crate) enum Due {
+    Packet(Packet),
+    Input {
+        node: usize,
+        run: u32,
+        input: Input,
+    },
+    Step {
+        node: usize,
+        run: u32,
+    },
+    Synced {
+        node: usize,
+        run: u32,
+    },
+    Call {
+        node: usize,
+        id: RequestId,
+        call: Call,
+    },
+    Response {
+        id: RequestId,
+        response: Response,
+    },
+    /// The traffic's next batch.
+    Batch,
+    ClientTimer(usize),
+    Chore(usize),
+    Visit,
+    Fault {
+        index: usize,
+        trigger: Option<usize>,
+    },
+    FaultEnds(u64),
+    Poll,
+}
+
+#[derive(Clone)]
+pub(crate) struct Packet {
+    from: usize,
+    to: usize,
+    sent: Micros,
+    /// None when the connection closes or is refused.
+    bytes: Option<Bytes>,
+}
+
+/// What every part of a run shares.
+pub(crate) struct Stage<'a> {
+    pub now: Micros,
+    pub agenda: Agenda<Due>,
+    pub trace: Trace<'a>,
+    pub counters: Counters,
+    pub violations: Vec<Violation>,
+}
+
+impl Stage<'_> {
+    pub fn after(&mut self, delay: Micros, due: Due) {
+        self.agenda.add(self.now + delay, due);
+    }
+
+    #[inline]
+    pub fn record(&mut self, actor: Actor, kind: Kind, facts: [u64; 2], text: impl FnOnce() -> String) {
+        self.trace.record(self.now, actor, kind, facts, text);
+    }
+
+    /// Counts and logs something that the simulator itself did.
+    pub fn note(&mut self, name: &'static str, detail: impl FnOnce() -> String) {
+        self.counters.add(name);
+        self.record(Actor::World, Kind::Fault, [name.len() as u64, 0], || format!("{name}: {}", detail()));
+    }
+
+    /// Ends the run once the current step is over.
+    pub fn violate(&mut self, promise: Promise, message: String) {
+        self.record(Actor::World, Kind::Fault, [promise as u64, 1], || format!("VIOLATION: {message}"));
+        self.violations.push(Violation { promise, at_s: seconds(self.now), message });
+    }
+}
+
+pub(crate) struct World<'a> {
+    pub stage: Stage<'a>,
+    pub ledger: Ledger,
+    /// The node whose code is running, to be named if it panics.
+    pub acting: Option<usize>,
+    seed: u64,
+    scenario: &'a Scenario,
+    setup: &'a Setup<'a>,
+    random: Random,
+    machines: Vec<Machine>,
+    by_id: FxHashMap<NodeId, usize>,
+    network: Network,
+    clogged: Vec<Packet>,
+    faults: faults::Faults,
+    health: Health,
+    clients: Clients<'a>,
+    phase: phases::Phase,
+    /// Kept between steps for its capacity.
+    outputs: Vec<wavefront_core::Output>,
+}
+
+impl<'a> World<'a> {
+    pub fn new(seed: u64, scenario: &'a Scenario, setup: &'a Setup<'a>, trace: Trace<'a>) -> Self {
+        let (agenda, counters, violations) = (Agenda::new(), Counters::default(), Vec::new());
+        Self {
+            stage: Stage { now: 0, agenda, trace, counters, violations },
+            ledger: Ledger::new(&scenario.settings),
+            acting: None,
+            seed,
+            scenario,
+            setup,
+            random: stream(seed, "machines", 0),
+            machines: Vec::new(),
+            by_id: FxHashMap::default(),
+            network: Network::new(seed, &scenario.links),
+            clogged: Vec::new(),
+            faults: faults::Faults::default(),
+            health: Health::new(scenario),
+            clients: Clients::new(seed, scenario, setup),
+            phase: phases::Phase::Forming,
+            outputs: Vec::new(),
+        }
+    }
+
+    /// Runs until the cluster has come to rest after the last fault, a promise is broken, or the time is `until`.
+    pub fn run(&mut self, until: Micros) {
+        (0..self.scenario.nodes).for_each(|_| self.add_machine());
+        self.apply_faults();
+        self.stage.after(0, Due::Poll);
+        while self.stage.violations.is_empty() && self.phase != phases::Phase::Over {
+            let (at, due) = self.stage.agenda.next().expect("the next poll is always on the agenda");
+            if at > until {
+                break;
+            }
+            self.stage.now = at;
+            self.dispatch(due);
+        }
+    }
+
+    fn dispatch(&mut self, due: Due) {
+        match due {
+            Due::Packet(packet) => self.on_packet(packet),
+            Due::Input { node, run, input } if self.machines[node].is_in_run(run) => self.deliver(node, input),
+            Due::Step { node, run } if self.machines[node].is_in_run(run) => self.on_step(node),
+            Due::Synced { node, run } if self.machines[node].is_in_run(run) => self.on_synced(node),
+            Due::Input { .. } | Due::Step { .. } | Due::Synced { .. } => {}
+            Due::Call { node, id, call } => self.on_call(node, id, call),
+            Due::Response { id, response } => {
+                self.with_clients(|clients, desk| clients.on_response(desk, id, response))
+            }
+            Due::Batch => self.with_clients(Clients::on_batch),
+            Due::ClientTimer(client) => self.with_clients(|clients, desk| clients.on_timer(desk, client)),
+            Due::Chore(client) => self.with_clients(|clients, desk| clients.on_chore(desk, client)),
+            Due::Visit => self.with_clients(Clients::on_visit),
+            Due::Fault { index, trigger } => self.on_fault(index, trigger),
+            Due::FaultEnds(id) => self.end_faults(|fault| fault.id == id),
+            Due::Poll => self.on_poll(),
+        }
+    }
+
+    fn with_clients<T>(&mut self, act: impl FnOnce(&mut Clients<'a>, &mut Desk<'_, 'a>) -> T) -> T {
+        act(&mut self.clients, &mut Desk { stage: &mut self.stage, ledger: &mut self.ledger, health: &mut self.health })
+    }
+}
+
+/// What clients are lent while they act.
+pub(crate) struct Desk<'d, 'a> {
+    pub stage: &'d mut Stage<'a>,
+    pub ledger: &'d mut Ledger,
+    pub health: &'d mut Health,
+}

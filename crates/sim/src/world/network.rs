@@ -1,0 +1,196 @@
+//! Links between machines: their delays, and the faults on them.
+
+use crate::random::{Random, mix, stream};
+use crate::scenario::{Action, Links};
+use crate::time::{MILLISECOND, Micros, from_millis};
+use rand::Rng;
+
+/// The longest that a reordered or repeated packet lags.
+const STRAGGLE_MAX: Micros = 300 * MILLISECOND;
+
+/// A network fault in force.
+#[derive(Clone)]
+pub(crate) struct Cut {
+    pub action: Action,
+    /// Sorted.
+    pub nodes: Vec<usize>,
+    /// The far ends of the links that are hit, sorted. Without it, all links are.
+    pub from: Option<Vec<usize>>,
+    /// The share of packets that a lossy link hits.
+    pub share: f64,
+}
+
+impl Cut {
+    /// Whether the link from one of the cut's own nodes to `far` is hit.
+    fn spans(&self, own: usize, far: usize) -> bool {
+        let splits = matches!(self.action, Action::Partition | Action::Mute | Action::Deafen);
+        self.nodes.binary_search(&own).is_ok()
+            && match &self.from {
+                Some(from) => from.binary_search(&far).is_ok(),
+                None => !splits || self.nodes.binary_search(&far).is_err(),
+            }
+    }
+
+    pub fn hits(&self, from: usize, to: usize) -> bool {
+        match self.action {
+            Action::Mute => self.spans(from, to),
+            Action::Deafen => self.spans(to, from),
+            _ => self.spans(from, to) || self.spans(to, from),
+        }
+    }
+}
+
+pub(crate) enum Fate {
+    Arrives(Micros),
+    ArrivesTwice(Micros, Micros),
+    /// To be sent again when the cuts change.
+    Held,
+    Lost,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Link {
+    /// When the latest packet arrives, or 0 if the link is not connected. A sound link keeps packets in order.
+    last_arrival: Micros,
+    /// Packets sent before this time were on a connection that broke.
+    broken_at: Micros,
+}
+
+pub(crate) struct Network {
+    seed: u64,
+    random: Random,
+    delay: [Micros; 2],
+    jitter: Micros,
+    loss: f64,
+    mbit_s: u64,
+    /// By sender, then receiver.
+    links: Vec<Vec<Link>>,
+    /// When each machine's interface has sent all that it was given.
+    sent_by: Vec<Micros>,
+    pub cuts: Vec<Cut>,
+}
+
+impl Network {
+    pub fn new(seed: u64, links: &Links) -> Self {
+        Self {
+            seed,
+            random: stream(seed, "network", 0),
+            delay: links.delay_ms.map(from_millis),
+            jitter: from_millis(links.jitter_ms),
+            loss: links.loss,
+            mbit_s: links.mbit_s,
+            links: Vec::new(),
+            sent_by: Vec::new(),
+            cuts: Vec::new(),
+        }
+    }
+
+    pub fn add_machine(&mut self) {
+        self.sent_by.push(0);
+        self.links.push(Vec::new());
+        let machines = self.links.len();
+        self.links.iter_mut().for_each(|row| row.resize(machines, Link::default()));
+    }
+
+    /// The pair's own fixed one-way delay.
+    fn delay(&self, a: usize, b: usize) -> Micros {
+        let [least, most] = self.delay;
+        least + mix(mix(self.seed, a.min(b) as u64), a.max(b) as u64) % (most - least + 1)
+    }
+
+    pub fn send(&mut self, now: Micros, from: usize, to: usize, bytes: usize) -> Fate {
+        let mut lossy = self.loss;
+        let mut held = false;
+        for cut in self.cuts.iter().filter(|cut| cut.hits(from, to)) {
+            match cut.action {
+                Action::Lossy => lossy = lossy.max(cut.share),
+                Action::Clog => held = true,
+                _ => return Fate::Lost,
+            }
+        }
+        if held {
+            return Fate::Held;
+        }
+        self.sent_by[from] = self.sent_by[from].max(now) + bytes as u64 * 8 / self.mbit_s;
+        let arrival = self.sent_by[from] + self.delay(from, to) + self.random.random_range(0..=self.jitter);
+        let link = &mut self.links[from][to];
+        link.last_arrival = link.last_arrival.max(arrival).max(1);
+        let arrival = link.last_arrival;
+        if lossy == 0.0 || !self.random.random_bool(lossy) {
+            return Fate::Arrives(arrival);
+        }
+        let late = arrival + self.random.random_range(0..STRAGGLE_MAX);
+        match self.random.random_range(0..4) {
+            0 => Fate::Arrives(late),
+            1 => Fate::ArrivesTwice(arrival, late),
+            _ => Fate::Lost,
+        }
+    }
+
+    pub fn is_connected(&self, a: usize, b: usize) -> bool {
+        self.links[a][b].last_arrival > 0 || self.links[b][a].last_arrival > 0
+    }
+
+    pub fn break_connection(&mut self, now: Micros, a: usize, b: usize) {
+        self.links[a][b] = Link { last_arrival: 0, broken_at: now + 1 };
+        self.links[b][a] = self.links[a][b];
+    }
+
+    pub fn broke_since(&self, sent: Micros, from: usize, to: usize) -> bool {
+        sent + 1 < self.links[from][to].broken_at
+    }
+
+    /// Drops the nodes with the most bad links until all the others reach each other well.
+    pub fn well_connected(&self, mut nodes: Vec<usize>) -> Vec<usize> {
+        if self.cuts.is_empty() {
+            return nodes;
+        }
+        let is_bad = |a: usize, b: usize| a != b && self.cuts.iter().any(|cut| cut.hits(a, b) || cut.hits(b, a));
+        let mut bad_links: Vec<usize> =
+            nodes.iter().map(|&a| nodes.iter().filter(|&&b| is_bad(a, b)).count()).collect();
+        while let Some(worst) = (0..nodes.len()).filter(|&i| bad_links[i] > 0).max_by_key(|&i| bad_links[i]) {
+            let dropped = nodes.remove(worst);
+            bad_links.remove(worst);
+            for (&node, count) in nodes.iter().zip(&mut bad_links) {
+                *count -= usize::from(is_bad(node, dropped));
+            }
+        }
+        nodes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn network_with(action: Action, nodes: &[usize], from: Option<&[usize]>) -> Network {
+        let mut network = Network::new(1, &Links { jitter_ms: 20.0, ..Links::default() });
+        (0..5).for_each(|_| network.add_machine());
+        network.cuts.push(Cut { action, nodes: nodes.to_vec(), from: from.map(<[_]>::to_vec), share: 0.5 });
+        network
+    }
+
+    #[test]
+    fn a_muted_node_still_hears() {
+        let mut network = network_with(Action::Mute, &[0], None);
+        assert!(matches!(network.send(0, 0, 1, 10), Fate::Lost));
+        assert!(matches!(network.send(0, 1, 0, 10), Fate::Arrives(_)));
+    }
+
+    #[test]
+    fn a_sound_link_keeps_packets_in_order_despite_jitter() {
+        let mut network = network_with(Action::Partition, &[0], None);
+        let arrivals = (0..100).map(|now| match network.send(now, 1, 2, 10) {
+            Fate::Arrives(at) => at,
+            _ => panic!("the link is sound"),
+        });
+        assert!(arrivals.is_sorted());
+    }
+
+    #[test]
+    fn finds_the_larger_side_of_full_and_partial_partitions() {
+        let all = vec![0, 1, 2, 3, 4];
+        assert_eq!(network_with(Action::Partition, &[0, 2, 4], None).well_connected(all.clone()), [0, 2, 4]);
+        assert_eq!(network_with(Action::Partition, &[1], Some(&[2, 3])).well_connected(all), [0, 2, 3, 4]);
+    }
+}

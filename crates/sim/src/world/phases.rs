@@ -1,0 +1,178 @@
+//! The course of a run, and the regular look at the nodes' status that drives it.
+
+use super::machine::Condition;
+use super::{Due, World};
+use crate::clients::Clients;
+use crate::report::Promise;
+use crate::scenario::{Action, node_named};
+use crate::time::{MILLISECOND, Micros, SECOND, from_seconds, seconds};
+use wavefront_core::Status;
+
+const POLL_INTERVAL: Micros = 100 * MILLISECOND;
+const BACKUP_INTERVAL: Micros = 2 * SECOND;
+/// A status lists every node, so in a large cluster only so many nodes are asked in each poll, in turn.
+const STATUSES_PER_POLL: usize = 9;
+const NEWCOMERS_PER_POLL: usize = 64;
+/// The contract's limit for a node to become ready.
+const RECOVERY_TIME_MAX: Micros = 60 * SECOND;
+/// How long a cluster that lost most of its disks is watched for wrong answers.
+const DOOMED_WATCH: Micros = 5 * SECOND;
+/// How often the operator looks whether the cluster waits for a node that will not come back.
+const OPERATOR_INTERVAL: Micros = 4 * SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    Forming,
+    /// Traffic flows and faults strike.
+    Storm,
+    /// Only faults that are for good remain, and the cluster must come to rest.
+    Calm {
+        since: Micros,
+    },
+    Over,
+}
+
+impl World<'_> {
+    pub(super) fn on_poll(&mut self) {
+        let now = self.stage.now;
+        self.stage.after(POLL_INTERVAL, Due::Poll);
+        self.observe();
+        let rolls_back = || self.scenario.faults.iter().any(|fault| fault.action == Action::Rollback);
+        if now.is_multiple_of(BACKUP_INTERVAL) && rolls_back() {
+            self.machines.iter_mut().for_each(|machine| machine.disk.back_up());
+        }
+        match self.phase {
+            Phase::Forming => return self.while_forming(),
+            Phase::Storm
+                if now >= from_seconds(self.scenario.seconds) && self.faults.active.iter().all(|f| f.for_good) =>
+            {
+                self.stage.note("calm_began", || self.health.describe());
+                self.phase = Phase::Calm { since: now };
+            }
+            Phase::Calm { since } => self.while_calm(since),
+            _ => {}
+        }
+        if now.is_multiple_of(OPERATOR_INTERVAL) {
+            self.operate();
+            self.with_clients(Clients::repeat_drains);
+        }
+        self.with_clients(|clients, desk| clients.check_progress(desk));
+    }
+
+    fn while_forming(&mut self) {
+        if (0..self.machines.len()).all(|node| self.health.is_counted(node)) {
+            self.stage.note("cluster_formed", || format!("{} nodes", self.machines.len()));
+            self.phase = Phase::Storm;
+            self.schedule_faults();
+            self.with_clients(|clients, desk| clients.start(desk));
+        } else if self.stage.now > RECOVERY_TIME_MAX {
+            self.stage.violate(Promise::Recovers, format!("the cluster did not form: {}", self.health.describe()));
+        }
+    }
+
+    fn while_calm(&mut self, since: Micros) {
+        let waited = self.stage.now - since;
+        if self.health.doomed {
+            if waited >= DOOMED_WATCH {
+                self.stage.note("ended_beyond_minority", String::new);
+                self.phase = Phase::Over;
+            }
+        } else if !self.health.majority_is_possible() && !self.faults.active.is_empty() {
+            // Faults that are for good may add up to a majority, which leaves nothing to check.
+            self.end_faults(|_| true);
+            self.phase = Phase::Calm { since: self.stage.now };
+        } else if let Some(open) = self.unfinished_business() {
+            if waited > RECOVERY_TIME_MAX {
+                let message = format!("{} s after the last fault, {open}; {}", seconds(waited), self.health.describe());
+                self.stage.violate(Promise::Recovers, message);
+            }
+        } else {
+            if !self.faults.active.is_empty() || self.machines.iter().any(|machine| machine.retired && machine.dark) {
+                self.stage.counters.add("ended_with_minority_broken");
+            }
+            self.phase = Phase::Over;
+        }
+    }
+
+    fn unfinished_business(&mut self) -> Option<String> {
+        for node in (0..self.machines.len()).filter(|&node| self.health.is_sound(node)) {
+            if self.health.is_draining(node) {
+                return Some(format!("n{node} is still not drained"));
+            } else if !self.health.is_counted(node) {
+                return Some(format!("n{node} is still not a replica"));
+            }
+        }
+        self.with_clients(|clients, desk| clients.unfinished_business(desk)).or_else(|| {
+            let sound: Vec<usize> = (0..self.machines.len()).filter(|&node| self.health.is_sound(node)).collect();
+            let unready = sound.into_iter().find(|&node| self.status(node).is_some_and(|status| !status.ready))?;
+            Some(format!("n{unready} is still not ready"))
+        })
+    }
+
+    /// After restarts, a cluster may need to hear from every member. If one is gone for good, only an operator can help.
+    fn operate(&mut self) {
+        let is_gone = |node: usize| !self.health.is_sound(node) && !self.health.is_outside(node);
+        let stuck = self.health.owed_since().is_none() && !self.health.doomed && self.health.majority_is_possible();
+        if !stuck || !self.faults.active.iter().all(|f| f.for_good) || !(0..self.machines.len()).any(is_gone) {
+            return;
+        }
+        for node in 0..self.machines.len() {
+            if self.health.is_sound(node) && !self.health.is_counted(node) && self.health.has_honest_disk(node) {
+                self.stage.note("operator_vouched", || format!("n{node}"));
+                self.vouch(node);
+            }
+        }
+    }
+
+    /// Asks the leader, the nodes whose votes do not count yet, and some of the others for their status.
+    pub(super) fn observe(&mut self) {
+        let all = self.machines.len();
+        let turn = (self.stage.now / POLL_INTERVAL) as usize;
+        let in_turn = |share: usize| (0..all).map(move |offset| (turn * share + offset) % all);
+        let waiting = |&node: &usize| self.machines[node].process.is_some() && !self.health.is_counted(node);
+        let mut nodes: Vec<usize> = in_turn(NEWCOMERS_PER_POLL).filter(waiting).take(NEWCOMERS_PER_POLL).collect();
+        nodes.extend(in_turn(STATUSES_PER_POLL).take(STATUSES_PER_POLL).chain(self.health.leader()));
+        nodes.sort_unstable();
+        nodes.dedup();
+        let mut statuses: Vec<(usize, Status)> =
+            nodes.iter().filter_map(|&node| Some((node, self.status(node)?))).collect();
+        let mut leaders = statuses.iter().filter_map(|(_, status)| node_named(status.leader.as_ref()?));
+        if let Some(unasked) = leaders.find(|leader| !nodes.contains(leader) && *leader < all) {
+            statuses.extend(self.status(unasked).map(|status| (unasked, status)));
+        }
+        for (_, status) in statuses.iter().filter(|(_, status)| status.leader.as_ref() == Some(&status.name)) {
+            self.health.on_leader_status(self.stage.now, status);
+        }
+        for (node, status) in &statuses {
+            self.health.on_own_status(*node, status);
+            self.ledger.on_quarantines(&status.quarantined);
+            if let Err(excess) = self.scenario.bounds.check(&self.scenario.settings, &status.usage) {
+                self.stage.violate(Promise::Bounded, format!("n{node} holds {excess}"));
+            }
+        }
+        for node in 0..all {
+            // A node that was away while it was drained never learns of it, so the operator switches it off.
+            if self.health.is_draining(node) && self.health.is_outside(node) && !self.machines[node].retired {
+                self.retire(node);
+            }
+        }
+        self.reassess();
+    }
+
+    pub(super) fn reassess(&mut self) {
+        let machines = &self.machines;
+        let is_well =
+            |&node: &usize| machines[node].process.is_some() && machines[node].condition == Condition::default();
+        let sound = self.network.well_connected((0..machines.len()).filter(is_well).collect());
+        let jumped = machines.iter().filter(|machine| machine.clock.jump_ms != 0).count();
+        self.health.clocks_trusted &= jumped == 0 || 4 * jumped < self.health.roster_size_max() || {
+            // With no other fault on, every node hears all clocks.
+            2 * jumped < sound.len() && sound.len() == self.health.roster_size_max()
+        };
+        let owed = self.health.owed_since().is_some();
+        self.health.reassess(self.stage.now, machines.iter().map(|machine| machine.process.is_some()), &sound);
+        if owed != self.health.owed_since().is_some() && self.phase != Phase::Forming {
+            self.stage.note(if owed { "majority_lost" } else { "majority_back" }, || self.health.describe());
+        }
+    }
+}

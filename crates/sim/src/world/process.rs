@@ -1,0 +1,305 @@
+//! The simulated driver of one node: it feeds the core its inputs and carries out its outputs.
+
+use super::network::Fate;
+use super::{Due, Packet, World};
+use crate::clients::{Call, Response};
+use crate::hostile;
+use crate::report::Promise;
+use crate::scenario::node_name;
+use crate::time::{MILLISECOND, Micros, from_millis};
+use crate::trace::{Actor, Kind};
+use bytes::Bytes;
+use rand::Rng;
+use std::sync::Arc;
+use wavefront_core::{
+    DiskOp, Event, Input, Job, Level, Node, NodeId, Output, Program, Refusal, Reply, RequestId, describe_packet,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// What the node's own thread spends, as a rough model. A busy node finds several inputs waiting, as a real one does.
+const STEP_US: Micros = 4;
+const INPUT_US: Micros = 2;
+const OUTPUT_US: Micros = 3;
+const JOB_US: Micros = 10;
+/// A node that does not read loses packets beyond this many, as its peers' drivers would drop them.
+const INBOX_PACKETS_MAX: usize = 20_000;
+/// This many steps in a row, each asking for the next at once, with no input and no output, are a busy loop.
+const IDLE_STEPS_MAX: u32 = 1_000;
+
+pub(super) struct Process {
+    pub core: Node,
+    program: Option<Arc<Program>>,
+    inbox: Vec<Input>,
+    busy_until: Micros,
+    /// When the core wants its next flush.
+    deadline: Micros,
+    /// The earliest [`Due::Step`] on the agenda.
+    next_step: Micros,
+    /// When each worker thread is free.
+    workers: Vec<Micros>,
+    /// Whether an append would have finished, were the disk not stalled.
+    sync_is_stalled: bool,
+    idle_steps: u32,
+}
+
+impl Process {
+    pub fn new(core: Node, cores: usize) -> Self {
+        Self {
+            core,
+            program: None,
+            inbox: Vec::new(),
+            busy_until: 0,
+            deadline: 0,
+            next_step: Micros::MAX,
+            workers: vec![0; cores],
+            sync_is_stalled: false,
+            idle_steps: 0,
+        }
+    }
+}
+
+impl World<'_> {
+    fn process(&mut self, node: usize) -> &mut Process {
+        self.machines[node].process.as_mut().expect("the caller has checked that the node runs")
+    }
+
+    pub(super) fn wake_at(&mut self, node: usize, at: Micros) {
+        let process = self.process(node);
+        if at < process.next_step {
+            process.next_step = at;
+            self.stage.agenda.add(at, Due::Step { node, run: self.machines[node].run });
+        }
+    }
+
+    /// Picks up what a pause or a stalled disk held back.
+    pub(super) fn resume(&mut self, node: usize) {
+        self.wake_at(node, self.stage.now);
+        if std::mem::take(&mut self.process(node).sync_is_stalled) {
+            self.stage.after(0, Due::Synced { node, run: self.machines[node].run });
+        }
+    }
+
+    pub(super) fn deliver(&mut self, node: usize, input: Input) {
+        self.process(node).inbox.push(input);
+        self.step_when_free(node);
+    }
+
+    pub(super) fn on_step(&mut self, node: usize) {
+        let now = self.stage.now;
+        let process = self.process(node);
+        if process.next_step != now {
+            return;
+        }
+        process.next_step = Micros::MAX;
+        let deadline = process.deadline;
+        if process.inbox.is_empty() && now < deadline {
+            self.wake_at(node, deadline);
+        } else {
+            self.stage.record(Actor::Node(node), Kind::Timer, [0, 0], || "wake".into());
+            self.step_when_free(node);
+        }
+    }
+
+    fn step_when_free(&mut self, node: usize) {
+        let busy_until = self.process(node).busy_until;
+        match self.machines[node].condition.paused {
+            true => {}
+            false if self.stage.now < busy_until => self.wake_at(node, busy_until),
+            false => self.step(node),
+        }
+    }
+
+    fn step(&mut self, node: usize) {
+        let mut outputs = std::mem::take(&mut self.outputs);
+        let machine = &mut self.machines[node];
+        let process = machine.process.as_mut().expect("only a running node steps");
+        let clock = machine.clock.read(self.stage.now);
+        let inputs = process.inbox.len() as u64;
+        self.acting = Some(node);
+        process.inbox.drain(..).for_each(|input| process.core.handle(clock, input));
+        let wait = process.core.flush(clock, &mut outputs).saturating_sub(clock.mono_us);
+
+        let work = STEP_US + inputs * INPUT_US + outputs.len() as u64 * OUTPUT_US;
+        process.busy_until = self.stage.now + machine.condition.stretch(work);
+        process.deadline = process.busy_until.max(self.stage.now + machine.clock.true_span(wait));
+        process.idle_steps = if inputs + wait == 0 && outputs.is_empty() { process.idle_steps + 1 } else { 0 };
+        let deadline = process.deadline;
+        if process.idle_steps > IDLE_STEPS_MAX {
+            let message = format!("{} spins: it keeps asking for a flush at once and does nothing", node_name(node));
+            self.stage.violate(Promise::Running, message);
+        }
+        self.wake_at(node, deadline);
+
+        let mut halt = None;
+        for output in outputs.drain(..) {
+            match output {
+                Output::Send { to, bytes, .. } => self.send(node, to, bytes),
+                Output::Disk(op) => self.use_disk(node, op),
+                Output::Work(job) => self.work(node, job),
+                Output::Reply { id, reply } => self.respond(id, Response::Reply(reply)),
+                Output::Program(program) => self.process(node).program = Some(program),
+                Output::Event(event) => self.on_event(node, event),
+                Output::Halt(outcome) => halt = Some(outcome),
+            }
+        }
+        (self.outputs, self.acting) = (outputs, None);
+        if let Some(outcome) = halt {
+            self.on_halt(node, outcome);
+        }
+    }
+
+    fn send(&mut self, from: usize, to: NodeId, bytes: Bytes) {
+        let Some(&to) = self.by_id.get(&to).filter(|&&to| to != from) else {
+            let message = format!("{} sent a packet to itself or to no machine: {to:?}", node_name(from));
+            return self.stage.violate(Promise::Running, message);
+        };
+        self.stage.record(Actor::Node(from), Kind::Send, [to as u64, xxh3_64(&bytes)], || {
+            format!("to n{to}: {} ({} bytes)", describe_packet(&bytes), bytes.len())
+        });
+        self.transmit(Packet { from, to, sent: self.stage.now, bytes: Some(bytes) });
+    }
+
+    pub(super) fn transmit(&mut self, packet: Packet) {
+        let size = packet.bytes.as_ref().map_or(0, Bytes::len);
+        match self.network.send(self.stage.now, packet.from, packet.to, size) {
+            Fate::Arrives(at) => self.stage.agenda.add(at, Due::Packet(packet)),
+            Fate::ArrivesTwice(first, second) => {
+                self.stage.agenda.add(first, Due::Packet(packet.clone()));
+                self.stage.agenda.add(second, Due::Packet(packet));
+            }
+            Fate::Held => self.clogged.push(packet),
+            Fate::Lost => {}
+        }
+    }
+
+    pub(super) fn on_packet(&mut self, Packet { from, to, sent, bytes }: Packet) {
+        if self.network.broke_since(sent, from, to) {
+            return;
+        }
+        let (actor, peer, machine) = (Actor::Node(to), self.machines[from].id, &self.machines[to]);
+        match (&machine.process, bytes) {
+            (Some(process), Some(bytes)) if process.inbox.len() < INBOX_PACKETS_MAX => {
+                let facts = [from as u64, bytes.len() as u64];
+                self.stage.record(actor, Kind::Receive, facts, || format!("from n{from}: {}", describe_packet(&bytes)));
+                self.deliver(to, Input::Packet { from: peer, bytes });
+            }
+            (Some(_), None) => {
+                self.stage.record(actor, Kind::Receive, [from as u64, 0], || format!("peer lost: n{from}"));
+                self.deliver(to, Input::PeerLost(peer));
+            }
+            (None, Some(_)) if !machine.dark => {
+                self.transmit(Packet { from: to, to: from, sent: self.stage.now, bytes: None });
+            }
+            _ => {}
+        }
+    }
+
+    fn use_disk(&mut self, node: usize, op: DiskOp) {
+        let [least, most] = self.scenario.machines.sync_ms.map(from_millis);
+        let latency = self.random.random_range(least..=most);
+        let (actor, machine) = (Actor::Node(node), &mut self.machines[node]);
+        let run = machine.run;
+        match op {
+            DiskOp::Append { segment, offset, bytes } => {
+                self.stage.record(actor, Kind::Disk, [segment << 40 ^ offset, xxh3_64(&bytes)], || {
+                    format!("append: {} bytes to segment {segment} at {offset}", bytes.len())
+                });
+                let transfer = bytes.len() as u64 / self.scenario.machines.disk_mb_s;
+                match machine.disk.begin_append(segment, offset, bytes) {
+                    Ok(()) => self.stage.after(latency + transfer, Due::Synced { node, run }),
+                    Err(cause) => self.stage.violate(Promise::Running, format!("n{node} misused its disk: {cause}")),
+                }
+            }
+            DiskOp::Read { token, ranges } => {
+                let chunks: Vec<Bytes> = ranges.iter().map(|range| machine.disk.read(range)).collect();
+                let size = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+                self.stage.record(actor, Kind::Disk, [token, size], || format!("read: {size} bytes"));
+                let transfer = size / self.scenario.machines.disk_mb_s;
+                self.stage.after(latency + transfer, Due::Input { node, run, input: Input::Read { token, chunks } });
+            }
+            DiskOp::Delete { segment } => {
+                self.stage.record(actor, Kind::Disk, [segment, 0], || format!("delete: segment {segment}"));
+                machine.disk.delete(segment);
+            }
+        }
+    }
+
+    pub(super) fn on_synced(&mut self, node: usize) {
+        let machine = &mut self.machines[node];
+        if machine.condition.disk_stalled {
+            self.process(node).sync_is_stalled = true;
+            return;
+        }
+        let outcome = if machine.condition.disk_full {
+            machine.disk.abort_append(&mut self.random);
+            Err("no space left on device".to_string())
+        } else {
+            machine.disk.finish_append();
+            Ok(())
+        };
+        self.stage
+            .record(Actor::Node(node), Kind::Disk, [outcome.is_ok().into(), 1], || format!("synced: {outcome:?}"));
+        self.deliver(node, Input::Appended(outcome));
+    }
+
+    /// Runs the job at once, and reports it when a worker would have finished it.
+    fn work(&mut self, node: usize, job: Job) {
+        let (now, id, run) = (self.stage.now, job.id(), self.machines[node].run);
+        let (mut done, hang) = hostile::watch_for_hangs(job.progress(), || job.run());
+        let took = self.machines[node].condition.stretch(JOB_US + done.work_ns() / 1_000);
+        self.stage.record(Actor::Node(node), Kind::Work, [took, hang.is_some().into()], || format!("job: {took} µs"));
+        let (at, input) = if let Some((reactor, wave)) = hang {
+            let timeout = self.scenario.settings.reactor_timeout_ms * MILLISECOND;
+            self.stage.note("reactor_hung", || format!("{} in wave {wave} on n{node}", self.setup.graph.name(reactor)));
+            self.health.excuse_until(now + timeout);
+            (now + timeout, Input::Stuck { job: id, reactor, wave, cause: "it did not return in time".into() })
+        } else {
+            let worker = self.process(node).workers.iter_mut().min().expect("a machine has a core");
+            *worker = (*worker).max(now) + took;
+            done.took_us = took;
+            (*worker, Input::Done(done))
+        };
+        self.stage.agenda.add(at, Due::Input { node, run, input });
+    }
+
+    pub(super) fn on_call(&mut self, node: usize, id: RequestId, call: Call) {
+        let machine = &self.machines[node];
+        match machine.process.as_ref().map(|process| call.into_input(id, process.program.as_ref())) {
+            Some(Some(input)) => self.deliver(node, input),
+            Some(None) if !machine.condition.paused => {
+                let refusal = Refusal::Unavailable("this node does not know the graph yet".into());
+                self.respond(id, Response::Reply(Reply::Refused(refusal)));
+            }
+            None if !machine.dark => self.respond(id, Response::Lost),
+            _ => {}
+        }
+    }
+
+    fn respond(&mut self, id: RequestId, response: Response) {
+        self.stage.after(self.clients.delay, Due::Response { id, response });
+    }
+
+    fn on_event(&mut self, node: usize, Event { name, level, detail }: Event) {
+        self.stage.counters.add(name);
+        // The detail stays out of the hash: a reactor's panic may tell a path of the build.
+        self.stage.record(Actor::Node(node), Kind::Event, [xxh3_64(name.as_bytes()), 0], || {
+            format!("{name}: {}{detail}", if level == Level::Warn { "[warning] " } else { "" })
+        });
+        self.spring_traps(node, name);
+    }
+
+    fn on_halt(&mut self, node: usize, outcome: Result<(), String>) {
+        match outcome {
+            Ok(()) if self.health.was_told_to_leave(node) => self.retire(node),
+            Ok(()) => self.stage.violate(Promise::Running, format!("n{node} left the cluster unasked")),
+            Err(cause) => self.stage.violate(Promise::Running, format!("n{node} halted: {cause}")),
+        }
+    }
+
+    pub(super) fn retire(&mut self, node: usize) {
+        self.stage.note("node_drained", || node_name(node));
+        self.machines[node].retired = true;
+        self.kill(node);
+        self.reassess();
+    }
+}

@@ -1,0 +1,74 @@
+//! The node keeps its promises: for a fixed set of seeds, in the scripted cases, and wherever it once did not.
+
+use std::path::{Path, PathBuf};
+use wavefront_graph::Kinds;
+use wavefront_sim::{Scenario, Simulation, Sweep};
+
+fn folder(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name)
+}
+
+fn scenarios_in(name: &str) -> impl Iterator<Item = (PathBuf, Scenario)> {
+    let paths = std::fs::read_dir(folder(name)).unwrap().map(|entry| entry.unwrap().path());
+    let files = paths.filter(|path| path.extension().is_some_and(|extension| extension == "toml"));
+    files.map(|path| (path.clone(), Scenario::load(&path).unwrap()))
+}
+
+fn simulation() -> Simulation {
+    Simulation::new(Kinds::standard())
+}
+
+fn assert_reached(sweep: &Sweep, counters: &[&str]) {
+    assert!(sweep.values_checked > 0);
+    for counter in counters {
+        assert!(sweep.reached.contains_key(*counter), "no seed reached {counter}");
+    }
+}
+
+#[test]
+fn drawn_scenarios() {
+    let sweep = simulation().check(0..100);
+    assert_reached(&sweep, &["elected", "power_lost_in_append", "old_batch_resent", "ended_with_minority_broken"]);
+}
+
+/// A later change to the node shifts the timing, so the neighbours of the seed that found the bug are played too.
+#[test]
+fn regressions() {
+    for (path, scenario) in scenarios_in("regressions") {
+        println!("{}", path.display());
+        let seed = scenario.seed.expect("a regression names its seed");
+        simulation().scenario(scenario).check(seed..seed + 4);
+    }
+}
+
+#[test]
+fn the_large_scenarios_load() {
+    assert!(scenarios_in("halvard").count() >= 4);
+}
+
+/// Each case, and the counters that show that it did what its name says.
+macro_rules! cases {
+    ($($name:ident: $counters:expr,)*) => {$(
+        #[test]
+        fn $name() {
+            let file = format!("{}.toml", stringify!($name).replace('_', "-"));
+            let scenario = Scenario::load(&folder("cases").join(file)).unwrap();
+            assert_reached(&simulation().scenario(scenario).check(0..3), &$counters);
+        }
+    )*};
+}
+
+cases! {
+    blackout: ["fault_power_loss", "fault_rollback", "majority_back"],
+    destroyed_in_checkpoint: ["disk_lost_on_checkpoint_started"],
+    destroyed_in_election: ["disk_lost_on_campaign", "disk_lost_on_elected"],
+    destroyed_in_roster_change: ["disk_lost_on_roster_changed"],
+    drain_and_join: ["fault_join", "node_drained"],
+    hostile_reactors: ["reactor_hung"],
+    leader_clock_jumps: ["fault_clock_jump"],
+    majority_wiped: ["ended_beyond_minority"],
+    old_leader_behind_partition: ["fault_partition"],
+    restart_with_a_member_gone: ["operator_vouched"],
+    sick_leader: ["fault_disk_full", "fault_slow"],
+    zone_outage: ["ended_with_minority_broken"],
+}

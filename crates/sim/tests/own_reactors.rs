@@ -1,0 +1,115 @@
+//! What the simulator does for an author's own reactors.
+
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use std::time::SystemTime;
+use wavefront_graph::{GraphSpec, Input, Kinds, Reactor, Result, Value, View, Wave};
+use wavefront_sim::{Promise, Scenario, Simulation, Violation, Watch};
+
+macro_rules! reactor {
+    ($name:ident { $($fields:tt)* } |$this:ident, $input:ident| $body:expr) => {
+        #[derive(Default, Serialize, Deserialize)]
+        struct $name { $($fields)* }
+
+        impl Reactor for $name {
+            type Inputs = Input<i64>;
+            type Output = i64;
+            type Params = ();
+
+            fn react(&mut self, $input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+                let $this = self;
+                Ok($body)
+            }
+        }
+    };
+}
+
+reactor!(
+    Peak { peak: i64 } | this,
+    input | {
+        this.peak = input.updates().fold(this.peak, i64::max);
+        this.peak
+    }
+);
+
+reactor!(
+    Forgetful {
+        #[serde(skip)]
+        total: i64
+    } | this,
+    input | {
+        this.total += input.value()?;
+        this.total
+    }
+);
+
+reactor!(Unordered { seen: HashMap<i64, ()> } |this, input| {
+    this.seen.insert(input.value()?, ());
+    *this.seen.keys().next().unwrap()
+});
+
+reactor!(Punctual {} | _this, _input | SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64);
+
+fn simulation<R: Reactor>(scenario: &str) -> Simulation {
+    let graph = r#"{"sources": [{"name": "meter"}],
+                    "reactors": [{"name": "mine", "kind": "own", "inputs": ["meter"]},
+                                 {"name": "after", "kind": "sum", "inputs": ["mine", "meter"]}]}"#;
+    Simulation::new(Kinds::standard().kind::<R>("own"))
+        .graph(GraphSpec::from_json(graph).unwrap())
+        .scenario(Scenario::from_toml(scenario).unwrap())
+}
+
+const QUIET: &str = "nodes = 3\nseconds = 4";
+const STORMY: &str = r#"
+    seconds = 10
+    fault = [{ at = 2, do = "kill", nodes = "leader", for = 1 }, { at = 6, do = "pause", for = 1 }]
+"#;
+
+fn first_violation(simulation: &Simulation) -> Violation {
+    simulation.run(1, Watch::default()).unwrap().violations.into_iter().next().expect("a violation")
+}
+
+#[test]
+fn a_sound_reactor_passes_with_its_invariant_and_its_own_readings() {
+    let sweep = simulation::<Peak>(STORMY)
+        .readings(|_, number| Some(Value::Int(number.rem_euclid(10))))
+        .invariant("the peak is a digit", |wave| wave.get::<i64>("mine").is_some_and(|peak| peak < 10))
+        .invariant("the peak is not below the meter", |wave| wave.get::<i64>("mine") >= wave.get("meter"))
+        .check(0..2);
+    assert!(sweep.values_checked > 100);
+}
+
+#[test]
+fn a_broken_invariant_is_named_and_shrinks_to_no_faults() {
+    let simulation = simulation::<Peak>(STORMY).invariant("small", |wave| wave.get("mine") < Some(900_i64));
+    let violation = first_violation(&simulation);
+    assert_eq!(violation.promise, Promise::Invariant);
+    assert!(violation.message.contains("\"small\""), "{violation}");
+
+    let shrunk = simulation.shrink(1, &violation).unwrap();
+    assert_eq!((shrunk.scenario.faults.len(), shrunk.scenario.nodes), (0, 1));
+    let scenario = Scenario::from_toml(&shrunk.scenario.to_toml().unwrap()).unwrap();
+    let replayed = simulation.scenario(scenario.clone()).run(scenario.seed.unwrap(), Watch::default()).unwrap();
+    assert_eq!(replayed.violations, [shrunk.violation]);
+}
+
+fn assert_is_named<R: Reactor>(hint: &str) {
+    let violation = first_violation(&simulation::<R>(QUIET));
+    assert_eq!(violation.promise, Promise::Deterministic, "{violation}");
+    assert!(violation.message.contains("\"mine\" of kind \"own\"") && violation.message.contains(hint), "{violation}");
+}
+
+#[test]
+fn state_that_is_not_saved_is_named() {
+    assert_is_named::<Forgetful>("serde skips");
+}
+
+#[test]
+fn hash_order_is_named() {
+    assert_is_named::<Unordered>("hash map");
+}
+
+#[test]
+fn a_clock_is_named() {
+    assert_is_named::<Punctual>("clock");
+}

@@ -1,0 +1,32 @@
+//! The checks can fail: each bug planted in the node is found.
+
+use std::ops::ControlFlow;
+use wavefront_core::Bug;
+use wavefront_graph::Kinds;
+use wavefront_sim::{Simulation, Watch};
+
+const SEEDS: u64 = 1_000;
+
+#[test]
+fn each_is_found_within_a_thousand_seeds() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let sound = Simulation::new(Kinds::standard());
+    let mut missed = Vec::new();
+    for bug in Bug::ALL.iter().copied() {
+        let buggy = Simulation::new(Kinds::standard()).settings(move |settings| settings.bug = Some(bug));
+        let mut found = None;
+        let sweep = buggy.sweep(0..SEEDS, threads, |report| {
+            // A seed that fails anyway proves nothing about this bug.
+            let is_its_doing = |_: &_| sound.run(report.seed, Watch::default()).unwrap().violations.is_empty();
+            found =
+                found.take().or_else(|| Some((report.seed, report.violations.first().filter(is_its_doing)?.clone())));
+            if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        sweep.unwrap();
+        match found {
+            Some((seed, violation)) => println!("{bug:?}: seed {seed}, {violation}"),
+            None => missed.push(bug),
+        }
+    }
+    assert!(missed.is_empty(), "not found: {missed:?}");
+}
