@@ -10,6 +10,7 @@ mod operator;
 
 pub use app::App;
 pub use wavefront_graph::*;
+pub use wavefront_sim as sim;
 
 // A reactor that is stopped inside the system's allocator would keep that allocator's lock for ever.
 #[cfg(feature = "mimalloc")]

@@ -4,6 +4,7 @@ mod drain;
 mod node;
 mod recover;
 mod settings;
+mod sim;
 mod status;
 mod target;
 mod up;
@@ -27,6 +28,8 @@ enum Command {
     Up(up::Args),
     /// Run one node
     Node(Box<node::Args>),
+    /// Run a cluster in the deterministic simulator, with faults, and check every promise
+    Sim(sim::Args),
     /// Show a cluster's nodes and progress; fails if no node is ready
     Status(status::Args),
     /// Move all work off a node, and take it out of the cluster
@@ -40,6 +43,7 @@ impl Cli {
         match self.command {
             Command::Up(args) => up::run(args, app),
             Command::Node(args) => node::run(*args, app),
+            Command::Sim(args) => sim::run(args, app),
             Command::Status(args) => status::run(args),
             Command::Drain(args) => drain::run(args),
             Command::Recover(args) => recover::run(args),
