@@ -202,7 +202,9 @@ impl Health {
     /// Whether the sound members with honest disks would be a majority, once their votes count again.
     pub(super) fn majority_is_possible(&self) -> bool {
         let honest = self.count(|node| node.sound && node.member && node.damaged_in.is_none() && !node.draining);
-        2 * honest > self.roster_size_max()
+        // A newcomer that is well can only help.
+        let newcomers = self.count(|node| node.sound && !node.member && node.damaged_in.is_none() && !node.draining);
+        2 * honest > self.roster_size_max() - newcomers
     }
 
     pub(super) fn has_honest_disk(&self, node: usize) -> bool {
