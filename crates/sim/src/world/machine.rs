@@ -116,6 +116,8 @@ impl World<'_> {
                 machine.dark = false;
                 machine.process = Some(Process::new(core, self.scenario.machines.cores));
                 self.health.on_start(node);
+                // Clients that called while the machine was dark now have their connections reset.
+                self.clients.on_node_lost(&mut self.stage, node);
                 if self.stage.now > 0 {
                     self.stage.note("node_started", || node_name(node));
                 }

@@ -266,12 +266,12 @@ impl World<'_> {
         let machine = &self.machines[node];
         match machine.process.as_ref().map(|process| call.into_input(id, process.program.as_ref())) {
             Some(Some(input)) => self.deliver(node, input),
-            Some(None) if !machine.condition.paused => {
+            Some(None) => {
                 let refusal = Refusal::Unavailable("this node does not know the graph yet".into());
                 self.respond(id, Response::Reply(Reply::Refused(refusal)));
             }
             None if !machine.dark => self.respond(id, Response::Lost),
-            _ => {}
+            None => {}
         }
     }
 
