@@ -4,18 +4,22 @@ use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::roster::{Member, Role, Roster, Standing};
 use crate::wire::Hello;
-use crate::{Genesis, NodeId};
+use crate::{Genesis, Micros, NodeId};
 use rand::Rng;
 use std::collections::BTreeMap;
 
+/// A founder that has lost its disk must not start afresh. If its cluster lives, the leader calls within this time.
+const LISTEN_US: Micros = 600_000;
+
 pub struct Founding {
+    since_us: Micros,
     pub genesis: Genesis,
     members: BTreeMap<NodeId, Member>,
 }
 
 impl Founding {
-    pub fn new(genesis: Genesis, own: Hello) -> Self {
-        let mut founding = Self { genesis, members: BTreeMap::new() };
+    pub fn new(cx: &Context, genesis: Genesis, own: Hello) -> Self {
+        let mut founding = Self { since_us: cx.mono_us(), genesis, members: BTreeMap::new() };
         founding.members.insert(NodeId::of(&own.profile.address), founder(own));
         founding
     }
@@ -33,6 +37,10 @@ impl Founding {
 
     pub fn missing(&self) -> usize {
         self.genesis.nodes.saturating_sub(self.members.len())
+    }
+
+    pub fn is_ready(&self, cx: &Context) -> bool {
+        self.missing() == 0 && cx.since(self.since_us) >= LISTEN_US
     }
 
     pub fn finish(self, cx: &mut Context) -> (Genesis, Roster) {

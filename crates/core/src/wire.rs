@@ -135,6 +135,8 @@ pub struct Hello {
     pub incarnation: Incarnation,
     pub fingerprint: u64,
     pub has_roster: bool,
+    /// It was told to drain, and may have missed its farewell.
+    pub is_leaving: bool,
     pub is_forwarded: bool,
 }
 

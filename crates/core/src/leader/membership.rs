@@ -3,16 +3,15 @@
 
 use super::peers::Peers;
 use crate::context::Context;
-use crate::log::roster::{Incarnation, Member, Role, Roster, Standing};
+use crate::log::roster::{Member, Role, Roster, Standing};
 use crate::wire::{Hello, Message};
 use crate::{NodeId, Wave};
 use std::borrow::Cow;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// Fewer could not survive the loss of even one node.
 const EVICT_TO_MIN: usize = 3;
-const DISMISSED_MAX: usize = 256;
 
 pub struct Membership {
     pub roster: Arc<Roster>,
@@ -21,29 +20,24 @@ pub struct Membership {
     /// The first wave under the present sides. They change again only once that is settled.
     sides_since: Wave,
     hellos: BTreeMap<NodeId, Hello>,
-    /// Drained nodes that may not have heard yet.
-    dismissed: VecDeque<(NodeId, Incarnation)>,
+
     pub wants_checkpoint: bool,
 }
 
 impl Membership {
     pub fn new(roster: Roster, first_wave: Wave) -> Self {
-        let (hellos, dismissed) = Default::default();
-        Self {
-            roster: Arc::new(roster),
-            settled: 0,
-            sides_since: first_wave,
-            hellos,
-            dismissed,
-            wants_checkpoint: false,
-        }
+        let hellos = BTreeMap::new();
+        Self { roster: Arc::new(roster), settled: 0, sides_since: first_wave, hellos, wants_checkpoint: false }
     }
 
-    pub fn on_hello(&mut self, cx: &mut Context, peers: &Peers, hello: Hello) -> Result<(), String> {
+    pub fn on_hello(&mut self, cx: &mut Context, peers: &Peers, saved: Wave, hello: Hello) -> Result<(), String> {
         let (id, incarnation) = (NodeId::of(&hello.profile.address), hello.incarnation);
         self.roster.admits(&hello.profile, |other| peers.is_up(other))?;
-        if self.dismissed.contains(&(id, incarnation)) {
-            cx.send(id, Message::Farewell { incarnation });
+        if hello.is_leaving && self.roster.member(id).is_none() {
+            // Until a block is saved under the roster without it, an election may still need the leaver.
+            if saved >= self.sides_since {
+                cx.send(id, Message::Farewell { incarnation });
+            }
         } else if self.roster.member(id).is_none_or(|member| member.profile != hello.profile) {
             self.hellos.insert(id, hello);
         }
@@ -104,17 +98,8 @@ impl Membership {
         if let Cow::Owned(members) = draft.members {
             self.replace(members);
         }
-        removed.into_iter().for_each(|member| self.dismiss(cx, &member));
-    }
-
-    fn dismiss(&mut self, cx: &mut Context, member: &Member) {
-        cx.info(if member.draining { "node_left" } else { "node_evicted" }, member.profile.name.clone());
-        if member.draining {
-            if self.dismissed.len() == DISMISSED_MAX {
-                self.dismissed.pop_front();
-            }
-            self.dismissed.push_back((member.id, member.incarnation));
-            cx.send(member.id, Message::Farewell { incarnation: member.incarnation });
+        for member in removed {
+            cx.info(if member.draining { "node_left" } else { "node_evicted" }, member.profile.name);
         }
     }
 }

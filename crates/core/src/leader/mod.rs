@@ -149,7 +149,7 @@ impl Leader {
         if self.peers.get(id).is_some() {
             self.order(cx, id, Order::Beat(self.next_beat(cx)));
         }
-        self.membership.on_hello(cx, &self.peers, hello)
+        self.membership.on_hello(cx, &self.peers, self.saver.saved, hello)
     }
 
     pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, pull: Pull) {

@@ -117,8 +117,10 @@ impl Leader {
     fn new(cx: &mut Context, estate: Estate) -> Result<Self, String> {
         let Estate { roster, peers, checkpoint, blocks, saved, clock_offsets_ms, program, view } = estate;
         let found = Checkpoint::find(checkpoint, &blocks);
-        let (latest, bookmark) =
-            found.ok_or_else(|| format!("the disks that hold the checkpoint of wave {checkpoint}"))?;
+        let (latest, bookmark) = found.ok_or_else(|| match saved {
+            0 => "a new founding: the first never finished, so nothing was saved; empty the data folders".into(),
+            _ => format!("the disks that hold the checkpoint of wave {checkpoint}"),
+        })?;
         let program = match program.filter(|program| program.epoch() == latest.program.epoch) {
             Some(program) => program,
             None => latest.program.unpack(&cx.kinds)?,

@@ -65,7 +65,7 @@ impl Node {
         let mut node =
             Self { cx, join, store, follower, succession, founding, leader, gateway, cells, sinks, tick_us, hello_us };
         let genesis = genesis.filter(|_| node.store.roster().is_none());
-        node.founding = genesis.map(|genesis| Founding::new(genesis, node.hello()));
+        node.founding = genesis.map(|genesis| Founding::new(&node.cx, genesis, node.hello()));
         Ok(node)
     }
 
@@ -115,7 +115,7 @@ impl Node {
     }
 
     fn advance(&mut self) {
-        if let Some(founding) = self.founding.take_if(|founding| founding.missing() == 0) {
+        if let Some(founding) = self.founding.take_if(|founding| founding.is_ready(&self.cx)) {
             let (genesis, roster) = founding.finish(&mut self.cx);
             let leader = Leader::found(&mut self.cx, genesis, roster);
             self.lead(leader);
@@ -181,9 +181,18 @@ impl Node {
     }
 
     fn hello(&self) -> Hello {
+        let me = self.store.roster().and_then(|roster| roster.member(self.cx.me));
+        let is_leaving = me.is_some_and(|me| me.draining && me.incarnation == self.cx.incarnation);
         let (profile, incarnation, fingerprint) =
             (self.cx.profile.clone(), self.cx.incarnation, self.cx.kinds.fingerprint());
-        Hello { profile, incarnation, fingerprint, has_roster: self.store.roster().is_some(), is_forwarded: false }
+        Hello {
+            profile,
+            incarnation,
+            fingerprint,
+            has_roster: self.store.roster().is_some(),
+            is_leaving,
+            is_forwarded: false,
+        }
     }
 
     fn on_request(&mut self, id: RequestId, request: Request) {
