@@ -1,0 +1,82 @@
+//! Tariffs and billing periods in a named time zone.
+
+use crate::rig::{Rig, reactor, source};
+use serde_json::json;
+use wavefront_graph::Harness;
+use wavefront_graph::standard::{Close, Period, PeriodParams, SoFar, Zone};
+
+const HOUR_MS: u64 = 3_600_000;
+
+fn utc(text: &str) -> u64 {
+    format!("{text}Z").parse::<jiff::Timestamp>().unwrap().as_millisecond() as u64
+}
+
+fn oslo(period: Period) -> PeriodParams {
+    PeriodParams { zone: "Europe/Oslo".parse().unwrap(), period }
+}
+
+#[test]
+fn days_of_23_and_25_hours_bill_right() {
+    // One unit an hour, at 1 from 22:00 to 06:00 and otherwise at 10. The clocks change in the cheap hours.
+    for (midnight, hours, owed) in
+        [("2027-03-27T23:00", 23, 167), ("2027-10-30T22:00", 25, 169), ("2027-06-01T22:00", 24, 168)]
+    {
+        let night =
+            json!({"zone": "Europe/Oslo", "price": 10, "rates": [{"from": "22:00", "to": "06:00", "price": 1}]});
+        let mut rig = Rig::new(&[
+            source("meter", "last"),
+            reactor("price", "tariff", &[], night),
+            reactor("bill", "bill", &["price", "meter"], json!({})),
+            reactor("day", "close", &["bill"], json!({"zone": "Europe/Oslo", "period": "day"})),
+        ]);
+        let start_ms = utc(midnight);
+        (0..=hours).for_each(|hour| _ = rig.write("meter", 1).wave(start_ms + hour * HOUR_MS));
+        assert_eq!(rig.get("day"), json!({"start_ms": start_ms, "end_ms": start_ms + hours * HOUR_MS, "amount": owed}));
+    }
+}
+
+#[test]
+fn the_first_rate_that_holds_sets_the_price_without_traffic() {
+    let rates =
+        json!([{"days": ["sat", "sun"], "price": 1}, {"months": [1], "from": "07:30", "to": "24:00", "price": 9}]);
+    let mut rig =
+        Rig::new(&[reactor("price", "tariff", &[], json!({"zone": "Asia/Kolkata", "price": 5, "rates": rates}))]);
+    let times = ["2027-01-08T01:59:59", "2027-01-08T02:00", "2027-01-08T18:29", "2027-01-08T18:30", "2027-02-01T06:00"];
+    assert_eq!(times.map(|time| rig.wave(utc(time)).get("price")), [5, 9, 9, 1, 5]);
+}
+
+#[test]
+fn each_period_closes_once_with_no_traffic_and_after_downtime() {
+    let (mut close, start_ms) = (Harness::<Close>::new(oslo(Period::Hour), 1), utc("2027-10-30T23:00"));
+    let mut closed = vec![close.write(0, 5).wave_at(start_ms).unwrap()];
+    // The cluster is down for three hours, across the hour that the clocks repeat.
+    closed.push(close.write(0, 7).wave_at(start_ms + 3 * HOUR_MS + 1).unwrap());
+    closed.extend((1..200).map(|minute| close.wave_at(start_ms + 3 * HOUR_MS + minute * 60_000).unwrap()));
+    closed.dedup();
+    let hour = |time_ms| (time_ms - start_ms) / HOUR_MS;
+    let closed: Vec<_> = closed[1..].iter().map(|one| (hour(one.start_ms), hour(one.end_ms), one.amount)).collect();
+    assert_eq!(closed, [(0, 1, 5), (1, 2, 0), (2, 3, 0), (3, 4, 2), (4, 5, 0), (5, 6, 0)]);
+}
+
+#[test]
+fn growth_during_an_error_goes_to_the_period_in_which_it_clears() {
+    let (mut today, noon_ms) = (Harness::<SoFar>::new(oslo(Period::Day), 1), utc("2027-01-05T11:00"));
+    assert_eq!(today.write(0, 30).wave_at(noon_ms), Ok(30));
+    assert!(today.fail(0, "no price").wave_at(noon_ms + 1).is_err());
+    assert_eq!(today.write(0, 34).wave_at(noon_ms + 12 * HOUR_MS), Ok(4));
+    assert_eq!(today.wave_at(noon_ms + 36 * HOUR_MS), Ok(0));
+}
+
+#[test]
+fn periods_end_on_the_local_calendar() {
+    for (zone, period, time, end) in [
+        ("Asia/Kathmandu", Period::Hour, "2027-01-05T12:20", "2027-01-05T13:15"),
+        ("UTC", Period::QuarterHour, "2027-01-05T12:15", "2027-01-05T12:30"),
+        ("Europe/Oslo", Period::Week, "2027-03-21T23:00", "2027-03-28T22:00"),
+        ("Europe/Oslo", Period::Month, "2028-02-10T00:00", "2028-02-29T23:00"),
+        // This midnight does not exist: the day begins at 01:00.
+        ("America/Sao_Paulo", Period::Day, "2017-10-14T12:00", "2017-10-15T03:00"),
+    ] {
+        assert_eq!(zone.parse::<Zone>().unwrap().end_of(period, utc(time)), Ok(utc(end)), "{zone} {period:?}");
+    }
+}

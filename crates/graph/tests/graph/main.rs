@@ -1,0 +1,11 @@
+//! The crate as its users see it.
+
+mod authoring;
+mod calendar;
+mod changes;
+mod contract;
+mod exact;
+mod files;
+mod parts;
+mod readings;
+mod rig;

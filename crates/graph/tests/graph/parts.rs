@@ -1,0 +1,131 @@
+//! Random graphs, evaluated whole, cut into parts that fail over at random, and by lone instances. All must agree.
+
+use crate::rig::{graph, reactor};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus as Random;
+use serde_json::json;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use wavefront_graph::{Engine, Graph, Instance, Kinds, Reading, Seen, SignalId, Update, Value};
+
+fn random_graph(random: &mut Random) -> Arc<Graph> {
+    let mut signals = Vec::new();
+    for name in 0..random.random_range(1..100) {
+        let merge = ["last", "sum", "sum_by_key"].choose(random);
+        signals.push(json!({"name": name.to_string(), "merge": merge, "initial": random.random_range(-3..4)}));
+    }
+    for _ in 0..random.random_range(1..60) {
+        let count = *[1, 2, 3, 5, 70].choose(random).unwrap();
+        let kinds = [
+            ("linear", json!({"weights": (0..count).map(|n| n % 5 - 2).collect::<Vec<_>>(), "divisor": 3})),
+            ("threshold", json!({"on_above": 5, "off_below": -5, "on_delay_ms": 20})),
+            ("window", json!({"ms": 50})),
+            ("peak", json!({"ms": 70})),
+            ("fresh", json!({"ms": 90})),
+        ];
+        let plain = ["sum", "min", "max", "total", "count", "bill", "digest", "register"].map(|kind| (kind, json!({})));
+        let (kind, params) = [&kinds[..], &plain].concat().choose(random).unwrap().clone();
+        let count = if kind == "threshold" { 1 } else { count };
+        let inputs: Vec<_> = (0..count).map(|_| random.random_range(0..signals.len()).to_string()).collect();
+        let inputs: Vec<_> = inputs.iter().map(String::as_str).collect();
+        signals.push(reactor(&signals.len().to_string(), kind, &inputs, params));
+    }
+    Arc::new(graph(&Kinds::standard(), &signals).unwrap())
+}
+
+fn random_updates(random: &mut Random, graph: &Graph, time_ms: u64) -> Vec<Update> {
+    let count = *[0, 1, 3, 40].choose(random).unwrap();
+    let update = |_| Update {
+        source: SignalId(random.random_range(0..graph.source_count() as u32)),
+        key: random.random_range(0..12),
+        value: Value::Int(if random.random_ratio(1, 200) { random.random() } else { random.random_range(-9..10) }),
+        at_ms: random.random_ratio(1, 8).then(|| time_ms + random.random_range(0..3000) - 1000),
+    };
+    (0..count).map(update).collect()
+}
+
+type Changes = Vec<(SignalId, Value)>;
+
+fn run(engine: &mut Engine, (wave, time_ms): (u64, u64), updates: &[Update], imports: &Changes) -> Changes {
+    for update in updates {
+        if let Some(slot) = engine.slot(update.source) {
+            engine.write(slot, update.key, update.value.clone(), update.at_ms);
+        }
+    }
+    for (id, value) in imports {
+        if let Some(slot) = engine.slot(*id).filter(|_| !engine.graph().is_source(*id)) {
+            engine.import(slot, value.clone());
+        }
+    }
+    let mut changes = Vec::new();
+    engine.run(wave, time_ms, &AtomicU32::new(0), &mut |id, value| changes.push((id, value.clone())));
+    changes
+}
+
+fn check_instance(instance: &mut Instance, id: SignalId, whole: &Engine, (wave, time_ms): (u64, u64), all: &[Update]) {
+    let reading = |update: &Update| Reading { value: update.value.clone(), key: update.key, at_ms: update.at_ms };
+    let inputs = whole.graph().inputs(id);
+    let updates: Vec<Vec<_>> =
+        inputs.iter().map(|&input| all.iter().filter(|u| u.source == input).map(reading).collect()).collect();
+    let seen =
+        inputs.iter().zip(&updates).map(|(&input, updates)| Seen { value: whole.value(input).unwrap(), updates });
+    // Restoring drops every cache, so this also checks incremental results against recomputed ones.
+    instance.restore(&instance.save()).unwrap();
+    assert_eq!(Some(instance.step(wave, time_ms, seen)), whole.value(id), "{}", whole.graph().kind(id));
+}
+
+#[test]
+fn parts_and_instances_agree_with_the_whole() {
+    for seed in 0..60 {
+        let random = &mut Random::seed_from_u64(seed);
+        let graph = random_graph(random);
+        let all: Vec<_> = graph.ids().collect();
+        let start = |owned: &[SignalId]| Engine::new(graph.clone(), owned, &mut |_| None).unwrap();
+        let mut whole = start(&all);
+        let mut parts: Vec<_> = all.chunks(random.random_range(1..40)).map(|owned| (owned, start(owned))).collect();
+        let mut instances: Vec<_> = all[graph.source_count()..].iter().map(|&id| (id, graph.instance(id))).collect();
+        for (id, instance) in &mut instances {
+            let values = graph.inputs(*id).iter().map(|&input| whole.value(input).unwrap());
+            assert_eq!(Some(instance.start(values)), whole.value(*id), "seed {seed}");
+        }
+        let mut time_ms = 10_000;
+        for wave in 1..60 {
+            time_ms += random.random_range(0..30);
+            let updates = random_updates(random, &graph, time_ms);
+            let expected = run(&mut whole, (wave, time_ms), &updates, &Vec::new());
+            let (checkpoint, mut changes) = (BTreeMap::from_iter(whole.save()), Vec::new());
+            for (owned, part) in &mut parts {
+                changes.extend(run(part, (wave, time_ms), &updates, &changes));
+                for (id, state) in part.save() {
+                    let is_import = !graph.is_source(id) && !owned.contains(&id);
+                    assert!(
+                        state.value == checkpoint[&id].value && (is_import || state == checkpoint[&id]),
+                        "seed {seed}"
+                    );
+                }
+                if random.random_ratio(1, 5) {
+                    let own = BTreeMap::from_iter(part.save());
+                    let saved = if random.random() { &own } else { &checkpoint };
+                    *part = Engine::new(graph.clone(), owned, &mut |id| saved.get(&id).cloned()).unwrap();
+                }
+            }
+            assert_eq!(changes, expected, "seed {seed}");
+            for (id, instance) in &mut instances {
+                check_instance(instance, *id, &whole, (wave, time_ms), &updates);
+                assert_eq!(instance.save(), checkpoint[id].state, "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_source_of_which_only_updates_are_read_leaves_no_state() {
+    let signals = [json!({"name": "a", "merge": "sum_by_key"}), reactor("total", "total", &["a"], json!({}))];
+    let mut part =
+        Engine::new(Arc::new(graph(&Kinds::standard(), &signals).unwrap()), &[SignalId(1)], &mut |_| None).unwrap();
+    let update = Update { source: SignalId(0), key: 99, value: Value::Int(4), at_ms: None };
+    assert_eq!(run(&mut part, (1, 1), &[update], &Vec::new()), [(SignalId(1), Value::Int(4))]);
+    assert_eq!((part.value(SignalId(0)), part.save().len()), (None, 1));
+}

@@ -1,0 +1,85 @@
+//! A whole graph in one engine, driven by names.
+
+use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use wavefront_graph::{Engine, Graph, GraphError, GraphSpec, Kinds, SignalId, Value};
+
+pub fn source(name: &str, merge: &str) -> Json {
+    json!({"name": name, "merge": merge})
+}
+
+pub fn reactor(name: &str, kind: &str, inputs: &[&str], params: Json) -> Json {
+    json!({"name": name, "kind": kind, "inputs": inputs, "params": params})
+}
+
+/// Sources and reactors may be mixed.
+pub fn graph(kinds: &Kinds, signals: &[Json]) -> Result<Graph, GraphError> {
+    let (reactors, sources): (Vec<_>, Vec<_>) = signals.iter().partition(|signal| signal.get("kind").is_some());
+    let spec: GraphSpec = serde_json::from_value(json!({"sources": sources, "reactors": reactors})).unwrap();
+    Graph::new(&spec, kinds)
+}
+
+pub struct Rig {
+    pub engine: Engine,
+    pub changed: Vec<String>,
+    wave: u64,
+}
+
+impl Rig {
+    pub fn new(signals: &[Json]) -> Self {
+        Self::of(graph(&Kinds::standard(), signals).unwrap())
+    }
+
+    pub fn of(graph: Graph) -> Self {
+        let all: Vec<_> = graph.ids().collect();
+        Self { engine: Engine::new(Arc::new(graph), &all, &mut |_| None).unwrap(), changed: vec![], wave: 0 }
+    }
+
+    pub fn id(&self, name: &str) -> SignalId {
+        self.engine.graph().find(name).unwrap()
+    }
+
+    pub fn write(&mut self, name: &str, value: impl Into<Json>) -> &mut Self {
+        self.reading(name, 0, value, None)
+    }
+
+    pub fn reading(&mut self, name: &str, key: u64, value: impl Into<Json>, at_ms: Option<u64>) -> &mut Self {
+        let value = self.engine.graph().admit(self.id(name), Value::from_json(&value.into())).unwrap();
+        self.engine.write(self.engine.slot(self.id(name)).unwrap(), key, value, at_ms);
+        self
+    }
+
+    /// Runs a wave and then fails over, so every test also covers saving and restoring.
+    pub fn wave(&mut self, time_ms: u64) -> &mut Self {
+        self.wave_without_failover(time_ms);
+        let saved = self.engine.save();
+        self.switch_to(self.engine.graph().clone());
+        assert_eq!(self.engine.save(), saved);
+        self
+    }
+
+    pub fn wave_without_failover(&mut self, time_ms: u64) -> &mut Self {
+        let (graph, changed) = (self.engine.graph().clone(), &mut self.changed);
+        changed.clear();
+        self.wave += 1;
+        self.engine.run(self.wave, time_ms, &AtomicU32::new(0), &mut |id, _| changed.push(graph.name(id).into()));
+        self
+    }
+
+    pub fn switch_to(&mut self, new: Arc<Graph>) -> &mut Self {
+        let (old, mut saved) = (self.engine.graph(), BTreeMap::from_iter(self.engine.save()));
+        let all: Vec<_> = new.ids().collect();
+        self.engine = Engine::new(new.clone(), &all, &mut |id| saved.remove(&new.predecessor(id, old)?)).unwrap();
+        self
+    }
+
+    pub fn get(&self, name: &str) -> Json {
+        serde_json::to_value(self.engine.value(self.id(name)).unwrap().as_json()).unwrap()
+    }
+
+    pub fn error(&self, name: &str) -> String {
+        self.get(name)["error"].as_str().unwrap_or_else(|| panic!("{name} is {}", self.get(name))).to_owned()
+    }
+}
