@@ -87,7 +87,7 @@ impl Routes {
     }
 
     /// A request got no answer. That is held against the node only if it served nothing else lately.
-    pub(super) fn handle_silence(&mut self, now: Micros, node: NodeIndex) {
+    pub fn handle_silence(&mut self, now: Micros, node: NodeIndex) {
         if self.nodes[node].served_at.is_none_or(|at| at + PATIENCE_US_MIN / 2 <= now) {
             self.handle_lost(now, node);
         }

@@ -113,7 +113,7 @@ impl SinkLogic {
         }
     }
 
-    /// The node ended the subscription because the sink fell behind, which is not the node's fault.
+    /// The subscription ended through no fault of the node.
     pub fn handle_dropped(&mut self, now: Micros, round: u32) {
         self.close(now, round);
     }

@@ -1,0 +1,109 @@
+//! Sources, and the batches that are written to them.
+
+use super::Error;
+use prost::Message;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use wavefront_graph::{Data, Reading, SignalId, Update};
+use wavefront_proto::{BATCH_UPDATES_MAX, REQUEST_BYTES_MAX, Signal, Updates};
+
+/// Leaves room in the message for the writer's name and numbers.
+const BATCH_BYTES_MAX: usize = REQUEST_BYTES_MAX - 1024;
+/// Of an int update with a key and a time.
+const UPDATE_BYTES_MAX: usize = 35;
+
+/// A source whose name has been resolved, and which takes values of type `T`.
+#[derive(Clone, Debug)]
+pub struct Source<T> {
+    graph: u64,
+    id: SignalId,
+    name: Arc<str>,
+    takes: PhantomData<fn(T)>,
+}
+
+impl<T: Data> Source<T> {
+    pub(super) fn new(graph: u64, signal: Signal) -> Result<Self, Error> {
+        let (name, found, wanted) = (signal.name, signal.r#type, T::TYPE.name());
+        if found != wanted {
+            return Err(Error::Invalid(format!("the source {name:?} takes {found}, not {wanted}")));
+        }
+        Ok(Self { graph, id: SignalId(signal.number), name: name.into(), takes: PhantomData })
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+}
+
+/// Updates that land in one wave, in order, or not at all.
+///
+/// A value that cannot be written, such as NaN, spoils the batch, which the writer then refuses without sending it.
+#[derive(Clone, Debug, Default)]
+pub struct Batch {
+    pub(super) updates: Updates,
+    flaw: Option<String>,
+}
+
+impl Batch {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// From updates that carry the signal numbers of [`Client::graph`](super::Client::graph).
+    pub fn of_updates(graph: u64, updates: impl ExactSizeIterator<Item = Update>) -> Self {
+        let count = updates.len();
+        let (sources, keys, ints) = (Vec::with_capacity(count), Vec::with_capacity(count), Vec::with_capacity(count));
+        let mut packed = Updates { graph, sources, keys, ints, ..Updates::default() };
+        updates.for_each(|update| packed.push(&update));
+        Self { updates: packed, flaw: None }
+    }
+
+    /// Adds an update with key 0.
+    pub fn with<T: Data>(mut self, source: &Source<T>, value: T) -> Self {
+        self.push(source, 0, value);
+        self
+    }
+
+    pub fn push<T: Data>(&mut self, source: &Source<T>, key: u64, value: T) {
+        self.push_reading(source, Reading { value, key, at_ms: None });
+    }
+
+    /// Adds an update that may carry the time at which it was read.
+    pub fn push_reading<T: Data>(&mut self, source: &Source<T>, Reading { value, key, at_ms }: Reading<T>) {
+        if !self.is_empty() && self.updates.graph != source.graph {
+            self.flaw.get_or_insert_with(|| format!("{:?} was resolved in another graph than the others", source.name));
+        }
+        self.updates.graph = source.graph;
+        match value.into_value() {
+            Ok(value) => self.updates.push(&Update { source: source.id, key, value, at_ms }),
+            Err(error) => _ = self.flaw.get_or_insert_with(|| format!("the value for {:?}: {error}", source.name)),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.updates.sources.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// No less than its size on the wire, and quick to work out.
+    pub(super) fn bytes_bound(&self) -> usize {
+        if self.updates.values.is_empty() { 64 + self.len() * UPDATE_BYTES_MAX } else { self.updates.encoded_len() }
+    }
+
+    /// What the cluster would refuse is caught here, before the batch takes a `seq` and stops its writer.
+    pub(super) fn check(&self) -> Result<(), Error> {
+        Err(Error::Invalid(match &self.flaw {
+            Some(flaw) => flaw.clone(),
+            None if self.len() > BATCH_UPDATES_MAX => {
+                format!("a batch may hold {BATCH_UPDATES_MAX} updates, not {}: split it", self.len())
+            }
+            None if self.bytes_bound() > BATCH_BYTES_MAX => {
+                format!("a batch may take {BATCH_BYTES_MAX} bytes: split it")
+            }
+            None => return Ok(()),
+        }))
+    }
+}

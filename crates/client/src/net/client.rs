@@ -1,0 +1,118 @@
+//! The entry point.
+
+use super::cluster::{Cluster, Stub, random};
+use super::frame::Names;
+use super::writer::Pump;
+use super::{Error, Frame, Sink, Source, Writer};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use wavefront_graph::{Data, Graph, Kinds};
+use wavefront_proto::{DropSinkRequest, GetGraphRequest, ReadRequest, ResolveRequest};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Spreads writers and sinks over all nodes from the start. Otherwise they use the leader, which saves a hop, until
+    /// it reports that it is crowded.
+    pub spread: bool,
+    /// How long to keep trying to connect, resolve, read or commit. Writers and sinks never give up.
+    pub call_timeout: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { spread: false, call_timeout: Duration::from_secs(10) }
+    }
+}
+
+/// A connection to a whole cluster. Clones share it. It needs a tokio runtime.
+#[derive(Clone)]
+pub struct Client {
+    pub(super) cluster: Arc<Cluster>,
+    pump: Pump,
+    sinks_made: Arc<AtomicU64>,
+}
+
+impl Client {
+    /// Takes the `host:port` of one or more nodes, and learns the others from the first that is ready.
+    pub async fn connect(addresses: impl IntoIterator<Item: Into<String>>) -> Result<Self, Error> {
+        Self::connect_with(addresses, Options::default()).await
+    }
+
+    pub async fn connect_with(
+        addresses: impl IntoIterator<Item: Into<String>>,
+        options: Options,
+    ) -> Result<Self, Error> {
+        let cluster = Cluster::connect(&strings(addresses), options.spread, options.call_timeout).await?;
+        Ok(Self { pump: Pump::start(cluster.clone()), cluster, sinks_made: Arc::default() })
+    }
+
+    /// Looks up one source, and checks that it takes `T`.
+    pub async fn source<T: Data>(&self, name: &str) -> Result<Source<T>, Error> {
+        if name.contains('*') {
+            return Err(Error::Invalid(format!("{name:?} is a pattern: use `sources` for that")));
+        }
+        Ok(self.sources(name).await?.swap_remove(0))
+    }
+
+    /// Looks up all sources that match, in the graph's order, and checks that they take `T`.
+    pub async fn sources<T: Data>(&self, pattern: &str) -> Result<Vec<Source<T>>, Error> {
+        let resolve =
+            |mut stub: Stub| async move { stub.resolve(ResolveRequest { patterns: strings([pattern]) }).await };
+        let found = self.cluster.call(resolve).await?;
+        let mut sources = found.signals.into_iter().filter(|signal| signal.is_source).peekable();
+        if sources.peek().is_none() {
+            return Err(Error::Invalid(format!("{pattern:?} matches only reactors, and only sources can be written")));
+        }
+        sources.map(|signal| Source::new(found.graph, signal)).collect()
+    }
+
+    /// A writer under a new, random name.
+    pub fn writer(&self) -> Writer {
+        self.named_writer(&format!("{:016x}", random()), 1)
+    }
+
+    /// A writer whose next batch is `next_seq`. A program that keeps this number with its input can send its last
+    /// batches again after a restart, and each still counts once.
+    pub fn named_writer(&self, name: &str, next_seq: u64) -> Writer {
+        self.pump.writer(name, next_seq)
+    }
+
+    /// A sink for the signals that match. It subscribes when its first frame is asked for.
+    pub fn sink(&self, patterns: impl IntoIterator<Item: Into<String>>) -> Sink {
+        Sink::new(self.cluster.clone(), self.sinks_made.fetch_add(1, Relaxed), strings(patterns))
+    }
+
+    /// Forgets a named sink's position, and lets go of the history that was kept for it.
+    pub async fn drop_sink(&self, name: &str) -> Result<(), Error> {
+        let request = |mut stub: Stub| async move { stub.drop_sink(DropSinkRequest { sink: name.into() }).await };
+        self.cluster.call(request).await.map(drop)
+    }
+
+    /// A snapshot that is no older than any wave acknowledged or emitted before this call.
+    pub async fn read(&self, patterns: impl IntoIterator<Item: Into<String>>) -> Result<Frame, Error> {
+        self.snapshot(ReadRequest { patterns: strings(patterns), wave: None }).await
+    }
+
+    /// A snapshot of a past wave.
+    pub async fn read_at(&self, patterns: impl IntoIterator<Item: Into<String>>, wave: u64) -> Result<Frame, Error> {
+        self.snapshot(ReadRequest { patterns: strings(patterns), wave: Some(wave) }).await
+    }
+
+    async fn snapshot(&self, request: ReadRequest) -> Result<Frame, Error> {
+        let request = &request;
+        let response = self.cluster.call(|mut stub: Stub| async move { stub.read(request.clone()).await }).await?;
+        Ok(Frame::new(&response.frame.unwrap_or_default(), Names::new(response.signals.unwrap_or_default())))
+    }
+
+    /// The graph in force, and the number by which [`Batch::of_updates`](super::Batch::of_updates) refers to it.
+    pub async fn graph(&self, kinds: &Kinds) -> Result<(Graph, u64), Error> {
+        let found = self.cluster.call(|mut stub: Stub| async move { stub.get_graph(GetGraphRequest {}).await }).await?;
+        let graph = Graph::decode(&found.encoded, kinds).map_err(|error| Error::Invalid(error.to_string()))?;
+        Ok((graph, found.graph))
+    }
+}
+
+fn strings(items: impl IntoIterator<Item: Into<String>>) -> Vec<String> {
+    items.into_iter().map(Into::into).collect()
+}

@@ -1,0 +1,210 @@
+//! What a client's parts share: the nodes' addresses, their standing, and a clock.
+
+use super::error::{Error, Failure};
+use crate::logic::{Micros, NodeIndex, Routes};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use parking_lot::{Mutex, MutexGuard};
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Response, Status};
+use wavefront_proto::wavefront_client::WavefrontClient;
+use wavefront_proto::{ListNodesRequest, Nodes};
+
+pub type Stub = WavefrontClient<Channel>;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Pings find a connection whose other end is gone without a word.
+const PING_EVERY: Duration = Duration::from_secs(20);
+/// A snapshot of a large graph is one message.
+const RESPONSE_BYTES_MAX: usize = 2 << 30;
+const CALL_PATIENCE_MIN: Duration = Duration::from_millis(350);
+const CALL_PAUSE: Duration = Duration::from_millis(20);
+const SURVEY_EVERY: Duration = Duration::from_secs(1);
+/// Blamed nodes that one survey asks whether they are well again.
+const PROBES_MAX: usize = 8;
+/// How long writers stay spread out after a node last called itself crowded.
+const SPREAD_US: Micros = 60_000_000;
+
+pub struct Cluster {
+    started: Instant,
+    call_timeout: Duration,
+    state: Mutex<State>,
+}
+
+pub struct State {
+    pub routes: Routes,
+    nodes: Vec<Node>,
+    by_address: HashMap<String, NodeIndex>,
+    spread_until: Micros,
+}
+
+struct Node {
+    address: String,
+    endpoint: Endpoint,
+    /// For single calls. Each stream has a connection of its own, so that a slow one holds up no other.
+    shared: Option<Stub>,
+}
+
+impl Node {
+    fn new(address: &str) -> Result<Self, Error> {
+        let address = address.trim_start_matches("http://").trim_end_matches('/').to_owned();
+        let endpoint = Endpoint::from_shared(format!("http://{address}")).ok();
+        let endpoint = endpoint.filter(|endpoint| endpoint.uri().port().is_some());
+        let endpoint =
+            endpoint.ok_or_else(|| Error::Invalid(format!("{address:?} is not an address: use host:port")))?;
+        let endpoint = endpoint.connect_timeout(CONNECT_TIMEOUT).http2_keep_alive_interval(PING_EVERY);
+        Ok(Self { address, endpoint, shared: None })
+    }
+}
+
+impl State {
+    /// A new connection, made when it is first used.
+    pub fn dial(&self, node: NodeIndex) -> Stub {
+        Stub::new(self.nodes[node].endpoint.connect_lazy()).max_decoding_message_size(RESPONSE_BYTES_MAX)
+    }
+
+    fn shared(&mut self, node: NodeIndex) -> Stub {
+        let stub = self.nodes[node].shared.take().unwrap_or_else(|| self.dial(node));
+        self.nodes[node].shared.insert(stub).clone()
+    }
+
+    pub fn handle_crowded(&mut self, now: Micros) {
+        self.spread_until = self.spread_until.max(now + SPREAD_US);
+        self.routes.set_spread(true);
+    }
+
+    fn learn(&mut self, now: Micros, list: &Nodes) {
+        let mut leader = None;
+        for listed in &list.nodes {
+            let Some(node) = self.find_or_add(&listed.address) else { continue };
+            if !listed.up && !self.routes.is_blamed(node) {
+                self.routes.handle_lost(now, node);
+            }
+            leader = leader.or(listed.is_leader.then_some(node));
+        }
+        if leader.is_some() {
+            self.routes.set_leader(leader);
+        }
+    }
+
+    fn find_or_add(&mut self, address: &str) -> Option<NodeIndex> {
+        if !self.by_address.contains_key(address) {
+            self.nodes.push(Node::new(address).ok()?);
+            self.by_address.insert(address.into(), self.routes.add_node());
+        }
+        self.by_address.get(address).copied()
+    }
+}
+
+impl Cluster {
+    /// Returns once a node is ready and has named the others.
+    pub async fn connect(addresses: &[String], spread: bool, call_timeout: Duration) -> Result<Arc<Self>, Error> {
+        let nodes = addresses.iter().map(|address| Node::new(address)).collect::<Result<Vec<_>, _>>()?;
+        if nodes.is_empty() {
+            return Err(Error::Invalid("give the address of at least one node".into()));
+        }
+        let by_address = nodes.iter().map(|node| node.address.clone()).zip(0..).collect();
+        let mut routes = Routes::new(nodes.len(), random());
+        routes.set_spread(spread);
+        let state = State { routes, nodes, by_address, spread_until: if spread { Micros::MAX } else { 0 } };
+        let cluster = Arc::new(Self { started: Instant::now(), call_timeout, state: Mutex::new(state) });
+        let list = cluster.call(list_nodes).await?;
+        cluster.lock().learn(cluster.now(), &list);
+        tokio::spawn(keep_surveying(Arc::downgrade(&cluster)));
+        Ok(cluster)
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
+    }
+
+    pub fn now(&self) -> Micros {
+        self.started.elapsed().as_micros() as Micros
+    }
+
+    pub fn instant(&self, at: Micros) -> Instant {
+        self.started + Duration::from_micros(at)
+    }
+
+    /// Makes a call that is safe to repeat, on one node after another. A node that is only slow can still win.
+    pub async fn call<T, F>(&self, request: impl Fn(Stub) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
+        let give_up_at = Instant::now() + self.call_timeout;
+        let mut patience = CALL_PATIENCE_MIN.max(Duration::from_micros(self.lock().routes.patience_us(self.now())));
+        let mut open = FuturesUnordered::new();
+        loop {
+            let node = self.lock().routes.for_sink(0);
+            let stub = self.lock().shared(node);
+            open.push(request(stub).map(move |answer| (node, answer.map_err(Failure::from))));
+            let outcome = timeout_at(give_up_at.min(Instant::now() + patience), open.next()).await;
+            let (node, cause) = match outcome.ok().flatten() {
+                Some((_, Ok(response))) => return Ok(response.into_inner()),
+                Some((_, Err(Failure::Final(error)))) => return Err(error),
+                Some((node, Err(Failure::Refused(cause)))) => {
+                    self.lock().routes.handle_refused(self.now(), node);
+                    (node, cause)
+                }
+                Some((node, Err(Failure::Lost(cause)))) => {
+                    self.lock().routes.handle_lost(self.now(), node);
+                    (node, cause)
+                }
+                None => {
+                    self.lock().routes.handle_silence(self.now(), node);
+                    patience = (patience * 2).min(self.call_timeout);
+                    (node, "no answer".into())
+                }
+            };
+            if Instant::now() + CALL_PAUSE >= give_up_at {
+                return Err(Error::Unreachable(format!("{}: {cause}", self.lock().nodes[node].address)));
+            }
+            sleep(CALL_PAUSE).await;
+        }
+    }
+
+    /// Learns the members and the leader from the node in use, and asks some blamed nodes whether they are well.
+    async fn survey(&self, turn: usize) {
+        let (in_use, asked) = {
+            let state = &mut *self.lock();
+            state.routes.set_spread(self.now() < state.spread_until);
+            let (in_use, count) = (state.routes.for_sink(0), state.nodes.len());
+            let others = (0..count).map(|at| (at + turn * PROBES_MAX) % count).filter(|&node| node != in_use);
+            let blamed: Vec<_> = others.filter(|&node| state.routes.is_blamed(node)).take(PROBES_MAX).collect();
+            (in_use, blamed.into_iter().chain([in_use]).map(|node| (node, state.shared(node))).collect::<Vec<_>>())
+        };
+        let ask = |(node, stub)| async move {
+            let outcome = timeout(SURVEY_EVERY, list_nodes(stub)).await;
+            let state = &mut *self.lock();
+            match outcome {
+                Ok(Ok(list)) if node == in_use => state.learn(self.now(), list.get_ref()),
+                Ok(Ok(_)) => state.routes.handle_served(self.now(), node),
+                _ if node == in_use => state.routes.handle_silence(self.now(), node),
+                _ => {}
+            }
+        };
+        futures_util::future::join_all(asked.into_iter().map(ask)).await;
+    }
+}
+
+/// Fails unless the node is ready.
+async fn list_nodes(mut stub: Stub) -> Result<Response<Nodes>, Status> {
+    let list = stub.list_nodes(ListNodesRequest {}).await?;
+    if list.get_ref().ready { Ok(list) } else { Err(Status::unavailable("the node is not ready")) }
+}
+
+async fn keep_surveying(cluster: Weak<Cluster>) {
+    for turn in 0.. {
+        sleep(SURVEY_EVERY).await;
+        let Some(cluster) = cluster.upgrade() else { return };
+        cluster.survey(turn).await;
+    }
+}
+
+pub fn random() -> u64 {
+    getrandom::u64().expect("the system has a source of randomness")
+}

@@ -1,0 +1,53 @@
+use tonic::{Code, Status};
+use wavefront_proto::{ERROR_KEY, OLDEST_KEY, RefusalCode};
+
+/// What retrying cannot mend.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// An unknown name, a wrong type or something past a limit. Nothing was saved.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("no node served the request in time; the last one tried was {0}")]
+    Unreachable(String),
+    #[error("that history is gone, and the oldest wave to resume after is {oldest}: start again from a snapshot")]
+    HistoryGone { oldest: u64 },
+    /// The batch is saved, exactly once. Only its receipt is lost.
+    #[error("this batch was saved too long ago to tell its place, and was not applied again")]
+    AlreadySaved,
+    /// The cluster refused the batch for good, and its writer has stopped.
+    #[error("{0}")]
+    Rejected(String),
+    /// A batch that was already sent may or may not be saved.
+    #[error("the writer has stopped: {0}")]
+    Stopped(String),
+}
+
+/// Why a call failed.
+pub(super) enum Failure {
+    /// Another node would say the same.
+    Final(Error),
+    Refused(String),
+    Lost(String),
+}
+
+impl From<Status> for Failure {
+    fn from(status: Status) -> Self {
+        let text = |key| status.metadata().get(key).and_then(|value| value.to_str().ok());
+        let message = status.message().to_owned();
+        match text(ERROR_KEY).and_then(RefusalCode::from_str_name) {
+            Some(RefusalCode::Unavailable | RefusalCode::Overloaded) => Self::Refused(message),
+            Some(RefusalCode::HistoryGone) => {
+                let oldest = text(OLDEST_KEY).and_then(|wave| wave.parse().ok()).unwrap_or(0);
+                Self::Final(Error::HistoryGone { oldest })
+            }
+            Some(_) => Self::Final(Error::Invalid(message)),
+            // A message over the size limit.
+            None if status.code() == Code::OutOfRange => Self::Final(Error::Invalid(message)),
+            None => {
+                let causes = std::iter::successors(std::error::Error::source(&status), |cause| cause.source());
+                Self::Lost(causes.last().map_or(message, ToString::to_string))
+            }
+        }
+    }
+}

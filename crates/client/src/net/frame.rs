@@ -1,0 +1,77 @@
+//! What a sink receives.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::{Arc, OnceLock};
+use wavefront_graph::{Data, SignalId, Value};
+use wavefront_proto::{Signal, Signals};
+
+/// The values of one wave: those that changed, or all in a snapshot. Every earlier wave is complete.
+#[derive(Clone)]
+pub struct Frame {
+    pub wave: u64,
+    pub time_ms: u64,
+    pub snapshot: bool,
+    values: Vec<(SignalId, Value)>,
+    names: Arc<Names>,
+}
+
+/// The signals of one subscription.
+#[derive(Default)]
+pub(super) struct Names {
+    pub graph: u64,
+    signals: Vec<Signal>,
+    by_name: OnceLock<HashMap<String, SignalId>>,
+}
+
+impl Names {
+    pub fn new(Signals { graph, signals }: Signals) -> Arc<Self> {
+        Arc::new(Self { graph, signals, by_name: OnceLock::new() })
+    }
+
+    fn name(&self, id: SignalId) -> &str {
+        self.signals.binary_search_by_key(&id.0, |signal| signal.number).map_or("", |at| &self.signals[at].name)
+    }
+
+    fn find(&self, name: &str) -> Option<SignalId> {
+        let index = || self.signals.iter().map(|signal| (signal.name.clone(), SignalId(signal.number))).collect();
+        self.by_name.get_or_init(index).get(name).copied()
+    }
+}
+
+impl Frame {
+    pub(super) fn new(frame: &wavefront_proto::Frame, names: Arc<Names>) -> Self {
+        Self { wave: frame.wave, time_ms: frame.time_ms, snapshot: frame.snapshot, values: frame.unpack(), names }
+    }
+
+    /// `None` if the signal is not in this frame, and an error if its value is one or has another type.
+    pub fn get<T: Data>(&self, name: &str) -> Option<wavefront_graph::Result<T>> {
+        self.value(name).map(T::from_value)
+    }
+
+    pub fn value(&self, name: &str) -> Option<&Value> {
+        let at = self.values.binary_search_by_key(&self.names.find(name)?, |(id, _)| *id).ok()?;
+        Some(&self.values[at].1)
+    }
+
+    /// Each signal's name and value.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&str, &Value)> {
+        self.values.iter().map(|(id, value)| (self.names.name(*id), value))
+    }
+
+    /// The values under the signal numbers of [`Client::graph`](super::Client::graph), rising.
+    pub fn by_number(&self) -> &[(SignalId, Value)] {
+        &self.values
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.values.is_empty()
+    }
+}
+
+impl fmt::Debug for Frame {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{} {} at {} ", if self.snapshot { "snapshot" } else { "wave" }, self.wave, self.time_ms)?;
+        out.debug_map().entries(self.iter()).finish()
+    }
+}

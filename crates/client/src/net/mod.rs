@@ -1,0 +1,19 @@
+//! The client that speaks gRPC, on tokio.
+
+mod batch;
+mod client;
+mod cluster;
+mod error;
+mod frame;
+mod link;
+mod pool;
+mod sink;
+mod writer;
+
+pub use batch::{Batch, Source};
+pub use client::{Client, Options};
+pub use error::Error;
+pub use frame::Frame;
+pub use pool::{Retries, WriterId, WriterPool};
+pub use sink::Sink;
+pub use writer::{Pending, Writer};

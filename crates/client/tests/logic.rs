@@ -1,0 +1,158 @@
+//! The writer's and the sink's logic against a toy cluster, in simulated time.
+
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use std::collections::BTreeMap;
+use wavefront_client::logic::*;
+
+const MS: Micros = 1000;
+
+fn receipt(seq: u64) -> Receipt {
+    Receipt { wave: seq, time_ms: 0, index: 0 }
+}
+
+fn sent(writer: &mut WriterLogic<u64>, now: Micros, routes: &mut Routes) -> Vec<Ticket> {
+    std::iter::from_fn(|| writer.poll_send(now, routes).map(|attempt| attempt.ticket)).collect()
+}
+
+fn writer_with(batches: u64) -> WriterLogic<u64> {
+    let mut writer = WriterLogic::new(0, 1, 1000);
+    (1..=batches).for_each(|batch| assert_eq!(writer.push(batch), Ok(batch)));
+    writer
+}
+
+enum Packet {
+    Request(Ticket, u64),
+    Response(Ticket, Answer),
+}
+
+/// Saves batches in order, keeps 64 receipts, and refuses at random.
+fn serve(saved: &mut Vec<u64>, ticket: Ticket, batch: u64, random: &mut impl Rng) -> Answer {
+    let expected = saved.len() as u64 + 1;
+    match random.random_range(0..50) {
+        0 => return Answer::Overloaded,
+        1 => return Answer::Unavailable,
+        _ if ticket.seq > expected => return Answer::SequenceGap { expected },
+        _ if ticket.seq + 64 < expected => return Answer::AlreadySaved,
+        _ if ticket.seq == expected => saved.push(batch),
+        _ => assert_eq!(saved[ticket.seq as usize - 1], batch),
+    }
+    if random.random_bool(0.02) { Answer::Lost } else { Answer::Saved(receipt(ticket.seq)) }
+}
+
+#[test]
+fn every_batch_is_saved_once_with_its_receipt_despite_loss_reordering_and_a_dead_node() {
+    for seed in 0..200 {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let (mut writer, mut routes) = (writer_with(300), Routes::new(3, seed));
+        let (mut now, mut saved, mut settled, mut packets, mut count) = (0, vec![], 0, BTreeMap::new(), 0);
+        let mut post = |packets: &mut BTreeMap<_, _>, random: &mut Xoshiro256PlusPlus, now: Micros, packet| {
+            let delay = if random.random_bool(0.03) { random.random_range(0..400 * MS) } else { 2 * MS };
+            count += 1;
+            packets.extend((!random.random_bool(0.01)).then_some(((now + delay, count), packet)));
+        };
+        loop {
+            while let Some(Settled { seq, batch, outcome }) = writer.poll_settled() {
+                settled += 1;
+                assert_eq!((seq, batch, outcome), (settled, settled, Outcome::Saved(receipt(settled))), "seed {seed}");
+            }
+            if settled == 300 {
+                break;
+            }
+            while let Some(Attempt { ticket, batch }) = writer.poll_send(now, &mut routes) {
+                post(&mut packets, &mut random, now, Packet::Request(ticket, *batch));
+            }
+            let deadline = writer.deadline().expect("a writer with open batches has a deadline");
+            assert!(now < deadline && deadline < 120_000 * MS, "seed {seed}");
+            now = packets.first_key_value().map_or(deadline, |((at, _), _)| deadline.min(*at));
+            match packets.first_entry().filter(|entry| entry.key().0 <= now).map(|entry| entry.remove()) {
+                Some(Packet::Request(ticket, batch)) if ticket.node != 0 => {
+                    let answer = serve(&mut saved, ticket, batch, &mut random);
+                    post(&mut packets, &mut random, now, Packet::Response(ticket, answer));
+                }
+                Some(Packet::Response(ticket, answer)) => writer.handle_answer(now, &mut routes, ticket, answer),
+                _ => {}
+            }
+        }
+        assert_eq!(saved, (1..=300).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn a_silent_leader_is_left_after_250_ms_and_not_tried_again_while_another_node_answers() {
+    let (mut writer, mut routes) = (writer_with(100), Routes::new(3, 1));
+    routes.set_leader(Some(2));
+    let first = sent(&mut writer, 0, &mut routes);
+    assert!(first.len() == 64 && first.iter().all(|ticket| ticket.node == 2));
+    let mut now = writer.deadline().unwrap();
+    assert_eq!(now, 250 * MS);
+    while now < 600 * MS {
+        let again = sent(&mut writer, now, &mut routes);
+        assert!(again[0].seq == 1 && again[0].node != 2);
+        writer.handle_answer(now, &mut routes, again[0], Answer::Unavailable);
+        now = writer.deadline().unwrap();
+    }
+}
+
+#[test]
+fn patience_follows_slow_answers_and_comes_back() {
+    let (mut writer, mut routes) = (writer_with(1), Routes::new(1, 1));
+    let ticket = sent(&mut writer, 0, &mut routes)[0];
+    writer.handle_answer(200 * MS, &mut routes, ticket, Answer::Saved(receipt(1)));
+    assert_eq!((routes.patience_us(200 * MS), routes.patience_us(5000 * MS)), (400 * MS, 250 * MS));
+}
+
+#[test]
+fn overload_brings_a_pause_and_a_smaller_window() {
+    let (mut writer, mut routes) = (writer_with(64), Routes::new(1, 1));
+    for ticket in sent(&mut writer, 0, &mut routes) {
+        writer.handle_answer(0, &mut routes, ticket, Answer::Overloaded);
+    }
+    assert!(sent(&mut writer, MS, &mut routes).is_empty());
+    assert_eq!(sent(&mut writer, 5 * MS, &mut routes).len(), 32);
+}
+
+#[test]
+fn a_rejected_batch_stops_the_writer_but_not_the_batches_before_it() {
+    let (mut writer, mut routes) = (writer_with(3), Routes::new(1, 1));
+    let tickets = sent(&mut writer, 0, &mut routes);
+    writer.handle_answer(0, &mut routes, tickets[1], Answer::Rejected("bad".into()));
+    writer.handle_answer(0, &mut routes, tickets[0], Answer::Saved(receipt(1)));
+    writer.push(4).unwrap();
+    let outcomes: Vec<_> = std::iter::from_fn(|| writer.poll_settled()).map(|settled| settled.outcome).collect();
+    let abandoned = Outcome::Abandoned("bad".into());
+    assert_eq!(outcomes, [Outcome::Saved(receipt(1)), Outcome::Rejected("bad".into()), abandoned.clone(), abandoned]);
+    assert!(sent(&mut writer, 1000 * MS, &mut routes).is_empty() && writer.deadline().is_none());
+}
+
+#[test]
+fn a_writer_that_starts_past_its_next_seq_is_told_so() {
+    let (mut writer, mut routes) = (WriterLogic::new(0, 9, 1), Routes::new(1, 1));
+    writer.push(0).unwrap();
+    let ticket = sent(&mut writer, 0, &mut routes)[0];
+    writer.handle_answer(0, &mut routes, ticket, Answer::SequenceGap { expected: 4 });
+    assert_eq!(writer.poll_settled().unwrap().outcome, Outcome::Rejected("this writer's next seq is 4, not 9".into()));
+}
+
+#[test]
+fn a_sink_resumes_elsewhere_after_silence_and_never_goes_back() {
+    let (mut sink, mut routes) = (SinkLogic::new(0, None), Routes::new(3, 1));
+    let first = sink.poll_subscribe(0, &mut routes).unwrap();
+    assert!(first.after.is_none() && sink.handle_frame(MS, &mut routes, first.round, 7));
+    assert_eq!(sink.poll_subscribe(300 * MS, &mut routes), None);
+    let second = sink.poll_subscribe(351 * MS, &mut routes).unwrap();
+    assert!(second.node != first.node && second.after == Some(7));
+    let mut accepts = |round, wave| sink.handle_frame(360 * MS, &mut routes, round, wave);
+    assert!(!accepts(first.round, 9) && !accepts(second.round, 7) && accepts(second.round, 8));
+}
+
+#[test]
+fn a_sink_waits_for_a_node_that_is_working_on_old_history() {
+    let (mut sink, mut routes) = (SinkLogic::new(0, Some(3)), Routes::new(3, 1));
+    let round = sink.poll_subscribe(0, &mut routes).unwrap().round;
+    for now in (1..200).map(|step| step * 100 * MS) {
+        sink.handle_working(now, round);
+        assert_eq!(sink.poll_subscribe(now, &mut routes), None);
+    }
+    assert!(sink.handle_frame(20_000 * MS, &mut routes, round, 4));
+}

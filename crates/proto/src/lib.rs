@@ -1,0 +1,149 @@
+//! The messages and stubs made from `wavefront.proto`, and how updates and frames are packed into them.
+
+use wavefront_graph::{self as graph, SignalId, Update};
+
+tonic::include_proto!("wavefront.v1");
+
+/// Of one message to a node.
+pub const REQUEST_BYTES_MAX: usize = 4 << 20;
+pub const WRITERS_PER_STREAM_MAX: u32 = 1 << 18;
+pub const BATCH_UPDATES_MAX: usize = 100_000;
+/// The metadata of a refused call.
+pub const ERROR_KEY: &str = "wavefront-error";
+pub const OLDEST_KEY: &str = "wavefront-oldest";
+
+impl From<&graph::Value> for Value {
+    fn from(value: &graph::Value) -> Self {
+        let kind = match value {
+            graph::Value::Int(int) => value::Kind::IntValue(*int),
+            graph::Value::Float(float) => value::Kind::FloatValue(*float),
+            graph::Value::Bool(flag) => value::Kind::BoolValue(*flag),
+            graph::Value::Json(text) => value::Kind::Json(text.to_string()),
+            graph::Value::Error(cause) => value::Kind::Error(cause.to_string()),
+        };
+        Self { kind: Some(kind) }
+    }
+}
+
+impl From<&Value> for graph::Value {
+    fn from(value: &Value) -> Self {
+        match &value.kind {
+            Some(value::Kind::IntValue(int)) => Self::Int(*int),
+            Some(value::Kind::FloatValue(float)) => Self::Float(*float),
+            Some(value::Kind::BoolValue(flag)) => Self::Bool(*flag),
+            Some(value::Kind::Json(text)) => Self::Json(text.as_str().into()),
+            Some(value::Kind::Error(cause)) => Self::Error(cause.as_str().into()),
+            None => Self::Error("the value is missing or of an unknown kind".into()),
+        }
+    }
+}
+
+impl Updates {
+    /// Starts a column only when an update needs it.
+    #[inline]
+    pub fn push(&mut self, update: &Update) {
+        let earlier = self.sources.len();
+        push_sparse(&mut self.keys, earlier, update.key);
+        push_sparse(&mut self.at_ms_plus_one, earlier, update.at_ms.map_or(0, |at_ms| at_ms.saturating_add(1)));
+        self.sources.push(update.source.0);
+        match update.value {
+            graph::Value::Int(int) if self.values.is_empty() => self.ints.push(int),
+            ref value => {
+                self.values.extend(self.ints.drain(..).map(|int| Value::from(&graph::Value::Int(int))));
+                self.values.push(value.into());
+            }
+        }
+    }
+
+    /// Fails if the columns differ in length.
+    pub fn unpack(&self) -> Result<impl ExactSizeIterator<Item = Update>, String> {
+        let count = self.sources.len();
+        let columns = [self.keys.len(), self.ints.len(), self.values.len(), self.at_ms_plus_one.len()];
+        if columns.iter().any(|&len| len != 0 && len != count) || self.ints.len() + self.values.len() != count {
+            return Err(format!(
+                "a batch with {count} sources needs {count} entries in either `ints` or `values`, \
+                 and {count} or none in `keys` and `at_ms_plus_one`"
+            ));
+        }
+        Ok(self.sources.iter().enumerate().map(|(at, &source)| Update {
+            source: SignalId(source),
+            key: self.keys.get(at).copied().unwrap_or(0),
+            value: self.ints.get(at).map_or_else(|| (&self.values[at]).into(), |&int| graph::Value::Int(int)),
+            at_ms: self.at_ms_plus_one.get(at).and_then(|time| time.checked_sub(1)),
+        }))
+    }
+}
+
+#[inline]
+fn push_sparse(column: &mut Vec<u64>, earlier: usize, entry: u64) {
+    if entry != 0 || !column.is_empty() {
+        column.resize(earlier, 0);
+        column.push(entry);
+    }
+}
+
+impl Frame {
+    pub fn pack(wave: u64, time_ms: u64, snapshot: bool, values: &[(SignalId, graph::Value)]) -> Self {
+        let (int_signals, ints) = (Vec::with_capacity(values.len()), Vec::with_capacity(values.len()));
+        let mut frame = Self { wave, time_ms, snapshot, int_signals, ints, ..Self::default() };
+        for (signal, value) in values {
+            if let graph::Value::Int(int) = value {
+                frame.int_signals.push(signal.0);
+                frame.ints.push(*int);
+            } else {
+                frame.other_signals.push(signal.0);
+                frame.others.push(value.into());
+            }
+        }
+        frame
+    }
+
+    /// In rising order of signal.
+    pub fn unpack(&self) -> Vec<(SignalId, graph::Value)> {
+        let ints = self.int_signals.iter().zip(self.ints.iter().map(|&int| graph::Value::Int(int)));
+        let others = self.other_signals.iter().zip(self.others.iter().map(graph::Value::from));
+        let mut values: Vec<_> = ints.chain(others).map(|(&signal, value)| (SignalId(signal), value)).collect();
+        values.sort_by_key(|(signal, _)| *signal);
+        values
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn values() -> [graph::Value; 5] {
+        use graph::Value::*;
+        [Int(i64::MIN), Int(7), Float(-0.0), Bool(true), Json("{\"a\":1}".into())]
+    }
+
+    #[test]
+    fn every_mix_of_columns_comes_back_as_it_was() {
+        let update = |choice: usize| Update {
+            source: SignalId(choice as u32),
+            value: values()[choice % 5].clone(),
+            key: [0, u64::MAX][choice / 5 % 2],
+            at_ms: [None, Some(0), Some(9)][choice / 10 % 3],
+        };
+        for choices in 0..30 * 30 * 30 {
+            let updates = [choices % 30, choices / 30 % 30, choices / 900].map(update);
+            let mut packed = Updates::default();
+            updates.iter().for_each(|update| packed.push(update));
+            assert_eq!(packed.unpack().unwrap().collect::<Vec<_>>(), updates);
+        }
+    }
+
+    #[test]
+    fn ragged_columns_are_refused() {
+        let good = Updates { sources: vec![1, 2], ints: vec![5, 6], ..Updates::default() };
+        assert!(Updates { keys: vec![1], ..good.clone() }.unpack().is_err());
+        assert!(Updates { ints: vec![], ..good.clone() }.unpack().is_err());
+        assert!(Updates { values: vec![Value::default(); 2], ..good }.unpack().is_err());
+    }
+
+    #[test]
+    fn a_frame_keeps_its_order() {
+        let values: Vec<_> = (0..12).map(|at| (SignalId(at), values()[at as usize % 5].clone())).collect();
+        assert_eq!(Frame::pack(1, 2, false, &values).unpack(), values);
+    }
+}
