@@ -18,12 +18,13 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let (_, report) = args.target.find()?;
     let mut out = io::stdout().lock();
-    if args.json {
-        writeln!(out, "{}", serde_json::to_string(&report)?)?;
-    } else {
-        print(&mut out, &report.status)?;
+    let printed =
+        if args.json { writeln!(out, "{}", serde_json::to_string(&report)?) } else { print(&mut out, &report.status) };
+    match printed {
+        // A reader such as `head` may leave early.
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(if report.status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE }),
     }
-    Ok(if report.status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
