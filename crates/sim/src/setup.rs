@@ -2,7 +2,7 @@
 
 use crate::random::{Random, stream};
 use crate::scenario::{GraphPlan, Scenario, Shape, TrafficPlan, Weather};
-use crate::time::{Micros, from_seconds};
+use crate::time::{Micros, from_seconds, unix_ms};
 use crate::{Error, Simulation, hostile};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -128,6 +128,9 @@ impl<'a> Setup<'a> {
                 let source = *sources.choose(&mut random).expect("there is a writable source");
                 let draw = Draw { source, key: random.random_range(0..3), value: random.random_range(-1_000..=1_000) };
                 let mut update = draw.to_update(&self.graph);
+                if plan.odd > 0.0 && random.random_bool(plan.odd) {
+                    make_odd(&mut update, from_seconds(at_s.min(1e9)), &mut random);
+                }
                 let own = reader.and_then(|read| read(self.graph.name(source), draw.value));
                 update.value = self.graph.admit(source, own.unwrap_or(update.value)).unwrap_or_else(|e| panic!("{e}"));
                 update
@@ -135,6 +138,14 @@ impl<'a> Setup<'a> {
             let updates = (0..plan.batch).map(update).collect();
             Some(Batch { at: from_seconds(at_s.min(1e9)), writer: random.random_range(0..plan.writers), updates })
         })
+    }
+}
+
+fn make_odd(update: &mut Update, at: Micros, random: &mut Random) {
+    match (random.random_range(0..10), &mut update.value) {
+        (0, Value::Int(value)) => *value = *[i64::MIN, i64::MAX, 1 << 53].choose(random).expect("there are three"),
+        (1..4, _) => update.key = u64::MAX - update.key,
+        _ => update.at_ms = Some(unix_ms(at) + random.random_range(0..4_000) - 3_000),
     }
 }
 

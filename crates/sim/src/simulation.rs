@@ -90,7 +90,12 @@ impl Simulation {
     pub fn scenario_for(&self, seed: u64) -> Scenario {
         match &self.scenario {
             Some(given) => Scenario { nodes: self.nodes.unwrap_or(given.nodes), ..given.clone() },
-            None => Scenario::draw(seed, self.nodes, self.traffic.as_ref().map(Traffic::seconds)),
+            None => {
+                let mut drawn = Scenario::draw(seed, self.nodes, self.traffic.as_ref().map(Traffic::seconds));
+                // Extreme values are meant to test the runtime. They would only trip the invariants of a user's graph.
+                drawn.traffic.odd *= f64::from(self.graph.is_none());
+                drawn
+            }
         }
     }
 

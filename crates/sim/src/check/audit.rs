@@ -73,7 +73,11 @@ pub(crate) fn audit(ledger: &Ledger, graph: &Arc<Graph>, invariants: &[Invariant
     if audit.violation.as_ref().is_some_and(|wrong| wrong.promise == Promise::GlitchFree) && !trail.is_empty() {
         // Copies that run side by side see the same clock. The cluster's ran earlier, so try a later one too.
         std::thread::sleep(CLOCK_MOVES_ON);
-        if let Some((first, second)) = trail.iter().zip(&run().1).find(|(first, second)| first != second) {
+        let (later, later_trail) = run();
+        if later.violation.as_ref().is_some_and(|wrong| wrong.promise == Promise::Deterministic) {
+            return later;
+        }
+        if let Some((first, second)) = trail.iter().zip(&later_trail).find(|(first, second)| first != second) {
             let (wave, reactor) = (first.0, first.1).min((second.0, second.1));
             let message = differs(graph, reactor, wave, &first.2, &second.2);
             audit.violation = Some(violation(Promise::Deterministic, 0, message));

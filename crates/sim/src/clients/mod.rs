@@ -37,8 +37,6 @@ pub(crate) struct Clients<'a> {
     calls: BTreeMap<RequestId, OpenCall>,
     calls_made: RequestId,
     final_read: visits::FinalRead,
-    /// Nodes that are to be drained, until the cluster has agreed.
-    drains: Vec<usize>,
 }
 
 /// What every client has.
@@ -81,7 +79,6 @@ impl<'a> Clients<'a> {
             calls: BTreeMap::new(),
             calls_made: 0,
             final_read: visits::FinalRead::NotAsked,
-            drains: Vec::new(),
         }
     }
 

@@ -128,11 +128,11 @@ impl Clients<'_> {
             (Visit::Commit { sink, wave }, Reply::Done) => {
                 self.sinks[sink].committed = self.sinks[sink].committed.max(Some(wave));
             }
-            (Visit::Drain(drained), Reply::Done) => self.drains.retain(|&node| node != drained),
+            (Visit::Drain(_), Reply::Done) => {}
+            (Visit::Drain(drained), Reply::Refused(Refusal::Invalid(_))) if !desk.health.is_listed(drained) => {}
             (Visit::Drain(drained), Reply::Refused(Refusal::Invalid(_))) => {
                 desk.stage.counters.add("drain_refused");
                 desk.health.set_draining(drained, false);
-                self.drains.retain(|&node| node != drained);
             }
             (Visit::Commit { .. }, Reply::Refused(Refusal::HistoryGone { .. })) | (Visit::Other, _) => {}
             (visit, _) => {
@@ -162,16 +162,6 @@ impl Clients<'_> {
     }
 
     pub fn drain(&mut self, desk: &mut Desk, node: usize) {
-        self.drains.push(node);
-        self.ask_to_drain(desk, node);
-    }
-
-    /// Asks again for the drains that nobody has confirmed.
-    pub fn repeat_drains(&mut self, desk: &mut Desk) {
-        self.drains.clone().into_iter().for_each(|node| self.ask_to_drain(desk, node));
-    }
-
-    fn ask_to_drain(&mut self, desk: &mut Desk, node: usize) {
         let via = desk.health.best_node(&mut self.random);
         let call = Call::Command(Command::Drain { node: node_name(node) });
         self.call(desk, VISITOR, via, call, Purpose::Visit(Visit::Drain(node)));

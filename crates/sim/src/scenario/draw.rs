@@ -66,10 +66,13 @@ impl Draw {
     }
 
     fn graph(&mut self, nodes: usize, seconds: f64) -> GraphPlan {
+        // Only a large graph has checkpoints that take several waves to save.
+        let is_large = self.percent(4);
+        let (shape, reactors) = (self.pick(&[Shape::Mesh, Shape::Mesh, Shape::Mesh, Shape::Chain]), 20 + 6 * nodes);
         GraphPlan {
             file: None,
-            shape: self.pick(&[Shape::Mesh, Shape::Mesh, Shape::Mesh, Shape::Chain]),
-            reactors: self.0.random_range(1..=20 + 6 * nodes),
+            shape: if is_large { Shape::Halvard } else { shape },
+            reactors: if is_large { 600 } else { self.0.random_range(1..=reactors) },
             panicking: if self.percent(15) { self.0.random_range(1..=2) } else { 0 },
             hanging_at: self.percent(5).then(|| self.between(0.1 * seconds, 0.9 * seconds)).into_iter().collect(),
         }
@@ -87,6 +90,7 @@ impl Draw {
             batch,
             writers: self.0.random_range(1..=5),
             storm: self.percent(40).then_some(storm),
+            odd: self.pick(&[0.0, 0.0, 0.0, 0.01, 0.2]),
         }
     }
 
@@ -144,9 +148,13 @@ impl Draw {
         let mut faults = Vec::new();
         for _ in 0..self.0.random_range(3..=6) {
             let mut at = self.between(0.03 * seconds, 0.9 * seconds);
+            if self.percent(25) {
+                faults.extend(self.ambush(at));
+                continue;
+            }
             for _ in 0..self.pick(&[1, 1, 2, 3]) {
                 let action = self.pick(&actions);
-                faults.push(self.fault(at.min(seconds), action, zones));
+                faults.push(self.fault(at, action, zones));
                 let gap_max = self.pick(&[0.005, 0.3, 2.0]);
                 at = self.between(at, at + gap_max);
             }
@@ -157,7 +165,30 @@ impl Draw {
             let count = Some(Count::Majority);
             faults.push(Fault { count, beyond_minority: true, ..self.fault(at, action, zones) });
         }
+        faults.retain(|fault| fault.at <= seconds);
         faults.sort_by(|a, b| a.at.total_cmp(&b.at));
+        faults
+    }
+
+    /// Some nodes fall behind, and then the others fail: the moment at which the fewest copies of a wave are left.
+    fn ambush(&mut self, at: f64) -> Vec<Fault> {
+        let lag = self.pick(&[Action::Partition, Action::Deafen, Action::Pause, Action::DiskStall, Action::DiskStall]);
+        let strike_at = self.between(at + 0.05, at + 0.6);
+        let lasts = self.between(strike_at - at + 0.002, strike_at - at + 0.02);
+        let fault = |at, action, nodes, count, lasts| Fault { count, ..Fault::new(at, action, nodes).lasting(lasts) };
+        let laggards =
+            if lag == Action::DiskStall { self.pick(&[Count::Minority, Count::Majority]) } else { Count::Minority };
+        let mut faults = vec![fault(at, lag, Target::Follower, Some(laggards), lasts)];
+        if self.percent(75) {
+            let loss = self.pick(&[Action::Wipe, Action::Rollback, Action::Rollback, Action::Replace]);
+            let longest = self.pick(&[0.1, 3.0]);
+            faults.push(fault(strike_at, loss, Target::Unharmed, Some(Count::Minority), self.between(0.0, longest)));
+        }
+        // What is left goes away too, for longer than those that lost their disks.
+        let (nodes, count) = self.pick(&[(Target::All, None), (Target::Unharmed, Some(Count::Minority))]);
+        if faults.len() == 1 || self.percent(50) {
+            faults.push(fault(strike_at, Action::PowerLoss, nodes, count, self.between(0.1, 2.0)));
+        }
         faults
     }
 

@@ -146,6 +146,8 @@ pub enum Target {
     Follower,
     /// The nodes that store whole blocks, the leader first.
     Keepers,
+    /// The nodes that no fault is on, the leader and the keepers first.
+    Unharmed,
     /// The node that runs the most reactors.
     Busiest,
     /// The node whose event set off the fault.
@@ -156,12 +158,13 @@ pub enum Target {
     Named(Vec<usize>),
 }
 
-const PLAIN_TARGETS: [(&str, Target); 7] = [
+const PLAIN_TARGETS: [(&str, Target); 8] = [
     ("any", Target::Any),
     ("all", Target::All),
     ("leader", Target::Leader),
     ("follower", Target::Follower),
     ("keepers", Target::Keepers),
+    ("unharmed", Target::Unharmed),
     ("busiest", Target::Busiest),
     ("trigger", Target::Trigger),
 ];

@@ -59,6 +59,8 @@ pub struct TrafficPlan {
     pub batch: usize,
     pub writers: usize,
     pub storm: Option<Storm>,
+    /// The share of updates that have a reading time, a huge key or an extreme value.
+    pub odd: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,7 +174,7 @@ impl Default for GraphPlan {
 
 impl Default for TrafficPlan {
     fn default() -> Self {
-        Self { file: None, weather: None, updates_per_s: 1_000.0, batch: 50, writers: 4, storm: None }
+        Self { file: None, weather: None, updates_per_s: 1_000.0, batch: 50, writers: 4, storm: None, odd: 0.0 }
     }
 }
 

@@ -251,6 +251,10 @@ impl Health {
         self.nodes[node].draining
     }
 
+    pub fn is_listed(&self, node: usize) -> bool {
+        self.nodes[node].unlisted.is_none()
+    }
+
     pub(super) fn is_outside(&self, node: usize) -> bool {
         self.nodes[node].outside
     }

@@ -140,12 +140,16 @@ impl Network {
         sent + 1 < self.links[from][to].broken_at
     }
 
+    pub fn is_bad(&self, a: usize, b: usize) -> bool {
+        a != b && self.cuts.iter().any(|cut| cut.hits(a, b) || cut.hits(b, a))
+    }
+
     /// Drops the nodes with the most bad links until all the others reach each other well.
     pub fn well_connected(&self, mut nodes: Vec<usize>) -> Vec<usize> {
         if self.cuts.is_empty() {
             return nodes;
         }
-        let is_bad = |a: usize, b: usize| a != b && self.cuts.iter().any(|cut| cut.hits(a, b) || cut.hits(b, a));
+        let is_bad = |a, b| self.is_bad(a, b);
         let mut bad_links: Vec<usize> =
             nodes.iter().map(|&a| nodes.iter().filter(|&&b| is_bad(a, b)).count()).collect();
         while let Some(worst) = (0..nodes.len()).filter(|&i| bad_links[i] > 0).max_by_key(|&i| bad_links[i]) {

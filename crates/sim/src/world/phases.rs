@@ -2,7 +2,6 @@
 
 use super::machine::Condition;
 use super::{Due, World};
-use crate::clients::Clients;
 use crate::report::Promise;
 use crate::scenario::{Action, node_named};
 use crate::time::{MILLISECOND, Micros, SECOND, from_seconds, seconds};
@@ -53,8 +52,8 @@ impl World<'_> {
             _ => {}
         }
         if now.is_multiple_of(OPERATOR_INTERVAL) {
-            self.operate();
-            self.with_clients(Clients::repeat_drains);
+            self.vouch_if_stuck();
+            self.repeat_drains();
         }
         self.with_clients(|clients, desk| clients.check_progress(desk));
     }
@@ -95,7 +94,12 @@ impl World<'_> {
     }
 
     fn unfinished_business(&mut self) -> Option<String> {
-        for node in (0..self.machines.len()).filter(|&node| self.health.is_sound(node)) {
+        // Of two nodes with a bad link between them either may count as the sound one, so the leader's side is taken.
+        let leader = self.health.leader().filter(|_| self.health.owed_since().is_some());
+        let hears_leader = |node: usize| leader.is_none_or(|leader| !self.network.is_bad(node, leader));
+        let sound: Vec<usize> =
+            (0..self.machines.len()).filter(|&node| self.health.is_sound(node) && hears_leader(node)).collect();
+        for &node in &sound {
             if self.health.is_draining(node) {
                 return Some(format!("n{node} is still not drained"));
             } else if !self.health.is_counted(node) {
@@ -103,14 +107,22 @@ impl World<'_> {
             }
         }
         self.with_clients(|clients, desk| clients.unfinished_business(desk)).or_else(|| {
-            let sound: Vec<usize> = (0..self.machines.len()).filter(|&node| self.health.is_sound(node)).collect();
             let unready = sound.into_iter().find(|&node| self.status(node).is_some_and(|status| !status.ready))?;
             Some(format!("n{unready} is still not ready"))
         })
     }
 
+    /// The request may have been lost, and a drained node that starts again joins again.
+    fn repeat_drains(&mut self) {
+        for node in 0..self.machines.len() {
+            if self.health.is_draining(node) && !self.machines[node].retired {
+                self.with_clients(|clients, desk| clients.drain(desk, node));
+            }
+        }
+    }
+
     /// After restarts, a cluster may need to hear from every member. If one is gone for good, only an operator can help.
-    fn operate(&mut self) {
+    fn vouch_if_stuck(&mut self) {
         let is_gone = |node: usize| !self.health.is_sound(node) && !self.health.is_outside(node);
         let stuck = self.health.owed_since().is_none() && !self.health.doomed && self.health.majority_is_possible();
         if !stuck || !self.faults.active.iter().all(|f| f.for_good) || !(0..self.machines.len()).any(is_gone) {

@@ -19,6 +19,8 @@ impl World<'_> {
         pool.retain(|&node| !self.machines[node].retired);
         let leader = self.health.leader();
         let listed = || self.health.view.nodes.iter().filter(|entry| entry.up);
+        let keepers = listed().filter(|entry| entry.keeper).filter_map(|entry| node_named(&entry.name));
+        let keepers: Vec<usize> = leader.into_iter().chain(keepers.filter(|&node| Some(node) != leader)).collect();
         let mut chosen: Vec<usize> = match target {
             Target::Any => pool.iter().copied().take(1).collect(),
             Target::All => pool.clone(),
@@ -27,9 +29,11 @@ impl World<'_> {
                 pool.retain(|&node| Some(node) != leader);
                 pool.iter().copied().take(1).collect()
             }
-            Target::Keepers => {
-                let keepers = listed().filter(|entry| entry.keeper).filter_map(|entry| node_named(&entry.name));
-                leader.into_iter().chain(keepers.filter(|&node| Some(node) != leader)).collect()
+            Target::Keepers => keepers.clone(),
+            Target::Unharmed => {
+                pool.retain(|&node| self.health.is_sound(node));
+                let others = pool.iter().filter(|node| !keepers.contains(node));
+                keepers.iter().chain(others).copied().collect()
             }
             Target::Busiest => listed()
                 .max_by_key(|entry| entry.reactors)
