@@ -3,9 +3,17 @@
 use std::ops::ControlFlow;
 use wavefront_core::Bug;
 use wavefront_graph::Kinds;
-use wavefront_sim::{Simulation, Watch};
+use wavefront_sim::{Promise, Simulation, Violation, Watch};
 
 const SEEDS: u64 = 1_000;
+
+/// A bug that loses or garbles data must be caught doing that, not by some delay that it causes on the way.
+fn betrays(bug: Bug, violation: &Violation) -> bool {
+    match bug {
+        Bug::NoRepair => violation.promise == Promise::Timely,
+        _ => matches!(violation.promise, Promise::ExactlyOnce | Promise::GlitchFree | Promise::InOrder),
+    }
+}
 
 #[test]
 fn each_is_found_within_a_thousand_seeds() {
@@ -17,9 +25,11 @@ fn each_is_found_within_a_thousand_seeds() {
         let mut found = None;
         let sweep = buggy.sweep(0..SEEDS, threads, |report| {
             // A seed that fails anyway proves nothing about this bug.
-            let is_its_doing = |_: &_| sound.run(report.seed, Watch::default()).unwrap().violations.is_empty();
-            found =
-                found.take().or_else(|| Some((report.seed, report.violations.first().filter(is_its_doing)?.clone())));
+            let passes_without_it = || sound.run(report.seed, Watch::default()).unwrap().violations.is_empty();
+            let evidence = report.violations.iter().find(|violation| betrays(bug, violation));
+            if let Some(violation) = evidence.filter(|_| found.is_none() && passes_without_it()) {
+                found = Some((report.seed, violation.clone()));
+            }
             if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         });
         sweep.unwrap();
