@@ -230,8 +230,8 @@ impl Clients<'_> {
         desk.ledger.sink_lag_max = desk.ledger.sink_lag_max.max(lag);
         if lag > LAG_MAX && desk.stage.violations.is_empty() {
             let message = format!(
-                "wave {wave} was acknowledged at {:.3} s and did not reach the sink c{} on n{} within 2 s, though {}",
-                seconds(acknowledged_at),
+                "wave {wave} has been owed since {:.3} s and did not reach the sink c{} on n{} within 2 s, though {}",
+                seconds(now - lag),
                 sink.client,
                 sink.node,
                 desk.health.describe()

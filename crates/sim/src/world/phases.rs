@@ -124,7 +124,7 @@ impl World<'_> {
     /// After restarts, a cluster may need to hear from every member. If one is gone for good, only an operator can help.
     fn vouch_if_stuck(&mut self) {
         let is_gone = |node: usize| !self.health.is_sound(node) && !self.health.is_outside(node);
-        let stuck = self.health.owed_since().is_none() && !self.health.doomed && self.health.majority_is_possible();
+        let stuck = self.health.owed_since().is_none() && !self.health.doomed;
         if !stuck || !self.faults.active.iter().all(|f| f.for_good) || !(0..self.machines.len()).any(is_gone) {
             return;
         }
