@@ -53,6 +53,10 @@ impl Context {
         wall_ms as i64 - (self.now.mono_us / 1000) as i64
     }
 
+    pub fn clock_ms(&self, offset_ms: i64) -> u64 {
+        (self.now.mono_us / 1000).saturating_add_signed(offset_ms)
+    }
+
     /// A number higher than the last.
     pub fn token(&mut self) -> u64 {
         self.tokens += 1;

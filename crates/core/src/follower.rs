@@ -26,6 +26,8 @@ pub struct Follower {
     pub saved_us: Micros,
     /// The latest beat's `sent_us`, and when it came.
     echo: (Micros, Micros),
+    /// Wave time less this node's steady clock.
+    pub clock_offset_ms: Option<i64>,
     synced_attempts: Vec<u64>,
     report_us: Option<Micros>,
     reported_watching: bool,
@@ -49,6 +51,9 @@ impl Follower {
             self.saved_us = cx.mono_us();
         }
         self.marks.raise(beat.marks);
+        // A beat that was held up understates the time, so the estimate sinks only slowly.
+        self.clock_offset_ms =
+            self.clock_offset_ms.map(|offset_ms| offset_ms - 1).max(Some(cx.clock_offset_ms(beat.time_ms)));
         // Frames of an older term must not be released by a newer term's progress.
         if let Some(outlook) = self.outlook.as_mut().filter(|outlook| outlook.view.term == term) {
             outlook.marks = self.marks;

@@ -202,7 +202,7 @@ impl Succession {
                 testimony: store.testimony(cx),
                 checkpoint: store.checkpoint(),
                 saved: follower.marks.saved,
-                wall_ms: cx.now.wall_ms,
+                time_ms: follower.clock_offset_ms.map_or(cx.now.wall_ms, |offset_ms| cx.clock_ms(offset_ms)),
                 roster: store.roster().filter(|own| own.version > roster).cloned(),
                 pieces: store.pieces_after(have).cloned().collect(),
             };

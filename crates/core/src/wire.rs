@@ -135,7 +135,7 @@ pub struct Hello {
     pub incarnation: Incarnation,
     pub fingerprint: u64,
     pub has_roster: bool,
-    /// It was told to drain, and may have missed its farewell.
+    /// Its roster says that it is draining. With that disk it never joins again.
     pub is_leaving: bool,
     pub is_forwarded: bool,
 }
@@ -156,7 +156,8 @@ pub struct Promise {
     pub testimony: Testimony,
     pub checkpoint: Wave,
     pub saved: Wave,
-    pub wall_ms: u64,
+    /// Wave time as the last leader kept it, or else the wall clock.
+    pub time_ms: u64,
     pub roster: Option<Arc<Roster>>,
     pub pieces: Vec<Piece>,
 }
@@ -164,6 +165,7 @@ pub struct Promise {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Beat {
     pub marks: Marks,
+    pub time_ms: u64,
     pub sent_us: Micros,
     /// The next beat comes within this time.
     pub next_us: Micros,

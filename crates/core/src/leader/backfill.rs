@@ -65,7 +65,8 @@ impl Backfill {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, audience: Audience, view: &View, history: Wave) {
+    /// Gives a wave that no member has enough of, so that history cannot reach back past it.
+    pub fn poll(&mut self, cx: &mut Context, audience: Audience, view: &View, history: Wave) -> Option<Wave> {
         match &mut self.step {
             Step::Resting if cx.mono_us() >= self.resume_us => {
                 let cursor = self.cursor.max(history + 1);
@@ -78,10 +79,12 @@ impl Backfill {
             }
             Step::Gathering(gather) => match gather.poll(cx, view) {
                 Gathered::Waiting => {}
-                Gathered::Missing => {
+                Gathered::Missing { all_answered } => {
                     cx.debug("history_missing", format!("wave {}", gather.first));
-                    self.failures += 1;
-                    (self.cursor, self.step) = (gather.last + 1, Step::Resting);
+                    let lost = (all_answered && gather.asked == audience.roster.members.len()).then_some(gather.first);
+                    self.failures += u32::from(lost.is_none());
+                    (self.cursor, self.step) = (lost.unwrap_or(gather.last) + 1, Step::Resting);
+                    return lost;
                 }
                 Gathered::Blocks(piles) => {
                     let codes = piles.iter().map(Pile::code).collect();
@@ -91,6 +94,7 @@ impl Backfill {
             },
             _ => {}
         }
+        None
     }
 
     fn rest(&mut self, cx: &Context) {

@@ -32,11 +32,15 @@ impl Clock {
         }
     }
 
+    pub fn read_ms(&self, cx: &Context) -> u64 {
+        cx.clock_ms(self.offset_ms)
+    }
+
     pub fn next_ms(&mut self, cx: &Context) -> u64 {
         if crate::planted!(cx, ClockFollowed) {
             return cx.now.wall_ms;
         }
-        self.last_ms = self.last_ms.max((cx.mono_us() / 1000).saturating_add_signed(self.offset_ms));
+        self.last_ms = self.last_ms.max(self.read_ms(cx));
         self.last_ms
     }
 }

@@ -38,6 +38,9 @@ const TELL_AGAIN_US: Micros = 250_000;
 /// Nodes that fail together are dealt with together.
 const RESEAT_US: Micros = 5_000;
 
+/// A leader that cannot save a block for this long may itself be the cause, and lets another try.
+const STALL_US: Micros = 900_000;
+
 pub struct Leader {
     pub term: Term,
     /// The last block's wave and time.
@@ -69,6 +72,8 @@ pub struct Leader {
     must_announce: bool,
     /// The last wave that some disk had no room to keep.
     dropped_through: Wave,
+    /// What its election took. Where disks or links are slow for all, it shows how slow.
+    election_us: Micros,
 }
 
 /// What the nodes were last sent.
@@ -205,7 +210,8 @@ impl Leader {
             keepers: &self.seating.keepers,
         };
         if let Some(view) = &self.told.view {
-            self.backfill.poll(cx, audience, view, self.checkpoints.history());
+            let lost = self.backfill.poll(cx, audience, view, self.checkpoints.history());
+            self.dropped_through = self.dropped_through.max(lost.unwrap_or(0));
         }
     }
 
@@ -218,6 +224,9 @@ impl Leader {
         }
         if let Some(reason) = self.told.reason_to_resign {
             return Err(reason);
+        }
+        if self.saver.waiting_us(cx) > STALL_US + 2 * self.election_us {
+            return Err("it has saved nothing for too long");
         }
         self.pace.review(cx, &self.peers, &self.seating.seats, self.saver.latency_us);
         if cx.mono_us() >= self.wave_due_us(cx) {
@@ -321,7 +330,7 @@ impl Leader {
             saved: self.saver.saved,
         };
         let (sent_us, next_us) = (cx.mono_us(), self.beat_us.saturating_sub(cx.mono_us()));
-        Beat { marks, sent_us, next_us, round_trip_us: self.peers.round_trip_max_us() }
+        Beat { marks, time_ms: self.clock.read_ms(cx), sent_us, next_us, round_trip_us: self.peers.round_trip_max_us() }
     }
 
     /// Tells everyone how far the log is saved, or only the nodes whose sinks wait to hear.

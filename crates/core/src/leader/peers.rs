@@ -11,6 +11,8 @@ use std::collections::BTreeMap;
 const SILENCE_US: Micros = 550_000;
 /// A node whose disk is further behind than this is not counted on when a block is cut.
 const PROMPT_US: Micros = 450_000;
+/// Anything longer is taken for a queue, and not for distance.
+const ROUND_TRIP_US_MAX: Micros = 400_000;
 
 #[derive(Default)]
 pub struct Peers {
@@ -23,6 +25,7 @@ pub struct Peers {
 pub struct Peer {
     pub incarnation: Incarnation,
     pub is_up: bool,
+    /// When the latest beat was sent that it has answered.
     pub heard_us: Micros,
     echo_us: Micros,
     /// The least of recent round trips: that of the path, without the queues on it.
@@ -36,6 +39,12 @@ pub struct Peer {
     pub is_watching: bool,
     pub runners: Vec<RunnerReport>,
     pub gap: Option<(Wave, Wave)>,
+}
+
+impl Peer {
+    fn path_us(&self) -> Micros {
+        self.round_trip_us.unwrap_or(ROUND_TRIP_US_MAX / 4).min(ROUND_TRIP_US_MAX)
+    }
 }
 
 impl Peers {
@@ -80,7 +89,7 @@ impl Peers {
     }
 
     pub fn is_prompt(&self, cx: &Context, member: &Member) -> bool {
-        let keeps_up = |peer: &Peer| cx.since(peer.synced_attempt) < PROMPT_US + peer.round_trip_us.unwrap_or(0);
+        let keeps_up = |peer: &Peer| cx.since(peer.synced_attempt) < PROMPT_US + peer.path_us();
         self.counts(member) && self.get(member.id).is_some_and(keeps_up)
     }
 
@@ -90,7 +99,7 @@ impl Peers {
     }
 
     pub fn round_trip_max_us(&self) -> Micros {
-        self.up().filter_map(|(_, peer)| peer.round_trip_us).max().unwrap_or(0)
+        self.up().filter_map(|(_, peer)| peer.round_trip_us).max().unwrap_or(0).min(ROUND_TRIP_US_MAX)
     }
 
     /// Returns whether the node is newly up, or newly restarted.
@@ -98,10 +107,9 @@ impl Peers {
         let Some(peer) = self.by_id.get_mut(&id) else { return false };
         let is_restarted = peer.incarnation != report.incarnation;
         // A report that others have overtaken may even be from an earlier incarnation.
-        if report.echo_us < peer.echo_us && (is_restarted || !peer.is_up) {
+        if report.echo_us < peer.echo_us {
             return false;
         }
-        let is_new = is_restarted || !peer.is_up;
         if is_restarted {
             (peer.incarnation, peer.ticket) = (report.incarnation, 0);
         }
@@ -109,9 +117,12 @@ impl Peers {
             let sample_us = cx.since(report.echo_us).saturating_sub(report.held_us);
             peer.round_trip_us =
                 Some(peer.round_trip_us.map_or(sample_us, |least| sample_us.min(least + least / 64 + 1)));
-            (peer.echo_us, peer.clock_offset_ms) = (report.echo_us, Some(cx.clock_offset_ms(report.wall_ms)));
+            peer.clock_offset_ms = (sample_us < ROUND_TRIP_US_MAX).then(|| cx.clock_offset_ms(report.wall_ms));
+            (peer.echo_us, peer.heard_us) = (report.echo_us, peer.heard_us.max(report.echo_us));
         }
-        (peer.is_up, peer.heard_us) = (true, cx.mono_us());
+        // A node that only ever answers old beats is too slow to be given work.
+        let is_new = (is_restarted || !peer.is_up) && cx.since(report.echo_us) < SILENCE_US / 2 + peer.path_us();
+        peer.is_up |= is_new;
         (peer.is_watching, peer.runners, peer.gap) = (report.is_watching, report.runners, report.gap);
         self.has_changed |= is_new;
         is_new
@@ -128,7 +139,7 @@ impl Peers {
         let mut silent = vec![];
         for (&id, peer) in &mut self.by_id {
             peer.heard_us = (peer.heard_us + overslept_us).min(cx.mono_us());
-            if peer.is_up && cx.since(peer.heard_us) > SILENCE_US + peer.round_trip_us.unwrap_or(100_000) {
+            if peer.is_up && cx.since(peer.heard_us) > SILENCE_US + peer.path_us() {
                 silent.push(id);
             }
         }

@@ -33,6 +33,7 @@ pub struct Saver {
 struct Pending {
     whole: Piece,
     attempts: Vec<Attempt>,
+    made_us: Micros,
     sent_us: Micros,
     retries: u32,
     has_quorum: bool,
@@ -94,6 +95,11 @@ impl Saver {
         }
     }
 
+    /// How long the oldest block that is not saved has waited.
+    pub fn waiting_us(&self, cx: &Context) -> Micros {
+        self.pending.front().map_or(0, |oldest| cx.since(oldest.made_us))
+    }
+
     pub fn is_full(&self) -> bool {
         self.pending.len() >= UNSAVED_BLOCKS_MAX || self.bytes >= UNSAVED_BYTES_MAX
     }
@@ -104,7 +110,14 @@ impl Saver {
 
     pub fn push(&mut self, cx: &mut Context, audience: Audience, whole: Piece) {
         self.bytes += whole.bytes.len();
-        self.pending.push_back(Pending { whole, attempts: vec![], sent_us: 0, retries: 0, has_quorum: false });
+        self.pending.push_back(Pending {
+            whole,
+            attempts: vec![],
+            made_us: cx.mono_us(),
+            sent_us: 0,
+            retries: 0,
+            has_quorum: false,
+        });
         self.scatter(cx, audience, self.pending.len() - 1);
     }
 

@@ -27,6 +27,9 @@ use std::sync::Arc;
 /// A node that did not promise may only be slower than the quorum, but it has had its chance already.
 const HEAD_START_US: Micros = 300_000;
 
+/// A founder has had no election to measure the cluster by.
+const STARTING_US: Micros = 100_000;
+
 /// What a leader starts from.
 struct Estate {
     roster: Roster,
@@ -101,9 +104,12 @@ impl Leader {
                 heard_us,
             );
         }
-        let (clock_offsets_ms, program) = (tally.clock_offsets_ms, follower.program.clone());
-        let leader =
+        // Wave time goes on as it went, whatever has happened to the wall clocks.
+        let clock_offsets_ms = follower.clock_offset_ms.map_or(tally.clock_offsets_ms, |own| vec![own]);
+        let program = follower.program.clone();
+        let mut leader =
             Self::new(cx, Estate { roster, peers, checkpoint, blocks, saved, clock_offsets_ms, program, view })?;
+        leader.election_us = cx.since(tally.since_us);
         cx.info(
             "elected",
             format!("round {}, from wave {next_wave}, saved {saved}, checkpoint {checkpoint}", term.round()),
@@ -164,6 +170,7 @@ impl Leader {
             written_us: cx.mono_us(),
             must_announce: false,
             dropped_through: 0,
+            election_us: STARTING_US,
         };
         leader.publish(cx);
         blocks.into_iter().for_each(|block| leader.append(cx, block));

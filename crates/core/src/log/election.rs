@@ -34,10 +34,12 @@ pub struct Campaign {
 #[derive(Default)]
 pub struct Tally {
     pub promised: BTreeMap<NodeId, Testimony>,
-    /// Each promiser's wall clock less this node's steady one.
+    /// Each promiser's idea of wave time less this node's steady one.
     pub clock_offsets_ms: Vec<i64>,
     pub pieces: Vec<Piece>,
     pub saved: Wave,
+    /// When they were asked for.
+    pub since_us: Micros,
     pub lost: BTreeSet<NodeId>,
 }
 
@@ -102,7 +104,7 @@ impl Campaign {
         store.promise(term);
         (self.term, self.deadline_us) = (Some(term), cx.mono_us() + within_us);
         let have = own.last().map_or(store.checkpoint(), |piece| piece.wave);
-        (self.tally.saved, self.tally.pieces) = (have, own);
+        (self.tally.saved, self.tally.pieces, self.tally.since_us) = (have, own, cx.mono_us());
         self.probed_roster = store.roster().map(|roster| roster.version).unwrap_or_default();
         self.unsent = Some(Message::Prepare { term, have, roster: self.probed_roster, within_us });
     }
@@ -127,7 +129,7 @@ impl Campaign {
         let tally = &mut self.tally;
         tally.promised.insert(from, promise.testimony);
         tally.lost.remove(&from);
-        tally.clock_offsets_ms.push(cx.clock_offset_ms(promise.wall_ms));
+        tally.clock_offsets_ms.push(cx.clock_offset_ms(promise.time_ms));
         tally.saved = tally.saved.max(promise.saved);
         tally.pieces.extend(promise.pieces);
         store.roster().filter(|roster| may_lead(roster, cx.me)).map_or(Mandate::None, |roster| self.mandate(cx, roster))

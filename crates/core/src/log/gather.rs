@@ -18,6 +18,8 @@ pub struct Gather {
     pub last: Wave,
     piles: BTreeMap<Wave, Pile>,
     awaited: BTreeSet<NodeId>,
+    /// How many nodes were asked last.
+    pub asked: usize,
     asked_all: bool,
     asked_us: Micros,
 }
@@ -26,7 +28,10 @@ pub enum Gathered {
     Waiting,
     /// Enough pieces of the first block and of some that follow it.
     Blocks(Vec<Pile>),
-    Missing,
+    /// With everyone who is up having answered, or not.
+    Missing {
+        all_answered: bool,
+    },
 }
 
 impl Gather {
@@ -34,7 +39,7 @@ impl Gather {
     pub fn start(cx: &mut Context, view: &View, first: Wave, last: Wave) -> Self {
         let (token, last) = (cx.token(), last.min(first + WAVES_MAX - 1));
         let (piles, awaited) = (BTreeMap::new(), BTreeSet::new());
-        let mut gather = Self { token, first, last, piles, awaited, asked_all: false, asked_us: 0 };
+        let mut gather = Self { token, first, last, piles, awaited, asked: 0, asked_all: false, asked_us: 0 };
         let keeper = match view.keepers.contains(&cx.me) {
             true => Some(cx.me),
             false => view.keepers.choose(&mut cx.rng).copied(),
@@ -45,6 +50,7 @@ impl Gather {
 
     fn ask(&mut self, cx: &mut Context, nodes: impl IntoIterator<Item = NodeId>) {
         (self.awaited, self.asked_us) = (nodes.into_iter().collect(), cx.mono_us());
+        self.asked = self.awaited.len();
         for &node in &self.awaited {
             cx.send(node, Message::Fetch { token: self.token, first: self.first, last: self.last });
         }
@@ -68,7 +74,7 @@ impl Gather {
             return Gathered::Waiting;
         }
         if std::mem::replace(&mut self.asked_all, true) {
-            return Gathered::Missing;
+            return Gathered::Missing { all_answered: self.awaited.is_empty() };
         }
         cx.debug("gathered_from_all", format!("wave {}", self.first));
         self.ask(cx, view.up.iter().copied());

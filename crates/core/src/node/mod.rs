@@ -182,7 +182,7 @@ impl Node {
 
     fn hello(&self) -> Hello {
         let me = self.store.roster().and_then(|roster| roster.member(self.cx.me));
-        let is_leaving = me.is_some_and(|me| me.draining && me.incarnation == self.cx.incarnation);
+        let is_leaving = me.is_some_and(|me| me.draining);
         let (profile, incarnation, fingerprint) =
             (self.cx.profile.clone(), self.cx.incarnation, self.cx.kinds.fingerprint());
         Hello {

@@ -254,10 +254,10 @@ impl Watch {
             gather.get_or_insert_with(|| Gather::start(cx, &outlook.view, replay.read + 1, outlook.marks.saved));
         match gather.poll(cx, &outlook.view) {
             Gathered::Waiting => Ok(()),
-            Gathered::Missing if replay.read < outlook.marks.history => {
+            Gathered::Missing { .. } if replay.read < outlook.marks.history => {
                 Err(Refusal::HistoryGone { oldest: outlook.marks.history })
             }
-            Gathered::Missing => {
+            Gathered::Missing { .. } => {
                 Err(Refusal::Unavailable(format!("too few nodes that hold wave {} answered", replay.read + 1)))
             }
             Gathered::Blocks(piles) => {
