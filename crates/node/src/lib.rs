@@ -10,6 +10,7 @@ compile_error!("a Wavefront node needs Linux");
 mod clock;
 mod disk;
 mod driver;
+mod grpc;
 mod handle;
 mod http;
 mod mailbox;

@@ -4,11 +4,13 @@
 //! line: it starts a cluster of itself with `up`, joins one with `node`, and runs in the simulator with `sim`.
 
 mod app;
+mod bench;
 mod commands;
 pub mod local;
 mod operator;
 
 pub use app::App;
+pub use wavefront_client as client;
 pub use wavefront_graph::*;
 pub use wavefront_sim as sim;
 

@@ -12,6 +12,9 @@ pub enum Error {
     Unreachable(String),
     #[error("that history is gone, and the oldest wave to resume after is {oldest}: start again from a snapshot")]
     HistoryGone { oldest: u64 },
+    /// A signal shows an error, or has another type than was asked for.
+    #[error("{0}")]
+    NoValue(String),
     /// The batch is saved, exactly once. Only its receipt is lost.
     #[error("this batch was saved too long ago to tell its place, and was not applied again")]
     AlreadySaved,

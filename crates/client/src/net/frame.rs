@@ -1,5 +1,6 @@
 //! What a sink receives.
 
+use super::Error;
 use std::collections::HashMap;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
@@ -45,8 +46,8 @@ impl Frame {
     }
 
     /// `None` if the signal is not in this frame, and an error if its value is one or has another type.
-    pub fn get<T: Data>(&self, name: &str) -> Option<wavefront_graph::Result<T>> {
-        self.value(name).map(T::from_value)
+    pub fn get<T: Data>(&self, name: &str) -> Option<Result<T, Error>> {
+        Some(T::from_value(self.value(name)?).map_err(|error| Error::NoValue(error.to_string())))
     }
 
     pub fn value(&self, name: &str) -> Option<&Value> {

@@ -20,7 +20,7 @@ use wavefront_graph::Graph;
 /// How long the answer's head waits for the first frame, so that a refusal can still have its own status.
 const FIRST_FRAME_PATIENCE: Duration = Duration::from_secs(5);
 /// Matching or printing more signals than this takes long enough to delay other connections.
-const FEW_SIGNALS_MAX: usize = 5_000;
+pub const FEW_SIGNALS_MAX: usize = 5_000;
 const KEEP_ALIVE: Bytes = Bytes::from_static(b":\n\n");
 
 #[derive(Deserialize)]

@@ -6,8 +6,9 @@ mod frames;
 mod server;
 mod write;
 
-pub use admin::NodeReport;
+pub use admin::{NodeReport, check_sink_name};
 pub use error::ErrorBody;
+pub use frames::FEW_SIGNALS_MAX;
 pub use server::serve;
 
 use crate::Handle;
@@ -47,7 +48,8 @@ fn router(handle: Handle) -> Router {
             let message = "this route does not take that method: see the Allow header";
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
         })
-        .with_state(handle)
+        .with_state(handle.clone())
+        .merge(crate::grpc::router(handle))
 }
 
 fn to_json(value: &impl Serialize) -> Vec<u8> {
@@ -83,13 +85,13 @@ fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
     serde_json::from_str(text).map_err(|error| ApiError::malformed(format!("the body is not as expected: {error}")))
 }
 
-async fn in_time<T>(answer: impl Future<Output = Result<T, Refusal>>) -> Result<T, Refusal> {
+pub async fn in_time<T>(answer: impl Future<Output = Result<T, Refusal>>) -> Result<T, Refusal> {
     let late = |_| Refusal::Unavailable(format!("the cluster gave no answer in {} s", ANSWER_TIMEOUT.as_secs()));
     tokio::time::timeout(ANSWER_TIMEOUT, answer).await.map_err(late)?
 }
 
 /// Does long work on another thread, where it does not hold up this thread's other connections.
-async fn aside_if<T: Send + 'static>(is_long: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
+pub async fn aside_if<T: Send + 'static>(is_long: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
     if !is_long {
         return work();
     }

@@ -23,6 +23,8 @@ const CONNECTIONS_MAX: usize = 32_768;
 const REFUSALS_MAX: usize = 256;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// What a gRPC writer may send ahead: 40 MB/s over a round trip of 100 ms.
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Returns at once, with the first thread started. Another starts when all have a connection and one more comes.
@@ -111,5 +113,9 @@ async fn converse(stream: std::net::TcpStream, router: Router) -> Result<(), axu
     tokio::time::timeout(IDLE_TIMEOUT, stream.readable()).await??;
     let mut builder = auto::Builder::new(TokioExecutor::new());
     builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+    builder
+        .http2()
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(2 * STREAM_WINDOW_BYTES);
     builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await
 }

@@ -1,6 +1,9 @@
 //! The command line. Each command is a file with `Args` and a `run`.
 
+mod bench;
+mod demo;
 mod drain;
+mod generate;
 mod node;
 mod recover;
 mod settings;
@@ -24,12 +27,18 @@ pub struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Watch a storm pass over a small power grid, on a cluster that is removed afterwards
+    Demo(demo::Args),
     /// Run a cluster of processes on this machine, until interrupted
     Up(up::Args),
     /// Run one node
     Node(Box<node::Args>),
     /// Run a cluster in the deterministic simulator, with faults, and check every promise
     Sim(sim::Args),
+    /// Play a traffic file against a cluster, measure the latency and check every output
+    Bench(bench::Args),
+    /// Write a graph and traffic files for benchmarks
+    Generate(generate::Args),
     /// Show a cluster's nodes and progress; fails if no node is ready
     Status(status::Args),
     /// Move all work off a node, and take it out of the cluster
@@ -41,9 +50,12 @@ enum Command {
 impl Cli {
     pub fn run(self, app: &App) -> Result<ExitCode> {
         match self.command {
+            Command::Demo(args) => demo::run(args, app),
             Command::Up(args) => up::run(args, app),
             Command::Node(args) => node::run(*args, app),
             Command::Sim(args) => sim::run(args, app),
+            Command::Bench(args) => bench::run(args, app),
+            Command::Generate(args) => generate::run(args),
             Command::Status(args) => status::run(args),
             Command::Drain(args) => drain::run(args),
             Command::Recover(args) => recover::run(args),

@@ -1,0 +1,120 @@
+//! The gRPC interface, served on the HTTP port. `docs/clients.md` describes it.
+
+mod frames;
+mod intake;
+mod write;
+
+use crate::Handle;
+use crate::http::{aside_if, check_sink_name, in_time};
+use axum::Router;
+use futures_util::stream::BoxStream;
+use intake::Intake;
+use std::sync::Arc;
+use tonic::metadata::MetadataValue;
+use tonic::server::NamedService;
+use tonic::{Code, Request, Response, Status, Streaming};
+use wavefront_core::{Command, Refusal};
+use wavefront_proto::wavefront_server::{Wavefront, WavefrontServer};
+use wavefront_proto::{self as proto, RefusalCode};
+
+/// Messages quote the request, which may be huge.
+const MESSAGE_BYTES_MAX: usize = 2048;
+
+type Reply<T> = Result<Response<T>, Status>;
+
+pub fn router(handle: Handle) -> Router {
+    let service = Service { handle, intake: Arc::default() };
+    let server = WavefrontServer::new(service).max_decoding_message_size(proto::REQUEST_BYTES_MAX);
+    Router::new().route_service(&format!("/{}/{{method}}", WavefrontServer::<Service>::NAME), server)
+}
+
+struct Service {
+    handle: Handle,
+    intake: Arc<Intake>,
+}
+
+#[tonic::async_trait]
+impl Wavefront for Service {
+    type WriteStream = write::WriteStream;
+    type SubscribeStream = BoxStream<'static, Result<proto::SubscribeResponse, Status>>;
+
+    async fn resolve(&self, request: Request<proto::ResolveRequest>) -> Reply<proto::Signals> {
+        let selection = frames::select(&self.handle, request.into_inner().patterns).await.map_err(status)?;
+        Ok(Response::new(frames::describe(&selection).await))
+    }
+
+    async fn write(&self, request: Request<Streaming<proto::WriteRequest>>) -> Reply<Self::WriteStream> {
+        Ok(Response::new(write::WriteStream::new(self.handle.clone(), self.intake.clone(), request.into_inner())))
+    }
+
+    async fn subscribe(&self, request: Request<proto::SubscribeRequest>) -> Reply<Self::SubscribeStream> {
+        Ok(Response::new(frames::subscribe(self.handle.clone(), request.into_inner())))
+    }
+
+    async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::ReadResponse> {
+        frames::read(&self.handle, request.into_inner()).await.map(Response::new).map_err(status)
+    }
+
+    async fn commit_sink(&self, request: Request<proto::CommitSinkRequest>) -> Reply<proto::Done> {
+        let proto::CommitSinkRequest { sink, wave } = request.into_inner();
+        self.command(Command::CommitSink { sink: check_sink_name(sink).map_err(status)?, wave }).await
+    }
+
+    async fn drop_sink(&self, request: Request<proto::DropSinkRequest>) -> Reply<proto::Done> {
+        self.command(Command::DropSink { sink: check_sink_name(request.into_inner().sink).map_err(status)? }).await
+    }
+
+    async fn list_nodes(&self, _: Request<proto::ListNodesRequest>) -> Reply<proto::Nodes> {
+        let found = in_time(self.handle.status()).await.map_err(status)?;
+        let describe = |node: wavefront_core::NodeStatus| proto::Node {
+            is_leader: found.leader.as_ref() == Some(&node.name),
+            name: node.name,
+            address: node.http,
+            up: node.up,
+        };
+        Ok(Response::new(proto::Nodes { ready: found.ready, nodes: found.nodes.into_iter().map(describe).collect() }))
+    }
+
+    async fn get_graph(&self, _: Request<proto::GetGraphRequest>) -> Reply<proto::EncodedGraph> {
+        let program = self.handle.program().map_err(status)?;
+        let encode = move || proto::EncodedGraph { graph: program.epoch(), encoded: program.graph().encode() };
+        Ok(Response::new(aside_if(true, encode).await))
+    }
+}
+
+impl Service {
+    async fn command(&self, command: Command) -> Reply<proto::Done> {
+        in_time(self.handle.command(command)).await.map(|()| Response::new(proto::Done {})).map_err(status)
+    }
+}
+
+fn pack_refusal(refusal: &Refusal) -> proto::Refusal {
+    let (code, expected) = match *refusal {
+        Refusal::Overloaded => (RefusalCode::Overloaded, 0),
+        Refusal::AlreadySaved => (RefusalCode::AlreadySaved, 0),
+        Refusal::SequenceReused => (RefusalCode::SequenceReused, 0),
+        Refusal::SequenceGap { expected } => (RefusalCode::SequenceGap, expected),
+        Refusal::HistoryGone { .. } => (RefusalCode::HistoryGone, 0),
+        Refusal::Invalid(_) => (RefusalCode::Invalid, 0),
+        Refusal::Unavailable(_) => (RefusalCode::Unavailable, 0),
+    };
+    let mut message = refusal.to_string();
+    message.truncate(message.floor_char_boundary(MESSAGE_BYTES_MAX));
+    proto::Refusal { code: code.into(), message, expected }
+}
+
+fn status(refusal: Refusal) -> Status {
+    let packed = pack_refusal(&refusal);
+    let code = match refusal {
+        Refusal::Overloaded => Code::ResourceExhausted,
+        Refusal::Unavailable(_) => Code::Unavailable,
+        Refusal::HistoryGone { .. } => Code::OutOfRange,
+        _ => Code::InvalidArgument,
+    };
+    let mut status = Status::new(code, &packed.message);
+    status.metadata_mut().insert(proto::ERROR_KEY, MetadataValue::from_static(packed.code().as_str_name()));
+    if let Refusal::HistoryGone { oldest } = refusal {
+        status.metadata_mut().insert(proto::OLDEST_KEY, oldest.into());
+    }
+    status
+}

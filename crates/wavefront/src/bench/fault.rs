@@ -1,0 +1,81 @@
+//! Kills or stops one node of a local cluster during the run.
+
+use super::usage::any_status;
+use crate::local::NodeEntry;
+use anyhow::{Context, Result, anyhow, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+#[derive(Clone, Copy)]
+pub struct Fault {
+    kills: bool,
+    hits_leader: bool,
+    after: Duration,
+}
+
+impl FromStr for Fault {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parse = || {
+            let (action, rest) = text.split_once(':').filter(|(action, _)| ["kill", "stop"].contains(action))?;
+            let (node, seconds) = rest.split_once('@').filter(|(node, _)| ["leader", "busiest"].contains(node))?;
+            let after = Duration::try_from_secs_f64(seconds.parse().ok()?).ok()?;
+            Some(Self { kills: action == "kill", hits_leader: node == "leader", after })
+        };
+        parse().ok_or_else(|| anyhow!("write kill or stop, a colon, leader or busiest, and @ with the second"))
+    }
+}
+
+pub struct Aimed {
+    fault: Fault,
+    nodes: Vec<NodeEntry>,
+}
+
+/// Dropping it wakes a node that was stopped.
+pub struct Struck {
+    pub node: String,
+    pub reactors: usize,
+    pub at: Instant,
+    stopped: Option<Pid>,
+}
+
+impl Fault {
+    pub fn aim(self, nodes: Vec<NodeEntry>, traffic_s: f64) -> Result<Aimed> {
+        ensure!(self.after.as_secs_f64() < traffic_s, "the fault must come before the traffic ends, at {traffic_s} s");
+        ensure!(nodes.len() >= 3, "a cluster needs 3 nodes to go on without one");
+        Ok(Aimed { fault: self, nodes })
+    }
+}
+
+impl Aimed {
+    pub fn strike(self, start: Instant) -> Result<Struck> {
+        let Fault { kills, hits_leader, after } = self.fault;
+        std::thread::sleep((start + after).saturating_duration_since(Instant::now()));
+        let status = any_status(&self.nodes.iter().map(|node| node.http.clone()).collect::<Vec<_>>())?;
+        let fitting = status.nodes.iter().filter(|node| (status.leader.as_ref() == Some(&node.name)) == hits_leader);
+        let victim =
+            fitting.filter(|node| node.up).max_by_key(|node| node.reactors).context("no node fits the fault")?;
+        let entry = self.nodes.iter().find(|node| node.name == victim.name).context("the node is not a local one")?;
+        let pid = live_pid(entry).with_context(|| format!("process {} is no longer {}", entry.pid, entry.name))?;
+        kill_process(pid, if kills { Signal::KILL } else { Signal::STOP }).context("cannot signal the node")?;
+        let (at, stopped) = (Instant::now(), (!kills).then_some(pid));
+        Ok(Struck { node: victim.name.clone(), reactors: victim.reactors, at, stopped })
+    }
+}
+
+/// A node that was restarted by hand leaves a stale number in the file, which another process may have by now.
+fn live_pid(node: &NodeEntry) -> Option<Pid> {
+    let arguments = std::fs::read(format!("/proc/{}/cmdline", node.pid)).ok()?;
+    let is_node = arguments.split(|&byte| byte == 0).any(|word| word == node.dir.as_os_str().as_encoded_bytes());
+    Pid::from_raw(node.pid.try_into().ok()?).filter(|_| is_node)
+}
+
+impl Drop for Struck {
+    fn drop(&mut self) {
+        if let Some(pid) = self.stopped {
+            let _ = kill_process(pid, Signal::CONT);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! The benchmark's writers on gRPC.
+
+use super::load::{BatchId, Writers};
+use super::{Plan, connect};
+use anyhow::{Context, Result};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use wavefront_client::logic::BATCHES_IN_FLIGHT_MAX;
+use wavefront_client::{Batch, Receipt, Retries, WriterId, WriterPool};
+
+pub struct GrpcWriters {
+    plan: Arc<Plan>,
+    pool: WriterPool<(WriterId, BatchId)>,
+    /// Each writer is listed once for each further batch that it has room for.
+    room: VecDeque<WriterId>,
+}
+
+impl GrpcWriters {
+    pub async fn new(plan: Arc<Plan>, count: usize, spread: bool) -> Result<Self> {
+        let client = connect(&plan.addresses, spread).await?;
+        let (mut pool, prefix) = (WriterPool::new(&client), super::writer_prefix());
+        let writers = (0..count).map(|at| pool.add(&format!("{prefix}{at:x}"), 1)).collect::<Result<Vec<_>, _>>()?;
+        Ok(Self { plan, pool, room: writers.repeat(BATCHES_IN_FLIGHT_MAX).into() })
+    }
+}
+
+impl Writers for GrpcWriters {
+    fn has_room(&self) -> bool {
+        !self.room.is_empty()
+    }
+
+    fn push(&mut self, id: BatchId) -> Result<()> {
+        let writer = self.room.pop_front().context("no writer has room")?;
+        let draws = self.plan.schedule.streams[id.stream as usize].draws(id.number);
+        let batch = Batch::of_updates(self.plan.graph_number, draws.map(|draw| draw.to_update(&self.plan.graph)));
+        self.pool.push(writer, batch, (writer, id))?;
+        Ok(())
+    }
+
+    async fn wait(&mut self) {
+        self.pool.wait().await;
+    }
+
+    fn turn(&mut self, mut saved: impl FnMut(BatchId, Receipt)) -> Result<()> {
+        let mut failure = None;
+        self.pool.turn(|(writer, id), outcome| {
+            self.room.push_back(writer);
+            match outcome {
+                Ok(receipt) => saved(id, receipt),
+                Err(error) => _ = failure.get_or_insert(error),
+            }
+        });
+        failure.map_or(Ok(()), Err).context("a batch got no receipt")
+    }
+
+    fn retries(&self) -> Retries {
+        self.pool.retries()
+    }
+}

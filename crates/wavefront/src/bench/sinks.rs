@@ -1,0 +1,162 @@
+//! The measured sink and any further subscribers.
+
+use super::http::{HttpSink, Session};
+use super::{Plan, STALL_MAX, connect, runtime};
+use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
+use std::ops::Range;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::Instant;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use wavefront_client::Sink;
+use wavefront_graph::{SignalId, Value};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const SUBSCRIBERS_PER_THREAD: u32 = 125;
+/// One further subscriber in this many keeps a record like the measured sink's.
+const RECORDING_EVERY: u32 = 64;
+const STALLED_SUBSCRIBER: u32 = 1;
+const FIRST_FRAMES_AT_ONCE: usize = 16;
+/// Room is made for this many beforehand, since growing the record would delay the sink.
+const WAVES_PER_S: f64 = 20_000.0;
+
+/// A frame, as far as it is kept.
+#[derive(Clone, Copy)]
+pub struct Heard {
+    pub wave: u64,
+    pub time_ms: u64,
+    pub at: Instant,
+    pub hash: u64,
+}
+
+impl Heard {
+    /// The order does not matter.
+    pub fn hash<'a>(values: impl Iterator<Item = (SignalId, &'a Value)>) -> u64 {
+        let hash_one = |(id, value): (SignalId, &Value)| {
+            let (kind, bits) = match value {
+                Value::Int(int) => (0, *int as u64),
+                Value::Float(float) => (1, float.to_bits()),
+                Value::Bool(flag) => (2, u64::from(*flag)),
+                // JSON may be written again on its way, with its fields in another order.
+                Value::Json(text) => {
+                    let json: serde_json::Value = serde_json::from_str(text).unwrap_or_default();
+                    (3, xxh3_64(json.to_string().as_bytes()))
+                }
+                Value::Error(cause) => (4, xxh3_64(cause.as_bytes())),
+            };
+            xxh3_64_with_seed(&bits.to_le_bytes(), u64::from(id.0) << 3 | kind)
+        };
+        values.map(hash_one).fold(0, u64::wrapping_add)
+    }
+}
+
+/// Each record starts with its sink's snapshot.
+pub struct Records {
+    pub measured: Vec<Heard>,
+    pub others: Vec<Vec<Heard>>,
+}
+
+pub struct Sinks {
+    /// The measured sink has the first to itself.
+    threads: Vec<JoinHandle<Result<Vec<Vec<Heard>>>>>,
+    last_wave: watch::Sender<u64>,
+}
+
+impl Sinks {
+    /// Returns once every sink has its snapshot.
+    pub fn start(plan: &Arc<Plan>) -> Result<Self> {
+        let end = plan.options.subscribers + 1;
+        let others = (1..end).step_by(SUBSCRIBERS_PER_THREAD as usize);
+        let others = others.map(|first| first..end.min(first + SUBSCRIBERS_PER_THREAD));
+        let mut sinks = Self { threads: Vec::new(), last_wave: watch::Sender::new(u64::MAX) };
+        for numbers in std::iter::once(0..1).chain(others) {
+            let (plan, last_wave, (started, has_started)) =
+                (plan.clone(), sinks.last_wave.subscribe(), mpsc::channel());
+            let thread = std::thread::spawn(move || runtime()?.block_on(listen(plan, numbers, started, last_wave)));
+            if has_started.recv().is_err() {
+                return Err(join(thread).err().context("a sink ended early")?);
+            }
+            sinks.threads.push(thread);
+        }
+        Ok(sinks)
+    }
+
+    /// Waits until every sink that reads has this wave.
+    pub fn finish(self, last_wave: u64) -> Result<Records> {
+        self.last_wave.send_replace(last_wave);
+        let records = self.threads.into_iter().map(join).collect::<Result<Vec<_>>>()?;
+        let mut records = records.into_iter().flatten();
+        let measured = records.next().context("the measured sink has no record")?;
+        Ok(Records { measured, others: records.filter(|record| record.len() > 1).collect() })
+    }
+}
+
+fn join<T>(thread: JoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+enum Subscriber {
+    Grpc(Sink),
+    Http(HttpSink),
+}
+
+impl Subscriber {
+    async fn next(&mut self) -> Result<Heard> {
+        let next = async {
+            match self {
+                Self::Http(sink) => sink.next().await,
+                Self::Grpc(sink) => {
+                    let frame = sink.next().await?;
+                    let (at, values) = (Instant::now(), frame.by_number().iter().map(|(id, value)| (*id, value)));
+                    Ok(Heard { wave: frame.wave, time_ms: frame.time_ms, at, hash: Heard::hash(values) })
+                }
+            }
+        };
+        timeout(STALL_MAX, next).await.with_context(|| format!("a sink got no frame for {} s", STALL_MAX.as_secs()))?
+    }
+}
+
+async fn listen(
+    plan: Arc<Plan>,
+    numbers: Range<u32>,
+    started: mpsc::Sender<()>,
+    last_wave: watch::Receiver<u64>,
+) -> Result<Vec<Vec<Heard>>> {
+    let spread = plan.options.spread || numbers.start > 0;
+    let mut subscribers: Vec<_> = if plan.options.http {
+        let session = Session::new(plan.clone(), spread);
+        numbers.clone().map(|number| Subscriber::Http(HttpSink::new(session.clone(), number.into()))).collect()
+    } else {
+        let client = connect(&plan.addresses, spread).await?;
+        numbers.clone().map(|_| Subscriber::Grpc(client.sink(&plan.patterns).every_wave())).collect()
+    };
+    let mut snapshots = Vec::new();
+    for some in subscribers.chunks_mut(FIRST_FRAMES_AT_ONCE) {
+        snapshots.extend(try_join_all(some.iter_mut().map(Subscriber::next)).await?);
+    }
+    let _ = started.send(());
+
+    let follow = |((mut subscriber, snapshot), number): ((Subscriber, Heard), u32)| {
+        let (mut last_wave, seconds) = (last_wave.clone(), plan.seconds);
+        async move {
+            let (mut record, mut wave) = (vec![snapshot], snapshot.wave);
+            if number == STALLED_SUBSCRIBER {
+                last_wave.changed().await?;
+                return Ok(record);
+            }
+            let is_recording = number == 0 || number % RECORDING_EVERY == STALLED_SUBSCRIBER + 1;
+            if is_recording {
+                let _ = record.try_reserve((seconds * WAVES_PER_S) as usize);
+            }
+            while wave < *last_wave.borrow() {
+                let frame = subscriber.next().await?;
+                record.extend(is_recording.then_some(frame));
+                wave = frame.wave;
+            }
+            Ok(record)
+        }
+    };
+    try_join_all(subscribers.into_iter().zip(snapshots).zip(numbers).map(follow)).await
+}

@@ -1,0 +1,54 @@
+//! `wavefront bench`.
+
+use crate::App;
+use crate::bench::{self, Fault, Options};
+use crate::local::ClusterFile;
+use anyhow::{Result, ensure};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use wavefront_graph::{Graph, GraphSpec};
+use wavefront_workload::Traffic;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder of a cluster started by `up`
+    #[arg(long, required_unless_present = "attach")]
+    dir: Option<PathBuf>,
+    /// The client addresses of one or more nodes of any cluster
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "dir")]
+    attach: Vec<String>,
+    /// The traffic file to play
+    #[arg(long, value_name = "FILE")]
+    traffic: PathBuf,
+    /// Refuse to run unless the cluster has this graph
+    #[arg(long, value_name = "FILE")]
+    graph: Option<PathBuf>,
+    /// Print the report as one line of JSON
+    #[arg(long)]
+    json: bool,
+    /// Multiply every rate
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
+    rate_factor: f64,
+    /// Kill or stop the leader, or the busiest other node, at this second, as in kill:leader@10
+    #[arg(long, value_name = "kill|stop:leader|busiest@SECONDS", conflicts_with = "attach")]
+    fault: Option<Fault>,
+    #[command(flatten)]
+    options: Options,
+}
+
+pub fn run(args: Args, app: &App) -> Result<ExitCode> {
+    ensure!(args.rate_factor > 0.0, "--rate-factor must be above 0");
+    let traffic = Traffic::load(&args.traffic)?.with_rate_factor(args.rate_factor);
+    let local = args.dir.as_deref().map(ClusterFile::load).transpose()?.map_or(Vec::new(), |file| file.nodes);
+    let addresses: Vec<_> = local.iter().map(|node| node.http.clone()).chain(args.attach).collect();
+    let fault = args.fault.map(|fault| fault.aim(local, traffic.seconds())).transpose()?;
+    let wanted = args.graph.map(|file| Graph::new(&GraphSpec::load(&file)?, app.kinds())).transpose()?;
+
+    let report = bench::run(&addresses, &traffic, wanted, app.kinds(), fault, args.options)?;
+    if args.json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        print!("{report}");
+    }
+    Ok(if report.problem.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,107 @@
+//! `generate`, `bench` and `demo`, on real processes.
+
+mod common;
+
+use common::{Cluster, WAVEFRONT};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Output, Stdio};
+use tempfile::TempDir;
+
+/// A fresh cluster, and two seconds of traffic for it.
+struct Bench {
+    cluster: Cluster,
+    files: TempDir,
+}
+
+impl Bench {
+    fn new(shape: &str, nodes: usize) -> Self {
+        let files = tempfile::tempdir().unwrap();
+        let mut generate = Command::new(WAVEFRONT);
+        generate.args(["generate", shape, "--scale", "0.1", "--seconds", "2"]).arg(files.path());
+        assert!(generate.output().unwrap().status.success());
+        let graph = serde_json::from_slice(&std::fs::read(files.path().join("graph.json")).unwrap()).unwrap();
+        Self { cluster: Cluster::of(WAVEFRONT.into(), nodes, Some(&graph), &[]), files }
+    }
+
+    fn command(&self, flags: &[&str]) -> Command {
+        let mut bench = Command::new(WAVEFRONT);
+        bench.args(["bench", "--json"]).args(flags).arg("--dir").arg(self.cluster.dir.path());
+        bench.arg("--traffic").arg(self.files.path().join("calm.json"));
+        bench
+    }
+
+    fn verified(&self, flags: &[&str]) -> Value {
+        let output = self.command(flags).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        assert_eq!(report(&output)["verified"], true);
+        report(&output)
+    }
+}
+
+fn report(output: &Output) -> Value {
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[test]
+fn halvard_is_verified_while_the_leader_dies_and_a_second_run_is_refused() {
+    let bench = Bench::new("halvard", 3);
+    let report = bench.verified(&["--fault", "kill:leader@1", "--subscribers", "3"]);
+    assert_eq!(report["updates"], 2 * (6000 + 2));
+    assert!(report["fault"]["longest_wait_ms"].as_f64().unwrap() <= report["latency_ms"]["max"].as_f64().unwrap());
+    assert_eq!(report["nodes"].as_array().unwrap().len(), 2);
+    let again = bench.command(&[]).output().unwrap();
+    assert!(!again.status.success() && String::from_utf8_lossy(&again.stderr).contains("has had writes before"));
+}
+
+#[test]
+fn a_mesh_is_verified_over_http_while_a_node_is_stopped() {
+    let report = Bench::new("mesh", 3).verified(&["--http", "--spread", "--fault", "stop:busiest@1"]);
+    assert_eq!(report["updates"], 2000);
+}
+
+#[test]
+fn an_update_that_the_benchmark_did_not_send_fails_the_check() {
+    let bench = Bench::new("chain", 1);
+    let running = bench.command(&[]).stdout(Stdio::piped()).spawn().unwrap();
+    let node = bench.cluster.node(0);
+    common::eventually("the first batch", || (node.values("out/total")["out/total"] != 0).then_some(()));
+    let pid = Pid::from_child(&running);
+    kill_process(pid, Signal::STOP).unwrap();
+    let stray = r#"{"writer": "stray", "seq": 1, "updates": [{"source": "in/0", "key": 99, "value": 1}]}"#;
+    let (_, receipt) = node.call("POST", "/v1/write", stray);
+    kill_process(pid, Signal::CONT).unwrap();
+    let output = running.wait_with_output().unwrap();
+    assert!(!output.status.success() && report(&output)["verified"] == false);
+    let problem = report(&output)["problem"].to_string();
+    assert!(problem.contains(&format!("wave {} is wrong: ", receipt["wave"])), "{problem}");
+}
+
+fn demo(scratch: &TempDir, seconds: &str) -> Command {
+    let mut demo = Command::new(WAVEFRONT);
+    demo.args(["demo", "--seconds", seconds]).env("TMPDIR", scratch.path()).stdout(Stdio::piped());
+    demo
+}
+
+#[test]
+fn the_demo_counts_every_reading_and_cleans_up() {
+    let scratch = tempfile::tempdir().unwrap();
+    let output = demo(&scratch, "3").output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && text.contains("STORM") && text.contains("counted 84000"), "{output:?}");
+    assert_eq!(scratch.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn an_interrupted_demo_cleans_up() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut running = demo(&scratch, "3000").spawn().unwrap();
+    let mut lines = BufReader::new(running.stdout.take().unwrap()).lines().map(Result::unwrap);
+    lines.find(|line| line.contains("calm")).unwrap();
+    let dir = scratch.path().read_dir().unwrap().next().unwrap().unwrap().path();
+    let nodes = wavefront::local::ClusterFile::load(&dir).unwrap().nodes;
+    kill_process(Pid::from_child(&running), Signal::INT).unwrap();
+    assert!(running.wait().unwrap().success() && !dir.exists());
+    assert!(nodes.iter().all(|node| !std::path::Path::new(&format!("/proc/{}", node.pid)).exists()));
+}
