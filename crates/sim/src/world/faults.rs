@@ -135,6 +135,7 @@ impl World<'_> {
             Action::Rollback => self.machines[node].disk.roll_back(random),
             Action::Corrupt => self.machines[node].disk.flip_bits(random),
             Action::Destroy | Action::Replace => self.machines[node].retired = true,
+            Action::DiskFull => self.health.on_disk_full(node),
             Action::Reset => self.reset_connections(cut, node),
             Action::Join => self.add_machine(),
             Action::Drain => self.with_clients(|clients, desk| clients.drain(desk, node)),

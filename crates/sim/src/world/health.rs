@@ -233,6 +233,11 @@ impl Health {
         (standing.damaged_in, standing.ever_lost) = (Some(standing.run), true);
     }
 
+    /// A node whose disk is full gives up old history to make room.
+    pub(super) fn on_disk_full(&mut self, node: usize) {
+        self.nodes[node].ever_lost = true;
+    }
+
     /// Old history is not repaired, so it outlives only a minority of all losses ever.
     pub fn history_is_owed(&self) -> bool {
         self.clocks_trusted && 2 * self.count(|node| node.ever_lost || node.told_to_leave) < self.founders
