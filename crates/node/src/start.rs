@@ -24,6 +24,8 @@ pub struct Options {
     pub dir: PathBuf,
     pub listen_peers: SocketAddr,
     pub listen_clients: SocketAddr,
+    /// The operator's word that addresses other than loopback need no protection.
+    pub is_network_trusted: bool,
     pub link_delay: Option<LinkDelay>,
     /// The most threads that serve clients. The default is a quarter of the cores, from 1 to 8.
     pub client_threads: Option<usize>,
@@ -37,6 +39,11 @@ pub enum Error {
     Folder { path: PathBuf, cause: io::Error },
     #[error("cannot listen for {whom} on {address}: {cause}")]
     Listen { whom: &'static str, address: SocketAddr, cause: io::Error },
+    #[error(
+        "{0} is not a loopback address, and anyone who reaches it could read and change everything: \
+         add --trusted-network if all who can reach it may do so"
+    )]
+    Exposed(SocketAddr),
     #[error(transparent)]
     Start(#[from] StartError),
     #[error("the node stopped: {0}")]
@@ -50,6 +57,10 @@ pub enum Error {
 /// The node takes over the process: it installs signal handlers, and its other threads end only with the process.
 /// There is no orderly shutdown, since a node may be killed at any moment.
 pub fn run(options: Options, kinds: Kinds, genesis: Option<Genesis>) -> Result<(), Error> {
+    let is_exposed = |address: &SocketAddr| !options.is_network_trusted && !address.ip().to_canonical().is_loopback();
+    if let Some(address) = [options.listen_peers, options.listen_clients].into_iter().find(is_exposed) {
+        return Err(Error::Exposed(address));
+    }
     process::raise_open_file_limit();
     let Options { cluster, profile, join, settings, dir, link_delay, .. } = options;
     let folder_error = |cause: io::Error| match cause.kind() {

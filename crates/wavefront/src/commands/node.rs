@@ -37,6 +37,9 @@ pub struct Args {
     /// Peer addresses of members, through which a node with an empty folder finds the cluster
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
     join: Vec<String>,
+    /// Listen beyond loopback without TLS or tokens: whoever can reach this node may read and change everything
+    #[arg(long)]
+    trusted_network: bool,
     /// Nodes that may fail together share a zone [default: the host's name]
     #[arg(long, value_parser = label)]
     zone: Option<String>,
@@ -119,6 +122,7 @@ impl Args {
             dir: self.dir.clone(),
             listen_peers,
             listen_clients,
+            is_network_trusted: self.trusted_network,
             link_delay: self.link_delay_ms.map(|delay| delay.with_seed(self.link_seed)),
             client_threads: self.client_threads,
         })
