@@ -61,6 +61,15 @@ impl Live {
         true
     }
 
+    /// The usual case of [`Live::set`] for a source, without moving whole values. `None` if the value is no int now.
+    #[inline]
+    pub fn set_source_int(&mut self, int: i64) -> Option<bool> {
+        let (Value::Int(value), Value::Int(previous)) = (&mut self.value, &mut self.previous) else { return None };
+        *previous = std::mem::replace(value, int);
+        self.has_changed = *previous != int;
+        Some(self.has_changed)
+    }
+
     /// Counts an update to a source.
     #[inline]
     pub fn tally(&mut self, value: &Value) {

@@ -62,15 +62,24 @@ impl<R: Reactor> Recipe for Tuned<R> {
     }
 
     fn restore(&self, version: u32, bytes: &[u8]) -> Result<Box<dyn Body>> {
-        let state = if version == R::VERSION {
-            let (state, rest) = postcard::take_from_bytes(bytes)?;
-            rest.is_empty().then_some(state).ok_or_else(|| Error::new("it has more fields than the kind"))?
-        } else {
-            let refusal = |error| Error::new(format!("it is of version {version}, not {}, and {error}", R::VERSION));
-            R::migrate(version, bytes).map_err(refusal)?
-        };
-        Ok(Box::new(Typed::<R> { state, params: self.0.clone() }))
+        Ok(Box::new(Typed::<R> { state: decode(version, bytes)?, params: self.0.clone() }))
     }
+}
+
+fn decode<R: Reactor>(version: u32, bytes: &[u8]) -> Result<R> {
+    if version != R::VERSION {
+        let remedy = "keep the old code under its name, and add the new under another with a migration";
+        return Err(Error::new(format!("it is of version {version}, not {}: {remedy}", R::VERSION)));
+    }
+    let (state, rest) = postcard::take_from_bytes(bytes)?;
+    rest.is_empty().then_some(state).ok_or_else(|| Error::new("it has more fields than the kind"))
+}
+
+/// Turns one kind's saved state, given with its version, into another's.
+pub(crate) type Migration = Arc<dyn Fn(u32, &[u8]) -> Result<Vec<u8>> + Send + Sync>;
+
+pub(crate) fn migration<Old: Reactor, New: Reactor>(convert: fn(Old) -> Result<New>) -> Migration {
+    Arc::new(move |version, bytes| Ok(postcard::to_stdvec(&convert(decode(version, bytes)?)?)?))
 }
 
 impl<R: Reactor> Body for Typed<R> {
@@ -111,12 +120,18 @@ impl Runner {
 
     pub fn restore(&mut self, setup: &Setup, bytes: &[u8]) -> Result<()> {
         let (header, state) = postcard::take_from_bytes::<Header>(bytes)?;
-        if header.kind != setup.kind_hash.to_le_bytes() {
+        let saved_kind = u32::from_le_bytes(header.kind);
+        let migration = setup.migration_from(saved_kind.into());
+        if saved_kind != setup.kind_hash && migration.is_none() {
             return Err(Error::new(format!("it is not that of {}", setup.kind.signature())));
         }
-        self.body = match header.quarantine {
-            Some(cause) => Err(cause),
-            None => Ok(guarded(|| setup.recipe.restore(header.version, state))?),
+        self.body = match (header.quarantine, migration) {
+            (Some(cause), _) => Err(cause),
+            (None, None) => Ok(guarded(|| setup.recipe.restore(header.version, state))?),
+            (None, Some(migrate)) => {
+                Ok(guarded(|| setup.recipe.restore(setup.kind.version, &migrate(header.version, state)?))
+                    .map_err(|error| Error::new(format!("the migration to {} failed: {error}", setup.kind.name)))?)
+            }
         };
         (self.wake_ms, self.wiring_seen) = (header.wake_ms, u32::from_le_bytes(header.wiring));
         Ok(())

@@ -35,6 +35,11 @@ impl App {
         Self { kinds: self.kinds.kind::<R>(name), ..self }
     }
 
+    /// Keeps a reactor's state when a change of the graph gives it the kind `New` in place of `Old`.
+    pub fn migration<Old: Reactor, New: Reactor>(self, convert: fn(Old) -> crate::Result<New>) -> Self {
+        Self { kinds: self.kinds.migration(convert), ..self }
+    }
+
     /// Adds a type for sources that no kind mentions.
     pub fn value_type<T: Data>(self) -> Self {
         Self { kinds: self.kinds.value_type::<T>(), ..self }

@@ -9,6 +9,10 @@ mod commands;
 pub mod local;
 mod operator;
 
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/reactors.md")]
+mod reactors_manual {}
+
 pub use app::App;
 pub use wavefront_client as client;
 pub use wavefront_graph::*;

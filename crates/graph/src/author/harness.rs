@@ -52,7 +52,7 @@ impl<R: Reactor> Harness<R> {
         let feed = |value_type: ValueType| Ok(Fed { value_type, value: value_type.default_value()?, updates: vec![] });
         let inputs = kind.ports_for(inputs)?.map(|port| feed(port.value_type)).collect::<Result<Vec<_>>>()?;
         recipe.check(inputs.len())?;
-        let setup = Setup::with_recipe(kind, "null", Arc::new(recipe));
+        let setup = Setup::new(kind, "null", Arc::new(recipe));
         let start = || {
             let names = (0..inputs.len()).map(|input| (format!("input/{input}"), true));
             let mut instance = Instance::new("reactor", setup.clone(), 0, names);

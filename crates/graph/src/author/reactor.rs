@@ -17,7 +17,8 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
     /// The graph file's `params`, or `()`. They are no part of the state, so they can change while the state stays.
     type Params: DeserializeOwned + Send + Sync + 'static;
 
-    /// Raise it when the behaviour or the fields change. Programs that differ in it do not mix.
+    /// Raise it when the behaviour or the fields change. Programs that differ in it do not mix, and do not read each
+    /// other's state. To keep the state, see [`Kinds::migration`](crate::Kinds::migration).
     const VERSION: u32 = 0;
 
     /// Runs once at the start, and then in each wave in which an input has an update or a wake-up is due.
@@ -32,11 +33,6 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
     /// A guess at the time that one run takes, by which placement balances the nodes.
     fn cost_ns(_params: &Self::Params, inputs: usize) -> u64 {
         40 + 4 * inputs as u64
-    }
-
-    /// Converts the state that another [`VERSION`](Self::VERSION) saved, in postcard's encoding.
-    fn migrate(_version: u32, _state: &[u8]) -> Result<Self> {
-        Err(Error::new("the kind has no `migrate`"))
     }
 }
 

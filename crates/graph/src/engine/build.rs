@@ -17,7 +17,7 @@ impl Engine {
     ///
     /// `saved` is asked at most once for a signal. Without a saved state, a source starts from `initial` and a reactor
     /// is evaluated once with no updates. States may come from an older graph: a reactor whose inputs or params differ
-    /// keeps its state and runs in the next wave. A state of another kind, type or merge is refused.
+    /// keeps its state and runs in the next wave. A state of another kind is migrated or refused.
     pub fn new(graph: Arc<Graph>, owned: &[SignalId], saved: Saved) -> Result<Self, GraphError> {
         if let Some(id) = owned.iter().find(|id| id.index() >= graph.len()) {
             return Err(GraphError::new(format!("the graph has no signal number {}", id.0)));

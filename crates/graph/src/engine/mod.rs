@@ -162,13 +162,14 @@ impl Engine {
         for place in start..self.touched.len() {
             let slot = self.touched[place] as usize;
             self.readers.get(slot).iter().for_each(|&edge| self.marked.insert(edge));
-            if self.sources[slot].is_read() && self.set(slot, self.source_value(slot)) && self.sources[slot].is_owned {
+            let differs = (self.sources[slot].int().and_then(|int| self.signals[slot].set_source_int(int)))
+                .unwrap_or_else(|| self.sources[slot].is_read() && self.set(slot, self.source_value(slot)));
+            if differs && self.sources[slot].is_owned {
                 changed(self.ids[slot], &self.signals[slot].value);
             }
         }
     }
 
-    #[inline]
     fn source_value(&self, slot: usize) -> Value {
         match self.sources[slot].value() {
             Some(Ok(value)) => value,

@@ -137,6 +137,12 @@ impl Source {
         self.merge(reading.key, &reading.value);
     }
 
+    /// The value, if it is a sum of ints that fits.
+    #[inline]
+    pub fn int(&self) -> Option<i64> {
+        if let State::Int { total, .. } = self.state { total.try_into().ok() } else { None }
+    }
+
     /// `None` if the value is `initial` for want of updates, or is not kept.
     #[inline]
     pub fn value(&self) -> Option<Result<Value>> {

@@ -78,8 +78,8 @@ impl ExactSum<i64> for IntSum {
 
     #[inline]
     fn divided_by(&self, divisor: i64) -> Result<i64> {
-        if divisor == 1 {
-            return self.get();
+        if let (0, Ok(narrow)) = (self.wraps, i64::try_from(self.low)) {
+            return narrow.checked_div(divisor).ok_or_else(Error::overflow);
         }
         // Past 2^127, no divisor of 64 bits gives a quotient that fits.
         Self { low: self.low.checked_div(divisor.into()).ok_or_else(Error::overflow)?, ..*self }.get()

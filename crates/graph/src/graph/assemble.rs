@@ -4,11 +4,9 @@ use super::tables::{Lists, Names};
 use super::{Graph, Setup, SourceSetup, limits, order};
 use crate::error::excerpt;
 use crate::kinds::Kind;
-use crate::runner::Recipe;
 use crate::{Data, Error, GraphError, GraphSpec, Kinds, Merge, Result, SignalId, Value};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) fn from_spec(spec: &GraphSpec, kinds: &Kinds) -> Result<Graph, GraphError> {
     let mut assembly = Assembly::new(kinds, spec.sources.len() + spec.reactors.len())?;
@@ -51,6 +49,7 @@ impl<'a> Assembly<'a> {
             return Err(GraphError::new(format!("the graph has {signals} signals, over the limit of {limit}")));
         }
         let graph = Graph {
+            kinds: kinds.clone(),
             names: Names::with_capacity(signals),
             source_count: 0,
             setup_of: Vec::with_capacity(signals),
@@ -142,7 +141,8 @@ impl<'a> Assembly<'a> {
         if let Some(&setup) = known.get(params) {
             return Ok(setup);
         }
-        let setup = Setup::new(kind.clone(), params)?;
+        let mut setup = Setup::new(kind.clone(), params, (kind.tune)(&serde_json::from_str(params)?)?);
+        setup.migrations = self.kinds.migrations_to(kind);
         let place = self.graph.setups.len() as u32;
         known.insert(setup.params.clone(), place);
         self.graph.setups.push(setup);
@@ -162,17 +162,6 @@ impl<'a> Assembly<'a> {
         graph.names.shrink_to_fit();
         graph.inputs.shrink_to_fit();
         graph
-    }
-}
-
-impl Setup {
-    pub fn new(kind: Arc<Kind>, params: &str) -> Result<Self> {
-        let recipe = (kind.tune)(&serde_json::from_str(params)?)?;
-        Ok(Self::with_recipe(kind, params, recipe))
-    }
-
-    pub fn with_recipe(kind: Arc<Kind>, params: &str, recipe: Arc<dyn Recipe>) -> Self {
-        Self { kind_hash: xxh3_64(kind.signature().as_bytes()) as u32, kind, params: params.into(), recipe }
     }
 }
 

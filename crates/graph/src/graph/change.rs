@@ -11,6 +11,8 @@ pub struct ChangePlan {
     pub removed: Vec<String>,
     /// Their kind, type or merge differs, so they start afresh.
     pub replaced: Vec<String>,
+    /// Their kind differs, and a [migration](crate::Kinds::migration) converts their state.
+    pub migrated: Vec<String>,
     /// Their inputs differ. They keep their state.
     pub rewired: Vec<String>,
     /// Their params or `initial` differ. They keep their state.
@@ -21,13 +23,15 @@ pub struct ChangePlan {
 
 impl Graph {
     pub fn plan_change(&self, new: &Graph) -> ChangePlan {
-        let mut plan = ChangePlan::default();
+        let (mut plan, mut is_kept) = (ChangePlan::default(), vec![false; self.len()]);
         for id in new.ids() {
             let name = || new.name(id).to_owned();
             let Some(old) = new.predecessor(id, self) else {
                 if self.find(new.name(id)).is_some() { &mut plan.replaced } else { &mut plan.added }.push(name());
                 continue;
             };
+            is_kept[old.index()] = true;
+            plan.migrated.extend((self.shape(old) != new.shape(id)).then(name));
             if !self.input_names(old).eq(new.input_names(id)) {
                 plan.rewired.push(name());
             }
@@ -37,7 +41,7 @@ impl Graph {
             };
             plan.retuned.extend(is_retuned.then(name));
         }
-        for old in self.ids().filter(|&old| self.predecessor(old, new).is_none()) {
+        for old in self.ids().filter(|old| !is_kept[old.index()]) {
             let name = || self.name(old).to_owned();
             plan.removed.extend(new.find(self.name(old)).is_none().then(name));
             plan.drops_state.extend((self.is_source(old) || self.setup(old).recipe.has_state()).then(name));
@@ -47,7 +51,8 @@ impl Graph {
 
     /// The signal of the `old` graph whose saved state [`Engine::new`](crate::Engine::new) takes for this one.
     pub fn predecessor(&self, id: SignalId, old: &Graph) -> Option<SignalId> {
-        old.find(self.name(id)).filter(|&found| old.shape(found) == self.shape(id))
+        let migrates = |shape| !self.is_source(id) && self.setup(id).migration_from(shape).is_some();
+        old.find(self.name(id)).filter(|&found| old.shape(found) == self.shape(id) || migrates(old.shape(found)))
     }
 
     fn input_names(&self, id: SignalId) -> impl Iterator<Item = &str> {
@@ -65,11 +70,12 @@ impl ChangePlan {
 impl fmt::Display for ChangePlan {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         const NAMES_SHOWN_MAX: usize = 10;
-        let Self { added, removed, replaced, rewired, retuned, drops_state } = self;
+        let Self { added, removed, replaced, migrated, rewired, retuned, drops_state } = self;
         let sorts = [
             ("add", added),
             ("remove", removed),
             ("replace", replaced),
+            ("migrate", migrated),
             ("rewire", rewired),
             ("retune", retuned),
             ("drop the state of", drops_state),

@@ -10,7 +10,7 @@ pub(crate) mod tables;
 
 use crate::error::excerpt;
 use crate::kinds::Kind;
-use crate::runner::Recipe;
+use crate::runner::{Migration, Recipe};
 use crate::{GraphError, GraphSpec, Kinds, Merge, ReactorSpec, SignalId, SourceSpec, Value, ValueType};
 use std::fmt;
 use std::sync::Arc;
@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 ///
 /// Sources keep the order of the spec. So do reactors, except that each comes after its inputs.
 pub struct Graph {
+    kinds: Kinds,
     names: Names,
     source_count: usize,
     /// For each signal, its place in `source_setups` or `setups`. Signals that are set up alike share one.
@@ -47,6 +48,18 @@ pub(crate) struct Setup {
     /// JSON.
     pub params: Arc<str>,
     pub recipe: Arc<dyn Recipe>,
+    /// From the other kinds with these hashes.
+    pub migrations: Vec<(u32, Migration)>,
+}
+
+impl Setup {
+    pub fn new(kind: Arc<Kind>, params: &str, recipe: Arc<dyn Recipe>) -> Self {
+        Self { kind_hash: kind.hash(), kind, params: params.into(), recipe, migrations: Vec::new() }
+    }
+
+    pub fn migration_from(&self, shape: u64) -> Option<&Migration> {
+        self.migrations.iter().find(|(from, _)| u64::from(*from) == shape).map(|(_, migration)| migration)
+    }
 }
 
 impl Graph {
@@ -160,6 +173,12 @@ impl Graph {
         }
     }
 
+    /// Those of [`Kinds::code_ids`] that this graph uses. A node needs the same to run it.
+    pub fn code_ids(&self) -> Vec<(String, u64)> {
+        let kinds = self.setups.iter().map(|setup| setup.kind.name.as_str()).collect();
+        self.kinds.code_ids_of(&kinds, &self.source_setups.iter().map(|setup| setup.value_type.name()).collect())
+    }
+
     /// A spec from which [`Graph::new`] makes this graph again, with the same ids.
     pub fn to_spec(&self) -> GraphSpec {
         let mut spec = GraphSpec::default();
@@ -193,9 +212,9 @@ impl Graph {
         &self.setups[self.setup_of[reactor.index()] as usize]
     }
 
-    /// A hash of a reactor's params and inputs, which means the same in another graph.
+    /// A hash of a reactor's kind, params and inputs, which means the same in another graph.
     pub(crate) fn wiring(&self, reactor: SignalId) -> u32 {
-        let params = xxh3_64(self.setup(reactor).params.as_bytes());
+        let params = xxh3_64_with_seed(self.setup(reactor).params.as_bytes(), self.shape(reactor));
         let add = |hash, &input| xxh3_64_with_seed(self.name(input).as_bytes(), hash ^ self.shape(input));
         self.inputs(reactor).iter().fold(params, add) as u32
     }

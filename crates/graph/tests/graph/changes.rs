@@ -65,7 +65,7 @@ fn state_for_each_input_follows_it_by_name() {
     assert_eq!(rig.write("a", 101).write("b", 5002).wave(2).get("used"), 3);
 }
 
-/// Counts in units of 10^−`VERSION`, and can read the state of the version before.
+/// Counts in units of 10^−`VERSION`.
 #[derive(Default, Serialize, Deserialize)]
 struct Meter<const VERSION: u32>(i64);
 
@@ -79,30 +79,42 @@ impl<const VERSION: u32> Reactor for Meter<VERSION> {
         self.0 += input.updates().sum::<i64>() * 10_i64.pow(VERSION);
         Ok(self.0)
     }
+}
 
-    fn migrate(version: u32, state: &[u8]) -> Result<Self> {
-        if version + 1 == VERSION {
-            Ok(Self(postcard::from_bytes::<i64>(state)? * 10))
-        } else {
-            Err(Error::new("too old"))
-        }
-    }
+fn meter(kinds: &Kinds, kind: &str, merge: &str) -> Arc<Graph> {
+    Arc::new(graph(kinds, &[source("a", merge), reactor("m", kind, &["a"], json!({}))]).unwrap())
 }
 
 #[test]
 fn state_is_migrated_or_refused_but_never_zeroed() {
-    fn program<R: Reactor>(kind: &str, merge: &str) -> Graph {
-        graph(&Kinds::standard().kind::<R>("meter"), &[source("a", merge), reactor("m", kind, &["a"], json!({}))])
-            .unwrap()
-    }
-    let mut rig = Rig::of(program::<Meter<0>>("meter", "sum"));
+    let old = Kinds::standard().kind::<Meter<0>>("meter");
+    let new = (old.clone().kind::<Meter<1>>("tenths").kind::<Meter<2>>("broken"))
+        .migration::<Meter<0>, Meter<1>>(|old| Ok(Meter(old.0 * 10)))
+        .migration::<Meter<0>, Meter<2>>(|_| panic!("no way"));
+    let mut rig = Rig::of(meter(&old, "meter", "sum"));
     let saved = BTreeMap::from_iter(rig.write("a", 4).wave(1).engine.save());
-    let refusal = |graph: Graph| {
+    let refusal = |graph: Arc<Graph>| {
         let all: Vec<_> = graph.ids().collect();
-        Engine::new(Arc::new(graph), &all, &mut |id| saved.get(&id).cloned()).err().unwrap().to_string()
+        Engine::new(graph, &all, &mut |id| saved.get(&id).cloned()).err().unwrap().to_string()
     };
-    assert!(refusal(program::<Meter<2>>("meter", "sum")).contains("version 0, not 2, and too old"));
-    assert!(refusal(program::<Meter<0>>("total", "sum")).starts_with("reactor \"m\": its saved state"));
-    assert!(refusal(program::<Meter<0>>("meter", "last")).starts_with("source \"a\": its saved state"));
-    assert_eq!(rig.switch_to(Arc::new(program::<Meter<1>>("meter", "sum"))).write("a", 1).wave(2).get("m"), 50);
+    assert!(refusal(meter(&old.clone().kind::<Meter<1>>("meter"), "meter", "sum")).contains("version 0, not 1"));
+    assert!(refusal(meter(&new, "broken", "sum")).contains("the migration to broken failed: panicked: no way"));
+    assert!(refusal(meter(&new, "total", "sum")).starts_with("reactor \"m\": its saved state"));
+    assert!(refusal(meter(&new, "meter", "last")).starts_with("source \"a\": its saved state"));
+
+    let tenths = meter(&new, "tenths", "sum");
+    assert_eq!(rig.engine.graph().plan_change(&tenths).to_string(), "migrate 1: m\n");
+    assert_eq!(tenths.plan_change(&meter(&new, "meter", "sum")).drops_state, ["m"]);
+    assert_eq!(rig.switch_to(tenths.clone()).switch_to(tenths).wave(2).get("m"), 40);
+    assert_eq!(rig.write("a", 1).wave(3).get("m"), 50);
+}
+
+#[test]
+fn code_ids_tell_which_programs_can_run_a_graph() {
+    let old = Kinds::standard().kind::<Meter<0>>("meter");
+    let needed = meter(&old, "meter", "sum").code_ids();
+    assert_eq!(needed.iter().map(|(name, _)| name).collect::<Vec<_>>(), ["kind meter", "type int"]);
+    let can_run = |kinds: Kinds| needed.iter().all(|id| kinds.code_ids().binary_search(id).is_ok());
+    assert!(can_run(old.clone().kind::<Meter<1>>("tenths")));
+    assert!(!can_run(old.kind::<Meter<1>>("meter")) && !can_run(Kinds::standard()));
 }

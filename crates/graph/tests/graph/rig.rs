@@ -32,9 +32,10 @@ impl Rig {
         Self::of(graph(&Kinds::standard(), signals).unwrap())
     }
 
-    pub fn of(graph: Graph) -> Self {
+    pub fn of(graph: impl Into<Arc<Graph>>) -> Self {
+        let graph = graph.into();
         let all: Vec<_> = graph.ids().collect();
-        Self { engine: Engine::new(Arc::new(graph), &all, &mut |_| None).unwrap(), changed: vec![], wave: 0 }
+        Self { engine: Engine::new(graph, &all, &mut |_| None).unwrap(), changed: vec![], wave: 0 }
     }
 
     pub fn id(&self, name: &str) -> SignalId {
