@@ -4,7 +4,7 @@
 use crate::context::Context;
 use crate::log::block::Term;
 use crate::wire::{Answer, Appeal, Message, Question};
-use crate::{Batch, Micros, NodeId, Refusal, Reply, RequestId};
+use crate::{Micros, NodeId, Receipt, Refusal, Reply, RequestId};
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 
@@ -17,7 +17,7 @@ const GIVE_UP_US: Micros = 3_000_000;
 #[derive(Default)]
 pub struct Gateway {
     /// Batches of one epoch that are not yet a question.
-    open: (u64, Vec<u8>, Vec<RequestId>),
+    open: (u64, Vec<u8>, Vec<Client>),
     unsent: VecDeque<Pending>,
     /// By ticket.
     sent: BTreeMap<u64, Pending>,
@@ -34,23 +34,37 @@ struct Pending {
     sent_us: Micros,
 }
 
+/// A request, and if it is a [`Request::WriteMany`](crate::Request::WriteMany), how many answers are its own.
+pub type Client = (RequestId, Option<usize>);
+
 pub enum Asker {
-    Clients(Vec<RequestId>),
+    Clients(Vec<Client>),
     Watch(u64),
 }
 
+fn outcome(answer: Answer) -> Result<Receipt, Refusal> {
+    match answer {
+        Answer::Saved(receipt) => Ok(receipt),
+        Answer::Refused(refusal) => Err(refusal),
+        _ => Err(Refusal::Unavailable("the leader's answer does not fit a write".into())),
+    }
+}
+
 impl Gateway {
-    pub fn write(&mut self, cx: &mut Context, id: RequestId, batch: Batch) {
+    pub fn write(&mut self, cx: &mut Context, client: Client, epoch: u64, entries: Vec<u8>) {
         if self.bytes > PENDING_BYTES_MAX {
-            return cx.reply(id, Reply::Refused(Refusal::Overloaded));
+            return cx.reply(client.0, Reply::Refused(Refusal::Overloaded));
         }
-        if self.open.0 != batch.epoch || self.open.1.len() > QUESTION_BYTES_MAX {
+        if self.open.0 != epoch || self.open.1.len() > QUESTION_BYTES_MAX {
             self.close(cx);
         }
-        self.bytes += batch.entry.len();
-        self.open.0 = batch.epoch;
-        self.open.1.extend_from_slice(&batch.entry);
-        self.open.2.push(id);
+        self.bytes += entries.len();
+        self.open.0 = epoch;
+        match self.open.1.is_empty() {
+            true => self.open.1 = entries,
+            false => self.open.1.extend_from_slice(&entries),
+        }
+        self.open.2.push(client);
     }
 
     fn close(&mut self, cx: &Context) {
@@ -74,18 +88,23 @@ impl Gateway {
         if let Question::Writes { entries, .. } = &pending.question {
             self.bytes -= entries.len();
         }
+        let mut answers = answers.into_iter();
         match pending.asker {
-            Asker::Watch(watch) => self.for_watches.extend(answers.into_iter().next().map(|answer| (watch, answer))),
-            Asker::Clients(ids) => ids.into_iter().zip(answers).for_each(|(id, answer)| {
-                cx.reply(
-                    id,
-                    match answer {
-                        Answer::Saved(receipt) => Reply::Saved(receipt),
-                        Answer::Refused(refusal) => Reply::Refused(refusal),
-                        Answer::Done | Answer::Fresh { .. } | Answer::Located(_) => Reply::Done,
-                    },
-                );
-            }),
+            Asker::Watch(watch) => self.for_watches.extend(answers.next().map(|answer| (watch, answer))),
+            Asker::Clients(clients) => {
+                for (id, count) in clients {
+                    let reply = match count {
+                        Some(count) => Reply::Written(answers.by_ref().take(count).map(outcome).collect()),
+                        None => match answers.next() {
+                            Some(Answer::Saved(receipt)) => Reply::Saved(receipt),
+                            Some(Answer::Refused(refusal)) => Reply::Refused(refusal),
+                            Some(_) => Reply::Done,
+                            None => break,
+                        },
+                    };
+                    cx.reply(id, reply);
+                }
+            }
         }
     }
 

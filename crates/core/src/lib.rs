@@ -30,7 +30,7 @@ pub use bugs::Bug;
 pub use job::{Done, Job, JobId, Progress};
 pub use log::store::Stored;
 pub use node::Node;
-pub use program::batch::{BATCH_UPDATES_MAX, Batch, WRITER_NAME_BYTES_MAX};
+pub use program::batch::{BATCH_UPDATES_MAX, Batch, Batches, WRITER_NAME_BYTES_MAX};
 pub use program::{Genesis, Program};
 pub use wire::describe_packet;
 

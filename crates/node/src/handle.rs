@@ -11,8 +11,8 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use tokio::sync::{mpsc, oneshot};
 use wavefront_core::{
-    BATCH_UPDATES_MAX, Batch, Command, Frame, Program, Receipt, Refusal, Reply, Request, RequestId, Selection, Start,
-    Status, WRITER_NAME_BYTES_MAX, Wave,
+    BATCH_UPDATES_MAX, Batch, Batches, Command, Frame, Program, Receipt, Refusal, Reply, Request, RequestId, Selection,
+    Start, Status, WRITER_NAME_BYTES_MAX, Wave,
 };
 use wavefront_graph::{SignalId, Value};
 
@@ -65,6 +65,12 @@ impl Handle {
 
     pub fn write(&self, batch: Batch) -> Answer<Receipt> {
         self.ask(Request::Write(batch), |reply| if let Reply::Saved(receipt) = reply { Some(receipt) } else { None })
+    }
+
+    /// Gives each batch's outcome in order, unless all are refused.
+    pub fn write_many(&self, batches: Batches) -> Answer<Vec<Result<Receipt, Refusal>>> {
+        let outcomes = |reply| if let Reply::Written(outcomes) = reply { Some(outcomes) } else { None };
+        self.ask(Request::WriteMany(batches), outcomes)
     }
 
     pub fn read(&self, signals: Selection, at: Option<Wave>) -> Answer<Arc<Frame>> {
@@ -183,11 +189,12 @@ impl Subscription {
 pub struct SharedFrame {
     frame: Arc<Frame>,
     pub(crate) server_sent_event: OnceLock<Bytes>,
+    pub(crate) protobuf: OnceLock<Bytes>,
 }
 
 impl SharedFrame {
     pub(crate) fn new(frame: Arc<Frame>) -> Arc<Self> {
-        Arc::new(Self { frame, server_sent_event: OnceLock::new() })
+        Arc::new(Self { frame, server_sent_event: OnceLock::new(), protobuf: OnceLock::new() })
     }
 
     /// Roughly the memory that holding this frame costs.

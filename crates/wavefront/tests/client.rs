@@ -100,7 +100,7 @@ fn a_malformed_batch_is_refused_alone() {
             writer_name: name.to_string(),
             seq: 1,
             tag,
-            updates: Some(updates.clone()),
+            updates: prost::Message::encode_to_vec(updates).into(),
         });
         let request = proto::WriteRequest { batches: batches.collect() };
         let mut responses = stub.write(futures_util::stream::iter([request])).await.unwrap().into_inner();

@@ -2,6 +2,7 @@
 
 use super::Error;
 use prost::Message;
+use prost::bytes::Bytes;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use wavefront_graph::{Data, Reading, SignalId, Update};
@@ -9,8 +10,6 @@ use wavefront_proto::{BATCH_UPDATES_MAX, REQUEST_BYTES_MAX, Signal, Updates};
 
 /// Leaves room in the message for the writer's name and numbers.
 const BATCH_BYTES_MAX: usize = REQUEST_BYTES_MAX - 1024;
-/// Of an int update with a key and a time.
-const UPDATE_BYTES_MAX: usize = 35;
 
 /// A source whose name has been resolved, and which takes values of type `T`.
 #[derive(Clone, Debug)]
@@ -40,7 +39,7 @@ impl<T: Data> Source<T> {
 /// A value that cannot be written, such as NaN, spoils the batch, which the writer then refuses without sending it.
 #[derive(Clone, Debug, Default)]
 pub struct Batch {
-    pub(super) updates: Updates,
+    updates: Updates,
     flaw: Option<String>,
 }
 
@@ -50,12 +49,23 @@ impl Batch {
     }
 
     /// From updates that carry the signal numbers of [`Client::graph`](super::Client::graph).
-    pub fn of_updates(graph: u64, updates: impl ExactSizeIterator<Item = Update>) -> Self {
-        let count = updates.len();
-        let (sources, keys, ints) = (Vec::with_capacity(count), Vec::with_capacity(count), Vec::with_capacity(count));
-        let mut packed = Updates { graph, sources, keys, ints, ..Updates::default() };
-        updates.for_each(|update| packed.push(&update));
-        Self { updates: packed, flaw: None }
+    pub fn of_updates(graph: u64, updates: impl Iterator<Item = Update>) -> Self {
+        let mut batch = Self::new();
+        batch.refill(graph, updates);
+        batch
+    }
+
+    /// Like [`of_updates`](Self::of_updates), in this batch's memory.
+    pub fn refill(&mut self, graph: u64, updates: impl Iterator<Item = Update>) {
+        self.clear();
+        self.updates.graph = graph;
+        updates.for_each(|update| self.updates.push(&update));
+    }
+
+    /// Empties the batch and keeps its memory.
+    pub fn clear(&mut self) {
+        self.updates.clear();
+        self.flaw = None;
     }
 
     /// Adds an update with key 0.
@@ -88,22 +98,19 @@ impl Batch {
         self.len() == 0
     }
 
-    /// No less than its size on the wire, and quick to work out.
-    pub(super) fn bytes_bound(&self) -> usize {
-        if self.updates.values.is_empty() { 64 + self.len() * UPDATE_BYTES_MAX } else { self.updates.encoded_len() }
-    }
-
     /// What the cluster would refuse is caught here, before the batch takes a `seq` and stops its writer.
-    pub(super) fn check(&self) -> Result<(), Error> {
-        Err(Error::Invalid(match &self.flaw {
-            Some(flaw) => flaw.clone(),
-            None if self.len() > BATCH_UPDATES_MAX => {
-                format!("a batch may hold {BATCH_UPDATES_MAX} updates, not {}: split it", self.len())
-            }
-            None if self.bytes_bound() > BATCH_BYTES_MAX => {
-                format!("a batch may take {BATCH_BYTES_MAX} bytes: split it")
-            }
-            None => return Ok(()),
-        }))
+    pub(super) fn encode(&self) -> Result<Bytes, Error> {
+        if let Some(flaw) = &self.flaw {
+            return Err(Error::Invalid(flaw.clone()));
+        }
+        if self.len() > BATCH_UPDATES_MAX {
+            let cause = format!("a batch may hold {BATCH_UPDATES_MAX} updates, not {}: split it", self.len());
+            return Err(Error::Invalid(cause));
+        }
+        let encoded = self.updates.encode_to_vec();
+        if encoded.len() > BATCH_BYTES_MAX {
+            return Err(Error::Invalid(format!("a batch may take {BATCH_BYTES_MAX} bytes: split it")));
+        }
+        Ok(encoded.into())
     }
 }

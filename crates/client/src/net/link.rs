@@ -1,6 +1,5 @@
 //! One write stream to one node, shared by a pool's writers.
 
-use super::Batch;
 use super::cluster::Stub;
 use crate::logic::{Answer, NodeIndex, Receipt};
 use tokio::sync::mpsc;
@@ -9,6 +8,8 @@ use wavefront_proto::{self as proto, RefusalCode, WriteRequest, WriteResponse};
 
 /// Several batches share a message up to about this size.
 const MESSAGE_BYTES: usize = 256 << 10;
+/// Of a batch's numbers.
+const HEAD_BYTES_MAX: usize = 40;
 /// A node that leaves this many messages unread counts as lost.
 const UNSENT_MESSAGES_MAX: usize = 8192;
 
@@ -55,14 +56,13 @@ impl Link {
         if is_known { String::new() } else { name.into() }
     }
 
-    /// `head` has everything but the updates.
-    pub fn add(&mut self, head: proto::Batch, batch: &Batch) {
-        let bytes = head.writer_name.len() + batch.bytes_bound();
+    pub fn add(&mut self, batch: proto::Batch) {
+        let bytes = HEAD_BYTES_MAX + batch.writer_name.len() + batch.updates.len();
         if self.draft_bytes + bytes > MESSAGE_BYTES {
             self.flush();
         }
         self.draft_bytes += bytes;
-        self.draft.push(proto::Batch { updates: Some(batch.updates.clone()), ..head });
+        self.draft.push(batch);
     }
 
     /// Tells whether the link is still good.

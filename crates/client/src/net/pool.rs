@@ -4,6 +4,7 @@ use super::cluster::{Cluster, State};
 use super::link::{Event, Link, interpret};
 use super::{Batch, Client, Error};
 use crate::logic::{Answer, BATCHES_IN_FLIGHT_MAX, Micros, NodeIndex, Outcome, Receipt, Ticket, WriterLogic};
+use prost::bytes::Bytes;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
@@ -62,7 +63,7 @@ pub struct WriterPool<T> {
 
 struct Member<T> {
     name: String,
-    logic: WriterLogic<(Batch, T)>,
+    logic: WriterLogic<(Bytes, T)>,
     /// Tells this writer from earlier ones that had its number.
     generation: u32,
     /// The earliest of its entries in `alarms`.
@@ -128,8 +129,11 @@ impl<T> WriterPool<T> {
     }
 
     /// Gives the batch its `seq`. Fails if it is invalid or the writer has no room.
-    pub fn push(&mut self, writer: WriterId, batch: Batch, token: T) -> Result<u64, Error> {
-        batch.check()?;
+    pub fn push(&mut self, writer: WriterId, batch: &Batch, token: T) -> Result<u64, Error> {
+        self.push_encoded(writer, batch.encode()?, token)
+    }
+
+    pub(super) fn push_encoded(&mut self, writer: WriterId, batch: Bytes, token: T) -> Result<u64, Error> {
         let seq = self.writers[writer.0 as usize].logic.push((batch, token));
         let seq =
             seq.map_err(|_| Error::Invalid(format!("the writer has {BATCHES_IN_FLIGHT_MAX} batches unsettled")))?;
@@ -169,7 +173,7 @@ impl<T> WriterPool<T> {
         }
     }
 
-    fn work(&mut self, now: Micros, state: &mut State, outcomes: &mut Vec<((Batch, T), Outcome)>) {
+    fn work(&mut self, now: Micros, state: &mut State, outcomes: &mut Vec<((Bytes, T), Outcome)>) {
         self.arrived.extend(std::iter::from_fn(|| self.events.1.try_recv().ok()));
         for event in std::mem::take(&mut self.arrived) {
             self.on_event(now, state, event);
@@ -224,7 +228,7 @@ impl<T> WriterPool<T> {
         }
     }
 
-    fn serve(&mut self, now: Micros, state: &mut State, number: u32, outcomes: &mut Vec<((Batch, T), Outcome)>) {
+    fn serve(&mut self, now: Micros, state: &mut State, number: u32, outcomes: &mut Vec<((Bytes, T), Outcome)>) {
         let member = &mut self.writers[number as usize];
         member.is_stirred = false;
         while let Some(settled) = member.logic.poll_settled() {
@@ -241,7 +245,7 @@ impl<T> WriterPool<T> {
             });
             let writer_name = link.introduce(number, member.generation, &member.name);
             let tag = u64::from(member.generation) << 32 | u64::from(round);
-            link.add(proto::Batch { writer: number, writer_name, seq, tag, updates: None }, &attempt.batch.0);
+            link.add(proto::Batch { writer: number, writer_name, seq, tag, updates: attempt.batch.0.clone() });
         }
         if let Some(at) = member.logic.deadline().filter(|&at| at < member.alarm) {
             member.alarm = at;

@@ -7,6 +7,7 @@ use super::{Error, Frame};
 use crate::logic::SinkLogic;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
+use prost::Message;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -103,8 +104,13 @@ impl Sink {
         if let Some(signals) = response.signals {
             self.names = Some(Names::new(signals));
         }
-        let Some(frame) = response.frame else {
+        if response.frame.is_empty() {
             self.logic.handle_working(now, round);
+            return None;
+        }
+        let Ok(frame) = wavefront_proto::Frame::decode(&response.frame[..]) else {
+            self.stream = None;
+            self.logic.handle_lost(now, &mut self.cluster.lock().routes, round);
             return None;
         };
         if !self.logic.handle_frame(now, &mut self.cluster.lock().routes, round, frame.wave) {

@@ -3,6 +3,7 @@
 use super::cluster::Cluster;
 use super::{Batch, Error, WriterId, WriterPool};
 use crate::logic::{BATCHES_IN_FLIGHT_MAX, Receipt};
+use prost::bytes::Bytes;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
@@ -32,7 +33,7 @@ pub struct Pending(oneshot::Receiver<Result<Receipt, Error>>);
 
 /// The queue of these is bounded by the writers' permits.
 enum Order {
-    Send(Arc<Seat>, Box<Batch>, Waiter),
+    Send(Arc<Seat>, Bytes, Waiter),
     Leave(Arc<Seat>),
 }
 
@@ -49,10 +50,10 @@ impl Writer {
 
     /// Starts a batch on its way, and waits only while 64 others are. An error here leaves the writer as it was.
     pub async fn send(&mut self, batch: Batch) -> Result<Pending, Error> {
-        batch.check()?;
+        let batch = batch.encode()?;
         let permit = self.room.clone().acquire_owned().await.expect("the semaphore is never closed");
         let (outcome, pending) = oneshot::channel();
-        let _ = self.orders.send(Order::Send(self.seat.clone(), Box::new(batch), Waiter { outcome, _permit: permit }));
+        let _ = self.orders.send(Order::Send(self.seat.clone(), batch, Waiter { outcome, _permit: permit }));
         self.next_seq += 1;
         Ok(Pending(pending))
     }
@@ -110,7 +111,7 @@ async fn pump(mut pool: WriterPool<Waiter>, mut orders: mpsc::UnboundedReceiver<
             match order {
                 Order::Send(seat, batch, waiter) => {
                     match seat.id.get_or_init(|| pool.add(&seat.name, seat.first_seq)) {
-                        Ok(id) => _ = pool.push(*id, *batch, waiter).expect("the batch is checked, and holds a permit"),
+                        Ok(id) => _ = pool.push_encoded(*id, batch, waiter).expect("the batch holds a permit"),
                         Err(error) => _ = waiter.outcome.send(Err(error.clone())),
                     }
                 }

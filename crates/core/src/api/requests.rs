@@ -1,7 +1,7 @@
 //! What clients ask of a node, and its answers.
 
 use super::Wave;
-use crate::{Batch, Program};
+use crate::{Batch, Batches, Program};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use wavefront_graph::{SignalId, Value};
@@ -12,6 +12,8 @@ pub type RequestId = u64;
 pub enum Request {
     /// Gets [`Reply::Saved`] or a refusal. A writer may have many in flight, sent in order to one node.
     Write(Batch),
+    /// Like one write after another. Gets [`Reply::Written`], or one refusal for all.
+    WriteMany(Batches),
     /// Gets one snapshot frame: a fresh one, or the one of wave `at`.
     Read { signals: Selection, at: Option<Wave> },
     /// Gets a frame for every wave, empty ones too, until it is cancelled or refused.
@@ -59,6 +61,8 @@ pub enum Command {
 #[derive(Clone)]
 pub enum Reply {
     Saved(Receipt),
+    /// Each batch's outcome, in order.
+    Written(Vec<Result<Receipt, Refusal>>),
     /// Subscribers with the same selection share a frame.
     Frame(Arc<Frame>),
     Done,

@@ -205,9 +205,12 @@ impl Node {
             return self.cx.reply(id, Reply::Refused(refusal));
         }
         match request {
-            Request::Write(batch) => self.gateway.write(&mut self.cx, id, batch),
+            Request::Write(batch) => self.gateway.write(&mut self.cx, (id, None), batch.epoch, batch.entry),
+            Request::WriteMany(many) => {
+                self.gateway.write(&mut self.cx, (id, Some(many.count)), many.epoch, many.entries)
+            }
             Request::Command(command) => {
-                self.gateway.ask(&self.cx, Asker::Clients(vec![id]), Question::Command(command))
+                self.gateway.ask(&self.cx, Asker::Clients(vec![(id, None)]), Question::Command(command))
             }
             Request::Read { signals, at } => {
                 self.watch(|sinks, around| sinks.open(around, id, signals, Wish::Read(at)))

@@ -21,6 +21,26 @@ pub struct Batch {
     pub(crate) entry: Vec<u8>,
 }
 
+/// Writes that travel as one request, so that the node's thread does no work for each.
+#[derive(Clone, Debug)]
+pub struct Batches {
+    pub(crate) epoch: u64,
+    pub(crate) entries: Vec<u8>,
+    pub(crate) count: usize,
+}
+
+impl Batches {
+    pub fn new(program: &Program, bytes_expected: usize) -> Self {
+        Self { epoch: program.epoch, entries: Vec::with_capacity(bytes_expected), count: 0 }
+    }
+
+    pub fn push(&mut self, batch: &Batch) {
+        assert_eq!(batch.epoch, self.epoch, "batches that travel together are of one program");
+        self.entries.extend_from_slice(&batch.entry);
+        self.count += 1;
+    }
+}
+
 /// A batch as it lies in a block.
 pub struct Entry<'a> {
     pub writer: &'a [u8],

@@ -3,8 +3,10 @@
 use super::status;
 use crate::http::{FEW_SIGNALS_MAX, aside_if, check_sink_name, in_time};
 use crate::{Handle, Subscription};
+use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
+use prost::Message;
 use std::time::{Duration, Instant};
 use tokio::time::timeout;
 use tonic::Status;
@@ -55,7 +57,7 @@ pub fn subscribe(handle: Handle, request: SubscribeRequest) -> BoxStream<'static
                 timeout(WORKING_EVERY, responses.next()).await.unwrap_or(Some(Ok(SubscribeResponse::default())))?
             }
         };
-        let has_frame = has_frame || response.as_ref().is_ok_and(|response| response.frame.is_some());
+        let has_frame = has_frame || response.as_ref().is_ok_and(|response| !response.frame.is_empty());
         Some((response, (responses, has_frame)))
     })
     .boxed()
@@ -77,7 +79,8 @@ async fn open(
     let frames = stream::try_unfold((subscription, None), move |(subscription, sent_at)| {
         next_frame(subscription, if every_wave { None } else { sent_at }).map(|next| next.map(Some))
     });
-    Ok(stream::iter(signals.map(|signals| Ok(SubscribeResponse { signals: Some(signals), frame: None }))).chain(frames))
+    Ok(stream::iter(signals.map(|signals| Ok(SubscribeResponse { signals: Some(signals), frame: Bytes::new() })))
+        .chain(frames))
 }
 
 /// Skips the empty frames that come soon after `sent_at`.
@@ -88,7 +91,8 @@ async fn next_frame(
     loop {
         let frame = subscription.next().await?;
         if !frame.values.is_empty() || sent_at.is_none_or(|at| at.elapsed() >= QUIET_MAX) {
-            let response = SubscribeResponse { signals: None, frame: Some(pack(&frame)) };
+            let encoded = frame.protobuf.get_or_init(|| pack(&frame).encode_to_vec().into());
+            let response = SubscribeResponse { signals: None, frame: encoded.clone() };
             return Ok((response, (subscription, Some(Instant::now()))));
         }
     }

@@ -4,12 +4,13 @@ use super::{Intake, pack_refusal};
 use crate::{Answer, Handle};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, Stream, StreamExt};
+use prost::Message;
 use rustc_hash::FxHashMap;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use tonic::{Status, Streaming};
-use wavefront_core::{Batch, Program, Receipt, Refusal};
+use wavefront_core::{Batch, Batches, Program, Receipt, Refusal};
 use wavefront_graph::Update;
 use wavefront_proto::{self as proto, WRITERS_PER_STREAM_MAX, WriteRequest, WriteResponse};
 
@@ -17,7 +18,10 @@ use wavefront_proto::{self as proto, WRITERS_PER_STREAM_MAX, WriteRequest, Write
 const OPEN_BATCHES_MAX: usize = 1 << 18;
 /// Keeps responses small, and lets the thread's other connections have a turn.
 const ANSWERS_PER_RESPONSE_MAX: usize = 4096;
-const REQUESTS_PER_POLL_MAX: usize = 16;
+const REQUESTS_PER_POLL_MAX: usize = 8;
+
+/// Roughly what a batch takes in the log besides its updates.
+const HEAD_BYTES: usize = 64;
 
 const _: () = assert!(proto::BATCH_UPDATES_MAX == wavefront_core::BATCH_UPDATES_MAX);
 
@@ -29,27 +33,33 @@ pub struct WriteStream {
     requests: Option<Streaming<WriteRequest>>,
     writers: FxHashMap<u32, String>,
     open: FuturesUnordered<Open>,
-    updates: Vec<Update>,
+    open_batches: usize,
+    /// For the next response.
+    answers: Vec<proto::Answer>,
     is_crowded: bool,
+    /// The batch in hand, as it came and as admitted. They are here to keep their memory.
+    packed: proto::Updates,
+    updates: Vec<Update>,
 }
 
-/// A batch that has not had its answer.
+/// The batches of one message, which have not had their answers.
 struct Open {
-    writer: u32,
-    seq: u64,
-    tag: u64,
-    answer: Result<Answer<Receipt>, Refusal>,
+    /// Each batch's answer, without its outcome.
+    heads: Vec<proto::Answer>,
+    outcomes: Answer<Vec<Result<Receipt, Refusal>>>,
 }
 
 impl WriteStream {
     pub fn new(handle: Handle, intake: Arc<Intake>, requests: Streaming<WriteRequest>) -> Self {
-        let (writers, open, updates) = Default::default();
-        Self { handle, intake, requests: Some(requests), writers, open, updates, is_crowded: false }
+        let (writers, open, open_batches, answers, is_crowded, packed, updates) = Default::default();
+        let requests = Some(requests);
+        Self { handle, intake, requests, writers, open, open_batches, answers, is_crowded, packed, updates }
     }
 
     fn read_requests(&mut self, context: &mut Context<'_>) -> Result<(), Status> {
         for _ in 0..REQUESTS_PER_POLL_MAX {
-            let Some(requests) = self.requests.as_mut().filter(|_| self.open.len() < OPEN_BATCHES_MAX) else {
+            let has_room = self.open_batches + self.answers.len() < OPEN_BATCHES_MAX;
+            let Some(requests) = self.requests.as_mut().filter(|_| has_room) else {
                 return Ok(());
             };
             match requests.poll_next_unpin(context) {
@@ -62,16 +72,26 @@ impl WriteStream {
         Ok(())
     }
 
-    fn submit(&mut self, request: WriteRequest) {
-        let updates = request.batches.iter().flat_map(|batch| &batch.updates).map(|updates| updates.sources.len());
-        self.is_crowded |= self.intake.count(request.batches.len(), updates.sum());
+    fn submit(&mut self, WriteRequest { batches }: WriteRequest) {
+        let (count, bytes) = (batches.len(), batches.iter().map(|batch| batch.updates.len()).sum());
+        self.is_crowded |= self.intake.count(count, bytes);
         let program = self.handle.program();
-        for proto::Batch { writer, writer_name, seq, tag, updates } in request.batches {
-            let batch = self.name_writer(writer, writer_name).and_then(|()| {
-                self.encode(program.as_ref().map_err(Refusal::clone)?, writer, seq, &updates.unwrap_or_default())
+        let (mut accepted, mut heads) = (None, Vec::with_capacity(count));
+        for proto::Batch { writer, writer_name, seq, tag, updates } in batches {
+            let head = proto::Answer { writer, seq, tag, ..proto::Answer::default() };
+            let added = self.name_writer(writer, writer_name).and_then(|()| {
+                let program = program.as_ref().map_err(Refusal::clone)?;
+                let batch = self.encode(program, writer, seq, &updates)?;
+                accepted.get_or_insert_with(|| Batches::new(program, bytes + count * HEAD_BYTES)).push(&batch);
+                Ok(())
             });
-            self.open.push(Open { writer, seq, tag, answer: batch.map(|batch| self.handle.write(batch)) });
+            match added {
+                Ok(()) => heads.push(head),
+                Err(refusal) => self.answers.push(complete(head, Err(&refusal))),
+            }
         }
+        self.open_batches += heads.len();
+        self.open.extend(accepted.map(|batches| Open { heads, outcomes: self.handle.write_many(batches) }));
     }
 
     fn name_writer(&mut self, writer: u32, name: String) -> Result<(), Refusal> {
@@ -86,7 +106,10 @@ impl WriteStream {
         Ok(())
     }
 
-    fn encode(&mut self, program: &Program, writer: u32, seq: u64, packed: &proto::Updates) -> Result<Batch, Refusal> {
+    fn encode(&mut self, program: &Program, writer: u32, seq: u64, bytes: &[u8]) -> Result<Batch, Refusal> {
+        let packed = &mut self.packed;
+        packed.clear();
+        packed.merge(bytes).map_err(|error| Refusal::Invalid(format!("the batch's `updates`: {error}")))?;
         let unnamed = || Refusal::Invalid(format!("writer {writer} has no name on this stream: set `writer_name`"));
         let writer = self.writers.get(&writer).ok_or_else(unnamed)?;
         Handle::check_batch(writer, seq, packed.sources.len())?;
@@ -107,13 +130,15 @@ impl Stream for WriteStream {
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         self.read_requests(context)?;
-        let mut answers = Vec::new();
-        while answers.len() < ANSWERS_PER_RESPONSE_MAX
-            && let Poll::Ready(Some(answer)) = self.open.poll_next_unpin(context)
+        while self.answers.len() < ANSWERS_PER_RESPONSE_MAX
+            && let Poll::Ready(Some(mut answers)) = self.open.poll_next_unpin(context)
         {
-            answers.push(answer);
+            self.open_batches -= answers.len();
+            self.answers.append(&mut answers);
         }
-        if !answers.is_empty() {
+        if !self.answers.is_empty() {
+            let count = self.answers.len().min(ANSWERS_PER_RESPONSE_MAX);
+            let answers = self.answers.drain(..count).collect();
             return Poll::Ready(Some(Ok(WriteResponse { answers, is_crowded: std::mem::take(&mut self.is_crowded) })));
         }
         if self.requests.is_none() && self.open.is_empty() { Poll::Ready(None) } else { Poll::Pending }
@@ -121,18 +146,20 @@ impl Stream for WriteStream {
 }
 
 impl Future for Open {
-    type Output = proto::Answer;
+    type Output = Vec<proto::Answer>;
 
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<proto::Answer> {
-        let head = proto::Answer { writer: self.writer, seq: self.seq, tag: self.tag, ..proto::Answer::default() };
-        let outcome = match &mut self.answer {
-            // A wave answers thousands at once, which tokio's budget would cut into responses of 128.
-            Ok(answer) => tokio::task::unconstrained(answer).poll_unpin(context),
-            Err(refusal) => Poll::Ready(Err(refusal.clone())),
-        };
-        outcome.map(|outcome| match outcome {
-            Ok(Receipt { wave, time_ms, index }) => proto::Answer { wave, time_ms, index, ..head },
-            Err(refusal) => proto::Answer { refusal: Some(Box::new(pack_refusal(&refusal))), ..head },
-        })
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        // A wave answers many messages at once, which tokio's budget would cut into responses of 128.
+        let outcomes = ready!(tokio::task::unconstrained(&mut self.outcomes).poll_unpin(context));
+        let outcome = |at: usize| outcomes.as_ref().and_then(|outcomes| outcomes[at].as_ref());
+        let heads = std::mem::take(&mut self.heads).into_iter().enumerate();
+        Poll::Ready(heads.map(|(at, head)| complete(head, outcome(at))).collect())
+    }
+}
+
+fn complete(head: proto::Answer, outcome: Result<&Receipt, &Refusal>) -> proto::Answer {
+    match outcome {
+        Ok(&Receipt { wave, time_ms, index }) => proto::Answer { wave, time_ms, index, ..head },
+        Err(refusal) => proto::Answer { refusal: Some(Box::new(pack_refusal(refusal))), ..head },
     }
 }

@@ -77,6 +77,7 @@ impl fmt::Display for Response {
                 let kind = if frame.snapshot { "snapshot" } else { "frame" };
                 write!(f, "{kind}: wave {}, {} values", frame.wave, frame.values.len())
             }
+            Self::Reply(Reply::Written(outcomes)) => write!(f, "written: {outcomes:?}"),
             Self::Reply(Reply::Done) => write!(f, "done"),
             Self::Reply(Reply::Refused(refusal)) => write!(f, "refused: {refusal:?}"),
             Self::Lost => write!(f, "connection lost"),

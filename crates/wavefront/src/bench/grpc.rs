@@ -33,7 +33,7 @@ impl Writers for GrpcWriters {
         let writer = self.room.pop_front().context("no writer has room")?;
         let draws = self.plan.schedule.streams[id.stream as usize].draws(id.number);
         let batch = Batch::of_updates(self.plan.graph_number, draws.map(|draw| draw.to_update(&self.plan.graph)));
-        self.pool.push(writer, batch, (writer, id))?;
+        self.pool.push(writer, &batch, (writer, id))?;
         Ok(())
     }
 
