@@ -112,7 +112,7 @@ impl<'a> Setup<'a> {
             let (stream, number) = (&streams[index], numbers[index]);
             numbers[index] += 1;
             let writer = streams[..index].iter().map(|s| s.gateway_count()).sum::<usize>() + stream.gateway(number);
-            Some(Batch { at, writer, updates: stream.updates(number, &self.graph) })
+            Some(Batch { at, writer, updates: stream.updates(number).collect() })
         })
     }
 

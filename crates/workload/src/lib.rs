@@ -9,4 +9,4 @@ mod traffic;
 
 pub use oracle::Oracle;
 pub use shapes::{Shape, Size, Workload, chain, halvard, mesh, scramble};
-pub use traffic::{Draw, Phase, Schedule, Stream, StreamSchedule, Traffic, TrafficError};
+pub use traffic::{Draw, Phase, Schedule, Stream, StreamSchedule, Targets, Traffic, TrafficError};

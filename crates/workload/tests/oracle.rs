@@ -46,11 +46,25 @@ fn they_agree_on_every_shape_under_its_own_traffic() {
         let mut pair = Pair::new(&workload.graph);
         let schedule = Schedule::new(&workload.day, &pair.graph).unwrap();
         for wave in 1..50 {
-            let updates: Vec<_> =
-                schedule.streams.iter().flat_map(|stream| stream.updates(wave, &pair.graph)).collect();
+            let updates: Vec<_> = schedule.streams.iter().flat_map(|stream| stream.updates(wave)).collect();
             assert!(pair.step(shape.name(), wave, wave * 400, &updates) > 0);
         }
         assert!(pair.graph.ids().all(|id| !pair.oracle.value(id).is_error()), "{shape:?}");
+    }
+}
+
+#[test]
+fn many_cores_merge_a_wave_as_one_does() {
+    let workload = Shape::named("halvard").unwrap().generate(Size { scale: 0.1, ..Size::default() });
+    let Pair { graph, oracle: mut one, .. } = Pair::new(&workload.graph);
+    let (mut many, schedule) = (Oracle::new(graph.clone()), Schedule::new(&workload.day, &graph).unwrap());
+    let meters = &schedule.streams[0];
+    for wave in 1..4 {
+        let batches: Vec<u64> = (wave * 1000..wave * 1000 + 1000).rev().collect();
+        many.write_batches(&batches, |&batch| meters.reach(batch), |&batch| meters.updates(batch), wave);
+        let updates: Vec<_> = batches.iter().flat_map(|&batch| meters.updates(batch)).collect();
+        assert_eq!(many.finish(wave, wave), one.step(wave, wave, &updates));
+        assert!(graph.ids().all(|id| many.value(id) == one.value(id)));
     }
 }
 

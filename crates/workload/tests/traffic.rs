@@ -54,3 +54,13 @@ fn bad_traffic_is_refused_with_its_cause() {
     assert!(refusal(|traffic| traffic.streams[0].phases[0].rate = -1.0).contains("rate"));
     assert!(refusal(|traffic| traffic.sinks.push("nothing/*".into())).contains("nothing/*"));
 }
+
+#[test]
+fn traffic_is_repeated_and_cut_to_a_length() {
+    let (graph, day) = small_grid();
+    let count = |traffic: &Traffic| Schedule::new(traffic, &graph).unwrap().update_count();
+    let lasting = |seconds| day.clone().lasting(seconds).unwrap();
+    assert_eq!(count(&lasting(3.0 * day.seconds())), 3 * count(&day));
+    assert_eq!(count(&lasting(2.0 * day.seconds() + 1.0)), 2 * count(&day) + count(&lasting(1.0)));
+    assert!(day.clone().lasting(0.0).is_err() && day.lasting(f64::NAN).is_err());
+}

@@ -105,7 +105,7 @@ impl Day {
             if due > Instant::now() {
                 sleep_until(due).await;
             }
-            let updates = stream.draws(number).map(|draw| draw.to_update(&self.graph));
+            let updates = stream.updates(number);
             last = Some(writer.send(Batch::of_updates(self.graph_number, updates)).await?);
         }
         // A writer's batches are saved in order.

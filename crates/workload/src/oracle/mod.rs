@@ -5,9 +5,14 @@ mod merge;
 
 use kinds::Model;
 use merge::Merger;
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use wavefront_graph::{Graph, Instance, Reading, Seen, SignalId, Update, Value};
+
+/// Fewer are not worth waking other threads for.
+const PARALLEL_BATCHES_MIN: usize = 256;
 
 /// What every signal must be after each wave.
 ///
@@ -124,17 +129,47 @@ impl Oracle {
     #[inline]
     pub fn write(&mut self, update: &Update, time_ms: u64) {
         let at = update.source.index();
-        if self.signals.counts[at] == 0 {
-            self.written.push(update.source);
-        }
-        self.signals.counts[at] += 1;
-        self.signals.sums[at] += i128::from(kinds::number(&update.value));
-        self.mergers[at].apply(update, time_ms);
+        let source = (&mut self.mergers[at], &mut self.signals.counts[at], &mut self.signals.sums[at]);
+        take_in(source, update, time_ms, &mut self.written);
         if !self.readings.is_empty()
             && let Some(readings) = self.readings.get_mut(&update.source)
         {
             readings.push(Reading { value: update.value.clone(), key: update.key, at_ms: update.at_ms });
         }
+    }
+
+    /// Like [`write`](Self::write) for the updates of each batch in turn. Each core takes a range of the sources, and
+    /// so needs only the batches that `reach` into it.
+    pub fn write_batches<B: Sync, U: Iterator<Item = Update>>(
+        &mut self,
+        batches: &[B],
+        reach: impl Fn(&B) -> RangeInclusive<SignalId> + Sync,
+        updates: impl Fn(&B) -> U + Sync,
+        time_ms: u64,
+    ) {
+        if batches.len() < PARALLEL_BATCHES_MIN || !self.readings.is_empty() {
+            return batches.iter().flat_map(updates).for_each(|update| self.write(&update, time_ms));
+        }
+        let reaches: Vec<_> = batches.par_iter().with_min_len(4096).map(&reach).collect();
+        let len = self.mergers.len().div_ceil(2 * rayon::current_num_threads());
+        let Signals { counts, sums, .. } = &mut self.signals;
+        let ranges = (self.mergers.par_chunks_mut(len), counts.par_chunks_mut(len), sums.par_chunks_mut(len));
+        let written = ranges.into_par_iter().enumerate().map(|(range, (mergers, counts, sums))| {
+            let (first, mut written) = (range * len, Vec::new());
+            let is_near =
+                |reach: &RangeInclusive<SignalId>| reach.start().index() < first + len && reach.end().index() >= first;
+            for (batch, _) in batches.iter().zip(&reaches).filter(|(_, reach)| is_near(reach)) {
+                updates(batch).for_each(|update| {
+                    let at = update.source.index().wrapping_sub(first);
+                    if let Some(merger) = mergers.get_mut(at) {
+                        take_in((merger, &mut counts[at], &mut sums[at]), &update, time_ms, &mut written);
+                    }
+                });
+            }
+            written.sort_unstable();
+            written
+        });
+        self.written.extend(written.collect::<Vec<_>>().into_iter().flatten());
     }
 
     /// Ends the wave that [`write`](Self::write) has filled. Gives the signals whose value changed, rising.
@@ -191,6 +226,17 @@ impl Oracle {
         }
         differs
     }
+}
+
+#[inline]
+fn take_in(source: (&mut Merger, &mut u64, &mut i128), update: &Update, time_ms: u64, written: &mut Vec<SignalId>) {
+    let (merger, count, sum) = source;
+    if *count == 0 {
+        written.push(update.source);
+    }
+    *count += 1;
+    *sum += i128::from(kinds::number(&update.value));
+    merger.apply(update, time_ms);
 }
 
 fn mark(bits: &mut [u64], ids: &[SignalId]) {

@@ -2,10 +2,14 @@
 
 mod alias;
 mod schedule;
+mod targets;
 
 pub use schedule::{Draw, Schedule, StreamSchedule};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
+pub use targets::Targets;
+
+const ROUNDS_MAX: f64 = 100_000.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,6 +66,12 @@ fn whole_if_possible<S: serde::Serializer>(number: &f64, out: S) -> Result<S::Ok
 #[error("{0}")]
 pub struct TrafficError(String);
 
+impl Stream {
+    fn error(&self, cause: &str) -> TrafficError {
+        TrafficError(format!("the stream to {:?}: {cause}", self.sources))
+    }
+}
+
 impl Traffic {
     pub fn load(path: &Path) -> Result<Self, TrafficError> {
         let text = std::fs::read_to_string(path)
@@ -73,6 +83,25 @@ impl Traffic {
     pub fn with_rate_factor(mut self, factor: f64) -> Self {
         self.streams.iter_mut().flat_map(|stream| &mut stream.phases).for_each(|phase| phase.rate *= factor);
         self
+    }
+
+    /// The same traffic, cut short or played over and over so that it takes this long.
+    pub fn lasting(mut self, seconds: f64) -> Result<Self, TrafficError> {
+        let round_s = self.seconds();
+        if !(seconds > 0.0 && seconds <= round_s * ROUNDS_MAX) {
+            return Err(TrafficError(format!("this traffic can last over 0 and up to {} s", round_s * ROUNDS_MAX)));
+        }
+        for stream in &mut self.streams {
+            let rest_s = round_s - stream.phases.iter().map(|phase| phase.seconds).sum::<f64>();
+            stream.phases.push(Phase { seconds: rest_s, rate: 0.0, values: None });
+            let cut = |left_s: &mut f64, phase: &Phase| {
+                let seconds = (*left_s > 0.0).then(|| phase.seconds.min(*left_s))?;
+                *left_s -= seconds;
+                Some(Phase { seconds, ..phase.clone() })
+            };
+            stream.phases = stream.phases.iter().cycle().scan(seconds, cut).collect();
+        }
+        Ok(self)
     }
 
     /// How long the longest stream lasts.

@@ -1,11 +1,13 @@
 //! Which batch is due when, and what it holds.
 
 use super::alias::AliasTable;
-use super::{Stream, Traffic, TrafficError};
+use super::targets::{Run, Takes};
+use super::{Stream, Targets, Traffic, TrafficError};
 use rand::seq::SliceRandom;
 use rand::{RngCore, SeedableRng};
 use rand_xoshiro::SplitMix64;
-use wavefront_graph::{Graph, SignalId, Update, Value};
+use std::ops::RangeInclusive;
+use wavefront_graph::{Graph, SignalId, Update};
 
 /// Traffic laid out for one graph. A batch is a function of its stream and number alone, so any thread can make any
 /// batch, and make it again later.
@@ -21,6 +23,8 @@ pub struct Schedule {
 pub struct StreamSchedule {
     seed: u64,
     sources: Vec<SignalId>,
+    /// The first source of each stretch of one type, rising.
+    types: Vec<(u32, Takes)>,
     gateway_table: AliasTable,
     source_tables: Vec<AliasTable>,
     keys: u64,
@@ -47,27 +51,28 @@ pub struct Draw {
 
 impl Draw {
     /// A bool source gets whether the number is odd.
-    #[inline]
     pub fn to_update(self, graph: &Graph) -> Update {
-        let value = match graph.value_type(self.source).name() {
-            "float" => Value::Float(self.value as f64),
-            "bool" => Value::Bool(self.value & 1 == 1),
-            _ => Value::Int(self.value),
-        };
-        Update { source: self.source, key: self.key, value, at_ms: None }
+        self.typed(Takes::of(graph, self.source).unwrap_or(Takes::Int))
+    }
+
+    #[inline]
+    fn typed(self, takes: Takes) -> Update {
+        Update { source: self.source, key: self.key, value: takes.value(self.value), at_ms: None }
     }
 }
 
 impl Schedule {
     pub fn new(traffic: &Traffic, graph: &Graph) -> Result<Self, TrafficError> {
-        let patterns: Vec<&str> = traffic.sinks.iter().map(String::as_str).collect();
-        let sinks = graph.select(&patterns).map_err(|error| TrafficError(format!("the traffic's sinks: {error}")))?;
+        Self::aimed(traffic, &Targets::find(traffic, graph)?)
+    }
+
+    /// The same schedule, for a generator that does not have the graph.
+    pub fn aimed(traffic: &Traffic, targets: &Targets) -> Result<Self, TrafficError> {
         let mut seeds = SplitMix64::seed_from_u64(traffic.seed);
-        let lay_out = |stream: &Stream| {
-            StreamSchedule::new(stream, graph, seeds.next_u64())
-                .map_err(|cause| TrafficError(format!("the stream to {:?}: {cause}", stream.sources)))
-        };
-        Ok(Self { streams: traffic.streams.iter().map(lay_out).collect::<Result<_, _>>()?, sinks })
+        let streams = traffic.streams.iter().zip(&targets.streams).map(|(stream, runs)| {
+            StreamSchedule::new(stream, runs, seeds.next_u64()).map_err(|cause| stream.error(&cause))
+        });
+        Ok(Self { streams: streams.collect::<Result<_, _>>()?, sinks: targets.sinks.clone() })
     }
 
     pub fn update_count(&self) -> u64 {
@@ -76,22 +81,19 @@ impl Schedule {
 }
 
 impl StreamSchedule {
-    fn new(stream: &Stream, graph: &Graph, seed: u64) -> Result<Self, String> {
+    fn new(stream: &Stream, runs: &[Run], seed: u64) -> Result<Self, String> {
         if stream.batch == 0 || stream.keys == 0 || stream.gateways == 0 {
             return Err("batch, keys and gateways must each be at least 1".into());
         }
         if !(0.0..=32.0).contains(&stream.zipf) {
             return Err("zipf must be between 0 and 32".into());
         }
-        let mut sources = graph.select(&[&stream.sources]).map_err(|error| error.to_string())?;
-        sources.retain(|&id| graph.is_source(id));
+        let sources: Vec<_> = runs.iter().flat_map(|run| run.numbers.clone().map(SignalId)).collect();
         if sources.is_empty() {
             return Err("the pattern matches only reactors".into());
         }
-        let is_plain = |id| matches!(graph.value_type(id).name(), "int" | "float" | "bool");
-        if let Some(&odd) = sources.iter().find(|&&id| !is_plain(id)) {
-            return Err(format!("the source {:?} does not take numbers", graph.name(odd)));
-        }
+        let mut types: Vec<_> = runs.iter().map(|run| (run.numbers.start, run.takes)).collect();
+        types.dedup_by_key(|(_, takes)| *takes);
         let mut ranks: Vec<u32> = (1..=sources.len() as u32).collect();
         ranks.shuffle(&mut SplitMix64::seed_from_u64(seed));
         let weigh = |(source, &rank): (&SignalId, &u32)| (source.0, f64::from(rank).powf(-stream.zipf));
@@ -102,6 +104,7 @@ impl StreamSchedule {
         Ok(Self {
             seed,
             sources,
+            types,
             gateway_table: AliasTable::new(&(0..).zip(totals).collect::<Vec<_>>()),
             source_tables: ranges.map(AliasTable::new).collect(),
             keys: stream.keys,
@@ -155,8 +158,19 @@ impl StreamSchedule {
         })
     }
 
-    pub fn updates(&self, number: u64, graph: &Graph) -> Vec<Update> {
-        self.draws(number).map(|draw| draw.to_update(graph)).collect()
+    #[inline]
+    pub fn updates(&self, number: u64) -> impl ExactSizeIterator<Item = Update> {
+        self.draws(number).map(|draw| match self.types[..] {
+            [(_, takes)] => draw.typed(takes),
+            ref types => draw.typed(types[types.partition_point(|(first, _)| *first <= draw.source.0) - 1].1),
+        })
+    }
+
+    /// The batch writes to no source outside this range.
+    pub fn reach(&self, number: u64) -> RangeInclusive<SignalId> {
+        let first_of = |gateway: usize| gateway * self.sources.len() / self.gateway_count();
+        let gateway = self.gateway(number);
+        self.sources[first_of(gateway)]..=self.sources[first_of(gateway + 1) - 1]
     }
 
     #[inline]
