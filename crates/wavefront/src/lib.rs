@@ -6,6 +6,7 @@
 mod app;
 mod bench;
 mod commands;
+mod import;
 pub mod local;
 mod operator;
 

@@ -4,13 +4,18 @@ mod bench;
 mod demo;
 mod drain;
 mod generate;
+mod import;
 mod node;
+mod print;
+mod read;
 mod recover;
 mod settings;
 mod sim;
 mod status;
 mod target;
 mod up;
+mod watch;
+mod write;
 
 use crate::App;
 use anyhow::Result;
@@ -33,6 +38,14 @@ enum Command {
     Up(up::Args),
     /// Run one node
     Node(Box<node::Args>),
+    /// Write updates to sources, and wait until they are saved
+    Write(write::Args),
+    /// Print signals' values, now or in a past wave
+    Read(read::Args),
+    /// Print signals' values as they change, until interrupted
+    Watch(watch::Args),
+    /// Write the readings of a CSV file; safe to interrupt and to run again
+    Import(import::Args),
     /// Run a cluster in the deterministic simulator, with faults, and check every promise
     Sim(sim::Args),
     /// Play a traffic file against a cluster, measure the latency and check every output
@@ -53,6 +66,10 @@ impl Cli {
             Command::Demo(args) => demo::run(args, app),
             Command::Up(args) => up::run(args, app),
             Command::Node(args) => node::run(*args, app),
+            Command::Write(args) => write::run(args),
+            Command::Read(args) => read::run(args),
+            Command::Watch(args) => watch::run(args),
+            Command::Import(args) => import::run(args),
             Command::Sim(args) => sim::run(args, app),
             Command::Bench(args) => bench::run(args, app),
             Command::Generate(args) => generate::run(args),

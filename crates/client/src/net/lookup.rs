@@ -1,0 +1,53 @@
+//! Questions for programs that learn their sources, or where their writers stood, only when they run.
+
+use super::cluster::Stub;
+use super::link::interpret;
+use super::{Client, Error};
+use crate::logic::Answer;
+use tonic::{Response, Status};
+use wavefront_graph::SignalId;
+use wavefront_proto::{self as proto, ResolveRequest, WriteRequest};
+
+/// A signal of the graph in force.
+#[derive(Clone, Debug)]
+pub struct SignalInfo {
+    pub id: SignalId,
+    pub name: String,
+    /// `int`, `float`, `bool` or the name of a user's type.
+    pub value_type: String,
+    pub is_source: bool,
+}
+
+impl Client {
+    /// The signals that match, and the number by which [`Batch::of_updates`](super::Batch::of_updates) refers to
+    /// their graph.
+    pub async fn signals(&self, patterns: &[&str]) -> Result<(Vec<SignalInfo>, u64), Error> {
+        let request = || ResolveRequest { patterns: patterns.iter().map(ToString::to_string).collect() };
+        let found = self.cluster.call(|mut stub: Stub| async move { stub.resolve(request()).await }).await?;
+        let describe = |proto::Signal { number, name, r#type, is_source }| SignalInfo {
+            id: SignalId(number),
+            name,
+            value_type: r#type,
+            is_source,
+        };
+        Ok((found.signals.into_iter().map(describe).collect(), found.graph))
+    }
+
+    /// The `seq` after the last one saved under this writer's name, or 1 for a new name. A batch that an earlier
+    /// process left on its way may still take that number.
+    pub async fn next_seq(&self, writer: &str) -> Result<u64, Error> {
+        // An empty batch that is far ahead is never saved, and its refusal tells the number.
+        let probe = || proto::Batch { writer_name: writer.into(), seq: u64::MAX, ..proto::Batch::default() };
+        let ask = |mut stub: Stub| async move {
+            let mut responses =
+                stub.write(futures_util::stream::iter([WriteRequest { batches: vec![probe()] }])).await?;
+            let answer = responses.get_mut().message().await?.and_then(|mut response| response.answers.pop());
+            match answer.map(interpret) {
+                Some(Answer::SequenceGap { expected }) => Ok(Response::new(Ok(expected))),
+                Some(Answer::Rejected(cause)) => Ok(Response::new(Err(Error::Invalid(cause)))),
+                _ => Err(Status::unavailable("the node cannot take writes now")),
+            }
+        };
+        self.cluster.call(ask).await?
+    }
+}

@@ -1,0 +1,38 @@
+//! Output that other programs read through a pipe.
+
+use anyhow::Result;
+use std::io::{self, Write};
+use std::process::ExitCode;
+use wavefront_client::Frame;
+
+/// A reader such as `head` may leave early, which is no failure.
+pub fn finish(printed: io::Result<()>) -> Result<ExitCode> {
+    match printed {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(ExitCode::SUCCESS),
+    }
+}
+
+#[derive(clap::Args)]
+pub struct FrameFormat {
+    /// Print each frame as one line of JSON, in place of lines of wave, name and value
+    #[arg(long)]
+    json: bool,
+}
+
+impl FrameFormat {
+    pub fn print(&self, frame: &Frame) -> io::Result<()> {
+        let mut out = io::BufWriter::new(io::stdout().lock());
+        let Frame { wave, time_ms, .. } = frame;
+        if self.json {
+            let snapshot = if frame.snapshot { r#""snapshot":true,"# } else { "" };
+            write!(out, r#"{{"wave":{wave},"time_ms":{time_ms},{snapshot}"values":"#)?;
+            let values = frame.iter().map(|(name, value)| (name, value.as_json()));
+            serde::Serializer::collect_map(&mut serde_json::Serializer::new(&mut out), values)?;
+            writeln!(out, "}}")?;
+        } else {
+            frame.iter().try_for_each(|(name, value)| writeln!(out, "{wave}\t{name}\t{value}"))?;
+        }
+        out.flush()
+    }
+}

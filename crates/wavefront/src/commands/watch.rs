@@ -1,0 +1,62 @@
+//! `wavefront watch`.
+
+use super::print::{self, FrameFormat};
+use super::target::Target;
+use anyhow::Result;
+use std::process::ExitCode;
+use wavefront_client::Client;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Names of signals, in which * stands for any run of characters
+    #[arg(required = true, value_name = "PATTERN", value_delimiter = ',')]
+    patterns: Vec<String>,
+    /// Go on after this wave, in place of a first snapshot
+    #[arg(long, value_name = "WAVE")]
+    after: Option<u64>,
+    /// Have the cluster keep the position under this name, so that the next run goes on from there
+    #[arg(long, value_name = "NAME")]
+    sink: Option<String>,
+    /// End after this many frames
+    #[arg(long, value_name = "N")]
+    frames: Option<u64>,
+    #[command(flatten)]
+    format: FrameFormat,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// Often enough for the cluster to let go of old history, and seldom enough not to slow the output.
+const COMMIT_EVERY_MS: u64 = 1000;
+
+pub fn run(Args { patterns, after, sink: name, frames, format, target }: Args) -> Result<ExitCode> {
+    target.with_client(async |client: Client| {
+        let mut sink = client.sink(patterns);
+        if let Some(wave) = after {
+            sink = sink.after(wave);
+        }
+        if let Some(name) = &name {
+            // Empty frames move the position too, or a quiet sink would pin all history.
+            sink = sink.named(name).every_wave();
+        }
+        let (mut left, mut committed_ms) = (frames.unwrap_or(u64::MAX), 0);
+        while left > 0 {
+            let frame = sink.next().await?;
+            if !frame.is_empty() {
+                left -= 1;
+                if let Err(error) = format.print(&frame) {
+                    return print::finish(Err(error));
+                }
+            }
+            if name.is_some() && (left == 0 || frame.time_ms >= committed_ms + COMMIT_EVERY_MS) {
+                committed_ms = frame.time_ms;
+                match sink.commit(frame.wave).await {
+                    // The watch outlasts an outage, and commits again afterwards.
+                    Err(wavefront_client::Error::Unreachable(_)) if left > 0 => {}
+                    outcome => outcome?,
+                }
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    })
+}

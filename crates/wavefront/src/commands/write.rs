@@ -1,0 +1,71 @@
+//! `wavefront write`.
+
+use super::print;
+use super::target::Target;
+use anyhow::{Context, Result, ensure};
+use jiff::Timestamp;
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::Duration;
+use wavefront_client::{Batch, Client, Receipt};
+use wavefront_graph::{Update, Value};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Sources, each followed by its value as JSON; all land in one wave
+    #[arg(required = true, value_names = ["SOURCE", "VALUE"], num_args = 2.., allow_negative_numbers = true)]
+    updates: Vec<String>,
+    /// The key of the updates, for sources that sum by key
+    #[arg(long, default_value_t = 0)]
+    key: u64,
+    /// When the reading was taken, such as 2027-01-05T14:30:00+01:00
+    #[arg(long, value_name = "TIME")]
+    at: Option<Timestamp>,
+    /// With --seq, makes the command safe to repeat [default: a new name]
+    #[arg(long, value_name = "NAME", requires = "seq")]
+    writer: Option<String>,
+    /// The number of this batch among the writer's, from 1
+    #[arg(long, requires = "writer")]
+    seq: Option<u64>,
+    /// How long to keep trying
+    #[arg(long, default_value_t = 30, value_name = "SECONDS")]
+    timeout_s: u64,
+    /// Print the receipt as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(Args { updates, key, at, writer, seq, timeout_s, json, target }: Args) -> Result<ExitCode> {
+    let (pairs, rest) = updates.as_chunks::<2>();
+    ensure!(rest.is_empty(), "{:?} has no value: follow each source with one", rest[0]);
+    let at_ms = at.map(|at| u64::try_from(at.as_millisecond())).transpose().context("--at is before 1970")?;
+    target.with_client(async |client: Client| {
+        let names: Vec<_> = pairs.iter().map(|[name, _]| name.as_str()).collect();
+        let (signals, graph) = client.signals(&names).await?;
+        let update = |[name, text]: &[String; 2]| {
+            let signal = signals.iter().find(|signal| signal.name == *name);
+            let signal = signal.with_context(|| format!("{name:?} is a pattern: name one source"))?;
+            let json = serde_json::from_str(text).ok();
+            let json =
+                json.with_context(|| format!("{text:?} is not a value: write one like 812, 0.5, true, or JSON"))?;
+            Ok(Update { source: signal.id, key, value: Value::from_json(&json), at_ms })
+        };
+        let batch = Batch::of_updates(graph, pairs.iter().map(update).collect::<Result<Vec<_>>>()?.into_iter());
+
+        let mut writer = writer.zip(seq).map_or_else(|| client.writer(), |(name, seq)| client.named_writer(&name, seq));
+        let undecided = format!(
+            "no answer in {timeout_s} s, so the write may or may not be saved: \
+             repeat it with --writer {} --seq {}, and it counts once",
+            shlex::try_quote(writer.name())?,
+            writer.next_seq()
+        );
+        let saved = tokio::time::timeout(Duration::from_secs(timeout_s), writer.write(batch)).await;
+        let Receipt { wave, time_ms, index } = saved.ok().context(undecided)??;
+        print::finish(match json {
+            true => writeln!(io::stdout(), r#"{{"wave":{wave},"time_ms":{time_ms},"index":{index}}}"#),
+            false => writeln!(io::stdout(), "saved in wave {wave}"),
+        })
+    })
+}

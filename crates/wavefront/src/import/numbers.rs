@@ -1,0 +1,145 @@
+//! Numbers as spreadsheets write them. One that can be read in two ways is refused.
+
+use anyhow::{Context, Result, bail, ensure};
+use std::borrow::Cow;
+
+/// These part thousands in every language that uses them.
+const SPACERS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
+const SIGNS: [char; 3] = ['-', '−', '+'];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Decimal {
+    /// 1,234.5
+    #[value(alias = ".")]
+    Point,
+    /// 1.234,5
+    #[value(alias = ",")]
+    Comma,
+}
+
+impl Decimal {
+    /// The decimal mark, if this number leaves no doubt about it.
+    pub fn shown_by(text: &str) -> Option<Self> {
+        let text = text.trim_start_matches(SIGNS);
+        let (before, after) = text.rsplit_once(['.', ','])?;
+        let is_numeric = |c: char| c.is_ascii_digit() || ".,eE+-".contains(c) || SPACERS.contains(&c);
+        let (last, other) =
+            if text[before.len()..].starts_with('.') { (Self::Point, Self::Comma) } else { (Self::Comma, Self::Point) };
+        if !text.chars().all(is_numeric) || is_first_group(before) && is_group(after) {
+            return None;
+        }
+        Some(if before.contains(last.mark()) { other } else { last })
+    }
+
+    fn mark(self) -> char {
+        if self == Self::Point { '.' } else { ',' }
+    }
+
+    fn thousands(self) -> char {
+        if self == Self::Point { ',' } else { '.' }
+    }
+}
+
+/// How one file writes its numbers.
+#[derive(Clone, Copy)]
+pub struct Numbers {
+    pub decimal: Option<Decimal>,
+    /// Programs that use decimal commas separate their cells with something else.
+    pub is_comma_separated: bool,
+}
+
+impl Numbers {
+    pub fn float(self, text: &str) -> Result<f64> {
+        let usual = (self.is_comma_separated && !text.contains(',')).then_some(Decimal::Point);
+        let float = plain(text, self.decimal.or(usual))?.parse::<f64>().ok().context("is not a number")?;
+        ensure!(float.is_finite(), "is not a finite number");
+        // Spreadsheets save -0 as 0, which must not make another row of it.
+        Ok(float + 0.0)
+    }
+
+    pub fn whole<T: TryFrom<i128>>(self, text: &str) -> Result<T> {
+        let plain = plain(text, self.decimal)?;
+        ensure!(plain.parse::<f64>().is_ok_and(f64::is_finite), "is not a number");
+        ensure!(
+            !plain.contains(['e', 'E']),
+            "may have been rounded by a spreadsheet: format the column as a number without decimals, and save it again"
+        );
+        let (whole, fraction) = plain.split_once('.').unwrap_or((&plain, ""));
+        ensure!(fraction.bytes().all(|digit| digit == b'0'), "is not a whole number");
+        whole.parse::<i128>().ok().and_then(|whole| whole.try_into().ok()).context("is out of range")
+    }
+}
+
+/// The number as Rust parses it.
+fn plain(text: &str, decimal: Option<Decimal>) -> Result<Cow<'_, str>> {
+    if text.bytes().all(|byte| byte.is_ascii_digit()) {
+        return Ok(text.into());
+    }
+    let (sign, digits) = match text.strip_prefix(['-', '−']) {
+        Some(digits) => ("-", digits),
+        None => ("", text.strip_prefix('+').unwrap_or(text)),
+    };
+    let decimal = match (decimal.or_else(|| Decimal::shown_by(digits)), digits.split_once(['.', ','])) {
+        (Some(decimal), _) => decimal,
+        (None, Some((before, after))) if is_first_group(before) && is_group(after) => {
+            bail!("could have thousands or decimals: say which with --decimal point or --decimal comma")
+        }
+        (None, _) => Decimal::Point,
+    };
+    let (whole, fraction) =
+        digits.split_once(decimal.mark()).map_or((digits, None), |(whole, rest)| (whole, Some(rest)));
+    let groups: Vec<_> = whole.split(|c| c == decimal.thousands() || SPACERS.contains(&c)).collect();
+    let is_grouped_well = groups.len() == 1 || is_first_group(groups[0]) && groups[1..].iter().copied().all(is_group);
+    ensure!(is_grouped_well, "is not a number, if {:?} is the decimal mark", decimal.mark());
+    let point = if fraction.is_some() { "." } else { "" };
+    Ok(format!("{sign}{}{point}{}", groups.concat(), fraction.unwrap_or_default()).into())
+}
+
+fn is_first_group(text: &str) -> bool {
+    (1..=3).contains(&text.len()) && !text.starts_with('0') && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+fn is_group(text: &str) -> bool {
+    text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng};
+
+    fn spell(thousandths: i64, thousands: &str, mark: char, decimals: usize) -> String {
+        let digits = (thousandths.abs() / 1000).to_string().into_bytes();
+        let groups: Vec<_> = digits.rchunks(3).rev().map(|group| str::from_utf8(group).unwrap()).collect();
+        let fraction = format!("{mark}{:03}", thousandths.abs() % 1000);
+        let sign = if thousandths < 0 { "-" } else { "" };
+        format!("{sign}{}{}", groups.join(thousands), if decimals == 0 { "" } else { &fraction[..=decimals] })
+    }
+
+    #[test]
+    fn a_number_in_any_spelling_is_read_right_or_refused_as_doubtful() {
+        let mut random = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let decimal = [Decimal::Point, Decimal::Comma][random.random_range(0..2)];
+            let thousands =
+                ["", " ", "\u{a0}", "'", &decimal.thousands().to_string()][random.random_range(0..5)].to_owned();
+            let decimals = random.random_range(0..=3);
+            let bound = 10_i64.pow(random.random_range(1..12));
+            let thousandths = random.random_range(-bound..bound) * 10_i64.pow(3 - decimals as u32);
+            let (text, meant) = (spell(thousandths, &thousands, decimal.mark(), decimals), thousandths as f64 / 1000.0);
+
+            let told = Numbers { decimal: Some(decimal), is_comma_separated: false };
+            assert_eq!(told.float(&text).unwrap(), meant, "{text}");
+            assert_eq!(
+                told.whole::<i64>(&text).ok(),
+                (thousandths % 1000 == 0).then_some(thousandths / 1000),
+                "{text}"
+            );
+            assert!(Decimal::shown_by(&text).is_none_or(|shown| shown == decimal), "{text}");
+            match (Numbers { decimal: None, ..told }).float(&text) {
+                Ok(float) => assert_eq!(float, meant, "{text}"),
+                Err(error) => assert!(error.to_string().contains("--decimal"), "{text}: {error}"),
+            }
+        }
+    }
+}

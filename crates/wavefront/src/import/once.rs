@@ -1,0 +1,124 @@
+//! Saves each row of a file once, however often it is imported. All that must be remembered for that is in the cluster.
+//!
+//! Every run sends every batch, under the same writer and `seq`. The cluster applies a new one, acknowledges a repeat,
+//! and refuses one whose updates have changed. It can tell the last two apart for a writer's last 64 batches, so a new
+//! writer takes over after each 64.
+//!
+//! A batch holds a power of two of rows: as many as there are, up to a limit. Where a file once ended, a later run
+//! therefore finds the shorter batch by halving its own.
+
+use super::Sheet;
+use anyhow::{Result, bail, ensure};
+use wavefront_client::logic::BATCHES_IN_FLIGHT_MAX;
+use wavefront_client::{Batch, Client, Error};
+use wavefront_core::Refusal;
+use xxhash_rust::xxh3::xxh3_128;
+
+/// Lowering this would make unfinished imports look edited.
+const BATCH_ROWS_MAX: usize = 8192;
+const BATCHES_PER_WRITER: u64 = BATCHES_IN_FLIGHT_MAX as u64;
+
+pub struct Import<'a> {
+    pub client: &'a Client,
+    pub graph: u64,
+    pub sheet: &'a Sheet,
+    /// Runs with the same name continue one another.
+    pub name: &'a str,
+    /// The user has said which import this is, so its likeness to another is no reason to stop.
+    pub is_name_given: bool,
+}
+
+/// Counts of rows.
+#[derive(Default)]
+pub struct Tally {
+    pub new: usize,
+    pub earlier: usize,
+    /// Of the last new batch.
+    pub wave: Option<u64>,
+}
+
+impl Import<'_> {
+    /// Calls `progress` with the number of rows that are saved.
+    pub async fn run(&self, mut progress: impl FnMut(usize)) -> Result<Tally> {
+        let mut tally = Tally::default();
+        for part in 0.. {
+            let writer = self.writer(&part.to_string());
+            let first_new_seq = self.client.next_seq(&writer).await?;
+            for seq in 1..=BATCHES_PER_WRITER {
+                let start = tally.new + tally.earlier;
+                if start == self.sheet.updates.len() {
+                    return Ok(tally);
+                }
+                if seq >= first_new_seq && tally.new == 0 {
+                    self.leave_marks().await?;
+                }
+                let (rows, wave) = self.save(&writer, seq, start).await?;
+                if seq < first_new_seq {
+                    tally.earlier += rows;
+                } else {
+                    (tally.new, tally.wave) = (tally.new + rows, Some(wave));
+                }
+                progress(start + rows);
+            }
+        }
+        unreachable!("the rows end before the numbers do")
+    }
+
+    fn writer(&self, part: &str) -> String {
+        format!("import/{:032x}/{part}", xxh3_128(self.name.to_lowercase().as_bytes()))
+    }
+
+    /// Returns how many rows, from `start` on, the batch of this number holds, and its wave.
+    async fn save(&self, writer: &str, seq: u64, start: usize) -> Result<(usize, u64)> {
+        let Sheet { updates, lines, .. } = self.sheet;
+        let left = BATCH_ROWS_MAX.min(updates.len() - start);
+        for rows in (0..=left.ilog2()).rev().map(|power| 1 << power) {
+            let batch = Batch::of_updates(self.graph, updates[start..start + rows].iter().cloned());
+            match self.client.named_writer(writer, seq).write(batch).await {
+                Ok(receipt) => return Ok((rows, receipt.wave)),
+                Err(Error::Rejected(cause)) if cause == Refusal::SequenceReused.to_string() => {}
+                // Too many bytes for one batch.
+                Err(Error::Invalid(_)) if rows > 1 => {}
+                Err(error) => bail!(
+                    "the cluster refused lines {} to {}: {error}\n\
+                     Only the rows before them are imported. Mend the cause, and run the same command again.",
+                    lines[start],
+                    lines[start + rows - 1]
+                ),
+            }
+        }
+        bail!(
+            "lines {} to {} differ from those that were imported as {:?}, so the import stops before them.\n\
+             If rows were edited, sorted, inserted or removed, undo that: new rows go at the end, and so do corrections.\n\
+             If this is another file and all of its rows are new, give it a name of its own with --name.",
+            lines[start],
+            lines[start + left - 1],
+            self.name
+        )
+    }
+
+    /// Keeps a renamed file from counting again. A mark is a writer with one empty batch: each import leaves one that
+    /// all can see, and before it one of its own, by which it knows that the other is not a stranger's.
+    async fn leave_marks(&self) -> Result<()> {
+        let marks = [
+            (format!("all-{:016x}", self.sheet.all_rows_hash), "with the same rows"),
+            (format!("first-{:016x}", self.sheet.first_row_hash), "that begins with the same row"),
+        ];
+        for (mark, likeness) in marks.iter().filter(|_| !self.is_name_given) {
+            let is_taken = self.client.next_seq(&format!("import/{mark}")).await? > 1;
+            ensure!(
+                !is_taken || self.client.next_seq(&self.writer(mark)).await? > 1,
+                "a file {likeness} was imported under another name, so nothing was imported now.\n\
+                 To go on with that import, give that file's name, without its extension, as --name.\n\
+                 If all rows are new, add --name {:?}.",
+                self.name
+            );
+        }
+        for (mark, _) in marks {
+            for writer in [self.writer(&mark), format!("import/{mark}")] {
+                self.client.named_writer(&writer, 1).write(Batch::new()).await?;
+            }
+        }
+        Ok(())
+    }
+}
