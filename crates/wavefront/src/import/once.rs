@@ -9,6 +9,8 @@
 
 use super::Sheet;
 use anyhow::{Result, bail, ensure};
+use futures_util::{StreamExt, stream};
+use std::pin::pin;
 use wavefront_client::logic::BATCHES_IN_FLIGHT_MAX;
 use wavefront_client::{Batch, Client, Error};
 use wavefront_core::Refusal;
@@ -52,7 +54,7 @@ impl Import<'_> {
                 if seq >= first_new_seq && tally.new == 0 {
                     self.leave_marks().await?;
                 }
-                let (rows, wave) = self.save(&writer, seq, start).await?;
+                let (rows, wave) = self.save(&writer, seq, seq < first_new_seq, start).await?;
                 if seq < first_new_seq {
                     tally.earlier += rows;
                 } else {
@@ -69,12 +71,18 @@ impl Import<'_> {
     }
 
     /// Returns how many rows, from `start` on, the batch of this number holds, and its wave.
-    async fn save(&self, writer: &str, seq: u64, start: usize) -> Result<(usize, u64)> {
+    async fn save(&self, writer: &str, seq: u64, is_taken: bool, start: usize) -> Result<(usize, u64)> {
         let Sheet { updates, lines, .. } = self.sheet;
         let left = BATCH_ROWS_MAX.min(updates.len() - start);
-        for rows in (0..=left.ilog2()).rev().map(|power| 1 << power) {
+        let attempt = async |rows: usize| {
             let batch = Batch::of_updates(self.graph, updates[start..start + rows].iter().cloned());
-            match self.client.named_writer(writer, seq).write(batch).await {
+            (rows, self.client.named_writer(writer, seq).write(batch).await)
+        };
+        // Under a number that is taken nothing can be saved, so all sizes may be tried at once.
+        let sizes = stream::iter((0..=left.ilog2()).rev().map(|power| 1 << power));
+        let mut attempts = pin!(sizes.map(attempt).buffered(if is_taken { usize::BITS as usize } else { 1 }));
+        while let Some((rows, outcome)) = attempts.next().await {
+            match outcome {
                 Ok(receipt) => return Ok((rows, receipt.wave)),
                 Err(Error::Rejected(cause)) if cause == Refusal::SequenceReused.to_string() => {}
                 // Too many bytes for one batch.

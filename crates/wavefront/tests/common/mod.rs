@@ -2,6 +2,8 @@
 
 #![allow(dead_code, reason = "each test file uses a part")]
 
+pub mod shell;
+
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Lines};
 use std::ops::{Deref, DerefMut};

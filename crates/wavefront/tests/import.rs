@@ -1,0 +1,248 @@
+//! `wavefront import`: each row counts once, and a file means the same however it was saved.
+
+mod common;
+
+use common::shell::{Running, Shell};
+use common::{Cluster, WAVEFRONT, eventually};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use serde_json::{Value, json};
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::Stdio;
+use std::time::Duration;
+
+const SAMPLE: &str = include_str!("data/readings.csv");
+/// The sample as a spreadsheet in Oslo saves it.
+const NORWEGIAN: &str = "\u{feff}Readings;;;;\r\n;;;;\r\nSource;Key;Value;Time;\r\n\
+    tx/17;1;812,00;05.01.2021 07:00;\r\ntx/17;2;1 450,00;05.01.2021 07:15;\r\n;;;;\r\n\
+    tx/Tromsø ;;−36;05.01.2021 07:30;\r\nfrequency;0;49,98;05.01.2021 07:45;\r\nbreaker;0;TRUE;04.01.2021 19:00;\r\n\
+    tx/17;1;1.234.567;13.12.2020 15:30:15;\r\nfrequency;0;1.250,5;02.01.2021 08:00;\r\n";
+/// And one in New York.
+const AMERICAN: &str = "Time,VALUE,Source,Key,Note\r1/5/2021 1:00 AM,812,tx/17,1,\"a,\nb\"\r\
+    1/5/2021 1:15 AM,\"1,450\",tx/17,2\r1/5/2021 1:30 AM,-36,tx/Tromsø,0\r1/5/2021 1:45 AM,49.98,frequency,0\r\
+    1/4/2021 1:00 PM,Yes,breaker,0\r12/13/2020 9:30:15 AM,\"1,234,567\",tx/17,1\r1/2/2021 2:00 AM,1.2505E+03,frequency";
+
+struct Site {
+    cluster: Cluster,
+    shell: Shell,
+}
+
+impl Site {
+    fn start(nodes: usize) -> Self {
+        let graph = serde_json::from_str(include_str!("data/readings.json")).unwrap();
+        let cluster = Cluster::of(WAVEFRONT.into(), nodes, Some(&graph), &[]);
+        Self { shell: Shell::of(&cluster), cluster }
+    }
+
+    fn save(&self, name: &str, content: impl AsRef<[u8]>) -> &Shell {
+        std::fs::write(self.shell.0.join(name), content).unwrap();
+        &self.shell
+    }
+
+    fn values(&self) -> Value {
+        serde_json::from_str::<Value>(&self.shell.ok("read * --json")).unwrap()["values"].take()
+    }
+
+    /// That exactly the rows of `numbered(1..=rows)` have counted.
+    #[track_caller]
+    fn assert_counted(&self, rows: u64) {
+        let values = self.values();
+        assert_eq!((&values["readings"], &values["energy"]), (&json!(rows), &json!(rows * (rows + 1) / 2)));
+    }
+}
+
+/// Line n + 1 has the value n.
+fn numbered(values: impl Iterator<Item = u64>) -> String {
+    values.fold("source,value\n".into(), |file, value| file + &format!("tx/17,{value}\n"))
+}
+
+#[test]
+fn the_sample_counts_once_even_if_a_spreadsheet_saves_it_again() {
+    let site = Site::start(1);
+    assert!(site.save("a.csv", SAMPLE).ok("import a.csv").starts_with("imported 7 of 7 rows, the last in wave "));
+    let expected = json!({"tx/17": 812 + 1450, "tx/Tromsø": -36, "frequency": 49.98, "breaker": true,
+                          "energy": 812 + 1450 - 36 + 1_234_567, "readings": 4});
+    assert_eq!(site.values(), expected);
+
+    let wide: Vec<u8> = NORWEGIAN.replace(';', "\t").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let narrow: Vec<u8> = SAMPLE.chars().map(|c| c as u8).collect();
+    for (content, options) in [
+        (SAMPLE.as_bytes(), ""),
+        (NORWEGIAN.as_bytes(), "--time-zone Europe/Oslo"),
+        (&wide, "--time-zone Europe/Oslo"),
+        (AMERICAN.as_bytes(), "--time-zone America/New_York --ignore note"),
+        (&narrow, "--encoding windows-1252"),
+    ] {
+        let said = site.save("A.txt", content).ok(&format!("import A.txt {options}"));
+        assert_eq!(said, "imported 0 of 7 rows; 7 were imported before, as \"A\"\n");
+    }
+    assert_eq!(site.values(), expected);
+}
+
+#[test]
+fn what_is_wrong_or_in_doubt_is_named_and_nothing_is_imported() {
+    let site = Site::start(1);
+    let timed = |time: &str| format!("source,value,time\ntx/17,1,{time}\n");
+    for (content, options, cause) in [
+        ("", "", "there is no header"),
+        ("tx/17,1\n", "", "there is no header"),
+        ("PK\x03\x04", "", "save the sheet as CSV"),
+        ("s\0o\0", "", "not UTF-8 text"),
+        ("source,value,kye\n", "", "the column \"kye\""),
+        ("source,value,date,time\n", "", "\"time\" means the same as an earlier one"),
+        ("source,value\r\n\r\ntx/17,1\r\n\r\ntx/18,1\r\n", "", "line 5: the graph has no source \"tx/18\""),
+        ("source,value\rtx/17,1\renergy,1\r", "", "line 3: \"energy\" is a reactor"),
+        ("source,value\ntx/17,\n", "", "\"tx/17\" has no value"),
+        ("source,value\ntx/17,#N/A\n", "", "\"#N/A\" is not a number"),
+        ("source,value\nfrequency,NaN\n", "", "not a finite number"),
+        ("source,value\ntx/17,1.5\n", "", "not a whole number"),
+        ("source,value\ntx/17,9223372036854775808\n", "", "out of range"),
+        ("source,value,key\ntx/17,1,-1\n", "", "the key \"-1\" is out of range"),
+        ("source,value,at_ms\ntx/17,1,1.60983E+12\n", "", "rounded by a spreadsheet"),
+        ("source,value\nfrequency,49,98\n", "", "\"98\" stands in a column without a name"),
+        ("source,value\ntx/17,1.000\n", "", "--decimal"),
+        ("source;value\nfrequency;1.234\n", "", "--decimal"),
+        ("source;value\nfrequency;1,5\nfrequency;2.5\n", "", "line 3: the value \"2.5\" is not a number, if ','"),
+        ("source,value\ntx/17,\"1\ntx/17,2\n", "", "line 2: the value"),
+        (&timed("2021-01-05 07:00"), "", "--time-zone"),
+        (&timed("01/02/2021 07:00"), "--time-zone UTC", "--date-order"),
+        (&timed("30/02/2021 07:00"), "--time-zone UTC", "is not a date"),
+        (&timed("1609830000"), "", "too small for Unix milliseconds"),
+        (&timed("2021-10-31 02:30"), "--time-zone Europe/Oslo", "came twice"),
+        (&timed("2021-03-28 02:30"), "--time-zone Europe/Oslo", "never was"),
+    ] {
+        site.save("a.csv", content).fails(&format!("import a.csv {options}"), cause);
+    }
+    site.save("a.csv", b"source,value\ntx/Troms\xf8,1\n").fails("import a.csv", "--encoding");
+    std::fs::File::create(site.shell.0.join("a.csv")).unwrap().set_len(1 << 30).unwrap();
+    site.shell.fails("import a.csv", "a file may have 512 MiB");
+    site.assert_counted(0);
+}
+
+#[test]
+fn options_settle_doubts_and_a_dry_run_shows_how() {
+    let site = Site::start(1);
+    let shell = site.save("a.csv", "source;value;time\nfrequency;1.234;01/02/21 00:00\n");
+    for (options, value, at_ms) in [
+        ("--decimal point --date-order dmy", 1.234, 1_612_137_600_000_u64),
+        ("--decimal comma --date-order mdy", 1234.0, 1_609_545_600_000),
+    ] {
+        let shown = shell.ok(&format!("import a.csv --dry-run --time-zone UTC {options}"));
+        let expected = json!({"source": "frequency", "key": 0, "value": value, "at_ms": at_ms});
+        assert_eq!(serde_json::from_str::<Value>(&shown).unwrap(), expected);
+    }
+    assert_eq!(site.values()["frequency"], 0.0);
+}
+
+#[test]
+fn rows_above_the_header_and_below_a_second_one_count() {
+    let site = Site::start(1);
+    site.save("a.csv", "Readings\ntx/17,1\nsource,value\ntx/17,2\nsource,value\ntx/17,3\n").ok("import a.csv");
+    site.assert_counted(3);
+}
+
+#[test]
+fn a_bad_row_half_way_stops_all_until_it_is_mended() {
+    let site = Site::start(1);
+    let file = numbered(1..=20_000);
+    site.save("a.csv", file.replace(",10000\n", ",1OOOO\n")).fails("import a.csv", "line 10001: the value \"1OOOO\"");
+    site.assert_counted(0);
+    site.save("a.csv", file).ok("import a.csv");
+    site.assert_counted(20_000);
+}
+
+#[test]
+fn a_growing_file_adds_only_its_new_rows() {
+    let (site, mut random) = (Site::start(1), Xoshiro256PlusPlus::seed_from_u64(1));
+    let mut rows = 0;
+    // Enough batches for several writers.
+    for _ in 0..30 {
+        let bits = random.random_range(1..14);
+        let more = random.random_range(1..1 << bits);
+        rows += more;
+        let said = site.save("a.csv", numbered(1..=rows)).ok("import a.csv");
+        assert!(said.starts_with(&format!("imported {more} of {rows} rows")), "{said}");
+    }
+    site.assert_counted(rows);
+    let edited = numbered(1..=rows + 1).replacen(",1\n", ",0\n", 1);
+    site.save("a.csv", edited).fails("import a.csv", "lines 2 to");
+    site.assert_counted(rows);
+}
+
+#[test]
+fn a_file_whose_imported_rows_have_changed_is_refused() {
+    let site = Site::start(1);
+    site.save("a.csv", numbered(1..=9000)).ok("import a.csv");
+    for (changed, lines) in [
+        (numbered(1..=9500).replace(",8500\n", ",8501\n"), "lines 8194 to"),
+        (numbered((1..=9500).filter(|&value| value != 9000)), "lines 8994 to"),
+        (numbered(0..=9500), "lines 2 to"),
+        (numbered((1..=9000).rev()), "lines 2 to"),
+        (numbered(9001..=9100), "lines 2 to"),
+    ] {
+        site.save("a.csv", changed).fails("import a.csv", lines);
+    }
+    site.assert_counted(9000);
+    // The last was another file under the old name, and its refusal has left no trace.
+    site.save("b.csv", numbered(9001..=9100)).ok("import b.csv");
+    site.save("a.csv", numbered(9101..=9200)).ok("import a.csv --name tuesday");
+    site.assert_counted(9200);
+}
+
+#[test]
+fn a_renamed_file_is_known() {
+    let site = Site::start(1);
+    site.save("a.csv", numbered(1..=100)).ok("import a.csv");
+    site.save("copy.csv", numbered((1..=100).rev())).fails("import copy.csv", "with the same rows");
+    site.save("copy.csv", numbered(1..=150)).fails("import copy.csv", "begins with the same row");
+    site.assert_counted(100);
+    site.shell.ok("import copy.csv --name a");
+    site.assert_counted(150);
+    site.shell.ok("import copy.csv --name again");
+    assert_eq!(site.values()["readings"], 300);
+}
+
+#[test]
+fn an_interrupted_import_goes_on_and_shows_its_progress() {
+    let site = Site::start(1);
+    let shell = site.save("a.csv", numbered(1..=50_000));
+    // With no room for its first line of progress, the import stops after one batch.
+    let (mut full, _unread) = UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while full.write(&[0]).is_ok() {}
+    full.set_nonblocking(false).unwrap();
+    let import = Running::start(shell.command("import a.csv").stderr(OwnedFd::from(full)));
+    eventually("the first batch", || (site.values()["readings"] != 0).then_some(()));
+    drop(import);
+    site.assert_counted(8192);
+
+    let output = shell.command("import a.csv").output().unwrap();
+    assert!(String::from_utf8(output.stdout).unwrap().ends_with("; 8192 were imported before, as \"a\"\n"));
+    assert!(String::from_utf8(output.stderr).unwrap().starts_with("8192 of 50000 rows\n16384 of 50000 rows\n"));
+    site.assert_counted(50_000);
+}
+
+#[test]
+fn rows_count_once_while_imports_race_and_are_killed_and_the_leader_dies() {
+    let (mut site, mut random) = (Site::start(3), Xoshiro256PlusPlus::seed_from_u64(2));
+    let mut rows = 0;
+    for round in 0..8 {
+        let mut imports = [(); 2].map(|()| {
+            rows += random.random_range(1..30_000);
+            let file = format!("a.{rows}");
+            let mut command = site.save(&file, numbered(1..=rows)).command(&format!("import {file}"));
+            Running::start(command.stdout(Stdio::null()).stderr(Stdio::piped()))
+        });
+        // Until the first line of progress.
+        let _ = std::io::Read::read(imports[1].stderr.as_mut().unwrap(), &mut [0]);
+        if round == 4 {
+            let leader = site.cluster.leader();
+            site.cluster.kill(leader);
+        }
+        std::thread::sleep(Duration::from_millis(random.random_range(0..60)));
+    }
+    site.shell.ok(&format!("import a.{rows}"));
+    site.assert_counted(rows);
+}
