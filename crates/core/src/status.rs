@@ -46,7 +46,12 @@ pub fn describe(cx: &Context, roster: &Roster, outlook: Option<&Outlook>) -> Sta
             cause: quarantine.cause.clone(),
         })
     });
+    let parts = outlook.map_or(&[][..], |outlook| &outlook.program.cells);
+    let seats = outlook.into_iter().flat_map(|outlook| &outlook.view.seats);
     Status {
+        reactors: parts.iter().map(|part| part.reactors as usize).sum(),
+        cells: parts.len(),
+        cells_without_twin: seats.filter(|seats| seats.iter().filter(|&&node| is_up(node)).count() < 2).count(),
         leader: outlook
             .and_then(|outlook| roster.member(outlook.view.leader))
             .map(|leader| leader.profile.name.clone()),

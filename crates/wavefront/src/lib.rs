@@ -8,6 +8,7 @@ mod bench;
 mod commands;
 mod import;
 pub mod local;
+mod log;
 mod operator;
 
 #[cfg(doctest)]

@@ -17,6 +17,11 @@ pub struct Status {
     pub history_wave: Wave,
     /// How many more nodes can be lost right now, disks and all, with the cluster going on.
     pub can_lose: usize,
+    /// The size of the graph.
+    pub reactors: usize,
+    pub cells: usize,
+    /// The cells that run on fewer than two nodes. If such a node is lost, outputs wait while its cells start again.
+    pub cells_without_twin: usize,
     pub nodes: Vec<NodeStatus>,
     pub quarantined: Vec<QuarantineStatus>,
     pub usage: Usage,

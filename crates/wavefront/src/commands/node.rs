@@ -1,15 +1,11 @@
 //! `wavefront node`.
 
-use crate::App;
+use crate::{App, log};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal};
-use std::fs::File;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Arc;
-use tracing::level_filters::LevelFilter;
 use wavefront_core::{Genesis, Profile};
 use wavefront_graph::Graph;
 use wavefront_node::{LinkDelay, Options};
@@ -67,9 +63,8 @@ pub struct Args {
     /// Fixes the draws of --link-delay-ms; give all nodes the same
     #[arg(long, value_name = "N", default_value_t = 0)]
     link_seed: u64,
-    /// off, error, warn, info or debug
-    #[arg(long, value_name = "LEVEL", env = "WAVEFRONT_LOG", default_value = "info")]
-    log: LevelFilter,
+    #[command(flatten)]
+    log: log::Args,
     /// The parent process, which this node must not outlive
     #[arg(long, hide = true)]
     parent: Option<i32>,
@@ -80,15 +75,15 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
         rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(rustix::process::getppid() == Pid::from_raw(parent), "the process that started this node has ended");
     }
-    // Not `io::stderr`, whose lock a stopped reactor may hold.
-    let log = Arc::new(File::from(std::io::stderr().as_fd().try_clone_to_owned()?));
-    let _ = tracing_subscriber::fmt().with_writer(log).with_max_level(args.log).with_target(false).try_init();
+    args.log.capture(|| serve(&args, app))
+}
 
+fn serve(args: &Args, app: &App) -> Result<()> {
     let options = args.options()?;
     let genesis = args.found.then(|| args.genesis(app)).transpose()?;
     wavefront_node::run(options, app.kinds().clone(), genesis)?;
-    tracing::info!("left the cluster");
-    Ok(ExitCode::SUCCESS)
+    tracing::info!(event = "left", "left the cluster");
+    Ok(())
 }
 
 impl Args {

@@ -6,6 +6,9 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 use wavefront_core::{NodeStatus, Status};
 
+/// Up to here, all nodes fit a screen.
+const LISTED_MAX: usize = 16;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -13,13 +16,19 @@ pub struct Args {
     /// Print the node's whole answer as JSON
     #[arg(long)]
     json: bool,
+    /// List every node of a large cluster, not only the leader and those that need attention
+    #[arg(long)]
+    all: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let (_, report) = args.target.find()?;
     let mut out = io::stdout().lock();
-    let printed =
-        if args.json { writeln!(out, "{}", serde_json::to_string(&report)?) } else { print(&mut out, &report.status) };
+    let printed = if args.json {
+        writeln!(out, "{}", serde_json::to_string(&report)?)
+    } else {
+        print(&mut out, &report.status, args.all)
+    };
     match printed {
         // A reader such as `head` may leave early.
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
@@ -27,27 +36,33 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
 }
 
-fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
-    let Status { name, saved_wave, history_wave, can_lose, nodes, .. } = status;
-    match (status.ready, &status.waiting_for) {
-        (true, _) => writeln!(out, "{name} is ready")?,
-        (false, Some(cause)) => writeln!(out, "{name} is not ready, and waits for: {cause}")?,
-        (false, None) => writeln!(out, "{name} is not ready")?,
+fn print(out: &mut impl Write, status: &Status, has_all: bool) -> io::Result<()> {
+    let Status { name, saved_wave, history_wave, can_lose, reactors, cells, nodes, .. } = status;
+    match &status.waiting_for {
+        None => writeln!(out, "{name} is ready")?,
+        Some(cause) => writeln!(out, "{name} is not ready, and waits for: {cause}")?,
     }
+    let Some(leader) = &status.leader else {
+        writeln!(out, "Without a leader, it cannot tell which nodes are up or how many more can be lost.")?;
+        return print_nodes(out, status, nodes.iter().collect());
+    };
     let up = nodes.iter().filter(|node| node.up).count();
-    writeln!(out, "{up} of {} nodes are up, and {can_lose} more can be lost", nodes.len())?;
-    writeln!(out, "wave {saved_wave} is saved, and sinks can resume after wave {history_wave}\n")?;
+    let spare = if *can_lose == 0 { "NO".into() } else { can_lose.to_string() };
+    writeln!(out, "{up} of {} nodes are up, and {spare} more can be lost\n", nodes.len())?;
+    writeln!(out, "leader    {leader}")?;
+    writeln!(out, "waves     {saved_wave} is saved, and sinks can resume after {history_wave}")?;
+    let twins = match status.cells_without_twin {
+        0 => "all with a twin".into(),
+        alone => format!("{alone} without a twin"),
+    };
+    writeln!(out, "graph     {} in {}, {twins}", counted(*reactors, "reactor"), counted(*cells, "cell"))?;
 
-    let mut rows = vec![["NODE", "HTTP", "ZONE", "STATE", "REACTORS"].map(String::from)];
-    for node in nodes {
-        let state = state(node, status.leader.as_ref());
-        rows.push([&node.name, &node.http, &node.zone, state, &node.reactors.to_string()].map(String::from));
-    }
-    let widths: [usize; 5] =
-        std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
-    for row in &rows {
-        let cells: Vec<_> = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}")).collect();
-        writeln!(out, "{}", cells.join("  ").trim_end())?;
+    let is_notable = |node: &&NodeStatus| has_all || nodes.len() <= LISTED_MAX || state(node, status) != "up";
+    let listed: Vec<_> = nodes.iter().filter(is_notable).collect();
+    let others = nodes.len() - listed.len();
+    print_nodes(out, status, listed)?;
+    if others > 0 {
+        writeln!(out, "and {others} more that are up: --all lists them")?;
     }
     for reactor in &status.quarantined {
         writeln!(out, "\n{} is quarantined since wave {}: {}", reactor.reactor, reactor.from_wave, reactor.cause)?;
@@ -55,12 +70,37 @@ fn print(out: &mut impl Write, status: &Status) -> io::Result<()> {
     Ok(())
 }
 
-fn state(node: &NodeStatus, leader: Option<&String>) -> &'static str {
+fn print_nodes(out: &mut impl Write, status: &Status, nodes: Vec<&NodeStatus>) -> io::Result<()> {
+    if nodes.is_empty() {
+        return Ok(());
+    }
+    let mut rows = vec![["NODE", "STATE", "ZONE", "HTTP", "CELLS", "REACTORS"].map(String::from)];
+    for node in nodes {
+        let known = |count: usize| if status.leader.is_some() { count.to_string() } else { "-".into() };
+        let (cells, reactors) = (known(node.cells.len()), known(node.reactors));
+        rows.push([&node.name, state(node, status), &node.zone, &node.http, &cells, &reactors].map(String::from));
+    }
+    let widths: [usize; 6] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
+    writeln!(out)?;
+    for row in &rows {
+        let columns: Vec<_> = row.iter().zip(widths).map(|(text, width)| format!("{text:width$}")).collect();
+        writeln!(out, "{}", columns.join("  ").trim_end())?;
+    }
+    Ok(())
+}
+
+fn counted(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+fn state(node: &NodeStatus, status: &Status) -> &'static str {
     match node {
+        _ if status.leader.is_none() && node.name != status.name => "unknown",
         NodeStatus { up: false, .. } => "down",
         NodeStatus { draining: true, .. } => "draining",
-        _ if leader == Some(&node.name) => "leader",
-        NodeStatus { replica: false, .. } => "catching up",
+        _ if status.leader.as_ref() == Some(&node.name) => "leader",
+        NodeStatus { replica: false, .. } if status.leader.is_some() => "catching up",
         _ => "up",
     }
 }
