@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::{Instant, interval, interval_at, sleep_until};
 use wavefront_client::{Batch, Client, Frame};
-use wavefront_graph::{Graph, Value};
+use wavefront_graph::Value;
 use wavefront_workload::{Schedule, Size, StreamSchedule, halvard};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -49,7 +49,7 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
         let client = Client::connect(cluster.nodes().iter().map(|node| &node.http)).await?;
         let (graph, graph_number) = client.graph(app.kinds()).await?;
         let schedule = Schedule::new(&workload.day, &graph)?;
-        Day { client, graph, graph_number, start: Instant::now(), seconds: args.seconds }.pass(&schedule).await
+        Day { client, graph_number, start: Instant::now(), seconds: args.seconds }.pass(&schedule).await
     };
     let interruption = async {
         let mut polls = interval(SIGNAL_POLL);
@@ -76,7 +76,6 @@ fn say(line: String) -> Result<()> {
 
 struct Day {
     client: Client,
-    graph: Graph,
     graph_number: u64,
     start: Instant,
     seconds: u32,
