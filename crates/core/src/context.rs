@@ -34,8 +34,8 @@ impl Context {
             kinds,
             // An answer to an earlier run of this node must not pass for one to this run.
             tokens: rng.random::<u64>() >> 16,
+            post: Post::new(config.profile.address.clone(), &config.cluster, rng.random()),
             rng,
-            post: Post::new(config.profile.address.clone(), &config.cluster),
             outputs: vec![],
         }
     }

@@ -3,6 +3,7 @@
 use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::store::Store;
+use crate::post::{Lane, Route};
 use crate::view::{Marks, Outlook, View};
 use crate::wire::{Appeal, Beat, Message, Report, RunnerReport};
 use crate::{Micros, NodeId, Program};
@@ -46,7 +47,10 @@ impl Follower {
         self.outlook.as_ref().filter(|outlook| self.leader.is_some_and(|(_, term)| term == outlook.view.term))
     }
 
-    pub fn on_beat(&mut self, cx: &Context, term: Term, beat: Beat) {
+    pub fn on_beat(&mut self, cx: &mut Context, term: Term, beat: Beat) {
+        if let Some((leader, _)) = self.leader.filter(|_| beat.is_call) {
+            cx.post.bypass(leader, cx.now.mono_us);
+        }
         if beat.marks.saved > self.marks.saved {
             self.saved_us = cx.mono_us();
         }
@@ -112,6 +116,6 @@ impl Follower {
             gap: store.gap(cx, self.marks.history),
             dropped_through: store.dropped_through,
         };
-        cx.send(leader, Message::ToLeader(term, Appeal::Report(report)));
+        cx.post.send_by(Route::FanIn(Lane::Both), leader, Message::ToLeader(term, Appeal::Report(report)));
     }
 }

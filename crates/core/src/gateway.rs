@@ -8,7 +8,10 @@ use crate::{Micros, NodeId, Receipt, Refusal, Reply, RequestId};
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 
-const PENDING_BYTES_MAX: usize = 64 << 20;
+const PENDING_BYTES_MAX: usize = 32 << 20;
+/// More than this, with some of it waiting that long, is a queue and not the way to the leader. It would only grow.
+const QUEUE_BYTES: usize = 1 << 20;
+const QUEUE_US: Micros = 300_000;
 /// Batches that arrive together travel as one question, up to this size.
 const QUESTION_BYTES_MAX: usize = 1 << 20;
 const ASK_AGAIN_US: Micros = 1_000_000;
@@ -52,7 +55,8 @@ fn outcome(answer: Answer) -> Result<Receipt, Refusal> {
 
 impl Gateway {
     pub fn write(&mut self, cx: &mut Context, client: Client, epoch: u64, entries: Vec<u8>) {
-        if self.bytes > PENDING_BYTES_MAX {
+        let is_queued = self.sent.values().next().is_some_and(|oldest| cx.since(oldest.since_us) > QUEUE_US);
+        if self.bytes > if is_queued { QUEUE_BYTES } else { PENDING_BYTES_MAX } {
             return cx.reply(client.0, Reply::Refused(Refusal::Overloaded));
         }
         if self.open.0 != epoch || self.open.1.len() > QUESTION_BYTES_MAX {

@@ -30,9 +30,9 @@ pub use bugs::Bug;
 pub use job::{Done, Job, JobId, Progress};
 pub use log::store::Stored;
 pub use node::Node;
+pub use post::describe_packet;
 pub use program::batch::{BATCH_UPDATES_MAX, Batch, Batches, WRITER_NAME_BYTES_MAX};
 pub use program::{Genesis, Program};
-pub use wire::describe_packet;
 
 use bugs::planted;
 

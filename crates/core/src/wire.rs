@@ -13,16 +13,6 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use wavefront_graph::SignalId;
 
-#[derive(Serialize, Deserialize)]
-pub struct Packet<'a> {
-    /// A hash of the cluster's name.
-    pub name: u32,
-    /// The roster's cluster number, or 0 from a node that has no roster.
-    pub cluster: u64,
-    pub sender: &'a str,
-    pub messages: Vec<Message>,
-}
-
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum Message {
     // Finding the cluster.
@@ -70,15 +60,23 @@ pub enum Message {
     Stop(Stream),
     Flow(Stream, Flow),
 
-    /// For the leader to pass on, around a broken link.
-    Relay {
-        to: NodeId,
-        messages: Vec<Message>,
-    },
+    /// For the receiver to pass on.
+    Relay(Envelope),
     Relayed {
         from: NodeId,
+        serial: Option<u64>,
         messages: Vec<Message>,
     },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Envelope {
+    pub to: Vec<NodeId>,
+    /// Tells the two copies of one that goes through both relays.
+    pub serial: Option<u64>,
+    /// Whether it goes towards a busy node or comes from one. `None` on a detour, which is not held up.
+    pub is_inward: Option<bool>,
+    pub messages: Vec<Message>,
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -171,6 +169,8 @@ pub struct Beat {
     pub next_us: Micros,
     /// The longest round trip to a node, by which candidates take turns.
     pub round_trip_us: Micros,
+    /// The node has been silent, so it is to answer without its relays.
+    pub is_call: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -264,6 +264,8 @@ pub struct Pull {
     pub after: Option<Wave>,
     /// What a watch wants, in rising order.
     pub signals: Option<Arc<[SignalId]>>,
+    /// Whether the consumer has so many producers that their frames should come through relays.
+    pub is_crowded: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -282,17 +284,4 @@ pub struct Slice {
     pub time_ms: u64,
     pub checkpoint: bool,
     pub bytes: Bytes,
-}
-
-/// The names of a packet's messages, for traces.
-pub fn describe_packet(bytes: &[u8]) -> String {
-    let name = |message: &Message| -> &str {
-        match message {
-            Message::FromLeader(_, order) => order.into(),
-            Message::ToLeader(_, appeal) => appeal.into(),
-            other => other.into(),
-        }
-    };
-    let names = |packet: Packet| packet.messages.iter().map(name).collect::<Vec<_>>().join(" ");
-    postcard::from_bytes(bytes).map_or_else(|_| "unreadable".into(), names)
 }

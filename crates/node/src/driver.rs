@@ -136,7 +136,7 @@ impl Driver {
         let now = self.clock.mono_us();
         for output in outputs.drain(..) {
             match output {
-                Output::Send { to, address, bytes } => self.peers.queue(to, address, bytes),
+                Output::Send { to, address, parts } => self.peers.queue(to, address, parts),
                 Output::Disk(operation) => self.disk.submit(operation)?,
                 Output::Work(job) => self.workers.submit(job, now)?,
                 Output::Reply { id, reply } => self.requests.queue(id, reply),

@@ -40,6 +40,8 @@ pub struct Settings {
     pub speculate: bool,
     /// Closes waves at this fixed pace instead of by load.
     pub fixed_tick_us: Option<u64>,
+    /// A cluster of at least this many nodes sends through relays.
+    pub relay_from_nodes: usize,
     /// How far back a sink can resume.
     pub history_s: u64,
     /// The most that a node keeps on disk for that.
@@ -65,6 +67,7 @@ impl Default for Settings {
             paired_lanes: false,
             speculate: true,
             fixed_tick_us: None,
+            relay_from_nodes: 256,
             history_s: 600,
             history_disk_bytes: 8 << 30,
             history_memory_bytes: 16 << 20,

@@ -66,7 +66,8 @@ pub enum Output {
     Send {
         to: NodeId,
         address: Arc<str>,
-        bytes: Bytes,
+        /// The packet is these, end to end.
+        parts: Vec<Bytes>,
     },
     Disk(DiskOp),
     /// To be run off the node's thread. Jobs are independent of each other.

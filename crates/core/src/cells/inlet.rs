@@ -1,6 +1,7 @@
 //! The receiving end of frames. Every runner of a producer sends the same, so the first copy of each wave is kept.
 
 use crate::context::Context;
+use crate::post::LINKS_MAX;
 use crate::wire::{Flow, Message, Pull, Slice, Stream};
 use crate::{Micros, NodeId, Wave};
 use std::collections::VecDeque;
@@ -161,7 +162,13 @@ impl Inlet {
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Context) {
+    /// Sends the pulls that are due, for all inlets of one consumer.
+    pub fn flush_all(cx: &mut Context, inlets: &mut [Self]) {
+        let is_crowded = 2 * inlets.len() > LINKS_MAX;
+        inlets.iter_mut().for_each(|inlet| inlet.flush(cx, is_crowded));
+    }
+
+    fn flush(&mut self, cx: &mut Context, is_crowded: bool) {
         if !self.is_due || self.is_full() {
             return;
         }
@@ -170,7 +177,7 @@ impl Inlet {
             (feed.state, feed.since_us, feed.pulled_us) = (FeedState::Pulled, cx.mono_us(), cx.mono_us());
             cx.send(
                 feed.node,
-                Message::Pull(self.stream, Pull { after: self.received, signals: self.signals.clone() }),
+                Message::Pull(self.stream, Pull { after: self.received, signals: self.signals.clone(), is_crowded }),
             );
         }
     }

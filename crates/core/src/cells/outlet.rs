@@ -2,6 +2,7 @@
 
 use super::record::Record;
 use crate::context::Context;
+use crate::post::{LINKS_MAX, Lane, Route};
 use crate::program::codec;
 use crate::wire::{Consumer, Flow, Message, Slice, Stream};
 use crate::{NodeId, Program, Wave};
@@ -26,6 +27,7 @@ struct Puller {
     stream: Stream,
     want: Want,
     sent: Wave,
+    is_crowded: bool,
 }
 
 /// What of each record a consumer gets.
@@ -90,8 +92,18 @@ impl Outlet {
     }
 
     /// Always answers, so that the consumer knows that the link works.
-    pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, want: Want, after: Wave) {
-        self.pullers.insert((from, stream.consumer), Puller { stream, want, sent: after });
+    pub fn on_pull(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        stream: Stream,
+        want: Want,
+        after: Wave,
+        is_crowded: bool,
+    ) {
+        // A pull may be a sign that a relay has failed.
+        cx.post.bypass(from, cx.now.mono_us);
+        self.pullers.insert((from, stream.consumer), Puller { stream, want, sent: after, is_crowded });
         self.is_dirty = true;
         if after >= self.last() {
             cx.send(
@@ -105,12 +117,13 @@ impl Outlet {
         self.pullers.retain(|&(node, _), puller| keep(node, puller.stream));
     }
 
-    pub fn flush(&mut self, cx: &mut Context) {
+    pub fn flush(&mut self, cx: &mut Context, lane: Lane) {
         if !std::mem::take(&mut self.is_dirty) {
             return;
         }
         let last = self.last();
-        self.pullers.retain(|&(node, _), Puller { stream, want, sent }| {
+        let route = if self.pullers.len() > LINKS_MAX { Route::FanOut(lane) } else { Route::Direct };
+        self.pullers.retain(|&(node, _), Puller { stream, want, sent, is_crowded }| {
             if *sent >= last {
                 return true;
             }
@@ -130,7 +143,8 @@ impl Outlet {
             }
             *sent += frames.len() as Wave;
             let more = *sent < last;
-            cx.send(node, Message::Flow(*stream, Flow::Frames { first, frames, more }));
+            let route = if *is_crowded && route == Route::Direct { Route::FanIn(lane) } else { route };
+            cx.post.send_by(route, node, Message::Flow(*stream, Flow::Frames { first, frames, more }));
             !more
         });
     }

@@ -6,6 +6,7 @@ use super::outlet::{Outlet, Want};
 use crate::context::Context;
 use crate::job::{JobId, Task};
 use crate::plan::CellId;
+use crate::post::Lane;
 use crate::program::codec;
 use crate::view::Outlook;
 use crate::wire::{Appeal, Consumer, Flow, Message, Producer, Pull, RunnerReport, Slice, Stream, Stuck};
@@ -33,7 +34,9 @@ pub struct Runner {
     inlets: Vec<Inlet>,
     pub outlet: Outlet,
     /// Watches that wait for the cell to come back from a job.
-    snapshots: Vec<(NodeId, Stream, Arc<[SignalId]>)>,
+    snapshots: Vec<(NodeId, Stream, Arc<[SignalId]>, bool)>,
+    /// Its place among the cell's runners.
+    seat: usize,
     work_us: Micros,
     turnaround_us: Micros,
 }
@@ -55,6 +58,7 @@ impl Runner {
             inlets: vec![],
             outlet: Outlet::new(base),
             snapshots: vec![],
+            seat: 0,
             work_us: 0,
             turnaround_us: 0,
         };
@@ -72,6 +76,7 @@ impl Runner {
             self.snapshots.clear();
         }
         let lane = view.seats[self.id as usize].iter().position(|&node| node == cx.me);
+        self.seat = lane.unwrap_or(0);
         for inlet in &mut self.inlets {
             inlet.aim(view.producers(&inlet.stream.producer), lane.filter(|_| cx.settings.paired_lanes));
         }
@@ -88,14 +93,21 @@ impl Runner {
         match (stream.consumer, pull.after, pull.signals) {
             (Consumer::Cell(consumer), Some(after), _) => {
                 if let Ok(part) = outlook.program.cells[self.id as usize].downstream.binary_search(&consumer) {
-                    self.outlet.on_pull(cx, from, stream, Want::Part(part), after);
+                    self.outlet.on_pull(cx, from, stream, Want::Part(part), after, pull.is_crowded);
                 }
             }
             (_, Some(after), Some(signals)) => {
-                self.outlet.on_pull(cx, from, stream, Want::signals(&outlook.program, &signals), after);
+                self.outlet.on_pull(
+                    cx,
+                    from,
+                    stream,
+                    Want::signals(&outlook.program, &signals),
+                    after,
+                    pull.is_crowded,
+                );
             }
             (_, None, Some(signals)) if self.snapshots.len() < SNAPSHOTS_MAX => {
-                self.snapshots.push((from, stream, signals))
+                self.snapshots.push((from, stream, signals, pull.is_crowded))
             }
             _ => {}
         }
@@ -152,18 +164,18 @@ impl Runner {
 
     pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) {
         if let State::Idle(Body::Live(cell)) = &self.state {
-            for (node, stream, signals) in self.snapshots.drain(..) {
+            for (node, stream, signals, is_crowded) in self.snapshots.drain(..) {
                 let (wave, mut bytes) = (self.outlet.last(), vec![]);
                 let values = signals.iter().filter_map(|&signal| Some((signal, cell.value(signal)?)));
                 values.for_each(|(signal, value)| codec::put_change(&mut bytes, signal, value));
                 let values = Slice { time_ms: self.time_ms, checkpoint: false, bytes: bytes.into() };
                 cx.send(node, Message::Flow(stream, Flow::Values { wave, values }));
-                self.outlet.on_pull(cx, node, stream, Want::signals(&outlook.program, &signals), wave);
+                self.outlet.on_pull(cx, node, stream, Want::signals(&outlook.program, &signals), wave, is_crowded);
             }
         }
-        self.outlet.flush(cx);
+        self.outlet.flush(cx, Lane::One(self.seat));
         self.dispatch(cx);
-        self.inlets.iter_mut().for_each(|inlet| inlet.flush(cx));
+        Inlet::flush_all(cx, &mut self.inlets);
     }
 
     /// How many waves could run now. This is the whole rule against glitches.

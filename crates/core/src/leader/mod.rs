@@ -21,6 +21,7 @@ use crate::job::JobId;
 use crate::log::block::{Block, Lineage, Term};
 use crate::log::piece::Piece;
 use crate::log::roster::{Member, Role, RosterVersion};
+use crate::post::Lane;
 use crate::view::{Marks, View};
 use crate::wire::{Appeal, Beat, Consumer, Hello, Message, Order, Pull, Report, Stream};
 use crate::{Micros, NodeId, Program, Wave};
@@ -35,6 +36,8 @@ const BUSY_BEAT_US: Micros = 50_000;
 const BUSY_US: Micros = 500_000;
 /// A node that lacks the roster or the view this long after they were sent gets them again.
 const TELL_AGAIN_US: Micros = 250_000;
+/// A node that has not answered a beat for this long is called without relays.
+const QUIET_US: Micros = 300_000;
 /// Nodes that fail together are dealt with together.
 const RESEAT_US: Micros = 5_000;
 
@@ -141,7 +144,7 @@ impl Leader {
             let is_overdue = cx.since(peer.told_us) > TELL_AGAIN_US + peer.round_trip_us.unwrap_or(0);
             let lacks_view = self.told.view.as_ref().is_some_and(|told| view < told.version);
             if is_new || is_overdue {
-                self.tell(cx, from, roster < self.told.roster, lacks_view && !is_new);
+                self.tell(cx, &[from], roster < self.told.roster, lacks_view && !is_new);
             }
         }
         if self.saver.saved > before {
@@ -159,7 +162,7 @@ impl Leader {
 
     pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, pull: Pull) {
         if let (Consumer::Cell(cell), Some(after)) = (stream.consumer, pull.after) {
-            self.shares.on_pull(cx, from, stream, Want::Part(cell as usize), after);
+            self.shares.on_pull(cx, from, stream, Want::Part(cell as usize), after, pull.is_crowded);
         }
     }
 
@@ -236,7 +239,7 @@ impl Leader {
         } else if self.must_announce {
             self.beat(cx, false);
         }
-        self.shares.flush(cx);
+        self.shares.flush(cx, Lane::Both);
         Ok(())
     }
 
@@ -305,21 +308,18 @@ impl Leader {
     }
 
     fn tell_all(&mut self, cx: &mut Context, roster: bool, view: bool) {
-        for node in self.peers.up().map(|(node, _)| node).collect::<Vec<_>>() {
-            self.tell(cx, node, roster, view);
-        }
+        let nodes: Vec<NodeId> = self.peers.up().map(|(node, _)| node).collect();
+        self.tell(cx, &nodes, roster, view);
     }
 
-    fn tell(&mut self, cx: &mut Context, node: NodeId, roster: bool, view: bool) {
-        if roster {
-            let (roster, checkpoint) = (self.membership.roster.clone(), self.checkpoints.latest.wave);
-            self.order(cx, node, Order::Roster { roster, checkpoint });
-        }
-        if let Some(view) = self.told.view.clone().filter(|_| view) {
-            self.order(cx, node, Order::View(view));
-        }
-        if let Some(peer) = self.peers.get_mut(node).filter(|_| roster || view) {
-            peer.told_us = cx.mono_us();
+    fn tell(&mut self, cx: &mut Context, nodes: &[NodeId], roster: bool, view: bool) {
+        let checkpoint = self.checkpoints.latest.wave;
+        let roster = roster.then(|| Order::Roster { roster: self.membership.roster.clone(), checkpoint });
+        for order in roster.into_iter().chain(self.told.view.clone().filter(|_| view).map(Order::View)) {
+            cx.post.broadcast(nodes.iter().copied(), &Message::FromLeader(self.term, order));
+            for &node in nodes {
+                self.peers.get_mut(node).into_iter().for_each(|peer| peer.told_us = cx.mono_us());
+            }
         }
     }
 
@@ -330,7 +330,8 @@ impl Leader {
             saved: self.saver.saved,
         };
         let (sent_us, next_us) = (cx.mono_us(), self.beat_us.saturating_sub(cx.mono_us()));
-        Beat { marks, time_ms: self.clock.read_ms(cx), sent_us, next_us, round_trip_us: self.peers.round_trip_max_us() }
+        let (time_ms, round_trip_us) = (self.clock.read_ms(cx), self.peers.round_trip_max_us());
+        Beat { marks, time_ms, sent_us, next_us, round_trip_us, is_call: true }
     }
 
     /// Tells everyone how far the log is saved, or only the nodes whose sinks wait to hear.
@@ -342,12 +343,19 @@ impl Leader {
         if calls_the_absent {
             self.called_us = cx.mono_us();
         }
-        let beat = self.next_beat(cx);
+        let (beat, mut heard) = (self.next_beat(cx), vec![]);
         for (node, peer) in self.peers.all() {
-            if calls_the_absent || (peer.is_up && (to_all || peer.is_watching)) {
+            if !(calls_the_absent || (peer.is_up && (to_all || peer.is_watching))) {
+                continue;
+            }
+            if peer.is_up && cx.since(peer.heard_us) < QUIET_US + peer.round_trip_us.unwrap_or(0) {
+                heard.push(node);
+            } else {
+                cx.post.bypass(node, cx.now.mono_us);
                 self.order(cx, node, Order::Beat(beat));
             }
         }
+        cx.post.broadcast(heard, &Message::FromLeader(self.term, Order::Beat(Beat { is_call: false, ..beat })));
         self.must_announce = false;
     }
 

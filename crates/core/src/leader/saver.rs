@@ -5,6 +5,7 @@ use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::piece::{Code, Piece};
 use crate::log::roster::{Member, Roster};
+use crate::post::{Lane, Route};
 use crate::wire::{Message, Order, Report};
 use crate::{Micros, NodeId, Wave};
 use std::collections::{BTreeMap, VecDeque};
@@ -75,9 +76,11 @@ impl Audience<'_> {
     ) {
         for (position, (member, piece)) in self.roster.members.iter().zip(pieces).enumerate() {
             if self.peers.is_up(member.id) && is_chosen(position, member) {
-                let piece =
-                    if self.keepers.contains(&member.id) { Piece { code: piece.code, ..whole.clone() } } else { piece };
-                cx.send(member.id, Message::FromLeader(self.term, Order::Store { piece, attempt }));
+                let (piece, route) = match self.keepers.contains(&member.id) {
+                    true => (Piece { code: piece.code, ..whole.clone() }, Route::Direct),
+                    false => (piece, Route::FanOut(Lane::Both)),
+                };
+                cx.post.send_by(route, member.id, Message::FromLeader(self.term, Order::Store { piece, attempt }));
             }
         }
     }

@@ -3,14 +3,16 @@
 use super::Node;
 use crate::leader::Leader;
 use crate::log::block::Term;
+use crate::post::Packet;
 use crate::program::check_code;
 use crate::succession::Succession;
-use crate::wire::{Consumer, Hello, Message, Order, Packet, Producer, Promise};
+use crate::wire::{Consumer, Hello, Message, Order, Producer, Promise};
 use crate::{NodeId, Output};
+use bytes::Bytes;
 
 impl Node {
-    pub(super) fn on_packet(&mut self, bytes: &[u8]) {
-        let Ok(packet) = postcard::from_bytes::<Packet>(bytes) else {
+    pub(super) fn on_packet(&mut self, bytes: &Bytes) {
+        let Some(packet) = Packet::decode(bytes) else {
             return self.cx.warn("bad_packet", format!("dropped {} bytes that are no packet", bytes.len()));
         };
         let from = self.cx.post.learn(packet.sender);
@@ -85,8 +87,9 @@ impl Node {
                 Consumer::Watch(token) => self.sinks.on_flow(cx, from, token, stream, flow),
             },
 
-            Message::Relay { to, messages } => cx.send(to, Message::Relayed { from, messages }),
-            Message::Relayed { from, messages } => {
+            Message::Relay(envelope) => cx.post.relay(from, envelope),
+            Message::Relayed { from, serial: Some(serial), .. } if !cx.post.is_news(from, serial) => {}
+            Message::Relayed { from, messages, .. } => {
                 // The answer to a pull must come back the same way, and the puller decides for how long.
                 if messages.iter().any(|message| matches!(message, Message::Pull(..))) {
                     cx.post.detour(from, cx.now.mono_us);

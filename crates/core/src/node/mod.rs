@@ -10,6 +10,7 @@ use crate::gateway::{Asker, Gateway};
 use crate::job::Outcome;
 use crate::leader::Leader;
 use crate::log::store::Store;
+use crate::post::Groups;
 use crate::sinks::{Sinks, Surroundings, Wish};
 use crate::succession::{Succession, Voter};
 use crate::wire::{Hello, Message, Question, Stuck};
@@ -111,7 +112,7 @@ impl Node {
         outputs.append(&mut self.cx.outputs);
         self.cx.post.flush(now.mono_us, self.heard_leader(), outputs);
         let wave_us = self.leader.as_ref().map_or(Micros::MAX, |leader| leader.deadline_us(&self.cx));
-        self.tick_us.min(self.succession.deadline_us()).min(wave_us)
+        self.tick_us.min(self.succession.deadline_us()).min(wave_us).min(self.cx.post.deadline_us())
     }
 
     fn advance(&mut self) {
@@ -150,6 +151,7 @@ impl Node {
         if let Some(leader) = &mut self.leader {
             leader.tick(&mut self.cx, overslept_us);
         }
+        self.cx.post.tick(self.cx.now.mono_us);
         self.vote(Succession::tick);
         self.store.trim(&mut self.cx, self.follower.marks.history);
         self.gateway.tick(&mut self.cx);
@@ -263,6 +265,8 @@ impl Node {
         if old.is_none_or(|old| old.view.epoch != new.view.epoch) {
             self.cx.output(Output::Program(new.program.clone()));
         }
+        let large = self.store.roster().filter(|roster| roster.members.len() >= self.cx.settings.relay_from_nodes);
+        self.cx.post.groups = large.map(|roster| Groups::new(roster, &new.view));
         self.cells.on_outlook(&mut self.cx, old, &new);
         self.sinks.on_outlook(&mut self.cx, old, &new);
         self.follower.outlook = Some(new);

@@ -2,12 +2,15 @@
 //!
 //! ```text
 //! entry  = bytes(writer) varint(seq) word(digest) bytes(run*)
-//! run    = varint(route) bytes(update*)
-//! update = value(label: place in the route << 1 | has at_ms) varint(key) [varint(at_ms)]
+//! run    = varint(route) bytes(updates)
 //! ```
 
-use super::Program;
-use super::codec::{Reader, put_bytes, put_value, put_varint};
+mod run;
+
+pub use run::updates;
+
+use super::codec::{Reader, put_bytes, put_varint};
+use super::{Program, Routing};
 use wavefront_graph::{Update, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -58,67 +61,46 @@ pub struct Run<'a> {
     pub whole: &'a [u8],
 }
 
-pub struct PackedUpdate {
-    pub place: usize,
-    pub key: u64,
-    pub value: Value,
-    pub at_ms: Option<u64>,
-}
-
 impl Program {
     /// Every value must have passed [`Graph::admit`](wavefront_graph::Graph::admit).
     pub fn batch(&self, writer: &str, seq: u64, updates: &[Update]) -> Batch {
-        let route_of = |update: &Update| self.sources[update.source.index()].route;
-        let mut runs = Vec::with_capacity(8 + 6 * updates.len());
-        if updates.is_sorted_by_key(route_of) {
-            self.put_runs(&mut runs, updates.iter());
-        } else {
-            // A stable sort keeps each source's updates in order, which is all that a reactor can see.
-            let mut sorted: Vec<&Update> = updates.iter().collect();
-            sorted.sort_by_key(|update| route_of(update));
-            self.put_runs(&mut runs, sorted.into_iter());
+        let mut routed: Vec<(&Routing, &Update)> =
+            updates.iter().map(|update| (&self.sources[update.source.index()], update)).collect();
+        let digest = digest(&routed);
+        // A stable sort keeps each source's updates in order, which is all that a reactor can see.
+        routed.sort_by_key(|(source, _)| source.route);
+        let (mut runs, mut run) =
+            (Vec::with_capacity(16 + 6 * updates.len()), Vec::with_capacity(32 + 6 * updates.len()));
+        for updates in routed.chunk_by(|(one, _), (next, _)| one.route == next.route) {
+            run::put(&mut run, updates.iter().map(|&(source, update)| (source.place, update)));
+            put_varint(&mut runs, updates[0].0.route.into());
+            put_bytes(&mut runs, &run);
+            run.clear();
         }
         let mut entry = Vec::with_capacity(writer.len() + 24 + runs.len());
         put_bytes(&mut entry, writer.as_bytes());
         put_varint(&mut entry, seq);
-        entry.extend_from_slice(&self.digest(updates).to_le_bytes());
+        entry.extend_from_slice(&digest.to_le_bytes());
         put_bytes(&mut entry, &runs);
         Batch { epoch: self.epoch, entry }
     }
+}
 
-    fn put_runs<'a>(&self, runs: &mut Vec<u8>, updates: impl ExactSizeIterator<Item = &'a Update>) {
-        let mut run = Vec::with_capacity(6 * updates.len());
-        let mut updates = updates.map(|update| (&self.sources[update.source.index()], update)).peekable();
-        while let Some((source, update)) = updates.next() {
-            put_value(&mut run, u64::from(source.place) << 1 | u64::from(update.at_ms.is_some()), &update.value);
-            put_varint(&mut run, update.key);
-            if let Some(at_ms) = update.at_ms {
-                put_varint(&mut run, at_ms);
-            }
-            if updates.peek().is_none_or(|(next, _)| next.route != source.route) {
-                put_varint(runs, source.route.into());
-                put_bytes(runs, &run);
-                run.clear();
-            }
-        }
-    }
-
-    fn digest(&self, updates: &[Update]) -> u64 {
-        let mix = |digest: u64, word: u64| {
-            let mixed = (digest ^ word).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-            mixed ^ (mixed >> 32)
+fn digest(updates: &[(&Routing, &Update)]) -> u64 {
+    let mix = |digest: u64, word: u64| {
+        let mixed = (digest ^ word).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        mixed ^ (mixed >> 32)
+    };
+    updates.iter().fold(updates.len() as u64, |digest, (source, update)| {
+        let value = match &update.value {
+            Value::Int(int) => *int as u64,
+            Value::Float(float) => float.to_bits(),
+            Value::Bool(bool) => u64::from(*bool),
+            Value::Json(text) | Value::Error(text) => xxh3_64(text.as_bytes()),
         };
-        updates.iter().fold(updates.len() as u64, |digest, update| {
-            let value = match &update.value {
-                Value::Int(int) => *int as u64,
-                Value::Float(float) => float.to_bits(),
-                Value::Bool(bool) => u64::from(*bool),
-                Value::Json(text) | Value::Error(text) => xxh3_64(text.as_bytes()),
-            };
-            let own = mix(mix(self.sources[update.source.index()].name_hash, update.key), value);
-            mix(digest, update.at_ms.map_or(own, |at_ms| mix(own, !at_ms)))
-        })
-    }
+        let own = mix(mix(source.name_hash, update.key), value);
+        mix(digest, update.at_ms.map_or(own, |at_ms| mix(own, !at_ms)))
+    })
 }
 
 pub fn entries(bytes: &[u8]) -> impl Iterator<Item = Entry<'_>> {
@@ -136,15 +118,5 @@ pub fn runs(bytes: &[u8]) -> impl Iterator<Item = Run<'_>> {
         let start = reader.0;
         let (route, updates) = (reader.varint()?, reader.bytes()?);
         Some(Run { route, updates, whole: &start[..start.len() - reader.0.len()] })
-    })
-}
-
-#[inline]
-pub fn updates(bytes: &[u8]) -> impl Iterator<Item = PackedUpdate> {
-    let mut reader = Reader(bytes);
-    std::iter::from_fn(move || {
-        let ((label, value), key) = (reader.value()?, reader.varint()?);
-        let at_ms = if label & 1 == 1 { Some(reader.varint()?) } else { None };
-        Some(PackedUpdate { place: (label >> 1) as usize, key, value, at_ms })
     })
 }

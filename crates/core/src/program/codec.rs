@@ -21,6 +21,16 @@ pub fn put_varint(out: &mut Vec<u8>, mut number: u64) {
     out.push(number as u8);
 }
 
+#[inline]
+pub fn zigzag(int: i64) -> u64 {
+    ((int << 1) ^ (int >> 63)) as u64
+}
+
+#[inline]
+pub fn unzigzag(number: u64) -> i64 {
+    (number >> 1) as i64 ^ -((number & 1) as i64)
+}
+
 pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     put_varint(out, bytes.len() as u64);
     out.extend_from_slice(bytes);
@@ -33,7 +43,7 @@ pub fn put_value(out: &mut Vec<u8>, label: u64, value: &Value) {
     match value {
         Value::Int(int) => {
             put_varint(out, head | INT);
-            put_varint(out, ((int << 1) ^ (int >> 63)) as u64);
+            put_varint(out, zigzag(*int));
         }
         Value::Float(float) => {
             put_varint(out, head | FLOAT);
@@ -89,7 +99,7 @@ impl<'a> Reader<'a> {
     pub fn value(&mut self) -> Option<(u64, Value)> {
         let head = self.varint()?;
         let value = match head & ((1 << TAG_BITS) - 1) {
-            INT => self.varint().map(|zigzag| Value::Int((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)))?,
+            INT => Value::Int(unzigzag(self.varint()?)),
             FLOAT => Value::Float(f64::from_bits(self.word()?)),
             FALSE => Value::Bool(false),
             TRUE => Value::Bool(true),

@@ -215,7 +215,7 @@ impl Watch {
             Phase::Live(inlets) => {
                 let is_stranded = |inlet: &Inlet| inlet.is_gone() && (inlet.len() == 0 || self.position.is_none());
                 match (inlets.iter().any(is_stranded), self.position) {
-                    (false, _) => inlets.iter_mut().for_each(|inlet| inlet.flush(around.cx)),
+                    (false, _) => Inlet::flush_all(around.cx, inlets),
                     (true, None) => self.go_live(around.outlook),
                     (true, Some(wave)) => self.locate(around, Goal::FramesAfter(wave)),
                 }

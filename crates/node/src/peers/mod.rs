@@ -149,7 +149,7 @@ impl Peers {
         self.arrivals.take_due(now, inputs);
     }
 
-    pub fn queue(&mut self, to: NodeId, address: Arc<str>, packet: Bytes) {
+    pub fn queue(&mut self, to: NodeId, address: Arc<str>, packet: Vec<Bytes>) {
         let peer = self.peers.entry(to).or_default();
         // A peer with a queue is already listed, or waits for an event or a timer that will list it.
         if peer.outbox.is_empty() {

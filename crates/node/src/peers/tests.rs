@@ -28,7 +28,7 @@ impl End {
     }
 
     fn send(&mut self, address: &Arc<str>, packet: impl Into<Bytes>) {
-        self.peers.queue(NodeId::of(address), address.clone(), packet.into());
+        self.peers.queue(NodeId::of(address), address.clone(), vec![packet.into()]);
         self.peers.send(self.clock.mono_us());
     }
 

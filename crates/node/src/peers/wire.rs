@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::iter::once;
 
 const PACKET_BYTES_MAX: usize = 1 << 30;
 const HELLO_BYTES_MAX: usize = 1024;
 /// What may wait for one peer, beside one packet of any size.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
-const PACKETS_PER_WRITE_MAX: usize = 32;
+const PARTS_PER_WRITE_MAX: usize = 256;
 const HEADER_BYTES: usize = 4;
 const MAGIC: &[u8] = b"wavefront";
 const VERSION: u8 = 1;
@@ -48,7 +49,8 @@ pub struct Outbox {
 
 struct Queued {
     header: [u8; HEADER_BYTES],
-    body: Bytes,
+    body: Vec<Bytes>,
+    len: usize,
     is_oversized: bool,
 }
 
@@ -58,14 +60,15 @@ impl Outbox {
     }
 
     /// Returns false if the packet was dropped.
-    pub fn push(&mut self, body: Bytes) -> bool {
-        let is_oversized = self.queued_bytes + body.len() > QUEUED_BYTES_MAX;
-        if (is_oversized && self.has_oversized) || body.len() > PACKET_BYTES_MAX {
+    pub fn push(&mut self, body: Vec<Bytes>) -> bool {
+        let len: usize = body.iter().map(Bytes::len).sum();
+        let is_oversized = self.queued_bytes + len > QUEUED_BYTES_MAX;
+        if (is_oversized && self.has_oversized) || len > PACKET_BYTES_MAX {
             return false;
         }
         self.has_oversized |= is_oversized;
-        self.queued_bytes += if is_oversized { 0 } else { body.len() };
-        self.packets.push_back(Queued { header: (body.len() as u32).to_le_bytes(), body, is_oversized });
+        self.queued_bytes += if is_oversized { 0 } else { len };
+        self.packets.push_back(Queued { header: (len as u32).to_le_bytes(), body, len, is_oversized });
         true
     }
 
@@ -77,12 +80,18 @@ impl Outbox {
     /// Writes until the outbox is empty or the stream is full.
     pub fn write_to(&mut self, stream: &mut impl Write) -> io::Result<()> {
         while !self.is_empty() {
-            let mut slices = [IoSlice::new(&[]); 2 * PACKETS_PER_WRITE_MAX];
-            let parts = self.packets.iter().flat_map(|packet| [&packet.header[..], &packet.body]);
-            let count = slices.iter_mut().zip(parts).map(|(slice, part)| *slice = IoSlice::new(part)).count();
-            let mut slices = &mut slices[..count];
-            IoSlice::advance_slices(&mut slices, self.written);
-            match stream.write_vectored(slices) {
+            let parts = self
+                .packets
+                .iter()
+                .flat_map(|packet| once(&packet.header[..]).chain(packet.body.iter().map(|part| &part[..])));
+            let mut skipped = self.written;
+            let unwritten = parts.filter_map(|part| {
+                let rest = part.get(skipped..).filter(|rest| !rest.is_empty());
+                skipped = skipped.saturating_sub(part.len());
+                rest
+            });
+            let slices: Vec<IoSlice> = unwritten.map(IoSlice::new).take(PARTS_PER_WRITE_MAX).collect();
+            match stream.write_vectored(&slices) {
                 Ok(0) => return Err(ErrorKind::WriteZero.into()),
                 Ok(written) => self.advance(written),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
@@ -94,10 +103,10 @@ impl Outbox {
 
     fn advance(&mut self, bytes: usize) {
         self.written += bytes;
-        while let Some(sent) = self.packets.pop_front_if(|first| HEADER_BYTES + first.body.len() <= self.written) {
-            self.written -= HEADER_BYTES + sent.body.len();
+        while let Some(sent) = self.packets.pop_front_if(|first| HEADER_BYTES + first.len <= self.written) {
+            self.written -= HEADER_BYTES + sent.len;
             self.has_oversized &= !sent.is_oversized;
-            self.queued_bytes -= if sent.is_oversized { 0 } else { sent.body.len() };
+            self.queued_bytes -= if sent.is_oversized { 0 } else { sent.len };
         }
     }
 }
@@ -199,7 +208,7 @@ mod tests {
         ) {
             let (mut outbox, mut socket) = (Outbox::default(), Socket { bytes: vec![], room });
             for packet in &sent {
-                prop_assert!(outbox.push(packet.clone().into()));
+                prop_assert!(outbox.push(packet.chunks(7).map(Bytes::copy_from_slice).collect()));
             }
             while !outbox.is_empty() {
                 socket.room = room;
@@ -214,10 +223,10 @@ mod tests {
 
     #[test]
     fn one_oversized_packet_fits_and_leaves_room_for_small_ones() {
-        let (mut outbox, large) = (Outbox::default(), Bytes::from(vec![0; QUEUED_BYTES_MAX + 1]));
+        let (mut outbox, large) = (Outbox::default(), vec![Bytes::from(vec![0; QUEUED_BYTES_MAX + 1])]);
         assert!(outbox.push(large.clone()));
         assert!(!outbox.push(large.clone()));
-        assert!(outbox.push(Bytes::from_static(b"heartbeat")));
+        assert!(outbox.push(vec![Bytes::from_static(b"heartbeat")]));
         outbox.write_to(&mut io::sink()).unwrap();
         assert!(outbox.push(large));
     }

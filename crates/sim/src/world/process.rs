@@ -133,7 +133,11 @@ impl World<'_> {
         let mut halt = None;
         for output in outputs.drain(..) {
             match output {
-                Output::Send { to, bytes, .. } => self.send(node, to, bytes),
+                Output::Send { to, parts, .. } => self.send(
+                    node,
+                    to,
+                    <[_; 1]>::try_from(parts).map_or_else(|parts| parts.concat().into(), |[whole]| whole),
+                ),
                 Output::Disk(op) => self.use_disk(node, op),
                 Output::Work(job) => self.work(node, job),
                 Output::Reply { id, reply } => self.respond(id, Response::Reply(reply)),

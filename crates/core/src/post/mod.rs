@@ -1,0 +1,220 @@
+//! Collects the messages for each peer into one packet. In a large cluster it sends through relays, and in any
+//! cluster around broken links.
+
+mod groups;
+mod packet;
+
+pub use groups::Groups;
+pub use packet::{Packet, describe_packet};
+
+use crate::log::roster::Roster;
+use crate::wire::{Envelope, Message};
+use crate::{Micros, NodeId, Output};
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
+use std::sync::Arc;
+
+/// A node that serves, or is served by, more than this many others in each wave does so through relays.
+pub const LINKS_MAX: usize = 32;
+/// After these the usual way is tried again.
+const DETOUR_US: Micros = 10_000_000;
+const BYPASS_US: Micros = 2_000_000;
+/// A relay passes messages on no more often than this, which is what combines them.
+const HOLD_US: Micros = 8_000;
+/// A serial further back than this is from a new run of its sender.
+const SERIALS_RECENT: u64 = 1 << 24;
+
+/// How a message travels where there are relays.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Route {
+    Direct,
+    /// One of many from this node: through a relay of the receiver.
+    FanOut(Lane),
+    /// One of many for the receiver: through a relay of this node.
+    FanIn(Lane),
+}
+
+/// Which of the two relays. What a twin also sends, or a code makes up for, needs only one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    One(usize),
+    Both,
+}
+
+type Outbox = BTreeMap<NodeId, Vec<Message>>;
+
+pub struct Post {
+    me: NodeId,
+    address: Arc<str>,
+    name: u32,
+    cluster: u64,
+    directory: BTreeMap<NodeId, Arc<str>>,
+    outbox: Outbox,
+    /// What the node says to itself takes the same path through the code, without the wire.
+    pub local: VecDeque<Message>,
+    /// Peers that are reached through the leader, and peers that are reached without a relay, each until when.
+    detours: BTreeMap<NodeId, Micros>,
+    bypasses: BTreeMap<NodeId, Micros>,
+    pub groups: Option<Groups>,
+    /// The last envelope that this node sent on both lanes, and that it got from each peer.
+    serial: u64,
+    serials: BTreeMap<NodeId, u64>,
+    /// What this node relays, away from the busy nodes and towards them, and when each was last passed on.
+    held: [(Outbox, Micros); 2],
+}
+
+impl Post {
+    pub fn new(address: Arc<str>, cluster_name: &str, entropy: u64) -> Self {
+        let (me, name) = (NodeId::of(&address), crc32c::crc32c(cluster_name.as_bytes()));
+        let (directory, outbox, local, detours, bypasses, groups, serials, held) = Default::default();
+        let serial = entropy >> 16;
+        Self {
+            me,
+            address,
+            name,
+            cluster: 0,
+            directory,
+            outbox,
+            local,
+            detours,
+            bypasses,
+            groups,
+            serial,
+            serials,
+            held,
+        }
+    }
+
+    pub fn learn(&mut self, address: &str) -> NodeId {
+        let id = NodeId::of(address);
+        self.directory.entry(id).or_insert_with(|| address.into());
+        id
+    }
+
+    pub fn learn_roster(&mut self, roster: &Roster) {
+        self.cluster = roster.cluster;
+        self.directory.extend(roster.members.iter().map(|member| (member.id, member.profile.address.clone())));
+    }
+
+    pub fn is_foreign(&self, packet: &Packet) -> bool {
+        packet.name != self.name || (packet.cluster != self.cluster && packet.cluster != 0 && self.cluster != 0)
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        match to == self.me {
+            true => self.local.push_back(message),
+            false => self.outbox.entry(to).or_default().push(message),
+        }
+    }
+
+    pub fn send_by(&mut self, route: Route, to: NodeId, message: Message) {
+        match self.relays(route, to) {
+            Some(relays) => self.entrust(relays, route, vec![to], message),
+            None => self.send(to, message),
+        }
+    }
+
+    /// Sends one message to many nodes, and only once to each relay.
+    pub fn broadcast(&mut self, nodes: impl IntoIterator<Item = NodeId>, message: &Message) {
+        let (route, mut by_relays) = (Route::FanOut(Lane::Both), BTreeMap::<_, Vec<_>>::new());
+        for node in nodes {
+            match self.relays(route, node) {
+                Some(relays) => by_relays.entry(relays).or_default().push(node),
+                None => self.send(node, message.clone()),
+            }
+        }
+        by_relays.into_iter().for_each(|(relays, to)| self.entrust(relays, route, to, message.clone()));
+    }
+
+    fn relays(&self, route: Route, to: NodeId) -> Option<[NodeId; 2]> {
+        let groups = self.groups.as_ref()?;
+        match route {
+            _ if to == self.me || self.bypasses.contains_key(&to) || self.detours.contains_key(&to) => None,
+            Route::Direct => None,
+            Route::FanOut(_) => groups.relays(to),
+            Route::FanIn(_) => groups.relays(self.me),
+        }
+    }
+
+    fn entrust(&mut self, relays: [NodeId; 2], route: Route, to: Vec<NodeId>, message: Message) {
+        let mut envelope =
+            Envelope { to, serial: None, is_inward: Some(matches!(route, Route::FanIn(_))), messages: vec![message] };
+        if let Route::FanOut(Lane::One(lane)) | Route::FanIn(Lane::One(lane)) = route {
+            return self.send(relays[lane % 2], Message::Relay(envelope));
+        }
+        self.serial += 1;
+        envelope.serial = Some(self.serial);
+        self.send(relays[0], Message::Relay(envelope.clone()));
+        self.send(relays[1], Message::Relay(envelope));
+    }
+
+    /// Passes on what another node has entrusted to this one.
+    pub fn relay(&mut self, from: NodeId, Envelope { to, serial, is_inward, messages }: Envelope) {
+        let copies = std::iter::repeat_n(Message::Relayed { from, serial, messages }, to.len());
+        for (to, message) in to.into_iter().zip(copies) {
+            match is_inward.filter(|_| to != self.me) {
+                Some(is_inward) => self.held[usize::from(is_inward)].0.entry(to).or_default().push(message),
+                None => self.send(to, message),
+            }
+        }
+    }
+
+    /// Whether this is the first copy of an envelope that took both lanes.
+    pub fn is_news(&mut self, from: NodeId, serial: u64) -> bool {
+        let last = self.serials.entry(from).or_default();
+        let is_news = last.wrapping_sub(serial) > SERIALS_RECENT;
+        if is_news {
+            *last = serial;
+        }
+        is_news
+    }
+
+    /// Sends frames for this peer through the leader for a while. Returns whether that is new.
+    pub fn detour(&mut self, peer: NodeId, now_us: Micros) -> bool {
+        let is_new = self.detours.get(&peer).is_none_or(|&until_us| until_us <= now_us);
+        if is_new {
+            self.detours.insert(peer, now_us + DETOUR_US);
+        }
+        is_new
+    }
+
+    /// Sends straight to this peer for a while, in case its relays are at fault.
+    pub fn bypass(&mut self, peer: NodeId, now_us: Micros) {
+        if self.groups.is_some() {
+            self.bypasses.insert(peer, now_us + BYPASS_US);
+        }
+    }
+
+    pub fn tick(&mut self, now_us: Micros) {
+        self.detours.retain(|_, until_us| *until_us > now_us);
+        self.bypasses.retain(|_, until_us| *until_us > now_us);
+    }
+
+    pub fn deadline_us(&self) -> Micros {
+        let waiting = self.held.iter().filter(|(held, _)| !held.is_empty());
+        waiting.map(|(_, passed_us)| passed_us + HOLD_US).min().unwrap_or(Micros::MAX)
+    }
+
+    pub fn flush(&mut self, now_us: Micros, leader: Option<NodeId>, outputs: &mut Vec<Output>) {
+        for (held, passed_us) in &mut self.held {
+            if !held.is_empty() && now_us >= *passed_us + HOLD_US {
+                take(held).into_iter().for_each(|(to, messages)| self.outbox.entry(to).or_default().extend(messages));
+                *passed_us = now_us;
+            }
+        }
+        if let Some(leader) = leader.filter(|&leader| leader != self.me) {
+            for &to in self.detours.keys().filter(|&&peer| peer != leader) {
+                if let Some(messages) = self.outbox.remove(&to) {
+                    let envelope = Envelope { to: vec![to], serial: None, is_inward: None, messages };
+                    self.outbox.entry(leader).or_default().push(Message::Relay(envelope));
+                }
+            }
+        }
+        while let Some((to, messages)) = self.outbox.pop_first() {
+            if let Some(address) = self.directory.get(&to) {
+                let packet = Packet { name: self.name, cluster: self.cluster, sender: &self.address, messages };
+                outputs.push(Output::Send { to, address: address.clone(), parts: packet.encode() });
+            }
+        }
+    }
+}
