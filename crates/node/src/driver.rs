@@ -3,6 +3,7 @@
 use crate::clock::{Alarm, Clock};
 use crate::disk::{Disk, Folder};
 use crate::mailbox::{Mailbox, Message};
+use crate::metrics::Tap;
 use crate::peers::Peers;
 use crate::requests::Requests;
 use crate::workers::Workers;
@@ -30,6 +31,7 @@ pub struct Driver {
     disk: Disk,
     workers: Workers<wavefront_core::Job>,
     requests: Requests,
+    tap: Tap,
     halt: Option<Result<(), String>>,
 }
 
@@ -54,6 +56,7 @@ impl Driver {
             disk: Disk::new(folder, mailbox.clone())?,
             workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us),
             requests: Requests::default(),
+            tap: Tap::default(),
             halt: None,
             poll,
             mailbox,
@@ -90,6 +93,7 @@ impl Driver {
             }
 
             if !inputs.is_empty() || node_deadline <= now.mono_us {
+                inputs.iter().for_each(|input| self.tap.on_input(input, now.mono_us));
                 inputs.drain(..).for_each(|input| self.node.handle(now, input));
                 node_deadline = self.node.flush(self.clock.now(), &mut outputs);
             }
@@ -135,6 +139,7 @@ impl Driver {
     fn carry_out(&mut self, outputs: &mut Vec<Output>, inputs: &mut Vec<Input>) -> io::Result<()> {
         let now = self.clock.mono_us();
         for output in outputs.drain(..) {
+            self.tap.on_output(&output, now);
             match output {
                 Output::Send { to, address, parts } => self.peers.queue(to, address, parts),
                 Output::Disk(operation) => self.disk.submit(operation)?,

@@ -14,6 +14,7 @@ mod grpc;
 mod handle;
 mod http;
 mod mailbox;
+mod metrics;
 mod peers;
 mod process;
 mod requests;

@@ -1,6 +1,7 @@
 //! The `Write` stream.
 
 use super::{Intake, pack_refusal};
+use crate::metrics::METERS;
 use crate::{Answer, Handle};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, Stream, StreamExt};
@@ -76,13 +77,14 @@ impl WriteStream {
         let (count, bytes) = (batches.len(), batches.iter().map(|batch| batch.updates.len()).sum());
         self.is_crowded |= self.intake.count(count, bytes);
         let program = self.handle.program();
-        let (mut accepted, mut heads) = (None, Vec::with_capacity(count));
+        let (mut accepted, mut heads, mut update_count) = (None, Vec::with_capacity(count), 0);
         for proto::Batch { writer, writer_name, seq, tag, updates } in batches {
             let head = proto::Answer { writer, seq, tag, ..proto::Answer::default() };
             let added = self.name_writer(writer, writer_name).and_then(|()| {
                 let program = program.as_ref().map_err(Refusal::clone)?;
                 let batch = self.encode(program, writer, seq, &updates)?;
                 accepted.get_or_insert_with(|| Batches::new(program, bytes + count * HEAD_BYTES)).push(&batch);
+                update_count += self.updates.len() as u64;
                 Ok(())
             });
             match added {
@@ -90,6 +92,7 @@ impl WriteStream {
                 Err(refusal) => self.answers.push(complete(head, Err(&refusal))),
             }
         }
+        METERS.updates.inc_by(update_count);
         self.open_batches += heads.len();
         self.open.extend(accepted.map(|batches| Open { heads, outcomes: self.handle.write_many(batches) }));
     }

@@ -41,17 +41,21 @@ impl ApiError {
     }
 }
 
+pub fn status_and_code(refusal: &Refusal) -> (StatusCode, &'static str) {
+    match refusal {
+        Refusal::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+        Refusal::AlreadySaved => (StatusCode::CONFLICT, "already_saved"),
+        Refusal::SequenceReused => (StatusCode::CONFLICT, "sequence_reused"),
+        Refusal::SequenceGap { .. } => (StatusCode::CONFLICT, "sequence_gap"),
+        Refusal::HistoryGone { .. } => (StatusCode::GONE, "history_gone"),
+        Refusal::Invalid(_) => (StatusCode::BAD_REQUEST, "invalid"),
+        Refusal::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+    }
+}
+
 impl From<Refusal> for ApiError {
     fn from(refusal: Refusal) -> Self {
-        let (status, code) = match refusal {
-            Refusal::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
-            Refusal::AlreadySaved => (StatusCode::CONFLICT, "already_saved"),
-            Refusal::SequenceReused => (StatusCode::CONFLICT, "sequence_reused"),
-            Refusal::SequenceGap { .. } => (StatusCode::CONFLICT, "sequence_gap"),
-            Refusal::HistoryGone { .. } => (StatusCode::GONE, "history_gone"),
-            Refusal::Invalid(_) => (StatusCode::BAD_REQUEST, "invalid"),
-            Refusal::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
-        };
+        let (status, code) = status_and_code(&refusal);
         let mut error = Self::new(status, code, refusal.to_string());
         match refusal {
             Refusal::SequenceGap { expected } => error.body.expected = Some(expected),

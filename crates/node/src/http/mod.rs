@@ -1,13 +1,15 @@
 //! The HTTP API. `docs/http.md` describes it.
 
 mod admin;
+mod dashboard;
 mod error;
 mod frames;
+mod monitor;
 mod server;
 mod write;
 
 pub use admin::{NodeReport, check_sink_name};
-pub use error::ErrorBody;
+pub use error::{ErrorBody, status_and_code};
 pub use frames::FEW_SIGNALS_MAX;
 pub use server::serve;
 
@@ -40,6 +42,15 @@ fn router(handle: Handle) -> Router {
         .route("/v1/sinks/{name}/commit", post(admin::commit_sink))
         .route("/v1/drain", post(admin::drain))
         .route("/v1/recover", post(admin::recover))
+        .route("/", get(dashboard::assets::page))
+        .route("/assets/{file}", get(dashboard::assets::file))
+        .route("/healthz", get(monitor::health))
+        .route("/readyz", get(monitor::readiness))
+        .route("/metrics", get(monitor::metrics))
+        .route("/v1/pulse", get(dashboard::overview::pulse))
+        .route("/v1/alarms", get(dashboard::overview::alarms))
+        .route("/v1/signals", get(dashboard::signals::list))
+        .route("/v1/signal", get(dashboard::signals::around))
         .fallback(async |uri: Uri| {
             let message = format!("there is no {}: try /v1/write, /v1/read, /v1/subscribe or /v1/status", uri.path());
             ApiError::new(StatusCode::NOT_FOUND, "not_found", message)

@@ -2,6 +2,7 @@
 
 use super::{ApiError, ApiResult, aside_if, in_time, json_response, parse_body, read_body, to_json};
 use crate::Handle;
+use crate::metrics::METERS;
 use axum::body::Body;
 use axum::extract::State;
 use serde::Deserialize;
@@ -50,6 +51,7 @@ fn encode(program: &Program, body: &[u8]) -> Result<Batch, ApiError> {
     for update in &named {
         updates.push(resolve(program.graph(), update).map_err(Refusal::Invalid)?);
     }
+    METERS.updates.inc_by(updates.len() as u64);
     Ok(program.batch(&writer, seq, &updates))
 }
 

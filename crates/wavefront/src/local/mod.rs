@@ -112,6 +112,11 @@ impl LocalCluster {
         &self.file.nodes
     }
 
+    /// A node that has ended by itself counts as running until [`Self::reap`] finds it.
+    pub fn is_running(&self, index: usize) -> bool {
+        self.processes[index].is_some()
+    }
+
     /// Kills a node, and waits until its process is gone.
     pub fn kill(&mut self, index: usize) {
         self.processes[index] = None;

@@ -1,0 +1,50 @@
+//! The page at `/`, and the routes that feed it. It polls, so a node does nothing for it unless it is being looked at.
+
+pub mod assets;
+pub mod overview;
+pub mod signals;
+
+use super::{ApiError, FEW_SIGNALS_MAX, aside_if, in_time};
+use crate::Handle;
+use std::sync::Arc;
+use wavefront_core::{Frame, Program, Selection};
+use wavefront_graph::SignalId;
+
+/// The most entries in one list of an answer.
+const LISTED_MAX: usize = 200;
+
+/// Runs work that may go through every signal.
+async fn scan<T: Send + 'static>(program: &Arc<Program>, work: impl FnOnce(&Program) -> T + Send + 'static) -> T {
+    let program = program.clone();
+    aside_if(program.graph().len() > FEW_SIGNALS_MAX, move || work(&program)).await
+}
+
+async fn read(handle: &Handle, program: &Arc<Program>, mut signals: Vec<SignalId>) -> Result<Arc<Frame>, ApiError> {
+    signals.sort_unstable();
+    signals.dedup();
+    Ok(in_time(handle.read(Selection { program: program.clone(), signals: signals.into() }, None)).await?)
+}
+
+/// Matches the names that hold all of its words, in any letter case.
+#[derive(Default, serde::Deserialize)]
+#[serde(from = "String")]
+struct Search(Vec<String>);
+
+impl From<String> for Search {
+    fn from(text: String) -> Self {
+        let mut words: Vec<_> = text.to_lowercase().split([' ', '*']).map(String::from).collect();
+        words.retain(|word| !word.is_empty());
+        words.sort_unstable();
+        words.dedup();
+        Self(words)
+    }
+}
+
+impl Search {
+    fn matches(&self, name: &str) -> bool {
+        self.0.is_empty() || {
+            let name = name.to_lowercase();
+            self.0.iter().all(|word| name.contains(word))
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! `GET /v1/pulse` and `GET /v1/alarms`.
+
+use super::{LISTED_MAX, Search, read, scan};
+use crate::Handle;
+use crate::http::{ApiResult, json_response, to_json};
+use crate::metrics::METERS;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use prometheus::core::Metric;
+use serde::Deserialize;
+use serde_json::json;
+use std::time::Instant;
+use wavefront_core::Program;
+use wavefront_graph::{SignalId, Value};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AlarmsQuery {
+    #[serde(default)]
+    search: Search,
+}
+
+/// Times a fresh read from every cell. It takes the path of an update: to the leader, into a wave, onto the disks,
+/// through the graph and back. So any node can tell the cluster's latency, with or without traffic of its own.
+pub async fn pulse(State(handle): State<Handle>) -> ApiResult {
+    let program = handle.program()?;
+    let probes = scan(&program, one_signal_of_each_cell).await;
+    let start = Instant::now();
+    let frame = read(&handle, &program, probes).await?;
+    let latency_ms = start.elapsed().as_secs_f64() * 1e3;
+
+    let metric = METERS.writes.metric();
+    let writes = metric.get_histogram();
+    let within: Vec<_> =
+        writes.get_bucket().iter().map(|bucket| (bucket.upper_bound() * 1e3, bucket.cumulative_count())).collect();
+    Ok(json_response(to_json(&json!({
+        "wave": frame.wave,
+        "time_ms": frame.time_ms,
+        "latency_ms": latency_ms,
+        "updates": METERS.updates.get(),
+        "writes": writes.get_sample_count(),
+        "writes_within_ms": within,
+    }))))
+}
+
+fn one_signal_of_each_cell(program: &Program) -> Vec<SignalId> {
+    let mut last = Vec::new();
+    for signal in program.graph().ids() {
+        let cell = program.cell_of(signal) as usize;
+        last.resize(last.len().max(cell + 1), None);
+        last[cell] = Some(signal);
+    }
+    last.into_iter().flatten().collect()
+}
+
+/// An alarm is a reactor whose value is a bool.
+pub async fn alarms(State(handle): State<Handle>, query: Result<Query<AlarmsQuery>, QueryRejection>) -> ApiResult {
+    let Query(AlarmsQuery { search }) = query?;
+    let program = handle.program()?;
+    let alarms = scan(&program, |program| {
+        let graph = program.graph();
+        graph.ids().skip(graph.source_count()).filter(|&id| graph.value_type(id).name() == "bool").collect::<Vec<_>>()
+    });
+    let alarms = alarms.await;
+    let total = alarms.len();
+    let frame = if alarms.is_empty() { None } else { Some(read(&handle, &program, alarms).await?) };
+
+    let answer = scan(&program, move |program| {
+        let values = || frame.iter().flat_map(|frame| &frame.values);
+        // An alarm that cannot be computed comes first, as it may hide any number of others.
+        let failed = values().filter(|(_, value)| value.is_error());
+        let active = values().filter(|(_, value)| *value == Value::Bool(true));
+        let named = failed.clone().chain(active.clone()).map(|(id, value)| (program.graph().name(*id), value));
+        let matching: Vec<_> = named.filter(|(name, _)| search.matches(name)).collect();
+        let listed = matching.iter().take(LISTED_MAX);
+        to_json(&json!({
+            "wave": frame.as_ref().map(|frame| frame.wave),
+            "total": total,
+            "active": active.count(),
+            "failed": failed.count(),
+            "matching": matching.len(),
+            "alarms": listed.map(|(name, value)| json!({"name": name, "value": value.as_json()})).collect::<Vec<_>>(),
+        }))
+    });
+    Ok(json_response(answer.await))
+}

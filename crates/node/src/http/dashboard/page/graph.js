@@ -1,0 +1,92 @@
+// One signal between a page of its inputs and a page of its readers.
+
+import { causeOf, get, poll } from "./api.js";
+import { byId, count, h, linkTo, linkedSignal, number, on, show, value } from "./dom.js";
+import { explain } from "./explain.js";
+
+const PAGE = 8;
+const TRAIL_MAX = 60;
+
+/** Without a link to one, the graph's last output. */
+async function chosenName() {
+  return linkedSignal() ?? (await get("signals", { limit: 1 })).signals[0]?.name;
+}
+
+function neighbour(signal, onward) {
+  const further = signal[onward] > 0 && `, ${count(signal[onward], onward.slice(0, -1))}`;
+  return h("a.signal", { href: linkTo(signal.name), title: `${signal.name}: ${signal.kind}${further || ""}` },
+    h("b", {}, signal.name), value(signal.value), h("span.quiet", {}, signal.kind, further));
+}
+
+/** Curves from each row to the middle, in a box whose height is that of a full page. */
+function wires(rows, isInputs) {
+  const [near, far] = isInputs ? [1, 0] : [0, 1];
+  const curve = (row) => {
+    const y = (PAGE - rows.length) / 2 + row + 0.5;
+    return h("path", { d: `M${far} ${y}C.5 ${y} .5 ${PAGE / 2} ${near} ${PAGE / 2}` });
+  };
+  return h("svg", { viewBox: `0 0 1 ${PAGE}`, preserveAspectRatio: "none" }, rows.map((_, row) => curve(row)));
+}
+
+function heading(side, { matching, from, signals }) {
+  const turn = (to, label, text) =>
+    h("button", { [`data-${side}`]: to, "aria-label": `${label} ${side}`, disabled: to <= -PAGE || to >= matching }, text);
+  const range = `${number(from + 1)}–${number(from + signals.length)} of `;
+  const total = count(matching, side.slice(0, -1));
+  if (matching <= PAGE) return h(`h3.${side}`, {}, total);
+  return h(`h3.${side}`, {}, range + total, turn(from - PAGE, "Previous", "‹"), turn(from + PAGE, "Next", "›"));
+}
+
+function sparkline(trail) {
+  const [least, most] = [Math.min(...trail), Math.max(...trail)];
+  const points = trail.map((value, at) => `${at / (trail.length - 1)} ${most > least ? (most - value) / (most - least) : 0.5}`);
+  return h("svg", { viewBox: "0 -.1 1 1.2", preserveAspectRatio: "none" }, trail.length > 1 && h("path", { d: `M${points.join("L")}` }));
+}
+
+export function watchGraph(onCell) {
+  let [name, from, trail] = [null, { inputs: 0, readers: 0 }, []];
+
+  async function load() {
+    const [search, wanted] = [byId("narrow").value, name ?? (await chosenName())];
+    return get("signal", { name: wanted, search, limit: PAGE, inputs_from: from.inputs, readers_from: from.readers });
+  }
+
+  function draw({ wave, signal, inputs, readers }) {
+    name = signal.name;
+    trail = [...trail.slice(1 - TRAIL_MAX), Number(signal.value)].filter(Number.isFinite);
+    show(byId("graph-note"), `in wave ${number(wave)}`);
+    byId("narrow").hidden = Math.max(signal.inputs, signal.readers) <= PAGE;
+    show(byId("around"),
+      heading("inputs", inputs),
+      heading("readers", readers),
+      h("div.column", { id: "inputs" }, inputs.signals.map((input) => neighbour(input, "inputs"))),
+      wires(inputs.signals, true),
+      h("div", { id: "focus" },
+        h("b", { title: name }, name),
+        h("span.quiet", {}, `${signal.kind}, in cell ${signal.cell}`),
+        value(signal.value),
+        sparkline(trail),
+        h("button", { "data-explain": name }, "Why did it change?")),
+      wires(readers.signals, false),
+      h("div.column", { id: "readers" }, readers.signals.map((reader) => neighbour(reader, "readers"))));
+    onCell(signal.cell);
+  }
+
+  function fail(error) {
+    if (name === null) show(byId("around"));
+    show(byId("graph-note"), causeOf(error));
+  }
+
+  const refresh = poll({ panel: "#around", everyMs: 500, load, show: draw, fail });
+  function turnTo(start) {
+    from = { ...from, ...start };
+    refresh();
+  }
+  addEventListener("hashchange", () => {
+    [name, trail, byId("narrow").value] = [null, [], ""];
+    turnTo({ inputs: 0, readers: 0 });
+  });
+  byId("narrow").addEventListener("input", () => turnTo({ inputs: 0, readers: 0 }));
+  for (const side of ["inputs", "readers"]) on(byId("around"), "click", side, (to) => turnTo({ [side]: Math.max(to, 0) }));
+  on(byId("around"), "click", "explain", explain);
+}

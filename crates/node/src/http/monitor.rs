@@ -1,0 +1,43 @@
+//! What monitors and load balancers ask: `/healthz`, `/readyz` and `/metrics`.
+
+use super::{ApiError, ApiResult, json_response};
+use crate::{Handle, metrics};
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use std::time::Duration;
+use wavefront_core::Status;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Does not depend on other nodes: restarting this one would not mend them.
+pub async fn health(State(handle): State<Handle>) -> ApiResult {
+    status(&handle).await?;
+    Ok(json_response(b"{}".into()))
+}
+
+/// Stricter than the status's `ready`, so that a rolling restart which waits for this never costs two votes at once.
+/// It needs no token, so it names no node.
+pub async fn readiness(State(handle): State<Handle>) -> ApiResult {
+    let status = status(&handle).await?;
+    Err(unavailable(match status.nodes.iter().find(|node| node.name == status.name) {
+        _ if !status.ready => "this node is not in touch with a leader and a majority",
+        Some(me) if me.draining => "this node is leaving the cluster",
+        Some(me) if me.replica => return Ok(json_response(b"{}".into())),
+        _ => "this node's vote does not count yet",
+    }))
+}
+
+pub async fn metrics(State(handle): State<Handle>) -> ApiResult {
+    Ok(([(CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::report(&status(&handle).await?)).into_response())
+}
+
+async fn status(handle: &Handle) -> Result<Status, ApiError> {
+    let late = |_| unavailable(format!("this node's thread has not answered in {} s", STATUS_TIMEOUT.as_secs()));
+    Ok(tokio::time::timeout(STATUS_TIMEOUT, handle.status()).await.map_err(late)??)
+}
+
+fn unavailable(cause: impl Into<String>) -> ApiError {
+    ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", cause)
+}

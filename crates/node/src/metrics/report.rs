@@ -1,0 +1,57 @@
+//! The text that Prometheus scrapes. Gauges are made from the status, so they cost nothing between scrapes.
+
+use super::{METERS, enlist};
+use crate::process;
+use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TextEncoder};
+use wavefront_core::{NodeStatus, Status};
+
+pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+pub fn report(status: &Status) -> String {
+    let encode = || {
+        let families = [gauges(status)?.gather(), METERS.registry.gather()].concat();
+        TextEncoder::new().encode_to_string(&families)
+    };
+    encode().expect("the metrics' names are valid")
+}
+
+fn gauges(status: &Status) -> prometheus::Result<Registry> {
+    let Status { usage, nodes, .. } = status;
+    let me = nodes.iter().find(|node| node.name == status.name);
+    let count = |test: fn(&NodeStatus) -> bool| nodes.iter().filter(|node| test(node)).count() as u64;
+    let own = [
+        ("ready", "1 if this node can take writes and serve frames.", u64::from(status.ready)),
+        ("leader", "1 if this node orders the waves.", u64::from(status.leader.as_ref() == Some(&status.name))),
+        ("replica", "1 if this node's vote counts.", me.is_some_and(|me| me.replica).into()),
+        ("hosted_reactors", "Reactors that run on this node.", me.map_or(0, |me| me.reactors as u64)),
+        ("hosted_cells", "Cells that run on this node.", me.map_or(0, |me| me.cells.len() as u64)),
+        ("log_memory_bytes", "The log since the last checkpoint, in memory.", usage.log_bytes as u64),
+        ("history_memory_bytes", "Outputs kept for other runners and for sinks.", usage.history_bytes as u64),
+        ("queued_bytes", "Writes, frames and disk records that wait.", usage.queued_bytes as u64),
+        ("disk_bytes", "The size of this node's log on disk.", usage.disk_bytes),
+    ];
+    let cluster = [
+        ("saved_wave", "The newest saved wave.", status.saved_wave),
+        ("checkpoint_wave", "The wave of the newest checkpoint.", status.checkpoint_wave),
+        ("history_wave", "The oldest wave that a sink can resume after.", status.history_wave),
+        ("nodes", "Members of the cluster.", nodes.len() as u64),
+        ("nodes_up", "Members that the leader hears from.", count(|node| node.up)),
+        ("nodes_spare", "How many more nodes can be lost, disks and all.", status.can_lose as u64),
+        ("cells", "Cells that the graph is cut into.", status.cells as u64),
+        ("cells_without_twin", "Cells that run on fewer than two nodes.", status.cells_without_twin as u64),
+        ("quarantined_reactors", "Reactors that were stopped for good.", status.quarantined.len() as u64),
+    ];
+
+    let registry = Registry::new();
+    // A node without a leader does not know the cluster, and its zeros would pass for facts.
+    for (name, help, value) in own.into_iter().chain(cluster.into_iter().filter(|_| status.leader.is_some())) {
+        enlist(&registry, Gauge::new(format!("wavefront_{name}"), help))?.set(value as f64);
+    }
+    let info = Opts::new("wavefront_node_info", "Always 1.");
+    let labels = [status.name.as_str(), me.map_or("", |me| &me.zone), env!("CARGO_PKG_VERSION")];
+    enlist(&registry, GaugeVec::new(info, &["node", "zone", "version"]))?.with_label_values(&labels).set(1.0);
+    enlist(&registry, Counter::new("process_cpu_seconds_total", "CPU time used."))?.inc_by(process::cpu_seconds());
+    let resident_bytes = process::resident_bytes().unwrap_or(0) as f64;
+    enlist(&registry, Gauge::new("process_resident_memory_bytes", "Memory in use."))?.set(resident_bytes);
+    Ok(registry)
+}

@@ -1,0 +1,98 @@
+//! Measures the node by its inputs and outputs, with the times that the driver has read anyway.
+
+use super::METERS;
+use rustc_hash::FxHashMap;
+use wavefront_core::{DiskOp, Input, Micros, Output, Refusal, Reply, Request, RequestId};
+
+#[derive(Default)]
+pub struct Tap {
+    open: FxHashMap<RequestId, Open>,
+    append_us: Micros,
+}
+
+enum Open {
+    Write { since_us: Micros },
+    Read { since_us: Micros },
+    Subscription,
+}
+
+impl Tap {
+    pub fn on_input(&mut self, input: &Input, now_us: Micros) {
+        match input {
+            Input::Packet { bytes, .. } => METERS.received_bytes.inc_by(bytes.len() as u64),
+            Input::Appended(Ok(())) => METERS.syncs.observe(seconds(now_us - self.append_us)),
+            Input::Done(done) => METERS.work_s.inc_by(seconds(done.took_us)),
+            Input::Request { id, request } => self.open(*id, request, now_us),
+            Input::Cancel(id) => _ = self.close(*id),
+            _ => {}
+        }
+    }
+
+    pub fn on_output(&mut self, output: &Output, now_us: Micros) {
+        match output {
+            Output::Send { parts, .. } => METERS.sent_bytes.inc_by(parts.iter().map(|part| part.len() as u64).sum()),
+            Output::Disk(DiskOp::Append { bytes, .. }) => {
+                self.append_us = now_us;
+                METERS.synced_bytes.inc_by(bytes.len() as u64);
+            }
+            Output::Reply { id, reply } => self.on_reply(*id, reply, now_us),
+            Output::Event(event) => METERS.events.with_label_values(&[event.name]).inc(),
+            _ => {}
+        }
+    }
+
+    fn on_reply(&mut self, id: RequestId, reply: &Reply, now_us: Micros) {
+        if matches!(reply, Reply::Frame(_)) && matches!(self.open.get(&id), Some(Open::Subscription)) {
+            return METERS.frames.inc();
+        }
+        match (self.close(id), reply) {
+            (_, Reply::Refused(refusal)) => count_refusal(refusal),
+            (Some(Open::Write { since_us }), Reply::Written(outcomes)) => {
+                let refusals = outcomes.iter().filter_map(|outcome| outcome.as_ref().err());
+                count_saved(
+                    outcomes.len() - refusals.inspect(|refusal| count_refusal(refusal)).count(),
+                    now_us - since_us,
+                );
+            }
+            (Some(Open::Write { since_us }), _) => count_saved(1, now_us - since_us),
+            (Some(Open::Read { since_us }), _) => METERS.reads.observe(seconds(now_us - since_us)),
+            _ => {}
+        }
+    }
+
+    fn open(&mut self, id: RequestId, request: &Request, since_us: Micros) {
+        let open = match request {
+            Request::Write(_) | Request::WriteMany(_) => Open::Write { since_us },
+            Request::Read { at: None, .. } => Open::Read { since_us },
+            Request::Subscribe { .. } => {
+                METERS.subscriptions.inc();
+                Open::Subscription
+            }
+            _ => return,
+        };
+        self.open.insert(id, open);
+    }
+
+    fn close(&mut self, id: RequestId) -> Option<Open> {
+        let open = self.open.remove(&id)?;
+        if matches!(open, Open::Subscription) {
+            METERS.subscriptions.dec();
+        }
+        Some(open)
+    }
+}
+
+fn count_saved(batches: usize, took_us: Micros) {
+    if batches > 0 {
+        METERS.batches.inc_by(batches as u64);
+        METERS.writes.observe(seconds(took_us));
+    }
+}
+
+fn count_refusal(refusal: &Refusal) {
+    METERS.refusals.with_label_values(&[crate::http::status_and_code(refusal).1]).inc();
+}
+
+fn seconds(span_us: Micros) -> f64 {
+    span_us as f64 / 1e6
+}
