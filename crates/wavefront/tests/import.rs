@@ -21,7 +21,7 @@ const NORWEGIAN: &str = "\u{feff}Readings;;;;\r\n;;;;\r\nSource;Key;Value;Time;\
     tx/17;1;1.234.567;13.12.2020 15:30:15;\r\nfrequency;0;1.250,5;02.01.2021 08:00;\r\n";
 /// And one in New York.
 const AMERICAN: &str = "Time,VALUE,Source,Key,Note\r1/5/2021 1:00 AM,812,tx/17,1,\"a,\nb\"\r\
-    1/5/2021 1:15 AM,\"1,450\",tx/17,2\r1/5/2021 1:30 AM,-36,tx/Tromsø,0\r1/5/2021 1:45 AM,49.98,frequency,0\r\
+    1/5/2021 1:15 AM,\"1,450\",tx/17,2\r1/5/2021 1:30 AM,-3.60E+01,tx/Tromsø,0\r1/5/2021 1:45 AM,49.98,frequency,0\r\
     1/4/2021 1:00 PM,Yes,breaker,0\r12/13/2020 9:30:15 AM,\"1,234,567\",tx/17,1\r1/2/2021 2:00 AM,1.2505E+03,frequency";
 
 struct Site {
@@ -72,7 +72,7 @@ fn the_sample_counts_once_even_if_a_spreadsheet_saves_it_again() {
         (SAMPLE.as_bytes(), ""),
         (NORWEGIAN.as_bytes(), "--time-zone Europe/Oslo"),
         (&wide, "--time-zone Europe/Oslo"),
-        (AMERICAN.as_bytes(), "--time-zone America/New_York --ignore note"),
+        (AMERICAN.as_bytes(), "--time-zone America/New_York"),
         (&narrow, "--encoding windows-1252"),
     ] {
         let said = site.save("A.txt", content).ok(&format!("import A.txt {options}"));
@@ -90,7 +90,8 @@ fn what_is_wrong_or_in_doubt_is_named_and_nothing_is_imported() {
         ("tx/17,1\n", "", "there is no header"),
         ("PK\x03\x04", "", "save the sheet as CSV"),
         ("s\0o\0", "", "not UTF-8 text"),
-        ("source,value,kye\n", "", "the column \"kye\""),
+        ("source,value,kye\ntx/17,1,2\n", "", "the column \"kye\" may hold keys"),
+        ("source,value\nTX/17,1\n", "", "it has \"tx/17\": letter case"),
         ("source,value,date,time\n", "", "\"time\" means the same as an earlier one"),
         ("source,value\r\n\r\ntx/17,1\r\n\r\ntx/18,1\r\n", "", "line 5: the graph has no source \"tx/18\""),
         ("source,value\rtx/17,1\renergy,1\r", "", "line 3: \"energy\" is a reactor"),
@@ -124,12 +125,12 @@ fn what_is_wrong_or_in_doubt_is_named_and_nothing_is_imported() {
 #[test]
 fn options_settle_doubts_and_a_dry_run_shows_how() {
     let site = Site::start(1);
-    let shell = site.save("a.csv", "source;value;time\nfrequency;1.234;01/02/21 00:00\n");
+    let shell = site.save("a.csv", "source;value;time;id\nfrequency;1.234;01/02/21 00:00;7\n");
     for (options, value, at_ms) in [
         ("--decimal point --date-order dmy", 1.234, 1_612_137_600_000_u64),
         ("--decimal comma --date-order mdy", 1234.0, 1_609_545_600_000),
     ] {
-        let shown = shell.ok(&format!("import a.csv --dry-run --time-zone UTC {options}"));
+        let shown = shell.ok(&format!("import a.csv --dry-run --time-zone UTC --ignore ID {options}"));
         let expected = json!({"source": "frequency", "key": 0, "value": value, "at_ms": at_ms});
         assert_eq!(serde_json::from_str::<Value>(&shown).unwrap(), expected);
     }

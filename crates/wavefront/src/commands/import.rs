@@ -34,6 +34,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let sheet = import::read(&bytes, &spelling, &signals);
         let sheet = sheet.with_context(|| format!("nothing of {} was imported", file.display()))?;
         drop(bytes);
+        for column in &sheet.columns_left_out {
+            let _ = writeln!(io::stderr(), "the column {column:?} is left out");
+        }
         if dry_run {
             return super::print::finish(print_updates(&sheet, &signals));
         }

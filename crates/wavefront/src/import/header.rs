@@ -1,5 +1,6 @@
 //! Finds the header row, and with it the separator and what each column holds.
 
+use super::excerpt;
 use anyhow::{Context, Result, bail, ensure};
 use csv::{Reader, ReaderBuilder, StringRecord};
 
@@ -14,6 +15,7 @@ pub enum Column {
     AtMs,
     Time,
     Ignored,
+    Unknown,
     Unnamed,
 }
 
@@ -39,7 +41,7 @@ pub struct Header {
     pub separator: u8,
     /// How many rows stand above it.
     pub title_rows: usize,
-    pub columns: Vec<Column>,
+    columns: Vec<Column>,
     names: StringRecord,
 }
 
@@ -61,15 +63,11 @@ impl Header {
         let mut columns = Vec::new();
         for name in names.iter().map(str::trim) {
             let is_ignored = ignored.iter().any(|ignored| simplified(ignored) == simplified(name));
-            let Some(column) = is_ignored.then_some(Column::Ignored).or(Column::named(name)) else {
-                bail!(
-                    "the column {name:?} is none of source, key, value, time and at_ms: rename it, or add --ignore {name:?}"
-                );
-            };
+            let column = is_ignored.then_some(Column::Ignored).or(Column::named(name)).unwrap_or(Column::Unknown);
             let is_time = |column| matches!(column, Column::AtMs | Column::Time);
             let is_second = columns.iter().any(|&other| other == column || is_time(other) && is_time(column));
             ensure!(
-                !is_second || matches!(column, Column::Ignored | Column::Unnamed),
+                !is_second || matches!(column, Column::Ignored | Column::Unknown | Column::Unnamed),
                 "the column {name:?} means the same as an earlier one: keep one of them, with date and time in one cell"
             );
             columns.push(column);
@@ -80,6 +78,32 @@ impl Header {
     /// Files that were joined have it more than once.
     pub fn is_repeated_by(&self, row: &StringRecord) -> bool {
         row.iter().map(|cell| cell.trim_start_matches('\u{feff}')).eq(&self.names)
+    }
+
+    /// The names of the columns that are left out without the user having said so.
+    pub fn unknown(&self) -> Vec<String> {
+        let named = self.columns.iter().zip(&self.names);
+        named.filter(|(column, _)| **column == Column::Unknown).map(|(_, name)| name.trim().into()).collect()
+    }
+
+    /// Refuses a row of which something that matters may be left out.
+    pub fn check(&self, row: &StringRecord) -> Result<()> {
+        let has = |column| self.columns.contains(&column);
+        for (place, cell) in row.iter().enumerate().filter(|(_, cell)| !cell.trim().is_empty()) {
+            match self.columns.get(place) {
+                None | Some(Column::Unnamed) => bail!(
+                    "{} stands in a column without a name: remove it, or quote a cell that holds the separator",
+                    excerpt(cell)
+                ),
+                Some(Column::Unknown) => ensure!(
+                    has(Column::Key) && (has(Column::Time) || has(Column::AtMs)) || !cell.contains(char::is_numeric),
+                    "the column {name} may hold keys or times: call it key or time, or add --ignore {name}",
+                    name = excerpt(self.names[place].trim())
+                ),
+                Some(_) => {}
+            }
+        }
+        Ok(())
     }
 
     /// The row's cell in this column, which is empty if there is none.

@@ -60,13 +60,18 @@ impl Numbers {
     pub fn whole<T: TryFrom<i128>>(self, text: &str) -> Result<T> {
         let plain = plain(text, self.decimal)?;
         ensure!(plain.parse::<f64>().is_ok_and(f64::is_finite), "is not a number");
-        ensure!(
-            !plain.contains(['e', 'E']),
-            "may have been rounded by a spreadsheet: format the column as a number without decimals, and save it again"
-        );
-        let (whole, fraction) = plain.split_once('.').unwrap_or((&plain, ""));
+        let (digits, exponent) = plain.split_once(['e', 'E']).unwrap_or((&plain, "0"));
+        let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+        let exponent = exponent.parse().ok().context("is not a whole number")?;
+        let (shifted, fraction) = fraction.split_at_checked(exponent).context(
+            "may have been rounded by a spreadsheet: format the column as a number without decimals, and save it again",
+        )?;
         ensure!(fraction.bytes().all(|digit| digit == b'0'), "is not a whole number");
-        whole.parse::<i128>().ok().and_then(|whole| whole.try_into().ok()).context("is out of range")
+        format!("{whole}{shifted}")
+            .parse::<i128>()
+            .ok()
+            .and_then(|whole| whole.try_into().ok())
+            .context("is out of range")
     }
 }
 

@@ -1,5 +1,6 @@
 //! Turns a CSV file into updates, or names what is wrong with it.
 
+use super::excerpt;
 use super::header::{Column, Header, rows};
 use super::numbers::{Decimal, Numbers};
 use super::times::{DateOrder, Times};
@@ -15,7 +16,6 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The whole file is checked, and held in memory, before any of it is sent.
 pub const FILE_BYTES_MAX: u64 = 512 << 20;
 const PROBLEMS_SHOWN_MAX: usize = 5;
-const EXCERPT_CHARS_MAX: usize = 60;
 
 /// What a file may leave in doubt.
 #[derive(clap::Args)]
@@ -45,6 +45,7 @@ pub struct Sheet {
     /// Hashes of what the rows mean, however they are spelled: of the first, and of all in any order.
     pub first_row_hash: u64,
     pub all_rows_hash: u64,
+    pub columns_left_out: Vec<String>,
 }
 
 pub fn read(bytes: &[u8], spelling: &Spelling, signals: &[SignalInfo]) -> Result<Sheet> {
@@ -58,7 +59,8 @@ pub fn read(bytes: &[u8], spelling: &Spelling, signals: &[SignalInfo]) -> Result
     );
     let header = Header::find(&text, &spelling.ignore)?;
     let mut reader = RowReader::new(&text, &header, spelling, signals);
-    let (mut sheet, mut problems, mut problem_count) = (Sheet::default(), Vec::new(), 0);
+    let mut sheet = Sheet { columns_left_out: header.unknown(), ..Sheet::default() };
+    let (mut problems, mut problem_count) = (Vec::new(), 0);
     let mut lines = Lines { text: text.as_bytes(), at: 0, line: 1 };
     for (place, row) in rows(&text, header.separator).into_records().enumerate() {
         let row = row?;
@@ -114,6 +116,7 @@ impl Lines<'_> {
 struct RowReader<'a> {
     header: &'a Header,
     signals: HashMap<&'a str, &'a SignalInfo>,
+    by_lower_case: HashMap<String, &'a str>,
     numbers: Numbers,
     times: Times,
 }
@@ -132,7 +135,8 @@ impl<'a> RowReader<'a> {
             order = order.or_else(|| DateOrder::shown_by(cell(Column::Time)));
         }
         let numbers = Numbers { decimal, is_comma_separated: header.separator == b',' };
-        Self { header, signals, numbers, times: Times::new(order, spelling.time_zone.clone()) }
+        let by_lower_case = signals.keys().map(|&name| (name.to_lowercase(), name)).collect();
+        Self { header, signals, by_lower_case, numbers, times: Times::new(order, spelling.time_zone.clone()) }
     }
 
     fn signal(&self, row: &StringRecord) -> Option<&'a SignalInfo> {
@@ -147,17 +151,13 @@ impl<'a> RowReader<'a> {
 
     fn update(&mut self, row: &StringRecord) -> Result<(&'a str, Update)> {
         let header = self.header;
-        let is_unnamed = |place| header.columns.get(place).is_none_or(|&column| column == Column::Unnamed);
-        if let Some((_, cell)) =
-            row.iter().enumerate().find(|&(place, cell)| is_unnamed(place) && !cell.trim().is_empty())
-        {
-            bail!(
-                "{} stands in a column without a name: remove it, or quote a cell that holds the separator",
-                excerpt(cell)
-            );
-        }
+        header.check(row)?;
         let name = || excerpt(header.cell(row, Column::Source));
-        let signal = self.signal(row).with_context(|| format!("the graph has no source {}", name()))?;
+        let signal = self.signal(row).with_context(|| {
+            let hint = self.by_lower_case.get(&header.cell(row, Column::Source).trim().to_lowercase());
+            let hint = hint.map_or(String::new(), |name| format!(", but it has {name:?}: letter case counts in names"));
+            format!("the graph has no source {}{hint}", name())
+        })?;
         ensure!(signal.is_source, "{} is a reactor, and only sources can be written", name());
 
         let numbers = self.numbers;
@@ -187,9 +187,4 @@ fn value(text: &str, value_type: &str, numbers: Numbers) -> Result<Value> {
         }),
         _ => Value::from_json(&serde_json::from_str(text).map_err(|error| anyhow!("is not JSON: {error}"))?),
     })
-}
-
-fn excerpt(cell: &str) -> String {
-    let start: String = cell.chars().take(EXCERPT_CHARS_MAX).collect();
-    format!("{start:?}{}", if start.len() < cell.len() { "…" } else { "" })
 }
