@@ -53,6 +53,7 @@ pub use engine::{Engine, SignalState, Slot};
 pub use error::GraphError;
 pub use exact::{ExactSum, FloatSum, IntSum, Number};
 pub use graph::change::ChangePlan;
+pub use graph::pattern::pattern_matches;
 pub use graph::{Graph, limits};
 pub use instance::{Instance, Seen};
 pub use kinds::Kinds;

@@ -1,5 +1,6 @@
 //! The node's thread: hand in every input that is ready, flush once, carry out the outputs, sleep.
 
+use crate::access::LatestTls;
 use crate::clock::{Alarm, Clock};
 use crate::disk::{Disk, Folder};
 use crate::mailbox::{Mailbox, Message};
@@ -42,6 +43,7 @@ impl Driver {
         clock: Clock,
         folder: Folder,
         listener: TcpListener,
+        tls: Option<LatestTls>,
         link_delay: Option<LinkDelay>,
     ) -> io::Result<Self> {
         let poll = Poll::new()?;
@@ -52,7 +54,7 @@ impl Driver {
             clock,
             alarm: Alarm::new(poll.registry(), WAKE)?,
             handle: Handle::new(mailbox.clone()),
-            peers: Peers::new(&config.profile.address, listener, poll.registry(), mailbox.clone(), link_delay)?,
+            peers: Peers::new(&config.profile.address, listener, poll.registry(), mailbox.clone(), tls, link_delay)?,
             disk: Disk::new(folder, mailbox.clone())?,
             workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us),
             requests: Requests::default(),

@@ -7,6 +7,7 @@
 #[cfg(not(target_os = "linux"))]
 compile_error!("a Wavefront node needs Linux");
 
+pub mod access;
 mod clock;
 mod disk;
 mod driver;

@@ -1,8 +1,10 @@
 //! Claims a node's folder and ports, and runs it.
 
+use crate::access::{Keys, Protection};
 use crate::clock::Clock;
 use crate::disk::Folder;
 use crate::driver::Driver;
+use crate::http::Gate;
 use crate::{LinkDelay, http, process};
 use socket2::{Domain, Socket, Type};
 use std::io::{self, ErrorKind};
@@ -24,8 +26,7 @@ pub struct Options {
     pub dir: PathBuf,
     pub listen_peers: SocketAddr,
     pub listen_clients: SocketAddr,
-    /// The operator's word that addresses other than loopback need no protection.
-    pub is_network_trusted: bool,
+    pub protection: Protection,
     pub link_delay: Option<LinkDelay>,
     /// The most threads that serve clients. The default is a quarter of the cores, from 1 to 8.
     pub client_threads: Option<usize>,
@@ -41,9 +42,11 @@ pub enum Error {
     Listen { whom: &'static str, address: SocketAddr, cause: io::Error },
     #[error(
         "{0} is not a loopback address, and anyone who reaches it could read and change everything: \
-         add --trusted-network if all who can reach it may do so"
+         add --tls with a folder from `keys new`, or --trusted-network if all who can reach it may do so"
     )]
     Exposed(SocketAddr),
+    #[error("cannot use the keys in {path}: {cause}")]
+    Keys { path: PathBuf, cause: io::Error },
     #[error(transparent)]
     Start(#[from] StartError),
     #[error("the node stopped: {0}")]
@@ -57,10 +60,7 @@ pub enum Error {
 /// The node takes over the process: it installs signal handlers, and its other threads end only with the process.
 /// There is no orderly shutdown, since a node may be killed at any moment.
 pub fn run(options: Options, kinds: Kinds, genesis: Option<Genesis>) -> Result<(), Error> {
-    let is_exposed = |address: &SocketAddr| !options.is_network_trusted && !address.ip().to_canonical().is_loopback();
-    if let Some(address) = [options.listen_peers, options.listen_clients].into_iter().find(is_exposed) {
-        return Err(Error::Exposed(address));
-    }
+    let gate = gate(&options)?;
     process::raise_open_file_limit();
     let Options { cluster, profile, join, settings, dir, link_delay, .. } = options;
     let folder_error = |cause: io::Error| match cause.kind() {
@@ -80,12 +80,27 @@ pub fn run(options: Options, kinds: Kinds, genesis: Option<Genesis>) -> Result<(
     let clock = Clock::start();
     let node = Node::new(config.clone(), kinds, stored, genesis, clock.now())?;
 
-    let driver = Driver::new(node, &config, clock, folder, peer_listener, link_delay).map_err(Error::System)?;
+    let tls = gate.keys().map(|keys| keys.tls.clone());
+    let driver = Driver::new(node, &config, clock, folder, peer_listener, tls, link_delay).map_err(Error::System)?;
     let threads_max = options.client_threads.unwrap_or((process::cores() / 4).clamp(1, 8));
-    http::serve(client_listener, driver.handle(), threads_max).map_err(Error::System)?;
+    http::serve(client_listener, driver.handle(), gate, threads_max).map_err(Error::System)?;
     let Profile { name, address, http, zone } = &config.profile;
     tracing::info!(name, %address, http, zone, dir = %dir.display(), "started");
     driver.run()
+}
+
+fn gate(options: &Options) -> Result<Gate, Error> {
+    let is_exposed = |address: &SocketAddr| !address.ip().to_canonical().is_loopback();
+    match &options.protection {
+        Protection::Loopback => match [options.listen_peers, options.listen_clients].into_iter().find(is_exposed) {
+            Some(address) => Err(Error::Exposed(address)),
+            None => Ok(Gate::Loopback(options.profile.http.as_str().into())),
+        },
+        Protection::TrustedNetwork => Ok(Gate::TrustedNetwork),
+        Protection::Keys(path) => {
+            Keys::follow(path).map(Gate::Keys).map_err(|cause| Error::Keys { path: path.clone(), cause })
+        }
+    }
 }
 
 fn listen(whom: &'static str, address: SocketAddr) -> Result<TcpListener, Error> {

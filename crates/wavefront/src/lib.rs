@@ -7,6 +7,7 @@ mod app;
 mod bench;
 mod commands;
 mod import;
+pub mod keys;
 pub mod local;
 mod log;
 mod operator;

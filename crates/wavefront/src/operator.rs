@@ -4,37 +4,109 @@ use anyhow::{Context, Result, bail};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use std::time::Duration;
 use ureq::http::Response;
-use ureq::{Agent, Body};
+use ureq::tls::{PemItem, TlsConfig, parse_pem};
+use ureq::typestate::{WithBody, WithoutBody};
+use ureq::{Agent, Body, RequestBuilder};
+use wavefront_client::{Credentials, Options};
 use wavefront_node::{ErrorBody, NodeReport};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub fn status(http: &str) -> Result<NodeReport> {
-    answer(http, agent(Some(STATUS_TIMEOUT)).get(url(http, "status")).call())
+/// A node's client address, and what it takes to be let in.
+#[derive(Clone)]
+pub struct Remote {
+    pub http: String,
+    pub credentials: Option<Credentials>,
 }
 
-/// Returns once the command has taken effect.
-pub fn command(http: &str, route: &str, body: &serde_json::Value) -> Result<()> {
-    let request = agent(None).post(url(http, route)).content_type("application/json");
-    answer::<IgnoredAny>(http, request.send(body.to_string())).map(drop)
-}
-
-fn agent(timeout: Option<Duration>) -> Agent {
-    let config = Agent::config_builder().proxy(None).http_status_as_error(false);
-    config.timeout_connect(Some(CONNECT_TIMEOUT)).timeout_recv_response(timeout).build().into()
-}
-
-fn url(http: &str, route: &str) -> String {
-    format!("http://{}/v1/{route}", http.trim_start_matches("http://").trim_end_matches('/'))
-}
-
-fn answer<T: DeserializeOwned>(http: &str, response: Result<Response<Body>, ureq::Error>) -> Result<T> {
-    let mut response = response.with_context(|| format!("no node answers at {http}"))?;
-    let body = response.body_mut().read_to_vec().with_context(|| format!("the answer from {http} broke off"))?;
-    let stranger = || format!("{http} does not answer like a Wavefront node");
-    if !response.status().is_success() {
-        bail!(serde_json::from_slice::<ErrorBody>(&body).with_context(stranger)?.message);
+impl Remote {
+    pub fn new(http: &str, credentials: Option<Credentials>) -> Self {
+        let http = http.split_once("://").map_or(http, |(_, address)| address).trim_end_matches('/');
+        Self { http: http.into(), credentials }
     }
-    serde_json::from_slice(&body).with_context(stranger)
+
+    /// Another node of the same cluster.
+    pub fn at(&self, http: &str) -> Self {
+        Self::new(http, self.credentials.clone())
+    }
+
+    pub fn client_options(&self) -> Options {
+        Options { credentials: self.credentials.clone(), ..Options::default() }
+    }
+
+    pub fn scheme(&self) -> &'static str {
+        if self.credentials.is_some() { "https" } else { "http" }
+    }
+
+    pub fn url(&self) -> String {
+        format!("{}://{}", self.scheme(), self.http)
+    }
+
+    pub fn status(&self) -> Result<NodeReport> {
+        self.answer(self.get("status").config().timeout_recv_response(Some(STATUS_TIMEOUT)).build().call())
+    }
+
+    /// Returns once the command has taken effect.
+    pub fn command(&self, route: &str, body: &serde_json::Value) -> Result<()> {
+        self.answer::<IgnoredAny>(self.post(route).send(body.to_string())).map(drop)
+    }
+
+    /// `route` is what follows `/v1/`.
+    pub fn get(&self, route: &str) -> RequestBuilder<WithoutBody> {
+        self.authorize(self.agent().get(format!("{}/v1/{route}", self.url())))
+    }
+
+    pub fn post(&self, route: &str) -> RequestBuilder<WithBody> {
+        self.authorize(self.agent().post(format!("{}/v1/{route}", self.url()))).content_type("application/json")
+    }
+
+    /// The JSON of a good answer.
+    pub fn answer<T: DeserializeOwned>(&self, response: Result<Response<Body>, ureq::Error>) -> Result<T> {
+        let body = self.body(response)?;
+        self.parse(body)
+    }
+
+    /// The body of a good answer. A refusal becomes an error with the node's message.
+    pub fn body(&self, response: Result<Response<Body>, ureq::Error>) -> Result<Body> {
+        let (head, body) = response.with_context(|| format!("no node answers at {}", self.url()))?.into_parts();
+        if !head.status.is_success() {
+            bail!(self.parse::<ErrorBody>(body)?.message);
+        }
+        Ok(body)
+    }
+
+    fn parse<T: DeserializeOwned>(&self, mut body: Body) -> Result<T> {
+        let text = body.read_to_vec().with_context(|| format!("the answer from {} broke off", self.http))?;
+        serde_json::from_slice(&text).with_context(|| format!("{} does not answer like a Wavefront node", self.http))
+    }
+
+    fn agent(&self) -> Agent {
+        let pem = self.credentials.as_ref().map_or(&[][..], Credentials::authorities);
+        let roots =
+            parse_pem(pem).filter_map(|item| if let Ok(PemItem::Certificate(it)) = item { Some(it) } else { None });
+        let config = Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
+        let config = config.tls_config(TlsConfig::builder().root_certs(roots.into()).build());
+        config.timeout_connect(Some(CONNECT_TIMEOUT)).build().into()
+    }
+
+    fn authorize<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
+        match &self.credentials {
+            Some(credentials) => request.header("authorization", credentials.authorization()),
+            None => request,
+        }
+    }
+}
+
+/// The first node that is ready, or else the first that answers.
+pub fn find(nodes: &[Remote]) -> Result<(Remote, NodeReport)> {
+    let mut best = Err(anyhow::anyhow!("the cluster has no nodes"));
+    for node in nodes {
+        match node.status() {
+            Ok(report) if report.status.ready => return Ok((node.clone(), report)),
+            outcome if best.is_err() => best = outcome.map(|report| (node.clone(), report)),
+            _ => {}
+        }
+    }
+    best
 }

@@ -2,20 +2,11 @@
 
 mod common;
 
-use common::Cluster;
+use common::{Cluster, PATIENCE, run};
 use rustix::process::{Pid, Signal, kill_process};
-use std::time::Duration;
 use wavefront::client::{Batch, Client, Error, Options};
 use wavefront_proto::wavefront_client::WavefrontClient;
 use wavefront_proto::{self as proto, RefusalCode};
-
-/// Only ends a test that hangs.
-const PATIENCE: Duration = Duration::from_secs(90);
-
-fn run(test: impl Future<Output = ()>) {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    runtime.block_on(async { tokio::time::timeout(PATIENCE, test).await.expect("the test hangs") });
-}
 
 /// Through one node, so that the client has to find the others.
 async fn connect(cluster: &Cluster) -> Client {

@@ -77,7 +77,7 @@ fn bad_requests_are_refused_by_name_and_save_nothing() {
 fn an_oversized_body_is_refused_before_it_is_sent() {
     let cluster = Cluster::start(1);
     let mut stream = TcpStream::connect(cluster.node(0).0).unwrap();
-    stream.write_all(b"POST /v1/write HTTP/1.1\r\nhost: node\r\ncontent-length: 99000000\r\n\r\n").unwrap();
+    stream.write_all(b"POST /v1/write HTTP/1.1\r\nhost: localhost\r\ncontent-length: 99000000\r\n\r\n").unwrap();
     let mut answer = String::new();
     stream.read_to_string(&mut answer).unwrap();
     assert!(answer.starts_with("HTTP/1.1 413") && answer.contains("too_large"), "{answer}");

@@ -58,7 +58,7 @@ pub enum Outcome {
     AlreadySaved,
     /// Refused for good. The writer stops, as its later batches cannot safely take other numbers.
     Rejected(String),
-    /// Given up because another batch was rejected, for this cause.
+    /// Given up because another batch was rejected or the token was denied, for this cause.
     Abandoned(String),
 }
 
@@ -265,8 +265,19 @@ impl<B> WriterLogic<B> {
     }
 
     /// Batches before the rejected one go on to their own outcomes.
+    /// The node will not let this client write. Batches that were sent before may be saved all the same.
+    pub fn handle_denied(&mut self, node: NodeIndex, cause: &str) {
+        if self.node() == Some(node) {
+            self.abandon(0, cause.into());
+        }
+    }
+
     fn stop(&mut self, place: usize, cause: String) {
         self.slots[place].outcome = Some(Outcome::Rejected(cause.clone()));
+        self.abandon(place, cause);
+    }
+
+    fn abandon(&mut self, place: usize, cause: String) {
         for slot in self.slots.range_mut(place..) {
             slot.outcome.get_or_insert_with(|| Outcome::Abandoned(cause.clone()));
         }

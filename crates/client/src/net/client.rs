@@ -3,7 +3,7 @@
 use super::cluster::{Cluster, Stub, random};
 use super::frame::Names;
 use super::writer::Pump;
-use super::{Error, Frame, Sink, Source, Writer};
+use super::{Credentials, Error, Frame, Sink, Source, Writer};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -17,11 +17,13 @@ pub struct Options {
     pub spread: bool,
     /// How long to keep trying to connect, resolve, read or commit. Writers and sinks never give up.
     pub call_timeout: Duration,
+    /// With these, the client speaks only TLS.
+    pub credentials: Option<Credentials>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { spread: false, call_timeout: Duration::from_secs(10) }
+        Self { spread: false, call_timeout: Duration::from_secs(10), credentials: None }
     }
 }
 
@@ -43,7 +45,7 @@ impl Client {
         addresses: impl IntoIterator<Item: Into<String>>,
         options: Options,
     ) -> Result<Self, Error> {
-        let cluster = Cluster::connect(&strings(addresses), options.spread, options.call_timeout).await?;
+        let cluster = Cluster::connect(&strings(addresses), options).await?;
         Ok(Self { pump: Pump::start(cluster.clone()), cluster, sinks_made: Arc::default() })
     }
 

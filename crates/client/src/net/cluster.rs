@@ -1,5 +1,7 @@
 //! What a client's parts share: the nodes' addresses, their standing, and a clock.
 
+use super::Options;
+use super::credentials::{Bearer, Credentials};
 use super::error::{Error, Failure};
 use crate::logic::{Micros, NodeIndex, Routes};
 use futures_util::stream::FuturesUnordered;
@@ -9,12 +11,13 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Response, Status};
 use wavefront_proto::wavefront_client::WavefrontClient;
 use wavefront_proto::{ListNodesRequest, Nodes};
 
-pub type Stub = WavefrontClient<Channel>;
+pub type Stub = WavefrontClient<InterceptedService<Channel, Bearer>>;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Pings find a connection whose other end is gone without a word.
@@ -40,6 +43,7 @@ pub struct State {
     nodes: Vec<Node>,
     by_address: HashMap<String, NodeIndex>,
     spread_until: Micros,
+    credentials: Option<Credentials>,
 }
 
 struct Node {
@@ -50,13 +54,22 @@ struct Node {
 }
 
 impl Node {
-    fn new(address: &str) -> Result<Self, Error> {
-        let address = address.trim_start_matches("http://").trim_end_matches('/').to_owned();
-        let endpoint = Endpoint::from_shared(format!("http://{address}")).ok();
+    fn new(address: &str, credentials: Option<&Credentials>) -> Result<Self, Error> {
+        let scheme = if credentials.is_some() { "https://" } else { "http://" };
+        let address = address.trim_start_matches(scheme).trim_end_matches('/').to_owned();
+        if address.contains("://") {
+            return Err(Error::Invalid(format!("cannot use {address}: https goes with credentials, and http without")));
+        }
+        let endpoint = Endpoint::from_shared(format!("{scheme}{address}")).ok();
         let endpoint = endpoint.filter(|endpoint| endpoint.uri().port().is_some());
         let endpoint =
             endpoint.ok_or_else(|| Error::Invalid(format!("{address:?} is not an address: use host:port")))?;
-        let endpoint = endpoint.connect_timeout(CONNECT_TIMEOUT).http2_keep_alive_interval(PING_EVERY);
+        let mut endpoint = endpoint.connect_timeout(CONNECT_TIMEOUT).http2_keep_alive_interval(PING_EVERY);
+        if let Some(credentials) = credentials {
+            let tls = credentials.tls(endpoint.uri().host().unwrap_or_default()).timeout(CONNECT_TIMEOUT);
+            endpoint =
+                endpoint.tls_config(tls).map_err(|cause| Error::Invalid(format!("no TLS to {address}: {cause:?}")))?;
+        }
         Ok(Self { address, endpoint, shared: None })
     }
 }
@@ -64,7 +77,8 @@ impl Node {
 impl State {
     /// A new connection, made when it is first used.
     pub fn dial(&self, node: NodeIndex) -> Stub {
-        Stub::new(self.nodes[node].endpoint.connect_lazy()).max_decoding_message_size(RESPONSE_BYTES_MAX)
+        let (channel, bearer) = (self.nodes[node].endpoint.connect_lazy(), Bearer::of(self.credentials.as_ref()));
+        WavefrontClient::with_interceptor(channel, bearer).max_decoding_message_size(RESPONSE_BYTES_MAX)
     }
 
     fn shared(&mut self, node: NodeIndex) -> Stub {
@@ -93,7 +107,7 @@ impl State {
 
     fn find_or_add(&mut self, address: &str) -> Option<NodeIndex> {
         if !self.by_address.contains_key(address) {
-            self.nodes.push(Node::new(address).ok()?);
+            self.nodes.push(Node::new(address, self.credentials.as_ref()).ok()?);
             self.by_address.insert(address.into(), self.routes.add_node());
         }
         self.by_address.get(address).copied()
@@ -102,15 +116,18 @@ impl State {
 
 impl Cluster {
     /// Returns once a node is ready and has named the others.
-    pub async fn connect(addresses: &[String], spread: bool, call_timeout: Duration) -> Result<Arc<Self>, Error> {
-        let nodes = addresses.iter().map(|address| Node::new(address)).collect::<Result<Vec<_>, _>>()?;
+    pub async fn connect(addresses: &[String], options: Options) -> Result<Arc<Self>, Error> {
+        let Options { spread, call_timeout, credentials } = options;
+        let nodes =
+            addresses.iter().map(|address| Node::new(address, credentials.as_ref())).collect::<Result<Vec<_>, _>>()?;
         if nodes.is_empty() {
             return Err(Error::Invalid("give the address of at least one node".into()));
         }
         let by_address = nodes.iter().map(|node| node.address.clone()).zip(0..).collect();
         let mut routes = Routes::new(nodes.len(), random());
         routes.set_spread(spread);
-        let state = State { routes, nodes, by_address, spread_until: if spread { Micros::MAX } else { 0 } };
+        let state =
+            State { routes, nodes, by_address, spread_until: if spread { Micros::MAX } else { 0 }, credentials };
         let cluster = Arc::new(Self { started: Instant::now(), call_timeout, state: Mutex::new(state) });
         let list = cluster.call(list_nodes).await?;
         cluster.lock().learn(cluster.now(), &list);

@@ -8,6 +8,9 @@ pub enum Error {
     /// An unknown name, a wrong type or something past a limit. Nothing was saved.
     #[error("{0}")]
     Invalid(String),
+    /// The token is missing, unknown or revoked, or does not allow this.
+    #[error("{0}")]
+    Denied(String),
     #[error("no node served the request in time; the last one tried was {0}")]
     Unreachable(String),
     #[error("that history is gone, and the oldest wave to resume after is {oldest}: start again from a snapshot")]
@@ -45,6 +48,9 @@ impl From<Status> for Failure {
                 Self::Final(Error::HistoryGone { oldest })
             }
             Some(_) => Self::Final(Error::Invalid(message)),
+            None if matches!(status.code(), Code::Unauthenticated | Code::PermissionDenied) => {
+                Self::Final(Error::Denied(message))
+            }
             // A message over the size limit.
             None if status.code() == Code::OutOfRange => Self::Final(Error::Invalid(message)),
             None => {

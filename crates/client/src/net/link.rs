@@ -1,6 +1,7 @@
 //! One write stream to one node, shared by a pool's writers.
 
 use super::cluster::Stub;
+use super::error::Failure;
 use crate::logic::{Answer, NodeIndex, Receipt};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
@@ -13,11 +14,11 @@ const HEAD_BYTES_MAX: usize = 40;
 /// A node that leaves this many messages unread counts as lost.
 const UNSENT_MESSAGES_MAX: usize = 8192;
 
-/// A response, or with `None` the end of the stream.
+/// A response, or the end of the stream.
 pub struct Event {
     pub node: NodeIndex,
     pub link: u64,
-    pub response: Option<WriteResponse>,
+    pub response: Result<WriteResponse, Failure>,
 }
 
 pub struct Link {
@@ -36,12 +37,16 @@ impl Link {
         let (messages, mut unsent) = mpsc::channel(UNSENT_MESSAGES_MAX);
         let task = tokio::spawn(async move {
             let requests = futures_util::stream::poll_fn(move |context| unsent.poll_recv(context));
-            if let Ok(mut responses) = stub.write(requests).await {
-                while let Ok(Some(response)) = responses.get_mut().message().await {
-                    let _ = events.send(Event { node, link: id, response: Some(response) }).await;
+            let end = match stub.write(requests).await {
+                Ok(mut responses) => {
+                    while let Ok(Some(response)) = responses.get_mut().message().await {
+                        let _ = events.send(Event { node, link: id, response: Ok(response) }).await;
+                    }
+                    Failure::Lost(String::new())
                 }
-            }
-            let _ = events.send(Event { node, link: id, response: None }).await;
+                Err(status) => status.into(),
+            };
+            let _ = events.send(Event { node, link: id, response: Err(end) }).await;
         });
         let task = task.abort_handle();
         Self { id, messages, task, draft: Vec::new(), draft_bytes: 0, is_clogged: false, introduced: Vec::new() }

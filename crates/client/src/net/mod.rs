@@ -3,6 +3,7 @@
 mod batch;
 mod client;
 mod cluster;
+mod credentials;
 mod error;
 mod frame;
 mod link;
@@ -13,6 +14,7 @@ mod writer;
 
 pub use batch::{Batch, Source};
 pub use client::{Client, Options};
+pub use credentials::Credentials;
 pub use error::Error;
 pub use frame::Frame;
 pub use lookup::SignalInfo;

@@ -1,6 +1,7 @@
 //! Drives many [`WriterLogic`]s over one stream to each node.
 
 use super::cluster::{Cluster, State};
+use super::error::Failure;
 use super::link::{Event, Link, interpret};
 use super::{Batch, Client, Error};
 use crate::logic::{Answer, BATCHES_IN_FLIGHT_MAX, Micros, NodeIndex, Outcome, Receipt, Ticket, WriterLogic};
@@ -197,11 +198,11 @@ impl<T> WriterPool<T> {
     }
 
     fn on_event(&mut self, now: Micros, state: &mut State, Event { node, link, response }: Event) {
-        let Some(response) = response else {
-            if self.links.get(&node).is_some_and(|open| open.id == link) {
-                self.on_lost(now, state, node);
-            }
-            return;
+        let response = match response {
+            Ok(response) => response,
+            Err(_) if self.links.get(&node).is_none_or(|open| open.id != link) => return,
+            Err(Failure::Final(Error::Denied(cause))) => return self.on_denied(node, &cause),
+            Err(_) => return self.on_lost(now, state, node),
         };
         if response.is_crowded {
             state.handle_crowded(now);
@@ -215,6 +216,14 @@ impl<T> WriterPool<T> {
             self.retries.count(&answer);
             member.logic.handle_answer(now, &mut state.routes, ticket, answer);
             self.stir(number);
+        }
+    }
+
+    fn on_denied(&mut self, node: NodeIndex, cause: &str) {
+        self.links.remove(&node);
+        for number in 0..self.writers.len() as u32 {
+            self.writers[number as usize].logic.handle_denied(node, cause);
+            self.stir_if_busy(number);
         }
     }
 

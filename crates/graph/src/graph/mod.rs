@@ -5,6 +5,7 @@ pub mod change;
 mod codec;
 pub mod limits;
 mod order;
+pub mod pattern;
 mod select;
 pub(crate) mod tables;
 

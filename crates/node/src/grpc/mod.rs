@@ -2,11 +2,13 @@
 
 mod frames;
 mod intake;
+mod usable;
 mod write;
 
 use crate::Handle;
-use crate::http::{aside_if, check_sink_name, in_time};
-use axum::Router;
+use crate::access::{Caller, Denial, Role};
+use crate::http::{Routes, aside_if, check_sink_name, in_time};
+use axum::routing::post_service;
 use futures_util::stream::BoxStream;
 use intake::Intake;
 use std::sync::Arc;
@@ -22,10 +24,24 @@ const MESSAGE_BYTES_MAX: usize = 2048;
 
 type Reply<T> = Result<Response<T>, Status>;
 
-pub fn router(handle: Handle) -> Router {
+/// A method that is not listed here cannot be called.
+const METHODS: &[(&str, Role)] = &[
+    ("Resolve", Role::AnyToken),
+    ("Write", Role::WriteSome),
+    ("Subscribe", Role::ReadSome),
+    ("Read", Role::ReadSome),
+    ("CommitSink", Role::ReadSome),
+    ("DropSink", Role::ReadSome),
+    ("ListNodes", Role::AnyToken),
+    ("GetGraph", Role::ReadAll),
+];
+
+pub fn add_routes(routes: Routes, handle: Handle) -> Routes {
     let service = Service { handle, intake: Arc::default() };
     let server = WavefrontServer::new(service).max_decoding_message_size(proto::REQUEST_BYTES_MAX);
-    Router::new().route_service(&format!("/{}/{{method}}", WavefrontServer::<Service>::NAME), server)
+    METHODS.iter().fold(routes, |routes, &(method, role)| {
+        routes.route(&format!("/{}/{method}", WavefrontServer::<Service>::NAME), role, post_service(server.clone()))
+    })
 }
 
 struct Service {
@@ -39,29 +55,37 @@ impl Wavefront for Service {
     type SubscribeStream = BoxStream<'static, Result<proto::SubscribeResponse, Status>>;
 
     async fn resolve(&self, request: Request<proto::ResolveRequest>) -> Reply<proto::Signals> {
-        let selection = frames::select(&self.handle, request.into_inner().patterns).await.map_err(status)?;
+        let (caller, request) = open(request);
+        let selection = usable::select_usable(&self.handle, &caller, request.patterns).await?;
         Ok(Response::new(frames::describe(&selection).await))
     }
 
     async fn write(&self, request: Request<Streaming<proto::WriteRequest>>) -> Reply<Self::WriteStream> {
-        Ok(Response::new(write::WriteStream::new(self.handle.clone(), self.intake.clone(), request.into_inner())))
+        let (caller, requests) = open(request);
+        Ok(Response::new(write::WriteStream::new(self.handle.clone(), self.intake.clone(), caller, requests)))
     }
 
     async fn subscribe(&self, request: Request<proto::SubscribeRequest>) -> Reply<Self::SubscribeStream> {
-        Ok(Response::new(frames::subscribe(self.handle.clone(), request.into_inner())))
+        let (caller, mut request) = open(request);
+        caller.check_read(request.patterns.iter().map(String::as_str))?;
+        request.sink = request.sink.map(|sink| caller.own_name(sink));
+        Ok(Response::new(frames::subscribe(self.handle.clone(), request)))
     }
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::ReadResponse> {
-        frames::read(&self.handle, request.into_inner()).await.map(Response::new).map_err(status)
+        let (caller, request) = open(request);
+        caller.check_read(request.patterns.iter().map(String::as_str))?;
+        frames::read(&self.handle, request).await.map(Response::new).map_err(status)
     }
 
     async fn commit_sink(&self, request: Request<proto::CommitSinkRequest>) -> Reply<proto::Done> {
-        let proto::CommitSinkRequest { sink, wave } = request.into_inner();
-        self.command(Command::CommitSink { sink: check_sink_name(sink).map_err(status)?, wave }).await
+        let (caller, proto::CommitSinkRequest { sink, wave }) = open(request);
+        self.command(Command::CommitSink { sink: check_sink_name(caller.own_name(sink)).map_err(status)?, wave }).await
     }
 
     async fn drop_sink(&self, request: Request<proto::DropSinkRequest>) -> Reply<proto::Done> {
-        self.command(Command::DropSink { sink: check_sink_name(request.into_inner().sink).map_err(status)? }).await
+        let (caller, proto::DropSinkRequest { sink }) = open(request);
+        self.command(Command::DropSink { sink: check_sink_name(caller.own_name(sink)).map_err(status)? }).await
     }
 
     async fn list_nodes(&self, _: Request<proto::ListNodesRequest>) -> Reply<proto::Nodes> {
@@ -85,6 +109,19 @@ impl Wavefront for Service {
 impl Service {
     async fn command(&self, command: Command) -> Reply<proto::Done> {
         in_time(self.handle.command(command)).await.map(|()| Response::new(proto::Done {})).map_err(status)
+    }
+}
+
+fn open<T>(request: Request<T>) -> (Caller, T) {
+    (request.extensions().get::<Caller>().expect("no method is public").clone(), request.into_inner())
+}
+
+impl From<Denial> for Status {
+    fn from(denial: Denial) -> Self {
+        match denial {
+            Denial::Unauthenticated(cause) => Self::unauthenticated(cause),
+            Denial::Forbidden(cause) => Self::permission_denied(&cause[..cause.floor_char_boundary(MESSAGE_BYTES_MAX)]),
+        }
     }
 }
 

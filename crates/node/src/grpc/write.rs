@@ -1,6 +1,7 @@
 //! The `Write` stream.
 
 use super::{Intake, pack_refusal};
+use crate::access::Caller;
 use crate::metrics::METERS;
 use crate::{Answer, Handle};
 use futures_util::stream::FuturesUnordered;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use tonic::{Status, Streaming};
 use wavefront_core::{Batch, Batches, Program, Receipt, Refusal};
-use wavefront_graph::Update;
+use wavefront_graph::{SignalId, Update};
 use wavefront_proto::{self as proto, WRITERS_PER_STREAM_MAX, WriteRequest, WriteResponse};
 
 /// Past this, the stream is not read until some are answered.
@@ -30,6 +31,7 @@ const _: () = assert!(proto::BATCH_UPDATES_MAX == wavefront_core::BATCH_UPDATES_
 pub struct WriteStream {
     handle: Handle,
     intake: Arc<Intake>,
+    caller: Caller,
     /// `None` once the client has sent its last.
     requests: Option<Streaming<WriteRequest>>,
     writers: FxHashMap<u32, String>,
@@ -51,10 +53,10 @@ struct Open {
 }
 
 impl WriteStream {
-    pub fn new(handle: Handle, intake: Arc<Intake>, requests: Streaming<WriteRequest>) -> Self {
+    pub fn new(handle: Handle, intake: Arc<Intake>, caller: Caller, requests: Streaming<WriteRequest>) -> Self {
         let (writers, open, open_batches, answers, is_crowded, packed, updates) = Default::default();
         let requests = Some(requests);
-        Self { handle, intake, requests, writers, open, open_batches, answers, is_crowded, packed, updates }
+        Self { handle, intake, caller, requests, writers, open, open_batches, answers, is_crowded, packed, updates }
     }
 
     fn read_requests(&mut self, context: &mut Context<'_>) -> Result<(), Status> {
@@ -103,6 +105,7 @@ impl WriteStream {
         }
         if !name.is_empty() {
             self.writers.remove(&writer);
+            let name = self.caller.own_name(name);
             Handle::check_batch(&name, 1, 0)?;
             self.writers.insert(writer, name);
         }
@@ -119,6 +122,7 @@ impl WriteStream {
         if packed.graph != program.epoch() && !packed.sources.is_empty() {
             return Err(Refusal::Invalid("the sources' numbers are of another graph: resolve the names again".into()));
         }
+        check_sources(&self.caller, program, &packed.sources)?;
         self.updates.clear();
         for update in packed.unpack().map_err(Refusal::Invalid)? {
             let value = program.graph().admit(update.source, update.value);
@@ -126,6 +130,15 @@ impl WriteStream {
         }
         Ok(program.batch(writer, seq, &self.updates))
     }
+}
+
+fn check_sources(caller: &Caller, program: &Program, sources: &[u32]) -> Result<(), Refusal> {
+    let graph = program.graph();
+    let is_granted = |&source: &u32| (source as usize) < graph.len() && caller.may_write(graph.name(SignalId(source)));
+    if caller.may_write("*") || sources.iter().all(is_granted) {
+        return Ok(());
+    }
+    Err(Refusal::Invalid(format!("the token of {} may write only {:?}", caller.holder, caller.write)))
 }
 
 impl Stream for WriteStream {

@@ -1,7 +1,9 @@
 //! The status, named sinks' positions, and the operator's commands.
 
 use super::{ApiResult, in_time, json_response, parse_body, read_body, to_json};
+use crate::access::Caller;
 use crate::{Handle, process};
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
@@ -40,15 +42,21 @@ pub async fn status(State(handle): State<Handle>) -> ApiResult {
 
 pub async fn commit_sink(
     State(handle): State<Handle>,
+    Extension(caller): Extension<Caller>,
     name: Result<Path<String>, PathRejection>,
     body: Body,
 ) -> ApiResult {
     let CommitJson { wave } = parse_body(&read_body(body).await?)?;
-    done(in_time(handle.command(Command::CommitSink { sink: check_sink_name(name?.0)?, wave })).await)
+    let sink = check_sink_name(caller.own_name(name?.0))?;
+    done(in_time(handle.command(Command::CommitSink { sink, wave })).await)
 }
 
-pub async fn drop_sink(State(handle): State<Handle>, name: Result<Path<String>, PathRejection>) -> ApiResult {
-    done(in_time(handle.command(Command::DropSink { sink: check_sink_name(name?.0)? })).await)
+pub async fn drop_sink(
+    State(handle): State<Handle>,
+    Extension(caller): Extension<Caller>,
+    name: Result<Path<String>, PathRejection>,
+) -> ApiResult {
+    done(in_time(handle.command(Command::DropSink { sink: check_sink_name(caller.own_name(name?.0))? })).await)
 }
 
 pub async fn drain(State(handle): State<Handle>, body: Body) -> ApiResult {

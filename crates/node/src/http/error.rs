@@ -1,8 +1,10 @@
 //! The one form of every error.
 
 use super::{json_response, to_json};
+use crate::access::Denial;
 use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::http::StatusCode;
+use axum::http::header::WWW_AUTHENTICATE;
+use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use wavefront_core::{Refusal, Wave};
@@ -38,6 +40,25 @@ impl ApiError {
 
     pub fn malformed(message: impl Into<String>) -> Self {
         Self::new(StatusCode::BAD_REQUEST, "malformed", message)
+    }
+
+    pub fn not_found(path: &str) -> Self {
+        let message = format!("there is no {path}: try /v1/write, /v1/read, /v1/subscribe or /v1/status");
+        Self::new(StatusCode::NOT_FOUND, "not_found", message)
+    }
+
+    pub fn wrong_method() -> Self {
+        let message = "this route does not take that method: see the Allow header";
+        Self::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
+    }
+}
+
+impl From<Denial> for ApiError {
+    fn from(denial: Denial) -> Self {
+        match denial {
+            Denial::Unauthenticated(cause) => Self::new(StatusCode::UNAUTHORIZED, "unauthenticated", cause),
+            Denial::Forbidden(cause) => Self::new(StatusCode::FORBIDDEN, "forbidden", cause),
+        }
     }
 }
 
@@ -80,6 +101,10 @@ impl From<PathRejection> for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        (self.status, json_response(to_json(&self.body))).into_response()
+        let mut response = (self.status, json_response(to_json(&self.body))).into_response();
+        if self.status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
     }
 }

@@ -2,7 +2,9 @@
 
 use super::admin::check_sink_name;
 use super::{ApiError, ApiResult, aside_if, in_time, json_response, to_json};
+use crate::access::{Caller, Grant};
 use crate::{Handle, SharedFrame, Subscription};
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
@@ -40,9 +42,13 @@ pub struct SubscribeQuery {
     sink: Option<String>,
 }
 
-pub async fn read(State(handle): State<Handle>, query: Result<Query<ReadQuery>, QueryRejection>) -> ApiResult {
+pub async fn read(
+    State(handle): State<Handle>,
+    Extension(caller): Extension<Caller>,
+    query: Result<Query<ReadQuery>, QueryRejection>,
+) -> ApiResult {
     let Query(ReadQuery { signals, wave }) = query?;
-    let signals = select(&handle, signals).await?;
+    let signals = select(&handle, &caller, signals).await?;
     let graph = signals.program.graph().clone();
     let frame = in_time(handle.read(signals, wave)).await?;
     Ok(json_response(aside_if(frame.values.len() > FEW_SIGNALS_MAX, move || frame_json(&graph, &frame)).await))
@@ -50,16 +56,17 @@ pub async fn read(State(handle): State<Handle>, query: Result<Query<ReadQuery>, 
 
 pub async fn subscribe(
     State(handle): State<Handle>,
+    Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     query: Result<Query<SubscribeQuery>, QueryRejection>,
 ) -> ApiResult {
     let Query(SubscribeQuery { signals, after, empty, sink }) = query?;
     let start = match (sink, last_event_id(&headers)?.or(after)) {
-        (Some(sink), at_least) => Start::Named { sink: check_sink_name(sink)?, at_least },
+        (Some(sink), at_least) => Start::Named { sink: check_sink_name(caller.own_name(sink))?, at_least },
         (None, Some(wave)) => Start::After(wave),
         (None, None) => Start::Snapshot,
     };
-    let mut subscription = handle.subscribe(select(&handle, signals).await?, start, empty);
+    let mut subscription = handle.subscribe(select(&handle, &caller, signals).await?, start, empty);
     let first = tokio::time::timeout(FIRST_FRAME_PATIENCE, subscription.next()).await.ok().transpose()?;
 
     let events = futures_util::stream::unfold((subscription, first), move |(mut subscription, first)| async move {
@@ -79,7 +86,8 @@ fn last_event_id(headers: &HeaderMap) -> Result<Option<Wave>, ApiError> {
     wave.map(Some).ok_or_else(|| ApiError::malformed(format!("Last-Event-ID must be a wave's number, not {header:?}")))
 }
 
-async fn select(handle: &Handle, patterns: String) -> Result<Selection, ApiError> {
+async fn select(handle: &Handle, caller: &Grant, patterns: String) -> Result<Selection, ApiError> {
+    caller.check_read(patterns.split(','))?;
     let is_long = patterns.contains('*') && handle.program()?.graph().len() > FEW_SIGNALS_MAX;
     let handle = handle.clone();
     Ok(aside_if(is_long, move || handle.select(&patterns.split(',').collect::<Vec<_>>())).await?)

@@ -4,19 +4,24 @@ mod admin;
 mod dashboard;
 mod error;
 mod frames;
+mod gate;
 mod monitor;
+mod routes;
 mod server;
 mod write;
 
 pub use admin::{NodeReport, check_sink_name};
 pub use error::{ErrorBody, status_and_code};
 pub use frames::FEW_SIGNALS_MAX;
+pub use gate::Gate;
+pub use routes::Routes;
 pub use server::serve;
 
 use crate::Handle;
+use crate::access::Role;
 use axum::Router;
 use axum::body::{Body, HttpBody};
-use axum::http::{HeaderValue, StatusCode, Uri, header::CONTENT_TYPE};
+use axum::http::{HeaderValue, StatusCode, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use bytes::Bytes;
@@ -33,34 +38,25 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 type ApiResult = Result<Response, ApiError>;
 
 fn router(handle: Handle) -> Router {
-    Router::new()
-        .route("/v1/write", post(write::write))
-        .route("/v1/read", get(frames::read))
-        .route("/v1/subscribe", get(frames::subscribe))
-        .route("/v1/status", get(admin::status))
-        .route("/v1/sinks/{name}", delete(admin::drop_sink))
-        .route("/v1/sinks/{name}/commit", post(admin::commit_sink))
-        .route("/v1/drain", post(admin::drain))
-        .route("/v1/recover", post(admin::recover))
-        .route("/", get(dashboard::assets::page))
-        .route("/assets/{file}", get(dashboard::assets::file))
-        .route("/healthz", get(monitor::health))
-        .route("/readyz", get(monitor::readiness))
-        .route("/metrics", get(monitor::metrics))
-        .route("/v1/pulse", get(dashboard::overview::pulse))
-        .route("/v1/alarms", get(dashboard::overview::alarms))
-        .route("/v1/signals", get(dashboard::signals::list))
-        .route("/v1/signal", get(dashboard::signals::around))
-        .fallback(async |uri: Uri| {
-            let message = format!("there is no {}: try /v1/write, /v1/read, /v1/subscribe or /v1/status", uri.path());
-            ApiError::new(StatusCode::NOT_FOUND, "not_found", message)
-        })
-        .method_not_allowed_fallback(async || {
-            let message = "this route does not take that method: see the Allow header";
-            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
-        })
-        .with_state(handle.clone())
-        .merge(crate::grpc::router(handle))
+    let routes = Routes::default()
+        .route("/v1/write", Role::WriteSome, post(write::write))
+        .route("/v1/read", Role::ReadSome, get(frames::read))
+        .route("/v1/subscribe", Role::ReadSome, get(frames::subscribe))
+        .route("/v1/status", Role::AnyToken, get(admin::status))
+        .route("/v1/sinks/{name}", Role::ReadSome, delete(admin::drop_sink))
+        .route("/v1/sinks/{name}/commit", Role::ReadSome, post(admin::commit_sink))
+        .route("/v1/drain", Role::Admin, post(admin::drain))
+        .route("/v1/recover", Role::Admin, post(admin::recover))
+        .route("/", Role::Public, get(dashboard::assets::page))
+        .route("/assets/{file}", Role::Public, get(dashboard::assets::file))
+        .route("/healthz", Role::Public, get(monitor::health))
+        .route("/readyz", Role::Public, get(monitor::readiness))
+        .route("/metrics", Role::AnyToken, get(monitor::metrics))
+        .route("/v1/pulse", Role::ReadAll, get(dashboard::overview::pulse))
+        .route("/v1/alarms", Role::ReadAll, get(dashboard::overview::alarms))
+        .route("/v1/signals", Role::ReadAll, get(dashboard::signals::list))
+        .route("/v1/signal", Role::ReadAll, get(dashboard::signals::around));
+    crate::grpc::add_routes(routes, handle.clone()).serve(handle)
 }
 
 fn to_json(value: &impl Serialize) -> Vec<u8> {

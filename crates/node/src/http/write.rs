@@ -2,7 +2,9 @@
 
 use super::{ApiError, ApiResult, aside_if, in_time, json_response, parse_body, read_body, to_json};
 use crate::Handle;
+use crate::access::{Caller, Grant};
 use crate::metrics::METERS;
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use serde::Deserialize;
@@ -36,19 +38,21 @@ struct UpdateJson<'a> {
     at_ms: Option<u64>,
 }
 
-pub async fn write(State(handle): State<Handle>, body: Body) -> ApiResult {
+pub async fn write(State(handle): State<Handle>, Extension(caller): Extension<Caller>, body: Body) -> ApiResult {
     let body = read_body(body).await?;
     let program = handle.program()?;
-    let batch = aside_if(body.len() > SHORT_BODY_BYTES_MAX, move || encode(&program, &body)).await?;
+    let batch = aside_if(body.len() > SHORT_BODY_BYTES_MAX, move || encode(&program, &caller, &body)).await?;
     let receipt = in_time(handle.write(batch)).await?;
     Ok(json_response(to_json(&receipt)))
 }
 
-fn encode(program: &Program, body: &[u8]) -> Result<Batch, ApiError> {
+fn encode(program: &Program, caller: &Grant, body: &[u8]) -> Result<Batch, ApiError> {
     let WriteJson { writer, seq, updates: named } = parse_body(body)?;
+    let writer = caller.own_name(writer.into());
     Handle::check_batch(&writer, seq, named.len())?;
     let mut updates = Vec::with_capacity(named.len());
     for update in &named {
+        caller.check_write(&update.source)?;
         updates.push(resolve(program.graph(), update).map_err(Refusal::Invalid)?);
     }
     METERS.updates.inc_by(updates.len() as u64);

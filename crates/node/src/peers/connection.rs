@@ -1,12 +1,15 @@
-//! One TCP connection with a peer. All of its bytes pass through here, so this is the place for TLS.
+//! One TCP connection with a peer.
 
+use super::secure::Session;
 use super::wire::{Inbox, Outbox, Reading};
+use crate::access::Tls;
 use bytes::Bytes;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, Write};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 use wavefront_core::{Micros, NodeId};
 
@@ -19,6 +22,7 @@ const READS_PER_TURN_MAX: usize = 16;
 
 pub struct Connection {
     stream: TcpStream,
+    session: Option<Session>,
     inbox: Inbox,
     pub remote: SocketAddr,
     /// Whom packets sent here are meant for: the dialled address, or else the hello's.
@@ -35,6 +39,7 @@ pub struct Connection {
 impl Connection {
     pub fn new(
         mut stream: TcpStream,
+        session: Option<Session>,
         remote: SocketAddr,
         dialled: Option<NodeId>,
         registry: &Registry,
@@ -46,26 +51,45 @@ impl Connection {
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_IDLE_AFTER).with_interval(BLACK_HOLE_AFTER))?;
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         let (peer, is_dialled, inbox) = (dialled, dialled.is_some(), Inbox::default());
-        Ok(Self { stream, inbox, remote, peer, greeted: None, is_dialled, is_open: false, is_closing: false })
+        Ok(Self { stream, session, inbox, remote, peer, greeted: None, is_dialled, is_open: false, is_closing: false })
     }
 
     /// Called when the socket first becomes writable. A failed dial shows here.
     pub fn open(&mut self, hello: &[u8]) -> io::Result<()> {
         // A new socket's buffer always has room for a hello.
-        self.stream.write_all(hello)?;
+        match &mut self.session {
+            Some(session) => session.writer(&mut self.stream).write_all(hello)?,
+            None => self.stream.write_all(hello)?,
+        }
         self.is_open = true;
         Ok(())
     }
 
     pub fn write(&mut self, outbox: &mut Outbox) -> io::Result<()> {
-        if self.is_open { outbox.write_to(&mut self.stream) } else { Ok(()) }
+        match &mut self.session {
+            _ if !self.is_open => Ok(()),
+            Some(session) => outbox.write_to(&mut session.writer(&mut self.stream)),
+            None => outbox.write_to(&mut self.stream),
+        }
+    }
+
+    /// Writes what TLS still holds. If that fails, reading finds the end.
+    pub fn flush(&mut self) {
+        self.is_closing |= self.session.as_mut().is_some_and(|session| session.flush(&mut self.stream).is_err());
+    }
+
+    pub fn check(&mut self, tls: &Arc<Tls>) -> io::Result<()> {
+        self.session.as_mut().map_or(Ok(()), |session| session.check(tls))
     }
 
     /// An error ends the connection, but the packets read before it are good.
     pub fn read(&mut self, scratch: &mut [u8], packets: &mut Vec<Bytes>) -> io::Result<Reading> {
         for _ in 0..READS_PER_TURN_MAX {
-            if matches!(self.inbox.read_from(&mut self.stream, scratch, packets)?, Reading::Drained) && !self.is_closing
-            {
+            let reading = match &mut self.session {
+                Some(session) => session.read(&mut self.stream, scratch, &mut self.inbox, packets)?,
+                None => self.inbox.read_from(&mut self.stream, scratch, packets)?,
+            };
+            if matches!(reading, Reading::Drained) && !self.is_closing {
                 return Ok(Reading::Drained);
             }
         }

@@ -6,12 +6,14 @@
 
 mod connection;
 mod delay;
+mod secure;
 #[cfg(test)]
 mod tests;
 mod wire;
 
 pub use delay::LinkDelay;
 
+use crate::access::LatestTls;
 use crate::clock::NEVER;
 use crate::mailbox::{Mailbox, Message};
 use crate::process::named;
@@ -21,6 +23,7 @@ use delay::Arrivals;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token, event::Event};
 use rustc_hash::FxHashMap;
+use secure::Session;
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::mem::take;
@@ -39,6 +42,8 @@ const HELLO_TIMEOUT_US: Micros = 10_000_000;
 /// A peer that dials within this long of answering our own dial did so at the same moment as we.
 const CROSSED_DIALS_US: Micros = 1_000_000;
 const ACCEPT_RETRY_US: Micros = 100_000;
+/// Accepted connections that have not said hello yet. One more ends the oldest.
+const STRANGERS_MAX: usize = 1024;
 
 pub struct Peers {
     own: NodeId,
@@ -46,8 +51,10 @@ pub struct Peers {
     listener: TcpListener,
     registry: Registry,
     mailbox: Arc<Mailbox>,
+    tls: Option<LatestTls>,
     peers: FxHashMap<NodeId, Peer>,
     connections: FxHashMap<Token, Connection>,
+    strangers: BTreeSet<Token>,
     last_token: Token,
     readable: Vec<Token>,
     writable: Vec<NodeId>,
@@ -82,6 +89,7 @@ impl Peers {
         listener: std::net::TcpListener,
         registry: &Registry,
         mailbox: Arc<Mailbox>,
+        tls: Option<LatestTls>,
         delay: Option<LinkDelay>,
     ) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
@@ -93,8 +101,10 @@ impl Peers {
             listener,
             registry: registry.try_clone()?,
             mailbox,
+            tls,
             peers: FxHashMap::default(),
             connections: FxHashMap::default(),
+            strangers: BTreeSet::new(),
             last_token: LISTENER,
             readable: Vec::new(),
             writable: Vec::new(),
@@ -123,6 +133,7 @@ impl Peers {
         {
             return self.close(token, &error, now);
         }
+        connection.flush();
         connection.is_closing |= event.is_read_closed() || event.is_error();
         if (event.is_readable() || connection.is_closing) && !self.readable.contains(&token) {
             self.readable.push(token);
@@ -132,6 +143,7 @@ impl Peers {
     }
 
     pub fn receive(&mut self, now: Micros, inputs: &mut Vec<Input>) {
+        self.follow_certificates(now);
         let mut packets = Vec::new();
         for token in take(&mut self.readable) {
             let Some(connection) = self.connections.get_mut(&token) else { continue };
@@ -147,6 +159,16 @@ impl Peers {
             self.on_timer(timer, now);
         }
         self.arrivals.take_due(now, inputs);
+    }
+
+    /// Ends the connections of peers that changed certificates no longer vouch for.
+    fn follow_certificates(&mut self, now: Micros) {
+        let Some(latest) = self.tls.as_mut().filter(|latest| matches!(latest.has_changed(), Ok(true))) else { return };
+        let tls = latest.borrow_and_update().clone();
+        let judge = |(&token, connection): (_, &mut Connection)| Some((token, connection.check(&tls).err()?));
+        for (token, cause) in self.connections.iter_mut().filter_map(judge).collect::<Vec<_>>() {
+            self.close(token, &cause, now);
+        }
     }
 
     pub fn queue(&mut self, to: NodeId, address: Arc<str>, packet: Vec<Bytes>) {
@@ -218,20 +240,27 @@ impl Peers {
     fn accept(&mut self, now: Micros) {
         loop {
             match self.listener.accept().and_then(|(stream, remote)| self.add(stream, remote, None)) {
-                Ok(token) => self.timers.insert((now + HELLO_TIMEOUT_US, Timer::Hello(token))),
+                Ok(token) => {
+                    self.timers.insert((now + HELLO_TIMEOUT_US, Timer::Hello(token)));
+                    self.strangers.insert(token);
+                    if let Some(&oldest) = self.strangers.first().filter(|_| self.strangers.len() > STRANGERS_MAX) {
+                        self.close(oldest, &ErrorKind::TimedOut.into(), now);
+                    }
+                }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a peer's connection");
                     self.timers.insert((now + ACCEPT_RETRY_US, Timer::Accept));
                     return;
                 }
-            };
+            }
         }
     }
 
     fn add(&mut self, stream: TcpStream, remote: SocketAddr, dialled: Option<NodeId>) -> io::Result<Token> {
         self.last_token.0 += 1;
-        let connection = Connection::new(stream, remote, dialled, &self.registry, self.last_token)?;
+        let session = self.tls.as_ref().map(|tls| Session::new(tls.borrow().clone(), dialled.is_some())).transpose()?;
+        let connection = Connection::new(stream, session, remote, dialled, &self.registry, self.last_token)?;
         self.connections.insert(self.last_token, connection);
         Ok(self.last_token)
     }
@@ -247,6 +276,7 @@ impl Peers {
             return Err(io::Error::other("that address is this node's own"));
         }
         connection.greeted = Some((from, now));
+        self.strangers.remove(&token);
         let id = *connection.peer.get_or_insert(from);
         if !connection.is_dialled {
             self.adopt(id, token, now);
@@ -294,6 +324,7 @@ impl Peers {
     }
 
     fn close(&mut self, token: Token, cause: &io::Error, now: Micros) {
+        self.strangers.remove(&token);
         let Some(connection) = self.connections.remove(&token) else { return };
         let Some(id) = connection.peer else {
             if cause.kind() == ErrorKind::InvalidData {

@@ -1,4 +1,5 @@
 use super::*;
+use crate::access::{NODE_NAME, Tls};
 use crate::clock::Clock;
 use crate::mailbox::testing::Reader;
 use std::io::Write;
@@ -16,10 +17,14 @@ struct End {
 
 impl End {
     fn new() -> Self {
+        Self::with(None)
+    }
+
+    fn with(tls: Option<LatestTls>) -> Self {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
         let (address, reader) = (listener.local_addr().unwrap().to_string(), Reader::new());
-        let peers = Peers::new(&address, listener, reader.poll.registry(), reader.mailbox.clone(), None).unwrap();
+        let peers = Peers::new(&address, listener, reader.poll.registry(), reader.mailbox.clone(), tls, None).unwrap();
         Self { address: address.into(), reader, peers, clock: Clock::start(), packets: vec![], lost: vec![] }
     }
 
@@ -64,7 +69,50 @@ fn until<const N: usize>(mut ends: [&mut End; N], mut is_done: impl FnMut(&mut [
 
 #[test]
 fn one_connection_carries_large_and_small_packets_both_ways() {
-    let (mut a, mut b) = (End::new(), End::new());
+    exchange(End::new(), End::new());
+}
+
+#[test]
+fn so_does_one_with_tls() {
+    let (authority, identity) = self_signed(NODE_NAME);
+    let (_sender, tls) = tokio::sync::watch::channel(Arc::new(Tls::new(&authority, &identity).unwrap()));
+    exchange(End::with(Some(tls.clone())), End::with(Some(tls)));
+}
+
+#[test]
+fn a_trusted_certificate_of_another_name_makes_no_peer() {
+    use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+    let ((authority, identity), (other, other_identity)) = (self_signed(NODE_NAME), self_signed("printer"));
+    let tls = Tls::new(&[&authority[..], &other].concat(), &identity).unwrap();
+    let (_sender, tls) = tokio::sync::watch::channel(Arc::new(tls));
+    let mut node = End::with(Some(tls));
+
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(&authority).unwrap()).unwrap();
+    let chain = vec![CertificateDer::from_pem_slice(&other).unwrap()];
+    let config = rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    let config = config.with_client_auth_cert(chain, PrivateKeyDer::from_pem_slice(&other_identity).unwrap());
+    let session = rustls::ClientConnection::new(config.unwrap().into(), NODE_NAME.try_into().unwrap()).unwrap();
+    let mut stream = rustls::StreamOwned::new(session, std::net::TcpStream::connect(&*node.address).unwrap());
+    let visitor = std::thread::spawn(move || {
+        stream.write_all(&[wire::hello("printer:1"), wire::hello("a packet")].concat()).unwrap();
+        io::Read::read(&mut stream, &mut [0]).unwrap_or(0)
+    });
+    until([&mut node], |_| visitor.is_finished());
+    assert!(visitor.join().unwrap() == 0 && node.packets.is_empty());
+}
+
+/// The certificate, and the same with its key.
+fn self_signed(name: &str) -> (Vec<u8>, Vec<u8>) {
+    let (mut params, key) =
+        (rcgen::CertificateParams::new([name.into()]).unwrap(), rcgen::KeyPair::generate().unwrap());
+    params.distinguished_name.push(rcgen::DnType::CommonName, name);
+    let certificate = params.self_signed(&key).unwrap().pem();
+    (certificate.clone().into(), (certificate + &key.serialize_pem()).into())
+}
+
+fn exchange(mut a: End, mut b: End) {
     let large: Bytes = (0..20_000_000u32).map(|index| (index % 251) as u8).collect();
     a.send(&b.address, large.clone());
     a.send(&b.address, "small");

@@ -29,7 +29,9 @@ pub fn parse_hello(packet: &[u8]) -> io::Result<&str> {
 }
 
 fn not_a_peer() -> io::Error {
-    invalid("it is not a Wavefront peer: is a client port mixed up with a peer port?".into())
+    invalid(
+        "it is not a Wavefront peer: is a client port mixed up with a peer port, or has only one side --tls?".into(),
+    )
 }
 
 fn invalid(cause: String) -> io::Error {
@@ -126,6 +128,15 @@ pub enum Reading {
     More,
 }
 
+pub fn read_some<'a>(stream: &mut impl Read, scratch: &'a mut [u8]) -> io::Result<(&'a [u8], Reading)> {
+    let len = match stream.read(scratch) {
+        Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+        Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+        outcome => outcome?,
+    };
+    Ok((&scratch[..len], if len < scratch.len() { Reading::Drained } else { Reading::More }))
+}
+
 impl Inbox {
     /// Reads once, through a `scratch` buffer that all connections share.
     pub fn read_from(
@@ -134,17 +145,12 @@ impl Inbox {
         scratch: &mut [u8],
         packets: &mut Vec<Bytes>,
     ) -> io::Result<Reading> {
-        let len = match stream.read(scratch) {
-            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-            Ok(len) => len,
-            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(Reading::Drained),
-            Err(error) => return Err(error),
-        };
-        self.feed(&scratch[..len], packets)?;
-        Ok(if len < scratch.len() { Reading::Drained } else { Reading::More })
+        let (bytes, reading) = read_some(stream, scratch)?;
+        self.feed(bytes, packets)?;
+        Ok(reading)
     }
 
-    fn feed(&mut self, mut bytes: &[u8], packets: &mut Vec<Bytes>) -> io::Result<()> {
+    pub fn feed(&mut self, mut bytes: &[u8], packets: &mut Vec<Bytes>) -> io::Result<()> {
         loop {
             self.header_filled += bytes.read(&mut self.header[self.header_filled..])?;
             if self.header_filled < HEADER_BYTES {

@@ -1,7 +1,8 @@
 //! Kills or stops one node of a local cluster during the run.
 
-use super::usage::any_status;
+use super::usage::any_ready;
 use crate::local::NodeEntry;
+use crate::operator::Remote;
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use std::str::FromStr;
@@ -50,10 +51,10 @@ impl Fault {
 }
 
 impl Aimed {
-    pub fn strike(self, start: Instant) -> Result<Struck> {
+    pub fn strike(self, remotes: &[Remote], start: Instant) -> Result<Struck> {
         let Fault { kills, hits_leader, after } = self.fault;
         std::thread::sleep((start + after).saturating_duration_since(Instant::now()));
-        let status = any_status(&self.nodes.iter().map(|node| node.http.clone()).collect::<Vec<_>>())?;
+        let (_, status) = any_ready(remotes)?;
         let fitting = status.nodes.iter().filter(|node| (status.leader.as_ref() == Some(&node.name)) == hits_leader);
         let victim =
             fitting.filter(|node| node.up).max_by_key(|node| node.reactors).context("no node fits the fault")?;

@@ -17,7 +17,7 @@ pub struct GrpcWriters {
 
 impl GrpcWriters {
     pub async fn new(plan: Arc<Plan>, count: usize, spread: bool) -> Result<Self> {
-        let client = connect(&plan.addresses, spread).await?;
+        let client = connect(&plan.entry, &plan.addresses, spread).await?;
         let (mut pool, prefix) = (WriterPool::new(&client), super::writer_prefix());
         let writers = (0..count).map(|at| pool.add(&format!("{prefix}{at:x}"), 1)).collect::<Result<Vec<_>, _>>()?;
         Ok(Self { plan, pool, room: writers.repeat(BATCHES_IN_FLIGHT_MAX).into() })

@@ -12,6 +12,7 @@ mod sinks;
 mod usage;
 mod verify;
 
+use crate::operator::Remote;
 use anyhow::{Context, Result, ensure};
 pub use fault::Fault;
 use load::Lane;
@@ -71,10 +72,12 @@ struct Plan {
     /// The nodes that are up.
     addresses: Vec<String>,
     leader: Option<usize>,
+    /// The node that was asked first, with the credentials for all.
+    entry: Remote,
 }
 
 pub fn run(
-    addresses: &[String],
+    nodes: &[Remote],
     traffic: &Traffic,
     wanted: Option<Graph>,
     kinds: &Kinds,
@@ -82,11 +85,11 @@ pub fn run(
     options: Options,
 ) -> Result<Report> {
     wavefront_node::raise_open_file_limit();
-    let status = usage::any_status(addresses)?;
+    let (entry, status) = usage::any_ready(nodes)?;
     let up = || status.nodes.iter().filter(|node| node.up);
     let addresses: Vec<_> = up().map(|node| node.http.clone()).collect();
     let control = runtime()?;
-    let client = control.block_on(connect(&addresses, true))?;
+    let client = control.block_on(connect(&entry, &addresses, true))?;
     let (graph, graph_number) = control.block_on(client.graph(kinds))?;
     ensure!(wanted.is_none_or(|wanted| wanted.encode() == graph.encode()), "the cluster runs another graph");
     let plan = Arc::new(Plan {
@@ -97,6 +100,7 @@ pub fn run(
         seconds: traffic.seconds(),
         graph_number,
         addresses,
+        entry,
         options,
     });
     ensure!(plan.schedule.update_count() > 0, "the traffic has no batches");
@@ -105,14 +109,14 @@ pub fn run(
 
     let sinks = Sinks::start(&plan)?;
     let lanes = Lane::prepare(&plan)?;
-    let before = Usage::measure(&status.nodes, None);
+    let before = Usage::measure(&plan.entry, &status.nodes, None);
     let start = Instant::now() + LEAD;
     let (played, struck) = std::thread::scope(|scope| {
-        let striking = fault.map(|fault| scope.spawn(move || fault.strike(start)));
+        let striking = fault.map(|fault| scope.spawn(move || fault.strike(nodes, start)));
         (load::play(lanes, start), striking.map(|thread| thread.join().expect("it does not panic")).transpose())
     });
     let (played, struck) = (played?, struck?);
-    let after = Usage::measure(&status.nodes, struck.as_ref().map(|struck| struck.node.as_str()));
+    let after = Usage::measure(&plan.entry, &status.nodes, struck.as_ref().map(|struck| struck.node.as_str()));
     let last = read_all()?;
     let heard = sinks.finish(last.wave)?;
 
@@ -131,8 +135,9 @@ pub fn runtime() -> Result<Runtime> {
     tokio::runtime::Builder::new_current_thread().enable_all().build().context("cannot start a runtime")
 }
 
-async fn connect(addresses: &[String], spread: bool) -> Result<Client> {
-    Ok(Client::connect_with(addresses, wavefront_client::Options { spread, call_timeout: STALL_MAX }).await?)
+async fn connect(entry: &Remote, addresses: &[String], spread: bool) -> Result<Client> {
+    let options = wavefront_client::Options { spread, call_timeout: STALL_MAX, ..entry.client_options() };
+    Ok(Client::connect_with(addresses, options).await?)
 }
 
 fn micros_since(start: Instant, at: Instant) -> u64 {

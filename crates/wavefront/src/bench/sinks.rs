@@ -129,7 +129,7 @@ async fn listen(
         let session = Session::new(plan.clone(), spread);
         numbers.clone().map(|number| Subscriber::Http(HttpSink::new(session.clone(), number.into()))).collect()
     } else {
-        let client = connect(&plan.addresses, spread).await?;
+        let client = connect(&plan.entry, &plan.addresses, spread).await?;
         numbers.clone().map(|_| Subscriber::Grpc(client.sink(&plan.patterns).every_wave())).collect()
     };
     let mut snapshots = Vec::new();

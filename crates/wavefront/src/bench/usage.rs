@@ -1,24 +1,17 @@
 //! The CPU and memory that the nodes and the benchmark itself use.
 
-use crate::operator;
-use anyhow::{Result, anyhow};
+use crate::operator::{self, Remote};
+use anyhow::{Result, ensure};
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use std::time::Instant;
 use wavefront_core::{NodeStatus, Status};
 use wavefront_node::NodeReport;
 
-/// The status of the first node that is ready.
-pub fn any_status(addresses: &[String]) -> Result<Status> {
-    let mut failure = anyhow!("the cluster has no nodes");
-    for address in addresses {
-        match operator::status(address) {
-            Ok(report) if report.status.ready => return Ok(report.status),
-            Ok(_) => failure = anyhow!("the node at {address} is not ready"),
-            Err(error) => failure = error,
-        }
-    }
-    Err(failure)
+pub fn any_ready(nodes: &[Remote]) -> Result<(Remote, Status)> {
+    let (node, report) = operator::find(nodes)?;
+    ensure!(report.status.ready, "the node at {} is not ready", node.http);
+    Ok((node, report.status))
 }
 
 /// Counters at one moment.
@@ -48,10 +41,10 @@ pub struct NodeUsed {
 }
 
 impl Usage {
-    pub fn measure(nodes: &[NodeStatus], leave_out: Option<&str>) -> Self {
+    pub fn measure(entry: &Remote, nodes: &[NodeStatus], leave_out: Option<&str>) -> Self {
         let (at, cpu) = (Instant::now(), clock_gettime(ClockId::ProcessCPUTime));
         let ask = |node: &NodeStatus| {
-            let report = (node.up && leave_out != Some(&node.name)).then(|| operator::status(&node.http))?;
+            let report = (node.up && leave_out != Some(&node.name)).then(|| entry.at(&node.http).status())?;
             Some((Instant::now(), report.ok()?))
         };
         Self { at, own_cpu_s: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9, nodes: nodes.iter().map(ask).collect() }

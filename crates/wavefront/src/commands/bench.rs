@@ -1,5 +1,6 @@
 //! `wavefront bench`.
 
+use super::target::Access;
 use crate::App;
 use crate::bench::{self, Fault, Options};
 use crate::local::ClusterFile;
@@ -33,18 +34,21 @@ pub struct Args {
     #[arg(long, value_name = "kill|stop:leader|busiest@SECONDS", conflicts_with = "attach")]
     fault: Option<Fault>,
     #[command(flatten)]
+    access: Access,
+    #[command(flatten)]
     options: Options,
 }
 
 pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     ensure!(args.rate_factor > 0.0, "--rate-factor must be above 0");
     let traffic = Traffic::load(&args.traffic)?.with_rate_factor(args.rate_factor);
-    let local = args.dir.as_deref().map(ClusterFile::load).transpose()?.map_or(Vec::new(), |file| file.nodes);
-    let addresses: Vec<_> = local.iter().map(|node| node.http.clone()).chain(args.attach).collect();
+    let local = args.dir.as_deref().map(ClusterFile::load).transpose()?;
+    let nodes = local.as_ref().map_or_else(|| args.access.remote(&args.attach), |file| args.access.local(file))?;
+    let local = local.map_or(Vec::new(), |file| file.nodes);
     let fault = args.fault.map(|fault| fault.aim(local, traffic.seconds())).transpose()?;
     let wanted = args.graph.map(|file| Graph::new(&GraphSpec::load(&file)?, app.kinds())).transpose()?;
 
-    let report = bench::run(&addresses, &traffic, wanted, app.kinds(), fault, args.options)?;
+    let report = bench::run(&nodes, &traffic, wanted, app.kinds(), fault, args.options)?;
     if args.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {

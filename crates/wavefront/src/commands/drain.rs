@@ -1,7 +1,6 @@
 //! `wavefront drain`.
 
 use super::target::Target;
-use crate::operator;
 use anyhow::Result;
 use std::process::ExitCode;
 
@@ -17,8 +16,8 @@ pub fn run(Args { node, target }: Args) -> Result<ExitCode> {
     let (asked, report) = target.find()?;
     // The node that leaves may stop before it has answered, so ask one that stays.
     let other = report.status.nodes.iter().find(|other| other.up && !other.draining && other.name != node);
-    let http = other.filter(|_| report.status.name == node).map_or(&asked, |other| &other.http);
-    operator::command(http, "drain", &serde_json::json!({ "node": node }))?;
+    let http = other.filter(|_| report.status.name == node).map_or(&asked.http, |other| &other.http);
+    asked.at(http).command("drain", &serde_json::json!({ "node": node }))?;
     println!("{node} is drained: its process ends once it has left the cluster");
     Ok(ExitCode::SUCCESS)
 }

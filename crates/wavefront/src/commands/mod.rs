@@ -5,6 +5,7 @@ mod demo;
 mod drain;
 mod generate;
 mod import;
+mod keys;
 mod node;
 mod print;
 mod read;
@@ -46,6 +47,8 @@ enum Command {
     Watch(watch::Args),
     /// Write the readings of a CSV file; safe to interrupt and to run again
     Import(import::Args),
+    /// Make and change a cluster's certificates and tokens
+    Keys(keys::Args),
     /// Run a cluster in the deterministic simulator, with faults, and check every promise
     Sim(sim::Args),
     /// Play a traffic file against a cluster, measure the latency and check every output
@@ -70,6 +73,7 @@ impl Cli {
             Command::Read(args) => read::run(args),
             Command::Watch(args) => watch::run(args),
             Command::Import(args) => import::run(args),
+            Command::Keys(args) => keys::run(args),
             Command::Sim(args) => sim::run(args, app),
             Command::Bench(args) => bench::run(args, app),
             Command::Generate(args) => generate::run(args),

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use wavefront_core::{Genesis, Profile};
 use wavefront_graph::Graph;
+use wavefront_node::access::Protection;
 use wavefront_node::{LinkDelay, Options};
 
 pub const DEFAULT_HTTP: &str = "127.0.0.1:7400";
@@ -33,6 +34,9 @@ pub struct Args {
     /// Peer addresses of members, through which a node with an empty folder finds the cluster
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
     join: Vec<String>,
+    /// Use mutual TLS with nodes, and TLS and tokens with clients; takes the `node` folder that `keys new` makes
+    #[arg(long, value_name = "DIR", conflicts_with = "trusted_network")]
+    tls: Option<PathBuf>,
     /// Listen beyond loopback without TLS or tokens: whoever can reach this node may read and change everything
     #[arg(long)]
     trusted_network: bool,
@@ -117,7 +121,11 @@ impl Args {
             dir: self.dir.clone(),
             listen_peers,
             listen_clients,
-            is_network_trusted: self.trusted_network,
+            protection: match &self.tls {
+                Some(dir) => Protection::Keys(dir.clone()),
+                None if self.trusted_network => Protection::TrustedNetwork,
+                None => Protection::Loopback,
+            },
             link_delay: self.link_delay_ms.map(|delay| delay.with_seed(self.link_seed)),
             client_threads: self.client_threads,
         })

@@ -1,10 +1,11 @@
-//! How an operator's command names the cluster.
+//! How an operator's command names the cluster, and is let in.
 
+use crate::keys::read_credentials;
 use crate::local::ClusterFile;
-use crate::operator;
-use anyhow::{Result, anyhow};
-use std::path::PathBuf;
-use wavefront_client::Client;
+use crate::operator::{self, Remote};
+use anyhow::{Context, Result, ensure};
+use std::path::{Path, PathBuf};
+use wavefront_client::{Client, Credentials};
 use wavefront_node::NodeReport;
 
 #[derive(clap::Args)]
@@ -15,31 +16,63 @@ pub struct Target {
     /// The folder of a cluster started by `up`
     #[arg(long, conflicts_with = "http")]
     dir: Option<PathBuf>,
+    #[command(flatten)]
+    access: Access,
 }
 
 impl Target {
-    /// The address and status of the first node that is ready, or else of the first that answers.
-    pub fn find(self) -> Result<(String, NodeReport)> {
-        let mut best = Err(anyhow!("the cluster has no nodes"));
-        for http in self.addresses()? {
-            match operator::status(&http) {
-                Ok(report) if report.status.ready => return Ok((http, report)),
-                outcome if best.is_err() => best = outcome.map(|report| (http, report)),
-                _ => {}
-            }
-        }
-        best
+    /// The first node that is ready, or else the first that answers, with its status.
+    pub fn find(self) -> Result<(Remote, NodeReport)> {
+        operator::find(&self.nodes()?)
     }
 
     /// Does the work with a client that moves between the nodes.
     pub fn with_client<T>(self, work: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
-        crate::bench::runtime()?.block_on(async { work(Client::connect(self.addresses()?).await?).await })
+        let nodes = self.nodes()?;
+        let options = nodes.first().map(Remote::client_options).unwrap_or_default();
+        let connecting = Client::connect_with(nodes.iter().map(|node| &node.http), options);
+        crate::bench::runtime()?.block_on(async { work(connecting.await?).await })
     }
 
-    fn addresses(self) -> Result<Vec<String>> {
-        Ok(match self.dir {
-            Some(dir) => ClusterFile::load(&dir)?.nodes.into_iter().map(|node| node.http).collect(),
-            None => self.http,
-        })
+    pub fn nodes(&self) -> Result<Vec<Remote>> {
+        match &self.dir {
+            Some(dir) => self.access.local(&ClusterFile::load(dir)?),
+            None => self.access.remote(&self.http),
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Access {
+    /// Speak TLS, and trust the cluster's ca.pem
+    #[arg(long, value_name = "FILE", env = Credentials::CA_VARIABLE)]
+    ca: Option<PathBuf>,
+    /// The file with the token [default: the token in WAVEFRONT_TOKEN]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+}
+
+impl Access {
+    pub fn remote(&self, addresses: &[String]) -> Result<Vec<Remote>> {
+        let wants_tls = self.token_file.is_some() || addresses.iter().any(|address| address.starts_with("https://"));
+        ensure!(self.ca.is_some() || !wants_tls, "TLS and tokens need --ca with the cluster's ca.pem");
+        let credentials = self.ca.as_deref().map(|ca| self.credentials(ca, None)).transpose()?;
+        Ok(addresses.iter().map(|http| Remote::new(http, credentials.clone())).collect())
+    }
+
+    /// The file tells whether the cluster has TLS, and may have a token for those who give none.
+    pub fn local(&self, file: &ClusterFile) -> Result<Vec<Remote>> {
+        let credentials = file.ca.as_deref().map(|ca| self.credentials(ca, file.token_file.as_deref())).transpose()?;
+        Ok(file.nodes.iter().map(|node| Remote::new(&node.http, credentials.clone())).collect())
+    }
+
+    fn credentials(&self, ca: &Path, default_file: Option<&Path>) -> Result<Credentials> {
+        match (&self.token_file, std::env::var(Credentials::TOKEN_VARIABLE)) {
+            (None, Ok(token)) => Ok(Credentials::new(ca, &token)?),
+            (file, _) => {
+                let file = file.as_deref().or(default_file);
+                read_credentials(ca, file.context("this needs a token: add --token-file, or set WAVEFRONT_TOKEN")?)
+            }
+        }
     }
 }

@@ -28,6 +28,9 @@ pub struct Args {
     /// Change a setting on every node
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
+    /// Use TLS and tokens, with keys that are made in DIR/keys
+    #[arg(long)]
+    tls: bool,
 }
 
 pub fn run(args: Args, app: &App) -> Result<ExitCode> {
@@ -42,6 +45,7 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
         graph_digest,
         link_delay: args.link_delay_ms,
         settings: args.set,
+        tls: args.tls,
         ..Launch::new(program, &args.dir, args.nodes.into())
     })?;
 
@@ -51,8 +55,9 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     // A closed output is no reason to stop a cluster.
     let _ = writeln!(
         io::stdout(),
-        "ready: {} is at http://{}, and {} lists all nodes",
+        "ready: {} is at {}://{}, and {} lists all nodes",
         first.name,
+        if args.tls { "https" } else { "http" },
         first.http,
         file.display()
     );

@@ -3,7 +3,8 @@
 mod layout;
 mod process;
 
-use crate::operator;
+use crate::keys::{KeysFolder, read_credentials};
+use crate::operator::Remote;
 use anyhow::{Context, Result, bail, ensure};
 use layout::Layout;
 use process::Process;
@@ -13,6 +14,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use wavefront_client::Credentials;
 
 pub use wavefront_node::LinkDelay;
 
@@ -34,12 +36,23 @@ pub struct Launch {
     pub link_delay: Option<LinkDelay>,
     /// Each is `key=value`.
     pub settings: Vec<String>,
+    /// Uses TLS and tokens, with keys that are made in the folder's `keys` on the first start.
+    pub tls: bool,
 }
 
 impl Launch {
     pub fn new(program: impl Into<PathBuf>, dir: impl Into<PathBuf>, nodes: usize) -> Self {
         let (program, dir) = (program.into(), dir.into());
-        Self { program, dir, nodes, graph: None, graph_digest: None, link_delay: None, settings: Vec::new() }
+        Self {
+            program,
+            dir,
+            nodes,
+            graph: None,
+            graph_digest: None,
+            link_delay: None,
+            settings: Vec::new(),
+            tls: false,
+        }
     }
 }
 
@@ -47,6 +60,12 @@ impl Launch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterFile {
     pub nodes: Vec<NodeEntry>,
+    /// With TLS: the certificate for clients to trust.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ca: Option<PathBuf>,
+    /// With keys of the cluster's own making: the file with an admin's token.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token_file: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,7 +108,12 @@ impl LocalCluster {
         let with_data = nodes_with_data(&dir)?;
         let layout = Layout::claim(&dir, launch.nodes, launch.graph_digest, !with_data.is_empty())?;
 
-        let file = ClusterFile { nodes: Vec::new() };
+        let keys = launch.tls.then(|| KeysFolder::new(dir.join("keys")));
+        if let Some(keys) = keys.as_ref().filter(|keys| !keys.ca().exists()) {
+            keys.create(&[], crate::keys::DEFAULT_DAYS)?;
+        }
+        let (ca, token_file) = keys.map(|keys| (keys.ca(), keys.token_file("admin"))).unzip();
+        let file = ClusterFile { nodes: Vec::new(), ca, token_file };
         let mut cluster = Self { dir, file, processes: Vec::new(), layout, _lock: lock };
         for index in 0..launch.nodes {
             let entry = cluster.entry(&launch, index)?;
@@ -117,6 +141,12 @@ impl LocalCluster {
         self.processes[index].is_some()
     }
 
+    /// An admin's, if the cluster has made its own keys.
+    pub fn credentials(&self) -> Result<Option<Credentials>> {
+        let files = self.file.ca.as_ref().zip(self.file.token_file.as_ref());
+        files.map(|(ca, token_file)| read_credentials(ca, token_file)).transpose()
+    }
+
     /// Kills a node, and waits until its process is gone.
     pub fn kill(&mut self, index: usize) {
         self.processes[index] = None;
@@ -140,10 +170,10 @@ impl LocalCluster {
 
     /// Waits until every running node is ready and has a vote.
     pub fn wait_until_ready(&mut self) -> Result<()> {
-        let deadline = Instant::now() + READY_TIMEOUT;
+        let (deadline, credentials) = (Instant::now() + READY_TIMEOUT, self.credentials()?);
         for index in 0..self.processes.len() {
             while self.processes[index].is_some()
-                && let Err(cause) = readiness(&self.file.nodes[index])
+                && let Err(cause) = readiness(&self.file.nodes[index], credentials.clone())
             {
                 for (slot, node) in self.processes.iter_mut().zip(&self.file.nodes) {
                     // A node that was drained leaves again, with success.
@@ -178,6 +208,9 @@ impl LocalCluster {
         if !join.is_empty() {
             flag("join", &join.join(","));
         }
+        if launch.tls {
+            flag("tls", &text(&KeysFolder::new(self.dir.join("keys")).node())?);
+        }
         if let Some(delay) = launch.link_delay {
             flag("link-delay-ms", &delay.to_string());
         }
@@ -202,8 +235,8 @@ impl Drop for LocalCluster {
     }
 }
 
-fn readiness(node: &NodeEntry) -> Result<()> {
-    let status = operator::status(&node.http)?.status;
+fn readiness(node: &NodeEntry, credentials: Option<Credentials>) -> Result<()> {
+    let status = Remote::new(&node.http, credentials).status()?.status;
     ensure!(status.ready, "it waits for: {}", status.waiting_for.unwrap_or_default());
     ensure!(status.nodes.iter().any(|listed| listed.name == node.name && listed.replica), "it has no vote yet");
     Ok(())

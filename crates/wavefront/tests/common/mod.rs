@@ -16,7 +16,7 @@ use wavefront::local::{Launch, LocalCluster};
 
 pub const WAVEFRONT: &str = env!("CARGO_BIN_EXE_wavefront");
 /// Only ends a test that hangs. No test depends on speed.
-const PATIENCE: Duration = Duration::from_secs(90);
+pub const PATIENCE: Duration = Duration::from_secs(90);
 
 /// A diamond: `zero` is `total` minus both of its parts, so any other value is a glitch.
 pub fn diamond() -> Value {
@@ -46,10 +46,16 @@ impl Cluster {
     }
 
     pub fn of(program: PathBuf, nodes: usize, graph: Option<&Value>, settings: &[&str]) -> Self {
-        let dir = tempfile::tempdir().unwrap();
-        let graph = graph.map(|graph| write_graph(dir.path(), graph));
         let settings = settings.iter().map(|setting| setting.to_string()).collect();
-        let cluster = LocalCluster::start(Launch { graph, settings, ..Launch::new(program, dir.path(), nodes) });
+        Self::launch(program, nodes, |launch| {
+            let graph = graph.map(|graph| write_graph(&launch.dir, graph));
+            Launch { graph, settings, ..launch }
+        })
+    }
+
+    pub fn launch(program: PathBuf, nodes: usize, adjust: impl FnOnce(Launch) -> Launch) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let cluster = LocalCluster::start(adjust(Launch::new(program, dir.path(), nodes)));
         Self { cluster: cluster.unwrap(), dir }
     }
 
@@ -79,6 +85,11 @@ impl Drop for Cluster {
             eprintln!("--- {}\n{}", node.name, log.unwrap_or_default());
         }
     }
+}
+
+pub fn run(test: impl Future<Output = ()>) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async { tokio::time::timeout(PATIENCE, test).await.expect("the test hangs") });
 }
 
 pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {

@@ -11,17 +11,21 @@ use anyhow::Result;
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Bytes, Incoming};
 use hyper::{Request, Response};
+use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::{Client, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
 use parking_lot::Mutex;
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use rustls::{ClientConfig, RootCertStore};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use wavefront_client::Credentials;
 use wavefront_client::logic::{Micros, NodeIndex, Routes};
 
 /// What the writers or sinks of one thread share.
 pub struct Session {
     plan: Arc<Plan>,
-    client: Client<HttpConnector, Full<Bytes>>,
+    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
     routes: Mutex<Routes>,
     started: Instant,
 }
@@ -33,7 +37,9 @@ impl Session {
         routes.set_spread(spread);
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
-        let client = Client::builder(TokioExecutor::new()).build(connector);
+        connector.enforce_http(false);
+        let tls = trusting(plan.entry.credentials.as_ref().map_or(&[], Credentials::authorities));
+        let client = Client::builder(TokioExecutor::new()).build((connector, tls).into());
         Arc::new(Self { plan, client, routes: Mutex::new(routes), started: Instant::now() })
     }
 
@@ -47,13 +53,25 @@ impl Session {
 
     /// A POST if there is a body, and otherwise a GET.
     async fn request(&self, node: NodeIndex, route: &str, body: Option<Bytes>) -> Result<Response<Incoming>> {
-        let url = format!("http://{}/v1/{route}", self.plan.addresses[node]);
-        let head = match body {
+        let entry = &self.plan.entry;
+        let url = format!("{}://{}/v1/{route}", entry.scheme(), self.plan.addresses[node]);
+        let mut head = match body {
             Some(_) => Request::post(url).header("content-type", "application/json"),
             None => Request::get(url),
         };
+        if let Some(credentials) = &entry.credentials {
+            head = head.header("authorization", credentials.authorization());
+        }
         Ok(self.client.request(head.body(Full::new(body.unwrap_or_default()))?).await?)
     }
+}
+
+fn trusting(authorities: &[u8]) -> ClientConfig {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(authorities).flatten());
+    let config = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().expect("it has ciphers for them");
+    config.with_root_certificates(roots).with_no_client_auth()
 }
 
 async fn json<T: serde::de::DeserializeOwned>(response: Response<Incoming>) -> Result<T> {

@@ -2,7 +2,7 @@
 
 use super::say;
 use crate::local::LocalCluster;
-use crate::operator;
+use crate::operator::Remote;
 use anyhow::Result;
 use std::io;
 use std::time::{Duration, Instant};
@@ -34,7 +34,8 @@ impl Caretaker {
     /// Kills the leader, unless it serves the page.
     pub fn strike(&mut self) -> Result<()> {
         let nodes = self.cluster.nodes();
-        let status = operator::status(&nodes[self.host()].http).map(|report| report.status).unwrap_or_default();
+        let status =
+            Remote::new(&nodes[self.host()].http, None).status().map(|report| report.status).unwrap_or_default();
         let is_leader = |index: usize| status.leader.as_ref() == Some(&nodes[index].name);
         let running = (0..self.host()).filter(|&index| self.restart_at[index].is_none());
         // The status may not have heard of the last strike yet.

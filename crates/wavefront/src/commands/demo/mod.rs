@@ -106,7 +106,7 @@ struct Grid {
 impl Grid {
     async fn run(caretaker: Caretaker, app: &App, day: &Traffic, seconds: u32, is_endless: bool) -> Result<()> {
         let nodes = caretaker.cluster.nodes();
-        let options = Options { spread: true, call_timeout: CALL_TIMEOUT };
+        let options = Options { spread: true, call_timeout: CALL_TIMEOUT, ..Options::default() };
         let client = Client::connect_with(nodes.iter().map(|node| &node.http), options).await?;
         let (graph, graph_number) = client.graph(app.kinds()).await?;
         let schedule = Schedule::new(day, &graph)?;
