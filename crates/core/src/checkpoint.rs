@@ -14,6 +14,8 @@ pub struct Checkpoint {
     /// The earlier checkpoints from which history can be computed again, oldest first.
     pub earlier: Vec<Bookmark>,
     pub program: PackedProgram,
+    /// The last wave before that program. If it is `wave`, the states are what the program starts from.
+    pub since: Wave,
     pub ledger: Bytes,
     /// The state of each cell.
     pub cells: Vec<Bytes>,
@@ -26,6 +28,7 @@ pub struct Bookmark {
     pub time_ms: u64,
     /// The block with its last chunk.
     pub end: Wave,
+    pub since: Wave,
 }
 
 impl Checkpoint {
@@ -37,11 +40,15 @@ impl Checkpoint {
             bytes.extend_from_slice(&chunk.bytes);
             if chunk.is_last {
                 let checkpoint: Self = postcard::from_bytes(&bytes).ok()?;
-                let bookmark = Bookmark { wave, time_ms: checkpoint.time_ms, end: block.wave };
+                let bookmark = checkpoint.bookmark(block.wave);
                 return Some((checkpoint, bookmark));
             }
         }
         None
+    }
+
+    pub fn bookmark(&self, end: Wave) -> Bookmark {
+        Bookmark { wave: self.wave, time_ms: self.time_ms, end, since: self.since }
     }
 
     pub fn bytes(&self) -> usize {

@@ -1,9 +1,11 @@
 //! A node's tie to the leader: what it has been told, and its reports back. The leader's own node has one too.
 
 use crate::context::Context;
+use crate::job::Task;
 use crate::log::block::Term;
 use crate::log::store::Store;
 use crate::post::{Lane, Route};
+use crate::program::PackedProgram;
 use crate::view::{Marks, Outlook, View};
 use crate::wire::{Appeal, Beat, Message, Report, RunnerReport};
 use crate::{Micros, NodeId, Program};
@@ -18,7 +20,10 @@ pub struct Follower {
     /// Whose orders came last.
     pub leader: Option<(NodeId, Term)>,
     pub outlook: Option<Outlook>,
-    pub program: Option<Arc<Program>>,
+    /// The last two that came, the newer first. One of them may be yet to come into force.
+    programs: [Option<Arc<Program>>; 2],
+    /// The epoch of the program that a job is unpacking.
+    unpacking: Option<u64>,
     /// The newest view, which may still wait for its program.
     view: Option<Arc<View>>,
     program_asked_us: Option<Micros>,
@@ -74,13 +79,52 @@ impl Follower {
         }
     }
 
+    pub fn programs(&self) -> impl Iterator<Item = &Arc<Program>> {
+        self.outlook.iter().map(|outlook| &outlook.program).chain(self.programs.iter().flatten())
+    }
+
+    fn program(&self, epoch: u64) -> Option<&Arc<Program>> {
+        self.programs().find(|program| program.epoch() == epoch)
+    }
+
+    pub fn learn(&mut self, program: Arc<Program>) {
+        (self.programs, self.program_asked_us) = ([Some(program), self.programs[0].take()], None);
+    }
+
+    pub fn on_program(&mut self, cx: &mut Context, packed: PackedProgram) {
+        if self.program(packed.epoch).is_some() {
+            self.appeal(cx, Appeal::Fit(packed.epoch, Ok(())));
+        } else if self.unpacking.replace(packed.epoch) != Some(packed.epoch) {
+            cx.work(Task::Unpack(packed, cx.kinds.clone()));
+        }
+    }
+
+    /// An error says why this node cannot run the program in force.
+    pub fn on_unpacked(
+        &mut self,
+        cx: &mut Context,
+        epoch: u64,
+        program: Result<Arc<Program>, String>,
+    ) -> Result<(), String> {
+        self.unpacking.take_if(|unpacking| *unpacking == epoch);
+        let verdict = program.map(|program| self.learn(program));
+        self.appeal(cx, Appeal::Fit(epoch, verdict.clone()));
+        if self.view.as_ref().is_some_and(|view| view.epoch == epoch) { verdict } else { Ok(()) }
+    }
+
+    fn appeal(&self, cx: &mut Context, appeal: Appeal) {
+        if let Some((leader, term)) = self.leader {
+            cx.send(leader, Message::ToLeader(term, appeal));
+        }
+    }
+
     /// Gives the outlook of the newest view, if that is not yet in force and its program is here.
     pub fn next_outlook(&mut self, cx: &mut Context) -> Option<Outlook> {
         let view = self.view.as_ref().filter(|view| self.leader == Some((view.leader, view.term)))?;
         if self.outlook.as_ref().is_some_and(|outlook| Arc::ptr_eq(&outlook.view, view)) {
             return None;
         }
-        let program = self.program.clone().filter(|program| program.epoch() == view.epoch);
+        let program = self.program(view.epoch).cloned();
         if program.is_none() && self.program_asked_us.is_none_or(|asked_us| cx.since(asked_us) > PROGRAM_AGAIN_US) {
             self.program_asked_us = Some(cx.mono_us());
             cx.send(view.leader, Message::ToLeader(view.term, Appeal::WantProgram));
@@ -112,6 +156,7 @@ impl Follower {
             held_us: cx.since(self.echo.1),
             wall_ms: cx.now.wall_ms,
             is_watching,
+            generation: self.current().map(|outlook| outlook.program.generation()),
             runners: if self.current().is_some() { runners } else { vec![] },
             gap: store.gap(cx, self.marks.history),
             dropped_through: store.dropped_through,

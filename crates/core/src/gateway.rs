@@ -24,6 +24,8 @@ pub struct Gateway {
     unsent: VecDeque<Pending>,
     /// By ticket.
     sent: BTreeMap<u64, Pending>,
+    /// Those that the leader is working on. They hold up no others.
+    working: BTreeMap<u64, Pending>,
     asked: Option<Term>,
     pub bytes: usize,
     /// Answers for the node's watches.
@@ -83,9 +85,13 @@ impl Gateway {
     }
 
     pub fn on_answers(&mut self, cx: &mut Context, ticket: u64, answers: Vec<Answer>) {
-        if let Some(pending) = self.sent.remove(&ticket) {
+        if let Some(pending) = self.sent.remove(&ticket).or_else(|| self.working.remove(&ticket)) {
             self.settle(cx, pending, answers);
         }
+    }
+
+    pub fn on_working(&mut self, ticket: u64) {
+        self.working.extend(self.sent.remove_entry(&ticket));
     }
 
     fn settle(&mut self, cx: &mut Context, pending: Pending, answers: impl IntoIterator<Item = Answer>) {
@@ -102,6 +108,7 @@ impl Gateway {
                         None => match answers.next() {
                             Some(Answer::Saved(receipt)) => Reply::Saved(receipt),
                             Some(Answer::Refused(refusal)) => Reply::Refused(refusal),
+                            Some(Answer::Applied(wave)) => Reply::Applied(wave),
                             Some(_) => Reply::Done,
                             None => break,
                         },
@@ -124,6 +131,8 @@ impl Gateway {
             self.ask_again();
         }
         let now_us = cx.mono_us();
+        let overdue = self.working.extract_if(.., |_, pending| pending.sent_us + ASK_AGAIN_US < now_us);
+        self.unsent.extend(overdue.map(|(_, pending)| Pending { since_us: now_us, ..pending }));
         while let Some(pending) = self.unsent.pop_front_if(|pending| pending.since_us + GIVE_UP_US < now_us) {
             let refusal = Refusal::Unavailable("no leader with a majority has answered this node".into());
             self.settle(cx, pending, std::iter::repeat(Answer::Refused(refusal)));

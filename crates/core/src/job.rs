@@ -5,12 +5,14 @@ use crate::checkpoint::Checkpoint;
 use crate::leader::backfill::Recode;
 use crate::leader::ledger::Ledger;
 use crate::log::piece::Piece;
+use crate::program::PackedProgram;
+use crate::program::change::{Bridge, Prepare};
 use crate::sinks::replay::{Replay, Replayed};
-use crate::{Micros, Wave};
+use crate::{Micros, Program, Wave};
 use bytes::Bytes;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
-use wavefront_graph::SignalId;
+use wavefront_graph::{Kinds, SignalId};
 
 /// What a job costs in the simulator before it does anything.
 const OVERHEAD_NS: u64 = 5_000;
@@ -43,12 +45,20 @@ pub(crate) enum Task {
     Replay(Box<Replay>),
     Pack(Box<Checkpoint>, Ledger),
     Recode(Recode),
+    Prepare(Box<Prepare>),
+    Unpack(PackedProgram, Kinds),
+    /// Packs a checkpoint for the next program.
+    Carry(Box<Checkpoint>, Ledger, Arc<Bridge>),
 }
 
 pub(crate) enum Outcome {
     Ran(Result<Ran, String>),
     Replayed(Result<Replayed, String>),
     Packed(Box<Checkpoint>, Bytes),
+    Prepared(Result<Arc<Bridge>, String>),
+    /// With the program's epoch.
+    Unpacked(u64, Result<Arc<Program>, String>),
+    Carried(Result<(Box<Checkpoint>, Bytes), String>),
     /// For each block, the whole of it and then a piece for each node.
     Recoded(Vec<(Piece, Vec<Piece>)>),
 }
@@ -72,15 +82,30 @@ impl Job {
             Task::Run(run) => Outcome::Ran(run.run(&self.progress, &mut work_ns)),
             Task::Replay(replay) => Outcome::Replayed(replay.run(&self.progress, &mut work_ns)),
             Task::Pack(mut checkpoint, ledger) => {
-                checkpoint.ledger = crate::encode(&ledger).into();
-                let bytes = crate::encode_onto(&checkpoint, Vec::with_capacity(checkpoint.bytes() + 4096));
-                work_ns += bytes.len() as u64;
-                Outcome::Packed(checkpoint, bytes.into())
+                let bytes = pack(&mut checkpoint, &ledger, &mut work_ns);
+                Outcome::Packed(checkpoint, bytes)
+            }
+            Task::Prepare(prepare) => Outcome::Prepared(prepare.run(&mut work_ns)),
+            Task::Unpack(packed, kinds) => Outcome::Unpacked(packed.epoch, packed.unpack(&kinds)),
+            Task::Carry(mut checkpoint, ledger, bridge) => {
+                Outcome::Carried(bridge.carry(&checkpoint.cells, &mut work_ns).map(|cells| {
+                    (checkpoint.cells, checkpoint.program, checkpoint.since) =
+                        (cells, bridge.packed.clone(), checkpoint.wave);
+                    let bytes = pack(&mut checkpoint, &ledger, &mut work_ns);
+                    (checkpoint, bytes)
+                }))
             }
             Task::Recode(recode) => Outcome::Recoded(recode.run()),
         };
         Done { id: self.id, outcome, work_ns, took_us: 0 }
     }
+}
+
+fn pack(checkpoint: &mut Checkpoint, ledger: &Ledger, work_ns: &mut u64) -> Bytes {
+    checkpoint.ledger = crate::encode(ledger).into();
+    let bytes = crate::encode_onto(checkpoint, Vec::with_capacity(checkpoint.bytes() + 4096));
+    *work_ns += bytes.len() as u64;
+    bytes.into()
 }
 
 impl Done {

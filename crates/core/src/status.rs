@@ -39,9 +39,9 @@ pub fn describe(cx: &Context, roster: &Roster, outlook: Option<&Outlook>) -> Sta
     };
     let mut nodes: Vec<NodeStatus> = roster.members.iter().map(node).collect();
     nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
-    let quarantined = outlook.into_iter().flat_map(|Outlook { view, program, .. }| {
-        view.quarantines.iter().map(|quarantine| QuarantineStatus {
-            reactor: program.graph().name(quarantine.reactor).into(),
+    let quarantined = outlook.into_iter().flat_map(|Outlook { view, .. }| {
+        view.quarantines.iter().filter(|quarantine| !quarantine.is_lifted).map(|quarantine| QuarantineStatus {
+            reactor: quarantine.reactor.clone(),
             from_wave: quarantine.from,
             cause: quarantine.cause.clone(),
         })

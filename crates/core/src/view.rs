@@ -15,6 +15,8 @@ pub struct View {
     pub version: u64,
     pub leader: NodeId,
     pub epoch: u64,
+    /// The last wave before that program.
+    pub since: Wave,
     pub lineage: Lineage,
     /// In order of id.
     pub up: Vec<NodeId>,
@@ -27,7 +29,18 @@ pub struct View {
     pub resync: Wave,
 }
 
+/// One program in one term. Cells' numbers, and frames, mean nothing in another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Course {
+    pub term: Term,
+    pub generation: u32,
+}
+
 impl View {
+    pub fn course(&self) -> Course {
+        Course { term: self.term, generation: crate::program::generation(self.epoch) }
+    }
+
     pub fn is_up(&self, node: NodeId) -> bool {
         self.up.binary_search(&node).is_ok()
     }

@@ -5,9 +5,9 @@ use crate::log::block::Term;
 use crate::log::piece::Piece;
 use crate::log::roster::{Incarnation, Roster, RosterVersion, Testimony};
 use crate::plan::CellId;
-use crate::program::PackedProgram;
-use crate::view::{Marks, View};
-use crate::{Command, Micros, NodeId, Profile, Receipt, Refusal, Wave};
+use crate::program::{Code, PackedProgram};
+use crate::view::{Course, Marks, View};
+use crate::{Apply, Command, Micros, NodeId, Profile, Receipt, Refusal, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -87,6 +87,7 @@ pub enum Order {
         checkpoint: Wave,
     },
     View(Arc<View>),
+    /// The one in force, or the next.
     Program(PackedProgram),
     /// A piece to sync. Without an attempt it fills a gap in old history, and is not acknowledged.
     Store {
@@ -95,6 +96,7 @@ pub enum Order {
     },
     /// The state of a cell at the latest checkpoint.
     Seed {
+        generation: u32,
         cell: CellId,
         wave: Wave,
         time_ms: u64,
@@ -104,6 +106,10 @@ pub enum Order {
         ticket: u64,
         answers: Vec<Answer>,
     },
+    /// The answer will take a while.
+    Working {
+        ticket: u64,
+    },
     Resign,
 }
 
@@ -111,9 +117,12 @@ pub enum Order {
 pub enum Appeal {
     Report(Report),
     WantProgram,
+    /// Whether the node can run the program of this epoch.
+    Fit(u64, Result<(), String>),
     WantSeed(CellId),
     /// `base` is the checkpoint from which the runner started.
     State {
+        generation: u32,
         cell: CellId,
         wave: Wave,
         base: Wave,
@@ -131,7 +140,7 @@ pub enum Appeal {
 pub struct Hello {
     pub profile: Profile,
     pub incarnation: Incarnation,
-    pub fingerprint: u64,
+    pub code: Code,
     pub has_roster: bool,
     /// Its roster says that it is draining. With that disk it never joins again.
     pub is_leaving: bool,
@@ -186,6 +195,8 @@ pub struct Report {
     pub wall_ms: u64,
     /// Whether it has sinks, and so must hear at once when a wave is saved.
     pub is_watching: bool,
+    /// Of the program that the node runs in this term.
+    pub generation: Option<u32>,
     pub runners: Vec<RunnerReport>,
     pub gap: Option<(Wave, Wave)>,
     pub dropped_through: Wave,
@@ -219,6 +230,7 @@ pub enum Question {
         entries: Bytes,
     },
     Command(Command),
+    Apply(Apply),
     /// Asks for a wave that is later than all that were saved before, and for a named sink's position.
     Fresh {
         sink: Option<String>,
@@ -231,15 +243,16 @@ pub enum Question {
 pub enum Answer {
     Saved(Receipt),
     Done,
+    Applied(Wave),
     Fresh { wave: Wave, position: Option<Wave> },
     Located(Bookmark),
     Refused(Refusal),
 }
 
-/// Frames of one term, from one producer to one consumer.
+/// Frames of one course, from one producer to one consumer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stream {
-    pub term: Term,
+    pub course: Course,
     pub producer: Producer,
     pub consumer: Consumer,
 }

@@ -58,9 +58,7 @@ impl Handle {
         if patterns.len() > PATTERNS_MAX {
             return Err(Refusal::Invalid(format!("at most {PATTERNS_MAX} patterns are allowed: use `*` in them")));
         }
-        let program = self.program()?;
-        let signals = program.graph().select(patterns).map_err(|error| Refusal::Invalid(error.to_string()))?;
-        Ok(Selection { program, signals: signals.into() })
+        Selection::new(self.program()?, patterns).map_err(|error| Refusal::Invalid(error.to_string()))
     }
 
     pub fn write(&self, batch: Batch) -> Answer<Receipt> {

@@ -128,7 +128,7 @@ impl Feed {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use wavefront_graph::{SignalId, Value};
+    use wavefront_graph::{Graph, GraphSpec, Kinds, SignalId, Value};
 
     fn subscribe(requests: &mut Requests, id: RequestId, every_wave: bool) -> mpsc::UnboundedReceiver<Item> {
         let (items, receiver) = mpsc::unbounded_channel();
@@ -139,7 +139,9 @@ mod tests {
 
     fn frame(wave: Wave, values: u32) -> Reply {
         let values = (0..values).map(|signal| (SignalId(signal), Value::Int(1))).collect();
-        Reply::Frame(Arc::new(Frame { wave, time_ms: wave * 100, snapshot: false, values }))
+        let graph = Graph::new(&GraphSpec::default(), &Kinds::standard()).unwrap();
+        let program = wavefront_core::Genesis::new(graph, 1).unwrap().program().clone();
+        Reply::Frame(Arc::new(Frame { program, wave, time_ms: wave * 100, snapshot: false, values, removed: vec![] }))
     }
 
     fn waves(receiver: &mut mpsc::UnboundedReceiver<Item>) -> (Vec<Wave>, Option<Wave>) {

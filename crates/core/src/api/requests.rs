@@ -1,10 +1,11 @@
 //! What clients ask of a node, and its answers.
 
-use super::Wave;
+use super::{Selection, Wave};
 use crate::{Batch, Batches, Program};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use wavefront_graph::{SignalId, Value};
+use wavefront_graph::{Graph, SignalId, Value};
 
 /// Chosen by the driver, rising, and never used twice in one run of a node.
 pub type RequestId = u64;
@@ -20,13 +21,28 @@ pub enum Request {
     Subscribe { signals: Selection, start: Start },
     /// Gets [`Reply::Done`] once the command has taken effect and is saved.
     Command(Command),
+    /// Gets [`Reply::Applied`] once the graph is in force, be it by this request or an earlier one.
+    Apply(Apply),
 }
 
-/// Signals of one program, in rising order.
-#[derive(Clone)]
-pub struct Selection {
-    pub program: Arc<Program>,
-    pub signals: Arc<[SignalId]>,
+/// A graph that is to take the place of the one in force.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Apply {
+    pub(crate) graph: Bytes,
+    /// The [id](Program::graph_id) of the graph that the change was planned on. Any other refuses it.
+    pub base: Option<u64>,
+    /// Patterns of the signals whose state may be lost.
+    pub drop_state: Vec<String>,
+}
+
+impl Apply {
+    pub fn new(graph: &Graph, base: Option<u64>, drop_state: Vec<String>) -> Self {
+        Self { graph: graph.encode().into(), base, drop_state }
+    }
+
+    pub fn graph_id(&self) -> u64 {
+        crate::program::graph_id(&self.graph)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,6 +82,8 @@ pub enum Reply {
     /// Subscribers with the same selection share a frame.
     Frame(Arc<Frame>),
     Done,
+    /// The graph has been in force since this wave.
+    Applied(Wave),
     /// Ends the request.
     Refused(Refusal),
 }
@@ -79,11 +97,15 @@ pub struct Receipt {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Frame {
+    /// The one in force in this wave, to which the signals' numbers belong.
+    pub program: Arc<Program>,
     pub wave: Wave,
     pub time_ms: u64,
     pub snapshot: bool,
     /// In rising order of signal.
     pub values: Vec<(SignalId, Value)>,
+    /// The selected signals that a change of the graph removed in this wave.
+    pub removed: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

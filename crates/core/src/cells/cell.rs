@@ -23,19 +23,32 @@ pub struct Cell {
     exports: FxHashMap<SignalId, Box<[usize]>>,
     /// One for each cell downstream, then all changed reactors, then all changed sources.
     parts: Vec<Vec<u8>>,
+    /// Signals that a change of the graph brought. The next wave reports them, changed or not.
+    fresh: Vec<SignalId>,
 }
+
+type States = Vec<(SignalId, SignalState)>;
 
 pub fn pack(states: &[(SignalId, SignalState)]) -> Bytes {
-    crate::encode(&states).into()
+    pack_with_fresh(states, &[])
 }
 
-pub fn unpack(state: &[u8]) -> Result<Vec<(SignalId, SignalState)>, String> {
+pub fn pack_with_fresh(states: &[(SignalId, SignalState)], fresh: &[SignalId]) -> Bytes {
+    crate::encode(&(states, fresh)).into()
+}
+
+pub fn unpack(state: &[u8]) -> Result<States, String> {
+    Ok(unpack_with_fresh(state)?.0)
+}
+
+pub fn unpack_with_fresh(state: &[u8]) -> Result<(States, Vec<SignalId>), String> {
     postcard::from_bytes(state).map_err(|error| format!("a cell's saved state is unreadable: {error}"))
 }
 
 impl Cell {
     pub fn restore(program: &Arc<Program>, id: CellId, state: &[u8]) -> Result<Self, String> {
-        let (part, mut states) = (&program.cells[id as usize], FxHashMap::from_iter(unpack(state)?));
+        let (states, fresh) = unpack_with_fresh(state)?;
+        let (part, mut states) = (&program.cells[id as usize], FxHashMap::from_iter(states));
         let engine = Engine::new(program.graph().clone(), &part.owned, &mut |signal| states.remove(&signal));
         let engine = engine.map_err(|error| error.to_string())?;
         let slots = |route: u32| {
@@ -49,7 +62,14 @@ impl Cell {
         let reactors = part.owned.iter().filter(|&&signal| !program.graph().is_source(signal));
         let exports =
             reactors.map(|&reactor| (reactor, readers(reactor))).filter(|(_, parts)| !parts.is_empty()).collect();
-        Ok(Self { program: program.clone(), engine, routes, exports, parts: vec![vec![]; part.downstream.len() + 2] })
+        Ok(Self {
+            program: program.clone(),
+            engine,
+            routes,
+            exports,
+            parts: vec![vec![]; part.downstream.len() + 2],
+            fresh,
+        })
     }
 
     pub fn value(&self, signal: SignalId) -> Option<&Value> {
@@ -85,6 +105,10 @@ impl Cell {
                 codec::put_change(&mut downstream[part], signal, value);
             }
         });
+        while let Some(signal) = self.fresh.pop() {
+            let value = self.engine.value(signal).expect("a cell's fresh signals are its own");
+            codec::put_change(if graph.is_source(signal) { sources } else { reactors }, signal, value);
+        }
         Record::of_parts(share.time_ms, &mut self.parts)
     }
 

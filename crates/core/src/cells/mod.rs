@@ -35,12 +35,11 @@ pub struct Cells {
 impl Cells {
     pub fn on_outlook(&mut self, cx: &mut Context, old: Option<&Outlook>, new: &Outlook) {
         let seated: Vec<CellId> = new.view.cells_on(cx.me).collect();
-        let is_same_term = old.is_some_and(|old| old.view.term == new.view.term);
-        self.seeding.retain(|cell, _| is_same_term && seated.contains(cell));
+        let is_same_course = old.is_some_and(|old| old.view.course() == new.view.course());
+        self.runners.retain(|_, _| old.is_some_and(|old| old.view.epoch == new.view.epoch));
+        self.seeding.retain(|cell, _| is_same_course && seated.contains(cell));
         self.runners.retain(|cell, runner| {
-            let is_on_course = old.is_some_and(|old| {
-                old.view.epoch == new.view.epoch && old.view.lineage.agrees(&new.view.lineage, runner.taken)
-            });
+            let is_on_course = old.is_some_and(|old| old.view.lineage.agrees(&new.view.lineage, runner.taken));
             if !is_on_course {
                 cx.debug("runner_rolled_back", format!("cell {cell} from wave {}", runner.taken));
             }
@@ -85,7 +84,7 @@ impl Cells {
 
     fn offer(&mut self, cx: &mut Context, outlook: Option<&Outlook>, pull: (Micros, NodeId, Stream, Pull)) {
         let (_, from, stream, _) = pull;
-        match (outlook.filter(|outlook| outlook.view.term == stream.term), self.producer(stream)) {
+        match (outlook.filter(|outlook| outlook.view.course() == stream.course), self.producer(stream)) {
             (Some(outlook), Some(runner)) => runner.on_pull(cx, outlook, from, stream, pull.3),
             _ => self.parked.push_back(pull),
         }
@@ -126,6 +125,10 @@ impl Cells {
         if let Some(runner) = self.runners.values_mut().find(|runner| runner.has_job(job)) {
             runner.on_ran(cx, outlook, ran, took_us);
         }
+    }
+
+    pub fn has_job(&self, job: JobId) -> bool {
+        self.runners.values().any(|runner| runner.has_job(job))
     }
 
     pub fn on_stuck(&mut self, cx: &mut Context, job: JobId, stuck: Stuck) {

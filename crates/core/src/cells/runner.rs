@@ -5,6 +5,7 @@ use super::inlet::Inlet;
 use super::outlet::{Outlet, Want};
 use crate::context::Context;
 use crate::job::{JobId, Task};
+use crate::log::block::is_quarantined;
 use crate::plan::CellId;
 use crate::post::Lane;
 use crate::program::codec;
@@ -68,10 +69,10 @@ impl Runner {
 
     /// Turns to the runners of this view. Frames of another term may be of waves that are no longer in the log.
     pub fn follow(&mut self, cx: &Context, outlook: &Outlook) {
-        let (view, consumer) = (&outlook.view, Consumer::Cell(self.id));
-        if self.inlets.first().is_none_or(|inlet| inlet.stream.term != view.term) {
+        let (view, course, consumer) = (&outlook.view, outlook.view.course(), Consumer::Cell(self.id));
+        if self.inlets.first().is_none_or(|inlet| inlet.stream.course != course) {
             let upstream = outlook.program.cells[self.id as usize].upstream.iter().copied().map(Producer::Cell);
-            let inlet = |producer| Inlet::new(Stream { term: view.term, producer, consumer }, Some(self.taken), None);
+            let inlet = |producer| Inlet::new(Stream { course, producer, consumer }, Some(self.taken), None);
             self.inlets = [Producer::Log].into_iter().chain(upstream).map(inlet).collect();
             self.snapshots.clear();
         }
@@ -80,11 +81,13 @@ impl Runner {
         for inlet in &mut self.inlets {
             inlet.aim(view.producers(&inlet.stream.producer), lane.filter(|_| cx.settings.paired_lanes));
         }
-        self.outlet.retain_pullers(|node, stream| stream.term == view.term && view.is_up(node));
+        self.outlet.retain_pullers(|node, stream| stream.course == course && view.is_up(node));
     }
 
     pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, stream: Stream, flow: Flow) {
-        if let Ok(position) = self.inlets.binary_search_by_key(&stream.producer, |inlet| inlet.stream.producer) {
+        if let Ok(position) = self.inlets.binary_search_by_key(&stream.producer, |inlet| inlet.stream.producer)
+            && self.inlets[position].stream == stream
+        {
             self.inlets[position].on_flow(cx, from, flow);
         }
     }
@@ -134,7 +137,8 @@ impl Runner {
         self.time_ms = records.last().map_or(self.time_ms, |record| record.time_ms);
         records.into_iter().for_each(|record| self.outlet.push(record));
         for (wave, state) in states {
-            outlook.appeal(cx, Appeal::State { cell: self.id, wave, base: self.base, state });
+            let generation = outlook.program.generation();
+            outlook.appeal(cx, Appeal::State { generation, cell: self.id, wave, base: self.base, state });
         }
     }
 
@@ -145,7 +149,7 @@ impl Runner {
     /// Why this runner should make way for a new one from the latest checkpoint, if it should.
     pub fn reason_to_restart(&self, cx: &Context, outlook: &Outlook) -> Option<&'static str> {
         let is_freed = |stuck: &Stuck| {
-            let is_quarantined = outlook.view.quarantines.iter().any(|quarantine| quarantine.reactor == stuck.reactor);
+            let is_quarantined = is_quarantined(&outlook.view.quarantines, outlook.program.graph().name(stuck.reactor));
             is_quarantined || outlook.marks.checkpoint >= stuck.wave
         };
         match &self.state {

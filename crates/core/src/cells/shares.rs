@@ -10,8 +10,9 @@ use wavefront_graph::SignalId;
 pub fn deal(program: &Program, block: &Block, quarantines: &[Quarantine]) -> Record {
     let (time_ms, checkpoint) = (block.time_ms, block.checkpoint);
     let starting = quarantines.iter().filter(|quarantine| quarantine.from == block.wave);
+    let starting = starting.filter_map(|quarantine| Some((program.graph().find(&quarantine.reactor)?, quarantine)));
     let notices: Vec<_> =
-        starting.map(|quarantine| ([program.cell_of(quarantine.reactor)], notice(program, quarantine))).collect();
+        starting.map(|(id, quarantine)| ([program.cell_of(id)], notice(program, id, &quarantine.cause))).collect();
     let runs = batch::entries(&block.batches).flat_map(|entry| batch::runs(entry.runs));
     let runs = runs.map(|run| (&program.routes[run.route as usize].cells[..], run.whole));
     let runs: Vec<_> = notices.iter().map(|(cell, bytes)| (&cell[..], &bytes[..])).chain(runs).collect();
@@ -37,10 +38,10 @@ pub fn deal(program: &Program, block: &Block, quarantines: &[Quarantine]) -> Rec
 }
 
 /// A quarantine travels as a run on a route that does not exist, so every runner meets it in the same wave.
-fn notice(program: &Program, quarantine: &Quarantine) -> Vec<u8> {
+fn notice(program: &Program, reactor: SignalId, cause: &str) -> Vec<u8> {
     let mut run = vec![];
     codec::put_varint(&mut run, program.routes.len() as u64);
-    codec::put_bytes(&mut run, &crate::encode(&(quarantine.reactor, &quarantine.cause)));
+    codec::put_bytes(&mut run, &crate::encode(&(reactor, cause)));
     run
 }
 

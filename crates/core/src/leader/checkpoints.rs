@@ -27,9 +27,9 @@ const CHUNKS_MAX: usize = 64;
 const COLLECTING_US: Micros = 1_500_000;
 
 pub struct Checkpoints {
-    /// The latest that is saved, from which runners start.
+    /// From which runners start. It is saved, unless it is the first of a new program.
     pub latest: Box<Checkpoint>,
-    /// Those that history can start from, ending with the latest.
+    /// Those that history can start from, ending with the latest that is saved.
     bookmarks: VecDeque<Bookmark>,
     stage: Stage,
     started: (Wave, Micros),
@@ -40,25 +40,46 @@ pub struct Checkpoints {
 
 enum Stage {
     Idle,
-    Collecting { draft: Box<Checkpoint>, ledger: Ledger, missing: usize },
+    Collecting {
+        draft: Box<Checkpoint>,
+        ledger: Ledger,
+        missing: usize,
+    },
     Packing(JobId),
-    Writing { draft: Box<Checkpoint>, rest: Bytes, chunk_bytes: usize },
-    Saving { draft: Box<Checkpoint>, end: Wave },
+    Writing {
+        draft: Box<Checkpoint>,
+        rest: Bytes,
+        chunk_bytes: usize,
+    },
+    Saving {
+        draft: Box<Checkpoint>,
+        end: Wave,
+    },
+    /// The latest is a new program's first. Its bytes go into the block after its wave.
+    Switching(Bytes),
+    Switched,
 }
 
 impl Checkpoints {
-    pub fn new(cx: &Context, latest: Checkpoint, bookmark: Bookmark) -> Self {
-        let bookmarks = latest.earlier.iter().copied().chain([bookmark]).collect();
+    /// `known` is the wave of the latest checkpoint that is known to be saved.
+    pub fn new(cx: &Context, latest: Checkpoint, bookmark: Bookmark, known: Wave) -> Self {
+        let is_saved = latest.wave <= known;
+        let bookmarks = latest.earlier.iter().copied().chain(is_saved.then_some(bookmark)).collect();
         let started = (latest.wave, cx.mono_us());
         Self {
             latest: Box::new(latest),
             bookmarks,
-            stage: Stage::Idle,
+            stage: if is_saved { Stage::Idle } else { Stage::Switched },
             started,
             bytes_since: 0,
             work_since_us: 0,
             abandoned: 0,
         }
+    }
+
+    /// The wave of the latest that is saved. Nodes may forget the log before it.
+    pub fn saved(&self) -> Wave {
+        self.bookmarks[self.bookmarks.len() - 1].wave
     }
 
     pub fn is_idle(&self) -> bool {
@@ -94,6 +115,7 @@ impl Checkpoints {
             lineage: lineage.clone(),
             earlier: self.bookmarks.iter().copied().collect(),
             program: self.latest.program.clone(),
+            since: self.latest.since,
             ledger: Bytes::new(),
             cells: vec![Bytes::new(); self.latest.cells.len()],
         });
@@ -106,17 +128,29 @@ impl Checkpoints {
         (self.started, self.bytes_since, self.work_since_us) = ((block.wave, cx.mono_us()), 0, 0);
     }
 
-    pub fn on_state(&mut self, cx: &mut Context, cell: CellId, wave: Wave, state: Bytes) {
-        let Stage::Collecting { draft, missing, .. } = &mut self.stage else { return };
+    /// Gives the draft once it has every cell's state.
+    pub fn on_state(&mut self, cell: CellId, wave: Wave, state: Bytes) -> Option<(Box<Checkpoint>, Ledger)> {
+        let Stage::Collecting { draft, missing, .. } = &mut self.stage else { return None };
         if draft.wave != wave || !draft.cells[cell as usize].is_empty() {
-            return;
+            return None;
         }
         (draft.cells[cell as usize], *missing) = (state, *missing - 1);
         if *missing == 0
             && let Stage::Collecting { draft, ledger, .. } = replace(&mut self.stage, Stage::Idle)
         {
-            (self.stage, self.abandoned) = (Stage::Packing(cx.work(Task::Pack(draft, ledger))), 0);
+            self.abandoned = 0;
+            return Some((draft, ledger));
         }
+        None
+    }
+
+    pub fn pack(&mut self, cx: &mut Context, draft: Box<Checkpoint>, ledger: Ledger) {
+        self.stage = Stage::Packing(cx.work(Task::Pack(draft, ledger)));
+    }
+
+    /// Runners start from a new program's first checkpoint at once, as they run any wave before it is saved.
+    pub fn switch(&mut self, first: Box<Checkpoint>, bytes: Bytes) {
+        (self.latest, self.stage) = (first, Stage::Switching(bytes));
     }
 
     pub fn on_packed(&mut self, job: JobId, draft: Box<Checkpoint>, bytes: Bytes) {
@@ -128,9 +162,14 @@ impl Checkpoints {
 
     /// The chunk for this wave. The further apart waves are, the more each takes.
     pub fn next_chunk(&mut self, wave: Wave, gap_us: Micros) -> Option<Chunk> {
+        if let Stage::Switching(bytes) = &self.stage {
+            let chunk = Chunk { checkpoint: self.latest.wave, is_last: true, is_change: true, bytes: bytes.clone() };
+            self.stage = Stage::Switched;
+            return Some(chunk);
+        }
         let Stage::Writing { draft, rest, chunk_bytes } = &mut self.stage else { return None };
         let bytes = rest.split_to((*chunk_bytes).max(gap_us as usize * BYTES_PER_US_MAX / 2).min(rest.len()));
-        let chunk = Chunk { checkpoint: draft.wave, is_last: rest.is_empty(), bytes };
+        let chunk = Chunk { checkpoint: draft.wave, is_last: rest.is_empty(), is_change: false, bytes };
         if chunk.is_last
             && let Stage::Writing { draft, .. } = replace(&mut self.stage, Stage::Idle)
         {
@@ -141,15 +180,17 @@ impl Checkpoints {
 
     /// Returns whether there is a new latest checkpoint.
     pub fn on_saved(&mut self, cx: &mut Context, saved: Wave) -> bool {
-        if matches!(self.stage, Stage::Saving { end, .. } if end <= saved)
-            && let Stage::Saving { draft, end } = replace(&mut self.stage, Stage::Idle)
-        {
-            cx.debug("checkpoint_saved", format!("wave {}, {} bytes", draft.wave, draft.bytes()));
-            self.bookmarks.push_back(Bookmark { wave: draft.wave, time_ms: draft.time_ms, end });
+        let end = match self.stage {
+            Stage::Saving { end, .. } if end <= saved => end,
+            Stage::Switched if self.latest.wave < saved => self.latest.wave + 1,
+            _ => return false,
+        };
+        if let Stage::Saving { draft, .. } = replace(&mut self.stage, Stage::Idle) {
             self.latest = draft;
-            return true;
         }
-        false
+        cx.debug("checkpoint_saved", format!("wave {}, {} bytes", self.latest.wave, self.latest.bytes()));
+        self.bookmarks.push_back(self.latest.bookmark(end));
+        true
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
@@ -157,8 +198,12 @@ impl Checkpoints {
             && cx.since(self.started.1) > COLLECTING_US << self.abandoned.min(4)
         {
             cx.debug("checkpoint_abandoned", format!("wave {}", self.started.0));
-            (self.stage, self.abandoned, self.work_since_us) = (Stage::Idle, self.abandoned + 1, WORK_US_MAX + 1);
+            self.abandon();
         }
+    }
+
+    pub fn abandon(&mut self) {
+        (self.stage, self.abandoned, self.work_since_us) = (Stage::Idle, self.abandoned + 1, WORK_US_MAX + 1);
     }
 
     /// The oldest wave that history can start from.

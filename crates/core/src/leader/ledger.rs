@@ -3,6 +3,7 @@
 
 use crate::log::block::{Block, Edict, Quarantine};
 use crate::program::batch::{self, Entry};
+use crate::program::change::Bridge;
 use crate::{Receipt, Refusal, Wave};
 use bytes::Bytes;
 use indexmap::IndexMap;
@@ -105,6 +106,11 @@ impl Ledger {
     pub fn quarantines_in_force(&self, saved: Wave) -> Vec<Quarantine> {
         let is_in_force = |quarantine: &&Quarantine| quarantine.from == quarantine.logged || quarantine.logged <= saved;
         self.quarantines.iter().filter(is_in_force).cloned().collect()
+    }
+
+    /// A quarantine is part of a reactor's state, and goes where that goes.
+    pub fn lift_quarantines(&mut self, bridge: &Bridge) {
+        self.quarantines.iter_mut().for_each(|known| known.is_lifted |= !bridge.keeps_state(&known.reactor));
     }
 
     pub fn without_writers(self) -> Self {

@@ -2,6 +2,7 @@
 //! and when to take a checkpoint.
 
 pub mod backfill;
+mod changes;
 mod checkpoints;
 mod clock;
 pub mod ledger;
@@ -22,8 +23,8 @@ use crate::log::block::{Block, Lineage, Term};
 use crate::log::piece::Piece;
 use crate::log::roster::{Member, Role, RosterVersion};
 use crate::post::Lane;
-use crate::view::{Marks, View};
-use crate::wire::{Appeal, Beat, Consumer, Hello, Message, Order, Pull, Report, Stream};
+use crate::view::{Course, Marks, View};
+use crate::wire::{Appeal, Beat, Consumer, Hello, Message, Order, Pull, Question, Report, Stream};
 use crate::{Micros, NodeId, Program, Wave};
 use bytes::Bytes;
 use pace::IDLE_WAVE_US;
@@ -61,6 +62,7 @@ pub struct Leader {
     pace: pace::Pace,
     clock: clock::Clock,
     checkpoints: checkpoints::Checkpoints,
+    changes: changes::Changes,
     membership: membership::Membership,
     peers: peers::Peers,
     seating: seating::Seating,
@@ -93,6 +95,10 @@ impl Leader {
         &self.program
     }
 
+    pub fn course(&self) -> Course {
+        Course { term: self.term, generation: self.program.generation() }
+    }
+
     pub fn bytes(&self) -> usize {
         self.block_bytes + self.shares.bytes() + self.saver.bytes() + self.desk.bytes
     }
@@ -113,27 +119,38 @@ impl Leader {
             Appeal::WantProgram => self.order(cx, from, Order::Program(latest.program.clone())),
             Appeal::WantSeed(cell) => {
                 if let Some(state) = latest.cells.get(cell as usize).cloned() {
-                    self.order(cx, from, Order::Seed { cell, wave: latest.wave, time_ms: latest.time_ms, state });
+                    let (generation, wave, time_ms) = (self.program.generation(), latest.wave, latest.time_ms);
+                    self.order(cx, from, Order::Seed { generation, cell, wave, time_ms, state });
                 }
             }
-            Appeal::State { cell, wave, base, state } => {
+            Appeal::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
+            Appeal::State { generation, .. } if generation != self.program.generation() => {}
+            Appeal::State { cell, wave, base, state, .. } => {
                 if base >= quarantine::last_disagreement(&self.ledger.quarantines) {
                     self.inspector.on_state(cx, &self.program, cell, wave, &state);
                 }
-                self.checkpoints.on_state(cx, cell, wave, state);
+                if let Some((draft, ledger)) = self.checkpoints.on_state(cell, wave, state) {
+                    self.on_collected(cx, draft, ledger);
+                }
             }
             Appeal::Ask { incarnation, ticket, question } => {
                 if let Some(peer) =
                     self.peers.get_mut(from).filter(|peer| peer.incarnation == incarnation && peer.ticket < ticket)
                 {
                     peer.ticket = ticket;
-                    self.desk.push(from, ticket, question);
+                    match question {
+                        Question::Apply(apply) => self.on_apply(cx, from, ticket, apply),
+                        question => self.desk.push(from, ticket, question),
+                    }
                 }
             }
         }
     }
 
-    fn on_report(&mut self, cx: &mut Context, from: NodeId, report: Report) {
+    fn on_report(&mut self, cx: &mut Context, from: NodeId, mut report: Report) {
+        if report.generation != Some(self.program.generation()) {
+            report.runners.clear();
+        }
         let before = self.saver.saved;
         self.saver.on_report(cx, from, &report);
         self.dropped_through = self.dropped_through.max(report.dropped_through);
@@ -198,6 +215,7 @@ impl Leader {
         self.peers.tick(cx, overslept_us);
         self.clock.adjust(cx, self.peers.up().filter_map(|(_, peer)| peer.clock_offset_ms).collect());
         self.checkpoints.tick(cx);
+        self.review_change(cx);
         let oldest_ms = self.time_ms.saturating_sub(cx.settings.history_s * 1000);
         self.checkpoints.expire(oldest_ms, self.ledger.sinks.values().copied().min(), self.dropped_through);
         self.lineage.forget_before(self.checkpoints.history());
@@ -231,6 +249,7 @@ impl Leader {
         if self.saver.waiting_us(cx) > STALL_US + 2 * self.election_us {
             return Err("it has saved nothing for too long");
         }
+        self.advance_change(cx);
         self.pace.review(cx, &self.peers, &self.seating.seats, self.saver.latency_us);
         if cx.mono_us() >= self.wave_due_us(cx) {
             self.close_wave(cx);
@@ -287,6 +306,7 @@ impl Leader {
             version: told.map_or(0, |view| view.version),
             leader: cx.me,
             epoch: self.program.epoch(),
+            since: self.checkpoints.latest.since,
             lineage: self.lineage.clone(),
             up: self.peers.up().map(|(node, _)| node).collect(),
             keepers: self.seating.keepers.clone(),
@@ -313,7 +333,7 @@ impl Leader {
     }
 
     fn tell(&mut self, cx: &mut Context, nodes: &[NodeId], roster: bool, view: bool) {
-        let checkpoint = self.checkpoints.latest.wave;
+        let checkpoint = self.checkpoints.saved();
         let roster = roster.then(|| Order::Roster { roster: self.membership.roster.clone(), checkpoint });
         for order in roster.into_iter().chain(self.told.view.clone().filter(|_| view).map(Order::View)) {
             cx.post.broadcast(nodes.iter().copied(), &Message::FromLeader(self.term, order));
@@ -326,7 +346,7 @@ impl Leader {
     fn next_beat(&self, cx: &Context) -> Beat {
         let marks = Marks {
             history: self.checkpoints.history(),
-            checkpoint: self.checkpoints.latest.wave,
+            checkpoint: self.checkpoints.saved(),
             saved: self.saver.saved,
         };
         let (sent_us, next_us) = (cx.mono_us(), self.beat_us.saturating_sub(cx.mono_us()));

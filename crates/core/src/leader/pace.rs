@@ -43,6 +43,11 @@ impl Pace {
         self.closed.push_back((wave, cx.mono_us()));
     }
 
+    /// For a new program, whose cells all start after this wave.
+    pub fn restart(&mut self, cells: usize, wave: Wave) {
+        (self.reached, self.has_room) = (vec![wave; cells], true);
+    }
+
     /// How long ago the wave after this one was closed, as far as this leader knows.
     pub fn lag_us(&self, cx: &Context, wave: Wave) -> Micros {
         let first = self.closed.front().map_or(0, |&(first, _)| first);

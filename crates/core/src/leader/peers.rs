@@ -37,6 +37,7 @@ pub struct Peer {
     pub told_us: Micros,
     pub ticket: u64,
     pub is_watching: bool,
+    pub generation: Option<u32>,
     pub runners: Vec<RunnerReport>,
     pub gap: Option<(Wave, Wave)>,
 }
@@ -124,8 +125,21 @@ impl Peers {
         let is_new = (is_restarted || !peer.is_up) && cx.since(report.echo_us) < SILENCE_US / 2 + peer.path_us();
         peer.is_up |= is_new;
         (peer.is_watching, peer.runners, peer.gap) = (report.is_watching, report.runners, report.gap);
+        peer.generation = report.generation;
         self.has_changed |= is_new;
         is_new
+    }
+
+    /// Nobody's disk was slow just because there was nothing to sync since then.
+    pub fn excuse_hold(&mut self, cx: &Context, since_us: Micros) {
+        for peer in self.by_id.values_mut() {
+            peer.synced_attempt = (peer.synced_attempt + cx.since(since_us)).min(cx.mono_us());
+        }
+    }
+
+    pub fn forget_runners(&mut self) {
+        self.by_id.values_mut().for_each(|peer| peer.runners.clear());
+        self.has_changed = true;
     }
 
     pub fn mark_down(&mut self, cx: &mut Context, id: NodeId) {

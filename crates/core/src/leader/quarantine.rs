@@ -3,7 +3,7 @@
 use super::peers::Peers;
 use crate::cells::cell::unpack;
 use crate::context::Context;
-use crate::log::block::Quarantine;
+use crate::log::block::{Quarantine, is_quarantined};
 use crate::plan::CellId;
 use crate::wire::Stuck;
 use crate::{Micros, NodeId, Program, Wave};
@@ -60,12 +60,17 @@ impl Inspector {
     pub fn verdict(
         &mut self,
         cx: &Context,
+        program: &Program,
         peers: &Peers,
         seats: &[Vec<NodeId>],
         known: &[Quarantine],
         wave: Wave,
     ) -> Option<Quarantine> {
-        let is_new = |reactor: SignalId| known.iter().all(|quarantine| quarantine.reactor != reactor);
+        let is_new = |reactor| !is_quarantined(known, program.graph().name(reactor));
+        let quarantine = |reactor, from, cause| {
+            let reactor = program.graph().name(reactor).to_owned();
+            Quarantine { reactor, from, logged: wave, cause, is_lifted: false }
+        };
         for ((cell, seats), furthest) in (0..).zip(seats).zip(&mut self.furthest) {
             let mut runners = seats.iter().map(|&node| peers.runner(node, cell));
             *furthest = runners.clone().flatten().fold(*furthest, |furthest, runner| furthest.max(runner.wave));
@@ -79,11 +84,11 @@ impl Inspector {
                 && *furthest < *from
                 && is_new(*reactor)
             {
-                return Some(Quarantine { reactor: *reactor, from: *from, logged: wave, cause: cause.clone() });
+                return Some(quarantine(*reactor, *from, cause.clone()));
             }
         }
         let (reactor, _) = self.suspect.take_if(|(_, since_us)| cx.since(*since_us) > BLAME_AFTER_US)?;
         let cause = "its twins disagreed: a reactor must depend on nothing but its inputs and its saved state".into();
-        is_new(reactor).then_some(Quarantine { reactor, from: wave, logged: wave, cause })
+        is_new(reactor).then(|| quarantine(reactor, wave, cause))
     }
 }

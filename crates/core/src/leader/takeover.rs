@@ -1,6 +1,7 @@
 //! How a term begins: from a genesis, or from the log that an election has found.
 
 use super::Leader;
+use super::changes::Changes;
 use super::checkpoints::Checkpoints;
 use super::clock::Clock;
 use super::ledger::Ledger;
@@ -39,7 +40,8 @@ struct Estate {
     blocks: Vec<Block>,
     saved: Wave,
     clock_offsets_ms: Vec<i64>,
-    program: Option<Arc<Program>>,
+    /// Those that need not be unpacked.
+    programs: Vec<Arc<Program>>,
     view: Option<Arc<View>>,
 }
 
@@ -52,20 +54,22 @@ impl Leader {
             time_ms,
             lineage: Lineage::default(),
             earlier: vec![],
-            program: genesis.program.pack(&cx.kinds),
+            program: genesis.program.pack(),
+            since: 0,
             ledger: crate::encode(&Ledger::default()).into(),
             cells: genesis.cells,
         };
-        let chunk = Some(Chunk { checkpoint: 0, is_last: true, bytes: crate::encode(&checkpoint).into() });
+        let chunk =
+            Some(Chunk { checkpoint: 0, is_last: true, is_change: false, bytes: crate::encode(&checkpoint).into() });
         let (parent, batches) = (Term::default(), Bytes::new());
         let block =
             Block { wave: 1, origin, parent, saved: 0, time_ms, checkpoint: false, batches, edicts: vec![], chunk };
         let mut peers = Peers::default();
         roster.members.iter().for_each(|member| peers.insert(member.id, member.incarnation, true, cx.mono_us()));
         cx.info("founded", format!("{} nodes, {} cells", roster.members.len(), genesis.program.cells.len()));
-        let (blocks, program) = (vec![block], Some(genesis.program));
+        let (blocks, programs) = (vec![block], vec![genesis.program]);
         let estate =
-            Estate { roster, peers, checkpoint: 0, blocks, saved: 0, clock_offsets_ms: vec![], program, view: None };
+            Estate { roster, peers, checkpoint: 0, blocks, saved: 0, clock_offsets_ms: vec![], programs, view: None };
         Self::new(cx, estate).expect("the checkpoint was made just now")
     }
 
@@ -106,9 +110,9 @@ impl Leader {
         }
         // Wave time goes on as it went, whatever has happened to the wall clocks.
         let clock_offsets_ms = follower.clock_offset_ms.map_or(tally.clock_offsets_ms, |own| vec![own]);
-        let program = follower.program.clone();
+        let programs = follower.programs().cloned().collect();
         let mut leader =
-            Self::new(cx, Estate { roster, peers, checkpoint, blocks, saved, clock_offsets_ms, program, view })?;
+            Self::new(cx, Estate { roster, peers, checkpoint, blocks, saved, clock_offsets_ms, programs, view })?;
         leader.election_us = cx.since(tally.since_us);
         cx.info(
             "elected",
@@ -121,13 +125,17 @@ impl Leader {
     }
 
     fn new(cx: &mut Context, estate: Estate) -> Result<Self, String> {
-        let Estate { roster, peers, checkpoint, blocks, saved, clock_offsets_ms, program, view } = estate;
+        let Estate { roster, peers, checkpoint: known, mut blocks, saved, clock_offsets_ms, programs, view } = estate;
+        // A change of program is in force if its block is in the log. All before that block was saved first.
+        let changes = blocks.iter().filter_map(|block| block.chunk.as_ref()).filter(|chunk| chunk.is_change);
+        let checkpoint = changes.map(|chunk| chunk.checkpoint).fold(known, Wave::max);
+        blocks.retain(|block| block.wave > checkpoint);
         let found = Checkpoint::find(checkpoint, &blocks);
         let (latest, bookmark) = found.ok_or_else(|| match saved {
             0 => "a new founding: the first never finished, so nothing was saved; empty the data folders".into(),
             _ => format!("the disks that hold the checkpoint of wave {checkpoint}"),
         })?;
-        let program = match program.filter(|program| program.epoch() == latest.program.epoch) {
+        let program = match programs.into_iter().find(|program| program.epoch() == latest.program.epoch) {
             Some(program) => program,
             None => latest.program.unpack(&cx.kinds)?,
         };
@@ -157,7 +165,8 @@ impl Leader {
             saver: Saver::new(saved),
             pace: Default::default(),
             clock: Clock::new(cx, time_ms, clock_offsets_ms),
-            checkpoints: Checkpoints::new(cx, latest, bookmark),
+            checkpoints: Checkpoints::new(cx, latest, bookmark, known),
+            changes: Changes::new(&program),
             membership: Membership::new(roster, last + 1),
             peers,
             seating: Seating::new(cx, &program, seats, keepers),

@@ -30,6 +30,10 @@ pub struct Desk {
 }
 
 impl Desk {
+    pub fn answer_after(&mut self, wave: Wave, node: NodeId, ticket: u64, answers: Vec<Answer>) {
+        self.held.push_back((wave, node, ticket, answers));
+    }
+
     pub fn push(&mut self, from: NodeId, ticket: u64, question: Question) {
         if self.bytes < ASKED_BYTES_MAX && self.asked.len() < ASKED_MAX {
             self.bytes += if let Question::Writes { entries, .. } = &question { entries.len() } else { 0 };
@@ -51,10 +55,11 @@ impl Leader {
     pub(super) fn wave_due_us(&self, cx: &Context) -> Micros {
         let Some(closed_us) = self.pace.closed_us() else { return 0 };
         let wants_checkpoint = self.membership.wants_checkpoint && self.checkpoints.is_idle();
-        let has_business = !self.desk.asked.is_empty() || self.checkpoints.has_chunks() || wants_checkpoint;
+        let is_asked = !self.desk.asked.is_empty() || self.desk.held.back().is_some_and(|held| held.0 > self.last);
+        let has_business = is_asked || self.checkpoints.has_chunks() || wants_checkpoint || self.is_change_due(cx);
         let gap_us = self.pace.gap_us;
         match cx.settings.fixed_tick_us {
-            _ if self.saver.is_full() => Micros::MAX,
+            _ if self.saver.is_full() || self.changes.is_holding() => Micros::MAX,
             Some(tick_us) => closed_us + tick_us.clamp(1, IDLE_WAVE_US),
             None if has_business => closed_us + gap_us,
             None => closed_us + IDLE_WAVE_US.max(gap_us),
@@ -69,11 +74,13 @@ impl Leader {
             self.desk.asked.pop_front_if(|_| draft.batches.len() < WAVE_BYTES_MAX)
         {
             let answers = self.answer(cx, &mut draft, question);
-            self.desk.held.push_back((receipt.wave, from, ticket, answers));
+            self.desk.answer_after(receipt.wave, from, ticket, answers);
         }
         let known = &self.ledger.quarantines;
-        if let Some(verdict) = self.inspector.verdict(cx, &self.peers, &self.seating.seats, known, receipt.wave) {
-            cx.warn("quarantined", format!("{}: {}", self.program.graph().name(verdict.reactor), verdict.cause));
+        if let Some(verdict) =
+            self.inspector.verdict(cx, &self.program, &self.peers, &self.seating.seats, known, receipt.wave)
+        {
+            cx.warn("quarantined", format!("{}: {}", verdict.reactor, verdict.cause));
             self.decree(&mut draft, Edict::Quarantine(verdict));
         }
         if !draft.batches.is_empty() {
@@ -83,7 +90,13 @@ impl Leader {
         let Receipt { wave, time_ms, .. } = receipt;
         self.checkpoints.count(draft.batches.len(), self.pace.work_us);
         let is_mending = self.checkpoints.latest.wave < quarantine::last_disagreement(&self.ledger.quarantines);
-        let is_wanted = self.membership.wants_checkpoint || is_mending || self.checkpoints.is_due(cx, wave);
+        if self.is_change_due(cx) {
+            self.hold_waves(cx);
+        }
+        let is_wanted = self.changes.is_holding()
+            || self.membership.wants_checkpoint
+            || is_mending
+            || self.checkpoints.is_due(cx, wave);
         let block = Block {
             wave,
             origin: self.term,
@@ -135,6 +148,7 @@ impl Leader {
             Question::Command(command) => self
                 .command(draft, command)
                 .map_or_else(|cause| Answer::Refused(Refusal::Invalid(cause)), |()| Answer::Done),
+            Question::Apply(_) => unreachable!("a change does not wait at the desk"),
             Question::Fresh { sink } => Answer::Fresh {
                 wave: draft.receipt.wave,
                 position: sink.and_then(|sink| self.ledger.sinks.get(&sink).copied()),
@@ -152,7 +166,7 @@ impl Leader {
 
     fn admit(&mut self, cx: &Context, draft: &mut Draft, epoch: u64, entry: &batch::Entry) -> Answer {
         if epoch != self.program.epoch() {
-            return Answer::Refused(Refusal::Unavailable("the graph has changed".into()));
+            return self.admit_stranger(cx, draft, epoch, entry);
         }
         let receipt = match self.ledger.admit(entry, draft.receipt, self.pace.has_room) {
             Verdict::Refused(refusal) => return Answer::Refused(refusal),
@@ -163,6 +177,26 @@ impl Leader {
         draft.batches.extend_from_slice(entry.whole);
         draft.receipt.index += 1;
         Answer::Saved(receipt)
+    }
+
+    /// A batch that was not packed for this program. Even if it no longer fits, it may have been saved when it did.
+    #[cold]
+    fn admit_stranger(&mut self, cx: &Context, draft: &mut Draft, epoch: u64, entry: &batch::Entry) -> Answer {
+        let bridge = self.changes.bridge.as_ref().filter(|bridge| bridge.old.epoch() == epoch);
+        let refusal = match bridge.map(|bridge| bridge.translate(entry)) {
+            Some(Ok(batch)) => {
+                let entry = batch::entries(&batch.entry).next().expect("a batch is one entry");
+                return self.admit(cx, draft, batch.epoch, &entry);
+            }
+            Some(Err(cause)) => Refusal::Invalid(cause),
+            None if epoch == batch::NO_EPOCH => Refusal::Invalid("the batch does not fit the graph".into()),
+            None => Refusal::Unavailable("the graph has changed".into()),
+        };
+        match self.ledger.admit(entry, draft.receipt, false) {
+            Verdict::Repeat(receipt) => Answer::Saved(receipt),
+            Verdict::Refused(Refusal::AlreadySaved) => Answer::Refused(Refusal::AlreadySaved),
+            _ => Answer::Refused(refusal),
+        }
     }
 
     fn command(&mut self, draft: &mut Draft, command: Command) -> Result<(), String> {

@@ -3,7 +3,6 @@
 use crate::Wave;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wavefront_graph::SignalId;
 
 /// One leader's reign. The round is in the high half; the low half is random, so no two reigns share a term, even when
 /// a disk forgets.
@@ -47,11 +46,17 @@ pub enum Edict {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quarantine {
-    pub reactor: SignalId,
+    pub reactor: String,
     /// The first wave in which the reactor is an error. For one that never finished a wave, it lies before `logged`.
     pub from: Wave,
     pub logged: Wave,
     pub cause: String,
+    /// A change of the graph has since removed or replaced the reactor.
+    pub is_lifted: bool,
+}
+
+pub fn is_quarantined(quarantines: &[Quarantine], reactor: &str) -> bool {
+    quarantines.iter().any(|quarantine| quarantine.reactor == reactor && !quarantine.is_lifted)
 }
 
 /// A part of a checkpoint. The parts come in order, in blocks of one origin.
@@ -59,6 +64,8 @@ pub struct Quarantine {
 pub struct Chunk {
     pub checkpoint: Wave,
     pub is_last: bool,
+    /// This is the whole first checkpoint of a new program, which is in force from this block on.
+    pub is_change: bool,
     pub bytes: Bytes,
 }
 

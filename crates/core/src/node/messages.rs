@@ -76,13 +76,15 @@ impl Node {
             },
 
             Message::Pull(stream, pull) => match (stream.producer, &mut self.leader) {
-                (Producer::Log, Some(leader)) if leader.term == stream.term => leader.on_pull(cx, from, stream, pull),
+                (Producer::Log, Some(leader)) if leader.course() == stream.course => {
+                    leader.on_pull(cx, from, stream, pull)
+                }
                 (Producer::Log, _) => {}
                 (Producer::Cell(_), _) => self.cells.on_pull(cx, self.follower.outlook.as_ref(), from, stream, pull),
             },
             Message::Stop(stream) => self.cells.on_stop(from, stream),
             Message::Flow(stream, flow) => match stream.consumer {
-                _ if self.follower.outlook.as_ref().is_none_or(|outlook| outlook.view.term != stream.term) => {}
+                _ if self.follower.outlook.as_ref().is_none_or(|outlook| outlook.view.term != stream.course.term) => {}
                 Consumer::Cell(cell) => self.cells.on_flow(cx, from, cell, stream, flow),
                 Consumer::Watch(token) => self.sinks.on_flow(cx, from, token, stream, flow),
             },
@@ -103,7 +105,10 @@ impl Node {
         let (node, leader) = (self.cx.post.learn(&hello.profile.address), self.heard_leader());
         // The cluster exists already: this node was its founder, and has lost its disk.
         self.founding.take_if(|_| hello.has_roster);
-        let fits = check_code(self.cx.kinds.fingerprint(), hello.fingerprint);
+        let founded = self.founding.as_ref().map(|founding| &founding.genesis.program);
+        let program = founded.or(self.leader.as_ref().map(|leader| leader.program()));
+        let program = program.or(self.follower.current().map(|outlook| &outlook.program));
+        let fits = program.map_or(Ok(()), |program| check_code(&program.graph().code_ids(), &hello.code));
         let verdict = match (&mut self.founding, &mut self.leader, leader) {
             (None, None, None) => Ok(()),
             _ if fits.is_err() => fits,
@@ -176,27 +181,20 @@ impl Node {
                 self.follower.on_view(view);
                 self.adopt_outlook();
             }
-            Order::Program(packed) if self.follower.program.as_ref().is_some_and(|own| own.epoch() >= packed.epoch) => {
-            }
-            Order::Program(packed) => match packed.unpack(&cx.kinds) {
-                Ok(program) => {
-                    self.follower.program = Some(program);
-                    self.adopt_outlook();
-                }
-                Err(reason) => cx.output(Output::Halt(Err(reason))),
-            },
+            Order::Program(packed) => self.follower.on_program(cx, packed),
             Order::Store { piece, attempt } => {
                 if crate::planted!(cx, AckBeforeSync) {
                     self.follower.on_synced(cx, attempt.map(|attempt| (term, attempt)));
                 }
                 self.store.accept(piece, attempt);
             }
-            Order::Seed { cell, wave, time_ms, state } => {
-                if let Some(outlook) = self.follower.current() {
+            Order::Seed { generation, cell, wave, time_ms, state } => {
+                if let Some(outlook) = self.follower.current().filter(|own| own.program.generation() == generation) {
                     self.cells.on_seed(cx, outlook, cell, wave, time_ms, state);
                 }
             }
             Order::Answers { ticket, answers } => self.gateway.on_answers(cx, ticket, answers),
+            Order::Working { ticket } => self.gateway.on_working(ticket),
             Order::Resign => {}
         }
     }

@@ -83,7 +83,9 @@ impl Node {
             Input::Read { token, chunks } => self.store.on_read(&mut self.cx, token, &chunks),
             Input::Done(done) => self.on_done(done),
             Input::Stuck { job, reactor, wave, cause } => {
-                let name = self.follower.program.as_ref().map_or("", |program| program.graph().name(reactor));
+                // The job may be of an earlier program.
+                let outlook = self.follower.outlook.as_ref().filter(|_| self.cells.has_job(job));
+                let name = outlook.map_or("a reactor", |outlook| outlook.program.graph().name(reactor));
                 self.cx.warn("reactor_stuck", format!("{name} in wave {wave}: {cause}"));
                 self.watch(|sinks, around| sinks.on_replayed(around, job, Err(cause.clone())));
                 self.cells.on_stuck(&mut self.cx, job, Stuck { reactor, wave, cause });
@@ -185,16 +187,8 @@ impl Node {
     fn hello(&self) -> Hello {
         let me = self.store.roster().and_then(|roster| roster.member(self.cx.me));
         let is_leaving = me.is_some_and(|me| me.draining);
-        let (profile, incarnation, fingerprint) =
-            (self.cx.profile.clone(), self.cx.incarnation, self.cx.kinds.fingerprint());
-        Hello {
-            profile,
-            incarnation,
-            fingerprint,
-            has_roster: self.store.roster().is_some(),
-            is_leaving,
-            is_forwarded: false,
-        }
+        let (profile, incarnation, code) = (self.cx.profile.clone(), self.cx.incarnation, self.cx.kinds.code_ids());
+        Hello { profile, incarnation, code, has_roster: self.store.roster().is_some(), is_leaving, is_forwarded: false }
     }
 
     fn on_request(&mut self, id: RequestId, request: Request) {
@@ -214,6 +208,9 @@ impl Node {
             Request::Command(command) => {
                 self.gateway.ask(&self.cx, Asker::Clients(vec![(id, None)]), Question::Command(command))
             }
+            Request::Apply(apply) => {
+                self.gateway.ask(&self.cx, Asker::Clients(vec![(id, None)]), Question::Apply(apply))
+            }
             Request::Read { signals, at } => {
                 self.watch(|sinks, around| sinks.open(around, id, signals, Wish::Read(at)))
             }
@@ -232,6 +229,15 @@ impl Node {
                 self.watch(|sinks, around| sinks.on_replayed(around, done.id, replayed))
             }
             (Outcome::Packed(checkpoint, bytes), Some(leader), _) => leader.on_packed(done.id, checkpoint, bytes),
+            (Outcome::Prepared(bridge), Some(leader), _) => {
+                bridge.iter().for_each(|bridge| self.follower.learn(bridge.new.clone()));
+                leader.on_prepared(&mut self.cx, done.id, bridge, done.took_us);
+            }
+            (Outcome::Carried(carried), Some(leader), _) => leader.on_carried(&mut self.cx, done.id, carried),
+            (Outcome::Unpacked(epoch, program), ..) => match self.follower.on_unpacked(&mut self.cx, epoch, program) {
+                Ok(()) => self.adopt_outlook(),
+                Err(reason) => self.cx.output(Output::Halt(Err(reason))),
+            },
             (Outcome::Recoded(blocks), Some(leader), _) => leader.on_recoded(&mut self.cx, done.id, blocks),
             _ => {}
         }
@@ -248,7 +254,7 @@ impl Node {
     }
 
     fn lead(&mut self, leader: Leader) {
-        self.follower.program = Some(leader.program().clone());
+        self.follower.learn(leader.program().clone());
         self.leader = Some(Box::new(leader));
     }
 
@@ -268,7 +274,7 @@ impl Node {
         let large = self.store.roster().filter(|roster| roster.members.len() >= self.cx.settings.relay_from_nodes);
         self.cx.post.groups = large.map(|roster| Groups::new(roster, &new.view));
         self.cells.on_outlook(&mut self.cx, old, &new);
-        self.sinks.on_outlook(&mut self.cx, old, &new);
+        self.sinks.on_outlook(&new);
         self.follower.outlook = Some(new);
     }
 

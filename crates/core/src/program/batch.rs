@@ -16,6 +16,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub const WRITER_NAME_BYTES_MAX: usize = 256;
 pub const BATCH_UPDATES_MAX: usize = 100_000;
+/// Of a batch that fits no program.
+pub(crate) const NO_EPOCH: u64 = u64::MAX;
 
 /// One write, ready for the log.
 #[derive(Clone, Debug)]
@@ -64,9 +66,14 @@ pub struct Run<'a> {
 impl Program {
     /// Every value must have passed [`Graph::admit`](wavefront_graph::Graph::admit).
     pub fn batch(&self, writer: &str, seq: u64, updates: &[Update]) -> Batch {
+        self.batch_with_digest(writer.as_bytes(), seq, None, updates)
+    }
+
+    /// A batch that is packed anew keeps the digest that it had.
+    pub(super) fn batch_with_digest(&self, writer: &[u8], seq: u64, kept: Option<u64>, updates: &[Update]) -> Batch {
         let mut routed: Vec<(&Routing, &Update)> =
             updates.iter().map(|update| (&self.sources[update.source.index()], update)).collect();
-        let digest = digest(&routed);
+        let digest = kept.unwrap_or_else(|| digest(routed.iter().map(|&(source, update)| (source.name_hash, update))));
         // A stable sort keeps each source's updates in order, which is all that a reactor can see.
         routed.sort_by_key(|(source, _)| source.route);
         let (mut runs, mut run) =
@@ -77,28 +84,45 @@ impl Program {
             put_bytes(&mut runs, &run);
             run.clear();
         }
-        let mut entry = Vec::with_capacity(writer.len() + 24 + runs.len());
-        put_bytes(&mut entry, writer.as_bytes());
-        put_varint(&mut entry, seq);
-        entry.extend_from_slice(&digest.to_le_bytes());
-        put_bytes(&mut entry, &runs);
-        Batch { epoch: self.epoch, entry }
+        Batch::new(self.epoch, writer, seq, digest, &runs)
     }
 }
 
-fn digest(updates: &[(&Routing, &Update)]) -> u64 {
+impl Batch {
+    /// Stands for a batch that does not fit the graph, but may have been saved under an earlier one. It gets its
+    /// receipt if so, and is refused as invalid if not. Each update comes with its source's name.
+    pub fn misfit(writer: &str, seq: u64, updates: &[(&str, Update)]) -> Self {
+        let digest = digest(updates.iter().map(|(name, update)| (xxh3_64(name.as_bytes()), update)));
+        Self::new(NO_EPOCH, writer.as_bytes(), seq, digest, &[])
+    }
+
+    fn new(epoch: u64, writer: &[u8], seq: u64, digest: u64, runs: &[u8]) -> Self {
+        let mut entry = Vec::with_capacity(writer.len() + 24 + runs.len());
+        put_bytes(&mut entry, writer);
+        put_varint(&mut entry, seq);
+        entry.extend_from_slice(&digest.to_le_bytes());
+        put_bytes(&mut entry, runs);
+        Self { epoch, entry }
+    }
+}
+
+/// Of updates, each with the hash of its source's name.
+fn digest<'a>(updates: impl ExactSizeIterator<Item = (u64, &'a Update)>) -> u64 {
     let mix = |digest: u64, word: u64| {
         let mixed = (digest ^ word).wrapping_mul(0x9E37_79B9_7F4A_7C15);
         mixed ^ (mixed >> 32)
     };
-    updates.iter().fold(updates.len() as u64, |digest, (source, update)| {
+    let count = updates.len() as u64;
+    updates.fold(count, |digest, (name_hash, update)| {
         let value = match &update.value {
             Value::Int(int) => *int as u64,
+            // Whether a whole number was taken as a float depends on the graph.
+            Value::Float(float) if (*float as i64 as f64).to_bits() == float.to_bits() => *float as i64 as u64,
             Value::Float(float) => float.to_bits(),
             Value::Bool(bool) => u64::from(*bool),
             Value::Json(text) | Value::Error(text) => xxh3_64(text.as_bytes()),
         };
-        let own = mix(mix(source.name_hash, update.key), value);
+        let own = mix(mix(name_hash, update.key), value);
         mix(digest, update.at_ms.map_or(own, |at_ms| mix(own, !at_ms)))
     })
 }

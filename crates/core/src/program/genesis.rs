@@ -16,9 +16,13 @@ pub struct Genesis {
 }
 
 impl Genesis {
+    pub fn program(&self) -> &Arc<Program> {
+        &self.program
+    }
+
     pub fn new(graph: Graph, nodes: usize) -> Result<Self, GraphError> {
         let cut = plan::cut(&graph, nodes);
-        let program = Arc::new(Program::new(0, graph, cut));
+        let program = Arc::new(Program::new(0, Arc::new(graph), cut, nodes, vec![]));
         // Cells come in topological order, so each finds the first values of its imports here.
         let mut known = vec![None; program.graph.len()];
         let mut cells = Vec::with_capacity(program.cells.len());

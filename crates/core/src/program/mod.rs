@@ -1,6 +1,7 @@
 //! A graph together with its cut into cells, and the tables that follow from the two.
 
 pub mod batch;
+pub mod change;
 pub mod codec;
 mod genesis;
 
@@ -12,12 +13,18 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::fmt;
 use std::sync::Arc;
 use wavefront_graph::{Graph, Kinds, SignalId};
 
 pub struct Program {
     epoch: u64,
     graph: Arc<Graph>,
+    graph_id: u64,
+    /// The size of cluster that it was cut for.
+    pub(crate) nodes: usize,
+    /// The names that the program before it had, and it has not.
+    pub(crate) removed: Vec<String>,
     pub(crate) cut: Cut,
     pub(crate) cells: Vec<Part>,
     /// By source.
@@ -54,13 +61,15 @@ struct Routing {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PackedProgram {
     pub epoch: u64,
-    /// Of the reactor code that it runs on.
-    pub fingerprint: u64,
+    code: Code,
     compressed: Bytes,
 }
 
+/// Kinds and value types, each with a hash of its code. Sorted.
+pub type Code = Vec<(String, u64)>;
+
 impl Program {
-    fn new(epoch: u64, graph: Graph, cut: Cut) -> Self {
+    fn new(epoch: u64, graph: Arc<Graph>, cut: Cut, nodes: usize, removed: Vec<String>) -> Self {
         let mut cells: Vec<Part> = crate::plan::estimate_ns(&graph, &cut)
             .into_iter()
             .map(|estimate_ns| Part { estimate_ns, ..Part::default() })
@@ -90,16 +99,26 @@ impl Program {
         for (index, route) in routes.iter().enumerate() {
             route.cells.iter().for_each(|&cell| cells[cell as usize].routes.push(index as u32));
         }
-        Self { epoch, graph: Arc::new(graph), cut, cells, sources, routes }
+        Self { epoch, graph_id: graph_id(&graph.encode()), graph, nodes, removed, cut, cells, sources, routes }
     }
 
     pub fn graph(&self) -> &Arc<Graph> {
         &self.graph
     }
 
-    /// Rises with each change of the graph or its cut.
+    /// Tells this program from every other. The low half is random, since a change may be lost with its leader.
     pub fn epoch(&self) -> u64 {
         self.epoch
+    }
+
+    /// How often the graph or its cut has changed since the founding.
+    pub fn generation(&self) -> u32 {
+        generation(self.epoch)
+    }
+
+    /// A hash of the graph, without the cut. Where it is the same, so are the signals' numbers.
+    pub fn graph_id(&self) -> u64 {
+        self.graph_id
     }
 
     pub fn cell_of(&self, signal: SignalId) -> CellId {
@@ -111,30 +130,50 @@ impl Program {
         cells_reached(&self.graph, &self.cut, signal)
     }
 
-    pub(crate) fn pack(&self, kinds: &Kinds) -> PackedProgram {
-        let plain = crate::encode(&(Bytes::from(self.graph.encode()), &self.cut));
+    pub(crate) fn pack(&self) -> PackedProgram {
+        let plain = crate::encode(&(Bytes::from(self.graph.encode()), &self.cut, self.nodes, &self.removed));
         let compressed = lz4_flex::compress_prepend_size(&plain).into();
-        PackedProgram { epoch: self.epoch, fingerprint: kinds.fingerprint(), compressed }
+        PackedProgram { epoch: self.epoch, code: self.graph.code_ids(), compressed }
+    }
+}
+
+impl PartialEq for Program {
+    fn eq(&self, other: &Self) -> bool {
+        (self.epoch, self.graph_id) == (other.epoch, other.graph_id)
+    }
+}
+
+impl fmt::Debug for Program {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "Program(generation {}, {:?})", self.generation(), self.graph)
     }
 }
 
 impl PackedProgram {
     pub fn unpack(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
-        check_code(self.fingerprint, kinds.fingerprint())?;
+        check_code(&self.code, &kinds.code_ids())?;
         let plain = lz4_flex::decompress_size_prepended(&self.compressed).map_err(|error| error.to_string())?;
-        let (graph, cut): (&[u8], Cut) = postcard::from_bytes(&plain).map_err(|error| error.to_string())?;
+        let (graph, cut, nodes, removed): (&[u8], _, _, _) =
+            postcard::from_bytes(&plain).map_err(|error| error.to_string())?;
         let graph = Graph::decode(graph, kinds).map_err(|error| error.to_string())?;
-        Ok(Arc::new(Program::new(self.epoch, graph, cut)))
+        Ok(Arc::new(Program::new(self.epoch, Arc::new(graph), cut, nodes, removed)))
     }
 }
 
-pub(crate) fn check_code(cluster: u64, own: u64) -> Result<(), String> {
-    if cluster == own {
-        return Ok(());
-    }
-    Err(format!(
-        "this node's reactor code ({own:016x}) is not the cluster's ({cluster:016x}): run the same program on every node"
-    ))
+pub(crate) fn generation(epoch: u64) -> u32 {
+    (epoch >> 32) as u32
+}
+
+/// Short enough to be exact in any reader of JSON.
+pub(crate) fn graph_id(encoded: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(encoded) >> 11
+}
+
+/// A node may have more code than the graph uses, which is how new code reaches a cluster.
+pub(crate) fn check_code(needed: &Code, own: &Code) -> Result<(), String> {
+    let Some((name, _)) = needed.iter().find(|&code| own.binary_search(code).is_err()) else { return Ok(()) };
+    let fault = if own.iter().any(|(other, _)| other == name) { "has another version of" } else { "lacks" };
+    Err(format!("the node's reactor code {fault} the graph's {name}: start it with a program that has the same"))
 }
 
 fn cells_reached(graph: &Graph, cut: &Cut, signal: SignalId) -> Vec<CellId> {

@@ -29,23 +29,17 @@ pub struct Sinks {
 }
 
 /// One frame from cells' slices. Where a signal comes twice, the later slice holds the newer value.
-fn merge(wave: Wave, snapshot: bool, slices: Vec<Slice>) -> Frame {
+fn merge(selection: &Selection, since: Wave, wave: Wave, snapshot: bool, slices: Vec<Slice>) -> Frame {
     let mut values: Vec<_> = slices.iter().flat_map(|slice| codec::changes(&slice.bytes)).collect();
     values.reverse();
     values.sort_by_key(|&(signal, _)| signal);
     values.dedup_by_key(|&mut (signal, _)| signal);
-    Frame { wave, time_ms: slices.iter().map(|slice| slice.time_ms).max().unwrap_or(0), snapshot, values }
-}
-
-fn graph_changed() -> Refusal {
-    Refusal::Unavailable("the graph has changed".into())
+    selection.frame(wave, slices.iter().map(|slice| slice.time_ms).max().unwrap_or(0), snapshot, values, since)
 }
 
 impl Sinks {
     pub fn open(&mut self, around: &mut Surroundings, id: RequestId, selection: Selection, wish: Wish) {
-        let refusal = if selection.program.epoch() != around.outlook.program.epoch() {
-            graph_changed()
-        } else if selection.signals.is_empty() {
+        let refusal = if selection.patterns.is_empty() {
             Refusal::Invalid("no signal was asked for: name at least one".into())
         } else if self.requests.len() >= REQUESTS_MAX {
             Refusal::Overloaded
@@ -86,10 +80,7 @@ impl Sinks {
         }
     }
 
-    pub fn on_outlook(&mut self, cx: &mut Context, old: Option<&Outlook>, new: &Outlook) {
-        if old.is_some_and(|old| old.view.epoch != new.view.epoch) {
-            self.refuse_all(cx, &graph_changed());
-        }
+    pub fn on_outlook(&mut self, new: &Outlook) {
         self.watches.values_mut().for_each(|watch| watch.follow(new));
     }
 
@@ -140,7 +131,7 @@ impl Sinks {
         let (mut hosts, mut guests) = (BTreeMap::new(), vec![]);
         for (&token, watch) in &self.watches {
             let Some(position) = watch.live_position() else { continue };
-            let host = *hosts.entry((position, &watch.selection.signals)).or_insert(token);
+            let host = *hosts.entry((position, &watch.selection.patterns)).or_insert(token);
             guests.extend((host != token).then_some((token, host)));
         }
         for (guest, host) in guests {

@@ -12,12 +12,15 @@ use crate::plan::CellId;
 use crate::{Frame, Selection, Wave};
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
+use wavefront_graph::Kinds;
 
 pub struct Replay {
     selection: Selection,
     goal: Goal,
     pub bookmark: Bookmark,
-    /// The cells that the selection depends on. Empty until the checkpoint is whole.
+    kinds: Kinds,
+    is_restored: bool,
+    /// The cells that the selection depends on.
     cells: BTreeMap<CellId, Cell>,
     blocks: Vec<Block>,
     /// The last block that was taken in.
@@ -39,9 +42,20 @@ pub struct Replayed {
 }
 
 impl Replay {
-    pub fn new(selection: Selection, goal: Goal, bookmark: Bookmark) -> Self {
+    pub fn new(selection: Selection, goal: Goal, bookmark: Bookmark, kinds: Kinds) -> Self {
         let (cells, blocks, piles, quarantines) = Default::default();
-        Self { selection, goal, bookmark, cells, blocks, read: bookmark.wave, piles, quarantines }
+        Self {
+            selection,
+            goal,
+            bookmark,
+            kinds,
+            is_restored: false,
+            cells,
+            blocks,
+            read: bookmark.wave,
+            piles,
+            quarantines,
+        }
     }
 
     pub fn run(mut self: Box<Self>, progress: &Progress, work_ns: &mut u64) -> Result<Replayed, String> {
@@ -53,12 +67,17 @@ impl Replay {
         if self.read < self.bookmark.end {
             return Ok(Replayed { replay: self, frames });
         }
-        if self.cells.is_empty() {
-            self.restore()?;
+        let blocks = take(&mut self.blocks);
+        if !std::mem::replace(&mut self.is_restored, true) {
+            self.restore(self.bookmark.wave, &blocks)?;
             frames.extend(self.snapshot(self.bookmark.wave, self.bookmark.time_ms));
         }
-        let want = Want::signals(&self.selection.program, &self.selection.signals);
-        for block in take(&mut self.blocks) {
+        let mut want = Want::signals(&self.selection.program, &self.selection.signals);
+        for block in blocks {
+            if let Some(chunk) = block.chunk.as_ref().filter(|chunk| chunk.is_change) {
+                self.restore(chunk.checkpoint, std::slice::from_ref(&block))?;
+                want = Want::signals(&self.selection.program, &self.selection.signals);
+            }
             let changes = self.step(&block, &want, progress, work_ns);
             frames.extend(match self.goal {
                 Goal::FramesAfter(wave) => (block.wave > wave).then_some(changes),
@@ -68,10 +87,13 @@ impl Replay {
         Ok(Replayed { replay: self, frames })
     }
 
-    fn restore(&mut self) -> Result<(), String> {
-        let found = Checkpoint::find(self.bookmark.wave, &self.blocks);
-        let (checkpoint, _) =
-            found.ok_or_else(|| format!("the checkpoint of wave {} is not whole", self.bookmark.wave))?;
+    fn restore(&mut self, wave: Wave, blocks: &[Block]) -> Result<(), String> {
+        let (checkpoint, bookmark) =
+            Checkpoint::find(wave, blocks).ok_or_else(|| format!("the checkpoint of wave {wave} is not whole"))?;
+        if checkpoint.program.epoch != self.selection.program.epoch() {
+            self.selection = self.selection.on(&checkpoint.program.unpack(&self.kinds)?);
+        }
+        (self.bookmark, self.cells) = (bookmark, BTreeMap::new());
         let program = &self.selection.program;
         let mut needed: BTreeSet<CellId> =
             self.selection.signals.iter().map(|&signal| program.cell_of(signal)).collect();
@@ -94,7 +116,10 @@ impl Replay {
             }
             wanted.push(want.cut(&record));
         }
-        super::merge(block.wave, false, wanted)
+        Frame {
+            time_ms: block.time_ms,
+            ..super::merge(&self.selection, self.bookmark.since, block.wave, false, wanted)
+        }
     }
 
     fn snapshot(&self, wave: Wave, time_ms: u64) -> Option<Frame> {
@@ -104,6 +129,6 @@ impl Replay {
         let value =
             |signal| Some((signal, self.cells.get(&self.selection.program.cell_of(signal))?.value(signal)?.clone()));
         let values = self.selection.signals.iter().copied().map(value).collect::<Option<_>>()?;
-        Some(Frame { wave, time_ms, snapshot: true, values })
+        Some(self.selection.frame(wave, time_ms, true, values, self.bookmark.since))
     }
 }

@@ -8,7 +8,7 @@ use crate::job::{JobId, Task};
 use crate::log::gather::{Gather, Gathered};
 use crate::log::piece::Piece;
 use crate::plan::CellId;
-use crate::view::Outlook;
+use crate::view::{Course, Outlook};
 use crate::wire::{Answer, Consumer, Flow, Message, Producer, Question, Stream};
 use crate::{Frame, Micros, NodeId, Refusal, Reply, RequestId, Selection, Start, Wave};
 use std::collections::BTreeMap;
@@ -17,6 +17,8 @@ use wavefront_graph::SignalId;
 
 /// A watch that gets nowhere for this long ends, so that its sinks try another node.
 const STALL_US: Micros = 4_000_000;
+/// An old program's last frames are on their way when the next takes over. After this they are computed again.
+const LAST_FRAMES_US: Micros = 250_000;
 
 pub struct Watch {
     token: u64,
@@ -29,6 +31,9 @@ pub struct Watch {
     position: Option<Wave>,
     /// The oldest wave that will do for the snapshot, once the leader has said.
     fresh: Option<Wave>,
+    /// The last wave before the selection's program, and before the next program if that has taken over already.
+    since: Wave,
+    until: Option<Wave>,
     phase: Phase,
     moved_us: Micros,
 }
@@ -62,7 +67,9 @@ impl Watch {
         let phase = Phase::Naming(None);
         let mut watch = Self {
             token,
-            selection,
+            selection: selection.on(&around.outlook.program),
+            since: around.outlook.view.since,
+            until: None,
             opener: id,
             subscribers: vec![id],
             is_read,
@@ -102,13 +109,16 @@ impl Watch {
     }
 
     fn go_live(&mut self, outlook: &Outlook) {
-        let mut by_cell = BTreeMap::<CellId, Vec<SignalId>>::new();
+        (self.selection, self.since, self.until) = (self.selection.on(&outlook.program), outlook.view.since, None);
+        // With no signal left, any cell can tell that the waves go on.
+        let mut by_cell =
+            BTreeMap::<CellId, Vec<SignalId>>::from_iter(self.selection.signals.is_empty().then_some((0, vec![])));
         for &signal in self.selection.signals.iter() {
             by_cell.entry(outlook.program.cell_of(signal)).or_default().push(signal);
         }
         let inlet = |(cell, signals): (CellId, Vec<SignalId>)| {
             let stream = Stream {
-                term: outlook.view.term,
+                course: outlook.view.course(),
                 producer: Producer::Cell(cell),
                 consumer: Consumer::Watch(self.token),
             };
@@ -120,8 +130,13 @@ impl Watch {
 
     pub fn follow(&mut self, outlook: &Outlook) {
         let Phase::Live(inlets) = &mut self.phase else { return };
-        if inlets.iter().any(|inlet| inlet.stream.term != outlook.view.term) {
-            return self.go_live(outlook);
+        let (own, view) = (inlets[0].stream.course, &outlook.view);
+        if own != view.course() {
+            let is_next = view.course() == Course { generation: own.generation + 1, ..own };
+            return match is_next && self.position.is_some_and(|position| position < view.since) {
+                true => self.until = Some(view.since),
+                false => self.go_live(outlook),
+            };
         }
         inlets.iter_mut().for_each(|inlet| inlet.aim(outlook.view.producers(&inlet.stream.producer), None));
     }
@@ -147,9 +162,18 @@ impl Watch {
                 self.go_live(around.outlook);
             }
             (Answer::Fresh { wave, .. }, _) => self.fresh = Some(wave),
+            // A program's first checkpoint is not how things were in its wave.
+            (Answer::Located(bookmark), &Phase::Locating(Goal::SnapshotAt(wave)))
+                if bookmark.since == wave && wave > 0 =>
+            {
+                self.ask(around, Question::Locate(wave - 1));
+            }
             (Answer::Located(bookmark), &Phase::Locating(goal)) => {
                 around.cx.debug("replay", format!("from wave {}", bookmark.wave));
-                self.phase = Phase::Gathering(Box::new(Replay::new(self.selection.clone(), goal, bookmark)), None);
+                self.phase = Phase::Gathering(
+                    Box::new(Replay::new(self.selection.clone(), goal, bookmark, around.cx.kinds.clone())),
+                    None,
+                );
             }
             _ => {}
         }
@@ -159,8 +183,8 @@ impl Watch {
     pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, stream: Stream, flow: Flow) {
         let inlets = if let Phase::Live(inlets) = &mut self.phase { &mut inlets[..] } else { &mut [] };
         match inlets.binary_search_by_key(&stream.producer, |inlet| inlet.stream.producer) {
-            Ok(position) => inlets[position].on_flow(cx, from, flow),
-            Err(_) => cx.send(from, Message::Stop(stream)),
+            Ok(position) if inlets[position].stream == stream => inlets[position].on_flow(cx, from, flow),
+            _ => cx.send(from, Message::Stop(stream)),
         }
     }
 
@@ -197,7 +221,7 @@ impl Watch {
     pub fn tick(&mut self, cx: &mut Context) -> Result<(), Refusal> {
         match &mut self.phase {
             Phase::Replaying(_) => return Ok(()),
-            Phase::Live(inlets) => inlets.iter_mut().for_each(|inlet| inlet.tick(cx)),
+            Phase::Live(inlets) if self.until.is_none() => inlets.iter_mut().for_each(|inlet| inlet.tick(cx)),
             _ => {}
         }
         match cx.since(self.moved_us) > STALL_US {
@@ -210,6 +234,13 @@ impl Watch {
         let saved = if crate::planted!(around.cx, UnsavedWaveEmitted) { Wave::MAX } else { around.outlook.marks.saved };
         while let Some(frame) = self.next_frame(saved) {
             self.emit(around.cx, frame);
+        }
+        if self
+            .until
+            .is_some_and(|until| self.position >= Some(until) || around.cx.since(self.moved_us) > LAST_FRAMES_US)
+            && matches!(self.phase, Phase::Live(_))
+        {
+            self.go_live(around.outlook);
         }
         match &mut self.phase {
             Phase::Live(inlets) => {
@@ -231,7 +262,9 @@ impl Watch {
         let wave = match self.position {
             Some(position) => position + 1,
             // Each cell sent its values at a wave of its own. The frames since bring them all to the latest of those.
-            None => inlets.iter().try_fold(self.fresh?, |wave, inlet| Some(wave.max(inlet.front()?)))?,
+            None => {
+                inlets.iter().try_fold(self.fresh?.max(self.since + 1), |wave, inlet| Some(wave.max(inlet.front()?)))?
+            }
         };
         if wave > saved || inlets.is_empty() || inlets.iter().any(|inlet| inlet.received() < Some(wave)) {
             return None;
@@ -242,7 +275,7 @@ impl Watch {
                 slices.push(inlet.pop()?);
             }
         }
-        Some(super::merge(wave, self.position.is_none(), slices))
+        Some(super::merge(&self.selection, self.since, wave, self.position.is_none(), slices))
     }
 
     fn gather(&mut self, Surroundings { cx, outlook, .. }: &mut Surroundings) -> Result<(), Refusal> {

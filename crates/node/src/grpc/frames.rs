@@ -28,7 +28,7 @@ pub async fn select(handle: &Handle, patterns: Vec<String>) -> Result<Selection,
 }
 
 pub async fn describe(selection: &Selection) -> proto::Signals {
-    let Selection { program, signals } = selection.clone();
+    let Selection { program, signals, .. } = selection.clone();
     aside_if(signals.len() > FEW_SIGNALS_MAX, move || {
         let graph = program.graph();
         let signals = signals.iter().map(|&id| proto::Signal {

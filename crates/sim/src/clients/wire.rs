@@ -19,7 +19,10 @@ pub(crate) enum Call {
 impl Call {
     /// Does the driver's part. Returns nothing if that takes a program and the node has announced none.
     pub fn into_input(self, id: RequestId, program: Option<&Arc<Program>>) -> Option<Input> {
-        let select = |signals| Some(Selection { program: program?.clone(), signals });
+        let select = |signals: Arc<[SignalId]>| {
+            let patterns = signals.iter().map(|&signal| Some(program?.graph().name(signal).to_owned()));
+            Some(Selection::lenient(program?.clone(), patterns.collect::<Option<_>>()?))
+        };
         let request = match self {
             Self::Write { writer, seq, updates } => Request::Write(program?.batch(&writer, seq, &updates)),
             Self::Read { signals, at } => Request::Read { signals: select(signals)?, at },
@@ -78,6 +81,7 @@ impl fmt::Display for Response {
                 write!(f, "{kind}: wave {}, {} values", frame.wave, frame.values.len())
             }
             Self::Reply(Reply::Written(outcomes)) => write!(f, "written: {outcomes:?}"),
+            Self::Reply(Reply::Applied(wave)) => write!(f, "applied: wave {wave}"),
             Self::Reply(Reply::Done) => write!(f, "done"),
             Self::Reply(Reply::Refused(refusal)) => write!(f, "refused: {refusal:?}"),
             Self::Lost => write!(f, "connection lost"),

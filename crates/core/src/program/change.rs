@@ -1,0 +1,150 @@
+//! The step from one program to the next: what becomes of each signal's state, and of batches that were on their way.
+
+use super::batch::{self, Batch, Entry};
+use super::{PackedProgram, Program};
+use crate::cells::cell;
+use crate::{Apply, plan};
+use bytes::Bytes;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use wavefront_graph::{ChangePlan, Engine, Graph, Kinds, SignalId, SignalState, Update};
+
+/// The state crosses in one block, which every keeper must be able to queue.
+const STATE_BYTES_MAX: usize = 48 << 20;
+const NAMES_SHOWN_MAX: usize = 10;
+const WORK_NS_PER_SIGNAL: u64 = 300;
+
+/// Two programs, and how their signals correspond.
+pub struct Bridge {
+    pub old: Arc<Program>,
+    pub new: Arc<Program>,
+    pub packed: PackedProgram,
+    /// By old signal: the new one that takes over its state.
+    heirs: Vec<Option<SignalId>>,
+    /// The new signals that start without a state, rising.
+    fresh: Vec<SignalId>,
+    /// Those whose state is converted to another kind's, rising.
+    migrated: Vec<SignalId>,
+}
+
+/// A job: makes the next program, and tries it on the latest checkpoint.
+pub struct Prepare {
+    pub old: Arc<Program>,
+    /// `None` cuts the same graph anew.
+    pub apply: Option<Apply>,
+    pub nodes: usize,
+    pub entropy: u32,
+    pub kinds: Kinds,
+    pub cells: Vec<Bytes>,
+}
+
+impl Prepare {
+    pub fn run(self, work_ns: &mut u64) -> Result<Arc<Bridge>, String> {
+        let Self { old, apply, nodes, entropy, kinds, cells } = self;
+        let (graph, plan) = match apply {
+            Some(Apply { graph, drop_state, .. }) => {
+                let graph = Graph::decode(&graph, &kinds)
+                    .map_err(|error| format!("the leader's program cannot run this graph: {error}"))?;
+                let plan = old.graph.plan_change(&graph);
+                check_drops(&plan.drops_state, &drop_state)?;
+                (Arc::new(graph), plan)
+            }
+            None => (old.graph.clone(), ChangePlan::default()),
+        };
+        let (epoch, cut) = ((u64::from(old.generation()) + 1) << 32 | u64::from(entropy), plan::cut(&graph, nodes));
+        let bridge = Bridge::new(old, Arc::new(Program::new(epoch, graph, cut, nodes, plan.removed)), &plan.migrated);
+        bridge.carry(&cells, work_ns)?;
+        Ok(Arc::new(bridge))
+    }
+}
+
+fn check_drops(dropped: &[String], allowed: &[String]) -> Result<(), String> {
+    let (patterns, names): (BTreeSet<&String>, BTreeSet<&String>) = allowed.iter().partition(|name| name.contains('*'));
+    let is_allowed =
+        |name: &String| names.contains(name) || patterns.iter().any(|pattern| Graph::matches(pattern, name));
+    let refused: Vec<&str> = dropped.iter().filter(|name| !is_allowed(name)).map(String::as_str).collect();
+    if refused.is_empty() {
+        return Ok(());
+    }
+    let shown = refused[..refused.len().min(NAMES_SHOWN_MAX)].join(", ");
+    let more = refused.len().checked_sub(NAMES_SHOWN_MAX + 1).map_or(String::new(), |n| format!(" and {} more", n + 1));
+    Err(format!("the change would drop the state of {shown}{more}: keep them, or name them in drop_state"))
+}
+
+impl Bridge {
+    fn new(old: Arc<Program>, new: Arc<Program>, migrated: &[String]) -> Self {
+        let (mut heirs, mut fresh) = (vec![None; old.graph.len()], vec![]);
+        for signal in new.graph.ids() {
+            match new.graph.predecessor(signal, &old.graph) {
+                Some(predecessor) => heirs[predecessor.index()] = Some(signal),
+                None => fresh.push(signal),
+            }
+        }
+        let migrated = migrated.iter().filter_map(|name| new.graph.find(name)).collect();
+        Self { packed: new.pack(), old, new, heirs, fresh, migrated }
+    }
+
+    pub fn keeps_state(&self, name: &str) -> bool {
+        self.old.graph.find(name).is_some_and(|signal| self.heirs[signal.index()].is_some())
+    }
+
+    /// Turns the old cells' states after some wave into the new cells'.
+    pub fn carry(&self, cells: &[Bytes], work_ns: &mut u64) -> Result<Vec<Bytes>, String> {
+        let graph = &self.new.graph;
+        *work_ns += WORK_NS_PER_SIGNAL * graph.len() as u64;
+        let mut known = vec![None; graph.len()];
+        for (id, state) in (0..).zip(cells) {
+            for (signal, state) in cell::unpack(state)? {
+                if let Some(heir) = self.heirs[signal.index()].filter(|_| self.old.cell_of(signal) == id) {
+                    known[heir.index()] = Some(state);
+                }
+            }
+        }
+        // Only what starts afresh or migrates needs an engine. All other states go across as bytes.
+        let started = [&self.fresh[..], &self.migrated].concat();
+        let engine = Engine::new(graph.clone(), &started, &mut |signal| known[signal.index()].clone());
+        for (signal, state) in engine.map_err(|error| error.to_string())?.save() {
+            if self.fresh.binary_search(&signal).is_ok() || self.migrated.binary_search(&signal).is_ok() {
+                known[signal.index()] = Some(state);
+            }
+        }
+        let known = graph.ids().zip(known).map(|(signal, state)| {
+            state.ok_or_else(|| format!("the cells' states hold nothing of {}", graph.name(signal)))
+        });
+        let known: Vec<SignalState> = known.collect::<Result<_, _>>()?;
+        let cells: Vec<Bytes> = (0..self.new.cells.len()).map(|id| self.new_cell(id, &known)).collect();
+        match cells.iter().map(Bytes::len).sum::<usize>() {
+            ..=STATE_BYTES_MAX => Ok(cells),
+            bytes => Err(format!("the graph's state has {bytes} bytes, and a change can carry {STATE_BYTES_MAX}")),
+        }
+    }
+
+    fn new_cell(&self, id: usize, known: &[SignalState]) -> Bytes {
+        let (graph, owned) = (&self.new.graph, &self.new.cells[id].owned);
+        let mut held: Vec<SignalId> = owned.iter().flat_map(|&signal| graph.inputs(signal)).copied().collect();
+        held.extend(owned);
+        held.sort_unstable();
+        held.dedup();
+        let state_of = |signal: SignalId| match &known[signal.index()] {
+            state if graph.is_source(signal) || self.new.cell_of(signal) as usize == id => (signal, state.clone()),
+            import => (signal, SignalState { value: import.value.clone(), state: vec![], trail: 0 }),
+        };
+        let fresh = self.fresh.iter().copied().filter(|&signal| self.new.cell_of(signal) as usize == id);
+        cell::pack_with_fresh(&held.into_iter().map(state_of).collect::<Vec<_>>(), &fresh.collect::<Vec<_>>())
+    }
+
+    /// Packs a batch of the old program for the new one. An error names the source that no longer fits.
+    pub fn translate(&self, entry: &Entry) -> Result<Batch, String> {
+        let (old, new, mut updates) = (&self.old.graph, &self.new.graph, vec![]);
+        for run in batch::runs(entry.runs) {
+            for update in batch::updates(run.updates) {
+                let before = self.old.routes[run.route as usize].sources[update.place];
+                let source = self.heirs[before.index()].map_or_else(|| new.source(old.name(before)), Ok);
+                let source = source.map_err(|error| error.to_string())?;
+                let value = new.admit(source, update.value).map_err(|error| error.to_string())?;
+                updates.push(Update { source, key: update.key, value, at_ms: update.at_ms });
+            }
+        }
+        Ok(self.new.batch_with_digest(entry.writer, entry.seq, Some(entry.digest), &updates))
+    }
+}
