@@ -3,7 +3,7 @@
 use super::{Frame, Wave};
 use crate::Program;
 use std::sync::Arc;
-use wavefront_graph::{Graph, GraphError, SignalId, Value};
+use wavefront_graph::{GraphError, SignalId, Value, pattern_matches};
 
 /// Patterns, and the signals of one program that they match.
 #[derive(Clone)]
@@ -52,7 +52,7 @@ impl Selection {
         values: Vec<(SignalId, Value)>,
         since: Wave,
     ) -> Frame {
-        let is_wanted = |name: &&String| self.patterns.iter().any(|pattern| Graph::matches(pattern, name));
+        let is_wanted = |name: &&String| self.patterns.iter().any(|pattern| pattern_matches(pattern, name));
         let removed = if wave == since + 1 && !snapshot { &self.program.removed[..] } else { &[] };
         let removed = removed.iter().filter(is_wanted).cloned().collect();
         Frame { program: self.program.clone(), wave, time_ms, snapshot, values, removed }

@@ -7,7 +7,7 @@ use crate::{Apply, plan};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use wavefront_graph::{ChangePlan, Engine, Graph, Kinds, SignalId, SignalState, Update};
+use wavefront_graph::{ChangePlan, Engine, Graph, Kinds, SignalId, SignalState, Update, pattern_matches};
 
 /// The state crosses in one block, which every keeper must be able to queue.
 const STATE_BYTES_MAX: usize = 48 << 20;
@@ -61,7 +61,7 @@ impl Prepare {
 fn check_drops(dropped: &[String], allowed: &[String]) -> Result<(), String> {
     let (patterns, names): (BTreeSet<&String>, BTreeSet<&String>) = allowed.iter().partition(|name| name.contains('*'));
     let is_allowed =
-        |name: &String| names.contains(name) || patterns.iter().any(|pattern| Graph::matches(pattern, name));
+        |name: &String| names.contains(name) || patterns.iter().any(|pattern| pattern_matches(pattern, name));
     let refused: Vec<&str> = dropped.iter().filter(|name| !is_allowed(name)).map(String::as_str).collect();
     if refused.is_empty() {
         return Ok(());

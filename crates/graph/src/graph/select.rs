@@ -4,10 +4,6 @@ use crate::error::excerpt;
 use crate::{Graph, GraphError, SignalId};
 
 impl Graph {
-    pub fn matches(pattern: &str, name: &str) -> bool {
-        Glob::new(pattern).map_or(pattern == name, |glob| glob.matches(name))
-    }
-
     /// The signals that match any pattern, rising. A pattern that matches none is an error.
     pub fn select(&self, patterns: &[&str]) -> Result<Vec<SignalId>, GraphError> {
         let mut patterns = patterns.to_vec();

@@ -15,7 +15,7 @@ pub async fn select_usable(handle: &Handle, caller: &Grant, patterns: Vec<String
         return select(handle, patterns).await.map_err(status);
     }
     let hidden = || Denial::Forbidden(format!("a pattern matches no signal that {} may use", caller.holder)).into();
-    let Selection { program, signals } = select(handle, patterns.clone()).await.map_err(|refusal| match refusal {
+    let Selection { program, patterns, signals } = select(handle, patterns).await.map_err(|refusal| match refusal {
         Refusal::Invalid(_) => hidden(),
         refusal => status(refusal),
     })?;
@@ -29,7 +29,11 @@ pub async fn select_usable(handle: &Handle, caller: &Grant, patterns: Vec<String
             Some(id) => signals.binary_search(&id).is_ok(),
             None => signals.iter().any(|&id| pattern_matches(pattern, graph.name(id))),
         };
-        patterns.iter().all(has_match).then(|| Selection { program: program.clone(), signals: signals.into() })
+        patterns.iter().all(has_match).then(|| Selection {
+            program: program.clone(),
+            patterns,
+            signals: signals.into(),
+        })
     };
     aside_if(true, narrow).await.ok_or_else(hidden)
 }

@@ -7,7 +7,7 @@ pub mod signals;
 use super::{ApiError, FEW_SIGNALS_MAX, aside_if, in_time};
 use crate::Handle;
 use std::sync::Arc;
-use wavefront_core::{Frame, Program, Selection};
+use wavefront_core::{Frame, Program, Refusal, Selection};
 use wavefront_graph::SignalId;
 
 /// The most entries in one list of an answer.
@@ -22,7 +22,13 @@ async fn scan<T: Send + 'static>(program: &Arc<Program>, work: impl FnOnce(&Prog
 async fn read(handle: &Handle, program: &Arc<Program>, mut signals: Vec<SignalId>) -> Result<Arc<Frame>, ApiError> {
     signals.sort_unstable();
     signals.dedup();
-    Ok(in_time(handle.read(Selection { program: program.clone(), signals: signals.into() }, None)).await?)
+    let patterns = signals.iter().map(|&signal| program.graph().name(signal).to_owned()).collect();
+    let selection = Selection { program: program.clone(), patterns, signals: signals.into() };
+    let frame = in_time(handle.read(selection, None)).await?;
+    match frame.program.graph_id() == program.graph_id() {
+        true => Ok(frame),
+        false => Err(Refusal::Unavailable("the graph has just changed".into()).into()),
+    }
 }
 
 /// Matches the names that hold all of its words, in any letter case.
