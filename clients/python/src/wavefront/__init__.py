@@ -1,0 +1,37 @@
+"""Writers and sinks for a Wavefront cluster. They retry, move to another node and resume by themselves."""
+
+from ._client import Client
+from ._errors import (
+    AlreadySaved,
+    Denied,
+    Error,
+    HistoryGone,
+    Invalid,
+    NoValue,
+    Rejected,
+    Unreachable,
+    Unsettled,
+)
+from ._sink import Sink
+from ._values import Frame, Json, Receipt, SignalError, Update
+from ._writer import Writer
+
+__all__ = [
+    "AlreadySaved",
+    "Client",
+    "Denied",
+    "Error",
+    "Frame",
+    "HistoryGone",
+    "Invalid",
+    "Json",
+    "NoValue",
+    "Receipt",
+    "Rejected",
+    "SignalError",
+    "Sink",
+    "Unreachable",
+    "Unsettled",
+    "Update",
+    "Writer",
+]

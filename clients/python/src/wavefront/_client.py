@@ -1,0 +1,89 @@
+"""The entry point."""
+
+import json
+import os
+import secrets
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any, Self
+
+from ._cluster import STATUS, Cluster
+from ._errors import Invalid
+from ._sink import Sink, sink_path
+from ._transport import Request, Transport, get
+from ._values import Frame
+from ._writer import Writer
+
+
+class Client:
+    """A connection to a whole cluster. Threads may share it."""
+
+    def __init__(
+        self,
+        addresses: str | Iterable[str] = "127.0.0.1:7400",
+        *,
+        ca: str | os.PathLike[str] | None = None,
+        token: str | Callable[[], str] | None = None,
+        timeout: float = 10.0,
+    ) -> None:
+        """Takes the `host:port` of one or more nodes, and learns the others from the first that is ready.
+
+        `ca` is the path of the cluster's ca.pem, and switches TLS on. `token` may be a function, which is asked before
+        each request. The two default to WAVEFRONT_CA and WAVEFRONT_TOKEN. `timeout` is how many seconds to keep trying
+        to connect, read or commit.
+        """
+        token = token or os.environ.get("WAVEFRONT_TOKEN") or None
+        ask_token = (lambda: token.strip()) if isinstance(token, str) else token
+        transport = Transport(ca or os.environ.get("WAVEFRONT_CA"), ask_token)
+        self._cluster = Cluster(addresses.split(",") if isinstance(addresses, str) else addresses, transport, timeout)
+
+    @classmethod
+    def local(cls, folder: str | os.PathLike[str], *, timeout: float = 10.0) -> Self:
+        """Connects to the cluster that `wavefront up --dir` runs in this folder."""
+        cluster = json.loads(Path(folder, "cluster.json").read_text())
+        token = Path(cluster["token_file"]).read_text() if cluster.get("token_file") else None
+        return cls([node["http"] for node in cluster["nodes"]], ca=cluster.get("ca"), token=token, timeout=timeout)
+
+    def writer(self, name: str | None = None, next_seq: int = 1) -> Writer:
+        """A writer, by default under a new, random name.
+
+        A program that keeps `next_seq` with its input can send its last batches again after a restart, and each still
+        counts once.
+        """
+        return Writer(self._cluster, secrets.token_hex(8) if name is None else name, next_seq)
+
+    def sink(self, *patterns: str, after: int | None = None, name: str | None = None, every_wave: bool = False) -> Sink:
+        """A sink for the signals that match. It subscribes when its first frame is asked for.
+
+        It starts with a snapshot, unless it goes on `after` a wave, or has a `name` under which a position was
+        committed. With `every_wave`, it also delivers the waves in which none of the signals changed.
+        """
+        return Sink(self._cluster, _joined(patterns), after, name, every_wave)
+
+    def read(self, *patterns: str, wave: int | None = None) -> Frame:
+        """A snapshot of a past `wave`, or else one no older than any wave acknowledged or emitted before this call."""
+        return Frame.from_json(self._cluster.call(get("/v1/read", signals=_joined(patterns), wave=wave)))
+
+    def drop_sink(self, name: str) -> None:
+        """Forgets a named sink's position, and lets go of the history that was kept for it."""
+        self._cluster.call(Request("DELETE", sink_path(name)))
+
+    def status(self) -> dict[str, Any]:
+        """One node's view of the cluster."""
+        return self._cluster.call(STATUS)
+
+    def close(self) -> None:
+        """Closes the idle connections."""
+        self._cluster.transport.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+def _joined(patterns: tuple[str, ...]) -> str:
+    if not patterns:
+        raise Invalid("name at least one signal or pattern")
+    return ",".join(patterns)

@@ -1,0 +1,111 @@
+"""Tries a request on one node after another."""
+
+import math
+import random
+import time
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+from ._errors import Denied, Invalid, Unreachable
+from ._routes import Routes
+from ._transport import Failure, Request, Transport
+
+T = TypeVar("T")
+
+STATUS = Request("GET", "/v1/status")
+SURVEY_EVERY_S = 5.0
+# Old history has to be computed again, which may take this long.
+PATIENCE_S_MAX = 60.0
+PROBE_PATIENCE_S_MAX = 4.0
+RETRY_PAUSE_S = (0.001, 0.04)
+OVERLOAD_PAUSE_S = (0.005, 0.2)
+
+
+def deadline_after(timeout_s: float | None) -> float:
+    return math.inf if timeout_s is None else time.monotonic() + timeout_s
+
+
+@dataclass
+class Failures:
+    """Of one request, in a row."""
+
+    total: int = 0
+    silences: int = 0
+    silent_probes: int = 0
+
+    def count(self, failure: Failure, was_probe: bool) -> float:
+        """Returns the seconds to pause: twice as many each time, less up to a half so that clients drift apart."""
+        self.total += 1
+        self.silences += failure.is_silence and not was_probe
+        self.silent_probes += failure.is_silence and was_probe
+        first_s, most_s = OVERLOAD_PAUSE_S if failure.is_overload else RETRY_PAUSE_S
+        return min(first_s * 2.0 ** min(self.total - 1, 20), most_s) * random.uniform(0.5, 1)
+
+
+class Cluster:
+    def __init__(self, addresses: Iterable[str], transport: Transport, timeout_s: float) -> None:
+        nodes = [transport.address(address) for address in addresses]
+        if not nodes:
+            raise Invalid("give the address of at least one node")
+        self.transport = transport
+        self.routes = Routes(nodes)
+        self._timeout_s = timeout_s
+        self._survey_at = math.inf
+        self.retry(self._probe, deadline_after(timeout_s))
+
+    def call(self, request: Request) -> dict[str, Any]:
+        """Makes a request that is safe to repeat."""
+        deadline = deadline_after(self._timeout_s)
+        return self.retry(lambda node, patience_s: self.transport.call(node, request, patience_s), deadline)
+
+    def retry(self, attempt: Callable[[str, float], T], deadline: float, failures: Failures | None = None) -> T:
+        """Calls `attempt` with a node and the seconds to wait for it, until it raises no `Failure`.
+
+        The deadline is looked at between attempts. Cutting one short would blame a node that did no wrong.
+        """
+        failures = failures or Failures()
+        while True:
+            node, is_probing = self.routes.choose()
+            try:
+                # Only a node that shows signs of life earns a longer wait, or a stopped one would hold us for long.
+                if is_probing:
+                    self._probe(node, self._patience_s(failures.silent_probes, PROBE_PATIENCE_S_MAX))
+                    is_probing = False
+                self.survey_if_due(node)
+                outcome = attempt(node, self._patience_s(failures.silences, PATIENCE_S_MAX))
+            except Failure as failure:
+                self.blame(node, failure)
+                time.sleep(failures.count(failure, is_probing))
+                if time.monotonic() >= deadline:
+                    message = f"no node served the request in time; the last one tried was {node}: {failure}"
+                    raise Unreachable(message) from failure
+            else:
+                self.routes.served(node)
+                return outcome
+
+    def blame(self, node: str, failure: Failure) -> None:
+        if not failure.is_overload:
+            self.routes.failed(time.monotonic(), node, answered=failure.status is not None)
+
+    def survey_if_due(self, node: str) -> None:
+        """Keeps up with nodes that join, so that the client outlives all that it was given."""
+        now = time.monotonic()
+        if now >= self._survey_at:
+            self._survey_at = now + SURVEY_EVERY_S
+            with suppress(Failure, Denied):
+                self._probe(node, self.routes.patience_s(now))
+
+    def _patience_s(self, silences: int, most_s: float) -> float:
+        return min(self.routes.patience_s(time.monotonic()) * 2.0 ** min(silences, 10), most_s)
+
+    def _probe(self, node: str, patience_s: float) -> None:
+        """Learns the members and the leader, and fails unless the node is ready."""
+        status = self.transport.call(node, STATUS, patience_s)
+        if not status.get("ready"):
+            raise Failure(f"it is not ready, and waits for: {status.get('waiting_for')}", 503)
+        members = [member for member in status["nodes"] if member["http"]]
+        leader = next((member["http"] for member in members if member["name"] == status["leader"]), None)
+        self.routes.learn(time.monotonic(), {member["http"]: member["up"] for member in members}, leader)
+        self._survey_at = time.monotonic() + SURVEY_EVERY_S

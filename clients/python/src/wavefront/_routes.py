@@ -1,0 +1,61 @@
+"""What a client knows of the nodes: which to use, and how long to wait for it. No I/O."""
+
+import random
+import threading
+from collections.abc import Iterable, Mapping
+
+# Long enough to sit out a hiccup. An idle cluster makes a wave every 250 ms.
+PATIENCE_S_MIN = 0.35
+PATIENCE_S_MAX = 4.0
+SLOWEST_HALF_LIFE_S = 1.0
+# A node that refused is alive, so it is tried again before one that went silent up to this much earlier.
+SILENCE_PENALTY_S = 1.0
+
+
+class Routes:
+    """Shared by a client's writers and sinks, so that a failure which one of them meets spares the others.
+
+    Blame never expires, since going back to a stopped node would cost another time-out. It ends when the node serves
+    something, and a blamed node is used only while all are blamed.
+    """
+
+    def __init__(self, addresses: Iterable[str]) -> None:
+        self._lock = threading.Lock()
+        self._blame: dict[str, float] = dict.fromkeys(addresses, 0.0)
+        self._leader: str | None = None
+        self._seed = random.getrandbits(64)
+        self._slowest_s = self._slowest_at = 0.0
+
+    def choose(self) -> tuple[str, bool]:
+        """The node to use, and whether it is blamed. Going straight to the leader saves a hop."""
+        with self._lock:
+            blame = self._blame
+            node = min(blame, key=lambda node: (blame[node], node != self._leader, hash((self._seed, node))))
+            return node, blame[node] > 0
+
+    def learn(self, now: float, is_up: Mapping[str, bool], leader: str | None) -> None:
+        with self._lock:
+            self._leader = leader
+            for node, up in is_up.items():
+                self._blame[node] = self._blame.get(node) or (0.0 if up else now + SILENCE_PENALTY_S)
+
+    def served(self, node: str) -> None:
+        with self._lock:
+            self._blame[node] = 0.0
+
+    def failed(self, now: float, node: str, *, answered: bool) -> None:
+        with self._lock:
+            self._blame[node] = now if answered else now + SILENCE_PENALTY_S
+
+    def took(self, now: float, seconds: float) -> None:
+        with self._lock:
+            if seconds >= self._slowest(now):
+                self._slowest_s, self._slowest_at = seconds, now
+
+    def patience_s(self, now: float) -> float:
+        """How long to wait for an answer before trying again."""
+        with self._lock:
+            return min(max(2 * self._slowest(now), PATIENCE_S_MIN), PATIENCE_S_MAX)
+
+    def _slowest(self, now: float) -> float:
+        return float(self._slowest_s * 0.5 ** (max(now - self._slowest_at, 0) / SLOWEST_HALF_LIFE_S))

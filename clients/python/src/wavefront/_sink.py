@@ -1,0 +1,145 @@
+"""Subscribes, and after any failure goes on from its last wave on another node."""
+
+import json
+import time
+from collections.abc import Iterator
+from typing import Self
+from urllib.parse import quote
+
+from urllib3 import BaseHTTPResponse
+from urllib3.exceptions import HTTPError
+
+from ._cluster import Cluster, Failures, deadline_after
+from ._errors import Invalid, Unreachable
+from ._transport import Failure, get, post
+from ._values import Frame
+
+# Every wave sends a frame, and an idle cluster makes one every 250 ms.
+SILENCE_S_MIN = 0.6
+
+
+def sink_path(name: str) -> str:
+    return "/v1/sinks/" + quote(name, safe="")
+
+
+class _Stream:
+    """One subscription on one node."""
+
+    def __init__(self, node: str, response: BaseHTTPResponse) -> None:
+        self.node = node
+        self._response = response
+        self._chunks: Iterator[bytes] = response.stream(None)
+        self._buffer = bytearray()
+
+    def read(self, patience_s: float) -> Frame:
+        socket = getattr(self._response.connection, "sock", None)
+        if socket:
+            socket.settimeout(patience_s)
+        while True:
+            line = self._line()
+            if line.startswith(b"data:"):
+                return Frame.from_json(json.loads(line[5:]))
+
+    def _line(self) -> bytearray:
+        searched = 0
+        while (end := self._buffer.find(b"\n", searched)) < 0:
+            searched = len(self._buffer)
+            try:
+                self._buffer += next(self._chunks)
+            except StopIteration:
+                raise Failure("it ended the stream", 503) from None
+            except HTTPError as error:
+                raise Failure(error) from error
+        line = self._buffer[:end]
+        del self._buffer[: end + 1]
+        return line
+
+    def close(self) -> None:
+        self._response.close()
+
+
+class Sink:
+    """Frames whose waves rise strictly, with none left out, whatever nodes fail meanwhile. One thread may read it."""
+
+    def __init__(self, cluster: Cluster, signals: str, after: int | None, name: str | None, every_wave: bool) -> None:
+        self._cluster = cluster
+        self._signals = signals
+        self._position = after
+        self._name = name
+        self._every_wave = every_wave
+        self._stream: _Stream | None = None
+        # Outlasts a call, so that polling with a short timeout cannot starve a first frame that is slow to compute.
+        self._failures = Failures()
+
+    @property
+    def position(self) -> int | None:
+        """The wave up to which all frames have been handed out. It moves on in quiet times too."""
+        return self._position
+
+    def next(self, *, timeout: float | None = None) -> Frame | None:
+        """Waits for the next frame. Returns None once `timeout` seconds have passed, and loses nothing by that."""
+        deadline = deadline_after(timeout)
+        while True:
+            try:
+                frame = self._read(deadline)
+            except Unreachable:
+                return None
+            except BaseException:
+                # An interruption may have left half a frame behind.
+                self.close()
+                raise
+            if frame and (self._position is None or frame.wave > self._position):
+                self._position = frame.wave
+                if self._every_wave or frame.values:
+                    return frame
+            if time.monotonic() >= deadline:
+                return None
+
+    def commit(self, wave: int) -> None:
+        """Tells the cluster that this named sink is done with every wave up to this one."""
+        if self._name is None:
+            raise Invalid("only a named sink can commit")
+        self._cluster.call(post(sink_path(self._name) + "/commit", {"wave": wave}))
+
+    def close(self) -> None:
+        """Ends the subscription. A later call of `next` goes on from the same position."""
+        if self._stream:
+            self._stream.close()
+            self._stream = None
+
+    def _read(self, deadline: float) -> Frame | None:
+        if not self._stream:
+            return self._cluster.retry(self._subscribe, deadline, self._failures)
+        self._cluster.survey_if_due(self._stream.node)
+        try:
+            return self._stream.read(max(self._cluster.routes.patience_s(time.monotonic()), SILENCE_S_MIN))
+        except Failure as failure:
+            self._cluster.blame(self._stream.node, failure)
+            self.close()
+            return None
+
+    def _subscribe(self, node: str, patience_s: float) -> Frame:
+        # Empty frames are signs of life, and keep the position from ageing out of the history.
+        request = get("/v1/subscribe", signals=self._signals, after=self._position, sink=self._name, empty="true")
+        stream = _Stream(node, self._cluster.transport.open(node, request, patience_s))
+        try:
+            frame = stream.read(patience_s)
+        except BaseException:
+            stream.close()
+            raise
+        self._stream, self._failures = stream, Failures()
+        return frame
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Frame:
+        frame = self.next()
+        assert frame is not None, "there was no timeout"
+        return frame
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

@@ -1,0 +1,73 @@
+"""What is written and what is read."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Self, TypeAlias, TypeVar
+
+from ._errors import NoValue
+
+Json: TypeAlias = "int | float | bool | str | Sequence[Json] | Mapping[str, Json] | None"
+T = TypeVar("T")
+
+
+@dataclass(frozen=True, slots=True)
+class Update:
+    source: str
+    value: Json
+    key: int = 0
+    """For `sum_by_key` sources."""
+    at_ms: int | None = None
+    """When the reading was taken, in Unix milliseconds."""
+
+
+@dataclass(frozen=True, slots=True, order=True)
+class Receipt:
+    """Where a saved batch landed."""
+
+    wave: int
+    time_ms: int
+    index: int
+    """The batch's place in the wave."""
+
+
+@dataclass(frozen=True, slots=True)
+class SignalError:
+    """Stands in for the value of a signal that has none in this wave."""
+
+    cause: str
+
+    def __bool__(self) -> bool:
+        # Otherwise `if frame.values["alarm"]` would take an error for an alarm.
+        raise NoValue(f"an error is neither true nor false: {self.cause}")
+
+
+@dataclass(frozen=True, slots=True)
+class Frame:
+    """The values of one wave: those that changed, or all in a snapshot. Every earlier wave is complete."""
+
+    wave: int
+    time_ms: int
+    snapshot: bool
+    values: "Mapping[str, Json | SignalError]"
+
+    def get(self, name: str, kind: type[T]) -> T | None:
+        """None if the signal is not in this frame. Raises `NoValue` if it shows an error or is not of this type."""
+        if name not in self.values:
+            return None
+        value = self.values[name]
+        if isinstance(value, SignalError):
+            raise NoValue(f"{name!r} has no value: {value.cause}")
+        if type(value) is not kind:
+            raise NoValue(f"{name!r} is {value!r}, which is no {kind.__name__}")
+        return value
+
+    @classmethod
+    def from_json(cls, frame: dict[str, Any]) -> Self:
+        values = {name: _value(value) for name, value in frame["values"].items()}
+        return cls(frame["wave"], frame["time_ms"], frame.get("snapshot", False), values)
+
+
+def _value(value: Json) -> "Json | SignalError":
+    if isinstance(value, dict) and len(value) == 1 and isinstance(value.get("error"), str):
+        return SignalError(value["error"])
+    return value

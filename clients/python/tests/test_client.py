@@ -1,0 +1,129 @@
+"""The client against one healthy node."""
+
+import math
+import re
+import socket
+
+import pytest
+from conftest import ROOT, eventually
+
+from wavefront import AlreadySaved, Client, HistoryGone, Invalid, NoValue, Rejected, SignalError, Unreachable, Update
+
+
+def test_typed_values_go_in_and_come_out(client):
+    with client.sink("*") as sink:
+        snapshot = next(sink)
+        assert snapshot.snapshot
+        assert len(snapshot.values) == 6
+        by_key = [Update("in/b", 5, key=1), Update("in/b", 6, key=2, at_ms=2000), Update("in/b", 9, key=2, at_ms=1000)]
+        receipt = client.writer().write(
+            [Update("in/a", 1 << 60), Update("ratio", 2), Update("open & ø?", True), *by_key]
+        )
+        frame = next(sink)
+    assert (frame.wave, frame.time_ms, frame.snapshot) == (receipt.wave, receipt.time_ms, False)
+    assert frame.get("total", int) == (1 << 60) + 11
+    assert frame.get("ratio", float) == 2.0
+    assert frame.get("zero", int) is None
+    with pytest.raises(NoValue, match="no int"):
+        frame.get("open & ø?", int)
+    assert client.read("open & ø?", "zero").values == {"open & ø?": True, "zero": 0}
+    assert client.read("total", wave=snapshot.wave).values == {"total": 0}
+
+
+def test_an_error_is_not_taken_for_a_value(client):
+    client.writer().write({"in/a": 2**63 - 1, "in/b": 1})
+    frame = client.read("total")
+    assert isinstance(frame.values["total"], SignalError)
+    with pytest.raises(NoValue, match="overflow"):
+        frame.get("total", int)
+    with pytest.raises(NoValue):
+        bool(frame.values["total"])
+
+
+def test_mistakes_are_named_and_leave_the_writer_as_it_was(client):
+    writer = client.writer()
+    for updates, cause in [
+        ({"in/a": 1, "in/c": 1}, "in/c"),
+        ({"total": 1}, "only sources"),
+        ({"in/a": 0.5}, "whole number"),
+        ({"ratio": math.nan}, "cannot be written"),
+        ({"in/a": object()}, "cannot be written"),
+        ([Update("in/a", 1)] * 100_001, "split it"),
+        ({"in/a": "x" * (17 << 20)}, "split it"),
+    ]:
+        with pytest.raises(Invalid, match=cause):
+            writer.write(updates)
+    writer.write({"in/a": 1})
+    assert client.read("total").values == {"total": 1}
+    with pytest.raises(Invalid, match="matches no signal"):
+        next(client.sink("nothing*"))
+    with pytest.raises(Invalid, match="use patterns"):
+        client.read("x" * 100_000)
+    with pytest.raises(Invalid, match="named sink"):
+        client.sink("total").commit(1)
+
+
+def test_a_restarted_writer_counts_each_batch_once(client):
+    writer = client.writer("gateway")
+    receipts = [writer.write({"in/a": seq}) for seq in range(1, 71)]
+    assert client.writer("gateway", 70).write({"in/a": 70}) == receipts[-1]
+    old = client.writer("gateway", 1)
+    with pytest.raises(AlreadySaved):
+        old.write({"in/a": 1})
+    assert old.next_seq == 2
+    with pytest.raises(Rejected, match="other updates"):
+        client.writer("gateway", 70).write({"in/a": 0})
+    with pytest.raises(Rejected) as gap:
+        client.writer("gateway", 80).write({"in/a": 0})
+    assert gap.value.expected == 71
+    assert client.read("total").values == {"total": sum(range(71))}
+
+
+def test_a_named_sink_goes_on_from_its_commit(client):
+    name = "bills/../ø ?#"
+    waves = [client.writer().write({"in/a": 1}).wave for _ in range(3)]
+    client.sink("total", name=name).commit(waves[0])
+    with client.sink("total", name=name) as sink:
+        assert [next(sink).values["total"] for _ in range(2)] == [2, 3]
+    with client.sink("total", name=name, after=waves[1]) as sink:
+        assert next(sink).wave == waves[2]
+    client.drop_sink(name)
+    with client.sink("total", name=name) as sink:
+        assert next(sink).snapshot
+
+
+def test_a_quiet_sink_times_out_and_keeps_its_position_fresh(client):
+    with client.sink("total") as sink, client.sink("total", every_wave=True) as every:
+        first = next(sink)
+        while sink.position == first.wave:
+            assert sink.next(timeout=0) is None
+        receipt = client.writer().write({"in/a": 1})
+        assert eventually(lambda: sink.next(timeout=0)).wave == receipt.wave
+        assert [next(every).values for _ in range(2)] == [{"total": 1}, {}]
+
+
+def test_history_that_is_gone_is_reported(start):
+    client = start(1, "--set", "history_s=1", "--set", "segment_bytes=4096").connect()
+    writer = client.writer()
+    first = writer.write({"in/a": 1}).wave
+    eventually(lambda: writer.write([Update("in/a", 1)] * 5000) and client.status()["history_wave"] > first)
+    with pytest.raises(HistoryGone) as gone:
+        eventually(lambda: writer.write([Update("in/a", 1)] * 5000) and not next(client.sink("*", after=first)))
+    assert gone.value.oldest > first
+
+
+def test_bad_addresses_are_named():
+    with pytest.raises(Invalid, match="host:port"):
+        Client("localhost")
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{closed.getsockname()[1]}"
+        with pytest.raises(Unreachable, match=f"{address}.*refused"):
+            Client(address, timeout=0.1)
+
+
+def test_the_manuals_example_runs(start, capsys):
+    example = re.search(r"```python\n(.*?)```", (ROOT / "docs/python.md").read_text(), re.DOTALL)[1]
+    example = example.replace("127.0.0.1:7400", start(1).nodes[0]["http"])
+    exec(example.replace("tx/17", "in/b").replace("grid/load", "total").replace("grid/*", "t*"), {})
+    assert capsys.readouterr().out.split() == ["812", "1262"]

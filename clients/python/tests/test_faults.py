@@ -1,0 +1,131 @@
+"""The client while nodes are killed, paused and replaced."""
+
+import itertools
+import threading
+from concurrent.futures import Future
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+import pytest
+from conftest import eventually
+
+from wavefront import AlreadySaved, Invalid, Unsettled
+from wavefront._transport import Failure
+
+
+def in_thread(work, *arguments):
+    """Unlike a pool's, this thread does not keep a failed test from ending."""
+    future = Future()
+
+    def run():
+        try:
+            future.set_result(work(*arguments))
+        except BaseException as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return future
+
+
+def test_every_write_counts_once_and_no_frame_is_missed(start):
+    cluster = start(5)
+    client = cluster.connect()
+    sink = client.sink("total", "zero", "ratio")
+    assert next(sink).values == {"total": 0, "zero": 0, "ratio": 0.0}
+    saved, frames, is_over = [], [], threading.Event()
+
+    def write(values):
+        writer = client.writer()
+        for value in itertools.takewhile(lambda _: not is_over.is_set(), values):
+            saved.append((writer.write({"in/a": value}).wave, value))
+
+    def listen():
+        frames.extend(itertools.takewhile(lambda frame: "ratio" not in frame.values, sink))
+
+    def wait_for_progress():
+        writes, heard = len(saved), len(frames)
+        eventually(lambda: (len(saved) > writes + 30 and len(frames) > heard + 5) or any(job.done() for job in jobs))
+
+    jobs = [in_thread(listen), *(in_thread(write, itertools.count(first, 3)) for first in (1, 2, 3))]
+    addresses = [node["http"] for node in cluster.nodes]
+    for fault, mend in [(SIGSTOP, lambda node: cluster.signal(node, SIGCONT)), (SIGKILL, cluster.restart)] * 2:
+        wait_for_progress()
+        # The leader, and the node that the client uses.
+        victims = {cluster.leader(), addresses.index(client._cluster.routes.choose()[0])}
+        for node in victims:
+            cluster.signal(node, fault)
+        wait_for_progress()
+        for node in victims:
+            mend(node)
+        cluster.wait_until_whole()
+    is_over.set()
+    for job in jobs[1:]:
+        job.result()
+    client.writer().write({"ratio": 1.0})
+    jobs[0].result()
+
+    totals = zip(sorted(saved), itertools.accumulate(value for _, value in sorted(saved)), strict=True)
+    expected = {wave: {"total": total} for (wave, _), total in totals}
+    assert [(frame.wave, frame.values) for frame in frames] == list(expected.items())
+
+
+def test_a_write_waits_out_the_loss_of_a_majority(start):
+    cluster = start(3)
+    client = cluster.connect()
+    writer, sink = client.writer(), client.sink("total", name="bills")
+    sink.commit(next(sink).wave)
+    paused = [node for node in range(3) if node != cluster.leader()]
+    for node in paused:
+        cluster.signal(node, SIGSTOP)
+    with pytest.raises(Unsettled, match="may or may not be saved"):
+        writer.write({"in/a": 5}, timeout=1)
+    with pytest.raises(Unsettled, match="was not sent"):
+        writer.write({"in/a": 5})
+    assert sink.next(timeout=1) is None
+
+    for node in paused:
+        cluster.signal(node, SIGCONT)
+    receipt = writer.settle()
+    assert writer.settle() is None
+    for frame in [next(sink), next(client.sink("total", name="bills"))]:
+        assert (frame.wave, frame.values) == (receipt.wave, {"total": 5})
+    assert client.read("total").values == {"total": 5}
+
+
+def test_a_bad_batch_that_met_a_paused_node_does_not_stop_its_writer(start):
+    cluster = start(3)
+    client = cluster.connect()
+    writer = client.writer()
+    cluster.signal(cluster.leader(), SIGSTOP)
+    with pytest.raises(Invalid, match="in/c"):
+        writer.write({"in/c": 1})
+    writer.write({"in/a": 1})
+    assert client.read("total").values == {"total": 1}
+
+
+def test_a_batch_that_is_saved_and_then_refused_is_reported_as_saved(client, monkeypatch):
+    """As when its answer is lost, and its source is removed from the graph before it is sent again."""
+    transport = client._cluster.transport
+    call, mishaps = transport.call, [Invalid("the graph has no such source"), Failure("the answer is lost")]
+
+    def unlucky(node, request, patience_s):
+        answer = call(node, request, patience_s)
+        if request.target == "/v1/write" and mishaps:
+            raise mishaps.pop()
+        return answer
+
+    monkeypatch.setattr(transport, "call", unlucky)
+    writer = client.writer()
+    with pytest.raises(AlreadySaved):
+        writer.write({"in/a": 1})
+    writer.write({"in/a": 2})
+    assert client.read("total").values == {"total": 3}
+
+
+def test_a_client_outlives_the_only_node_that_it_was_given(start):
+    cluster = start(3)
+    client = cluster.connect(0)
+    sink = client.sink("total")
+    next(sink)
+    cluster.signal(0, SIGKILL)
+    receipt = client.writer().write({"in/a": 1})
+    assert next(sink).wave == receipt.wave
