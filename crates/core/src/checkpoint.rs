@@ -51,6 +51,11 @@ impl Checkpoint {
         Bookmark { wave: self.wave, time_ms: self.time_ms, end, since: self.since }
     }
 
+    pub fn require<'a>(wave: Wave, blocks: impl IntoIterator<Item = &'a Block>) -> Result<Self, String> {
+        let found = Self::find(wave, blocks).map(|(checkpoint, _)| checkpoint);
+        found.ok_or_else(|| format!("the checkpoint of wave {wave} is not whole"))
+    }
+
     pub fn bytes(&self) -> usize {
         self.ledger.len() + self.cells.iter().map(Bytes::len).sum::<usize>()
     }

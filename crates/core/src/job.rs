@@ -2,12 +2,12 @@
 
 use crate::cells::cell::{Ran, Run};
 use crate::checkpoint::Checkpoint;
+use crate::history::study::{Stint, Studied};
 use crate::leader::backfill::Recode;
 use crate::leader::ledger::Ledger;
 use crate::log::piece::Piece;
 use crate::program::PackedProgram;
 use crate::program::change::{Bridge, Prepare};
-use crate::sinks::replay::{Replay, Replayed};
 use crate::{Micros, Program, Wave};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -42,7 +42,7 @@ pub struct Progress {
 
 pub(crate) enum Task {
     Run(Run),
-    Replay(Box<Replay>),
+    Study(Stint),
     Pack(Box<Checkpoint>, Ledger),
     Recode(Recode),
     Prepare(Box<Prepare>),
@@ -53,7 +53,7 @@ pub(crate) enum Task {
 
 pub(crate) enum Outcome {
     Ran(Result<Ran, String>),
-    Replayed(Result<Replayed, String>),
+    Studied(Studied),
     Packed(Box<Checkpoint>, Bytes),
     Prepared(Result<Arc<Bridge>, String>),
     /// With the program's epoch.
@@ -65,7 +65,7 @@ pub(crate) enum Outcome {
 
 impl Job {
     pub(crate) fn new(id: JobId, task: Task) -> Self {
-        Self { id, task, progress: Arc::new(Progress { reactor: AtomicU32::new(u32::MAX), wave: AtomicU64::new(0) }) }
+        Self { id, task, progress: Arc::default() }
     }
 
     pub fn id(&self) -> JobId {
@@ -80,7 +80,7 @@ impl Job {
         let mut work_ns = OVERHEAD_NS;
         let outcome = match self.task {
             Task::Run(run) => Outcome::Ran(run.run(&self.progress, &mut work_ns)),
-            Task::Replay(replay) => Outcome::Replayed(replay.run(&self.progress, &mut work_ns)),
+            Task::Study(stint) => Outcome::Studied(stint.run(&self.progress, &mut work_ns)),
             Task::Pack(mut checkpoint, ledger) => {
                 let bytes = pack(&mut checkpoint, &ledger, &mut work_ns);
                 Outcome::Packed(checkpoint, bytes)
@@ -116,6 +116,12 @@ impl Done {
     /// An estimate of the job's cost that depends on nothing but the job.
     pub fn work_ns(&self) -> u64 {
         self.work_ns
+    }
+}
+
+impl Default for Progress {
+    fn default() -> Self {
+        Self { reactor: AtomicU32::new(u32::MAX), wave: AtomicU64::new(0) }
     }
 }
 

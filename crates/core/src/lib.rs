@@ -11,6 +11,7 @@ mod context;
 mod follower;
 mod founding;
 mod gateway;
+pub mod history;
 mod job;
 mod leader;
 mod log;

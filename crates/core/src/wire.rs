@@ -237,6 +237,9 @@ pub enum Question {
     },
     /// Asks for the latest checkpoint that is not after this wave.
     Locate(Wave),
+    /// Asks for the first checkpoint that is not before this wave, or the present one. If there is none yet, one is
+    /// taken, and the answer is `Fresh`, with the wave to ask for again.
+    Seal(Option<Wave>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

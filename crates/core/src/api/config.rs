@@ -88,4 +88,6 @@ pub enum StartError {
     UnknownFormat(u8),
     #[error("the data folder is empty and no address to join was given: join a cluster, or found a new one")]
     NothingToJoin,
+    #[error("the data folder holds a cluster already: restore into an empty one, or start the node without a backup")]
+    RestoreOverData,
 }

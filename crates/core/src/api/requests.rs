@@ -1,6 +1,7 @@
 //! What clients ask of a node, and its answers.
 
 use super::{Selection, Wave};
+use crate::history::{Finding, Inquiry};
 use crate::{Batch, Batches, Program};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,8 @@ pub enum Request {
     Subscribe { signals: Selection, start: Start },
     /// Gets [`Reply::Done`] once the command has taken effect and is saved.
     Command(Command),
+    /// Gets [`Reply::Found`].
+    Inquire(Inquiry),
     /// Gets [`Reply::Applied`] once the graph is in force, be it by this request or an earlier one.
     Apply(Apply),
 }
@@ -82,6 +85,7 @@ pub enum Reply {
     /// Subscribers with the same selection share a frame.
     Frame(Arc<Frame>),
     Done,
+    Found(Finding),
     /// The graph has been in force since this wave.
     Applied(Wave),
     /// Ends the request.
@@ -126,4 +130,10 @@ pub enum Refusal {
     /// Leaves a write open: it may or may not be saved.
     #[error("{0}: send the same request again, to any node")]
     Unavailable(String),
+}
+
+impl Refusal {
+    pub(crate) fn yet_to_come(wave: Wave, latest: Wave) -> Self {
+        Self::Invalid(format!("wave {wave} is yet to come: the latest is {latest}"))
+    }
 }

@@ -36,6 +36,8 @@ pub struct Checkpoints {
     bytes_since: usize,
     work_since_us: Micros,
     abandoned: u32,
+    /// An export waits for a checkpoint of this wave or a later one.
+    wanted: Wave,
 }
 
 enum Stage {
@@ -74,6 +76,7 @@ impl Checkpoints {
             bytes_since: 0,
             work_since_us: 0,
             abandoned: 0,
+            wanted: 0,
         }
     }
 
@@ -103,7 +106,7 @@ impl Checkpoints {
             || self.bytes_since > size.max(BYTES_MIN)
             || since_us
                 > (if self.bytes_since > 0 { BUSY_US_MAX } else { IDLE_US_MAX }).min(cx.settings.history_s * 250_000);
-        is_affordable && is_long
+        is_affordable && (is_long || self.wanted > self.started.0)
     }
 
     /// The ledger must be as it is after this block.
@@ -220,6 +223,12 @@ impl Checkpoints {
             }
             self.bookmarks.pop_front();
         }
+    }
+
+    /// The first checkpoint that is not before this wave. If there is none, one is taken soon.
+    pub fn seal(&mut self, wave: Wave) -> Option<Bookmark> {
+        self.wanted = self.wanted.max(wave);
+        self.bookmarks.iter().find(|bookmark| bookmark.wave >= wave).copied()
     }
 
     pub fn locate(&self, wave: Wave) -> Option<Bookmark> {

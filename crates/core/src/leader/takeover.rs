@@ -14,6 +14,7 @@ use crate::cells::outlet::Outlet;
 use crate::checkpoint::Checkpoint;
 use crate::context::Context;
 use crate::follower::Follower;
+use crate::history::Moment;
 use crate::log::block::{Block, Chunk, Lineage, Term};
 use crate::log::election::{Campaign, Tally};
 use crate::log::recovery::recover;
@@ -48,28 +49,54 @@ struct Estate {
 impl Leader {
     /// The first block holds the whole first checkpoint, so whatever is saved can be recovered.
     pub fn found(cx: &mut Context, genesis: Genesis, roster: Roster) -> Self {
-        let (origin, time_ms) = (roster.version.0, cx.now.wall_ms);
+        let (origin, mut lineage) = (roster.version.0, Lineage::default());
+        let (Moment { wave, time_ms }, ledger) = match genesis.past {
+            Some(past) => {
+                let start = past.restart(cx.now.wall_ms);
+                cx.info("restored", format!("wave {} of the backup is now wave {}", past.end.wave, start.wave));
+                lineage.extend(start.wave, origin);
+                (start, past.ledger)
+            }
+            None => (Moment { wave: 0, time_ms: cx.now.wall_ms }, crate::encode(&Ledger::default()).into()),
+        };
         let checkpoint = Checkpoint {
-            wave: 0,
+            wave,
             time_ms,
-            lineage: Lineage::default(),
+            lineage,
             earlier: vec![],
             program: genesis.program.pack(),
             since: 0,
-            ledger: crate::encode(&Ledger::default()).into(),
+            ledger,
             cells: genesis.cells,
         };
         let chunk =
-            Some(Chunk { checkpoint: 0, is_last: true, is_change: false, bytes: crate::encode(&checkpoint).into() });
+            Some(Chunk { checkpoint: wave, is_last: true, is_change: false, bytes: crate::encode(&checkpoint).into() });
         let (parent, batches) = (Term::default(), Bytes::new());
-        let block =
-            Block { wave: 1, origin, parent, saved: 0, time_ms, checkpoint: false, batches, edicts: vec![], chunk };
+        let block = Block {
+            wave: wave + 1,
+            origin,
+            parent,
+            saved: wave,
+            time_ms,
+            checkpoint: false,
+            batches,
+            edicts: vec![],
+            chunk,
+        };
         let mut peers = Peers::default();
         roster.members.iter().for_each(|member| peers.insert(member.id, member.incarnation, true, cx.mono_us()));
         cx.info("founded", format!("{} nodes, {} cells", roster.members.len(), genesis.program.cells.len()));
         let (blocks, programs) = (vec![block], vec![genesis.program]);
-        let estate =
-            Estate { roster, peers, checkpoint: 0, blocks, saved: 0, clock_offsets_ms: vec![], programs, view: None };
+        let estate = Estate {
+            roster,
+            peers,
+            checkpoint: wave,
+            blocks,
+            saved: wave,
+            clock_offsets_ms: vec![],
+            programs,
+            view: None,
+        };
         Self::new(cx, estate).expect("the checkpoint was made just now")
     }
 

@@ -153,13 +153,17 @@ impl Leader {
                 wave: draft.receipt.wave,
                 position: sink.and_then(|sink| self.ledger.sinks.get(&sink).copied()),
             },
-            Question::Locate(wave) if wave > self.last => {
-                Answer::Refused(Refusal::Invalid(format!("wave {wave} is yet to come: the latest is {}", self.last)))
+            Question::Locate(wave) | Question::Seal(Some(wave)) if wave > self.last => {
+                Answer::Refused(Refusal::yet_to_come(wave, self.last))
             }
-            Question::Locate(wave) => match self.checkpoints.locate(wave) {
-                Some(bookmark) => Answer::Located(bookmark),
-                None => Answer::Refused(Refusal::HistoryGone { oldest: self.checkpoints.history() }),
-            },
+            Question::Locate(wave) | Question::Seal(Some(wave)) if wave < self.checkpoints.history() => {
+                Answer::Refused(Refusal::HistoryGone { oldest: self.checkpoints.history() })
+            }
+            Question::Locate(wave) => Answer::Located(self.checkpoints.locate(wave).expect("history reaches that far")),
+            Question::Seal(wave) => {
+                let wave = wave.unwrap_or(draft.receipt.wave);
+                self.checkpoints.seal(wave).map_or(Answer::Fresh { wave, position: None }, Answer::Located)
+            }
         };
         vec![answer]
     }

@@ -71,6 +71,9 @@ impl Node {
             Message::Fetch { token, first, last } => self.store.on_fetch(cx, from, token, first, last),
             Message::Fetched { token, pieces } => match (&mut self.leader, &self.follower.outlook) {
                 (Some(leader), _) if leader.is_gathering(token) => leader.on_fetched(from, pieces),
+                (_, Some(outlook)) if self.inquiries.is_gathering(token) => {
+                    self.inquiries.on_fetched(outlook, from, token, pieces)
+                }
                 (_, Some(outlook)) => self.sinks.on_fetched(outlook, from, token, pieces),
                 _ => {}
             },

@@ -7,6 +7,8 @@ use crate::context::Context;
 use crate::follower::Follower;
 use crate::founding::Founding;
 use crate::gateway::{Asker, Gateway};
+use crate::history::inquiries::Inquiries;
+use crate::history::study::Studied;
 use crate::job::Outcome;
 use crate::leader::Leader;
 use crate::log::store::Store;
@@ -39,6 +41,7 @@ pub struct Node {
     gateway: Gateway,
     cells: Cells,
     sinks: Sinks,
+    inquiries: Inquiries,
     tick_us: Micros,
     hello_us: Micros,
 }
@@ -55,16 +58,30 @@ impl Node {
         let (mut cx, mut store) = (Context::new(&config, kinds, now), Store::new(stored, &config.cluster)?);
         let join: Vec<NodeId> = config.join.iter().map(|address| cx.post.learn(address)).collect();
         match store.roster() {
+            Some(_) if genesis.as_ref().is_some_and(|it| it.past.is_some()) => return Err(StartError::RestoreOverData),
             Some(roster) => cx.post.learn_roster(roster),
             None if genesis.is_none() && join.is_empty() => return Err(StartError::NothingToJoin),
             None => {}
         }
         let follower = Follower::default();
         let succession = Succession::new(&mut Voter { cx: &mut cx, store: &mut store, follower: &follower });
-        let (founding, leader, gateway, cells, sinks) = Default::default();
+        let (founding, leader, gateway, cells, sinks, inquiries) = Default::default();
         let (tick_us, hello_us) = (now.mono_us, now.mono_us);
-        let mut node =
-            Self { cx, join, store, follower, succession, founding, leader, gateway, cells, sinks, tick_us, hello_us };
+        let mut node = Self {
+            cx,
+            join,
+            store,
+            follower,
+            succession,
+            founding,
+            leader,
+            gateway,
+            cells,
+            sinks,
+            inquiries,
+            tick_us,
+            hello_us,
+        };
         let genesis = genesis.filter(|_| node.store.roster().is_none());
         node.founding = genesis.map(|genesis| Founding::new(&node.cx, genesis, node.hello()));
         Ok(node)
@@ -87,11 +104,14 @@ impl Node {
                 let outlook = self.follower.outlook.as_ref().filter(|_| self.cells.has_job(job));
                 let name = outlook.map_or("a reactor", |outlook| outlook.program.graph().name(reactor));
                 self.cx.warn("reactor_stuck", format!("{name} in wave {wave}: {cause}"));
-                self.watch(|sinks, around| sinks.on_replayed(around, job, Err(cause.clone())));
+                self.on_studied(job, Err(Refusal::Unavailable(cause.clone())));
                 self.cells.on_stuck(&mut self.cx, job, Stuck { reactor, wave, cause });
             }
             Input::Request { id, request } => self.on_request(id, request),
-            Input::Cancel(id) => self.sinks.cancel(id),
+            Input::Cancel(id) => {
+                self.sinks.cancel(id);
+                self.inquiries.cancel(id);
+            }
         }
     }
 
@@ -133,11 +153,15 @@ impl Node {
         if let Some(outlook) = &self.follower.outlook {
             self.cells.flush(&mut self.cx, outlook);
         }
-        self.watch(|sinks, around| {
+        self.serve(|sinks, inquiries, around| {
             for (token, answer) in std::mem::take(&mut around.gateway.for_watches) {
-                sinks.on_answer(around, token, answer);
+                match inquiries.is_open(token) {
+                    true => inquiries.on_answer(around, token, answer),
+                    false => sinks.on_answer(around, token, answer),
+                }
             }
             sinks.flush(around);
+            inquiries.flush(around);
         });
         let is_watching = self.sinks.is_watching();
         if self.follower.is_report_due(&self.cx, is_watching) {
@@ -162,7 +186,10 @@ impl Node {
             self.cells.tick(&mut self.cx, outlook);
         }
         match self.cut_off() {
-            Some(refusal) => self.sinks.refuse_all(&mut self.cx, &refusal),
+            Some(refusal) => {
+                self.sinks.refuse_all(&mut self.cx, &refusal);
+                self.inquiries.refuse_all(&mut self.cx, &refusal);
+            }
             None => self.sinks.tick(&mut self.cx),
         }
         self.greet();
@@ -211,6 +238,7 @@ impl Node {
             Request::Apply(apply) => {
                 self.gateway.ask(&self.cx, Asker::Clients(vec![(id, None)]), Question::Apply(apply))
             }
+            Request::Inquire(inquiry) => self.serve(|_, inquiries, around| inquiries.open(around, id, inquiry)),
             Request::Read { signals, at } => {
                 self.watch(|sinks, around| sinks.open(around, id, signals, Wish::Read(at)))
             }
@@ -225,9 +253,7 @@ impl Node {
             (Outcome::Ran(ran), _, Some(outlook)) => {
                 self.cells.on_ran(&mut self.cx, outlook, done.id, ran, done.took_us)
             }
-            (Outcome::Replayed(replayed), ..) => {
-                self.watch(|sinks, around| sinks.on_replayed(around, done.id, replayed))
-            }
+            (Outcome::Studied(studied), ..) => self.on_studied(done.id, studied),
             (Outcome::Packed(checkpoint, bytes), Some(leader), _) => leader.on_packed(done.id, checkpoint, bytes),
             (Outcome::Prepared(bridge), Some(leader), _) => {
                 bridge.iter().for_each(|bridge| self.follower.learn(bridge.new.clone()));
@@ -241,6 +267,14 @@ impl Node {
             (Outcome::Recoded(blocks), Some(leader), _) => leader.on_recoded(&mut self.cx, done.id, blocks),
             _ => {}
         }
+    }
+
+    fn on_studied(&mut self, job: JobId, studied: Studied) {
+        self.serve(|sinks, inquiries, around| {
+            if let Some(studied) = inquiries.on_studied(around, job, studied) {
+                sinks.on_studied(around, job, studied);
+            }
+        });
     }
 
     fn on_peer_lost(&mut self, node: NodeId) {
@@ -283,8 +317,16 @@ impl Node {
     }
 
     fn watch(&mut self, act: impl FnOnce(&mut Sinks, &mut Surroundings)) {
+        self.serve(|sinks, _, around| act(sinks, around));
+    }
+
+    fn serve(&mut self, act: impl FnOnce(&mut Sinks, &mut Inquiries, &mut Surroundings)) {
         if let Some(outlook) = &self.follower.outlook {
-            act(&mut self.sinks, &mut Surroundings { cx: &mut self.cx, outlook, gateway: &mut self.gateway });
+            act(
+                &mut self.sinks,
+                &mut self.inquiries,
+                &mut Surroundings { cx: &mut self.cx, outlook, gateway: &mut self.gateway },
+            );
         }
     }
 

@@ -7,7 +7,7 @@
 
 mod run;
 
-pub use run::updates;
+pub use run::{PackedUpdate, updates};
 
 use super::codec::{Reader, put_bytes, put_varint};
 use super::{Program, Routing};

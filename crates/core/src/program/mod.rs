@@ -152,6 +152,10 @@ impl fmt::Debug for Program {
 impl PackedProgram {
     pub fn unpack(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
         check_code(&self.code, &kinds.code_ids())?;
+        self.unpack_for_any_code(kinds)
+    }
+
+    pub fn unpack_for_any_code(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
         let plain = lz4_flex::decompress_size_prepended(&self.compressed).map_err(|error| error.to_string())?;
         let (graph, cut, nodes, removed): (&[u8], _, _, _) =
             postcard::from_bytes(&plain).map_err(|error| error.to_string())?;

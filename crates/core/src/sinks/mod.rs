@@ -6,6 +6,7 @@ mod watch;
 pub use watch::{Surroundings, Wish};
 
 use crate::context::Context;
+use crate::history::study::Studied;
 use crate::job::JobId;
 use crate::log::piece::Piece;
 use crate::program::codec;
@@ -13,7 +14,6 @@ use crate::view::Outlook;
 use crate::wire::{Answer, Flow, Message, Slice, Stream};
 use crate::{Frame, NodeId, Refusal, Reply, RequestId, Selection, Wave};
 use rand::Rng;
-use replay::Replayed;
 use std::collections::BTreeMap;
 use watch::Watch;
 
@@ -109,11 +109,11 @@ impl Sinks {
         }
     }
 
-    pub fn on_replayed(&mut self, around: &mut Surroundings, job: JobId, replayed: Result<Replayed, String>) {
+    pub fn on_studied(&mut self, around: &mut Surroundings, job: JobId, studied: Studied) {
         let Some((&token, watch)) = self.watches.iter_mut().find(|(_, watch)| watch.has_job(job)) else { return };
-        match replayed {
-            Ok(replayed) => watch.on_replayed(around, replayed),
-            Err(error) => self.end(around.cx, token, Some(&Refusal::Unavailable(error))),
+        match studied {
+            Ok((subject, found)) => watch.on_studied(around, subject, found),
+            Err(refusal) => self.end(around.cx, token, Some(&refusal)),
         }
     }
 

@@ -1,33 +1,17 @@
-//! Old frames, computed again from a checkpoint and the log. Storing the inputs costs far less than storing every
-//! change of every signal, and it is as safe as the log itself.
+//! Old frames, computed again.
 
-use crate::cells::cell::Cell;
-use crate::cells::outlet::Want;
-use crate::cells::shares;
-use crate::checkpoint::{Bookmark, Checkpoint};
-use crate::job::Progress;
-use crate::log::block::{Block, Quarantine};
-use crate::log::piece::Pile;
-use crate::plan::CellId;
+use crate::checkpoint::Bookmark;
+use crate::history::playback::{Bench, Playback, Scene, Scope};
+use crate::history::study::{Study, Subject};
+use crate::log::block::Block;
 use crate::{Frame, Selection, Wave};
-use std::collections::{BTreeMap, BTreeSet};
-use std::mem::take;
-use wavefront_graph::Kinds;
+use fixedbitset::FixedBitSet;
+use wavefront_graph::{Kinds, SignalId};
 
 pub struct Replay {
-    selection: Selection,
+    pub playback: Playback,
     goal: Goal,
-    pub bookmark: Bookmark,
-    kinds: Kinds,
-    is_restored: bool,
-    /// The cells that the selection depends on.
-    cells: BTreeMap<CellId, Cell>,
-    blocks: Vec<Block>,
-    /// The last block that was taken in.
-    pub read: Wave,
-    /// For the next job.
-    pub piles: Vec<Pile>,
-    pub quarantines: Vec<Quarantine>,
+    wanted: Wanted,
 }
 
 #[derive(Clone, Copy)]
@@ -36,99 +20,65 @@ pub enum Goal {
     SnapshotAt(Wave),
 }
 
-pub struct Replayed {
-    pub replay: Box<Replay>,
-    pub frames: Vec<Frame>,
+/// The selection in the program that the playback has reached.
+struct Wanted {
+    selection: Selection,
+    set: FixedBitSet,
 }
 
 impl Replay {
-    pub fn new(selection: Selection, goal: Goal, bookmark: Bookmark, kinds: Kinds) -> Self {
-        let (cells, blocks, piles, quarantines) = Default::default();
-        Self {
-            selection,
-            goal,
-            bookmark,
-            kinds,
-            is_restored: false,
-            cells,
-            blocks,
-            read: bookmark.wave,
-            piles,
-            quarantines,
-        }
+    pub fn study(selection: Selection, goal: Goal, bookmark: Bookmark, kinds: &Kinds) -> Study {
+        let (scope, known) = (Scope::Selected(selection.clone()), Some(selection.program.clone()));
+        let playback = Playback::new(bookmark, kinds.clone(), scope, known);
+        let last = if let Goal::SnapshotAt(wave) = goal { wave.max(bookmark.end) } else { Wave::MAX };
+        Study::new(Subject::Frames(Self { playback, goal, wanted: Wanted::new(selection) }), bookmark.wave, last)
     }
 
-    pub fn run(mut self: Box<Self>, progress: &Progress, work_ns: &mut u64) -> Result<Replayed, String> {
-        for pile in take(&mut self.piles) {
-            self.read += 1;
-            self.blocks.push(pile.rebuild().ok_or_else(|| format!("wave {} cannot be rebuilt", self.read))?);
-        }
+    pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Vec<Frame>, String> {
+        self.playback.feed(blocks)?;
         let mut frames = vec![];
-        if self.read < self.bookmark.end {
-            return Ok(Replayed { replay: self, frames });
-        }
-        let blocks = take(&mut self.blocks);
-        if !std::mem::replace(&mut self.is_restored, true) {
-            self.restore(self.bookmark.wave, &blocks)?;
-            frames.extend(self.snapshot(self.bookmark.wave, self.bookmark.time_ms));
-        }
-        let mut want = Want::signals(&self.selection.program, &self.selection.signals);
-        for block in blocks {
-            if let Some(chunk) = block.chunk.as_ref().filter(|chunk| chunk.is_change) {
-                self.restore(chunk.checkpoint, std::slice::from_ref(&block))?;
-                want = Want::signals(&self.selection.program, &self.selection.signals);
+        loop {
+            if let (Goal::SnapshotAt(wave), Some(scene)) = (self.goal, &self.playback.scene)
+                && scene.wave == wave
+            {
+                let selection = self.wanted.selection.on(&scene.program);
+                return Ok(vec![frame(&selection, scene, true, &selection.signals)]);
             }
-            let changes = self.step(&block, &want, progress, work_ns);
-            frames.extend(match self.goal {
-                Goal::FramesAfter(wave) => (block.wave > wave).then_some(changes),
-                Goal::SnapshotAt(_) => self.snapshot(block.wave, block.time_ms),
-            });
-        }
-        Ok(Replayed { replay: self, frames })
-    }
-
-    fn restore(&mut self, wave: Wave, blocks: &[Block]) -> Result<(), String> {
-        let (checkpoint, bookmark) =
-            Checkpoint::find(wave, blocks).ok_or_else(|| format!("the checkpoint of wave {wave} is not whole"))?;
-        if checkpoint.program.epoch != self.selection.program.epoch() {
-            self.selection = self.selection.on(&checkpoint.program.unpack(&self.kinds)?);
-        }
-        (self.bookmark, self.cells) = (bookmark, BTreeMap::new());
-        let program = &self.selection.program;
-        let mut needed: BTreeSet<CellId> =
-            self.selection.signals.iter().map(|&signal| program.cell_of(signal)).collect();
-        while let Some(id) = needed.pop_last() {
-            needed.extend(&program.cells[id as usize].upstream);
-            self.cells.insert(id, Cell::restore(program, id, &checkpoint.cells[id as usize])?);
-        }
-        Ok(())
-    }
-
-    fn step(&mut self, block: &Block, want: &Want, progress: &Progress, work_ns: &mut u64) -> Frame {
-        let program = &self.selection.program;
-        let shares = shares::deal(program, block, &self.quarantines);
-        let (mut inboxes, mut wanted) = (vec![vec![]; program.cells.len()], vec![]);
-        for (&id, cell) in &mut self.cells {
-            let (share, frames) = (shares.slice(shares.part(id as usize)), take(&mut inboxes[id as usize]));
-            let record = cell.step(block.wave, &share, &frames, progress, work_ns);
-            for (part, &consumer) in program.cells[id as usize].downstream.iter().enumerate() {
-                inboxes[consumer as usize].push(record.part(part));
+            if !bench.has_time() {
+                return Ok(frames);
             }
-            wanted.push(want.cut(&record));
+            let Some((block, scene)) = self.playback.advance()? else { return Ok(frames) };
+            match self.goal {
+                Goal::FramesAfter(wave) if block.wave > wave => frames.push(self.wanted.step(&block, scene, bench)),
+                _ => scene.evaluator.step(&block, bench, |_| {}),
+            }
         }
-        Frame {
-            time_ms: block.time_ms,
-            ..super::merge(&self.selection, self.bookmark.since, block.wave, false, wanted)
-        }
+    }
+}
+
+impl Wanted {
+    fn new(selection: Selection) -> Self {
+        Self { set: selection.signals.iter().map(|signal| signal.index()).collect(), selection }
     }
 
-    fn snapshot(&self, wave: Wave, time_ms: u64) -> Option<Frame> {
-        if !matches!(self.goal, Goal::SnapshotAt(at) if at == wave) {
-            return None;
+    fn step(&mut self, block: &Block, scene: &mut Scene, bench: &mut Bench) -> Frame {
+        if self.selection.program.epoch() != scene.program.epoch() {
+            *self = Self::new(self.selection.on(&scene.program));
         }
-        let value =
-            |signal| Some((signal, self.cells.get(&self.selection.program.cell_of(signal))?.value(signal)?.clone()));
-        let values = self.selection.signals.iter().copied().map(value).collect::<Option<_>>()?;
-        Some(self.selection.frame(wave, time_ms, true, values, self.bookmark.since))
+        let mut changed = vec![];
+        scene
+            .evaluator
+            .step(block, bench, |signal| changed.extend(self.set.contains(signal.index()).then_some(signal)));
+        if block.wave == scene.since + 1 {
+            changed.extend(scene.fresh.iter().filter(|signal| self.set.contains(signal.index())));
+            changed.sort_unstable();
+            changed.dedup();
+        }
+        frame(&self.selection, scene, false, &changed)
     }
+}
+
+fn frame(selection: &Selection, scene: &Scene, snapshot: bool, signals: &[SignalId]) -> Frame {
+    let value = |&signal| (signal, scene.evaluator.value(signal).expect("the scope holds the selection").clone());
+    selection.frame(scene.wave, scene.time_ms, snapshot, signals.iter().map(value).collect(), scene.since)
 }

@@ -1,11 +1,11 @@
 //! One selection of signals on its way to the sinks that want it: a cell without outputs.
 
-use super::replay::{Goal, Replay, Replayed};
+use super::replay::{Goal, Replay};
 use crate::cells::inlet::Inlet;
 use crate::context::Context;
 use crate::gateway::{Asker, Gateway};
-use crate::job::{JobId, Task};
-use crate::log::gather::{Gather, Gathered};
+use crate::history::study::{Study, Subject, Yield};
+use crate::job::JobId;
 use crate::log::piece::Piece;
 use crate::plan::CellId;
 use crate::view::{Course, Outlook};
@@ -44,9 +44,7 @@ enum Phase {
     /// An inlet for each cell with a selected signal, in order of cell.
     Live(Vec<Inlet>),
     Locating(Goal),
-    /// Has a checkpoint to start from, and needs the next blocks.
-    Gathering(Box<Replay>, Option<Gather>),
-    Replaying(JobId),
+    Replaying(Study),
 }
 
 /// What a watch needs from the rest of the node.
@@ -147,11 +145,11 @@ impl Watch {
     }
 
     pub fn is_replaying(&self) -> bool {
-        matches!(self.phase, Phase::Gathering(..) | Phase::Replaying(_))
+        matches!(self.phase, Phase::Replaying(_))
     }
 
     pub fn has_job(&self, id: JobId) -> bool {
-        matches!(self.phase, Phase::Replaying(job) if job == id)
+        matches!(&self.phase, Phase::Replaying(study) if study.job() == Some(id))
     }
 
     pub fn on_answer(&mut self, around: &mut Surroundings, answer: Answer) -> Result<(), Refusal> {
@@ -170,10 +168,7 @@ impl Watch {
             }
             (Answer::Located(bookmark), &Phase::Locating(goal)) => {
                 around.cx.debug("replay", format!("from wave {}", bookmark.wave));
-                self.phase = Phase::Gathering(
-                    Box::new(Replay::new(self.selection.clone(), goal, bookmark, around.cx.kinds.clone())),
-                    None,
-                );
+                self.phase = Phase::Replaying(Replay::study(self.selection.clone(), goal, bookmark, &around.cx.kinds));
             }
             _ => {}
         }
@@ -189,23 +184,24 @@ impl Watch {
     }
 
     pub fn is_gathering(&self, token: u64) -> bool {
-        matches!(&self.phase, Phase::Gathering(_, Some(gather)) if gather.token == token)
+        matches!(&self.phase, Phase::Replaying(study) if study.reel.awaits(token))
     }
 
     pub fn on_fetched(&mut self, outlook: &Outlook, from: NodeId, pieces: Vec<Piece>) {
-        if let Phase::Gathering(_, Some(gather)) = &mut self.phase {
-            gather.on_fetched(&outlook.view, from, pieces);
+        if let Phase::Replaying(study) = &mut self.phase {
+            study.reel.on_fetched(outlook, from, pieces);
         }
     }
 
-    pub fn on_replayed(&mut self, around: &mut Surroundings, Replayed { replay, frames }: Replayed) {
+    pub fn on_studied(&mut self, around: &mut Surroundings, subject: Box<Subject>, found: Yield) {
+        let (Phase::Replaying(study), Yield::Frames(frames)) = (&mut self.phase, found) else { return };
+        study.resume(subject);
         self.moved_us = around.cx.mono_us();
         let has_emitted = !frames.is_empty();
         frames.into_iter().for_each(|frame| self.emit(around.cx, frame));
         // Runners keep at least the frames since the checkpoint.
-        match has_emitted && self.position >= Some(around.outlook.marks.checkpoint) {
-            true => self.go_live(around.outlook),
-            false => self.phase = Phase::Gathering(replay, None),
+        if has_emitted && self.position >= Some(around.outlook.marks.checkpoint) {
+            self.go_live(around.outlook);
         }
     }
 
@@ -220,7 +216,7 @@ impl Watch {
 
     pub fn tick(&mut self, cx: &mut Context) -> Result<(), Refusal> {
         match &mut self.phase {
-            Phase::Replaying(_) => return Ok(()),
+            Phase::Replaying(study) if study.job().is_some() => return Ok(()),
             Phase::Live(inlets) if self.until.is_none() => inlets.iter_mut().for_each(|inlet| inlet.tick(cx)),
             _ => {}
         }
@@ -252,7 +248,7 @@ impl Watch {
                 }
                 Ok(())
             }
-            Phase::Gathering(..) => self.gather(around),
+            Phase::Replaying(study) if !self.subscribers.is_empty() => study.flush(around.cx, around.outlook),
             _ => Ok(()),
         }
     }
@@ -276,31 +272,6 @@ impl Watch {
             }
         }
         Some(super::merge(&self.selection, self.since, wave, self.position.is_none(), slices))
-    }
-
-    fn gather(&mut self, Surroundings { cx, outlook, .. }: &mut Surroundings) -> Result<(), Refusal> {
-        let Phase::Gathering(replay, gather) = &mut self.phase else { return Ok(()) };
-        if replay.read >= outlook.marks.saved {
-            return Ok(());
-        }
-        let gather =
-            gather.get_or_insert_with(|| Gather::start(cx, &outlook.view, replay.read + 1, outlook.marks.saved));
-        match gather.poll(cx, &outlook.view) {
-            Gathered::Waiting => Ok(()),
-            Gathered::Missing { .. } if replay.read < outlook.marks.history => {
-                Err(Refusal::HistoryGone { oldest: outlook.marks.history })
-            }
-            Gathered::Missing { .. } => {
-                Err(Refusal::Unavailable(format!("too few nodes that hold wave {} answered", replay.read + 1)))
-            }
-            Gathered::Blocks(piles) => {
-                (replay.piles, replay.quarantines) = (piles, outlook.view.quarantines.clone());
-                if let Phase::Gathering(replay, _) = std::mem::replace(&mut self.phase, Phase::Naming(None)) {
-                    self.phase = Phase::Replaying(cx.work(Task::Replay(replay)));
-                }
-                Ok(())
-            }
-        }
     }
 
     pub fn queued_bytes(&self) -> usize {

@@ -82,6 +82,7 @@ impl fmt::Display for Response {
             }
             Self::Reply(Reply::Written(outcomes)) => write!(f, "written: {outcomes:?}"),
             Self::Reply(Reply::Applied(wave)) => write!(f, "applied: wave {wave}"),
+            Self::Reply(Reply::Found(finding)) => write!(f, "found: {finding}"),
             Self::Reply(Reply::Done) => write!(f, "done"),
             Self::Reply(Reply::Refused(refusal)) => write!(f, "refused: {refusal:?}"),
             Self::Lost => write!(f, "connection lost"),

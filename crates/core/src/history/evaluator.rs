@@ -1,0 +1,150 @@
+//! Runs blocks through one engine, which holds only what the wanted signals depend on.
+
+use crate::Program;
+use crate::cells::cell;
+use crate::checkpoint::Checkpoint;
+use crate::job::Progress;
+use crate::log::block::{Block, Quarantine};
+use crate::program::batch;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use wavefront_graph::{Engine, Graph, SignalId, SignalState, Slot, Value};
+
+const WORK_NS_PER_WAVE: u64 = 200;
+const WORK_NS_PER_BYTE: u64 = 4;
+
+pub struct Evaluator {
+    engine: Engine,
+    /// For each route of the program that packed the blocks, where its sources are. Empty if none is held.
+    feeds: Vec<Vec<Option<Slot>>>,
+}
+
+/// The states of a graph's signals between two waves.
+pub struct States {
+    pub graph: Arc<Graph>,
+    by_signal: Vec<Option<SignalState>>,
+    /// The signals that a change of the graph has just brought, rising.
+    pub fresh: Vec<SignalId>,
+}
+
+/// What running a block needs beside the block.
+pub struct Bench<'a> {
+    pub quarantines: &'a [Quarantine],
+    pub progress: &'a Progress,
+    pub work_ns: u64,
+    /// The work after which a job should end.
+    pub budget_ns: u64,
+}
+
+impl<'a> Bench<'a> {
+    pub fn unlimited(quarantines: &'a [Quarantine], progress: &'a Progress) -> Self {
+        Self { quarantines, progress, work_ns: 0, budget_ns: u64::MAX }
+    }
+
+    pub fn has_time(&self) -> bool {
+        self.work_ns < self.budget_ns
+    }
+}
+
+impl States {
+    pub fn of(checkpoint: &Checkpoint, program: &Program) -> Result<Self, String> {
+        let (mut by_signal, mut fresh) = (vec![None; program.graph().len()], vec![]);
+        for (id, state) in (0..).zip(&checkpoint.cells) {
+            let (states, brought) = cell::unpack_with_fresh(state)?;
+            fresh.extend(brought);
+            for (signal, state) in states.into_iter().filter(|(signal, _)| program.cell_of(*signal) == id) {
+                by_signal[signal.index()] = Some(state);
+            }
+        }
+        fresh.sort_unstable();
+        Ok(Self { graph: program.graph().clone(), by_signal, fresh })
+    }
+
+    /// The state with which a signal of this graph or another goes on.
+    pub fn get(&self, graph: &Arc<Graph>, signal: SignalId) -> Option<&SignalState> {
+        let own = if Arc::ptr_eq(graph, &self.graph) { signal } else { graph.predecessor(signal, &self.graph)? };
+        self.by_signal[own.index()].as_ref()
+    }
+}
+
+/// The signals and all that they depend on, rising.
+pub fn cone(graph: &Graph, signals: impl IntoIterator<Item = SignalId>) -> Vec<SignalId> {
+    let mut is_needed = vec![false; graph.len()];
+    signals.into_iter().for_each(|signal| is_needed[signal.index()] = true);
+    for signal in graph.ids().rev() {
+        if is_needed[signal.index()] {
+            graph.inputs(signal).iter().for_each(|input| is_needed[input.index()] = true);
+        }
+    }
+    graph.ids().filter(|signal| is_needed[signal.index()]).collect()
+}
+
+impl Evaluator {
+    /// `graph` may differ from the program's. Sources then get the updates of their namesakes.
+    pub fn new(graph: &Arc<Graph>, owned: &[SignalId], states: &States, program: &Program) -> Result<Self, String> {
+        let engine = Engine::new(graph.clone(), owned, &mut |signal| states.get(graph, signal).cloned());
+        let mut evaluator = Self { engine: engine.map_err(|error| error.to_string())?, feeds: vec![] };
+        evaluator.listen_to(program)?;
+        Ok(evaluator)
+    }
+
+    /// Takes the blocks that this program packed from now on.
+    pub fn listen_to(&mut self, program: &Program) -> Result<(), String> {
+        let (own, theirs) = (self.engine.graph(), program.graph());
+        let slot = |&source: &SignalId| {
+            let name = theirs.name(source);
+            let namesake = if Arc::ptr_eq(own, theirs) { Some(source) } else { own.find(name) };
+            let Some(namesake) = namesake.filter(|&namesake| own.is_source(namesake)) else { return Ok(None) };
+            let (written, wanted) = (theirs.value_type(source).name(), own.value_type(namesake).name());
+            if written != wanted {
+                return Err(format!(
+                    "the source {name:?} was written as {written}, and cannot be replayed as {wanted}"
+                ));
+            }
+            Ok(self.engine.slot(namesake))
+        };
+        let feeds = program.routes.iter().map(|route| route.sources.iter().map(slot).collect());
+        self.feeds = feeds.collect::<Result<_, String>>()?;
+        self.feeds.iter_mut().filter(|slots| slots.iter().all(Option::is_none)).for_each(Vec::clear);
+        Ok(())
+    }
+
+    pub fn graph(&self) -> &Arc<Graph> {
+        self.engine.graph()
+    }
+
+    pub fn value(&self, signal: SignalId) -> Option<&Value> {
+        self.engine.value(signal)
+    }
+
+    pub fn states(&self) -> States {
+        let mut by_signal = vec![None; self.graph().len()];
+        self.engine.save().into_iter().for_each(|(signal, state)| by_signal[signal.index()] = Some(state));
+        States { graph: self.graph().clone(), by_signal, fresh: vec![] }
+    }
+
+    /// Runs one wave, and reports the owned signals that changed, rising.
+    pub fn step(&mut self, block: &Block, bench: &mut Bench, mut changed: impl FnMut(SignalId)) {
+        for quarantine in bench.quarantines.iter().filter(|quarantine| quarantine.from == block.wave) {
+            if let Some(reactor) = self.graph().find(&quarantine.reactor) {
+                self.engine.quarantine(reactor, &quarantine.cause);
+            }
+        }
+        bench.work_ns += WORK_NS_PER_WAVE;
+        for run in batch::entries(&block.batches).flat_map(|entry| batch::runs(entry.runs)) {
+            let Some(slots) = self.feeds.get(run.route as usize).filter(|slots| !slots.is_empty()) else { continue };
+            bench.work_ns += WORK_NS_PER_BYTE * run.updates.len() as u64;
+            for update in batch::updates(run.updates) {
+                if let Some(slot) = slots[update.place] {
+                    self.engine.write(slot, update.key, update.value, update.at_ms);
+                }
+            }
+        }
+        let graph = self.graph().clone();
+        bench.progress.wave.store(block.wave, Relaxed);
+        self.engine.run(block.wave, block.time_ms, &bench.progress.reactor, &mut |signal, _| {
+            bench.work_ns += graph.cost_hint_ns(signal);
+            changed(signal);
+        });
+    }
+}

@@ -1,0 +1,183 @@
+//! Why a signal changed in a wave: the inputs that changed, down to the updates and their writers.
+
+use super::json;
+use super::playback::{Bench, Playback, Scene};
+use crate::Wave;
+use crate::log::block::Block;
+use crate::program::batch;
+use indexmap::{IndexMap, IndexSet};
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+use wavefront_graph::{SignalId, Value};
+
+const SIGNALS_MAX: usize = 10_000;
+const STEADY_MAX: usize = 16;
+const UPDATES_MAX: usize = 100_000;
+
+/// Its serde form is the JSON that clients get.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Explanation {
+    pub signal: String,
+    pub wave: Wave,
+    pub time_ms: u64,
+    pub changed: bool,
+    /// The signal itself, then its causes and theirs, each once.
+    pub signals: Vec<Account>,
+}
+
+/// What happened to one signal in the wave.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Account {
+    pub name: String,
+    pub kind: String,
+    #[serde(with = "json")]
+    pub before: Value,
+    #[serde(with = "json")]
+    pub value: Value,
+    /// The inputs that changed or were written.
+    pub causes: Vec<String>,
+    pub steady: Vec<Steady>,
+    /// A source's, in the order in which they applied.
+    pub updates: Vec<Written>,
+    /// How many inputs or updates the limits had no room for.
+    pub left_out: usize,
+}
+
+/// An input without news.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Steady {
+    pub name: String,
+    #[serde(with = "json")]
+    pub value: Value,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Written {
+    pub writer: String,
+    pub seq: u64,
+    /// The batch's place in the wave.
+    pub index: u32,
+    pub key: u64,
+    #[serde(with = "json")]
+    pub value: Value,
+    pub at_ms: Option<u64>,
+}
+
+/// Its playback starts before the wave, and covers all upstream of the signal.
+pub struct Explainer {
+    pub playback: Playback,
+    pub signal: String,
+    pub wave: Wave,
+}
+
+/// Looks for the last wave up to `through` in which a signal changed.
+pub struct Search {
+    pub playback: Playback,
+    pub signal: String,
+    pub through: Wave,
+    pub found: Option<Wave>,
+}
+
+impl Explainer {
+    pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Option<Explanation>, String> {
+        self.playback.feed(blocks)?;
+        while bench.has_time()
+            && let Some((block, scene)) = self.playback.advance()?
+        {
+            if block.wave == self.wave {
+                return explain(&self.signal, &block, scene, bench).map(Some);
+            }
+            scene.evaluator.step(&block, bench, |_| {});
+        }
+        Ok(None)
+    }
+}
+
+impl Search {
+    /// Gives the outcome once it has been through all its waves.
+    pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Option<Option<Wave>>, String> {
+        self.playback.feed(blocks)?;
+        while bench.has_time()
+            && let Some((block, scene)) = self.playback.advance()?
+        {
+            let target = scene.program.graph().find(&self.signal);
+            scene.evaluator.step(&block, bench, |signal| {
+                if Some(signal) == target {
+                    self.found = Some(block.wave);
+                }
+            });
+            if block.wave >= self.through {
+                return Ok(Some(self.found));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn explain(name: &str, block: &Block, scene: &mut Scene, bench: &mut Bench) -> Result<Explanation, String> {
+    let graph = scene.program.graph().clone();
+    let target = graph.find(name).ok_or_else(|| format!("the graph had no signal {name:?} in wave {}", block.wave))?;
+    let before: Vec<Option<Value>> = graph.ids().map(|signal| scene.evaluator.value(signal).cloned()).collect();
+    let mut has_news = vec![false; graph.len()];
+    scene.evaluator.step(block, bench, |signal| has_news[signal.index()] = true);
+    let changed = has_news[target.index()];
+    updates(block, scene).for_each(|(source, ..)| has_news[source.index()] = true);
+
+    const HELD: &str = "the scope holds all upstream of the signal";
+    let value = |signal| scene.evaluator.value(signal).expect(HELD).clone();
+    let mut accounts = IndexMap::<SignalId, Account, FxBuildHasher>::default();
+    let mut listed = IndexSet::<SignalId, FxBuildHasher>::from_iter([target]);
+    while let Some(&signal) = listed.get_index(accounts.len()) {
+        let (mut causes, mut steady) = (vec![], vec![]);
+        let inputs: IndexSet<SignalId, FxBuildHasher> = graph.inputs(signal).iter().copied().collect();
+        for &input in &inputs {
+            if !has_news[input.index()] {
+                let shown = || Steady { name: graph.name(input).into(), value: value(input) };
+                steady.extend((steady.len() < STEADY_MAX).then(shown));
+            } else if listed.len() < SIGNALS_MAX || listed.contains(&input) {
+                listed.insert(input);
+                causes.push(graph.name(input).into());
+            }
+        }
+        let account = Account {
+            name: graph.name(signal).into(),
+            kind: graph.kind(signal).into(),
+            before: before[signal.index()].clone().expect(HELD),
+            value: value(signal),
+            left_out: inputs.len() - causes.len() - steady.len(),
+            causes,
+            steady,
+            updates: vec![],
+        };
+        accounts.insert(signal, account);
+    }
+
+    let mut room = UPDATES_MAX;
+    for (source, (writer, seq, index), batch::PackedUpdate { key, value, at_ms, .. }) in updates(block, scene) {
+        match accounts.get_mut(&source) {
+            Some(account) if room == 0 => account.left_out += 1,
+            Some(account) => {
+                let writer = String::from_utf8_lossy(writer).into();
+                account.updates.push(Written { writer, seq, index, key, value, at_ms });
+                room -= 1;
+            }
+            None => {}
+        }
+    }
+    let signals = accounts.into_values().collect();
+    Ok(Explanation { signal: name.into(), wave: block.wave, time_ms: block.time_ms, changed, signals })
+}
+
+/// Each update with its source, and its batch's writer, seq and index.
+fn updates<'a>(
+    block: &'a Block,
+    scene: &'a Scene,
+) -> impl Iterator<Item = (SignalId, (&'a [u8], u64, u32), batch::PackedUpdate)> {
+    (0..).zip(batch::entries(&block.batches)).flat_map(move |(index, entry)| {
+        batch::runs(entry.runs).flat_map(move |run| {
+            let sources = &scene.program.routes[run.route as usize].sources;
+            batch::updates(run.updates)
+                .map(move |update| (sources[update.place], (entry.writer, entry.seq, index), update))
+        })
+    })
+}

@@ -1,0 +1,37 @@
+//! An archive leaves a cluster in pages. Saved blocks never change, so any node can give any page.
+
+use super::archive::{self, Contents};
+use crate::Wave;
+use crate::checkpoint::Bookmark;
+use crate::log::block::{Block, Quarantine};
+use bytes::Bytes;
+
+/// The pages' bytes in a row are an [`Archive`](super::Archive).
+#[derive(Clone, Debug)]
+pub struct Page {
+    pub bytes: Bytes,
+    pub next: Option<Cursor>,
+}
+
+/// The waves that an export has yet to give.
+#[derive(Clone, Copy, Debug)]
+pub struct Cursor {
+    pub(crate) after: Wave,
+    pub(crate) last: Wave,
+}
+
+pub struct Pager {
+    /// The checkpoints at both ends, for the first page.
+    pub ends: Option<(Bookmark, Bookmark)>,
+    pub last: Wave,
+}
+
+impl Pager {
+    pub fn run(&self, blocks: &[Block], quarantines: &[Quarantine]) -> Page {
+        let head =
+            self.ends.map(|(first, last)| archive::head(&Contents { first, last, quarantines: quarantines.to_vec() }));
+        let after = blocks.last().map_or(self.last, |block| block.wave);
+        let next = (after < self.last).then_some(Cursor { after, last: self.last });
+        Page { bytes: archive::put_section(head.unwrap_or_default(), &blocks).into(), next }
+    }
+}

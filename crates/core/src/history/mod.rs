@@ -1,0 +1,24 @@
+//! The past, computed again from a checkpoint and the blocks since. Storing the inputs costs far less than storing
+//! every change of every signal, and it is as safe as the log itself.
+//!
+//! Blocks come off a [`reel`] on a node, or out of an [`Archive`] offline. A [`playback`] runs them.
+
+mod archive;
+mod evaluator;
+mod explain;
+mod export;
+pub(crate) mod inquiries;
+mod json;
+pub(crate) mod playback;
+mod reel;
+pub(crate) mod restore;
+pub(crate) mod study;
+mod verify;
+mod what_if;
+
+pub use archive::{Archive, ArchiveError, Moment};
+pub use explain::{Account, Explanation, Steady, Written};
+pub use export::{Cursor, Page};
+pub use inquiries::{Finding, Inquiry};
+pub use verify::{Mismatch, Verdict};
+pub use what_if::{Difference, Divergence, WhatIf};

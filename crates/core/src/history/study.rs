@@ -1,0 +1,103 @@
+//! Works through old waves on a node, in jobs that are short enough for live cells to run in between.
+
+use super::evaluator::Bench;
+use super::explain::{Explainer, Explanation, Search};
+use super::export::{Page, Pager};
+use super::reel::{Haul, Reel};
+use crate::context::Context;
+use crate::job::{JobId, Progress, Task};
+use crate::log::block::Quarantine;
+use crate::sinks::replay::Replay;
+use crate::view::Outlook;
+use crate::{Frame, Refusal, Wave};
+
+const STINT_NS: u64 = 4_000_000;
+
+pub struct Study {
+    pub reel: Reel,
+    /// The subject, or the job that has it.
+    subject: Result<Box<Subject>, JobId>,
+}
+
+pub enum Subject {
+    Frames(Replay),
+    Explain(Explainer),
+    Search(Search),
+    Export(Pager),
+}
+
+/// What a job has found.
+pub enum Yield {
+    Nothing,
+    Frames(Vec<Frame>),
+    Explanation(Explanation),
+    LastChange(Option<Wave>),
+    Page(Page),
+}
+
+/// One job of a study.
+pub struct Stint {
+    subject: Box<Subject>,
+    haul: Option<Haul>,
+    quarantines: Vec<Quarantine>,
+}
+
+pub type Studied = Result<(Box<Subject>, Yield), Refusal>;
+
+impl Study {
+    /// Reads the waves in `after + 1..=last`.
+    pub fn new(subject: Subject, after: Wave, last: Wave) -> Self {
+        Self { reel: Reel::new(after, last), subject: Ok(Box::new(subject)) }
+    }
+
+    pub fn job(&self) -> Option<JobId> {
+        self.subject.as_ref().err().copied()
+    }
+
+    pub fn resume(&mut self, subject: Box<Subject>) {
+        self.subject = Ok(subject);
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) -> Result<(), Refusal> {
+        let Ok(subject) = &self.subject else { return Ok(()) };
+        let is_hungry = subject.is_hungry();
+        let haul = if is_hungry { self.reel.poll(cx, outlook)? } else { None };
+        if (haul.is_some() || !is_hungry)
+            && let Ok(subject) = std::mem::replace(&mut self.subject, Err(JobId(0)))
+        {
+            self.subject =
+                Err(cx.work(Task::Study(Stint { subject, haul, quarantines: outlook.view.quarantines.clone() })));
+        }
+        Ok(())
+    }
+}
+
+impl Subject {
+    fn is_hungry(&self) -> bool {
+        match self {
+            Self::Frames(Replay { playback, .. })
+            | Self::Explain(Explainer { playback, .. })
+            | Self::Search(Search { playback, .. }) => playback.is_hungry(),
+            Self::Export(_) => true,
+        }
+    }
+}
+
+impl Stint {
+    pub fn run(mut self, progress: &Progress, work_ns: &mut u64) -> Studied {
+        let blocks = self.haul.map_or(Ok(vec![]), Haul::blocks).map_err(Refusal::Unavailable)?;
+        let mut bench = Bench { quarantines: &self.quarantines, progress, work_ns: 0, budget_ns: STINT_NS };
+        let found = match &mut *self.subject {
+            Subject::Frames(replay) => replay.run(blocks, &mut bench).map(Yield::Frames),
+            Subject::Explain(explainer) => {
+                explainer.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::Explanation))
+            }
+            Subject::Search(search) => {
+                search.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::LastChange))
+            }
+            Subject::Export(pager) => Ok(Yield::Page(pager.run(&blocks, &self.quarantines))),
+        };
+        *work_ns += bench.work_ns;
+        Ok((self.subject, found.map_err(Refusal::Invalid)?))
+    }
+}
