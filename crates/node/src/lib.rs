@@ -25,5 +25,5 @@ mod workers;
 pub use handle::{Answer, Handle, SharedFrame, Subscription};
 pub use http::{ErrorBody, NodeReport};
 pub use peers::LinkDelay;
-pub use process::raise_open_file_limit;
+pub use process::{raise_open_file_limit, resident_bytes};
 pub use start::{Error, Options, run};

@@ -62,6 +62,31 @@ fn a_mesh_is_verified_over_http_while_a_node_is_stopped() {
 }
 
 #[test]
+fn parts_share_the_traffic_and_every_frame_is_verified() {
+    let bench = Bench::new("halvard", 3);
+    let mut whole = bench.command(&["--parts", "3", "--threads", "2", "--listen", "127.0.0.1:0"]);
+    let mut whole = whole.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut notes = BufReader::new(whole.stderr.take().unwrap()).lines();
+    let waiting = notes.next().unwrap().unwrap();
+    let part = |_| {
+        let mut part = Command::new(WAVEFRONT);
+        part.args(["bench", "--part-of", waiting.rsplit(' ').next().unwrap()]);
+        part.args(["--attach", &bench.cluster.nodes()[0].http]).stdout(Stdio::null()).spawn().unwrap()
+    };
+    assert!([0, 1, 2].map(part).iter_mut().all(|part| part.wait().unwrap().success()));
+    let report = report(&whole.wait_with_output().unwrap());
+    assert_eq!((&report["verified"], &report["updates"]), (&true.into(), &(2 * (6000 + 2)).into()));
+}
+
+#[test]
+fn repeated_traffic_is_verified_under_churn() {
+    let report = Bench::new("halvard", 3).verified(&["--seconds", "6", "--churn", "1", "--timeline"]);
+    assert_eq!(report["updates"], 6 * (6000 + 2));
+    assert!(report["churn"]["killed"].as_u64().unwrap() > 0);
+    assert!(report["timeline"][0]["memory_mb"].as_u64().unwrap() > 0);
+}
+
+#[test]
 fn an_update_that_the_benchmark_did_not_send_fails_the_check() {
     let bench = Bench::new("chain", 1);
     let running = bench.command(&[]).stdout(Stdio::piped()).spawn().unwrap();

@@ -6,6 +6,7 @@ use crate::operator::Remote;
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use std::str::FromStr;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 #[derive(Clone, Copy)]
@@ -38,7 +39,6 @@ pub struct Aimed {
 pub struct Struck {
     pub node: String,
     pub reactors: usize,
-    pub at: Instant,
     stopped: Option<Pid>,
 }
 
@@ -51,7 +51,7 @@ impl Fault {
 }
 
 impl Aimed {
-    pub fn strike(self, remotes: &[Remote], start: Instant) -> Result<Struck> {
+    pub fn strike(self, remotes: &[Remote], start: Instant, at: &OnceLock<Instant>) -> Result<Struck> {
         let Fault { kills, hits_leader, after } = self.fault;
         std::thread::sleep((start + after).saturating_duration_since(Instant::now()));
         let (_, status) = any_ready(remotes)?;
@@ -61,13 +61,13 @@ impl Aimed {
         let entry = self.nodes.iter().find(|node| node.name == victim.name).context("the node is not a local one")?;
         let pid = live_pid(entry).with_context(|| format!("process {} is no longer {}", entry.pid, entry.name))?;
         kill_process(pid, if kills { Signal::KILL } else { Signal::STOP }).context("cannot signal the node")?;
-        let (at, stopped) = (Instant::now(), (!kills).then_some(pid));
-        Ok(Struck { node: victim.name.clone(), reactors: victim.reactors, at, stopped })
+        at.get_or_init(Instant::now);
+        Ok(Struck { node: victim.name.clone(), reactors: victim.reactors, stopped: (!kills).then_some(pid) })
     }
 }
 
 /// A node that was restarted by hand leaves a stale number in the file, which another process may have by now.
-fn live_pid(node: &NodeEntry) -> Option<Pid> {
+pub fn live_pid(node: &NodeEntry) -> Option<Pid> {
     let arguments = std::fs::read(format!("/proc/{}/cmdline", node.pid)).ok()?;
     let is_node = arguments.split(|&byte| byte == 0).any(|word| word == node.dir.as_os_str().as_encoded_bytes());
     Pid::from_raw(node.pid.try_into().ok()?).filter(|_| is_node)

@@ -1,7 +1,7 @@
 //! The benchmark's writers on gRPC.
 
-use super::load::{BatchId, Writers};
-use super::{Plan, connect};
+use super::connect;
+use super::load::{BatchId, Load, Writers};
 use anyhow::{Context, Result};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,18 +9,22 @@ use wavefront_client::logic::BATCHES_IN_FLIGHT_MAX;
 use wavefront_client::{Batch, Receipt, Retries, WriterId, WriterPool};
 
 pub struct GrpcWriters {
-    plan: Arc<Plan>,
+    load: Arc<Load>,
+    /// Is here to keep its memory.
+    batch: Batch,
     pool: WriterPool<(WriterId, BatchId)>,
     /// Each writer is listed once for each further batch that it has room for.
     room: VecDeque<WriterId>,
 }
 
 impl GrpcWriters {
-    pub async fn new(plan: Arc<Plan>, count: usize, spread: bool) -> Result<Self> {
-        let client = connect(&plan.entry, &plan.addresses, spread).await?;
+    pub async fn new(load: Arc<Load>) -> Result<Self> {
+        let client = connect(&load.entry, &load.addresses, load.sending.spread).await?;
         let (mut pool, prefix) = (WriterPool::new(&client), super::writer_prefix());
-        let writers = (0..count).map(|at| pool.add(&format!("{prefix}{at:x}"), 1)).collect::<Result<Vec<_>, _>>()?;
-        Ok(Self { plan, pool, room: writers.repeat(BATCHES_IN_FLIGHT_MAX).into() })
+        let writers = (0..load.sending.writers)
+            .map(|at| pool.add(&format!("{prefix}{at:x}"), 1))
+            .collect::<Result<Vec<_>, _>>()?;
+        Ok(Self { load, batch: Batch::new(), pool, room: writers.repeat(BATCHES_IN_FLIGHT_MAX).into() })
     }
 }
 
@@ -31,9 +35,8 @@ impl Writers for GrpcWriters {
 
     fn push(&mut self, id: BatchId) -> Result<()> {
         let writer = self.room.pop_front().context("no writer has room")?;
-        let draws = self.plan.schedule.streams[id.stream as usize].draws(id.number);
-        let batch = Batch::of_updates(self.plan.graph_number, draws.map(|draw| draw.to_update(&self.plan.graph)));
-        self.pool.push(writer, &batch, (writer, id))?;
+        self.batch.refill(self.load.graph_number, self.load.schedule.streams[id.stream as usize].updates(id.number));
+        self.pool.push(writer, &self.batch, (writer, id))?;
         Ok(())
     }
 

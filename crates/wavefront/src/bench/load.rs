@@ -3,36 +3,85 @@
 use super::grpc::GrpcWriters;
 use super::http::HttpWriters;
 use super::pacer::Pacer;
-use super::report::{Times, times};
-use super::{Plan, STALL_MAX, micros_since, runtime};
+use super::receipts::{Packer, Receipts};
+use super::tally::Times;
+use super::{Options, Plan, STALL_MAX, join, micros_since, runtime};
+use crate::operator::Remote;
 use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
+use wavefront_client::logic::BATCHES_IN_FLIGHT_MAX;
 use wavefront_client::{Receipt, Retries};
+use wavefront_workload::Schedule;
 
 const THREADS_MAX: usize = 16;
 /// After this many, the thread sees to its connections.
-const BATCHES_PER_TURN_MAX: usize = 256;
+const BATCHES_PER_TURN_MAX: usize = 512;
 /// Batches that are due closer together than this go out in one message. Their wait counts as latency.
-const TURN_GAP_US_MIN: u64 = 100;
-/// The default writers can hold this much traffic unanswered.
-const WINDOW_S: f64 = 0.5;
+const TURN_GAP_US: (u64, u64) = (100, 1_000);
+/// The longer gap is for a thread that sends more batches a second than this.
+const BUSY_BATCHES_PER_S: f64 = 12_000.0;
+/// The default writers can hold this much traffic unanswered, and four times as much from other machines.
+const WINDOW_S: f64 = 0.25;
+const RECEIPTS_EVERY_US: u64 = 200_000;
+
+/// What a sending thread knows. There are no names in it.
+pub struct Load {
+    pub schedule: Schedule,
+    pub graph_number: u64,
+    pub sending: Sending,
+    /// The node that was asked first, with the credentials for all.
+    pub entry: Remote,
+    /// The nodes that are up.
+    pub addresses: Vec<String>,
+}
+
+/// How the traffic is shared out.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Sending {
+    /// Processes, the threads of each, and the writers of each thread.
+    pub parts: usize,
+    pub threads: usize,
+    pub writers: usize,
+    pub spread: bool,
+    sheds: bool,
+    turn_gap_us: u64,
+}
+
+impl Sending {
+    pub fn new(options: &Options, schedule: &Schedule) -> Self {
+        let (parts, streams) = (options.parts.map_or(1, |parts| parts as usize), &schedule.streams);
+        let batches: f64 = streams.iter().map(|stream| stream.batches_per_s_max()).sum();
+        let updates: f64 = streams.iter().map(|stream| stream.batches_per_s_max() * stream.batch_len() as f64).sum();
+        // What one thread sends while staying half idle.
+        let needed = if options.http { batches / 1e4 + updates / 2e6 } else { batches / 6e5 + updates / 2e7 };
+        let needed = ((needed / parts as f64).ceil() as usize).clamp(1, THREADS_MAX);
+        let threads = options.threads.map_or(needed, |threads| threads as usize);
+        let (lanes, gateways) = (parts * threads, streams.iter().map(|stream| stream.gateway_count()).sum::<usize>());
+        let window_s = if options.parts.is_some() { 4.0 * WINDOW_S } else { WINDOW_S };
+        let in_flight = if options.http { 1 } else { BATCHES_IN_FLIGHT_MAX };
+        let enough = gateways.max((batches * window_s) as usize / in_flight).max(16 * lanes);
+        let is_busy = !options.http && batches / lanes as f64 > BUSY_BATCHES_PER_S;
+        Self {
+            parts,
+            threads,
+            writers: options.writers.map_or(enough, |writers| writers as usize).div_ceil(lanes),
+            spread: options.spread || lanes > 1,
+            sheds: options.shed,
+            turn_gap_us: if is_busy { TURN_GAP_US.1 } else { TURN_GAP_US.0 },
+        }
+    }
+}
 
 /// A batch, by its place in the schedule.
 #[derive(Clone, Copy)]
 pub struct BatchId {
     pub stream: u32,
     pub number: u64,
-}
-
-/// A saved batch. They sort in the order in which they applied.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Landed {
-    pub wave: u64,
-    pub index: u32,
-    pub stream: u32,
-    pub number: u64,
+    /// It cannot land in this wave or an earlier one.
+    pub after: u64,
 }
 
 /// One thread's writers, on either protocol.
@@ -46,21 +95,48 @@ pub trait Writers {
     fn retries(&self) -> Retries;
 }
 
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Played {
-    pub landed: Vec<Landed>,
     /// From due time to acknowledgement.
     pub acknowledgement: Times,
     /// How late the generator itself was with a batch that a writer had room for.
     pub lag: Times,
-    pub retries: Vec<Retries>,
+    pub retries: RetryCounts,
     pub shed_batches: u64,
 }
 
-/// One thread, which sends every `count`th batch of each stream.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct RetryCounts {
+    pub resent: u64,
+    pub overloaded: u64,
+    pub sequence_gap: u64,
+    pub unavailable: u64,
+    pub connections_lost: u64,
+}
+
+impl Played {
+    /// Waits for all, and fails if any has.
+    pub fn sum(parts: impl Iterator<Item = Result<Self>>) -> Result<Self> {
+        let mut all = Self::default();
+        for part in parts.collect::<Vec<_>>() {
+            let Self { acknowledgement, lag, retries, shed_batches } = part?;
+            all.acknowledgement.add(&acknowledgement);
+            all.lag.add(&lag);
+            all.shed_batches += shed_batches;
+            all.retries.resent += retries.resent;
+            all.retries.overloaded += retries.overloaded;
+            all.retries.sequence_gap += retries.sequence_gap;
+            all.retries.unavailable += retries.unavailable;
+            all.retries.connections_lost += retries.connections_lost;
+        }
+        Ok(all)
+    }
+}
+
+/// One thread. Of all parts' threads, the one at place `first` sends that batch of each stream, and so on in turn.
 pub struct Lane {
-    plan: Arc<Plan>,
-    index: usize,
-    count: usize,
+    load: Arc<Load>,
+    first: usize,
     runtime: Runtime,
     writers: Protocol,
 }
@@ -71,138 +147,116 @@ enum Protocol {
 }
 
 impl Lane {
-    pub fn prepare(plan: &Arc<Plan>) -> Result<Vec<Self>> {
-        let (options, streams) = (&plan.options, &plan.schedule.streams);
-        let batches: f64 = streams.iter().map(|stream| stream.batches_per_s_max()).sum();
-        let updates: f64 = streams.iter().map(|stream| stream.batches_per_s_max() * stream.batch_len() as f64).sum();
-        // What one thread sends while staying mostly idle.
-        let needed = if options.http { batches / 8e3 + updates / 2e6 } else { batches / 3e5 + updates / 6e6 };
-        let count = options.threads.map_or((needed.ceil() as usize).clamp(1, THREADS_MAX), |threads| threads as usize);
-        let gateways = streams.iter().map(|stream| stream.gateway_count()).sum::<usize>();
-        let in_flight = if options.http { 1.0 } else { wavefront_client::logic::BATCHES_IN_FLIGHT_MAX as f64 };
-        let enough = gateways.max((batches * WINDOW_S / in_flight) as usize).max(16 * count);
-        let writers = options.writers.map_or(enough, |writers| writers as usize).div_ceil(count);
-        let spread = options.spread || count > 1;
-        let lane = |index| {
-            let runtime = runtime()?;
-            let writers = match options.http {
-                true => Protocol::Http(HttpWriters::new(plan.clone(), writers, spread)),
-                false => Protocol::Grpc(Box::new(runtime.block_on(GrpcWriters::new(plan.clone(), writers, spread))?)),
-            };
-            Ok(Self { plan: plan.clone(), index, count, runtime, writers })
-        };
-        (0..count).map(lane).collect()
+    pub fn on_grpc(load: &Arc<Load>, part: usize) -> Result<Vec<Self>> {
+        let connect = |runtime: &Runtime| runtime.block_on(GrpcWriters::new(load.clone()));
+        Self::prepare(load, part, |runtime| Ok(Protocol::Grpc(Box::new(connect(runtime)?))))
     }
 
-    fn play(self, start: Instant) -> Result<Played> {
-        let next = vec![self.index as u64; self.plan.schedule.streams.len()];
-        let cursor = Cursor { plan: &self.plan, next, stride: self.count as u64 };
+    pub fn on_http(plan: &Arc<Plan>) -> Result<Vec<Self>> {
+        Self::prepare(&plan.load, 0, |_| Ok(Protocol::Http(HttpWriters::new(plan.clone()))))
+    }
+
+    fn prepare(load: &Arc<Load>, part: usize, writers: impl Fn(&Runtime) -> Result<Protocol>) -> Result<Vec<Self>> {
+        let lane = |thread| {
+            let (first, runtime) = (part * load.sending.threads + thread, runtime()?);
+            Ok(Self { load: load.clone(), first, writers: writers(&runtime)?, runtime })
+        };
+        (0..load.sending.threads).map(lane).collect()
+    }
+
+    fn play(self, start: Instant, report: impl Fn(Receipts) -> bool) -> Result<Played> {
+        let next = vec![self.first as u64; self.load.schedule.streams.len()];
+        let cursor = Cursor { load: &self.load, next, packer: Packer::default(), played: Played::default() };
         match self.writers {
-            Protocol::Grpc(writers) => self.runtime.block_on(cursor.play(*writers, start)),
-            Protocol::Http(writers) => self.runtime.block_on(cursor.play(writers, start)),
+            Protocol::Grpc(writers) => self.runtime.block_on(cursor.play(*writers, start, report)),
+            Protocol::Http(writers) => self.runtime.block_on(cursor.play(writers, start, report)),
         }
     }
 }
 
-/// Returns once every batch is saved or shed.
-pub fn play(lanes: Vec<Lane>, start: Instant) -> Result<Played> {
-    let threads: Vec<_> = lanes.into_iter().map(|lane| std::thread::spawn(move || lane.play(start))).collect();
-    let mut all = Played::new(0);
-    for thread in threads {
-        let mut part = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-        all.landed.append(&mut part.landed);
-        all.retries.append(&mut part.retries);
-        all.acknowledgement += part.acknowledgement;
-        all.lag += part.lag;
-        all.shed_batches += part.shed_batches;
-    }
-    all.landed.sort();
-    Ok(all)
-}
-
-impl Played {
-    fn new(batches: u64) -> Self {
-        // Growing it would stall the thread in the middle of the run.
-        let mut landed = Vec::new();
-        let _ = landed.try_reserve(batches as usize);
-        Self { landed, acknowledgement: times(), lag: times(), retries: Vec::new(), shed_batches: 0 }
-    }
+/// Returns once every batch is saved or shed. Each lane comes with what takes its receipts, and tells if more are wanted.
+pub fn play(lanes: impl Iterator<Item = (Lane, impl Fn(Receipts) -> bool + Send)>, start: Instant) -> Result<Played> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = lanes.map(|(lane, report)| scope.spawn(move || lane.play(start, report))).collect();
+        Played::sum(threads.into_iter().map(|thread| join(thread.join())))
+    })
 }
 
 /// A lane's place in each stream.
 struct Cursor<'a> {
-    plan: &'a Plan,
+    load: &'a Load,
     next: Vec<u64>,
-    stride: u64,
+    packer: Packer,
+    played: Played,
 }
 
 impl Cursor<'_> {
-    /// The next batch, and when it is due.
-    fn peek(&self) -> Option<(u64, BatchId)> {
-        let open = self.plan.schedule.streams.iter().zip(&self.next).zip(0..);
-        let open = open.filter(|((stream, number), _)| **number < stream.batch_count());
-        let due = open.map(|((schedule, &number), stream)| (schedule.due_us(number), BatchId { stream, number }));
-        due.min_by_key(|(due_us, _)| *due_us)
+    /// When the next batch is due, and its stream.
+    fn peek(&self) -> Option<(u64, usize)> {
+        let open = self.load.schedule.streams.iter().zip(&self.next).enumerate();
+        let open = open.filter(|(_, (stream, number))| **number < stream.batch_count());
+        open.map(|(stream, (schedule, &number))| (schedule.due_us(number), stream)).min()
     }
 
-    /// Gives how many batches the writers took.
-    fn push_due(
-        &mut self,
-        writers: &mut impl Writers,
-        now_us: u64,
-        blocked_until_us: u64,
-        played: &mut Played,
-    ) -> Result<usize> {
-        let mut pushed = 0;
+    fn push_due(&mut self, writers: &mut impl Writers, now_us: u64, blocked_until_us: u64) -> Result<()> {
+        let Sending { parts, threads, sheds, .. } = self.load.sending;
         for _ in 0..BATCHES_PER_TURN_MAX {
-            let Some((due_us, batch)) = self.peek().filter(|(due_us, _)| *due_us <= now_us) else { break };
+            let Some((due_us, stream)) = self.peek().filter(|(due_us, _)| *due_us <= now_us) else { break };
             if writers.has_room() {
-                played.lag.saturating_record(now_us - due_us.max(blocked_until_us));
-                writers.push(batch)?;
-                pushed += 1;
-            } else if self.plan.options.shed {
-                played.shed_batches += 1;
+                self.played.lag.record(now_us - due_us.max(blocked_until_us));
+                writers.push(self.packer.open(stream as u32, self.next[stream]))?;
+            } else if sheds {
+                self.played.shed_batches += 1;
             } else {
                 break;
             }
-            self.next[batch.stream as usize] += self.stride;
+            self.next[stream] += (parts * threads) as u64;
         }
-        Ok(pushed)
+        Ok(())
     }
 
-    async fn play(mut self, mut writers: impl Writers, start: Instant) -> Result<Played> {
-        let (streams, sheds) = (&self.plan.schedule.streams, self.plan.options.shed);
-        let mut played = Played::new(streams.iter().map(|stream| stream.batch_count() / self.stride + 1).sum());
+    async fn play(
+        mut self,
+        mut writers: impl Writers,
+        start: Instant,
+        report: impl Fn(Receipts) -> bool,
+    ) -> Result<Played> {
+        let (streams, Sending { sheds, turn_gap_us, .. }) = (&self.load.schedule.streams, self.load.sending);
         let mut pacer = Pacer::new()?;
-        let (mut pushed, mut progress_us, mut blocked_until_us, mut is_blocked) = (0, 0, 0, false);
-        let mut wake_us = 0;
+        let (mut progress_us, mut blocked_until_us, mut is_blocked, mut wake_us, mut report_us) = (0, 0, false, 0, 0);
         pacer.sleep_until(start).await?;
         loop {
             let now_us = micros_since(start, Instant::now());
             if is_blocked {
                 blocked_until_us = now_us;
             }
+            if self.packer.is_idle() {
+                progress_us = now_us;
+            }
             if now_us >= wake_us {
-                pushed += self.push_due(&mut writers, now_us, blocked_until_us, &mut played)?;
+                self.push_due(&mut writers, now_us, blocked_until_us)?;
                 let next_us = self.peek().map_or(u64::MAX, |(due_us, _)| due_us);
-                wake_us = if next_us <= now_us { now_us } else { next_us.max(now_us + TURN_GAP_US_MIN) };
+                wake_us = if next_us <= now_us { now_us } else { next_us.max(now_us + turn_gap_us) };
             }
             is_blocked = !sheds && !writers.has_room();
-            writers.turn(|BatchId { stream, number }, Receipt { wave, index, .. }| {
-                played.acknowledgement.saturating_record(now_us - streams[stream as usize].due_us(number));
-                played.landed.push(Landed { wave, index, stream, number });
+            writers.turn(|batch, receipt| {
+                self.played.acknowledgement.record(now_us - streams[batch.stream as usize].due_us(batch.number));
+                self.packer.close(batch, receipt);
                 progress_us = now_us;
             })?;
-            if played.landed.len() == pushed {
-                progress_us = now_us.max(wake_us);
-                if wake_us == u64::MAX {
-                    played.retries.push(writers.retries());
-                    return Ok(played);
-                }
+            let is_done = self.packer.is_idle() && wake_us == u64::MAX;
+            if is_done || now_us >= report_us {
+                ensure!(report(self.packer.take()), "the benchmark has ended");
+                report_us = now_us + RECEIPTS_EVERY_US;
             }
-            let stall_us = progress_us + STALL_MAX.as_micros() as u64;
-            ensure!(now_us < stall_us, "the cluster acknowledged nothing for {} s", STALL_MAX.as_secs());
-            let until_us = if sheds || writers.has_room() { wake_us.min(stall_us) } else { stall_us };
+            if is_done {
+                let Retries { resent, overloaded, sequence_gap, unavailable, connections_lost } = writers.retries();
+                let retries = RetryCounts { resent, overloaded, sequence_gap, unavailable, connections_lost };
+                return Ok(Played { retries, ..self.played });
+            }
+            let is_stalled = now_us >= progress_us + STALL_MAX.as_micros() as u64;
+            ensure!(!is_stalled, "the cluster acknowledged nothing for {} s", STALL_MAX.as_secs());
+            let until_us = if sheds || writers.has_room() { wake_us.min(report_us) } else { report_us };
             tokio::select! {
                 biased;
                 () = writers.wait() => {}

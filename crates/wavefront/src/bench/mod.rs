@@ -1,33 +1,50 @@
-//! Plays traffic against a cluster in an open loop, and afterwards checks what came out.
+//! Plays traffic against a cluster in an open loop, and checks what came out.
 //!
 //! The timed part keeps only each batch's place and each frame's hash. The check makes the batches again from the seed.
+//! It follows a short run, so that it takes no core from it, and goes alongside a long one.
 
+mod churn;
 mod fault;
 mod grpc;
 mod http;
+mod judge;
 mod load;
 mod pacer;
+mod parts;
+mod receipts;
 mod report;
 mod sinks;
+mod tally;
 mod usage;
 mod verify;
 
 use crate::operator::Remote;
 use anyhow::{Context, Result, ensure};
+pub use churn::Churn;
 pub use fault::Fault;
-use load::Lane;
-use report::Report;
+use judge::Judge;
+use load::{Lane, Load, Played, Sending};
+use parking_lot::{Condvar, Mutex};
+pub use parts::take_part;
+use parts::{Brief, Part};
+use receipts::Receipts;
+use report::{Findings, Report};
 use sinks::Sinks;
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
+use tally::Tally;
 use tokio::runtime::Runtime;
 use usage::Usage;
 use verify::Verifier;
 use wavefront_client::Client;
+use wavefront_core::Status;
 use wavefront_graph::{Graph, Kinds};
-use wavefront_workload::{Schedule, Traffic};
+use wavefront_workload::{Schedule, Targets, Traffic};
 
+/// A longer run is checked as it goes, and reports each minute.
+const SHORT_RUN_S_MAX: f64 = 120.0;
 /// For the threads to start before the first batch is due.
 const LEAD: Duration = Duration::from_millis(50);
 /// A cluster that makes no progress for this long fails the run.
@@ -47,12 +64,21 @@ pub struct Options {
     /// How many writers share the traffic [default: enough for the rate]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=250_000))]
     writers: Option<u32>,
-    /// How many threads send [default: enough for the rate]
+    /// How many threads send, in each part [default: enough for the rate]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=256))]
     threads: Option<u32>,
     /// Add this many sinks, the first of which stops reading
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=20_000))]
     subscribers: u32,
+    /// Let the first of those sinks read too
+    #[arg(long, requires = "subscribers")]
+    no_stall: bool,
+    /// Leave the sending to this many processes that are started with --part-of
+    #[arg(long, requires = "listen", conflicts_with = "http", value_parser = clap::value_parser!(u32).range(1..=1000))]
+    parts: Option<u32>,
+    /// Where to wait for the parts. Anyone who can reach it can pose as one
+    #[arg(long, value_name = "IP:PORT", requires = "parts")]
+    listen: Option<SocketAddr>,
     /// Also report each second
     #[arg(long)]
     timeline: bool,
@@ -61,19 +87,33 @@ pub struct Options {
     no_verify: bool,
 }
 
+/// What is done to a local cluster's nodes during the run.
+pub struct Harm {
+    pub fault: Option<fault::Aimed>,
+    pub churn: Option<Churn>,
+}
+
 /// What all threads of a run know.
 struct Plan {
     options: Options,
+    load: Arc<Load>,
     graph: Arc<Graph>,
-    graph_number: u64,
-    schedule: Schedule,
     patterns: Vec<String>,
     seconds: f64,
-    /// The nodes that are up.
-    addresses: Vec<String>,
+    /// The leader's place among the load's addresses.
     leader: Option<usize>,
-    /// The node that was asked first, with the credentials for all.
-    entry: Remote,
+}
+
+impl Plan {
+    fn is_long(&self) -> bool {
+        self.seconds > SHORT_RUN_S_MAX
+    }
+
+    /// Of the timeline.
+    fn period(&self) -> Option<Duration> {
+        let seconds = if self.options.timeline { Some(1) } else { self.is_long().then_some(60) };
+        seconds.map(Duration::from_secs)
+    }
 }
 
 pub fn run(
@@ -81,10 +121,11 @@ pub fn run(
     traffic: &Traffic,
     wanted: Option<Graph>,
     kinds: &Kinds,
-    fault: Option<fault::Aimed>,
+    harm: Harm,
     options: Options,
 ) -> Result<Report> {
     wavefront_node::raise_open_file_limit();
+    let listener = options.listen.map(parts::listen).transpose()?;
     let (entry, status) = usage::any_ready(nodes)?;
     let up = || status.nodes.iter().filter(|node| node.up);
     let addresses: Vec<_> = up().map(|node| node.http.clone()).collect();
@@ -92,42 +133,128 @@ pub fn run(
     let client = control.block_on(connect(&entry, &addresses, true))?;
     let (graph, graph_number) = control.block_on(client.graph(kinds))?;
     ensure!(wanted.is_none_or(|wanted| wanted.encode() == graph.encode()), "the cluster runs another graph");
+    let targets = Targets::find(traffic, &graph)?;
+    let schedule = Schedule::aimed(traffic, &targets)?;
+    ensure!(schedule.update_count() > 0, "the traffic has no batches");
+    let sending = Sending::new(&options, &schedule);
     let plan = Arc::new(Plan {
-        schedule: Schedule::new(traffic, &graph)?,
+        load: Arc::new(Load { schedule, graph_number, sending, entry, addresses }),
         leader: up().position(|node| Some(&node.name) == status.leader.as_ref()),
         graph: Arc::new(graph),
         patterns: traffic.sinks.clone(),
         seconds: traffic.seconds(),
-        graph_number,
-        addresses,
-        entry,
         options,
     });
-    ensure!(plan.schedule.update_count() > 0, "the traffic has no batches");
-    let read_all = || control.block_on(client.read(["*"])).context("cannot read the signals' values");
-    let verifier = if plan.options.no_verify { None } else { Some(Verifier::new(&plan, &read_all()?)?) };
+    // A run that is not verified needs only the wave.
+    let all = if plan.options.no_verify { plan.patterns.clone() } else { vec!["*".into()] };
+    let read_all = || control.block_on(client.read(&all)).context("cannot read the signals' values");
+    let read_at = |wave| control.block_on(client.read_at(&plan.patterns, wave)).ok();
+    let verifier = (!plan.options.no_verify).then(|| Verifier::new(&plan, &read_all()?, &read_at)).transpose()?;
 
-    let sinks = Sinks::start(&plan)?;
-    let lanes = Lane::prepare(&plan)?;
-    let before = Usage::measure(&plan.entry, &status.nodes, None);
-    let start = Instant::now() + LEAD;
-    let (played, struck) = std::thread::scope(|scope| {
-        let striking = fault.map(|fault| scope.spawn(move || fault.strike(nodes, start)));
-        (load::play(lanes, start), striking.map(|thread| thread.join().expect("it does not panic")).transpose())
-    });
-    let (played, struck) = (played?, struck?);
-    let after = Usage::measure(&plan.entry, &status.nodes, struck.as_ref().map(|struck| struck.node.as_str()));
-    let last = read_all()?;
-    let heard = sinks.finish(last.wave)?;
+    let brief = Brief { traffic: serde_json::to_string(traffic)?, targets, graph_number, sending };
+    let senders = match listener {
+        Some(listener) => Senders::Parts(parts::gather(&listener, &brief)?),
+        None if plan.options.http => Senders::Lanes(Lane::on_http(&plan)?),
+        None => Senders::Lanes(Lane::on_grpc(&plan.load, 0)?),
+    };
+    let (sinks, records) = Sinks::start(&plan)?;
+    let (outboxes, receipts) = (0..sending.parts * sending.threads).map(|_| mpsc::channel()).unzip();
+    let before = Usage::measure(&plan.load.entry, &status.nodes, None);
+    let start = Instant::now() + if plan.options.parts.is_some() { parts::LEAD } else { LEAD };
+    let struck_at = OnceLock::new();
+    let mut judge = Judge::new(&plan, receipts, records, verifier, Tally::new(&plan, start, &struck_at))?;
+    let (findings, last) = std::thread::scope(|scope| {
+        let following = plan.is_long().then(|| scope.spawn(|| judge.follow()));
+        let run = Run { plan: &plan, nodes, status: &status, start, struck_at: &struck_at };
+        let findings = run.play(senders, outboxes, harm, &before)?;
+        let last = read_all()?;
+        sinks.finish(last.wave)?;
+        following.map(|thread| join(thread.join())).transpose()?;
+        anyhow::Ok((findings, last))
+    })?;
+    let (tally, problem) = judge.finish(&last)?;
+    Ok(Report::new(&plan, tally, problem, findings))
+}
 
-    let mut report = Report::new(&plan, start, &played, &heard, struck.as_ref(), after.since(&before));
-    drop(struck);
-    if let Some(verifier) = verifier {
-        let read_at = |wave| control.block_on(client.read_at(&plan.patterns, wave)).ok();
-        report.problem = verifier.check(&played.landed, &heard, &last, read_at).err().map(|error| format!("{error:#}"));
-        report.verified = report.problem.is_none();
+enum Senders {
+    Lanes(Vec<Lane>),
+    Parts(Vec<Part>),
+}
+
+/// The timed part.
+struct Run<'a> {
+    plan: &'a Plan,
+    nodes: &'a [Remote],
+    status: &'a Status,
+    start: Instant,
+    struck_at: &'a OnceLock<Instant>,
+}
+
+impl Run<'_> {
+    fn play(
+        self,
+        senders: Senders,
+        outboxes: Vec<mpsc::Sender<Receipts>>,
+        harm: Harm,
+        before: &Usage,
+    ) -> Result<Findings> {
+        let (Self { plan, nodes, status, start, struck_at }, ending) = (self, &Ending::default());
+        let (entry, listed) = (&plan.load.entry, &status.nodes);
+        let clock_error = match &senders {
+            Senders::Parts(parts) => parts.iter().map(|part| part.clock_error).max(),
+            Senders::Lanes(_) => None,
+        };
+        std::thread::scope(|scope| {
+            let striking = harm.fault.map(|fault| scope.spawn(move || fault.strike(nodes, start, struck_at)));
+            let churning = harm.churn.map(|churn| scope.spawn(move || churn.run(plan, start, ending)));
+            let watching =
+                plan.period().map(|period| scope.spawn(move || usage::watch(entry, listed, start, period, ending)));
+            let mut outboxes = outboxes.into_iter();
+            let played = match senders {
+                Senders::Lanes(lanes) => {
+                    let reports = outboxes.map(|outbox| move |receipts| outbox.send(receipts).is_ok());
+                    load::play(lanes.into_iter().zip(reports), start)
+                }
+                Senders::Parts(parts) => {
+                    let begin = |part: Part| {
+                        let outboxes = outboxes.by_ref().take(plan.load.sending.threads).collect();
+                        scope.spawn(move || part.play(start, outboxes))
+                    };
+                    let threads: Vec<_> = parts.into_iter().map(begin).collect();
+                    Played::sum(threads.into_iter().map(|thread| join(thread.join())))
+                }
+            };
+            ending.end();
+            let struck = striking.map(|thread| join(thread.join())).transpose()?;
+            let after = Usage::measure(entry, listed, struck.as_ref().map(|struck| struck.node.as_str()));
+            let churned = churning.map(|thread| join(thread.join())).transpose()?;
+            let holdings = watching.map(|thread| join(thread.join())).unwrap_or_default();
+            Ok(Findings { played: played?, struck, churned, holdings, used: after.since(before), clock_error })
+        })
     }
-    Ok(report)
+}
+
+/// Tells the threads that go alongside the load when it is over.
+#[derive(Default)]
+struct Ending(Mutex<bool>, Condvar);
+
+impl Ending {
+    fn end(&self) {
+        *self.0.lock() = true;
+        self.1.notify_all();
+    }
+
+    /// Whether that moment came before the end.
+    fn sleep_until(&self, at: Instant) -> bool {
+        let mut has_ended = self.0.lock();
+        self.1.wait_while_until(&mut has_ended, |has_ended| !*has_ended, at);
+        !*has_ended
+    }
+}
+
+/// Passes a thread's panic on.
+fn join<T>(outcome: std::thread::Result<T>) -> T {
+    outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// A runtime for one thread, so that no wake-up crosses threads.

@@ -1,23 +1,25 @@
 //! The figures of a run.
 
+use super::Plan;
+use super::churn::Churned;
 use super::fault::Struck;
-use super::load::{Landed, Played};
-use super::sinks::{Heard, Records};
-use super::usage::Used;
-use super::{Plan, micros_since};
-use hdrhistogram::Histogram;
+use super::load::{Played, RetryCounts};
+use super::tally::{Spread, Tally};
+use super::usage::{Holdings, Used};
 use serde::Serialize;
 use std::fmt;
-use std::time::Instant;
-use wavefront_client::Retries;
+use std::time::Duration;
 
 const NODES_PRINTED_MAX: usize = 10;
 
-/// Microseconds, to three digits.
-pub type Times = Histogram<u64>;
-
-pub fn times() -> Times {
-    Histogram::new_with_max(86_400_000_000, 3).expect("the bounds are valid")
+/// What a run leaves besides its frames and receipts.
+pub struct Findings {
+    pub played: Played,
+    pub struck: Option<Struck>,
+    pub churned: Option<Churned>,
+    pub holdings: Vec<Holdings>,
+    pub used: Used,
+    pub clock_error: Option<Duration>,
 }
 
 #[derive(Serialize)]
@@ -26,7 +28,7 @@ pub struct Report {
     updates_per_s: u64,
     /// Of each batch, from its due time to the sink's frame.
     latency_ms: Spread,
-    pub verified: bool,
+    verified: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub problem: Option<String>,
     offered_per_s: u64,
@@ -41,27 +43,15 @@ pub struct Report {
     subscribers_latency_ms: Option<Spread>,
     #[serde(skip_serializing_if = "Option::is_none")]
     fault: Option<FaultReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    churn: Option<Churned>,
+    /// How far the start of a part may have been off, and with it the latency of that part's batches.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    clock_error_ms: Option<f64>,
     #[serde(flatten)]
     used: Used,
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    timeline: Vec<Second>,
-}
-
-#[derive(Serialize)]
-struct Spread {
-    p50: f64,
-    p99: f64,
-    p999: f64,
-    max: f64,
-}
-
-#[derive(Serialize)]
-struct RetryCounts {
-    resent: u64,
-    overloaded: u64,
-    sequence_gap: u64,
-    unavailable: u64,
-    connections_lost: u64,
+    timeline: Vec<Period>,
 }
 
 #[derive(Serialize)]
@@ -72,118 +62,56 @@ struct FaultReport {
     longest_wait_ms: f64,
 }
 
-/// The batches that were due in one second, and were saved.
+/// The batches that reached the sink in one second or minute, and what was held at its end.
 #[derive(Serialize)]
-struct Second {
+struct Period {
+    from_s: u64,
     updates: u64,
     latency_ms: Spread,
+    #[serde(flatten)]
+    holdings: Option<Holdings>,
 }
 
 impl Report {
-    pub(super) fn new(
-        plan: &Plan,
-        start: Instant,
-        played: &Played,
-        records: &Records,
-        struck: Option<&Struck>,
-        used: Used,
-    ) -> Self {
-        let struck_us = struck.map_or(u64::MAX, |struck| micros_since(start, struck.at));
-        let (mut latency, mut updates, mut end_us, mut longest_wait_us) = (times(), 0, 0, 0);
-        let mut seconds: Vec<(u64, Times)> = Vec::new();
-        for (batch, due_us, heard_us) in arrivals(plan, start, &played.landed, &records.measured) {
-            let (len, wait_us) = (plan.schedule.streams[batch.stream as usize].batch_len() as u64, heard_us - due_us);
-            latency.saturating_record(wait_us);
-            (updates, end_us) = (updates + len, heard_us);
-            if heard_us > struck_us {
-                longest_wait_us = wait_us.max(longest_wait_us);
-            }
-            if plan.options.timeline {
-                let second = (due_us / 1_000_000) as usize;
-                seconds.resize_with(seconds.len().max(second + 1), || (0, times()));
-                seconds[second].0 += len;
-                seconds[second].1.saturating_record(wait_us);
-            }
-        }
-        let mut others = times();
-        for record in &records.others {
-            let waits = arrivals(plan, start, &played.landed, record).map(|(_, due_us, heard_us)| heard_us - due_us);
-            waits.for_each(|wait_us| others.saturating_record(wait_us));
-        }
+    pub(super) fn new(plan: &Plan, mut tally: Tally, problem: Option<String>, findings: Findings) -> Self {
+        let Findings { played, struck, churned, holdings, used, clock_error } = findings;
+        let periods = tally.close().into_iter().enumerate().filter_map(|(at, (updates, latency_ms))| {
+            let (from_s, holdings) = (plan.period()?.as_secs() * at as u64, holdings.get(at).copied());
+            Some(Period { from_s, updates, latency_ms, holdings })
+        });
+        let (end_us, waves) = tally.end;
         let per_s = |count: u64| (count as f64 / plan.seconds.max(end_us as f64 / 1e6)).round() as u64;
-        let waves = records.measured.iter().filter(|frame| (1..=end_us).contains(&micros_since(start, frame.at)));
         Self {
-            updates_per_s: per_s(updates),
-            latency_ms: Spread::of(&latency),
-            verified: false,
-            problem: None,
-            offered_per_s: (plan.schedule.update_count() as f64 / plan.seconds).round() as u64,
-            updates,
-            waves_per_s: per_s(waves.count() as u64),
-            acknowledgement_ms: Spread::of(&played.acknowledgement),
-            generator_lag_ms: Spread::of(&played.lag),
-            retries: RetryCounts::of(&played.retries),
+            updates_per_s: per_s(tally.updates),
+            latency_ms: tally.latency.spread(),
+            verified: !plan.options.no_verify && problem.is_none(),
+            problem,
+            offered_per_s: (plan.load.schedule.update_count() as f64 / plan.seconds).round() as u64,
+            updates: tally.updates,
+            waves_per_s: per_s(waves),
+            acknowledgement_ms: played.acknowledgement.spread(),
+            generator_lag_ms: played.lag.spread(),
+            retries: played.retries,
             shed_batches: played.shed_batches,
-            subscribers_latency_ms: (!others.is_empty()).then(|| Spread::of(&others)),
+            subscribers_latency_ms: (!tally.others.is_empty()).then(|| tally.others.spread()),
             fault: struck.map(|struck| FaultReport {
                 node: struck.node.clone(),
                 reactors: struck.reactors,
-                longest_wait_ms: longest_wait_us as f64 / 1e3,
+                longest_wait_ms: tally.longest_wait_us as f64 / 1e3,
             }),
+            churn: churned,
+            clock_error_ms: clock_error.map(|error| error.as_micros() as f64 / 1e3),
             used,
-            timeline: seconds
-                .iter()
-                .map(|(updates, times)| Second { updates: *updates, latency_ms: Spread::of(times) })
-                .collect(),
+            timeline: periods.collect(),
         }
-    }
-}
-
-/// Each batch with its due time, and the time at which the sink had its wave or a later one.
-fn arrivals<'a>(
-    plan: &'a Plan,
-    start: Instant,
-    landed: &'a [Landed],
-    frames: &'a [Heard],
-) -> impl Iterator<Item = (&'a Landed, u64, u64)> {
-    let mut frames = frames.iter().map(move |frame| (frame.wave, micros_since(start, frame.at))).peekable();
-    landed.iter().map_while(move |batch| {
-        while frames.next_if(|(wave, _)| *wave < batch.wave).is_some() {}
-        let due_us = plan.schedule.streams[batch.stream as usize].due_us(batch.number);
-        Some((batch, due_us, frames.peek()?.1.max(due_us)))
-    })
-}
-
-impl Spread {
-    fn of(times: &Times) -> Self {
-        let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|share| times.value_at_quantile(share) as f64 / 1e3);
-        Self { p50, p99, p999, max }
-    }
-}
-
-impl RetryCounts {
-    fn of(threads: &[Retries]) -> Self {
-        let sum = |count: fn(&Retries) -> u64| threads.iter().map(count).sum();
-        Self {
-            resent: sum(|retries| retries.resent),
-            overloaded: sum(|retries| retries.overloaded),
-            sequence_gap: sum(|retries| retries.sequence_gap),
-            unavailable: sum(|retries| retries.unavailable),
-            connections_lost: sum(|retries| retries.connections_lost),
-        }
-    }
-}
-
-impl fmt::Display for Spread {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "p50 {:.2}  p99 {:.2}  p99.9 {:.2}  max {:.2} ms", self.p50, self.p99, self.p999, self.max)
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (at, second) in self.timeline.iter().enumerate() {
-            writeln!(out, "second {at:<8} {} updates, {}", second.updates, second.latency_ms)?;
+        for Period { from_s, updates, latency_ms, holdings } in &self.timeline {
+            let held = holdings.map_or(String::new(), |holdings| format!("; {holdings}"));
+            writeln!(out, "second {from_s:<8} {updates} updates, {latency_ms}{held}")?;
         }
         let Self { updates_per_s, offered_per_s, waves_per_s, shed_batches, used, .. } = self;
         writeln!(out, "served          {updates_per_s} of {offered_per_s} updates/s, in {waves_per_s} waves/s")?;
@@ -201,6 +129,12 @@ impl fmt::Display for Report {
         writeln!(out, "batches         {resent} sent again, {shed_batches} shed; {connections_lost} connections lost")?;
         if let Some(FaultReport { node, reactors, longest_wait_ms }) = &self.fault {
             writeln!(out, "fault           {node}, with {reactors} reactors: longest wait {longest_wait_ms:.1} ms")?;
+        }
+        if let Some(Churned { killed, wiped, slowest_return_s, .. }) = &self.churn {
+            writeln!(out, "churn           {killed} killed, {wiped} of them wiped; all back in {slowest_return_s} s")?;
+        }
+        if let Some(error) = self.clock_error_ms {
+            writeln!(out, "parts' clocks   known to within {error} ms")?;
         }
         writeln!(out, "cores           {:.2} for the nodes, {:.2} for the benchmark", used.cores, used.bench_cores)?;
         let mut busiest: Vec<_> = used.nodes.iter().collect();

@@ -1,7 +1,7 @@
 //! The measured sink and any further subscribers.
 
 use super::http::{HttpSink, Session};
-use super::{Plan, STALL_MAX, connect, runtime};
+use super::{Plan, STALL_MAX, connect, join, runtime};
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use std::ops::Range;
@@ -19,8 +19,6 @@ const SUBSCRIBERS_PER_THREAD: u32 = 125;
 const RECORDING_EVERY: u32 = 64;
 const STALLED_SUBSCRIBER: u32 = 1;
 const FIRST_FRAMES_AT_ONCE: usize = 16;
-/// Room is made for this many beforehand, since growing the record would delay the sink.
-const WAVES_PER_S: f64 = 20_000.0;
 
 /// A frame, as far as it is kept.
 #[derive(Clone, Copy)]
@@ -54,47 +52,42 @@ impl Heard {
 
 /// Each record starts with its sink's snapshot.
 pub struct Records {
-    pub measured: Vec<Heard>,
-    pub others: Vec<Vec<Heard>>,
+    pub measured: mpsc::Receiver<Heard>,
+    pub others: Vec<mpsc::Receiver<Heard>>,
 }
 
 pub struct Sinks {
     /// The measured sink has the first to itself.
-    threads: Vec<JoinHandle<Result<Vec<Vec<Heard>>>>>,
+    threads: Vec<JoinHandle<Result<()>>>,
     last_wave: watch::Sender<u64>,
 }
 
 impl Sinks {
     /// Returns once every sink has its snapshot.
-    pub fn start(plan: &Arc<Plan>) -> Result<Self> {
+    pub fn start(plan: &Arc<Plan>) -> Result<(Self, Records)> {
         let end = plan.options.subscribers + 1;
         let others = (1..end).step_by(SUBSCRIBERS_PER_THREAD as usize);
         let others = others.map(|first| first..end.min(first + SUBSCRIBERS_PER_THREAD));
         let mut sinks = Self { threads: Vec::new(), last_wave: watch::Sender::new(u64::MAX) };
+        let mut records = Vec::new();
         for numbers in std::iter::once(0..1).chain(others) {
             let (plan, last_wave, (started, has_started)) =
                 (plan.clone(), sinks.last_wave.subscribe(), mpsc::channel());
             let thread = std::thread::spawn(move || runtime()?.block_on(listen(plan, numbers, started, last_wave)));
-            if has_started.recv().is_err() {
-                return Err(join(thread).err().context("a sink ended early")?);
+            match has_started.recv() {
+                Ok(more) => records.extend(more),
+                Err(_) => return Err(join(thread.join()).err().context("a sink ended early")?),
             }
             sinks.threads.push(thread);
         }
-        Ok(sinks)
+        Ok((sinks, Records { measured: records.remove(0), others: records }))
     }
 
     /// Waits until every sink that reads has this wave.
-    pub fn finish(self, last_wave: u64) -> Result<Records> {
+    pub fn finish(self, last_wave: u64) -> Result<()> {
         self.last_wave.send_replace(last_wave);
-        let records = self.threads.into_iter().map(join).collect::<Result<Vec<_>>>()?;
-        let mut records = records.into_iter().flatten();
-        let measured = records.next().context("the measured sink has no record")?;
-        Ok(Records { measured, others: records.filter(|record| record.len() > 1).collect() })
+        self.threads.into_iter().try_for_each(|thread| join(thread.join()))
     }
-}
-
-fn join<T>(thread: JoinHandle<T>) -> T {
-    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 enum Subscriber {
@@ -121,42 +114,41 @@ impl Subscriber {
 async fn listen(
     plan: Arc<Plan>,
     numbers: Range<u32>,
-    started: mpsc::Sender<()>,
+    started: mpsc::Sender<Vec<mpsc::Receiver<Heard>>>,
     last_wave: watch::Receiver<u64>,
-) -> Result<Vec<Vec<Heard>>> {
+) -> Result<()> {
     let spread = plan.options.spread || numbers.start > 0;
     let mut subscribers: Vec<_> = if plan.options.http {
         let session = Session::new(plan.clone(), spread);
         numbers.clone().map(|number| Subscriber::Http(HttpSink::new(session.clone(), number.into()))).collect()
     } else {
-        let client = connect(&plan.entry, &plan.addresses, spread).await?;
+        let client = connect(&plan.load.entry, &plan.load.addresses, spread).await?;
         numbers.clone().map(|_| Subscriber::Grpc(client.sink(&plan.patterns).every_wave())).collect()
     };
     let mut snapshots = Vec::new();
     for some in subscribers.chunks_mut(FIRST_FRAMES_AT_ONCE) {
         snapshots.extend(try_join_all(some.iter_mut().map(Subscriber::next)).await?);
     }
-    let _ = started.send(());
-
+    let mut records = Vec::new();
     let follow = |((mut subscriber, snapshot), number): ((Subscriber, Heard), u32)| {
-        let (mut last_wave, seconds) = (last_wave.clone(), plan.seconds);
+        let (mut last_wave, mut frame, (record, frames)) = (last_wave.clone(), snapshot, mpsc::channel());
+        records.extend((number == 0 || number % RECORDING_EVERY == STALLED_SUBSCRIBER + 1).then_some(frames));
+        let stalls = number == STALLED_SUBSCRIBER && !plan.options.no_stall;
         async move {
-            let (mut record, mut wave) = (vec![snapshot], snapshot.wave);
-            if number == STALLED_SUBSCRIBER {
-                last_wave.changed().await?;
-                return Ok(record);
+            // The run has been given up once nobody is left to name the last wave.
+            while last_wave.has_changed().is_ok() || *last_wave.borrow() < u64::MAX {
+                let _ = record.send(frame);
+                if stalls {
+                    return Ok(last_wave.changed().await?);
+                } else if frame.wave >= *last_wave.borrow() {
+                    break;
+                }
+                frame = subscriber.next().await?;
             }
-            let is_recording = number == 0 || number % RECORDING_EVERY == STALLED_SUBSCRIBER + 1;
-            if is_recording {
-                let _ = record.try_reserve((seconds * WAVES_PER_S) as usize);
-            }
-            while wave < *last_wave.borrow() {
-                let frame = subscriber.next().await?;
-                record.extend(is_recording.then_some(frame));
-                wave = frame.wave;
-            }
-            Ok(record)
+            anyhow::Ok(())
         }
     };
-    try_join_all(subscribers.into_iter().zip(snapshots).zip(numbers).map(follow)).await
+    let following: Vec<_> = subscribers.into_iter().zip(snapshots).zip(numbers).map(follow).collect();
+    let _ = started.send(records);
+    try_join_all(following).await.map(drop)
 }

@@ -1,12 +1,16 @@
-//! The CPU and memory that the nodes and the benchmark itself use.
+//! The CPU, memory and disk that the nodes and the benchmark itself use.
 
+use super::{Ending, join};
 use crate::operator::{self, Remote};
 use anyhow::{Result, ensure};
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
-use std::time::Instant;
+use std::fmt;
+use std::time::{Duration, Instant};
 use wavefront_core::{NodeStatus, Status};
 use wavefront_node::NodeReport;
+
+const ASKING_THREADS: usize = 32;
 
 pub fn any_ready(nodes: &[Remote]) -> Result<(Remote, Status)> {
     let (node, report) = operator::find(nodes)?;
@@ -35,19 +39,68 @@ pub struct NodeUsed {
     pub name: String,
     pub is_leader: bool,
     pub reactors: usize,
+    /// Of a node that was restarted, some is left out.
     pub cores: f64,
     /// At the end.
     pub memory_mb: u64,
+}
+
+/// What the nodes that answered hold at one moment, in all and at most, and what the benchmark itself holds.
+#[derive(Clone, Copy, Serialize)]
+pub struct Holdings {
+    pub memory_mb: u64,
+    pub memory_mb_max: u64,
+    pub disk_mb: u64,
+    pub disk_mb_max: u64,
+    pub bench_memory_mb: u64,
+}
+
+/// The holdings at the end of each period.
+pub fn watch(entry: &Remote, nodes: &[NodeStatus], start: Instant, period: Duration, ending: &Ending) -> Vec<Holdings> {
+    let mut all = Vec::new();
+    while ending.sleep_until(start + period * (all.len() as u32 + 1)) {
+        all.push(Usage::measure(entry, nodes, None).holdings());
+        if period > Duration::from_secs(1) {
+            eprintln!("minute {}: {}", all.len() - 1, all[all.len() - 1]);
+        }
+    }
+    all
+}
+
+impl fmt::Display for Holdings {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { memory_mb, memory_mb_max, disk_mb, disk_mb_max, bench_memory_mb } = self;
+        write!(out, "memory {memory_mb} MB (most {memory_mb_max}), disk {disk_mb} MB (most {disk_mb_max}), ")?;
+        write!(out, "benchmark {bench_memory_mb} MB")
+    }
 }
 
 impl Usage {
     pub fn measure(entry: &Remote, nodes: &[NodeStatus], leave_out: Option<&str>) -> Self {
         let (at, cpu) = (Instant::now(), clock_gettime(ClockId::ProcessCPUTime));
         let ask = |node: &NodeStatus| {
-            let report = (node.up && leave_out != Some(&node.name)).then(|| entry.at(&node.http).status())?;
-            Some((Instant::now(), report.ok()?))
+            let mut report = (node.up && leave_out != Some(&node.name)).then(|| entry.at(&node.http).status())?.ok()?;
+            report.status.nodes.retain(|listed| listed.name == node.name);
+            report.status.nodes.shrink_to_fit();
+            Some((Instant::now(), report))
         };
-        Self { at, own_cpu_s: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9, nodes: nodes.iter().map(ask).collect() }
+        let nodes = std::thread::scope(|scope| {
+            let shares = nodes.chunks(nodes.len().div_ceil(ASKING_THREADS).max(1));
+            let threads: Vec<_> = shares.map(|some| scope.spawn(|| some.iter().map(ask).collect::<Vec<_>>())).collect();
+            threads.into_iter().flat_map(|thread| join(thread.join())).collect()
+        });
+        Self { at, own_cpu_s: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9, nodes }
+    }
+
+    fn holdings(&self) -> Holdings {
+        let sum_and_max = |bytes: fn(&NodeReport) -> u64| {
+            let each = || self.nodes.iter().flatten().map(|(_, report)| bytes(report));
+            (each().sum::<u64>() / 1_000_000, each().max().unwrap_or(0) / 1_000_000)
+        };
+        let (memory_mb, memory_mb_max) = sum_and_max(|report| report.resident_bytes);
+        let (disk_mb, disk_mb_max) = sum_and_max(|report| report.status.usage.disk_bytes);
+        let bench_memory_mb = wavefront_node::resident_bytes().unwrap_or(0) / 1_000_000;
+        Holdings { memory_mb, memory_mb_max, disk_mb, disk_mb_max, bench_memory_mb }
     }
 
     pub fn since(&self, before: &Self) -> Used {
@@ -57,7 +110,7 @@ impl Usage {
             name: status.name.clone(),
             is_leader: status.leader.as_ref() == Some(&status.name),
             reactors: status.nodes.iter().find(|node| node.name == status.name).map_or(0, |node| node.reactors),
-            cores: cores(cpu_s - old.cpu_s, *from, *to),
+            cores: cores(if *cpu_s < old.cpu_s { *cpu_s } else { cpu_s - old.cpu_s }, *from, *to),
             memory_mb: resident_bytes / 1_000_000,
         });
         let nodes: Vec<_> = nodes.collect();

@@ -2,7 +2,7 @@
 
 use super::target::Access;
 use crate::App;
-use crate::bench::{self, Fault, Options};
+use crate::bench::{self, Churn, Fault, Harm, Options};
 use crate::local::ClusterFile;
 use anyhow::{Result, ensure};
 use std::path::PathBuf;
@@ -19,8 +19,12 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "dir")]
     attach: Vec<String>,
     /// The traffic file to play
-    #[arg(long, value_name = "FILE")]
-    traffic: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "part_of")]
+    traffic: Option<PathBuf>,
+    /// Only send a share of the traffic of the benchmark that listens here
+    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(conflicts_with_all = ["traffic", "graph", "json", "rate_factor", "seconds", "fault", "churn", "Options"])]
+    part_of: Option<String>,
     /// Refuse to run unless the cluster has this graph
     #[arg(long, value_name = "FILE")]
     graph: Option<PathBuf>,
@@ -30,6 +34,12 @@ pub struct Args {
     /// Multiply every rate
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
     rate_factor: f64,
+    /// Cut the traffic short or repeat it, so that it lasts this long
+    #[arg(long)]
+    seconds: Option<f64>,
+    /// Kill a node this often and start it again, every third one with an empty disk
+    #[arg(long, value_name = "SECONDS", conflicts_with_all = ["attach", "fault"])]
+    churn: Option<f64>,
     /// Kill or stop the leader, or the busiest other node, at this second, as in kill:leader@10
     #[arg(long, value_name = "kill|stop:leader|busiest@SECONDS", conflicts_with = "attach")]
     fault: Option<Fault>,
@@ -41,14 +51,25 @@ pub struct Args {
 
 pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     ensure!(args.rate_factor > 0.0, "--rate-factor must be above 0");
-    let traffic = Traffic::load(&args.traffic)?.with_rate_factor(args.rate_factor);
     let local = args.dir.as_deref().map(ClusterFile::load).transpose()?;
     let nodes = local.as_ref().map_or_else(|| args.access.remote(&args.attach), |file| args.access.local(file))?;
     let local = local.map_or(Vec::new(), |file| file.nodes);
-    let fault = args.fault.map(|fault| fault.aim(local, traffic.seconds())).transpose()?;
+    let Some(traffic) = args.traffic else {
+        let played = bench::take_part(&args.part_of.unwrap_or_default(), &nodes)?;
+        println!("sent its share; the generator's lag was {}", played.lag.spread());
+        return Ok(ExitCode::SUCCESS);
+    };
+    let mut traffic = Traffic::load(&traffic)?.with_rate_factor(args.rate_factor);
+    if let Some(seconds) = args.seconds {
+        traffic = traffic.lasting(seconds)?;
+    }
+    let harm = Harm {
+        churn: args.churn.map(|every_s| Churn::new(every_s, local.clone())).transpose()?,
+        fault: args.fault.map(|fault| fault.aim(local, traffic.seconds())).transpose()?,
+    };
     let wanted = args.graph.map(|file| Graph::new(&GraphSpec::load(&file)?, app.kinds())).transpose()?;
 
-    let report = bench::run(&nodes, &traffic, wanted, app.kinds(), fault, args.options)?;
+    let report = bench::run(&nodes, &traffic, wanted, app.kinds(), harm, args.options)?;
     if args.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {

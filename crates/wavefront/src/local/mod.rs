@@ -7,7 +7,7 @@ use crate::keys::{KeysFolder, read_credentials};
 use crate::operator::Remote;
 use anyhow::{Context, Result, bail, ensure};
 use layout::Layout;
-use process::Process;
+pub(crate) use process::Process;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};

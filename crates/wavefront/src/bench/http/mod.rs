@@ -32,13 +32,13 @@ pub struct Session {
 
 impl Session {
     pub fn new(plan: Arc<Plan>, spread: bool) -> Arc<Self> {
-        let mut routes = Routes::new(plan.addresses.len(), random());
+        let mut routes = Routes::new(plan.load.addresses.len(), random());
         routes.set_leader(plan.leader);
         routes.set_spread(spread);
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         connector.enforce_http(false);
-        let tls = trusting(plan.entry.credentials.as_ref().map_or(&[], Credentials::authorities));
+        let tls = trusting(plan.load.entry.credentials.as_ref().map_or(&[], Credentials::authorities));
         let client = Client::builder(TokioExecutor::new()).build((connector, tls).into());
         Arc::new(Self { plan, client, routes: Mutex::new(routes), started: Instant::now() })
     }
@@ -53,8 +53,8 @@ impl Session {
 
     /// A POST if there is a body, and otherwise a GET.
     async fn request(&self, node: NodeIndex, route: &str, body: Option<Bytes>) -> Result<Response<Incoming>> {
-        let entry = &self.plan.entry;
-        let url = format!("{}://{}/v1/{route}", entry.scheme(), self.plan.addresses[node]);
+        let entry = &self.plan.load.entry;
+        let url = format!("{}://{}/v1/{route}", entry.scheme(), self.plan.load.addresses[node]);
         let mut head = match body {
             Some(_) => Request::post(url).header("content-type", "application/json"),
             None => Request::get(url),

@@ -1,7 +1,7 @@
 //! Each writer has one batch outstanding, so writers are added as they are needed.
 
 use super::{Session, json};
-use crate::bench::load::{BatchId, Writers};
+use crate::bench::load::{BatchId, Sending, Writers};
 use crate::bench::{Plan, writer_prefix};
 use anyhow::{Context, Result, bail};
 use futures_util::future::BoxFuture;
@@ -39,9 +39,10 @@ struct Writer {
 type Sent = (Writer, BatchId, Result<Receipt>);
 
 impl HttpWriters {
-    pub fn new(plan: Arc<Plan>, writers_max: usize, spread: bool) -> Self {
+    pub fn new(plan: Arc<Plan>) -> Self {
+        let Sending { writers, spread, .. } = plan.load.sending;
         let (retries, idle, made, sending, sent) = Default::default();
-        let (session, writers_max) = (Session::new(plan, spread), writers_max.min(WRITERS_MAX));
+        let (session, writers_max) = (Session::new(plan, spread), writers.min(WRITERS_MAX));
         Self { session, prefix: writer_prefix(), retries, idle, made, writers_max, sending, sent }
     }
 }
@@ -105,10 +106,10 @@ fn encode(plan: &Plan, writer: &Writer, id: BatchId) -> Result<Bytes> {
         value.as_json().serialize(out)
     }
 
-    let updates = plan.schedule.streams[id.stream as usize].draws(id.number).map(|draw| UpdateJson {
-        source: plan.graph.name(draw.source),
-        key: draw.key,
-        value: draw.to_update(&plan.graph).value,
+    let updates = plan.load.schedule.streams[id.stream as usize].updates(id.number).map(|update| UpdateJson {
+        source: plan.graph.name(update.source),
+        key: update.key,
+        value: update.value,
     });
     let mut body = Vec::with_capacity(64 + 56 * updates.len());
     let write = WriteJson { writer: &writer.name, seq: writer.logic.next_seq(), updates: updates.collect() };

@@ -1,0 +1,120 @@
+//! Puts receipts and frames together, wave by wave, for the figures and the verifier. It keeps no wave that it is done
+//! with, so beside a long run it needs no more memory than beside a short one.
+
+use super::Plan;
+use super::receipts::{Landed, Receipts};
+use super::sinks::{Heard, Records};
+use super::tally::Tally;
+use super::verify::Verifier;
+use anyhow::{Context, Result, ensure};
+use std::collections::BTreeMap;
+use std::sync::mpsc::Receiver;
+use wavefront_client::Frame;
+
+pub struct Judge<'a> {
+    plan: &'a Plan,
+    /// Each sending thread that has not ended, and its latest complete wave.
+    lanes: Vec<(u64, Receiver<Receipts>)>,
+    waves: BTreeMap<u64, Vec<Landed>>,
+    measured: Receiver<Heard>,
+    /// Each recording subscriber's frames, and the wave of its snapshot.
+    others: Vec<(u64, Receiver<Heard>)>,
+    /// The measured sink's latest frame that has been judged.
+    position: Heard,
+    verifier: Option<Verifier<'a>>,
+    problem: Option<String>,
+    tally: Tally<'a>,
+}
+
+impl<'a> Judge<'a> {
+    pub fn new(
+        plan: &'a Plan,
+        lanes: Vec<Receiver<Receipts>>,
+        Records { measured, others }: Records,
+        verifier: Option<Verifier<'a>>,
+        tally: Tally<'a>,
+    ) -> Result<Self> {
+        let position = measured.recv().context("the sink has no snapshot")?;
+        let others = others.into_iter().filter_map(|frames| Some((frames.recv().ok()?.wave, frames))).collect();
+        let lanes = lanes.into_iter().map(|lane| (0, lane)).collect();
+        let waves = BTreeMap::new();
+        let mut judge = Self { plan, lanes, waves, measured, others, position, verifier, problem: None, tally };
+        judge.verify(|verifier| verifier.check_snapshot(&position));
+        Ok(judge)
+    }
+
+    /// Goes on until all sending threads have ended.
+    pub fn follow(&mut self) -> Result<()> {
+        while let Some(slowest) = (0..self.lanes.len()).min_by_key(|&lane| self.lanes[lane].0) {
+            self.advance(self.lanes[slowest].0)?;
+            let Ok(receipts) = self.lanes[slowest].1.recv() else {
+                self.lanes.swap_remove(slowest);
+                continue;
+            };
+            self.lanes[slowest].0 = receipts.complete;
+            receipts.unpack(|wave, batch| {
+                let stream = self.plan.load.schedule.streams.get(batch.stream as usize);
+                ensure!(stream.is_some_and(|stream| batch.number < stream.batch_count()), "a receipt fits no batch");
+                self.waves.entry(wave).or_default().push(batch);
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    /// `last` has all signals, from after the run. Gives the figures, and what was wrong.
+    pub fn finish(mut self, last: &Frame) -> Result<(Tally<'a>, Option<String>)> {
+        self.follow()?;
+        self.advance(last.wave)?;
+        let (wave, is_done) = (self.position.wave, self.waves.is_empty());
+        self.verify(|verifier| {
+            ensure!(is_done && wave <= last.wave, "the last read gave wave {}, older than a saved one", last.wave);
+            verifier.check_final(last)
+        });
+        Ok((self.tally, self.problem))
+    }
+
+    fn advance(&mut self, complete: u64) -> Result<()> {
+        while self.position.wave < complete {
+            let frame = self.measured.recv().with_context(|| format!("the sink did not get wave {complete}"))?;
+            let before = std::mem::replace(&mut self.position, frame);
+            let mut batches = Vec::new();
+            while let Some(entry) = self.waves.first_entry().filter(|entry| *entry.key() <= frame.wave) {
+                let (wave, mut more) = entry.remove_entry();
+                self.verify(|_| {
+                    ensure!(wave == frame.wave, "a batch was saved in wave {wave}, which had no frame then");
+                    Ok(())
+                });
+                batches.append(&mut more);
+            }
+            self.tally.count(&frame, &batches);
+            self.verify(|verifier| verifier.check_wave(&before, &frame, &mut batches));
+            self.compare_others(&frame, &batches);
+        }
+        Ok(())
+    }
+
+    /// Another subscriber started later than the measured sink, and may have ended at another wave.
+    fn compare_others(&mut self, frame: &Heard, batches: &[Landed]) {
+        let mut all_agree = true;
+        for (_, frames) in self.others.iter().filter(|(start, _)| *start < frame.wave) {
+            let Ok(other) = frames.recv() else { continue };
+            self.tally.count_other(&other, batches);
+            all_agree &= (other.wave, other.time_ms, other.hash) == (frame.wave, frame.time_ms, frame.hash);
+        }
+        self.verify(|_| {
+            ensure!(all_agree, "another subscriber's frames differ from the sink's at wave {}", frame.wave);
+            Ok(())
+        });
+    }
+
+    /// The first problem ends the checking, and the measuring goes on.
+    fn verify(&mut self, check: impl FnOnce(&mut Verifier<'a>) -> Result<()>) {
+        if let Some(Err(error)) = self.verifier.as_mut().map(check) {
+            if self.plan.is_long() {
+                eprintln!("WRONG: {error:#}");
+            }
+            (self.verifier, self.problem) = (None, Some(format!("{error:#}")));
+        }
+    }
+}

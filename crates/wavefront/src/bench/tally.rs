@@ -1,0 +1,145 @@
+//! Counts how long batches took from their due time to a sink.
+
+use super::receipts::Landed;
+use super::sinks::Heard;
+use super::{Plan, micros_since};
+use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::sync::OnceLock;
+use std::time::Instant;
+
+/// Microseconds, to three digits.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(into = "Vec<(u64, u64)>", from = "Vec<(u64, u64)>")]
+pub struct Times(Histogram<u64>);
+
+#[derive(Serialize)]
+pub struct Spread {
+    p50: f64,
+    p99: f64,
+    p999: f64,
+    max: f64,
+}
+
+impl Times {
+    #[inline]
+    pub fn record(&mut self, micros: u64) {
+        self.0.saturating_record(micros);
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.0 += &other.0;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn spread(&self) -> Spread {
+        let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|share| self.0.value_at_quantile(share) as f64 / 1e3);
+        Spread { p50, p99, p999, max }
+    }
+}
+
+impl Default for Times {
+    fn default() -> Self {
+        Self(Histogram::new_with_max(86_400_000_000, 3).expect("the bounds are valid"))
+    }
+}
+
+impl From<Times> for Vec<(u64, u64)> {
+    fn from(times: Times) -> Self {
+        times.0.iter_recorded().map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect()
+    }
+}
+
+impl From<Vec<(u64, u64)>> for Times {
+    fn from(buckets: Vec<(u64, u64)>) -> Self {
+        let mut times = Self::default();
+        buckets.into_iter().for_each(|(micros, count)| times.0.saturating_record_n(micros, count));
+        times
+    }
+}
+
+impl fmt::Display for Spread {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "p50 {:.2}  p99 {:.2}  p99.9 {:.2}  max {:.2} ms", self.p50, self.p99, self.p999, self.max)
+    }
+}
+
+pub struct Tally<'a> {
+    plan: &'a Plan,
+    start: Instant,
+    struck_at: &'a OnceLock<Instant>,
+    pub latency: Times,
+    /// Of the further subscribers that keep a record.
+    pub others: Times,
+    pub updates: u64,
+    /// When the sink had the last batch, and how many frames it had by then.
+    pub end: (u64, u64),
+    /// Of the batches that reached the sink after the fault.
+    pub longest_wait_us: u64,
+    frames: u64,
+    /// The updates that reached the sink in each period of the timeline, and their latency.
+    periods: Vec<(u64, Spread)>,
+    open_period: (u64, Times),
+}
+
+impl<'a> Tally<'a> {
+    pub fn new(plan: &'a Plan, start: Instant, struck_at: &'a OnceLock<Instant>) -> Self {
+        let (latency, others, updates, end, longest_wait_us, frames, periods, open_period) = Default::default();
+        Self { plan, start, struck_at, latency, others, updates, end, longest_wait_us, frames, periods, open_period }
+    }
+
+    /// A frame of the measured sink, and the batches that it is the first to show.
+    pub fn count(&mut self, frame: &Heard, batches: &[Landed]) {
+        let heard_us = micros_since(self.start, frame.at);
+        self.frames += u64::from(heard_us > 0);
+        if batches.is_empty() {
+            return;
+        }
+        self.end = (heard_us, self.frames);
+        while self.plan.period().is_some_and(|period| frame.at >= self.start + period * (self.periods.len() as u32 + 1))
+        {
+            self.close_period();
+        }
+        let is_struck = self.struck_at.get().is_some_and(|at| frame.at > *at);
+        for (updates, wait_us) in waits(self.plan, heard_us, batches) {
+            self.open_period.0 += updates;
+            self.open_period.1.record(wait_us);
+            if is_struck {
+                self.longest_wait_us = self.longest_wait_us.max(wait_us);
+            }
+        }
+    }
+
+    pub fn count_other(&mut self, frame: &Heard, batches: &[Landed]) {
+        let heard_us = micros_since(self.start, frame.at);
+        waits(self.plan, heard_us, batches).for_each(|(_, wait_us)| self.others.record(wait_us));
+    }
+
+    fn close_period(&mut self) {
+        let (updates, times) = std::mem::take(&mut self.open_period);
+        self.updates += updates;
+        self.latency.add(&times);
+        if self.plan.is_long() && !self.plan.options.timeline {
+            eprintln!("minute {}: {updates} updates, {}", self.periods.len(), times.spread());
+        }
+        self.periods.push((updates, times.spread()));
+    }
+
+    /// Completes the totals, and gives the periods.
+    pub fn close(&mut self) -> Vec<(u64, Spread)> {
+        self.close_period();
+        std::mem::take(&mut self.periods)
+    }
+}
+
+/// Each batch's updates, and how long after its due time it was heard of.
+fn waits(plan: &Plan, heard_us: u64, batches: &[Landed]) -> impl Iterator<Item = (u64, u64)> {
+    batches.iter().map(move |batch| {
+        let stream = &plan.load.schedule.streams[batch.stream as usize];
+        (stream.batch_len() as u64, heard_us.saturating_sub(stream.due_us(batch.number)))
+    })
+}
