@@ -6,10 +6,12 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use std::ops::Deref;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 use wavefront_core::{
     BATCH_UPDATES_MAX, Batch, Batches, Command, Frame, Program, Receipt, Refusal, Reply, Request, RequestId, Selection,
     Start, Status, WRITER_NAME_BYTES_MAX, Wave,
@@ -17,17 +19,22 @@ use wavefront_core::{
 use wavefront_graph::{SignalId, Value};
 
 const PATTERNS_MAX: usize = 4096;
+/// A sink that has caught up rests this long for each sink of the node. Its frames then share a write, and however many
+/// sinks there are, they cost the node at most 40,000 writes a second. Timers ignore rests under a millisecond.
+const REST_PER_SINK: Duration = Duration::from_micros(25);
+const REST_MIN: Duration = Duration::from_millis(1);
 
 /// Sends requests to the node. Each is sent when its method is called, so one thread's requests keep their order.
 #[derive(Clone)]
 pub struct Handle {
     mailbox: Arc<Mailbox>,
     program: Arc<RwLock<Option<Arc<Program>>>>,
+    sinks: Arc<AtomicU32>,
 }
 
 impl Handle {
     pub(crate) fn new(mailbox: Arc<Mailbox>) -> Self {
-        Self { mailbox, program: Arc::default() }
+        Self { mailbox, program: Arc::default(), sinks: Arc::default() }
     }
 
     pub(crate) fn set_program(&self, program: Arc<Program>) {
@@ -86,7 +93,8 @@ impl Handle {
         let unread_bytes = Arc::<AtomicUsize>::default();
         let feed = Feed { items, unread_bytes: unread_bytes.clone(), every_wave, last_time_ms: None };
         let ticket = self.send(Request::Subscribe { signals: signals.clone(), start }, Recipient::Stream(feed));
-        Subscription { handle: self.clone(), signals, every_wave, ticket, items: receiver, unread_bytes }
+        self.sinks.fetch_add(1, Relaxed);
+        Subscription { woke_at: None, handle: self.clone(), signals, every_wave, ticket, items: receiver, unread_bytes }
     }
 
     pub async fn status(&self) -> Result<Status, Refusal> {
@@ -159,6 +167,14 @@ pub struct Subscription {
     ticket: Ticket,
     items: mpsc::UnboundedReceiver<Item>,
     unread_bytes: Arc<AtomicUsize>,
+    /// When the present run of frames began.
+    woke_at: Option<Instant>,
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        self.handle.sinks.fetch_sub(1, Relaxed);
+    }
 }
 
 impl Subscription {
@@ -168,10 +184,19 @@ impl Subscription {
 
     /// The next frame, or the refusal that ends the stream. Dropping this future loses nothing.
     pub async fn next(&mut self) -> Result<Arc<SharedFrame>, Refusal> {
+        if let Some(woke_at) = self.woke_at.filter(|_| self.items.is_empty()) {
+            let rest = REST_PER_SINK * self.handle.sinks.load(Relaxed);
+            self.woke_at = None;
+            if rest >= REST_MIN {
+                // The timer rounds up.
+                tokio::time::sleep_until(woke_at + rest - REST_MIN / 2).await;
+            }
+        }
         loop {
             match self.items.recv().await.ok_or_else(|| self.ticket.unanswered())? {
                 Item::Frame(frame) => {
                     self.unread_bytes.fetch_sub(frame.weight_bytes(), Relaxed);
+                    self.woke_at.get_or_insert_with(Instant::now);
                     return Ok(frame);
                 }
                 Item::Lagged(wave) => {

@@ -13,6 +13,9 @@ const SLOWEST_HALF_LIFE_US: Micros = 1_000_000;
 /// A node that refused is alive, so it is tried again before one that went silent up to this much earlier.
 const SILENCE_PENALTY_US: Micros = 1_000_000;
 
+/// One client writes to no more nodes than this, so that its batches share messages in a large cluster too.
+const WRITE_NODES_MAX: u64 = 8;
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Health {
     /// 0 for a node in good standing. Otherwise it rises with the time of the last failure, and the lowest is tried first.
@@ -60,7 +63,7 @@ impl Routes {
         self.leader = leader;
     }
 
-    /// Whether writers spread over all nodes, to spare the leader. Otherwise they share one node.
+    /// Whether writers spread over several nodes, to spare the leader. Otherwise they share one node.
     pub fn set_spread(&mut self, spread: bool) {
         self.version += u64::from(self.spread != spread);
         self.spread = spread;
@@ -100,7 +103,13 @@ impl Routes {
 
     /// The node for the writer with this key.
     pub fn for_writer(&self, key: u64) -> NodeIndex {
-        if self.spread { self.choose(key, false) } else { self.choose(0, true) }
+        if !self.spread {
+            return self.choose(0, true);
+        }
+        let count = self.nodes.len() as u64;
+        let way = key % count.min(WRITE_NODES_MAX);
+        let home = ((self.seed % count + way) % count) as NodeIndex;
+        if self.is_blamed(home) { self.choose(way, false) } else { home }
     }
 
     /// The node for the sink with this key. Only the sink of key 0 goes to the leader, so that many sinks spread out.

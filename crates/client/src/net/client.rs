@@ -12,7 +12,7 @@ use wavefront_proto::{DropSinkRequest, GetGraphRequest, ReadRequest, ResolveRequ
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Spreads writers and sinks over all nodes from the start. Otherwise they use the leader, which saves a hop, until
+    /// Spreads writers and sinks over the nodes from the start. Otherwise they use the leader, which saves a hop, until
     /// it reports that it is crowded.
     pub spread: bool,
     /// How long to keep trying to connect, resolve, read or commit. Writers and sinks never give up.

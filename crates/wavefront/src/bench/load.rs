@@ -25,6 +25,8 @@ const TURN_GAP_US: (u64, u64) = (100, 1_000);
 const BUSY_BATCHES_PER_S: f64 = 12_000.0;
 /// The default writers can hold this much traffic unanswered, and four times as much from other machines.
 const WINDOW_S: f64 = 0.25;
+/// Over HTTP each unanswered batch takes a connection.
+const HTTP_WINDOW_S: f64 = 0.02;
 const RECEIPTS_EVERY_US: u64 = 200_000;
 
 /// What a sending thread knows. There are no names in it.
@@ -60,8 +62,10 @@ impl Sending {
         let needed = ((needed / parts as f64).ceil() as usize).clamp(1, THREADS_MAX);
         let threads = options.threads.map_or(needed, |threads| threads as usize);
         let (lanes, gateways) = (parts * threads, streams.iter().map(|stream| stream.gateway_count()).sum::<usize>());
-        let window_s = if options.parts.is_some() { 4.0 * WINDOW_S } else { WINDOW_S };
-        let in_flight = if options.http { 1 } else { BATCHES_IN_FLIGHT_MAX };
+        let (window_s, in_flight) = match options.http {
+            true => (HTTP_WINDOW_S, 1),
+            false => (if options.parts.is_some() { 4.0 * WINDOW_S } else { WINDOW_S }, BATCHES_IN_FLIGHT_MAX),
+        };
         let enough = gateways.max((batches * window_s) as usize / in_flight).max(16 * lanes);
         let is_busy = !options.http && batches / lanes as f64 > BUSY_BATCHES_PER_S;
         Self {
