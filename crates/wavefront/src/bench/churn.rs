@@ -40,7 +40,7 @@ impl Churn {
     }
 
     /// One node at a time: the next is killed only once the last has its vote back.
-    pub fn run(mut self, plan: &Plan, start: Instant, ending: &Ending) -> Result<Churned> {
+    pub(super) fn run(mut self, plan: &Plan, start: Instant, ending: &Ending) -> Result<Churned> {
         let mut churned = Churned::default();
         while ending.sleep_until(start + self.every * (churned.killed + 1)) {
             let victim = xxh3_64(&churned.killed.to_le_bytes()) as usize % self.nodes.len();

@@ -206,7 +206,9 @@ impl Run<'_> {
         };
         std::thread::scope(|scope| {
             let striking = harm.fault.map(|fault| scope.spawn(move || fault.strike(nodes, start, struck_at)));
-            let churning = harm.churn.map(|churn| scope.spawn(move || churn.run(plan, start, ending)));
+            let warn = |error: &anyhow::Error| eprintln!("the churn has ended: {error:#}");
+            let churning =
+                harm.churn.map(|churn| scope.spawn(move || churn.run(plan, start, ending).inspect_err(warn)));
             let watching =
                 plan.period().map(|period| scope.spawn(move || usage::watch(entry, listed, start, period, ending)));
             let mut outboxes = outboxes.into_iter();
