@@ -2,8 +2,8 @@
 
 use crate::author::reactor::Moment;
 use crate::graph::Setup;
-use crate::live::{Live, SlotNames, UpdateLog, Wires};
-use crate::runner::Runner;
+use crate::live::{Board, Live, SlotNames, Wires};
+use crate::runner::{Call, Outcome, Runner};
 use crate::{Graph, GraphError, Reading, SignalId, Value};
 
 /// One input in one wave.
@@ -20,7 +20,7 @@ pub struct Instance {
     name: String,
     setup: Setup,
     runner: Runner,
-    inputs: Vec<Live>,
+    board: Board,
     input_names: Vec<String>,
     slots: Vec<u32>,
     value: Value,
@@ -45,7 +45,7 @@ impl Instance {
             name: name.to_owned(),
             setup,
             runner,
-            inputs,
+            board: Board { signals: inputs, ..Board::default() },
             input_names,
             slots,
             value: Value::Error("not started".into()),
@@ -54,51 +54,55 @@ impl Instance {
 
     /// The evaluation before the first wave, on each input's first value.
     pub fn start<'a>(&mut self, values: impl IntoIterator<Item = &'a Value>) -> &Value {
-        let (log, _) = self.load(values.into_iter().map(|value| Seen { value, updates: &[] }));
-        self.inputs.iter_mut().for_each(Live::end_wave);
-        self.run(&log, &[], Moment::START);
+        self.load(values.into_iter().map(|value| Seen { value, updates: &[] }));
+        self.end_wave();
+        self.run(&[], Moment::START);
         &self.value
     }
 
     /// One wave, given every input in order. As in a cluster, the reactor runs only if an input has news or a wake-up
     /// is due, so waves with neither may be left out.
     pub fn step<'a>(&mut self, wave: u64, time_ms: u64, inputs: impl IntoIterator<Item = Seen<'a>>) -> &Value {
-        let (log, changed) = self.load(inputs);
+        let changed = self.load(inputs);
         let is_due = self.wake_ms().is_some_and(|wake_ms| wake_ms <= time_ms) || self.runner.is_stale(&self.value);
         if is_due || !changed.is_empty() {
-            self.run(&log, &changed, Moment::wave(wave, time_ms));
+            self.run(&changed, Moment::wave(wave, time_ms));
         }
-        self.inputs.iter_mut().for_each(Live::end_wave);
+        self.end_wave();
         &self.value
     }
 
-    fn load<'a>(&mut self, inputs: impl IntoIterator<Item = Seen<'a>>) -> (UpdateLog, Vec<u32>) {
-        let (mut log, mut changed, mut inputs) = (Vec::new(), Vec::new(), inputs.into_iter());
-        for (live, index) in self.inputs.iter_mut().zip(0..) {
+    /// Gives the inputs that have news.
+    fn load<'a>(&mut self, inputs: impl IntoIterator<Item = Seen<'a>>) -> Vec<u32> {
+        let (mut changed, mut inputs) = (Vec::new(), inputs.into_iter());
+        for &slot in &self.slots {
             let seen = inputs.next().unwrap_or_else(|| panic!("{} was given too few inputs", self.name));
-            for reading in if live.is_source { seen.updates } else { &[] } {
-                live.tally(&reading.value);
-                live.log(&mut log, reading.clone());
-            }
+            let live = &mut self.board.signals[slot as usize];
+            let updates = if live.is_source { seen.updates } else { &[] };
+            live.update_count = updates.len() as u32;
             if live.set(seen.value.clone()) || live.update_count > 0 {
-                changed.push(index);
+                changed.push(slot);
             }
+            updates.iter().for_each(|reading| self.board.log(slot, reading.clone()));
         }
         assert!(inputs.next().is_none(), "{} was given too many inputs", self.name);
-        (log, changed)
+        changed
     }
 
-    fn run(&mut self, log: &UpdateLog, changed: &[u32], moment: Moment) {
-        let wires = Wires {
-            signals: &self.inputs,
-            log,
-            names: &self.input_names,
-            slots: &self.slots,
-            changed,
-            first_edge: 0,
-            has_errors: true,
-        };
-        self.value = self.runner.run(wires, moment).unwrap_or_else(|error| error.into_value(&self.name));
+    fn run(&mut self, changed: &[u32], moment: Moment) {
+        let (board, names, slots) = (&self.board, &self.input_names, &self.slots);
+        let wires = Wires { board, names, slots, changed, first_edge: 0, has_errors: true };
+        let mut call = Call { wires, moment, shown: &self.value, other: None };
+        match self.runner.run(&mut call) {
+            Outcome::Same => {}
+            Outcome::Int(int) => self.value = Value::Int(int),
+            Outcome::Other => self.value = call.into_value(&self.name),
+        }
+    }
+
+    fn end_wave(&mut self) {
+        self.board.signals.iter_mut().for_each(Live::end_wave);
+        self.board.log.clear();
     }
 
     pub fn value(&self) -> &Value {
@@ -112,7 +116,9 @@ impl Instance {
 
     /// The same bytes as an engine's [`SignalState::state`](crate::SignalState::state).
     pub fn save(&self) -> Vec<u8> {
-        self.runner.save(&self.setup)
+        let mut state = Vec::new();
+        self.runner.save(&self.setup, &mut state);
+        state
     }
 
     /// Replaces the reactor by one made from these bytes. The inputs' values and the output stay.

@@ -29,6 +29,7 @@
 //! Authors start at [`Reactor`], then [`Kinds`] and [`GraphBuilder`] or [`GraphSpec`]. The runtime uses [`Graph`] and
 //! [`Engine`], and checkers use [`Instance`].
 
+mod append;
 mod author;
 mod engine;
 mod error;

@@ -1,10 +1,12 @@
 //! One reactor with its type erased: running it, catching its panics, and saving it.
 
+use crate::append::append;
 use crate::author::reactor::Moment;
 use crate::graph::Setup;
 use crate::live::Wires;
 use crate::{Data, Error, Ports, Reactor, Result, Value, Wave};
 use serde::{Deserialize, Serialize};
+use std::any::Any;
 use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, Once};
@@ -20,8 +22,37 @@ pub(crate) trait Recipe: Send + Sync {
 }
 
 pub(crate) trait Body: Send {
-    fn react(&mut self, wires: Wires<'_>, moment: Moment, wake_ms: &mut Option<u64>) -> Result<Value>;
-    fn save(&self, out: Vec<u8>) -> Result<Vec<u8>>;
+    fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome;
+    fn save(&self, out: &mut Vec<u8>) -> Result<()>;
+}
+
+/// One run of a reactor.
+pub(crate) struct Call<'a> {
+    pub wires: Wires<'a>,
+    pub moment: Moment,
+    /// The reactor's value so far.
+    pub shown: &'a Value,
+    /// Filled in for [`Outcome::Other`].
+    pub other: Option<Result<Value>>,
+}
+
+/// It fits two registers. Passing a whole `Result<Value>` up took longer than most reactors do.
+pub(crate) enum Outcome {
+    Same,
+    Int(i64),
+    Other,
+}
+
+impl Call<'_> {
+    fn give(&mut self, result: Result<Value>) -> Outcome {
+        self.other = Some(result);
+        Outcome::Other
+    }
+
+    /// After [`Outcome::Other`], the value that the reactor of this name shows.
+    pub fn into_value(self, reactor: &str) -> Value {
+        self.other.expect("the outcome was given").unwrap_or_else(|error| error.into_value(reactor))
+    }
 }
 
 pub(crate) struct Tuned<R: Reactor>(Arc<R::Params>);
@@ -34,8 +65,9 @@ struct Typed<R: Reactor> {
 impl<R: Reactor> Tuned<R> {
     /// Fails early on a state that could never be restored.
     pub fn new(params: R::Params) -> Result<Self> {
+        silence_reactor_panics();
         let tuned = Self(Arc::new(params));
-        guarded(|| tuned.restore(R::VERSION, &tuned.create().save(Vec::new())?)).map_err(|error| {
+        guarded(|| tuned.restore(R::VERSION, &postcard::to_stdvec(&R::default())?)).map_err(|error| {
             Error::new(format!(
                 "its state cannot be saved and restored ({error}): avoid serde's flatten, tag and untagged"
             ))
@@ -54,7 +86,7 @@ impl<R: Reactor> Recipe for Tuned<R> {
     }
 
     fn has_state(&self) -> bool {
-        !self.create().save(Vec::new()).is_ok_and(|state| state.is_empty())
+        !postcard::to_stdvec(&R::default()).is_ok_and(|state| state.is_empty())
     }
 
     fn create(&self) -> Box<dyn Body> {
@@ -83,12 +115,20 @@ pub(crate) fn migration<Old: Reactor, New: Reactor>(convert: fn(Old) -> Result<N
 }
 
 impl<R: Reactor> Body for Typed<R> {
-    fn react(&mut self, wires: Wires<'_>, moment: Moment, wake_ms: &mut Option<u64>) -> Result<Value> {
-        self.state.react(R::Inputs::view(wires), &mut Wave { moment, params: &*self.params, wake_ms })?.into_value()
+    fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome {
+        let outcome = guarded(|| {
+            let wave = &mut Wave { moment: call.moment, params: &*self.params, wake_ms };
+            Ok(match self.state.react(R::Inputs::view(call.wires), wave)?.into_value()? {
+                value if value == *call.shown => Outcome::Same,
+                Value::Int(int) => Outcome::Int(int),
+                value => call.give(Ok(value)),
+            })
+        });
+        outcome.unwrap_or_else(|error| call.give(Err(error)))
     }
 
-    fn save(&self, out: Vec<u8>) -> Result<Vec<u8>> {
-        Ok(postcard::to_extend(&self.state, out)?)
+    fn save(&self, out: &mut Vec<u8>) -> Result<()> {
+        Ok(append(out, &self.state)?)
     }
 }
 
@@ -138,16 +178,19 @@ impl Runner {
     }
 
     /// A state that will not serialise is saved as a quarantine, since any other stand-in would be a wrong value.
-    pub fn save(&self, setup: &Setup) -> Vec<u8> {
-        let header = |quarantine| {
+    pub fn save(&self, setup: &Setup, out: &mut Vec<u8>) {
+        let start = out.len();
+        let put_header = |out: &mut Vec<u8>, quarantine| {
             let (kind, wiring) = (setup.kind_hash.to_le_bytes(), self.wiring_seen.to_le_bytes());
             let header = Header { kind, version: setup.kind.version, wiring, wake_ms: self.wake_ms, quarantine };
-            postcard::to_extend(&header, Vec::with_capacity(32)).expect("a header encodes")
+            out.truncate(start);
+            append(out, &header).expect("a header encodes");
         };
-        match &self.body {
-            Ok(body) => guarded(|| body.save(header(None)))
-                .unwrap_or_else(|error| header(Some(format!("its state could not be saved: {error}").into()))),
-            Err(cause) => header(Some(cause.clone())),
+        put_header(out, self.body.as_ref().err().cloned());
+        if let Ok(body) = &self.body
+            && let Err(error) = guarded(|| body.save(out))
+        {
+            put_header(out, Some(format!("its state could not be saved: {error}").into()));
         }
     }
 
@@ -168,14 +211,14 @@ impl Runner {
     }
 
     #[inline]
-    pub fn run(&mut self, wires: Wires<'_>, mut moment: Moment) -> Result<Value> {
-        moment.inputs_are_new |= std::mem::replace(&mut self.wiring_seen, self.wiring) != self.wiring;
-        self.wake_ms.take_if(|wake_ms| *wake_ms <= moment.time_ms);
+    pub fn run(&mut self, call: &mut Call<'_>) -> Outcome {
+        call.moment.inputs_are_new |= std::mem::replace(&mut self.wiring_seen, self.wiring) != self.wiring;
+        self.wake_ms.take_if(|wake_ms| *wake_ms <= call.moment.time_ms);
         match &mut self.body {
-            Ok(body) => guarded(|| body.react(wires, moment, &mut self.wake_ms)),
+            Ok(body) => body.react(call, &mut self.wake_ms),
             Err(cause) => {
                 self.wake_ms = None;
-                Err(Error::passed_on(cause.clone()))
+                call.give(Err(Error::passed_on(cause.clone())))
             }
         }
     }
@@ -185,9 +228,8 @@ thread_local! {
     static IS_IN_REACTOR: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Turns a panic in an author's code into an error. Nothing is printed, as it may recur in every wave.
-#[inline]
-fn guarded<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+/// A reactor's panic prints nothing, as it may recur in every wave.
+fn silence_reactor_panics() {
     static QUIET_HOOK: Once = Once::new();
     QUIET_HOOK.call_once(|| {
         let usual = panic::take_hook();
@@ -197,12 +239,20 @@ fn guarded<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
             }
         }));
     });
+}
+
+/// Turns a panic in an author's code into an error.
+#[inline(always)]
+fn guarded<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
     IS_IN_REACTOR.set(true);
     let outcome = panic::catch_unwind(AssertUnwindSafe(work));
     IS_IN_REACTOR.set(false);
-    // The place of the panic is left out: paths differ between builds, and twins compare values.
-    outcome.unwrap_or_else(|payload| {
-        let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
-        Err(Error::new(format!("panicked: {}", crate::error::excerpt(text.unwrap_or("no message")))))
-    })
+    outcome.unwrap_or_else(|payload| Err(panic_error(payload)))
+}
+
+/// The place of the panic is left out: paths differ between builds, and twins compare values.
+#[cold]
+fn panic_error(payload: Box<dyn Any + Send>) -> Error {
+    let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
+    Error::new(format!("panicked: {}", crate::error::excerpt(text.unwrap_or("no message"))))
 }

@@ -1,6 +1,6 @@
 //! State that belongs to one input of a list.
 
-use super::ports::reads::Reads;
+use super::ports::reads::EachInput;
 use crate::{Data, InputsView, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ pub struct PerInput<S> {
 impl<S: Clone + Default> PerInput<S> {
     /// The states, by [`index`](crate::InputView::index). Call it in every run, before any early return.
     /// An input that was added starts from `Default`, and the state of one that was removed is dropped.
-    pub fn of<T: Data, R: Reads, P>(&mut self, inputs: &InputsView<T, R>, wave: &Wave<P>) -> &mut [S] {
+    pub fn of<T: Data, R: EachInput, P>(&mut self, inputs: &InputsView<T, R>, wave: &Wave<P>) -> &mut [S] {
         if wave.inputs_are_new() {
             let old: BTreeMap<_, _> = self.name_hashes.drain(..).zip(self.states.drain(..)).collect();
             self.name_hashes.extend(inputs.iter().map(|input| xxh3_64(input.name().as_bytes()).to_le_bytes()));

@@ -15,7 +15,7 @@ pub type Level<T> = Input<T, reads::ValueOnly>;
 pub type Levels<T> = Inputs<T, reads::ValueOnly>;
 /// Inputs of which only the updates are read.
 pub type Updates<T> = Inputs<T, reads::UpdatesOnly>;
-/// Inputs of which only the number and the sum of the updates are read.
+/// Inputs of which only the number and the sum of all their updates together are read.
 pub type Tally<T> = Inputs<T, reads::TallyOnly>;
 
 /// What [`Reactor::react`](crate::Reactor::react) gets for its declared inputs: [`InputView`]s and [`InputsView`]s.
@@ -29,15 +29,17 @@ pub mod reads {
     }
 
     #[diagnostic::on_unimplemented(message = "this input's value is not available: declare it as `Input` or `Inputs`")]
-    pub trait Value: Reads {}
+    pub trait Value: EachInput {}
     #[diagnostic::on_unimplemented(
         message = "this input's updates are not available: declare it as `Input` or `Inputs`"
     )]
-    pub trait EachUpdate: Sum {}
+    pub trait EachUpdate: Sum + EachInput {}
     #[diagnostic::on_unimplemented(
         message = "this input's updates are not available: declare it as `Input` or `Inputs`"
     )]
     pub trait Sum: Reads {}
+    #[diagnostic::on_unimplemented(message = "a `Tally` does not tell its inputs apart: declare it as `Updates`")]
+    pub trait EachInput: Reads {}
 
     macro_rules! markers {
         ($($name:ident: $value:literal, $each:literal, [$($grant:ident),*];)*) => {$(
@@ -51,9 +53,9 @@ pub mod reads {
     }
 
     markers! {
-        All: true, true, [Value, EachUpdate, Sum];
-        ValueOnly: true, false, [Value];
-        UpdatesOnly: false, true, [EachUpdate, Sum];
+        All: true, true, [Value, EachUpdate, Sum, EachInput];
+        ValueOnly: true, false, [Value, EachInput];
+        UpdatesOnly: false, true, [EachUpdate, Sum, EachInput];
         TallyOnly: false, false, [Sum];
     }
 }
@@ -72,6 +74,11 @@ impl Port {
         // The engine tallies ints only, so floats are summed from the updates themselves.
         let reads_each_update = R::EACH_UPDATE || (!R::VALUE && T::TYPE == f64::TYPE);
         Self { value_type: T::TYPE, is_list, reads_value: R::VALUE, reads_each_update }
+    }
+
+    /// Whether the engine may give it one tally in place of many sources.
+    pub(crate) fn is_tally(&self) -> bool {
+        self.is_list && !self.reads_value && !self.reads_each_update
     }
 }
 
@@ -100,7 +107,7 @@ impl<T: Data, R: Reads> Ports for Input<T, R> {
 
     #[inline]
     fn view(wires: Wires<'_>) -> Self::View<'_> {
-        InputsView::new(wires).get(0)
+        InputsView::new(wires).at(0)
     }
 }
 

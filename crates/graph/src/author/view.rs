@@ -1,7 +1,7 @@
 //! What a reactor sees of its inputs in one wave.
 
 use super::ports::reads::{self, Reads};
-use crate::live::{Live, SlotNames, UpdateLog, Wires};
+use crate::live::{Board, Live, SlotNames, Wires};
 use crate::{Data, Error, ExactSum, Number, Result, Value};
 use std::marker::PhantomData;
 
@@ -28,7 +28,7 @@ impl<T> Reading<T> {
 /// One input in one wave.
 pub struct InputView<'a, T, R = reads::All> {
     signal: &'a Live,
-    log: &'a UpdateLog,
+    board: &'a Board,
     names: &'a dyn SlotNames,
     slot: u32,
     index: usize,
@@ -56,10 +56,7 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     /// Passes on the input's error. A source's updates stay good when its value overflows, so that is no error to a
     /// reactor which reads only those.
     pub fn check(&self) -> Result<()> {
-        match &self.signal.value {
-            Value::Error(cause) if R::VALUE || !self.signal.is_source => Err(Error::passed_on(cause.clone())),
-            _ => Ok(()),
-        }
+        check::<R>(self.signal)
     }
 
     /// The value at the end of this wave, or the error that the input shows.
@@ -93,11 +90,23 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     where
         R: reads::EachUpdate,
     {
-        self.signal.readings(self.log).map(|Reading { value, key, at_ms }| {
+        self.board.readings(self.signal).map(|Reading { value, key, at_ms }| {
             let value = T::from_value(value).unwrap_or_else(|error| panic!("an update does not read back: {error}"));
             Reading { value, key, at_ms }
         })
     }
+}
+
+fn check<R: Reads>(signal: &Live) -> Result<()> {
+    match &signal.value {
+        Value::Error(cause) if R::VALUE || !signal.is_source => Err(Error::passed_on(cause.clone())),
+        _ => Ok(()),
+    }
+}
+
+#[cold]
+fn check_all<R: Reads>(board: &Board, slots: &[u32]) -> Result<()> {
+    slots.iter().filter_map(|&slot| board.signals.get(slot as usize)).try_for_each(check::<R>)
 }
 
 /// A list of inputs in one wave. Everything but `iter` and `values` costs only what was updated.
@@ -111,6 +120,48 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         Self { wires, types: PhantomData }
     }
 
+    #[inline]
+    pub(crate) fn at(&self, index: usize) -> InputView<'a, T, R> {
+        let (Wires { board, names, .. }, slot) = (self.wires, self.wires.slots[index]);
+        InputView { signal: &board.signals[slot as usize], board, names, slot, index, types: PhantomData }
+    }
+
+    #[inline]
+    fn changed_slots(&self) -> impl Iterator<Item = u32> {
+        self.wires.changed.iter().map(|&edge| self.wires.slots[(edge - self.wires.first_edge) as usize])
+    }
+
+    /// How many updates all inputs have in this wave.
+    #[inline]
+    pub fn update_count(&self) -> u64 {
+        self.changed_slots().map(|slot| self.wires.board.update_count(slot)).sum()
+    }
+
+    /// The exact sum of this wave's updates.
+    #[inline]
+    pub fn update_sum(&self) -> T::Sum
+    where
+        T: Number,
+        R: reads::Sum,
+    {
+        // A wave has under 2^32 updates, and a list under 2^31 inputs, so this cannot overflow.
+        T::sum_of_tally(|| self.changed_slots().map(|slot| self.wires.board.update_sum(slot)).sum()).unwrap_or_else(
+            || {
+                let mut sum = T::Sum::default();
+                InputsView::<T>::new(self.wires).updates().for_each(|update| sum.add(update));
+                sum
+            },
+        )
+    }
+
+    /// Passes on the first input's error, if any has one. See [`InputView::check`].
+    #[inline]
+    pub fn check(&self) -> Result<()> {
+        if self.wires.has_errors { check_all::<R>(self.wires.board, self.wires.slots) } else { Ok(()) }
+    }
+}
+
+impl<'a, T: Data, R: reads::EachInput> InputsView<'a, T, R> {
     pub fn len(&self) -> usize {
         self.wires.slots.len()
     }
@@ -123,31 +174,19 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
     /// If the list has no such input.
     #[inline]
     pub fn get(&self, index: usize) -> InputView<'a, T, R> {
-        let Wires { signals, log, names, slots, .. } = self.wires;
-        InputView { signal: &signals[slots[index] as usize], log, names, slot: slots[index], index, types: PhantomData }
+        self.at(index)
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = InputView<'a, T, R>> + use<'a, T, R> {
         let inputs = Self::new(self.wires);
-        (0..self.len()).map(move |index| inputs.get(index))
+        (0..self.len()).map(move |index| inputs.at(index))
     }
 
     /// The inputs that have an update or a new value in this wave, in the list's order.
     #[inline]
     pub fn changed(&self) -> impl ExactSizeIterator<Item = InputView<'a, T, R>> + use<'a, T, R> {
         let inputs = Self::new(self.wires);
-        self.wires.changed.iter().map(move |&edge| inputs.get((edge - inputs.wires.first_edge) as usize))
-    }
-
-    /// How many updates all inputs have in this wave.
-    pub fn update_count(&self) -> u64 {
-        self.changed().map(|input| input.update_count()).sum()
-    }
-
-    /// Passes on the first input's error, if any has one. See [`InputView::check`].
-    #[inline]
-    pub fn check(&self) -> Result<()> {
-        if self.wires.has_errors { self.iter().try_for_each(|input| input.check()) } else { Ok(()) }
+        self.wires.changed.iter().map(move |&edge| inputs.at((edge - inputs.wires.first_edge) as usize))
     }
 
     pub fn values(&self) -> impl Iterator<Item = Result<T>> + use<'a, T, R>
@@ -171,20 +210,5 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         R: reads::EachUpdate,
     {
         self.changed().flat_map(|input| input.readings())
-    }
-
-    /// The exact sum of this wave's updates.
-    #[inline]
-    pub fn update_sum(&self) -> T::Sum
-    where
-        T: Number,
-        R: reads::Sum,
-    {
-        // A wave has under 2^32 updates an input, and a list under 2^31 inputs, so this cannot overflow.
-        T::sum_of_tally(|| self.changed().map(|input| input.signal.update_sum).sum()).unwrap_or_else(|| {
-            let mut sum = T::Sum::default();
-            InputsView::<T>::new(self.wires).updates().for_each(|update| sum.add(update));
-            sum
-        })
     }
 }

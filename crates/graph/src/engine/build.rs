@@ -1,9 +1,11 @@
 //! Lays out an engine for a part of a graph, and starts each signal from its saved state or from scratch.
 
-use super::{Engine, Marks, Owned, SignalState, Source};
+use super::{Engine, Inlet, Marks, Owned, SignalState, Source};
+use crate::author::ports::Port;
 use crate::author::reactor::Moment;
+use crate::graph::partition::{Classes, Partition};
 use crate::graph::tables::Lists;
-use crate::live::Live;
+use crate::live::{Board, Live, Tallied};
 use crate::runner::Runner;
 use crate::{Error, Graph, GraphError, Result, SignalId, Value};
 use indexmap::IndexSet;
@@ -36,7 +38,7 @@ impl Engine {
             };
             let value = started.map_err(|error| refusal(&engine.graph, id, &error))?;
             engine.set(slot, value);
-            engine.signals[slot].end_wave();
+            engine.board.signals[slot].end_wave();
         }
         Ok(engine)
     }
@@ -47,46 +49,71 @@ impl Engine {
         owned.iter().for_each(|&id| ids.extend(graph.inputs(id)));
         ids.sort_unstable();
         ids.shrink_to_fit();
-        let slot_of = |id: &SignalId| ids.get_index_of(id).expect("all that is owned or read is held");
-        let mut sources: Vec<_> = ids.iter().take_while(|&&id| graph.is_source(id)).map(|_| Source::unread()).collect();
+        let slot_of = |id: SignalId| ids.get_index_of(&id).expect("all that is owned or read is held");
         let (owned_sources, owned_reactors) = owned.split_at(owned.partition_point(|&id| graph.is_source(id)));
-        for id in owned_sources {
-            sources[slot_of(id)] = Source::new(graph.source_setup(*id));
-            sources[slot_of(id)].is_owned = true;
+        let mut sources: Vec<_> =
+            ids.iter().take_while(|&&id| graph.is_source(id)).map(|_| Source::default()).collect();
+        let is_tallied = |&(input, port): &(SignalId, &Port)| port.is_tally() && graph.is_source(input);
+
+        let mut partition = Partition::with_capacity(sources.len());
+        sources.iter().for_each(|_| partition.push(0));
+        for (&id, place) in owned_reactors.iter().zip(0..) {
+            ported(&graph, id).filter(is_tallied).for_each(|(input, _)| partition.label(slot_of(input), place));
         }
+        let Classes { class_of, roots, labels } = partition.finish();
+        let listed = |tally| labels.get(tally).iter().map(move |&place| (place as usize, tally as u32));
+        let tallies_of = Lists::grouped(owned_reactors.len(), (0..roots.len()).flat_map(listed), 0);
+        let inlet = |&class: &u32| {
+            let tally = if labels.get(class as usize).is_empty() { u32::MAX } else { class };
+            Inlet { tally, is_owned: false, is_watched: false, is_logged: false }
+        };
+        let mut inlets: Vec<_> = class_of.iter().map(inlet).collect();
+        for &id in owned_sources {
+            let slot = slot_of(id);
+            sources[slot] = Source::new(graph.source_setup(id));
+            (inlets[slot].is_owned, inlets[slot].is_watched) = (true, true);
+        }
+
         let (mut edge_slots, mut edge_reactors, mut reactors) = (Vec::new(), Vec::new(), Vec::new());
-        for (place, id) in owned_reactors.iter().enumerate() {
-            let (inputs, wake_edge) = (graph.inputs(*id), edge_slots.len() as u32);
+        for (place, &id) in owned_reactors.iter().enumerate() {
+            let wake_edge = edge_slots.len() as u32;
+            let mut tallies = tallies_of.get(place).iter().map(|tally| ids.len() as u32 + tally);
             edge_slots.push(u32::MAX);
-            let ports = graph.setup(*id).kind.ports_for(inputs.len()).expect("the graph is checked");
-            for (input, port) in inputs.iter().zip(ports) {
+            for (input, port) in ported(&graph, id) {
+                // A list has no more tallies than sources, so they take the places of the first.
+                if is_tallied(&(input, port)) {
+                    edge_slots.extend(tallies.next());
+                    continue;
+                }
                 let slot = slot_of(input);
                 edge_slots.push(slot as u32);
-                let Some(source) = sources.get_mut(slot) else { continue };
-                let is_logged = source.is_logged || port.reads_each_update;
-                if port.reads_value && !source.is_read() {
-                    *source = Source::new(graph.source_setup(*input));
+                let Some(inlet) = inlets.get_mut(slot) else { continue };
+                inlet.is_watched = true;
+                inlet.is_logged |= port.reads_each_update;
+                if port.reads_value && !sources[slot].is_read() {
+                    sources[slot] = Source::new(graph.source_setup(input));
                 }
-                source.is_logged = is_logged;
             }
             edge_reactors.resize(edge_slots.len(), place as u32);
-            let runner = Runner::new(graph.setup(*id), graph.wiring(*id));
+            let runner = Runner::new(graph.setup(id), graph.wiring(id));
             let (slot, end_edge) = (slot_of(id) as u32, edge_slots.len() as u32);
-            reactors.push(Owned { runner, slot, wake_edge, end_edge, errors: 0, trail: 0 });
+            reactors.push(Owned { runner, id, slot, wake_edge, end_edge, errors: 0, trail: 0 });
         }
         let edges = edge_slots.iter().zip(0..).filter(|(slot, _)| **slot != u32::MAX);
+        let signals = ids.iter().map(|&id| Live::new(Value::Int(0), graph.is_source(id))).collect();
         Self {
-            readers: Lists::grouped(ids.len(), edges.map(|(&slot, edge)| (slot as usize, edge)), 0),
-            signals: ids.iter().map(|&id| Live::new(Value::Int(0), graph.is_source(id))).collect(),
+            readers: Lists::grouped(ids.len() + roots.len(), edges.map(|(&slot, edge)| (slot as usize, edge)), 0),
+            board: Board { signals, tallies: vec![Tallied::default(); roots.len()], log: Vec::new() },
             written: Marks::new(sources.len()),
             marked: Marks::new(edge_slots.len()),
             wakes: BTreeSet::new(),
-            log: Vec::new(),
+            tallied: Vec::new(),
             waiting: Vec::new(),
             touched: Vec::new(),
             changed_edges: Vec::new(),
             graph,
             ids,
+            inlets,
             sources,
             reactors,
             edge_slots,
@@ -130,9 +157,7 @@ impl Engine {
     fn start_source(&mut self, slot: usize, saved: Option<SignalState>) -> Result<Value> {
         let source = &mut self.sources[slot];
         let Some(saved) = saved.filter(|_| source.is_read()) else { return Ok(self.source_value(slot)) };
-        let mut restored = Source::restore(self.graph.source_setup(self.ids[slot]), &saved.value, &saved.state)?;
-        (restored.is_owned, restored.is_logged) = (source.is_owned, source.is_logged);
-        *source = restored;
+        *source = Source::restore(self.graph.source_setup(self.ids[slot]), &saved.value, &saved.state)?;
         // They differ when `initial` was changed, which then shows in the next wave.
         if self.source_value(slot) != saved.value {
             self.written.insert(slot as u32);
@@ -142,7 +167,10 @@ impl Engine {
 
     fn start_reactor(&mut self, slot: usize, saved: Option<SignalState>) -> Result<Value> {
         let place = self.reactors.partition_point(|owned| (owned.slot as usize) < slot);
-        let Some(saved) = saved else { return Ok(self.evaluate(place, Moment::START)) };
+        let Some(saved) = saved else {
+            self.evaluate(place, Moment::START);
+            return Ok(self.board.signals[slot].value.clone());
+        };
         let reactor = &mut self.reactors[place];
         reactor.runner.restore(self.graph.setup(self.ids[slot]), &saved.state)?;
         reactor.trail = saved.trail;
@@ -154,6 +182,12 @@ impl Engine {
     }
 }
 
+/// A reactor's inputs, each with its port.
+fn ported(graph: &Graph, reactor: SignalId) -> impl Iterator<Item = (SignalId, &Port)> {
+    let inputs = graph.inputs(reactor);
+    inputs.iter().copied().zip(graph.setup(reactor).kind.ports_for(inputs.len()).expect("the graph is checked"))
+}
+
 fn sorted(mut ids: Vec<SignalId>) -> Vec<SignalId> {
     ids.sort_unstable();
     ids.dedup();
@@ -161,6 +195,5 @@ fn sorted(mut ids: Vec<SignalId>) -> Vec<SignalId> {
 }
 
 fn refusal(graph: &Graph, id: SignalId, error: &Error) -> GraphError {
-    let role = if graph.is_source(id) { "source" } else { "reactor" };
-    GraphError::about(role, graph.name(id), format!("its saved state cannot be used: {error}"))
+    GraphError::about(graph.role(id), graph.name(id), format!("its saved state cannot be used: {error}"))
 }

@@ -1,6 +1,6 @@
 //! A set of small numbers that hands them back in rising order, at a cost that follows its members.
 
-/// A bit for each number, and above them a bit for each word that is not zero.
+/// A bit for each number, and above them a bit for each word that may not be zero.
 pub(super) struct Marks {
     words: Vec<u64>,
     summary: Vec<u64>,
@@ -14,41 +14,39 @@ impl Marks {
     #[inline]
     pub fn insert(&mut self, number: u32) {
         let index = number as usize / 64;
-        let word = &mut self.words[index];
-        if *word == 0 {
-            self.summary[index / 64] |= 1 << (index % 64);
-        }
-        *word |= 1 << (number % 64);
+        self.summary[index / 64] |= 1 << (index % 64);
+        self.words[index] |= 1 << (number % 64);
+    }
+
+    #[inline]
+    pub fn insert_all(&mut self, numbers: &[u32]) {
+        numbers.iter().for_each(|&number| self.insert(number));
     }
 
     /// The least member, given that there is none below `floor`.
     #[inline]
-    pub fn first(&self, floor: u32) -> Option<u32> {
-        let start = floor as usize / (64 * 64);
-        let group = start + self.summary.get(start..)?.iter().position(|&bits| bits != 0)?;
-        let index = group * 64 + self.summary[group].trailing_zeros() as usize;
+    pub fn first(&mut self, floor: u32) -> Option<u32> {
+        let mut index = floor as usize / 64;
+        while *self.words.get(index)? == 0 {
+            self.summary[index / 64] &= !(1 << (index % 64));
+            let group = index / 64 + self.summary[index / 64..].iter().position(|&bits| bits != 0)?;
+            index = group * 64 + self.summary[group].trailing_zeros() as usize;
+        }
         Some(index as u32 * 64 + self.words[index].trailing_zeros())
     }
 
-    /// Moves the members below `end` to `out`, given that there is none below `floor`.
+    /// Removes the members below `end`, given the least of all.
     #[inline]
-    pub fn drain_below(&mut self, mut floor: u32, end: u32, out: &mut Vec<u32>) {
-        while let Some(first) = self.first(floor).filter(|&first| first < end) {
+    pub fn drain_below(&mut self, mut first: u32, end: u32, mut each: impl FnMut(u32)) {
+        while first < end {
             let (index, base) = (first as usize / 64, first / 64 * 64);
             let mut taken = self.words[index] & (u64::MAX >> 64_u32.saturating_sub(end - base));
             self.words[index] ^= taken;
-            if self.words[index] == 0 {
-                self.summary[index / 64] &= !(1 << (index % 64));
-            }
-            out.extend((0..taken.count_ones()).map(|_| {
-                let bit = taken.trailing_zeros();
+            while taken != 0 {
+                each(base + taken.trailing_zeros());
                 taken &= taken - 1;
-                base + bit
-            }));
-            floor = base + 64;
-            if floor >= end {
-                break;
             }
+            first = if base + 64 < end { self.first(base + 64).unwrap_or(end) } else { end };
         }
     }
 }

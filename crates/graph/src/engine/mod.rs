@@ -3,48 +3,28 @@
 //! Every input of every owned reactor is an *edge*, numbered in topological order. A signal with news marks the edges
 //! that read it. A wave takes the marks in rising order, which gives both the next reactor to run and its changed
 //! inputs. Each reactor has one more edge, before its inputs, that is marked to run it without news.
+//!
+//! Sources that the same `Tally` lists read are counted together as they are written. Such a list has one edge for
+//! each of these *tallies*, and none for the sources.
 
 mod build;
 mod marks;
+mod save;
 mod source;
 
 use crate::author::reactor::Moment;
 use crate::graph::tables::Lists;
-use crate::live::{Live, SlotNames, UpdateLog, Wires};
-use crate::runner::Runner;
+use crate::live::{Board, SlotNames, Tallied, Wires};
+use crate::runner::{Call, Outcome, Runner};
 use crate::{Graph, Reading, SignalId, Value};
 use indexmap::IndexSet;
 use marks::Marks;
 use rustc_hash::FxBuildHasher;
-use serde::{Deserialize, Serialize};
+pub use save::SignalState;
 use source::Source;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
-
-/// All that is saved of one signal between two waves.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SignalState {
-    pub value: Value,
-    /// Empty for a reactor that another engine owns.
-    #[serde(with = "state_bytes")]
-    pub state: Vec<u8>,
-    /// A running hash of a reactor's outputs and their waves.
-    pub trail: u32,
-}
-
-/// Copies the bytes at once, where serde would visit each.
-mod state_bytes {
-    use serde::{Deserialize, Deserializer, Serializer};
-
-    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(bytes)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
-        bytes::Bytes::deserialize(deserializer).map(Vec::from)
-    }
-}
 
 /// Where one engine holds a signal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,7 +38,9 @@ pub struct Engine {
     graph: Arc<Graph>,
     /// Rising, so sources come first. An id's index is its slot.
     ids: IndexSet<SignalId, FxBuildHasher>,
-    signals: Vec<Live>,
+    board: Board,
+    /// Both by source.
+    inlets: Vec<Inlet>,
     sources: Vec<Source>,
     /// The owned ones, rising.
     reactors: Vec<Owned>,
@@ -72,8 +54,8 @@ pub struct Engine {
 
     // The rest is empty between waves, but for marks that a restore or a quarantine left.
     written: Marks,
+    tallied: Vec<u32>,
     marked: Marks,
-    log: UpdateLog,
     /// The first dated update and all after it. They wait for the wave's time, which decides if a date is believed.
     waiting: Vec<(u32, Reading<Value>)>,
     /// The slots to clear when the wave ends.
@@ -81,8 +63,21 @@ pub struct Engine {
     changed_edges: Vec<u32>,
 }
 
+/// What is done with a source's updates.
+#[derive(Clone, Copy)]
+struct Inlet {
+    /// Past the end of the tallies if it is in none.
+    tally: u32,
+    is_owned: bool,
+    /// It is owned, or read other than through its tally.
+    is_watched: bool,
+    /// Some reader wants each update.
+    is_logged: bool,
+}
+
 struct Owned {
     runner: Runner,
+    id: SignalId,
     slot: u32,
     /// Its inputs' edges follow this one, up to `end_edge`.
     wake_edge: u32,
@@ -103,18 +98,38 @@ impl Engine {
     }
 
     /// Adds an update to the next wave. The slot is a source's, and the value has passed [`Graph::admit`].
-    #[inline]
+    #[inline(always)]
     pub fn write(&mut self, Slot(slot): Slot, key: u64, value: Value, at_ms: Option<u64>) {
-        let (source, signal) = (&mut self.sources[slot as usize], &mut self.signals[slot as usize]);
-        self.written.insert(slot);
-        signal.tally(&value);
-        if at_ms.is_none() && self.waiting.is_empty() {
-            source.merge(key, &value);
-        } else if source.is_read() {
-            self.waiting.push((slot, Reading { value: value.clone(), key, at_ms }));
+        let inlet = self.inlets[slot as usize];
+        if let Some(tally) = self.board.tallies.get_mut(inlet.tally as usize) {
+            if tally.count == 0 {
+                self.tallied.push(inlet.tally);
+            }
+            tally.add(&value);
         }
-        if source.is_logged {
-            signal.log(&mut self.log, Reading { value, key, at_ms });
+        if inlet.is_watched {
+            let source = &mut self.sources[slot as usize];
+            self.written.insert(slot);
+            source.update_count += 1;
+            match value {
+                Value::Int(int) if at_ms.is_none() && !inlet.is_logged && self.waiting.is_empty() => {
+                    source.merge_int(key, int);
+                }
+                value => self.write_reading(slot, Reading { value, key, at_ms }),
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn write_reading(&mut self, slot: u32, reading: Reading<Value>) {
+        let source = &mut self.sources[slot as usize];
+        if reading.at_ms.is_none() && self.waiting.is_empty() {
+            source.merge(reading.key, &reading.value);
+        } else if source.is_read() {
+            self.waiting.push((slot, reading.clone()));
+        }
+        if self.inlets[slot as usize].is_logged {
+            self.board.log(slot, reading);
         }
     }
 
@@ -122,7 +137,13 @@ impl Engine {
     #[inline]
     pub fn import(&mut self, Slot(slot): Slot, value: Value) {
         debug_assert!(slot as usize >= self.sources.len(), "sources are written, not imported");
-        self.publish(slot, value);
+        let differs = match value {
+            Value::Int(int) => self.set_int(slot as usize, int),
+            value => self.set(slot as usize, value),
+        };
+        if differs {
+            self.announce(slot);
+        }
     }
 
     /// Runs one wave, and reports each owned signal that changed, in rising order.
@@ -135,37 +156,45 @@ impl Engine {
         let mut floor = 0;
         while let Some(edge) = self.marked.first(floor) {
             let place = self.edge_reactors[edge as usize] as usize;
-            let Owned { slot, end_edge, .. } = self.reactors[place];
-            let id = self.ids[slot as usize];
+            let Owned { id, slot, end_edge, .. } = self.reactors[place];
             self.changed_edges.clear();
-            self.marked.drain_below(edge, end_edge, &mut self.changed_edges);
+            self.marked.drain_below(edge, end_edge, |edge| self.changed_edges.push(edge));
             running.store(id.0, Ordering::Relaxed);
-            let value = self.evaluate(place, Moment::wave(wave, time_ms));
-            if self.publish(slot, value) {
-                let (value, trail) = (&self.signals[slot as usize].value, &mut self.reactors[place].trail);
+            if self.evaluate(place, Moment::wave(wave, time_ms)) {
+                self.announce(slot);
+                let (value, trail) = (&self.board.signals[slot as usize].value, &mut self.reactors[place].trail);
                 *trail = extend_trail(*trail, wave, value);
                 changed(id, value);
             }
             floor = end_edge;
         }
         running.store(u32::MAX, Ordering::Relaxed);
-        self.touched.drain(..).for_each(|slot| self.signals[slot as usize].end_wave());
-        self.log.clear();
+        self.touched.drain(..).for_each(|slot| self.board.signals[slot as usize].end_wave());
+        self.tallied.drain(..).for_each(|tally| self.board.tallies[tally as usize] = Tallied::default());
+        self.board.log.clear();
     }
 
     fn settle_sources(&mut self, time_ms: u64, changed: &mut dyn FnMut(SignalId, &Value)) {
         for (slot, reading) in self.waiting.drain(..) {
             self.sources[slot as usize].merge_dated(&reading, time_ms);
         }
+        for &tally in &self.tallied {
+            self.marked.insert_all(self.readers.get(self.ids.len() + tally as usize));
+        }
         let start = self.touched.len();
-        self.written.drain_below(0, self.sources.len() as u32, &mut self.touched);
+        if let Some(first) = self.written.first(0) {
+            self.written.drain_below(first, self.sources.len() as u32, |slot| self.touched.push(slot));
+        }
         for place in start..self.touched.len() {
             let slot = self.touched[place] as usize;
-            self.readers.get(slot).iter().for_each(|&edge| self.marked.insert(edge));
-            let differs = (self.sources[slot].int().and_then(|int| self.signals[slot].set_source_int(int)))
-                .unwrap_or_else(|| self.sources[slot].is_read() && self.set(slot, self.source_value(slot)));
-            if differs && self.sources[slot].is_owned {
-                changed(self.ids[slot], &self.signals[slot].value);
+            self.marked.insert_all(self.readers.get(slot));
+            self.board.signals[slot].update_count = std::mem::take(&mut self.sources[slot].update_count);
+            let differs = match self.sources[slot].int() {
+                Some(int) => self.set_int(slot, int),
+                None => self.sources[slot].is_read() && self.set(slot, self.source_value(slot)),
+            };
+            if differs && self.inlets[slot].is_owned {
+                changed(self.ids[slot], &self.board.signals[slot].value);
             }
         }
     }
@@ -178,45 +207,50 @@ impl Engine {
         }
     }
 
-    /// Runs a reactor on `changed_edges`.
-    #[inline]
-    fn evaluate(&mut self, place: usize, moment: Moment) -> Value {
+    /// Runs a reactor on `changed_edges`, and tells whether its value changed.
+    #[inline(always)]
+    fn evaluate(&mut self, place: usize, moment: Moment) -> bool {
         let reactor = &mut self.reactors[place];
         let wires = Wires {
-            signals: &self.signals,
-            log: &self.log,
+            board: &self.board,
             names: &(&*self.graph, &self.ids),
             slots: &self.edge_slots[reactor.wake_edge as usize + 1..reactor.end_edge as usize],
             changed: self.changed_edges.strip_prefix(&[reactor.wake_edge]).unwrap_or(&self.changed_edges),
             first_edge: reactor.wake_edge + 1,
             has_errors: reactor.errors > 0,
         };
-        let old_wake_ms = reactor.runner.wake_ms();
-        let outcome = reactor.runner.run(wires, moment);
+        let (slot, old_wake_ms) = (reactor.slot as usize, reactor.runner.wake_ms());
+        let mut call = Call { wires, moment, shown: &self.board.signals[slot].value, other: None };
+        let outcome = reactor.runner.run(&mut call);
         if reactor.runner.wake_ms() != old_wake_ms {
             old_wake_ms.map(|wake_ms| self.wakes.remove(&(wake_ms, place as u32)));
             self.wakes.extend(reactor.runner.wake_ms().map(|wake_ms| (wake_ms, place as u32)));
         }
-        outcome.unwrap_or_else(|error| error.into_value(self.graph.name(self.ids[reactor.slot as usize])))
-    }
-
-    /// Sets a reactor's value, and marks its readers if it differs.
-    #[inline]
-    fn publish(&mut self, slot: u32, value: Value) -> bool {
-        let differs = self.set(slot as usize, value);
-        if differs {
-            self.touched.push(slot);
-            self.readers.get(slot as usize).iter().for_each(|&edge| self.marked.insert(edge));
+        match outcome {
+            Outcome::Same => false,
+            Outcome::Int(int) => self.set_int(slot, int),
+            Outcome::Other => self.set(slot, call.into_value(self.graph.name(self.ids[slot]))),
         }
-        differs
+    }
+
+    /// Marks the readers of a reactor that changed.
+    #[inline]
+    fn announce(&mut self, slot: u32) {
+        self.touched.push(slot);
+        self.marked.insert_all(self.readers.get(slot as usize));
     }
 
     #[inline]
+    fn set_int(&mut self, slot: usize, int: i64) -> bool {
+        self.board.signals[slot].set_int(int).unwrap_or_else(|| self.set(slot, Value::Int(int)))
+    }
+
+    #[inline(never)]
     fn set(&mut self, slot: usize, value: Value) -> bool {
-        if self.signals[slot].value.is_error() != value.is_error() {
+        if self.board.signals[slot].value.is_error() != value.is_error() {
             self.count_error(slot, if value.is_error() { 1 } else { -1 });
         }
-        self.signals[slot].set(value)
+        self.board.signals[slot].set(value)
     }
 
     #[cold]
@@ -230,23 +264,7 @@ impl Engine {
     /// `None` for a signal that is not held, and for another engine's source of which only the updates are read.
     pub fn value(&self, id: SignalId) -> Option<&Value> {
         let slot = self.ids.get_index_of(&id)?;
-        self.sources.get(slot).is_none_or(Source::is_read).then(|| &self.signals[slot].value)
-    }
-
-    /// Every signal that has a [`value`](Self::value) here, rising. Copies of a source save the same as its owner.
-    pub fn save(&self) -> Vec<(SignalId, SignalState)> {
-        let mut reactors = self.reactors.iter().peekable();
-        let mut saved = Vec::with_capacity(self.ids.len());
-        for (slot, &id) in self.ids.iter().enumerate() {
-            let (state, trail) = match (self.sources.get(slot), reactors.next_if(|owned| owned.slot as usize == slot)) {
-                (Some(source), _) if !source.is_read() => continue,
-                (Some(source), _) => (source.save(self.graph.source_setup(id)), 0),
-                (None, Some(owned)) => (owned.runner.save(self.graph.setup(id)), owned.trail),
-                (None, None) => (Vec::new(), 0),
-            };
-            saved.push((id, SignalState { value: self.signals[slot].value.clone(), state, trail }));
-        }
-        saved
+        self.sources.get(slot).is_none_or(Source::is_read).then(|| &self.board.signals[slot].value)
     }
 
     /// From the next wave on, the reactor's value is this error and its code is never called again.

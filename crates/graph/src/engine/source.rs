@@ -1,134 +1,138 @@
 //! How a source's updates become its value.
 
+use crate::append::append;
 use crate::graph::SourceSetup;
 use crate::{Error, ExactSum, FloatSum, IntSum, Merge, Reading, Result, Value};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-/// Keys below this are held in an array, and the rest in a map.
+/// The latest int of a key below this is held in an array, if it fits 32 bits.
 const FLAT_KEYS: usize = 8;
+/// Stands in that array for an int that does not fit.
+const ELSEWHERE: i32 = i32::MIN;
 
 /// In order of first use, which is the same for every copy of the source.
-type ByKey<T> = Option<Box<IndexMap<u64, T, FxBuildHasher>>>;
+type ByKey<T> = IndexMap<u64, T, FxBuildHasher>;
 
+/// An update of an int source usually touches only this one cache line.
+#[repr(align(64))]
+#[derive(Default)]
 pub(super) struct Source {
-    pub is_owned: bool,
-    /// Some reader wants each update.
-    pub is_logged: bool,
-    state: State,
+    /// In this wave.
+    pub update_count: u32,
+    /// `None` if nobody here reads the value.
+    merge: Option<Merge>,
+    is_int: bool,
+    is_written: bool,
+    /// The value of an int source.
+    int: i128,
+    flat: [i32; FLAT_KEYS],
+    rest: Option<Box<Rest>>,
+}
+
+#[derive(Default)]
+struct Rest {
+    keys: Keys,
+    /// The value, if it is the latest of some other type.
+    last: Option<Value>,
+    /// The value, if it is a sum of floats.
+    floats: Option<Box<FloatSum>>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Keys {
+    /// The latest update of each key that is not in the array. A float is held as its bits.
+    latest: ByKey<i64>,
     /// The time of the newest dated reading, for each key that has had one.
     dates: ByKey<u64>,
 }
 
-/// Sums include `initial`.
-enum State {
-    /// Nobody here reads the value.
-    Unread,
-    Last(Option<Value>),
-    Int {
-        total: i128,
-        latest: Option<Latest<i64>>,
-    },
-    Float(Box<(FloatSum, Option<Latest<f64>>)>),
-}
-
-/// The latest update of each key.
-#[derive(Default, Serialize, Deserialize)]
-struct Latest<N> {
-    flat: [N; FLAT_KEYS],
-    other: ByKey<N>,
-}
-
-impl<N: Copy + Default> Latest<N> {
-    #[inline]
-    fn replace(&mut self, key: u64, value: N) -> N {
-        match usize::try_from(key).ok().and_then(|key| self.flat.get_mut(key)) {
-            Some(latest) => std::mem::replace(latest, value),
-            None => self.replace_other(key, value),
-        }
-    }
-
-    #[inline(never)]
-    fn replace_other(&mut self, key: u64, value: N) -> N {
-        self.other.get_or_insert_default().insert(key, value).unwrap_or_default()
-    }
-
-    fn values(&self) -> impl Iterator<Item = N> {
-        self.flat.iter().chain(self.other.iter().flat_map(|other| other.values())).copied()
-    }
-}
-
-/// Leaves `initial` out, so that it can change. The parameters let it borrow when saving and own when restoring.
+/// Leaves `initial` out, so that it can change.
 #[derive(Serialize, Deserialize)]
-enum Saved<I, F> {
+enum Saved {
     Last { is_written: bool },
     IntSum(i128),
-    IntByKey(I),
+    IntByKey([i32; FLAT_KEYS]),
     FloatSum(Box<FloatSum>),
-    FloatByKey(F),
+    FloatByKey,
 }
 
 impl Source {
-    pub fn unread() -> Self {
-        Self { is_owned: false, is_logged: false, state: State::Unread, dates: None }
+    pub fn new(setup: &SourceSetup) -> Self {
+        let mut source = Self { merge: Some(setup.merge), ..Self::default() };
+        match setup.initial {
+            Value::Int(initial) => (source.is_int, source.int) = (true, initial.into()),
+            Value::Float(initial) if setup.merge != Merge::Last => source.floats().add(initial),
+            ref initial => source.rest().last = Some(initial.clone()),
+        }
+        source
     }
 
-    pub fn new(setup: &SourceSetup) -> Self {
-        let is_keyed = setup.merge == Merge::SumByKey;
-        let state = match (setup.merge, &setup.initial) {
-            (Merge::Sum | Merge::SumByKey, &Value::Int(initial)) => {
-                State::Int { total: initial.into(), latest: is_keyed.then(Latest::default) }
-            }
-            (Merge::Sum | Merge::SumByKey, &Value::Float(initial)) => {
-                let mut total = FloatSum::default();
-                total.add(initial);
-                State::Float(Box::new((total, is_keyed.then(Latest::default))))
-            }
-            _ => State::Last(None),
-        };
-        Self { state, ..Self::unread() }
+    fn rest(&mut self) -> &mut Rest {
+        self.rest.get_or_insert_default()
+    }
+
+    fn floats(&mut self) -> &mut FloatSum {
+        self.rest().floats.get_or_insert_default()
     }
 
     pub fn is_read(&self) -> bool {
-        !matches!(self.state, State::Unread)
+        self.merge.is_some()
     }
 
     /// Applies an update in wave order.
-    #[inline]
     pub fn merge(&mut self, key: u64, value: &Value) {
-        match (&mut self.state, value) {
-            (State::Int { total, latest }, &Value::Int(int)) => {
-                let replaced = latest.as_mut().map_or(0, |latest| latest.replace(key, int));
-                *total += i128::from(int) - i128::from(replaced);
-            }
-            (State::Unread, _) => {}
-            _ => self.merge_other(key, value),
-        }
-    }
-
-    fn merge_other(&mut self, key: u64, value: &Value) {
-        match (&mut self.state, value) {
-            (State::Last(last), _) => *last = Some(value.clone()),
-            (State::Float(state), &Value::Float(float)) => {
-                let (total, latest) = &mut **state;
-                total.remove(latest.as_mut().map_or(0.0, |latest| latest.replace(key, float)));
-                total.add(float);
+        match (self.merge, value) {
+            (None, _) => {}
+            (_, &Value::Int(int)) => self.merge_int(key, int),
+            (Some(Merge::Last), _) => (self.rest().last, self.is_written) = (Some(value.clone()), true),
+            (Some(merge), &Value::Float(float)) => {
+                if merge == Merge::SumByKey {
+                    let replaced = self.rest().keys.latest.insert(key, float.to_bits() as i64);
+                    self.floats().remove(replaced.map_or(0.0, float_of));
+                }
+                self.floats().add(float);
             }
             _ => debug_assert!(false, "{value} was not admitted for this source"),
         }
     }
 
+    #[inline]
+    pub fn merge_int(&mut self, key: u64, int: i64) {
+        if self.merge == Some(Merge::SumByKey) {
+            let flat = usize::try_from(key).ok().and_then(|key| self.flat.get_mut(key));
+            let replaced = match (flat, i32::try_from(int)) {
+                (Some(flat), Ok(small)) if *flat != ELSEWHERE && small != ELSEWHERE => {
+                    std::mem::replace(flat, small).into()
+                }
+                _ => self.replace_elsewhere(key, int),
+            };
+            self.int += i128::from(int) - i128::from(replaced);
+        } else if self.merge == Some(Merge::Sum) {
+            self.int += i128::from(int);
+        } else {
+            (self.int, self.is_written) = (int.into(), true);
+        }
+    }
+
+    /// A key that has left the array stays out of it.
+    #[inline(never)]
+    fn replace_elsewhere(&mut self, key: u64, int: i64) -> i64 {
+        let flat = usize::try_from(key).ok().and_then(|key| self.flat.get_mut(key));
+        let flat = flat.map_or(0, |flat| std::mem::replace(flat, ELSEWHERE));
+        self.rest().keys.latest.insert(key, int).unwrap_or(flat.into())
+    }
+
     /// Applies an update unless it would replace one with a later date.
     pub fn merge_dated(&mut self, reading: &Reading<Value>, time_ms: u64) {
-        let replaced_key = match &self.state {
-            State::Last(_) => Some(0),
-            State::Int { latest: Some(_), .. } => Some(reading.key),
-            State::Float(state) if state.1.is_some() => Some(reading.key),
-            _ => None,
+        let replaced_key = match self.merge {
+            Some(Merge::Last) => Some(0),
+            Some(Merge::SumByKey) => Some(reading.key),
+            Some(Merge::Sum) | None => None,
         };
         if let (Some(key), Some(at_ms)) = (replaced_key, reading.trusted_at_ms(time_ms)) {
-            let newest_ms = self.dates.get_or_insert_default().entry(key).or_default();
+            let newest_ms = self.rest().keys.dates.entry(key).or_default();
             if at_ms < *newest_ms {
                 return;
             }
@@ -137,66 +141,65 @@ impl Source {
         self.merge(reading.key, &reading.value);
     }
 
-    /// The value, if it is a sum of ints that fits.
+    /// The usual case of [`Source::value`].
     #[inline]
     pub fn int(&self) -> Option<i64> {
-        if let State::Int { total, .. } = self.state { total.try_into().ok() } else { None }
+        self.int.try_into().ok().filter(|_| self.is_int)
     }
 
-    /// `None` if the value is `initial` for want of updates, or is not kept.
-    #[inline]
+    /// `None` if it is not read.
     pub fn value(&self) -> Option<Result<Value>> {
-        match &self.state {
-            State::Int { total, .. } => Some(IntSum::from(*total).get().map(Value::Int)),
-            State::Unread => None,
-            State::Last(last) => last.clone().map(Ok),
-            State::Float(state) => Some(state.0.get().map(Value::Float)),
+        if self.is_int {
+            return Some(IntSum::from(self.int).get().map(Value::Int));
         }
+        let Rest { last, floats, .. } = self.rest.as_deref()?;
+        last.clone().map(Ok).or_else(|| Some(floats.as_ref()?.get().map(Value::Float)))
     }
 
-    pub fn save(&self, setup: &SourceSetup) -> Vec<u8> {
-        let saved = match (&self.state, Self::new(setup).state) {
-            (State::Int { latest: Some(latest), .. }, _) => Saved::IntByKey(latest),
-            (State::Int { total, .. }, State::Int { total: initial, .. }) => Saved::IntSum(total - initial),
-            (State::Float(state), State::Float(initial)) => match &**state {
-                (_, Some(latest)) => Saved::FloatByKey(latest),
-                (total, None) => {
-                    let mut total = Box::new(total.clone());
-                    total.remove_sum(&initial.0);
-                    Saved::FloatSum(total)
-                }
-            },
-            (state, _) => Saved::Last { is_written: matches!(state, State::Last(Some(_))) },
+    pub fn save(&self, setup: &SourceSetup, out: &mut Vec<u8>) {
+        let saved = match (setup.merge, &setup.initial) {
+            (Merge::Sum, &Value::Int(initial)) => Saved::IntSum(self.int - i128::from(initial)),
+            (Merge::Sum, &Value::Float(initial)) => {
+                let mut sum = self.rest.as_ref().and_then(|rest| rest.floats.clone()).unwrap_or_default();
+                sum.remove(initial);
+                Saved::FloatSum(sum)
+            }
+            (Merge::SumByKey, Value::Int(_)) => Saved::IntByKey(self.flat),
+            (Merge::SumByKey, _) => Saved::FloatByKey,
+            _ => Saved::Last { is_written: self.is_written },
         };
-        postcard::to_extend(&(saved, &self.dates), Vec::with_capacity(24)).expect("numbers encode")
+        let keys = self.rest.as_ref().map(|rest| &rest.keys);
+        append(out, &(saved, keys)).expect("numbers encode");
     }
 
     pub fn restore(setup: &SourceSetup, value: &Value, bytes: &[u8]) -> Result<Self> {
-        let mismatch = || Error::new("it is that of another type or merge");
-        let (saved, dates): (Saved<Latest<i64>, Latest<f64>>, _) = postcard::from_bytes(bytes)?;
-        let mut source = Self { dates, ..Self::new(setup) };
-        match (&mut source.state, saved) {
-            (State::Last(_), Saved::Last { is_written: false }) => {}
-            (State::Last(last), Saved::Last { is_written: true }) => {
-                *last = Some(setup.value_type.admit(value.clone())?)
+        let (saved, keys): (Saved, Option<Keys>) = postcard::from_bytes(bytes)?;
+        let latest = keys.iter().flat_map(|keys| keys.latest.values().copied());
+        let mut source = Self::new(setup);
+        match (setup.merge, source.is_int, saved) {
+            (Merge::Last, _, Saved::Last { is_written: false }) => {}
+            (Merge::Last, _, Saved::Last { is_written: true }) => {
+                source.merge(0, &setup.value_type.admit(value.clone())?);
             }
-            (State::Int { total, latest: None }, Saved::IntSum(sum)) => {
-                *total = total.checked_add(sum).ok_or_else(Error::overflow)?;
+            (Merge::Sum, true, Saved::IntSum(sum)) => {
+                source.int = source.int.checked_add(sum).ok_or_else(Error::overflow)?;
             }
-            (State::Int { total, latest: Some(latest) }, Saved::IntByKey(saved)) => {
-                *total += saved.values().map(i128::from).sum::<i128>();
-                *latest = saved;
+            (Merge::SumByKey, true, Saved::IntByKey(flat)) => {
+                let small = flat.iter().filter(|&&int| int != ELSEWHERE).map(|&int| i64::from(int));
+                source.int += small.chain(latest).map(i128::from).sum::<i128>();
+                source.flat = flat;
             }
-            (State::Float(state), saved) => match (&mut **state, saved) {
-                ((total, None), Saved::FloatSum(sum)) => total.add_sum(&sum),
-                ((total, Some(latest)), Saved::FloatByKey(saved)) => {
-                    saved.values().for_each(|float| total.add(float));
-                    *latest = saved;
-                }
-                _ => return Err(mismatch()),
-            },
-            _ => return Err(mismatch()),
+            (Merge::Sum, false, Saved::FloatSum(sum)) => source.floats().add_sum(&sum),
+            (Merge::SumByKey, false, Saved::FloatByKey) => latest.for_each(|bits| source.floats().add(float_of(bits))),
+            _ => return Err(Error::new("it is that of another type or merge")),
+        }
+        if let Some(keys) = keys {
+            source.rest().keys = keys;
         }
         Ok(source)
     }
+}
+
+fn float_of(bits: i64) -> f64 {
+    f64::from_bits(bits as u64)
 }

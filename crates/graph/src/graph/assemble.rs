@@ -1,37 +1,46 @@
 //! Checks signals one by one and packs them into a graph. Specs and encoded graphs both come through here.
 
-use super::tables::{Lists, Names};
+use super::packed::{InputLists, Names};
+use super::partition::{Classes, Partition};
+use super::tables::Lists;
 use super::{Graph, Setup, SourceSetup, limits, order};
 use crate::error::excerpt;
 use crate::kinds::Kind;
-use crate::{Data, Error, GraphError, GraphSpec, Kinds, Merge, Result, SignalId, Value};
-use std::collections::BTreeMap;
+use crate::{Data, Error, GraphError, Kinds, Merge, ReactorSpec, Result, SignalId, SourceSpec, Value, ValueType};
+use std::borrow::Borrow;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 
-pub(super) fn from_spec(spec: &GraphSpec, kinds: &Kinds) -> Result<Graph, GraphError> {
-    let mut assembly = Assembly::new(kinds, spec.sources.len() + spec.reactors.len())?;
+/// Takes a spec's entries one at a time, so that a large file's need not all be held.
+pub(crate) fn from_entries(
+    sources: impl ExactSizeIterator<Item = Result<impl Borrow<SourceSpec>, GraphError>>,
+    reactors: impl ExactSizeIterator<Item = Result<impl Borrow<ReactorSpec>, GraphError>>,
+    kinds: &Kinds,
+) -> Result<Graph, GraphError> {
+    let mut assembly = Assembly::new(kinds, sources.len() + reactors.len())?;
     let mut source_setups = BTreeMap::new();
-    for source in &spec.sources {
-        let initial = (!source.initial.is_null()).then(|| source.initial.to_string());
-        let key = (source.value_type.as_str(), source.merge as u8, initial);
-        let setup = match source_setups.get(&key) {
-            Some(&setup) => setup,
-            None => {
-                let initial = key.2.is_some().then(|| Value::from_json(&source.initial));
-                let setup = (assembly.source_setup(&source.value_type, source.merge, initial))
-                    .map_err(|problem| GraphError::about("source", &source.name, problem))?;
-                *source_setups.entry(key).or_insert(setup)
+    for source in sources {
+        let source = source?;
+        let SourceSpec { name, value_type, merge, initial } = source.borrow();
+        let setup = match source_setups.entry((value_type.clone(), *merge as u8, initial.to_string())) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(new) => {
+                let initial = (!initial.is_null()).then(|| Value::from_json(initial));
+                let setup = assembly.source_setup(value_type, *merge, initial);
+                *new.insert(setup.map_err(|problem| GraphError::about("source", name, problem))?)
             }
         };
-        assembly.source(&source.name, setup)?;
+        assembly.source(name, setup)?;
     }
-    let order::Order { reactors, inputs } = order::sort(&spec.reactors, &assembly.graph.names)?;
-    for (place, reactor) in reactors.into_iter().enumerate() {
-        let has_params = !reactor.params.is_null() && reactor.params.as_object().is_none_or(|map| !map.is_empty());
-        let params = if has_params { reactor.params.to_string() } else { "null".to_owned() };
-        assembly.reactor(&reactor.name, &reactor.kind, &params, inputs.get(place))?;
+    assembly.index_names()?;
+    let mut listing = order::Listing::new();
+    for reactor in reactors {
+        listing.push(reactor?.borrow(), &assembly.graph.names)?;
     }
-    Ok(assembly.finish())
+    listing.sort(assembly.graph.len(), |listed, inputs| {
+        assembly.reactor(&listed.name, &listed.kind, &listed.params, inputs)
+    })?;
+    assembly.finish()
 }
 
 /// Takes all sources, then the reactors, each after its inputs.
@@ -40,6 +49,13 @@ pub(super) struct Assembly<'a> {
     graph: Graph,
     /// By the kind's address and the params.
     setups: BTreeMap<usize, BTreeMap<Arc<str>, u32>>,
+    /// A signal's root is twice its setup, plus one for a reactor. Its labels are its readers.
+    partition: Partition,
+    /// Each signal's place in `types`.
+    type_of: Vec<u16>,
+    types: Vec<ValueType>,
+    name_bytes: usize,
+    edges: usize,
 }
 
 impl<'a> Assembly<'a> {
@@ -52,13 +68,24 @@ impl<'a> Assembly<'a> {
             kinds: kinds.clone(),
             names: Names::with_capacity(signals),
             source_count: 0,
-            setup_of: Vec::with_capacity(signals),
+            class_of: Vec::new(),
+            setup_of: Vec::new(),
             source_setups: Vec::new(),
             setups: Vec::new(),
-            inputs: Lists::new(),
+            inputs: InputLists::new(),
             readers: Lists::new(),
         };
-        Ok(Self { kinds, graph, setups: BTreeMap::new() })
+        let (partition, type_of) = (Partition::with_capacity(signals), Vec::with_capacity(signals));
+        Ok(Self {
+            kinds,
+            graph,
+            setups: BTreeMap::new(),
+            partition,
+            type_of,
+            types: Vec::new(),
+            name_bytes: 0,
+            edges: 0,
+        })
     }
 
     pub fn source_setup(&mut self, type_name: &str, merge: Merge, initial: Option<Value>) -> Result<u32> {
@@ -79,30 +106,39 @@ impl<'a> Assembly<'a> {
     }
 
     pub fn source(&mut self, name: &str, setup: u32) -> Result<(), GraphError> {
-        self.signal(name, setup, &[]).map_err(|problem| GraphError::about("source", name, problem))?;
+        let value_type = self.graph.source_setups[setup as usize].value_type;
+        self.signal(name, 2 * setup, value_type).map_err(|problem| GraphError::about("source", name, problem))?;
         self.graph.source_count += 1;
         Ok(())
     }
 
     pub fn reactor(&mut self, name: &str, kind: &str, params: &str, inputs: &[SignalId]) -> Result<(), GraphError> {
-        (self.choose_form(kind, params, inputs).and_then(|setup| self.signal(name, setup, inputs)))
-            .map_err(|problem| GraphError::about("reactor", name, problem))
+        self.try_reactor(name, kind, params, inputs).map_err(|problem| GraphError::about("reactor", name, problem))
     }
 
-    fn signal(&mut self, name: &str, setup: u32, inputs: &[SignalId]) -> Result<()> {
-        let graph = &mut self.graph;
-        check_name(name)?;
-        if graph.names.bytes() + name.len() > limits::NAMES_BYTES_MAX {
-            return Err(Error::new(format!("all names together pass the limit of {} bytes", limits::NAMES_BYTES_MAX)));
-        }
-        if graph.inputs.item_count() + inputs.len() > limits::EDGES_MAX {
+    fn try_reactor(&mut self, name: &str, kind: &str, params: &str, inputs: &[SignalId]) -> Result<()> {
+        let (id, setup) = (self.graph.len() as u32, self.choose_form(kind, params, inputs)?);
+        self.edges += inputs.len();
+        if self.edges > limits::EDGES_MAX {
             return Err(Error::new(format!("all inputs together pass the limit of {}", limits::EDGES_MAX)));
         }
-        if !graph.names.push(name) {
-            return Err(Error::new(order::DUPLICATE));
+        self.signal(name, 2 * setup + 1, self.graph.setups[setup as usize].kind.output)?;
+        self.graph.inputs.push(inputs);
+        inputs.iter().for_each(|input| self.partition.label_once(input.index(), id));
+        Ok(())
+    }
+
+    fn signal(&mut self, name: &str, root: u32, value_type: ValueType) -> Result<()> {
+        check_name(name)?;
+        self.name_bytes += name.len();
+        if self.name_bytes > limits::NAMES_BYTES_MAX {
+            return Err(Error::new(format!("all names together pass the limit of {} bytes", limits::NAMES_BYTES_MAX)));
         }
-        graph.setup_of.push(setup);
-        graph.inputs.push(inputs.iter().copied());
+        self.graph.names.push(name);
+        let place = self.types.iter().position(|&known| known == value_type).unwrap_or(self.types.len());
+        self.types.extend((place == self.types.len()).then_some(value_type));
+        self.type_of.push(place as u16);
+        self.partition.push(root);
         Ok(())
     }
 
@@ -123,9 +159,11 @@ impl<'a> Assembly<'a> {
     }
 
     fn check_types(&self, form: &Kind, inputs: &[SignalId]) -> Result<()> {
+        let mut checked = None;
         for (port, &input) in form.ports_for(inputs.len())?.zip(inputs) {
-            let found = self.graph.value_type(input);
-            if !found.feeds(port.value_type) {
+            let (place, found) = (self.type_of[input.index()], self.types[self.type_of[input.index()] as usize]);
+            let pair = Some((std::ptr::from_ref(port), place));
+            if std::mem::replace(&mut checked, pair) != pair && !found.feeds(port.value_type) {
                 let (input, found, wanted) = (excerpt(self.graph.name(input)), found.name(), port.value_type.name());
                 return Err(Error::new(format!(
                     "input {input:?} is of type {found}, but {} takes {wanted}",
@@ -149,25 +187,31 @@ impl<'a> Assembly<'a> {
         Ok(place)
     }
 
-    pub fn finish(self) -> Graph {
+    fn index_names(&mut self) -> Result<(), GraphError> {
+        self.graph.names.index().map_err(|repeat| {
+            let id = SignalId(repeat as u32);
+            GraphError::about(self.graph.role(id), self.graph.name(id), order::DUPLICATE)
+        })
+    }
+
+    pub fn finish(mut self) -> Result<Graph, GraphError> {
+        self.index_names()?;
         let mut graph = self.graph;
-        let mut last_reader = vec![u32::MAX; graph.len()];
-        let mut distinct = Lists::new();
-        for reader in graph.ids() {
-            let is_first = |input: &SignalId| std::mem::replace(&mut last_reader[input.index()], reader.0) != reader.0;
-            distinct.push(graph.inputs(reader).iter().copied().filter(is_first));
-        }
-        let edges = graph.ids().flat_map(|id| distinct.get(id.index()).iter().map(move |input| (input.index(), id)));
-        graph.readers = Lists::grouped(graph.len(), edges, SignalId(0));
+        let Classes { class_of, roots, labels } = self.partition.finish();
+        (graph.class_of, graph.readers) = (class_of, labels.map(SignalId));
+        graph.setup_of = roots.iter().map(|root| root / 2).collect();
         graph.names.shrink_to_fit();
         graph.inputs.shrink_to_fit();
-        graph
+        Ok(graph)
     }
 }
 
 fn check_name(name: &str) -> Result<()> {
     if name.is_empty() || name.len() > limits::NAME_BYTES_MAX {
         return Err(Error::new(format!("a name takes 1 to {} bytes", limits::NAME_BYTES_MAX)));
+    }
+    if name.bytes().all(|byte| byte.is_ascii_graphic() && byte != b'*' && byte != b',') {
+        return Ok(());
     }
     match name.chars().find(|&letter| letter == '*' || letter == ',' || letter.is_control()) {
         Some(letter) => Err(Error::new(format!("a name may not contain {letter:?}"))),

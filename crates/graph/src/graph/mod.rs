@@ -1,10 +1,12 @@
 //! A checked graph, in a compact form that every node holds.
 
-mod assemble;
+pub(crate) mod assemble;
 pub mod change;
 mod codec;
 pub mod limits;
 mod order;
+mod packed;
+pub(crate) mod partition;
 pub mod pattern;
 mod select;
 pub(crate) mod tables;
@@ -13,9 +15,10 @@ use crate::error::excerpt;
 use crate::kinds::Kind;
 use crate::runner::{Migration, Recipe};
 use crate::{GraphError, GraphSpec, Kinds, Merge, ReactorSpec, SignalId, SourceSpec, Value, ValueType};
+use packed::{InputLists, NameReader, Names};
 use std::fmt;
 use std::sync::Arc;
-use tables::{Lists, Names};
+use tables::Lists;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Sources and reactors whose names, kinds, params and types fit together, with no cycle.
@@ -25,11 +28,14 @@ pub struct Graph {
     kinds: Kinds,
     names: Names,
     source_count: usize,
-    /// For each signal, its place in `source_setups` or `setups`. Signals that are set up alike share one.
+    /// See [`Graph::class`].
+    class_of: Vec<u32>,
+    /// For each class, its place in `source_setups` or `setups`.
     setup_of: Vec<u32>,
     source_setups: Vec<SourceSetup>,
     setups: Vec<Setup>,
-    inputs: Lists<SignalId>,
+    inputs: InputLists,
+    /// By class.
     readers: Lists<SignalId>,
 }
 
@@ -66,7 +72,8 @@ impl Setup {
 impl Graph {
     /// Checks a spec. An error names the signal at fault, and its line if the spec was read from text.
     pub fn new(spec: &GraphSpec, kinds: &Kinds) -> Result<Self, GraphError> {
-        assemble::from_spec(spec, kinds).map_err(|error| spec.origin.locate(error))
+        assemble::from_entries(spec.sources.iter().map(Ok), spec.reactors.iter().map(Ok), kinds)
+            .map_err(|error| spec.origin.locate(error))
     }
 
     /// The number of signals.
@@ -92,9 +99,16 @@ impl Graph {
         id.index() < self.source_count
     }
 
+    /// Unpacks the names around it for good. To look at all of them, use [`Graph::each_name`].
     #[inline]
     pub fn name(&self, id: SignalId) -> &str {
         self.names.get(id.index())
+    }
+
+    /// Visits all signals, rising.
+    pub fn each_name(&self, mut each: impl FnMut(SignalId, &str)) {
+        let mut names = NameReader::new(self.names.packed());
+        self.ids().for_each(|id| each(id, names.next().expect("every signal has a name")));
     }
 
     #[inline]
@@ -102,16 +116,28 @@ impl Graph {
         self.names.find(name).map(SignalId)
     }
 
-    /// In the order listed, repeats included. A source has none.
+    /// In the order listed, repeats included. A source has none. Like [`Graph::name`], it unpacks a page for good.
     #[inline]
     pub fn inputs(&self, id: SignalId) -> &[SignalId] {
-        self.inputs.get(id.index())
+        id.index().checked_sub(self.source_count).map_or(&[], |reactor| self.inputs.get(reactor))
+    }
+
+    #[inline]
+    pub fn input_count(&self, id: SignalId) -> usize {
+        id.index().checked_sub(self.source_count).map_or(0, |reactor| self.inputs.count(reactor))
+    }
+
+    /// Signals of one class have the same setup and the same readers, so what follows from those can be held once.
+    /// Classes are numbered in the order of their first signals, and none has both sources and reactors.
+    #[inline]
+    pub fn class(&self, id: SignalId) -> usize {
+        self.class_of[id.index()] as usize
     }
 
     /// The reactors that read this signal, rising, each once.
     #[inline]
     pub fn readers(&self, id: SignalId) -> &[SignalId] {
-        self.readers.get(id.index())
+        self.readers.get(self.class(id))
     }
 
     /// A reactor's kind, or `source`.
@@ -138,7 +164,7 @@ impl Graph {
     /// A guess at the time that one evaluation takes.
     pub fn cost_hint_ns(&self, id: SignalId) -> u64 {
         const SOURCE_NS: u64 = 10;
-        if self.is_source(id) { SOURCE_NS } else { self.setup(id).recipe.cost_ns(self.inputs(id).len()) }
+        if self.is_source(id) { SOURCE_NS } else { self.setup(id).recipe.cost_ns(self.input_count(id)) }
     }
 
     /// Finds a source that a client names.
@@ -203,14 +229,18 @@ impl Graph {
         spec
     }
 
+    pub(crate) fn role(&self, id: SignalId) -> &'static str {
+        if self.is_source(id) { "source" } else { "reactor" }
+    }
+
     #[inline]
     pub(crate) fn source_setup(&self, source: SignalId) -> &SourceSetup {
-        &self.source_setups[self.setup_of[..self.source_count][source.index()] as usize]
+        &self.source_setups[self.setup_of[self.class_of[..self.source_count][source.index()] as usize] as usize]
     }
 
     pub(crate) fn setup(&self, reactor: SignalId) -> &Setup {
         assert!(!self.is_source(reactor), "{} is a source, not a reactor", self.name(reactor));
-        &self.setups[self.setup_of[reactor.index()] as usize]
+        &self.setups[self.setup_of[self.class(reactor)] as usize]
     }
 
     /// A hash of a reactor's kind, params and inputs, which means the same in another graph.

@@ -9,23 +9,32 @@ impl Graph {
         let mut patterns = patterns.to_vec();
         patterns.sort_unstable();
         patterns.dedup();
-        let mut is_selected = vec![false; self.len()];
+        let (mut selected, mut globs) = (Vec::new(), Vec::new());
         for pattern in patterns {
-            let mut matched = 0;
-            let mut select = |id: SignalId| (is_selected[id.index()], matched) = (true, matched + 1);
             match Glob::new(pattern) {
-                Some(glob) => self.ids().filter(|&id| glob.matches(self.name(id))).for_each(&mut select),
-                None => self.find(pattern).into_iter().for_each(&mut select),
-            }
-            if matched == 0 {
-                return Err(GraphError::new(format!(
-                    "the pattern {:?} matches no signal of the graph",
-                    excerpt(pattern)
-                )));
+                Some(glob) => globs.push((pattern, glob, false)),
+                None => selected.push(self.find(pattern).ok_or_else(|| no_match(pattern))?),
             }
         }
-        Ok(self.ids().filter(|id| is_selected[id.index()]).collect())
+        if !globs.is_empty() {
+            self.each_name(|id, name| {
+                for (_, _, has_matched) in globs.iter_mut().filter(|(_, glob, _)| glob.matches(name)) {
+                    *has_matched = true;
+                    selected.extend((selected.last() != Some(&id)).then_some(id));
+                }
+            });
+        }
+        if let Some((pattern, ..)) = globs.iter().find(|(_, _, has_matched)| !has_matched) {
+            return Err(no_match(pattern));
+        }
+        selected.sort();
+        selected.dedup();
+        Ok(selected)
     }
+}
+
+fn no_match(pattern: &str) -> GraphError {
+    GraphError::new(format!("the pattern {:?} matches no signal of the graph", excerpt(pattern)))
 }
 
 struct Glob<'a> {

@@ -16,6 +16,7 @@ impl<N: Number> Reactor for Total<N> {
     type Output = N;
     type Params = ();
 
+    #[inline]
     fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<N> {
         self.total.add_sum(&inputs.update_sum());
         inputs.check()?;
@@ -36,6 +37,7 @@ impl<T: Data> Reactor for Count<T> {
     type Output = i64;
     type Params = ();
 
+    #[inline]
     fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
         self.count = self.count.saturating_add(inputs.update_count());
         i64::try_from(self.count).map_err(|_| Error::overflow())
@@ -56,6 +58,7 @@ impl<N: Number> Reactor for Bill<N> {
     type Output = N;
     type Params = ();
 
+    #[inline]
     fn react(&mut self, (price, meters): View<Self::Inputs>, _: &mut Wave) -> Result<N> {
         self.unpriced.add_sum(&meters.update_sum());
         let price = price.value()?;
@@ -89,6 +92,7 @@ impl Reactor for Digest {
     type Output = i64;
     type Params = DigestParams;
 
+    #[inline]
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<DigestParams>) -> Result<i64> {
         if inputs.update_count() > 0 {
             for value in inputs.values() {

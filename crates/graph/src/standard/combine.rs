@@ -16,6 +16,7 @@ impl<N: Number> Reactor for Sum<N> {
     type Output = N;
     type Params = ();
 
+    #[inline]
     fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<N> {
         let is_cached = self.cache.is_some();
         let sum = self.cache.get_or_insert_default();
@@ -66,6 +67,7 @@ impl<N: Number> Reactor for Linear<N> {
     type Output = N;
     type Params = LinearParams<N>;
 
+    #[inline]
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Self::Params>) -> Result<N> {
         let LinearParams { weights, offset, divisor } = wave.params();
         let is_cached = self.cache.is_some();
@@ -123,6 +125,7 @@ impl<N: Number, const IS_MAX: bool> Reactor for Extreme<N, IS_MAX> {
     type Output = N;
     type Params = ();
 
+    #[inline]
     fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<N> {
         if self.cache.is_empty() {
             self.cache.resize(inputs.len(), Self::LOSER);

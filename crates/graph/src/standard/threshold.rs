@@ -32,6 +32,7 @@ impl<N: Number> Reactor for Threshold<N> {
     type Output = bool;
     type Params = ThresholdParams<N>;
 
+    #[inline]
     fn react(&mut self, input: View<Self::Inputs>, wave: &mut Wave<Self::Params>) -> Result<bool> {
         let params = wave.params();
         // An error is a break too: nobody knows what the input was meanwhile.

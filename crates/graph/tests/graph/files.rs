@@ -1,8 +1,10 @@
 //! Graph files, their refusals, patterns and the encoded form.
 
 use crate::rig::{graph, reactor, source};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde_json::json;
-use wavefront_graph::{Graph, GraphSpec, Kinds, Value};
+use wavefront_graph::{Graph, GraphSpec, Kinds, SignalId, Value};
 
 #[test]
 fn a_bad_graph_is_refused_by_name() {
@@ -23,6 +25,7 @@ fn a_bad_graph_is_refused_by_name() {
         (one("window", json!(null)), "missing field `ms`"),
         (one("close", json!({"zone": "Mars/Olympus", "period": "day"})), "unknown time zone \"Mars/Olympus\""),
         (source("a", "last"), "source \"a\": another signal"),
+        (source("x,y", "last"), "may not contain ','"),
         (source("x*", "last"), "may not contain '*'"),
         (source("x\n", "last"), "may not contain '\\n'"),
         (source(&"x".repeat(1025), "last"), "1 to 1024 bytes"),
@@ -67,7 +70,10 @@ fn load(name: &str, bytes: impl AsRef<[u8]>) -> Result<Vec<u8>, String> {
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join(name), bytes).unwrap();
     let graph = GraphSpec::load(&folder.path().join(name)).and_then(|spec| Graph::new(&spec, &Kinds::standard()));
-    graph.map(|graph| graph.encode()).map_err(|error| error.to_string())
+    let [whole, streamed] = [graph, Graph::load(&folder.path().join(name), &Kinds::standard())]
+        .map(|graph| graph.map(|graph| graph.encode()).map_err(|error| error.to_string()));
+    assert_eq!(whole, streamed);
+    whole
 }
 
 #[test]
@@ -102,6 +108,32 @@ fn encoding_and_specs_keep_ids_and_damage_never_panics() {
         for byte in 0..=255 {
             _ = Graph::decode(&[&bytes[..place], &[byte], &bytes[place + 1..]].concat(), &kinds);
         }
+    }
+}
+
+#[test]
+fn packed_names_inputs_and_readers_are_those_of_the_spec() {
+    let random = &mut Random::seed_from_u64(1);
+    let name = |n: usize| format!("{}/{n}", ["tx", "tå", "tä"][n / 50 % 3]);
+    let (mut signals, mut inputs): (Vec<_>, _) =
+        ((0..300).map(|n| source(&name(n), "sum")).collect(), vec![vec![]; 300]);
+    for n in 300..500 {
+        let starts: Vec<_> = (0..random.random_range(1..4)).map(|_| random.random_range(0..n)).collect();
+        inputs.push(starts.into_iter().flat_map(|start| (start..n).take(1 + start % 40)).collect());
+        signals.push(
+            json!({"name": name(n), "kind": "sum", "inputs": Vec::from_iter(inputs[n].iter().map(|&n| name(n)))}),
+        );
+    }
+    let graph = Graph::decode(&graph(&Kinds::standard(), &signals).unwrap().encode(), &Kinds::standard()).unwrap();
+    graph.each_name(|id, found| assert_eq!((found, graph.find(found)), (&*name(id.index()), Some(id))));
+    let numbers = |ids: &[SignalId]| ids.iter().map(|id| id.index()).collect::<Vec<_>>();
+    for id in graph.ids() {
+        assert_eq!(
+            (numbers(graph.inputs(id)), graph.input_count(id)),
+            (inputs[id.index()].clone(), graph.inputs(id).len())
+        );
+        assert_eq!(numbers(graph.readers(id)), Vec::from_iter((0..500).filter(|&n| inputs[n].contains(&id.index()))));
+        assert_eq!(graph.find(&name(id.index() + 500)), None);
     }
 }
 

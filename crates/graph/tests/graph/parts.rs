@@ -1,6 +1,6 @@
 //! Random graphs, evaluated whole, cut into parts that fail over at random, and by lone instances. All must agree.
 
-use crate::rig::{graph, reactor};
+use crate::rig::{Rig, graph, reactor, source};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
@@ -112,10 +112,27 @@ fn parts_and_instances_agree_with_the_whole() {
                 }
             }
             assert_eq!(changes, expected, "seed {seed}");
+            assert!(parts.iter().all(|(_, part)| part.pack() == postcard::to_stdvec(&part.save()).unwrap()));
             for (id, instance) in &mut instances {
                 check_instance(instance, *id, &whole, (wave, time_ms), &updates);
                 assert_eq!(instance.save(), checkpoint[id].state, "seed {seed}");
             }
+        }
+    }
+}
+
+#[test]
+fn keys_keep_ints_of_every_width_through_failover() {
+    let random = &mut Random::seed_from_u64(1);
+    let ints = [0, -7, i32::MIN.into(), i32::MAX.into(), i64::from(i32::MIN) - 1, 1 << 40];
+    for _ in 0..100 {
+        let (mut rig, mut latest) = (Rig::new(&[source("a", "sum_by_key")]), BTreeMap::new());
+        for wave in 1..20 {
+            let (key, int) = (random.random_range(6..10), *ints.choose(random).unwrap());
+            latest.insert(key, int);
+            rig.engine.write(rig.engine.slot(SignalId(0)).unwrap(), key, Value::Int(int), None);
+            assert_eq!(rig.wave(wave).get("a"), latest.values().sum::<i64>());
+            rig.switch_to(rig.engine.graph().clone());
         }
     }
 }

@@ -1,0 +1,41 @@
+//! Postcard's encoding, added to a buffer that is used again.
+
+use postcard::ser_flavors::Flavor;
+use serde::{Serialize, Serializer};
+
+#[inline]
+pub(crate) fn append(out: &mut Vec<u8>, item: &impl Serialize) -> postcard::Result<()> {
+    postcard::serialize_with_flavor(item, Appender(out))
+}
+
+/// Copies the bytes at once, where serde would visit each.
+pub(crate) fn put_bytes<S: Serializer>(bytes: &impl AsRef<[u8]>, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes.as_ref())
+}
+
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    /// Most calls bring one number of a byte or two, for which a call of `memcpy` takes twice as long.
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [only] => self.0.push(only),
+            [first, second] => self.0.extend_from_slice(&[first, second]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,58 @@
+//! An engine's state between two waves.
+
+use super::Engine;
+use crate::append::append;
+use crate::{SignalId, Value};
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// All that is saved of one signal between two waves. The parameters let it borrow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(bound(serialize = "V: Serialize, B: AsRef<[u8]>", deserialize = "V: Deserialize<'de>, B: From<bytes::Bytes>"))]
+pub struct SignalState<V = Value, B = Vec<u8>> {
+    pub value: V,
+    /// Empty for a reactor that another engine owns.
+    #[serde(serialize_with = "crate::append::put_bytes", deserialize_with = "take_bytes")]
+    pub state: B,
+    /// A running hash of a reactor's outputs and their waves.
+    pub trail: u32,
+}
+
+fn take_bytes<'de, D: Deserializer<'de>, B: From<bytes::Bytes>>(deserializer: D) -> Result<B, D::Error> {
+    bytes::Bytes::deserialize(deserializer).map(B::from)
+}
+
+impl Engine {
+    /// Every signal that has a [`value`](Self::value) here, rising. Copies of a source save the same as its owner.
+    pub fn save(&self) -> Vec<(SignalId, SignalState)> {
+        let mut saved = Vec::with_capacity(self.ids.len());
+        self.each_saved(|id, SignalState { value, state, trail }| {
+            saved.push((id, SignalState { value: value.clone(), state: state.to_vec(), trail }));
+        });
+        saved
+    }
+
+    /// What [`save`](Self::save) gives, in postcard's encoding, with no allocation for each signal.
+    pub fn pack(&self) -> Vec<u8> {
+        let count = self.ids.len() - self.sources.iter().filter(|source| !source.is_read()).count();
+        let mut out = Vec::with_capacity(32 * count);
+        append(&mut out, &count).expect("a number encodes");
+        self.each_saved(|id, state| append(&mut out, &(id, state)).expect("values and bytes encode"));
+        out
+    }
+
+    fn each_saved(&self, mut each: impl FnMut(SignalId, SignalState<&Value, &[u8]>)) {
+        let (mut reactors, mut state) = (self.reactors.iter().peekable(), Vec::new());
+        for (slot, &id) in self.ids.iter().enumerate() {
+            let owned = reactors.next_if(|owned| owned.id == id);
+            state.clear();
+            match (self.sources.get(slot), owned) {
+                (Some(source), _) if !source.is_read() => continue,
+                (Some(source), _) => source.save(self.graph.source_setup(id), &mut state),
+                (None, Some(owned)) => owned.runner.save(self.graph.setup(id), &mut state),
+                (None, None) => {}
+            }
+            let (value, trail) = (&self.board.signals[slot].value, owned.map_or(0, |owned| owned.trail));
+            each(id, SignalState { value, state: &state, trail });
+        }
+    }
+}
