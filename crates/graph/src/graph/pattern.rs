@@ -4,7 +4,7 @@ pub fn pattern_matches(pattern: &str, name: &str) -> bool {
     Glob::new(pattern).map_or(pattern == name, |glob| glob.matches(name))
 }
 
-struct Glob<'a> {
+pub(super) struct Glob<'a> {
     prefix: &'a str,
     middle: Vec<&'a str>,
     suffix: &'a str,
@@ -12,14 +12,14 @@ struct Glob<'a> {
 
 impl<'a> Glob<'a> {
     /// `None` for a plain name.
-    fn new(pattern: &'a str) -> Option<Self> {
+    pub fn new(pattern: &'a str) -> Option<Self> {
         let mut parts = pattern.split('*');
         let (prefix, suffix) = (parts.next()?, parts.next_back()?);
         Some(Self { prefix, middle: parts.filter(|part| !part.is_empty()).collect(), suffix })
     }
 
     /// The earliest match of each part leaves the most room for the rest, so there is no backtracking.
-    fn matches(&self, name: &str) -> bool {
+    pub fn matches(&self, name: &str) -> bool {
         let inner = name.strip_prefix(self.prefix).and_then(|rest| rest.strip_suffix(self.suffix));
         inner
             .and_then(|inner| self.middle.iter().try_fold(inner, |rest, part| Some(rest.split_once(part)?.1)))
