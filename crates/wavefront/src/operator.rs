@@ -47,6 +47,12 @@ impl Remote {
         self.answer(self.get("status").config().timeout_recv_response(Some(STATUS_TIMEOUT)).build().call())
     }
 
+    /// Fails unless the node serves and has a vote.
+    pub fn readiness(&self) -> Result<()> {
+        let request = self.agent().get(format!("{}/readyz", self.url()));
+        self.answer::<IgnoredAny>(request.config().timeout_recv_response(Some(STATUS_TIMEOUT)).build().call()).map(drop)
+    }
+
     /// Returns once the command has taken effect.
     pub fn command(&self, route: &str, body: &serde_json::Value) -> Result<()> {
         self.answer::<IgnoredAny>(self.post(route).send(body.to_string())).map(drop)

@@ -12,6 +12,7 @@ use wavefront_node::access::Protection;
 use wavefront_node::{LinkDelay, Options};
 
 pub const DEFAULT_HTTP: &str = "127.0.0.1:7400";
+pub const DEFAULT_CLUSTER: &str = "wavefront";
 const LABEL_BYTES_MAX: usize = 255;
 
 #[derive(clap::Args)]
@@ -44,7 +45,7 @@ pub struct Args {
     #[arg(long, value_parser = label)]
     zone: Option<String>,
     /// Nodes and data folders of a cluster with another name are refused
-    #[arg(long, default_value = "wavefront", value_parser = label)]
+    #[arg(long, default_value = DEFAULT_CLUSTER, value_parser = label)]
     cluster: String,
     /// Found a new cluster if the folder is empty; give this to one node, once
     #[arg(long)]
@@ -142,7 +143,7 @@ fn label(text: &str) -> Result<String, String> {
     is_good.then(|| text.into()).ok_or(format!("expected 1 to {LABEL_BYTES_MAX} bytes without control characters"))
 }
 
-fn address(text: &str) -> Result<String, String> {
+pub fn address(text: &str) -> Result<String, String> {
     match text.rsplit_once(':') {
         Some((host, port)) if !host.is_empty() && !host.contains('/') && matches!(port.parse(), Ok(1..=u16::MAX)) => {
             label(text)

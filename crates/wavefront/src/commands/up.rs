@@ -1,11 +1,12 @@
 //! `wavefront up`.
 
 use crate::App;
-use crate::local::{ClusterFile, Launch, LocalCluster};
-use anyhow::{Context, Result};
+use crate::local::{ClusterFile, Launch, LocalCluster, Machine, Protection};
+use anyhow::{Context, Result, ensure};
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use std::io::{self, Write};
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use wavefront_graph::Graph;
@@ -28,16 +29,79 @@ pub struct Args {
     /// Change a setting on every node
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
-    /// Use TLS and tokens, with keys that are made in DIR/keys
-    #[arg(long)]
-    tls: bool,
+    /// Use TLS and tokens: with the `node` folder from `keys new` on several machines, or else with keys made in DIR/keys
+    #[arg(long, value_name = "KEYS", num_args = 0..=1)]
+    tls: Option<Option<PathBuf>>,
+    #[command(flatten)]
+    machine: MachineArgs,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "On several machines")]
+struct MachineArgs {
+    /// The name or IP address by which other machines and clients reach this one
+    #[arg(long, value_parser = host)]
+    host: Option<String>,
+    /// Found a cluster of this many nodes in all, if the folder is empty; give this to one machine
+    #[arg(long, value_name = "NODES", requires = "host")]
+    found: Option<u16>,
+    /// Peer addresses on other machines: their first port plus 1
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = super::node::address, requires = "host")]
+    join: Vec<String>,
+    /// Each node takes two ports from here up: one for clients, and the next for peers
+    #[arg(long, value_name = "PORT", default_value_t = 7400, requires = "host")]
+    first_port: u16,
+    /// Listen on all of this machine's addresses, as where the host's is not one of them
+    #[arg(long, requires = "host")]
+    listen_everywhere: bool,
+    /// Nodes and data folders of a cluster with another name are refused
+    #[arg(long, default_value = super::node::DEFAULT_CLUSTER, requires = "host")]
+    cluster: String,
+    /// Do without TLS and tokens: whoever can reach these nodes may read and change everything
+    #[arg(long, requires = "host", conflicts_with = "tls")]
+    trusted_network: bool,
+}
+
+impl MachineArgs {
+    fn machine(self, tls: Option<Option<PathBuf>>, nodes: u16) -> Result<Option<Machine>> {
+        let Self { host, found, join, first_port, listen_everywhere, cluster, trusted_network } = self;
+        let Some(host) = host else {
+            ensure!(tls.flatten().is_none(), "--tls takes a folder only with --host: alone, it makes its own keys");
+            return Ok(None);
+        };
+        ensure!(
+            found.is_some() || !join.is_empty(),
+            "--host needs --found on the first machine, and --join on the others"
+        );
+        let is_alone = found == Some(nodes) && join.is_empty();
+        ensure!(
+            tls != Some(None) || is_alone,
+            "machines share their keys: give --tls the `node` folder from `keys new`"
+        );
+        let open = if trusted_network { Protection::TrustedNetwork } else { Protection::Loopback };
+        let (protection, found) = (tls.flatten().map_or(open, Protection::Keys), found.map(usize::from));
+        Ok(Some(Machine { host, listens_everywhere: listen_everywhere, first_port, cluster, found, join, protection }))
+    }
+}
+
+fn host(text: &str) -> Result<String, &'static str> {
+    let is_wildcard = text.parse::<IpAddr>().is_ok_and(|address| address.is_unspecified());
+    let is_host = rustls::pki_types::ServerName::try_from(text).is_ok() && !is_wildcard;
+    is_host.then(|| text.into()).ok_or("expected a name or an IP address that others can dial, without a port")
 }
 
 pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     super::settings::parse(&args.set)?;
-    let graph = Graph::new(&app.graph_spec(args.graph.as_deref())?, app.kinds())?;
-    let graph_digest = Some(xxhash_rust::xxh3::xxh3_64(&graph.encode()));
-    drop(graph);
+    let machine = args.machine.machine(args.tls.clone(), args.nodes)?;
+    // Nodes that only join get the graph from their cluster.
+    let mut graph_digest = None;
+    if machine.as_ref().is_none_or(|machine| machine.found.is_some()) {
+        let graph = Graph::new(&app.graph_spec(args.graph.as_deref())?, app.kinds())?;
+        graph_digest = Some(xxhash_rust::xxh3::xxh3_64(&graph.encode()));
+    }
+    if machine.is_some() {
+        eprintln!("waiting for the whole cluster; the nodes' logs are in {}", args.dir.join("logs").display());
+    }
 
     let program = std::env::current_exe().context("cannot find this program's own file")?;
     let mut cluster = LocalCluster::start(Launch {
@@ -45,7 +109,8 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
         graph_digest,
         link_delay: args.link_delay_ms,
         settings: args.set,
-        tls: args.tls,
+        tls: args.tls == Some(None),
+        machine,
         ..Launch::new(program, &args.dir, args.nodes.into())
     })?;
 
@@ -57,7 +122,7 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
         io::stdout(),
         "ready: {} is at {}://{}, and {} lists all nodes",
         first.name,
-        if args.tls { "https" } else { "http" },
+        if args.tls.is_some() { "https" } else { "http" },
         first.http,
         file.display()
     );

@@ -1,9 +1,10 @@
 //! A cluster of processes on this machine, for `up`, the demo and tests.
 
 mod layout;
+mod machine;
 mod process;
 
-use crate::keys::{KeysFolder, read_credentials};
+use crate::keys::{DEFAULT_DAYS, KeysFolder};
 use crate::operator::Remote;
 use anyhow::{Context, Result, bail, ensure};
 use layout::Layout;
@@ -15,7 +16,9 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use wavefront_client::Credentials;
+use wavefront_node::access::AUTHORITIES_FILE;
 
+pub use machine::{Machine, Protection};
 pub use wavefront_node::LinkDelay;
 
 const ZONES: usize = 3;
@@ -38,6 +41,8 @@ pub struct Launch {
     pub settings: Vec<String>,
     /// Uses TLS and tokens, with keys that are made in the folder's `keys` on the first start.
     pub tls: bool,
+    /// Makes these nodes a part of a cluster on several machines.
+    pub machine: Option<Machine>,
 }
 
 impl Launch {
@@ -52,6 +57,7 @@ impl Launch {
             link_delay: None,
             settings: Vec::new(),
             tls: false,
+            machine: None,
         }
     }
 }
@@ -95,6 +101,8 @@ pub struct LocalCluster {
     file: ClusterFile,
     processes: Vec<Option<Process>>,
     layout: Layout,
+    protection: Protection,
+    ready_timeout: Duration,
     _lock: File,
 }
 
@@ -106,21 +114,32 @@ impl LocalCluster {
         let (dir, lock) = lock(&launch.dir)?;
         let _ = fs::remove_file(ClusterFile::path(&dir));
         let with_data = nodes_with_data(&dir)?;
-        let layout = Layout::claim(&dir, launch.nodes, launch.graph_digest, !with_data.is_empty())?;
+        let machine = launch.machine.as_ref();
+        let layout = Layout::claim(&dir, launch.nodes, launch.graph_digest, !with_data.is_empty(), machine)?;
 
-        let keys = launch.tls.then(|| KeysFolder::new(dir.join("keys")));
-        if let Some(keys) = keys.as_ref().filter(|keys| !keys.ca().exists()) {
-            keys.create(&[], crate::keys::DEFAULT_DAYS)?;
-        }
-        let (ca, token_file) = keys.map(|keys| (keys.ca(), keys.token_file("admin"))).unzip();
-        let file = ClusterFile { nodes: Vec::new(), ca, token_file };
-        let mut cluster = Self { dir, file, processes: Vec::new(), layout, _lock: lock };
+        let (protection, token_file) = match machine {
+            _ if launch.tls => {
+                let keys = KeysFolder::new(dir.join("keys"));
+                if !keys.ca().exists() {
+                    keys.create(machine.map(|machine| machine.host.clone()).as_slice(), DEFAULT_DAYS)?;
+                }
+                (Protection::Keys(keys.node()), Some(keys.token_file("admin")))
+            }
+            Some(machine) => (machine.protection.clone(), None),
+            None => (Protection::Loopback, None),
+        };
+        let ca = if let Protection::Keys(keys) = &protection { Some(keys.join(AUTHORITIES_FILE)) } else { None };
+        let file = ClusterFile { nodes: Vec::new(), ca: ca.map(std::path::absolute).transpose()?, token_file };
+        // Other machines come when they come.
+        let ready_timeout = if machine.is_some() { Duration::MAX } else { READY_TIMEOUT };
+        let mut cluster = Self { dir, file, processes: Vec::new(), layout, protection, ready_timeout, _lock: lock };
+        let founders = machine.map_or(Some(launch.nodes), |machine| machine.found);
         for index in 0..launch.nodes {
             let entry = cluster.entry(&launch, index)?;
             let mut command = entry.command.clone();
             // Data on any other node means that the cluster exists, even if the founder's own folder is empty.
-            if index == 0 && with_data.iter().all(|&node| node == 0) {
-                command.extend(["--found".into(), format!("--nodes={}", launch.nodes)]);
+            if let Some(founders) = founders.filter(|_| index == 0 && with_data.iter().all(|&node| node == 0)) {
+                command.extend(["--found".into(), format!("--nodes={founders}")]);
                 command.extend(launch.graph.as_deref().map(text).transpose()?.map(|path| format!("--graph={path}")));
             }
             cluster.file.nodes.push(entry);
@@ -139,12 +158,6 @@ impl LocalCluster {
     /// A node that has ended by itself counts as running until [`Self::reap`] finds it.
     pub fn is_running(&self, index: usize) -> bool {
         self.processes[index].is_some()
-    }
-
-    /// An admin's, if the cluster has made its own keys.
-    pub fn credentials(&self) -> Result<Option<Credentials>> {
-        let files = self.file.ca.as_ref().zip(self.file.token_file.as_ref());
-        files.map(|(ca, token_file)| read_credentials(ca, token_file)).transpose()
     }
 
     /// Kills a node, and waits until its process is gone.
@@ -170,10 +183,12 @@ impl LocalCluster {
 
     /// Waits until every running node is ready and has a vote.
     pub fn wait_until_ready(&mut self) -> Result<()> {
-        let (deadline, credentials) = (Instant::now() + READY_TIMEOUT, self.credentials()?);
+        let started = Instant::now();
+        // Readiness is public, so any word will do for a token.
+        let credentials = self.file.ca.as_ref().map(|ca| Credentials::new(ca, "none")).transpose()?;
         for index in 0..self.processes.len() {
             while self.processes[index].is_some()
-                && let Err(cause) = readiness(&self.file.nodes[index], credentials.clone())
+                && let Err(cause) = Remote::new(&self.file.nodes[index].http, credentials.clone()).readiness()
             {
                 for (slot, node) in self.processes.iter_mut().zip(&self.file.nodes) {
                     // A node that was drained leaves again, with success.
@@ -182,7 +197,7 @@ impl LocalCluster {
                         ensure!(has_left, "{} did not start: {}", node.name, ended.last_words());
                     }
                 }
-                if Instant::now() > deadline {
+                if started.elapsed() > self.ready_timeout {
                     let (name, limit_s) = (&self.file.nodes[index].name, READY_TIMEOUT.as_secs());
                     return Err(cause.context(format!("{name} is not ready after {limit_s} s")));
                 }
@@ -193,28 +208,41 @@ impl LocalCluster {
     }
 
     fn entry(&self, launch: &Launch, index: usize) -> Result<NodeEntry> {
-        let (name, http) = (format!("n{index}"), self.layout.http(index));
-        let dir = self.dir.join(&name);
+        let (http, peer, dir) = (self.layout.http(index), self.layout.peer(index), self.dir.join(format!("n{index}")));
+        let machine = launch.machine.as_ref();
+        let (name, zone) = match machine {
+            Some(Machine { host, .. }) => (format!("{host}-n{index}"), host.clone()),
+            None => (format!("n{index}"), format!("zone-{}", index % ZONES)),
+        };
         let mut command = vec![text(&launch.program)?, "node".into()];
         let mut flag = |name: &str, value: &str| command.extend([format!("--{name}"), value.into()]);
         flag("cluster", &self.layout.cluster);
         flag("name", &name);
-        flag("zone", &format!("zone-{}", index % ZONES));
+        flag("zone", &zone);
         flag("dir", &text(&dir)?);
-        flag("listen", &self.layout.peer(index));
-        flag("http", &http);
+        if machine.is_some_and(|machine| machine.listens_everywhere) {
+            flag("listen", &everywhere(&peer));
+            flag("http", &everywhere(&http));
+            flag("advertise", &peer);
+        } else {
+            flag("listen", &peer);
+            flag("http", &http);
+        }
         let others = (0..launch.nodes).filter(|&other| other != index).take(JOIN_ADDRESSES);
-        let join: Vec<_> = others.map(|other| self.layout.peer(other)).collect();
+        let elsewhere = machine.into_iter().flat_map(|machine| machine.join.iter().cloned());
+        let join: Vec<_> = elsewhere.chain(others.map(|other| self.layout.peer(other))).collect();
         if !join.is_empty() {
             flag("join", &join.join(","));
-        }
-        if launch.tls {
-            flag("tls", &text(&KeysFolder::new(self.dir.join("keys")).node())?);
         }
         if let Some(delay) = launch.link_delay {
             flag("link-delay-ms", &delay.to_string());
         }
         launch.settings.iter().for_each(|setting| flag("set", setting));
+        match &self.protection {
+            Protection::Loopback => {}
+            Protection::TrustedNetwork => command.push("--trusted-network".into()),
+            Protection::Keys(keys) => command.extend(["--tls".into(), text(keys)?]),
+        }
         Ok(NodeEntry { name, pid: 0, http, dir, command })
     }
 
@@ -235,11 +263,10 @@ impl Drop for LocalCluster {
     }
 }
 
-fn readiness(node: &NodeEntry, credentials: Option<Credentials>) -> Result<()> {
-    let status = Remote::new(&node.http, credentials).status()?.status;
-    ensure!(status.ready, "it waits for: {}", status.waiting_for.unwrap_or_default());
-    ensure!(status.nodes.iter().any(|listed| listed.name == node.name && listed.replica), "it has no vote yet");
-    Ok(())
+/// The same port on all addresses.
+fn everywhere(address: &str) -> String {
+    let (host, port) = address.rsplit_once(':').expect("a layout's addresses have ports");
+    format!("{}:{port}", if host.starts_with('[') { "[::]" } else { "0.0.0.0" })
 }
 
 /// Returns the folder's absolute path.
