@@ -7,6 +7,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -34,9 +35,11 @@ GRAPH = {
 
 
 class LocalCluster:
-    def __init__(self, program: str, folder: Path, stack: ExitStack, nodes: int, flags: tuple[str, ...]) -> None:
+    def __init__(
+        self, program: str, folder: Path, stack: ExitStack, nodes: int, *flags: str, graph: dict = GRAPH
+    ) -> None:
         self.program, self.folder, self._stack = program, folder, stack
-        (folder / "graph.json").write_text(json.dumps(GRAPH))
+        (folder / "graph.json").write_text(json.dumps(graph))
         command = [program, "up", "--nodes", str(nodes), "--graph", "graph.json", "--dir", ".", *flags]
         up = self.start(command, stdout=subprocess.PIPE)
         assert up.stdout.readline().startswith(b"ready")
@@ -93,7 +96,7 @@ def start(program: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iter
     monkeypatch.delenv("WAVEFRONT_CA", raising=False)
     monkeypatch.delenv("WAVEFRONT_TOKEN", raising=False)
     with ExitStack() as stack:
-        yield lambda nodes, *flags: LocalCluster(program, tmp_path, stack, nodes, flags)
+        yield partial(LocalCluster, program, tmp_path, stack)
 
 
 @pytest.fixture

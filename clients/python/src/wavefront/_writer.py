@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 from ._cluster import Cluster, deadline_after
-from ._errors import AlreadySaved, Denied, Invalid, Rejected, Unreachable, Unsettled
+from ._errors import AlreadySaved, Denied, Error, Invalid, Rejected, Unreachable, Unsettled
 from ._transport import Request, post
 from ._values import Json, Receipt, Update
 
@@ -15,7 +15,8 @@ from ._values import Json, Receipt, Update
 class _Batch:
     seq: int
     request: Request
-    attempts: int = 0
+    is_in_doubt: bool = False
+    """Some attempt was not refused for certain."""
 
 
 class Writer:
@@ -72,7 +73,7 @@ class Writer:
             self._next_seq, self._open = batch.seq + 1, None
             raise
         except (Invalid, Denied):
-            if batch.attempts > 1:
+            if batch.is_in_doubt:
                 self._fence(batch, deadline)
             self._open = None
             raise
@@ -100,9 +101,13 @@ class Writer:
 
     def _send(self, batch: _Batch, deadline: float) -> Receipt:
         def attempt(node: str, patience_s: float) -> Receipt:
-            batch.attempts += 1
+            was_in_doubt, batch.is_in_doubt = batch.is_in_doubt, True
             sent_at = time.monotonic()
-            saved = self._cluster.transport.call(node, batch.request, patience_s)
+            try:
+                saved = self._cluster.transport.call(node, batch.request, patience_s)
+            except Error:
+                batch.is_in_doubt = was_in_doubt
+                raise
             now = time.monotonic()
             self._cluster.routes.took(now, now - sent_at)
             return Receipt(saved["wave"], saved["time_ms"], saved["index"])
