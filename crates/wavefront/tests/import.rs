@@ -10,8 +10,9 @@ use serde_json::{Value, json};
 use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
+use wavefront::local::{Launch, LocalCluster};
 
 const SAMPLE: &str = include_str!("data/readings.csv");
 /// The sample as a spreadsheet in Oslo saves it.
@@ -246,4 +247,22 @@ fn rows_count_once_while_imports_race_and_are_killed_and_the_leader_dies() {
     }
     site.shell.ok(&format!("import a.{rows}"));
     site.assert_counted(rows);
+}
+
+#[test]
+fn a_token_that_writes_only_some_sources_can_import_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let graph = Some(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/readings.json").into());
+    let _cluster = LocalCluster::start(Launch { graph, tls: true, ..Launch::new(WAVEFRONT, dir.path(), 1) }).unwrap();
+    let shell = Shell(dir.path().into());
+    let mut keys = Command::new(WAVEFRONT);
+    let token = keys.current_dir(&dir).args(["keys", "token", "keys", "gateway", "--write", "tx/*"]).output().unwrap();
+    for (name, content) in [("token", token.stdout), ("a.csv", numbered(1..=3).into()), ("b.csv", SAMPLE.into())] {
+        std::fs::write(dir.path().join(name), content).unwrap();
+    }
+    let import = || shell.command("import a.csv --token-file token").output().unwrap().status.success();
+    eventually("the node to take up the token", || import().then_some(()));
+    assert!(shell.ok("import a.csv --token-file token").contains("3 were imported before"));
+    shell.fails("import b.csv --token-file token", "line 5: the graph has no source \"frequency\"");
+    assert!(shell.ok("read energy").ends_with("\tenergy\t6\n"));
 }
