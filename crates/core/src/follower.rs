@@ -6,6 +6,7 @@ use crate::log::block::Term;
 use crate::log::store::Store;
 use crate::post::{Lane, Route};
 use crate::program::PackedProgram;
+use crate::symptoms::Symptoms;
 use crate::view::{Marks, Outlook, View};
 use crate::wire::{Appeal, Beat, Message, Report, RunnerReport};
 use crate::{Micros, NodeId, Program};
@@ -13,7 +14,12 @@ use std::sync::Arc;
 
 /// A report rides with the next acknowledgement. It goes alone only if the disk keeps a beat waiting this long.
 const REPORT_DELAY_US: Micros = 40_000;
-const PROGRAM_AGAIN_US: Micros = 2_000_000;
+/// It doubles with each request, as a program may be large.
+const PROGRAM_AGAIN_US: Micros = 400_000;
+/// A first beat whose time is further than this behind the wall clock may have been held up.
+const HELD_UP_MS: u64 = 700;
+/// Steady clocks drift apart by less than a millisecond in this time.
+const DRIFT_US: Micros = 200_000;
 
 #[derive(Default)]
 pub struct Follower {
@@ -26,7 +32,8 @@ pub struct Follower {
     unpacking: Option<u64>,
     /// The newest view, which may still wait for its program.
     view: Option<Arc<View>>,
-    program_asked_us: Option<Micros>,
+    /// When the program may be asked for again, and how often it has been.
+    program_asked: (Micros, u32),
     pub marks: Marks,
     /// When the saved wave last rose.
     pub saved_us: Micros,
@@ -34,15 +41,18 @@ pub struct Follower {
     echo: (Micros, Micros),
     /// Wave time less this node's steady clock.
     pub clock_offset_ms: Option<i64>,
+    clock_sunk_us: Micros,
     synced_attempts: Vec<u64>,
     report_us: Option<Micros>,
     reported_watching: bool,
+    pub symptoms: Symptoms,
 }
 
 impl Follower {
     pub fn follow(&mut self, cx: &Context, leader: NodeId, term: Term) {
         if self.leader.replace((leader, term)) != Some((leader, term)) {
-            (self.echo, self.synced_attempts, self.program_asked_us) = ((0, cx.mono_us()), vec![], None);
+            (self.echo, self.synced_attempts, self.program_asked) = ((0, cx.mono_us()), vec![], (0, 0));
+            self.symptoms.on_new_leader();
             self.report_us = Some(cx.mono_us());
         }
     }
@@ -60,9 +70,8 @@ impl Follower {
             self.saved_us = cx.mono_us();
         }
         self.marks.raise(beat.marks);
-        // A beat that was held up understates the time, so the estimate sinks only slowly.
-        self.clock_offset_ms =
-            self.clock_offset_ms.map(|offset_ms| offset_ms - 1).max(Some(cx.clock_offset_ms(beat.time_ms)));
+        self.keep_time(cx, beat.time_ms);
+        self.symptoms.on_beat(beat.serial);
         // Frames of an older term must not be released by a newer term's progress.
         if let Some(outlook) = self.outlook.as_mut().filter(|outlook| outlook.view.term == term) {
             outlook.marks = self.marks;
@@ -71,6 +80,17 @@ impl Follower {
             self.echo = (beat.sent_us, cx.mono_us());
         }
         self.report_us.get_or_insert(cx.mono_us() + REPORT_DELAY_US);
+    }
+
+    /// A beat that was held up understates the time. So the estimate begins with one that the wall clock bears out, and
+    /// sinks only slowly.
+    fn keep_time(&mut self, cx: &Context, time_ms: u64) {
+        if let Some(offset_ms) = self.clock_offset_ms.as_mut().filter(|_| cx.since(self.clock_sunk_us) > DRIFT_US) {
+            (*offset_ms, self.clock_sunk_us) = (*offset_ms - 1, cx.mono_us());
+        }
+        if self.clock_offset_ms.is_some() || time_ms.abs_diff(cx.now.wall_ms) < HELD_UP_MS {
+            self.clock_offset_ms = self.clock_offset_ms.max(Some(cx.clock_offset_ms(time_ms)));
+        }
     }
 
     pub fn on_view(&mut self, view: Arc<View>) {
@@ -88,7 +108,7 @@ impl Follower {
     }
 
     pub fn learn(&mut self, program: Arc<Program>) {
-        (self.programs, self.program_asked_us) = ([Some(program), self.programs[0].take()], None);
+        (self.programs, self.program_asked) = ([Some(program), self.programs[0].take()], (0, 0));
     }
 
     pub fn on_program(&mut self, cx: &mut Context, packed: PackedProgram) {
@@ -125,8 +145,11 @@ impl Follower {
             return None;
         }
         let program = self.program(view.epoch).cloned();
-        if program.is_none() && self.program_asked_us.is_none_or(|asked_us| cx.since(asked_us) > PROGRAM_AGAIN_US) {
-            self.program_asked_us = Some(cx.mono_us());
+        let (again_us, requests) = self.program_asked;
+        if program.is_some() {
+            self.program_asked = (0, 0);
+        } else if cx.mono_us() >= again_us {
+            self.program_asked = (cx.mono_us() + (PROGRAM_AGAIN_US << requests.min(3)), requests + 1);
             cx.send(view.leader, Message::ToLeader(view.term, Appeal::WantProgram));
         }
         Some(Outlook { view: view.clone(), program: program?, marks: self.marks })
@@ -147,6 +170,7 @@ impl Follower {
     pub fn report(&mut self, cx: &mut Context, store: &Store, runners: Vec<RunnerReport>, is_watching: bool) {
         (self.report_us, self.reported_watching) = (None, is_watching);
         let Some((leader, term)) = self.leader else { return };
+        let gap = store.gap(self.marks.history);
         let report = Report {
             incarnation: cx.incarnation,
             roster: store.synced.roster,
@@ -155,10 +179,13 @@ impl Follower {
             echo_us: self.echo.0,
             held_us: cx.since(self.echo.1),
             wall_ms: cx.now.wall_ms,
+            symptoms: self.symptoms,
             is_watching,
             generation: self.current().map(|outlook| outlook.program.generation()),
             runners: if self.current().is_some() { runners } else { vec![] },
-            gap: store.gap(cx, self.marks.history),
+            is_damaged: !store.synced.is_sound,
+            whole_through: gap.map_or(store.checkpoint(), |(first, _)| first - 1),
+            gap: gap.filter(|_| store.has_room(cx)),
             dropped_through: store.dropped_through,
         };
         cx.post.send_by(Route::FanIn(Lane::Both), leader, Message::ToLeader(term, Appeal::Report(report)));

@@ -3,13 +3,11 @@
 use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::roster::{Member, Role, Roster, Standing};
+use crate::succession::LISTEN_US;
 use crate::wire::Hello;
 use crate::{Genesis, Micros, NodeId};
 use rand::Rng;
 use std::collections::BTreeMap;
-
-/// A founder that has lost its disk must not start afresh. If its cluster lives, the leader calls within this time.
-const LISTEN_US: Micros = 600_000;
 
 pub struct Founding {
     since_us: Micros,
@@ -39,13 +37,14 @@ impl Founding {
         self.genesis.nodes.saturating_sub(self.members.len())
     }
 
+    /// A founder that has lost its disk must not start afresh. If its cluster lives, it is called while it listens.
     pub fn is_ready(&self, cx: &Context) -> bool {
         self.missing() == 0 && cx.since(self.since_us) >= LISTEN_US
     }
 
     pub fn finish(self, cx: &mut Context) -> (Genesis, Roster) {
         let (cluster, version) = (cx.rng.random::<u64>().max(1), (Term::default().next(cx.rng.random()), 0));
-        (self.genesis, Roster { cluster, version, members: self.members.into_values().collect() })
+        (self.genesis, Roster { cluster, version, era: 0, members: self.members.into_values().collect() })
     }
 }
 

@@ -22,6 +22,7 @@ mod program;
 mod sinks;
 mod status;
 mod succession;
+mod symptoms;
 mod view;
 mod wire;
 

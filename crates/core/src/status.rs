@@ -6,11 +6,12 @@ use crate::view::Outlook;
 use crate::{NodeId, NodeStatus, QuarantineStatus, Status};
 use std::collections::BTreeMap;
 
-/// `outlook` is given only while its leader is heard from.
-pub fn describe(cx: &Context, roster: &Roster, outlook: Option<&Outlook>) -> Status {
+/// `outlook` is given only while its leader is heard from. `is_sound` is whether this node's disk is free of the mark of damage.
+pub fn describe(cx: &Context, roster: &Roster, is_sound: bool, outlook: Option<&Outlook>) -> Status {
     let is_up = |id| outlook.map_or(id == cx.me, |outlook| outlook.view.is_up(id));
     let is_voter = |member: &Member| {
-        let is_current = outlook.is_some() && (member.id != cx.me || member.incarnation == cx.incarnation);
+        let is_current =
+            outlook.is_some() && (member.id != cx.me || (member.incarnation == cx.incarnation && is_sound));
         is_current && member.standing == Standing::Voter && matches!(member.role, Role::Full | Role::Leaving)
     };
     let mut cells = BTreeMap::<NodeId, (Vec<u32>, usize)>::new();

@@ -2,6 +2,7 @@
 
 use crate::context::Context;
 use crate::follower::Follower;
+use crate::leader::Leader;
 use crate::log::block::Term;
 use crate::log::election::{Campaign, may_lead};
 use crate::log::piece::Piece;
@@ -14,13 +15,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// How late a beat may be. Recent lateness adds to it, up to the same again.
 const PATIENCE_US: Micros = 320_000;
-/// A node that starts gives a leader this long to find it.
-const START_US: Micros = 300_000;
+/// A node that starts gives the others this long to find it, even if its disk says that there are none.
+pub const LISTEN_US: Micros = 600_000;
 /// The time between two candidates' turns, before the network's share.
 const TURN_US: Micros = 15_000;
 /// How long another's probe keeps this node from bidding, and how long a probe waits for an answer.
 const YIELD_US: Micros = 400_000;
-/// How long a candidate may take over its promises. It doubles with each failure, for the sake of long logs.
+/// How long a candidate may take over its promises. It doubles while they come late, for the sake of long logs.
 const PREPARING_US: Micros = 600_000;
 const DOUBLINGS_MAX: u32 = 4;
 
@@ -39,9 +40,10 @@ pub struct Succession {
     yielded: BTreeSet<NodeId>,
     /// A promise that is sent once it is synced: to whom, for which term, and what the candidate has.
     owed: Option<(NodeId, Term, Wave, RosterVersion)>,
-    /// Promises and bids since there was last a leader.
-    promises: u32,
+    /// Bids since there was last a leader, and how many in a row got a promise too late.
     bids: u32,
+    late_bids: u32,
+    was_promised_late: bool,
     bid_us: Micros,
     campaign: Option<Campaign>,
     /// Why the last bid failed.
@@ -89,8 +91,7 @@ impl Voter<'_> {
 impl Succession {
     pub fn new(voter: &mut Voter) -> Self {
         let mut succession = Self::default();
-        let is_alone = voter.store.roster().is_some_and(|roster| roster.members.len() == 1);
-        succession.schedule(voter, if is_alone { 0 } else { START_US });
+        succession.schedule(voter, LISTEN_US);
         succession
     }
 
@@ -121,7 +122,8 @@ impl Succession {
         }
         self.beat_due_us = cx.mono_us() + beat.next_us;
         self.bound = Some((leader, self.beat_due_us + PATIENCE_US + self.lateness_us));
-        (self.has_leader, self.round_trip_us, self.promises, self.bids) = (true, beat.round_trip_us, 0, 0);
+        (self.has_leader, self.round_trip_us) = (true, beat.round_trip_us);
+        (self.bids, self.late_bids, self.was_promised_late) = (0, 0, false);
         (self.campaign, self.owed, self.obstacle) = (None, None, None);
         self.yielded.clear();
     }
@@ -136,8 +138,10 @@ impl Succession {
     }
 
     pub fn release(&mut self, voter: &mut Voter) {
+        // A leader that has given up may be the cause, so it waits for those too who missed its farewell.
+        let has_led = self.has_leader && self.is_bound_to(voter.cx.me);
         (self.bound, self.has_leader) = (None, false);
-        self.schedule(voter, 0);
+        self.schedule(voter, if has_led { 2 * PATIENCE_US } else { 0 });
         for (candidate, (since_us, token, roster)) in std::mem::take(&mut self.deferred) {
             if voter.cx.since(since_us) < YIELD_US {
                 self.on_probe(voter, candidate, token, 0, roster);
@@ -146,6 +150,10 @@ impl Succession {
     }
 
     pub fn on_probe(&mut self, voter: &mut Voter, from: NodeId, token: u64, rank: usize, roster: RosterVersion) {
+        // It could not keep a promise, so the candidate must look for a mandate without it.
+        if voter.store.is_stuck(voter.cx) {
+            return;
+        }
         if self.bound.is_some_and(|(bound, _)| bound != from) {
             self.deferred.insert(from, (voter.cx.mono_us(), token, roster));
             return;
@@ -168,7 +176,8 @@ impl Succession {
         let Some(campaign) = &mut self.campaign else { return };
         if campaign.on_probed(voter.cx, voter.store, from, probed) {
             let own = voter.saved_blocks();
-            campaign.prepare(voter.cx, voter.store, own, PREPARING_US << self.promises.min(DOUBLINGS_MAX));
+            self.late_bids = if std::mem::take(&mut self.was_promised_late) { self.late_bids + 1 } else { 0 };
+            campaign.prepare(voter.cx, voter.store, own, PREPARING_US << self.late_bids.min(DOUBLINGS_MAX));
         }
     }
 
@@ -188,7 +197,7 @@ impl Succession {
         voter.store.promise(term);
         self.campaign.take_if(|campaign| campaign.term != Some(term));
         (self.bound, self.has_leader) = (Some((from, voter.cx.mono_us() + within_us)), false);
-        (self.owed, self.promises) = (Some((from, term, have, roster)), self.promises + 1);
+        self.owed = Some((from, term, have, roster));
         self.on_synced(voter);
     }
 
@@ -202,7 +211,8 @@ impl Succession {
                 testimony: store.testimony(cx),
                 checkpoint: store.checkpoint(),
                 saved: follower.marks.saved,
-                time_ms: follower.clock_offset_ms.map_or(cx.now.wall_ms, |offset_ms| cx.clock_ms(offset_ms)),
+                time_ms: follower.clock_offset_ms.map(|offset_ms| cx.clock_ms(offset_ms)),
+                wall_ms: cx.now.wall_ms,
                 roster: store.roster().filter(|own| own.version > roster).cloned(),
                 pieces: store.pieces_after(have).cloned().collect(),
             };
@@ -210,11 +220,27 @@ impl Succession {
         }
     }
 
-    /// Gives the campaign once it is won.
-    pub fn on_promise(&mut self, voter: &mut Voter, from: NodeId, promise: Promise) -> Option<(Campaign, Mandate)> {
+    /// Gives the new leader once the promises suffice. If they lack part of the log, a later one may bring it.
+    pub fn on_promise(&mut self, voter: &mut Voter, from: NodeId, promise: Promise) -> Option<Leader> {
+        self.was_promised_late |= self.campaign.as_ref().is_none_or(|campaign| campaign.term != Some(promise.term));
         let campaign = self.campaign.as_mut().filter(|campaign| campaign.term == Some(voter.store.promised()))?;
         let mandate = campaign.on_promise(voter.cx, voter.store, from, promise);
-        Some((self.campaign.take_if(|_| mandate != Mandate::None)?, mandate))
+        if mandate == Mandate::None {
+            return None;
+        }
+        match Leader::take_over(voter.cx, voter.store, voter.follower, campaign, mandate) {
+            Ok(leader) => {
+                self.campaign = None;
+                Some(leader)
+            }
+            Err(obstacle) => {
+                if self.obstacle.as_ref() != Some(&obstacle) {
+                    voter.cx.warn("takeover_failed", obstacle.clone());
+                }
+                (campaign.lack, self.obstacle) = (Some(obstacle.clone()), Some(obstacle));
+                None
+            }
+        }
     }
 
     pub fn tick(&mut self, voter: &mut Voter) {
@@ -233,13 +259,16 @@ impl Succession {
             self.obstacle = voter.store.roster().map(|roster| campaign.obstacle(roster));
             self.release(voter);
             // Those far down the ranks try ever more rarely, so that a cluster that must wait does so quietly.
-            let rest_us =
-                voter.cx.rng.random_range(0..=campaign.rank as Micros * 20_000) << self.bids.min(DOUBLINGS_MAX);
-            self.schedule(voter, rest_us);
+            let doublings = self.bids.min(campaign.rank as u32 / 16).min(DOUBLINGS_MAX);
+            let rest_us = voter.cx.rng.random_range(0..=campaign.rank as Micros * 20_000) << doublings;
+            // One that held the others' promises in vain lets them go first.
+            self.schedule(voter, rest_us + if campaign.term.is_some() { YIELD_US } else { 0 });
         } else if self.bound.is_some() {
             voter.cx.debug("leader_silent", String::new());
             self.release(voter);
-        } else if voter.store.roster().is_some_and(|roster| may_lead(roster, voter.cx.me)) {
+        } else if voter.store.roster().is_some_and(|roster| may_lead(roster, voter.cx.me))
+            && !voter.store.is_stuck(voter.cx)
+        {
             let rank = voter.rank();
             (self.campaign, self.bids) = (Some(Campaign::start(voter.cx, voter.store, rank)), self.bids + 1);
         } else {

@@ -6,6 +6,7 @@ use crate::log::piece::Piece;
 use crate::log::roster::{Incarnation, Roster, RosterVersion, Testimony};
 use crate::plan::CellId;
 use crate::program::{Code, PackedProgram};
+use crate::symptoms::Symptoms;
 use crate::view::{Course, Marks, View};
 use crate::{Apply, Command, Micros, NodeId, Profile, Receipt, Refusal, Wave};
 use bytes::Bytes;
@@ -22,6 +23,12 @@ pub enum Message {
     /// The receiver is drained and out of the roster.
     Farewell {
         incarnation: Incarnation,
+    },
+
+    /// The receiver's roster is so old that nothing that it says is heard. This one has replaced it.
+    Outgrown {
+        roster: Arc<Roster>,
+        checkpoint: Wave,
     },
 
     // Elections.
@@ -163,8 +170,9 @@ pub struct Promise {
     pub testimony: Testimony,
     pub checkpoint: Wave,
     pub saved: Wave,
-    /// Wave time as the last leader kept it, or else the wall clock.
-    pub time_ms: u64,
+    /// Wave time as the last leader kept it.
+    pub time_ms: Option<u64>,
+    pub wall_ms: u64,
     pub roster: Option<Arc<Roster>>,
     pub pieces: Vec<Piece>,
 }
@@ -174,6 +182,8 @@ pub struct Beat {
     pub marks: Marks,
     pub time_ms: u64,
     pub sent_us: Micros,
+    /// Counts the beats to all, so that a node can tell how many it misses.
+    pub serial: u64,
     /// The next beat comes within this time.
     pub next_us: Micros,
     /// The longest round trip to a node, by which candidates take turns.
@@ -193,11 +203,14 @@ pub struct Report {
     pub echo_us: Micros,
     pub held_us: Micros,
     pub wall_ms: u64,
+    pub symptoms: Symptoms,
     /// Whether it has sinks, and so must hear at once when a wave is saved.
     pub is_watching: bool,
     /// Of the program that the node runs in this term.
     pub generation: Option<u32>,
     pub runners: Vec<RunnerReport>,
+    pub is_damaged: bool,
+    pub whole_through: Wave,
     pub gap: Option<(Wave, Wave)>,
     pub dropped_through: Wave,
 }

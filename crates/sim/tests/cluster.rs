@@ -67,6 +67,7 @@ cases! {
     hostile_reactors: ["reactor_hung"],
     leader_clock_jumps: ["fault_clock_jump"],
     majority_wiped: ["ended_beyond_minority"],
+    old_founder_runs_alone: ["operator_emptied_folder"],
     old_leader_behind_partition: ["fault_partition"],
     restart_with_a_member_gone: ["operator_vouched"],
     sick_leader: ["fault_disk_full", "fault_slow"],

@@ -15,6 +15,8 @@ pub struct Status {
     pub checkpoint_wave: Wave,
     /// The oldest wave that a sink can resume after.
     pub history_wave: Wave,
+    /// The first and last wave of the oldest run of history of which this node has yet to get its share.
+    pub missing_history: Option<(Wave, Wave)>,
     /// How many more nodes can be lost right now, disks and all, with the cluster going on.
     pub can_lose: usize,
     /// The size of the graph.

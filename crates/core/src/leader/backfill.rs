@@ -1,12 +1,14 @@
 //! Gives nodes their pieces of old blocks that they missed or lost. No update depends on this, as a checkpoint has
 //! replaced those blocks. It keeps the history that sinks resume from whole through one lost disk after another.
 
+use super::peers::{Peer, Peers};
 use super::saver::Audience;
 use crate::context::Context;
 use crate::job::{JobId, Task};
 use crate::log::block::Term;
 use crate::log::gather::{Gather, Gathered};
 use crate::log::piece::{Code, Piece, Pile};
+use crate::log::roster::{Member, Role, Roster, minority};
 use crate::view::View;
 use crate::{Micros, NodeId, Wave};
 
@@ -39,15 +41,17 @@ enum Step {
 pub struct Recode {
     piles: Vec<Pile>,
     ballot: Term,
-    /// For blocks that were cut for a roster of another size.
+    /// For blocks that were cut for a roster of another size, or for more nodes than are staying.
     code: Code,
+    k_max: usize,
 }
 
 impl Recode {
     pub fn run(self) -> Vec<(Piece, Vec<Piece>)> {
         let recode = |pile: &Pile| {
             let whole = Piece::whole(&pile.rebuild()?, self.ballot);
-            let pieces = whole.cut(pile.code().filter(|code| code.n == self.code.n).unwrap_or(self.code));
+            let fits = |code: &Code| code.n == self.code.n && usize::from(code.k) <= self.k_max;
+            let pieces = whole.cut(pile.code().filter(fits).unwrap_or(self.code));
             Some((whole, pieces))
         };
         self.piles.iter().map_while(recode).collect()
@@ -63,6 +67,20 @@ impl Backfill {
         if let Step::Gathering(gather) = &mut self.step {
             gather.on_fetched(view, from, pieces);
         }
+    }
+
+    /// Whether the history up to this member's latest change has yet to reach enough of those that stay.
+    pub fn needs(&self, cx: &Context, roster: &Roster, peers: &Peers, leaver: &Member) -> bool {
+        let (mut staying, mut lacking, mut filling) = (0, 0, 0);
+        for member in roster.members.iter().filter(|member| member.is_staying()) {
+            let lacks = peers.get(member.id).is_none_or(|peer| !peer.is_up || peer.whole_through + 1 < leaver.since);
+            staying += 1;
+            lacking += usize::from(lacks);
+            filling += usize::from(lacks && peers.is_prompt(cx, member));
+        }
+        // What cannot be found with the leaver's help is not worth waiting for.
+        let can_help = leaver.role != Role::Learner && peers.is_up(leaver.id) && self.failures == 0;
+        can_help && (lacking > minority(staying) || 4 * filling >= staying)
     }
 
     /// Gives a wave that no member has enough of, so that history cannot reach back past it.
@@ -81,14 +99,19 @@ impl Backfill {
                 Gathered::Waiting => {}
                 Gathered::Missing { all_answered } => {
                     cx.debug("history_missing", format!("wave {}", gather.first));
-                    let lost = (all_answered && gather.asked == audience.roster.members.len()).then_some(gather.first);
+                    // A member that is down may hold the wave. It is waited for as long as before an eviction.
+                    let may_return = |(id, peer): (NodeId, &Peer)| {
+                        !gather.has_asked(id) && cx.since(peer.heard_us) < cx.settings.evict_after_s * 1_000_000
+                    };
+                    let lost = (all_answered && !audience.peers.all().any(may_return)).then_some(gather.first);
                     self.failures += u32::from(lost.is_none());
                     (self.cursor, self.step) = (lost.unwrap_or(gather.last) + 1, Step::Resting);
                     return lost;
                 }
                 Gathered::Blocks(piles) => {
                     let codes = piles.iter().map(Pile::code).collect();
-                    let recode = Recode { piles, ballot: audience.term, code: audience.code(cx, usize::MAX) };
+                    let (code, k_max) = (audience.code(cx, usize::MAX), audience.roster.k_max());
+                    let recode = Recode { piles, ballot: audience.term, code, k_max };
                     self.step = Step::Recoding(cx.work(Task::Recode(recode)), codes);
                 }
             },
@@ -104,7 +127,14 @@ impl Backfill {
         (self.cursor, self.resume_us) = (0, cx.mono_us() + rest_us.min(REST_US_MAX));
     }
 
-    pub fn on_recoded(&mut self, cx: &mut Context, audience: Audience, job: JobId, blocks: Vec<(Piece, Vec<Piece>)>) {
+    pub fn on_recoded(
+        &mut self,
+        cx: &mut Context,
+        audience: Audience,
+        positions_since: Wave,
+        job: JobId,
+        blocks: Vec<(Piece, Vec<Piece>)>,
+    ) {
         let Step::Recoding(recoding, codes) = &self.step else { return };
         if *recoding != job {
             return;
@@ -112,8 +142,10 @@ impl Backfill {
         cx.debug("history_backfilled", format!("{} waves", blocks.len()));
         let mut bytes = 0;
         for ((whole, pieces), old_code) in blocks.into_iter().zip(codes) {
-            // Pieces of a new code are of no use beside the old ones, so everyone gets one.
-            let is_recut = pieces.first().is_some_and(|piece| piece.code.k > 1 && Some(piece.code) != *old_code);
+            // Pieces of a new code are of no use beside the old ones, and after a change of positions they may repeat
+            // them. So everyone gets one.
+            let is_new = |code: Code| Some(code) != *old_code || whole.wave < positions_since;
+            let is_recut = pieces.first().is_some_and(|piece| piece.code.k > 1 && is_new(piece.code));
             let lacks = |id| {
                 audience
                     .peers

@@ -2,6 +2,7 @@
 
 use crate::Micros;
 use crate::context::Context;
+use crate::log::election::Clocks;
 
 const STEP_MS_MAX: u64 = 1000;
 /// Wave time can never come back, so a larger step is taken only once the clocks have insisted on it for this long.
@@ -14,7 +15,9 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn new(cx: &Context, last_ms: u64, mut offsets_ms: Vec<i64>) -> Self {
+    /// Wave time goes on as it went, whatever has happened to the wall clocks.
+    pub fn new(cx: &Context, last_ms: u64, clocks: Clocks) -> Self {
+        let mut offsets_ms = clocks.kept_ms.map_or(clocks.walls_ms, |kept_ms| vec![kept_ms]);
         let resumed = cx.clock_offset_ms(last_ms);
         // A clock that is behind the log is wrong, unless all are.
         let is_possible = |offset: &i64| *offset + STEP_MS_MAX as i64 >= resumed;

@@ -3,7 +3,7 @@
 
 use super::peers::Peers;
 use crate::context::Context;
-use crate::log::roster::{Member, Role, Roster, Standing};
+use crate::log::roster::{Incarnation, MEMBERS_MAX, Member, Role, Roster, Standing};
 use crate::wire::{Hello, Message};
 use crate::{NodeId, Wave};
 use std::borrow::Cow;
@@ -19,18 +19,23 @@ pub struct Membership {
     pub settled: Wave,
     /// The first wave under the present sides. They change again only once that is settled.
     sides_since: Wave,
+    /// The first wave from which the members have had their present positions, as far as this leader knows.
+    pub positions_since: Wave,
+    /// Nodes that have said hello. They are taken in once they answer a beat, which shows that both ways are open.
+    applicants: BTreeMap<NodeId, Hello>,
     hellos: BTreeMap<NodeId, Hello>,
-
     pub wants_checkpoint: bool,
 }
 
 impl Membership {
     pub fn new(roster: Roster, first_wave: Wave) -> Self {
-        let hellos = BTreeMap::new();
-        Self { roster: Arc::new(roster), settled: 0, sides_since: first_wave, hellos, wants_checkpoint: false }
+        let (roster, applicants, hellos) = (Arc::new(roster), BTreeMap::new(), BTreeMap::new());
+        let (sides_since, positions_since) = (first_wave, first_wave);
+        Self { roster, settled: 0, sides_since, positions_since, applicants, hellos, wants_checkpoint: false }
     }
 
-    pub fn on_hello(&mut self, cx: &mut Context, peers: &Peers, saved: Wave, hello: Hello) -> Result<(), String> {
+    /// Returns whether the node is to be sent a beat.
+    pub fn on_hello(&mut self, cx: &mut Context, peers: &Peers, saved: Wave, hello: Hello) -> Result<bool, String> {
         let (id, incarnation) = (NodeId::of(&hello.profile.address), hello.incarnation);
         self.roster.admits(&hello.profile, |other| peers.is_up(other))?;
         if hello.is_leaving && self.roster.member(id).is_none() {
@@ -38,10 +43,19 @@ impl Membership {
             if saved >= self.sides_since {
                 cx.send(id, Message::Farewell { incarnation });
             }
-        } else if self.roster.member(id).is_none_or(|member| member.profile != hello.profile) {
-            self.hellos.insert(id, hello);
+            return Ok(false);
         }
-        Ok(())
+        if self.roster.member(id).is_none_or(|member| member.profile != hello.profile) {
+            if self.applicants.len() == MEMBERS_MAX {
+                self.applicants.clear();
+            }
+            self.applicants.insert(id, hello);
+        }
+        Ok(true)
+    }
+
+    pub fn on_answer(&mut self, from: NodeId, incarnation: Incarnation) {
+        self.hellos.extend(self.applicants.remove_entry(&from).filter(|(_, hello)| hello.incarnation == incarnation));
     }
 
     /// Of two nodes with one name, the one that is down is meant.
@@ -57,19 +71,23 @@ impl Membership {
         }
         if !std::mem::replace(&mut member.draining, true) {
             member.since = next_wave;
-            self.replace(members);
+            self.replace(members, self.roster.era, next_wave);
         }
         Ok(())
     }
 
-    fn replace(&mut self, mut members: Vec<Member>) {
+    fn replace(&mut self, mut members: Vec<Member>, era: u64, next_wave: Wave) {
         members.sort_by_key(|member| member.id);
+        if !members.iter().map(|member| member.id).eq(self.roster.members.iter().map(|member| member.id)) {
+            self.positions_since = next_wave;
+        }
         let (term, count) = self.roster.version;
-        self.roster = Arc::new(Roster { cluster: self.roster.cluster, version: (term, count + 1), members });
+        self.roster = Arc::new(Roster { cluster: self.roster.cluster, version: (term, count + 1), era, members });
     }
 
-    /// Makes every change that is now safe. `is_seated` tells whether a node still runs cells.
-    pub fn review(&mut self, cx: &mut Context, peers: &Peers, next_wave: Wave, is_seated: impl Fn(NodeId) -> bool) {
+    /// Makes every change that is now safe. `is_needed` tells whether a draining node still has cells or history to pass on.
+    pub fn review(&mut self, cx: &mut Context, peers: &Peers, next_wave: Wave, is_needed: impl Fn(&Member) -> bool) {
+        let mut era = self.roster.era;
         let mut draft = Draft { members: Cow::Borrowed(&self.roster.members), next_wave, is_waiting: false };
         draft.greet(cx, std::mem::take(&mut self.hellos));
         draft.follow_incarnations(cx, peers, self.settled);
@@ -78,25 +96,26 @@ impl Membership {
             let silent_us = peers.get(member.id).filter(|peer| !peer.is_up).map_or(0, |peer| cx.since(peer.heard_us));
             silent_us > cx.settings.evict_after_s * 1_000_000
         };
-        let is_drained = |member: &Member| member.draining && !is_seated(member.id) && member.id != cx.me;
+        let is_drained = |member: &Member| member.draining && !is_needed(member) && member.id != cx.me;
         let mut removed =
             draft.remove(|member| member.role == Role::Learner && (is_gone(member) || is_drained(member)));
         if draft.members.iter().any(Member::is_changing_sides) {
             draft.is_waiting |= self.settled < self.sides_since;
-            if self.settled >= self.sides_since {
+            let is_held = |member: &Member| member.role == Role::Leaving && member.draining && is_needed(member);
+            if self.settled >= self.sides_since && !draft.members.iter().any(is_held) {
                 draft.admit_joiners();
                 removed.extend(draft.remove(|member| member.role == Role::Leaving));
-                self.sides_since = next_wave;
+                (self.sides_since, era) = (next_wave, era + 1);
             }
         } else if let Some(joint) = draft.joint(&self.roster, peers, is_gone, is_drained) {
             match self.settled >= self.sides_since {
-                true => (draft.members, self.sides_since) = (Cow::Owned(joint), next_wave),
+                true => (draft.members, self.sides_since, era) = (Cow::Owned(joint), next_wave, era + 1),
                 false => draft.is_waiting = true,
             }
         }
         self.wants_checkpoint = draft.is_waiting;
         if let Cow::Owned(members) = draft.members {
-            self.replace(members);
+            self.replace(members, era, next_wave);
         }
         for member in removed {
             cx.info(if member.draining { "node_left" } else { "node_evicted" }, member.profile.name);
@@ -137,7 +156,7 @@ impl Draft<'_> {
                 self.is_waiting = true;
             } else if member.since > settled {
                 self.is_waiting |= member.standing != Standing::Voter || member.draining;
-            } else if member.standing != Standing::Voter {
+            } else if member.standing != Standing::Voter && peer.has_synced {
                 cx.debug("node_readmitted", member.profile.name.clone());
                 self.members.to_mut()[position].standing = Standing::Voter;
             }
@@ -171,6 +190,7 @@ impl Draft<'_> {
                 && member.standing == Standing::Voter
                 && !member.draining
                 && peers.counts(member)
+                && peers.get(member.id).is_some_and(|peer| !peer.is_damaged)
         };
         let leaves = |member: &Member| member.role == Role::Full && (is_drained(member) || is_gone(member));
         let is_joining = self.members.iter().any(joins);
@@ -183,7 +203,7 @@ impl Draft<'_> {
             if is_joining && joins(member) {
                 member.role = Role::Joining;
             } else if !is_joining && leaves(member) && (member.draining || full > EVICT_TO_MIN) {
-                (member.role, full) = (Role::Leaving, full - 1);
+                (member.role, member.since, full) = (Role::Leaving, self.next_wave, full - 1);
             }
         }
         let can_go_on = joint.spare(|_, member| peers.counts(member)).is_some();

@@ -5,6 +5,7 @@ pub mod backfill;
 mod changes;
 mod checkpoints;
 mod clock;
+mod fitness;
 pub mod ledger;
 mod membership;
 mod pace;
@@ -65,6 +66,7 @@ pub struct Leader {
     changes: changes::Changes,
     membership: membership::Membership,
     peers: peers::Peers,
+    fitness: fitness::Fitness,
     seating: seating::Seating,
     inspector: quarantine::Inspector,
     backfill: backfill::Backfill,
@@ -72,6 +74,7 @@ pub struct Leader {
     /// When the next beat is owed to the nodes that are up, and when the others were last called.
     beat_us: Micros,
     called_us: Micros,
+    beats: u64,
     written_us: Micros,
     /// Whether waves were saved that the nodes with sinks have not heard of.
     must_announce: bool,
@@ -152,6 +155,7 @@ impl Leader {
             report.runners.clear();
         }
         let before = self.saver.saved;
+        self.membership.on_answer(from, report.incarnation);
         self.saver.on_report(cx, from, &report);
         self.dropped_through = self.dropped_through.max(report.dropped_through);
         let (roster, view, attempt) = (report.roster, report.view, report.synced_attempts.iter().copied().max());
@@ -171,10 +175,10 @@ impl Leader {
 
     pub fn on_hello(&mut self, cx: &mut Context, hello: Hello) -> Result<(), String> {
         let id = NodeId::of(&hello.profile.address);
-        if self.peers.get(id).is_some() {
+        if self.membership.on_hello(cx, &self.peers, self.saver.saved, hello)? {
             self.order(cx, id, Order::Beat(self.next_beat(cx)));
         }
-        self.membership.on_hello(cx, &self.peers, self.saver.saved, hello)
+        Ok(())
     }
 
     pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, pull: Pull) {
@@ -208,12 +212,13 @@ impl Leader {
             peers: &self.peers,
             keepers: &self.seating.keepers,
         };
-        self.backfill.on_recoded(cx, audience, job, blocks);
+        self.backfill.on_recoded(cx, audience, self.membership.positions_since, job, blocks);
     }
 
     pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros) {
         self.peers.tick(cx, overslept_us);
         self.clock.adjust(cx, self.peers.up().filter_map(|(_, peer)| peer.clock_offset_ms).collect());
+        self.peers.has_changed |= self.fitness.tick(cx, &self.peers, &self.pace, self.saver.waiting_us(cx));
         self.checkpoints.tick(cx);
         self.review_change(cx);
         let oldest_ms = self.time_ms.saturating_sub(cx.settings.history_s * 1000);
@@ -246,7 +251,7 @@ impl Leader {
         if let Some(reason) = self.told.reason_to_resign {
             return Err(reason);
         }
-        if self.saver.waiting_us(cx) > STALL_US + 2 * self.election_us {
+        if self.saver.waiting_us(cx) > STALL_US + 2 * self.election_us && self.membership.roster.members.len() > 1 {
             return Err("it has saved nothing for too long");
         }
         self.advance_change(cx);
@@ -267,7 +272,13 @@ impl Leader {
     }
 
     fn review_membership(&mut self, cx: &mut Context) {
-        self.membership.review(cx, &self.peers, self.last + 1, |node| self.seating.is_seated(node));
+        let roster = self.membership.roster.clone();
+        let is_needed = |member: &&Member| {
+            self.seating.is_seated(member.id) || self.backfill.needs(cx, &roster, &self.peers, member)
+        };
+        let needed: Vec<NodeId> =
+            roster.members.iter().filter(|member| member.draining).filter(is_needed).map(|member| member.id).collect();
+        self.membership.review(cx, &self.peers, self.last + 1, |member| needed.contains(&member.id));
         self.publish_roster(cx);
     }
 
@@ -287,7 +298,7 @@ impl Leader {
         self.publish_roster(cx);
         let roster = &self.membership.roster;
         if std::mem::take(&mut self.peers.has_changed) {
-            self.seating.review(cx, roster, &self.peers, &self.pace);
+            self.seating.review(cx, roster, &self.peers, &self.pace, &self.fitness);
             self.told.seated_us = Some(cx.mono_us());
         }
         let is_drained = |me: &Member| me.draining && me.since <= self.membership.settled;
@@ -295,6 +306,8 @@ impl Leader {
             roster.members.iter().any(|heir| heir.role == Role::Full && !heir.draining && self.peers.counts(heir));
         if roster.spare(|_, member| self.peers.counts(member)).is_none() {
             self.told.reason_to_resign = Some("too few nodes that count are in reach");
+        } else if self.fitness.is_leader_lossy {
+            self.told.reason_to_resign = Some("most of its links lose much of what is sent");
         } else if roster.member(cx.me).is_some_and(is_drained) && has_heir {
             self.told.reason_to_resign = Some("this node is draining");
         }
@@ -351,13 +364,14 @@ impl Leader {
         };
         let (sent_us, next_us) = (cx.mono_us(), self.beat_us.saturating_sub(cx.mono_us()));
         let (time_ms, round_trip_us) = (self.clock.read_ms(cx), self.peers.round_trip_max_us());
-        Beat { marks, time_ms, sent_us, next_us, round_trip_us, is_call: true }
+        Beat { marks, serial: self.beats, time_ms, sent_us, next_us, round_trip_us, is_call: true }
     }
 
     /// Tells everyone how far the log is saved, or only the nodes whose sinks wait to hear.
     fn beat(&mut self, cx: &mut Context, to_all: bool) {
         let calls_the_absent = to_all && cx.since(self.called_us) >= IDLE_WAVE_US;
         if to_all {
+            self.beats += 1;
             self.beat_us = cx.mono_us() + if cx.since(self.written_us) < BUSY_US { BUSY_BEAT_US } else { IDLE_WAVE_US };
         }
         if calls_the_absent {

@@ -1,8 +1,9 @@
 //! What the leader knows of each member, itself included.
 
 use crate::context::Context;
-use crate::log::roster::{Incarnation, Member, Roster};
+use crate::log::roster::{Incarnation, Member, Roster, RosterVersion};
 use crate::plan::CellId;
+use crate::symptoms::Symptoms;
 use crate::wire::{Report, RunnerReport};
 use crate::{Micros, NodeId, Wave};
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ pub struct Peer {
     echo_us: Micros,
     /// The least of recent round trips: that of the path, without the queues on it.
     pub round_trip_us: Option<Micros>,
+    pub symptoms: Symptoms,
     pub clock_offset_ms: Option<i64>,
     /// The latest attempt that it has synced. Attempts are numbered by the time at which they were made.
     pub synced_attempt: u64,
@@ -39,7 +41,13 @@ pub struct Peer {
     pub is_watching: bool,
     pub generation: Option<u32>,
     pub runners: Vec<RunnerReport>,
+    /// It has its share of the history up to this wave, and room for that of the gap.
+    pub whole_through: Wave,
     pub gap: Option<(Wave, Wave)>,
+    /// Whether its disk has yet to lose the mark of being empty or damaged.
+    pub is_damaged: bool,
+    /// Whether its disk has taken anything in this run.
+    pub has_synced: bool,
 }
 
 impl Peer {
@@ -125,7 +133,9 @@ impl Peers {
         let is_new = (is_restarted || !peer.is_up) && cx.since(report.echo_us) < SILENCE_US / 2 + peer.path_us();
         peer.is_up |= is_new;
         (peer.is_watching, peer.runners, peer.gap) = (report.is_watching, report.runners, report.gap);
-        peer.generation = report.generation;
+        (peer.generation, peer.symptoms) = (report.generation, report.symptoms);
+        (peer.whole_through, peer.is_damaged) = (report.whole_through, report.is_damaged);
+        peer.has_synced = report.roster != RosterVersion::default();
         self.has_changed |= is_new;
         is_new
     }

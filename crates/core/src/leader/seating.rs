@@ -1,5 +1,6 @@
 //! Decides who runs each cell and who keeps whole blocks.
 
+use super::fitness::Fitness;
 use super::pace::Pace;
 use super::peers::Peers;
 use crate::context::Context;
@@ -48,7 +49,7 @@ impl Seating {
         cx.since(self.rebalanced_us) > REBALANCE_US || self.seats.iter().any(|seats| seats.len() > cx.settings.runners)
     }
 
-    pub fn review(&mut self, cx: &Context, roster: &Roster, peers: &Peers, pace: &Pace) {
+    pub fn review(&mut self, cx: &Context, roster: &Roster, peers: &Peers, pace: &Pace, fitness: &Fitness) {
         let rebalance = cx.since(self.rebalanced_us) > REBALANCE_US;
         if rebalance {
             self.rebalanced_us = cx.mono_us();
@@ -56,8 +57,13 @@ impl Seating {
         }
         let up: Vec<&Member> = roster.members.iter().filter(|member| peers.is_up(member.id)).collect();
         let round_trip_us = |member: &Member| peers.get(member.id).and_then(|peer| peer.round_trip_us).unwrap_or(0);
-        let host =
-            |member: &'_ Member| (member.id, round_trip_us(member), member.draining || member.role == Role::Leaving);
+        let host = |member: &'_ Member| {
+            (
+                member.id,
+                round_trip_us(member),
+                member.draining || member.role == Role::Leaving || fitness.ails(member.id),
+            )
+        };
         let hosts: Vec<Host> = up
             .iter()
             .map(|member| {

@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::follower::Follower;
 use crate::history::Moment;
 use crate::log::block::{Block, Chunk, Lineage, Term};
-use crate::log::election::{Campaign, Tally};
+use crate::log::election::{Campaign, Clocks, Tally};
 use crate::log::recovery::recover;
 use crate::log::roster::{Mandate, Roster, Standing};
 use crate::log::store::Store;
@@ -40,7 +40,7 @@ struct Estate {
     /// All blocks after the checkpoint, of which those up to `saved` are known to be saved.
     blocks: Vec<Block>,
     saved: Wave,
-    clock_offsets_ms: Vec<i64>,
+    clocks: Clocks,
     /// Those that need not be unpacked.
     programs: Vec<Arc<Program>>,
     view: Option<Arc<View>>,
@@ -93,7 +93,7 @@ impl Leader {
             checkpoint: wave,
             blocks,
             saved: wave,
-            clock_offsets_ms: vec![],
+            clocks: Clocks::default(),
             programs,
             view: None,
         };
@@ -104,12 +104,12 @@ impl Leader {
         cx: &mut Context,
         store: &Store,
         follower: &Follower,
-        campaign: Campaign,
+        campaign: &Campaign,
         mandate: Mandate,
     ) -> Result<Self, String> {
-        let (mut tally, steady) = campaign.finish();
+        let tally = &campaign.tally;
         let (term, checkpoint) = (store.promised(), store.checkpoint());
-        let mut blocks = recover(checkpoint, std::mem::take(&mut tally.pieces));
+        let mut blocks = recover(checkpoint, tally.pieces.iter().cloned());
         let saved = blocks.iter().map(|block| block.saved).fold(tally.saved.max(checkpoint), Wave::max);
         if crate::planted!(cx, TailNotRecovered) {
             blocks.retain(|block| block.wave <= saved);
@@ -119,8 +119,8 @@ impl Leader {
             return Err(format!("the disks that hold wave {next_wave}: it was saved, and too little of it is left"));
         }
         let Some(roster) = store.roster() else { return Err("a roster".into()) };
-        let roster =
-            restamp(roster, term, next_wave, &tally, if mandate == Mandate::Suspects { &steady } else { &NOBODY });
+        let witnesses = if mandate == Mandate::Suspects { campaign.steady() } else { BTreeSet::new() };
+        let roster = restamp(roster, term, next_wave, tally, &witnesses);
 
         let view = follower.outlook.as_ref().map(|outlook| outlook.view.clone());
         let mut peers = Peers::default();
@@ -135,11 +135,9 @@ impl Leader {
                 heard_us,
             );
         }
-        // Wave time goes on as it went, whatever has happened to the wall clocks.
-        let clock_offsets_ms = follower.clock_offset_ms.map_or(tally.clock_offsets_ms, |own| vec![own]);
+        let clocks = tally.clocks.clone();
         let programs = follower.programs().cloned().collect();
-        let mut leader =
-            Self::new(cx, Estate { roster, peers, checkpoint, blocks, saved, clock_offsets_ms, programs, view })?;
+        let mut leader = Self::new(cx, Estate { roster, peers, checkpoint, blocks, saved, clocks, programs, view })?;
         leader.election_us = cx.since(tally.since_us);
         cx.info(
             "elected",
@@ -152,7 +150,7 @@ impl Leader {
     }
 
     fn new(cx: &mut Context, estate: Estate) -> Result<Self, String> {
-        let Estate { roster, peers, checkpoint: known, mut blocks, saved, clock_offsets_ms, programs, view } = estate;
+        let Estate { roster, peers, checkpoint: known, mut blocks, saved, clocks, programs, view } = estate;
         // A change of program is in force if its block is in the log. All before that block was saved first.
         let changes = blocks.iter().filter_map(|block| block.chunk.as_ref()).filter(|chunk| chunk.is_change);
         let checkpoint = changes.map(|chunk| chunk.checkpoint).fold(known, Wave::max);
@@ -191,7 +189,7 @@ impl Leader {
             ledger,
             saver: Saver::new(saved),
             pace: Default::default(),
-            clock: Clock::new(cx, time_ms, clock_offsets_ms),
+            clock: Clock::new(cx, time_ms, clocks),
             checkpoints: Checkpoints::new(cx, latest, bookmark, known),
             changes: Changes::new(&program),
             membership: Membership::new(roster, last + 1),
@@ -199,6 +197,8 @@ impl Leader {
             seating: Seating::new(cx, &program, seats, keepers),
             inspector: Inspector::new(&program),
             backfill: Default::default(),
+            fitness: Default::default(),
+            beats: 0,
             program,
             told: Default::default(),
             beat_us: 0,
@@ -213,8 +213,6 @@ impl Leader {
         Ok(leader)
     }
 }
-
-static NOBODY: BTreeSet<NodeId> = BTreeSet::new();
 
 /// The roster under a new term. Changes that were under way start again, since their waves may have been cut off.
 fn restamp(roster: &Roster, term: Term, next_wave: Wave, tally: &Tally, witnesses: &BTreeSet<NodeId>) -> Roster {

@@ -78,6 +78,12 @@ impl Lineage {
         self.0.iter().rev().find(|(first, _)| *first <= wave).map(|&(_, term)| term)
     }
 
+    /// The first and the last wave of that origin.
+    pub fn span(&self, origin: Term) -> Option<(Wave, Wave)> {
+        let position = self.0.iter().rposition(|&(_, term)| term == origin)?;
+        Some((self.0[position].0, self.0.get(position + 1).map_or(Wave::MAX, |(next, _)| next - 1)))
+    }
+
     /// Whether both histories are known to hold the same blocks up to this wave.
     pub fn agrees(&self, other: &Self, wave: Wave) -> bool {
         wave == 0 || self.origin(wave).is_some_and(|origin| other.origin(wave) == Some(origin))

@@ -13,6 +13,8 @@ use std::sync::Arc;
 
 const PROBE_AGAIN_US: Micros = 200_000;
 const PROBING_US: Micros = 1_000_000;
+/// Nobody waits for a candidate while it syncs its own promise, so its disk may take long.
+const SYNCING_US: Micros = 10_000_000;
 
 pub struct Campaign {
     token: u64,
@@ -25,22 +27,31 @@ pub struct Campaign {
     pub term: Option<Term>,
     /// The request for promises, until this node's own promise is synced.
     unsent: Option<Message>,
+    /// What the log in the promises so far was found to lack.
+    pub lack: Option<String>,
     /// The newest roster that the probe found.
     probed_roster: RosterVersion,
-    tally: Tally,
+    pub tally: Tally,
 }
 
 /// All that the promises brought.
 #[derive(Default)]
 pub struct Tally {
     pub promised: BTreeMap<NodeId, Testimony>,
-    /// Each promiser's idea of wave time less this node's steady one.
-    pub clock_offsets_ms: Vec<i64>,
+    pub clocks: Clocks,
     pub pieces: Vec<Piece>,
     pub saved: Wave,
     /// When they were asked for.
     pub since_us: Micros,
     pub lost: BTreeSet<NodeId>,
+}
+
+/// The promisers' clocks, each less this node's steady one.
+#[derive(Clone, Default)]
+pub struct Clocks {
+    /// Wave time as they kept it. A message that was held up understates it, so the latest is the best.
+    pub kept_ms: Option<i64>,
+    pub walls_ms: Vec<i64>,
 }
 
 pub fn may_lead(roster: &Roster, node: NodeId) -> bool {
@@ -59,6 +70,7 @@ impl Campaign {
             deadline_us: cx.mono_us() + PROBING_US,
             term: None,
             unsent: None,
+            lack: None,
             probed_roster: RosterVersion::default(),
             tally: Tally::default(),
         };
@@ -102,9 +114,9 @@ impl Campaign {
     pub fn prepare(&mut self, cx: &mut Context, store: &mut Store, own: Vec<Piece>, within_us: Micros) {
         let term = self.highest.max(store.promised()).next(cx.rng.random());
         store.promise(term);
-        (self.term, self.deadline_us) = (Some(term), cx.mono_us() + within_us);
+        (self.term, self.deadline_us) = (Some(term), cx.mono_us() + SYNCING_US);
         let have = own.last().map_or(store.checkpoint(), |piece| piece.wave);
-        (self.tally.saved, self.tally.pieces, self.tally.since_us) = (have, own, cx.mono_us());
+        (self.tally.saved, self.tally.pieces) = (have, own);
         self.probed_roster = store.roster().map(|roster| roster.version).unwrap_or_default();
         self.unsent = Some(Message::Prepare { term, have, roster: self.probed_roster, within_us });
     }
@@ -112,7 +124,8 @@ impl Campaign {
     /// A candidate that could forget its own term might go on to help a lower one win behind its back.
     pub fn on_synced(&mut self, cx: &mut Context, store: &Store) {
         let prepare = self.unsent.take_if(|_| Some(store.synced.promised) >= self.term);
-        if let (Some(prepare), Some(roster)) = (prepare, store.roster()) {
+        if let (Some(prepare @ Message::Prepare { within_us, .. }), Some(roster)) = (prepare, store.roster()) {
+            (self.deadline_us, self.tally.since_us) = (cx.mono_us() + within_us, cx.mono_us());
             roster.members.iter().for_each(|member| cx.send(member.id, prepare.clone()));
         }
     }
@@ -129,7 +142,8 @@ impl Campaign {
         let tally = &mut self.tally;
         tally.promised.insert(from, promise.testimony);
         tally.lost.remove(&from);
-        tally.clock_offsets_ms.push(cx.clock_offset_ms(promise.time_ms));
+        tally.clocks.kept_ms = tally.clocks.kept_ms.max(promise.time_ms.map(|time_ms| cx.clock_offset_ms(time_ms)));
+        tally.clocks.walls_ms.push(cx.clock_offset_ms(promise.wall_ms));
         tally.saved = tally.saved.max(promise.saved);
         tally.pieces.extend(promise.pieces);
         store.roster().filter(|roster| may_lead(roster, cx.me)).map_or(Mandate::None, |roster| self.mandate(cx, roster))
@@ -150,13 +164,12 @@ impl Campaign {
         }
     }
 
-    /// The promises, and those nodes among them that were running before the first was asked for.
-    pub fn finish(self) -> (Tally, BTreeSet<NodeId>) {
+    /// The promisers that were running before the first promise was asked for.
+    pub fn steady(&self) -> BTreeSet<NodeId> {
         let is_same = |(id, then): &(&NodeId, &Testimony)| {
             self.tally.promised.get(id).is_some_and(|now| now.incarnation == then.incarnation)
         };
-        let steady = self.probed.iter().filter(is_same).map(|(&id, _)| id).collect();
-        (self.tally, steady)
+        self.probed.iter().filter(is_same).map(|(&id, _)| id).collect()
     }
 
     /// Says why the answers to the probe are not enough.
@@ -168,7 +181,7 @@ impl Campaign {
         let (silent, damaged) = (names(&|said| said.is_none()), names(&|said| said.is_some_and(|said| said.damaged)));
         let remedy = "if the disks that are left are sure to be current, vouch for them with `wavefront recover`";
         if self.term.is_some() {
-            "the nodes' promises to a new leader".into()
+            self.lack.clone().unwrap_or_else(|| "the nodes' promises to a new leader".into())
         } else if silent.is_empty() {
             format!("an operator: too many disks are empty or damaged ({damaged}) to be sure of the log; {remedy}")
         } else if roster.spare(|_, member| self.probed.contains_key(&member.id)).is_none() {

@@ -18,8 +18,8 @@ pub struct Gather {
     pub last: Wave,
     piles: BTreeMap<Wave, Pile>,
     awaited: BTreeSet<NodeId>,
-    /// How many nodes were asked last.
-    pub asked: usize,
+    /// Who was asked last.
+    asked: BTreeSet<NodeId>,
     asked_all: bool,
     asked_us: Micros,
 }
@@ -38,8 +38,8 @@ impl Gather {
     /// Asks one keeper first: its blocks are whole, and the rest are spared the reading.
     pub fn start(cx: &mut Context, view: &View, first: Wave, last: Wave) -> Self {
         let (token, last) = (cx.token(), last.min(first + WAVES_MAX - 1));
-        let (piles, awaited) = (BTreeMap::new(), BTreeSet::new());
-        let mut gather = Self { token, first, last, piles, awaited, asked: 0, asked_all: false, asked_us: 0 };
+        let (piles, awaited, asked) = Default::default();
+        let mut gather = Self { token, first, last, piles, awaited, asked, asked_all: false, asked_us: 0 };
         let keeper = match view.keepers.contains(&cx.me) {
             true => Some(cx.me),
             false => view.keepers.choose(&mut cx.rng).copied(),
@@ -50,10 +50,14 @@ impl Gather {
 
     fn ask(&mut self, cx: &mut Context, nodes: impl IntoIterator<Item = NodeId>) {
         (self.awaited, self.asked_us) = (nodes.into_iter().collect(), cx.mono_us());
-        self.asked = self.awaited.len();
+        self.asked = self.awaited.clone();
         for &node in &self.awaited {
             cx.send(node, Message::Fetch { token: self.token, first: self.first, last: self.last });
         }
+    }
+
+    pub fn has_asked(&self, node: NodeId) -> bool {
+        self.asked.contains(&node)
     }
 
     pub fn on_fetched(&mut self, view: &View, from: NodeId, pieces: Vec<Piece>) {

@@ -1,5 +1,7 @@
 //! Which waves a node has pieces of, and where on its disk.
 
+use super::block::{Lineage, Term};
+use super::piece::Piece;
 use crate::{DiskRange, Wave};
 use std::collections::BTreeMap;
 
@@ -11,6 +13,41 @@ pub struct Index {
     segments: BTreeMap<u64, Segment>,
     /// Disjoint runs of waves, as first and last.
     held: BTreeMap<Wave, Wave>,
+    standard: Standard,
+}
+
+/// Which pieces count as held, as far as that is known.
+#[derive(Default)]
+struct Standard {
+    /// Those that need more nodes than this to rebuild their block are of no use.
+    k_max: Option<usize>,
+    /// Nor are those of a branch that was abandoned.
+    lineage: Option<Lineage>,
+}
+
+impl Standard {
+    fn useful_part(&self, extent: &Extent) -> Option<(Wave, Wave)> {
+        let (first, last) =
+            self.lineage.as_ref().map_or(Some((0, Wave::MAX)), |lineage| lineage.span(extent.origin))?;
+        let (first, last) = (first.max(extent.first), last.min(extent.last));
+        (first <= last && !extent.is_damaged && self.k_max.is_none_or(|k_max| extent.k <= k_max))
+            .then_some((first, last))
+    }
+}
+
+/// What the index notes of a piece.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Entry {
+    origin: Term,
+    wave: Wave,
+    /// How many such pieces rebuild the block.
+    k: usize,
+}
+
+impl Entry {
+    pub fn of(piece: &Piece) -> Self {
+        Self { origin: piece.origin, wave: piece.wave, k: if piece.index.is_none() { 1 } else { piece.code.k.into() } }
+    }
 }
 
 #[derive(Default)]
@@ -23,26 +60,71 @@ struct Segment {
 struct Extent {
     first: Wave,
     last: Wave,
+    origin: Term,
+    /// The largest among its pieces.
+    k: usize,
+    is_damaged: bool,
     offset: u64,
     end: u64,
 }
 
 impl Index {
-    /// Notes a record with pieces of these waves.
-    pub fn add(&mut self, at: DiskRange, mut waves: Vec<Wave>) {
+    /// Notes a record with these pieces.
+    pub fn add(&mut self, at: DiskRange, mut entries: Vec<Entry>) {
         let (segment, end) = (self.segments.entry(at.segment).or_default(), at.offset + at.len);
         segment.bytes = segment.bytes.max(end);
-        waves.sort_unstable();
-        for run in waves.chunk_by(|before, after| after - before <= 1) {
-            let (first, last) = (run[0], run[run.len() - 1]);
+        entries.sort_unstable();
+        for run in entries.chunk_by(|before, after| before.origin == after.origin && after.wave - before.wave <= 1) {
+            let (first, last, origin) = (run[0].wave, run[run.len() - 1].wave, run[0].origin);
+            let k = run.iter().fold(1, |k, entry| entry.k.max(k));
+            let new = Extent { first, last, origin, k, is_damaged: false, offset: at.offset, end };
+            if let Some((first, last)) = self.standard.useful_part(&new) {
+                hold(&mut self.held, first, last);
+            }
             segment.last_wave = segment.last_wave.max(last);
             match segment.extents.last_mut() {
-                Some(extent) if extent.last + 1 == first && end - extent.offset <= EXTENT_BYTES => {
-                    (extent.last, extent.end) = (last, end);
+                Some(extent)
+                    if !extent.is_damaged
+                        && (extent.last + 1, extent.origin) == (first, origin)
+                        && end - extent.offset <= EXTENT_BYTES =>
+                {
+                    (extent.last, extent.k, extent.end) = (last, extent.k.max(k), end);
                 }
-                _ => segment.extents.push(Extent { first, last, offset: at.offset, end }),
+                _ => segment.extents.push(new),
             }
-            hold(&mut self.held, first, last);
+        }
+    }
+
+    pub fn limit_k(&mut self, k_max: usize) {
+        if self.standard.k_max.replace(k_max) != Some(k_max) {
+            self.recount();
+        }
+    }
+
+    pub fn follow(&mut self, lineage: &Lineage) {
+        if self.standard.lineage.as_ref() != Some(lineage) {
+            self.standard.lineage = Some(lineage.clone());
+            self.recount();
+        }
+    }
+
+    /// Takes a range that [`Self::locate`] gave. It is still read, for what is left. Returns whether that is news.
+    pub fn mark_damaged(&mut self, at: DiskRange) -> bool {
+        let extents = self.segments.get_mut(&at.segment).into_iter().flat_map(|segment| &mut segment.extents);
+        let hit = extents.filter(|extent| extent.offset == at.offset && !extent.is_damaged);
+        let is_news = hit.map(|extent| extent.is_damaged = true).count() > 0;
+        if is_news {
+            self.recount();
+        }
+        is_news
+    }
+
+    fn recount(&mut self) {
+        self.held.clear();
+        for extent in self.segments.values().flat_map(|segment| &segment.extents) {
+            if let Some((first, last)) = self.standard.useful_part(extent) {
+                hold(&mut self.held, first, last);
+            }
         }
     }
 
@@ -83,10 +165,7 @@ impl Index {
         let unneeded = self.segments.range(..current).map(|(&id, segment)| (segment.last_wave, id));
         let (last_wave, id) = unneeded.filter(|&(last_wave, _)| last_wave <= wave).min()?;
         self.segments.remove(&id);
-        self.held.clear();
-        for extent in self.segments.values().flat_map(|segment| &segment.extents) {
-            hold(&mut self.held, extent.first, extent.last);
-        }
+        self.recount();
         Some((id, last_wave))
     }
 }
@@ -104,6 +183,32 @@ mod tests {
     use super::*;
     use proptest::prelude::*;
 
+    fn entry(wave: Wave, k: usize) -> Entry {
+        Entry { origin: Term::default(), wave, k }
+    }
+
+    #[test]
+    fn pieces_of_an_abandoned_branch_are_missing() {
+        let (mut index, mut lineage) = (Index::default(), Lineage::default());
+        index.add(DiskRange { segment: 0, offset: 0, len: 1 }, (1..=5).map(|wave| entry(wave, 1)).collect());
+        lineage.extend(1, Term::default());
+        lineage.extend(4, Term::default().next(0));
+        index.follow(&lineage);
+        assert_eq!(index.gap(1, 5), Some((4, 5)));
+    }
+
+    #[test]
+    fn a_piece_is_missing_once_too_few_nodes_stay_to_use_it() {
+        let (mut index, at) = (Index::default(), |offset| DiskRange { segment: 0, offset, len: 1 });
+        index.add(at(0), vec![entry(1, 4), entry(2, 4)]);
+        index.limit_k(4);
+        assert_eq!(index.gap(1, 2), None);
+        index.limit_k(3);
+        assert_eq!(index.gap(1, 2), Some((1, 2)));
+        index.add(at(1), vec![entry(1, 2)]);
+        assert_eq!(index.gap(1, 2), Some((2, 2)));
+    }
+
     proptest! {
         #![proptest_config(crate::seeded_cases())]
 
@@ -111,7 +216,7 @@ mod tests {
         fn every_wave_is_either_located_or_in_a_gap(records in prop::collection::vec(prop::collection::vec(1..40u64, 0..6), 0..12)) {
             let mut index = Index::default();
             for (offset, waves) in (0..).zip(&records) {
-                index.add(DiskRange { segment: 0, offset, len: 1 }, waves.clone());
+                index.add(DiskRange { segment: 0, offset, len: 1 }, waves.iter().map(|&wave| entry(wave, 1)).collect());
             }
             for wave in 1..40 {
                 let ranges = index.locate(wave, wave, 0);

@@ -16,6 +16,8 @@ pub struct Roster {
     /// Drawn at the founding. Never 0.
     pub cluster: u64,
     pub version: RosterVersion,
+    /// How often the sides have changed. Each change waits until the one before is settled.
+    pub era: u64,
     /// In order of id.
     pub members: Vec<Member>,
 }
@@ -73,6 +75,11 @@ pub enum Mandate {
     Voters,
 }
 
+/// Whether a roster of this era was replaced by a settled one, as a roster of the other era proves.
+pub fn is_outgrown(era: u64, other: u64) -> bool {
+    era.saturating_add(2) <= other
+}
+
 /// How many of `n` nodes may be lost.
 pub fn minority(n: usize) -> usize {
     n.saturating_sub(1) / 2
@@ -90,6 +97,10 @@ impl Member {
 
     pub fn counts(&self, incarnation: Incarnation) -> bool {
         self.incarnation == incarnation && self.standing != Standing::Returning
+    }
+
+    pub fn is_staying(&self) -> bool {
+        matches!(self.role, Role::Full | Role::Joining) && !self.draining
     }
 
     pub fn is_changing_sides(&self) -> bool {
@@ -139,10 +150,16 @@ impl Roster {
         self.sides(holds).iter().all(|&(n, holders)| holders >= (k + minority(n)).max(n - minority(n)))
     }
 
+    /// The largest `k` with which a block outlives any minority of the members that are staying.
+    pub fn k_max(&self) -> usize {
+        let staying = self.members.iter().filter(|member| member.is_staying()).count();
+        (staying - minority(staying)).max(1)
+    }
+
     /// A `k` that leaves half of the spare nodes free to be slow.
     pub fn code_k(&self, is_prompt: impl Fn(usize, &Member) -> bool) -> usize {
         let k = |(n, prompt): (usize, usize)| (prompt.saturating_sub(minority(n)) / 2).max(n - 2 * minority(n));
-        self.sides(is_prompt).map(k).into_iter().min().unwrap_or(1).max(1)
+        self.sides(is_prompt).map(k).into_iter().min().unwrap_or(1).clamp(1, self.k_max())
     }
 
     /// How many of the able members can go before too few are left. `None` if too few are left now.
@@ -190,7 +207,12 @@ mod tests {
             since: 0,
             draining: false,
         };
-        Roster { cluster: 1, version: RosterVersion::default(), members: (0..).zip(roles).map(member).collect() }
+        Roster {
+            cluster: 1,
+            version: RosterVersion::default(),
+            era: 0,
+            members: (0..).zip(roles).map(member).collect(),
+        }
     }
 
     /// One letter a node: silent (`-`), voter, restarted, damaged or vouched for (`o`).

@@ -1,7 +1,7 @@
 //! A node's share of the log: its promise, the roster and its pieces. Nothing is confirmed before it is synced.
 
-use super::block::Term;
-use super::index::Index;
+use super::block::{Lineage, Term};
+use super::index::{Entry, Index};
 use super::piece::Piece;
 use super::record::{self, Found, Record};
 use super::roster::{Roster, RosterVersion, Standing, Testimony};
@@ -20,6 +20,12 @@ const READS_MAX: usize = 64;
 const RETRY_AFTER_FAILURE_US: Micros = 100_000;
 /// A disk that was full is given no old history for this long.
 const SPARING_US: Micros = 10_000_000;
+/// A disk that has failed for this long may be full of history, and gives up its oldest segment.
+const SHED_AFTER_US: Micros = 15_000_000;
+/// A disk that works again this soon afterwards was indeed full. Next time it sheds at once.
+const RELIEF_US: Micros = 1_000_000;
+/// An append that takes longer than this is not waited for by a candidate.
+const STUCK_US: Micros = 500_000;
 
 /// What a node found on its disk.
 #[derive(Default)]
@@ -57,7 +63,7 @@ impl Stored {
                 self.damage_through = piece.wave;
             }
             let at = DiskRange { segment, offset: range.start as u64, len: range.len() as u64 };
-            self.index.add(at, record.pieces.iter().map(|piece| piece.wave).collect());
+            self.index.add(at, record.pieces.iter().map(Entry::of).collect());
             self.advance_checkpoint(record.checkpoint);
             record.pieces.into_iter().for_each(|piece| self.remember(piece));
         }
@@ -88,12 +94,15 @@ impl Stored {
 pub struct Synced {
     pub promised: Term,
     pub roster: RosterVersion,
+    /// Whether the node would count as undamaged after a restart.
+    pub is_sound: bool,
     checkpoint: Wave,
 }
 
 struct Appending {
     at: DiskRange,
-    waves: Vec<Wave>,
+    since_us: Micros,
+    entries: Vec<Entry>,
     acks: Vec<(Term, u64)>,
     synced: Synced,
 }
@@ -103,6 +112,7 @@ struct Reading {
     token: u64,
     first: Wave,
     last: Wave,
+    ranges: Vec<DiskRange>,
 }
 
 pub struct Store {
@@ -116,6 +126,10 @@ pub struct Store {
     queued_acks: Vec<(Term, u64)>,
     appending: Option<Appending>,
     failed_us: Option<Micros>,
+    /// While appends fail: when history is next given up.
+    shed_due_us: Option<Micros>,
+    shed_us: Option<Micros>,
+    shedding_helps: bool,
     reads: BTreeMap<u64, Reading>,
     /// The last wave that was deleted to stay within the disk budget.
     pub dropped_through: Wave,
@@ -142,6 +156,9 @@ impl Store {
             queued_acks: vec![],
             appending: None,
             failed_us: None,
+            shed_due_us: None,
+            shed_us: None,
+            shedding_helps: false,
             reads: BTreeMap::new(),
             dropped_through: 0,
         })
@@ -172,6 +189,7 @@ impl Store {
         self.advance_checkpoint(checkpoint);
         // The roster's voters may have forgotten its term, so whoever believes it must remember for them.
         self.promise(roster.version.0);
+        self.state.index.limit_k(self.roster().filter(|own| own.version > roster.version).unwrap_or(&roster).k_max());
         if self.roster().is_some_and(|own| own.version >= roster.version) {
             return;
         }
@@ -207,11 +225,23 @@ impl Store {
         self.queue.push(piece);
     }
 
+    fn roster_version(&self) -> RosterVersion {
+        self.roster().map(|roster| roster.version).unwrap_or_default()
+    }
+
+    fn is_current(&self) -> bool {
+        self.queue.is_empty() && (self.synced.promised, self.synced.roster) == (self.promised(), self.roster_version())
+    }
+
+    /// Whether something waits for a disk that hangs or fails.
+    pub fn is_stuck(&self, cx: &Context) -> bool {
+        let hangs = self.appending.as_ref().is_some_and(|append| cx.since(append.since_us) > STUCK_US);
+        hangs || (self.shed_due_us.is_some() && !self.is_current())
+    }
+
     pub fn flush(&mut self, cx: &mut Context) {
-        let roster = self.roster().map(|roster| roster.version).unwrap_or_default();
-        let is_current =
-            self.queue.is_empty() && (self.synced.promised, self.synced.roster) == (self.promised(), roster);
-        if is_current || self.appending.is_some() || self.failed_within(cx, RETRY_AFTER_FAILURE_US) {
+        let roster = self.roster_version();
+        if self.is_current() || self.appending.is_some() || self.failed_within(cx, RETRY_AFTER_FAILURE_US) {
             return;
         }
         if self.offset >= cx.settings.segment_bytes {
@@ -224,16 +254,17 @@ impl Store {
         self.queue_bytes = 0;
         self.appending = Some(Appending {
             at: DiskRange { segment, offset: self.offset, len: bytes.len() as u64 },
-            waves: record.pieces.iter().map(|piece| piece.wave).collect(),
+            since_us: cx.mono_us(),
+            entries: record.pieces.iter().map(Entry::of).collect(),
             acks: take(&mut self.queued_acks),
-            synced: Synced { promised, roster, checkpoint },
+            synced: Synced { promised, roster, is_sound: !damaged, checkpoint },
         });
         cx.output(Output::Disk(DiskOp::Append { segment, offset: self.offset, bytes }));
     }
 
     /// Gives the attempts that are now synced, each with its term.
     pub fn on_appended(&mut self, cx: &mut Context, outcome: Result<(), String>) -> Vec<(Term, u64)> {
-        let Some(Appending { at, waves, acks, synced }) = self.appending.take() else { return vec![] };
+        let Some(Appending { at, entries, acks, synced, .. }) = self.appending.take() else { return vec![] };
         if let Err(error) = outcome {
             if !self.failed_within(cx, SPARING_US) {
                 cx.warn("disk_failed", format!("this node acknowledges nothing until its disk works again: {error}"));
@@ -244,12 +275,26 @@ impl Store {
                 cx.output(Output::Disk(DiskOp::Delete { segment: at.segment }));
             }
             self.start_segment();
-            self.drop_segment(cx, Wave::MAX);
+            self.shed(cx);
             return vec![];
         }
+        self.shed_due_us = None;
+        self.shedding_helps |= self.shed_us.take().is_some_and(|shed_us| cx.since(shed_us) < RELIEF_US);
         (self.offset, self.synced) = (at.offset + at.len, synced);
-        self.state.index.add(at, waves);
+        self.state.index.add(at, entries);
         acks
+    }
+
+    /// Most failures pass, or have other causes, and may strike all nodes at once. So history is the last thing to go.
+    fn shed(&mut self, cx: &mut Context) {
+        let due_us = *self.shed_due_us.get_or_insert(cx.mono_us() + SHED_AFTER_US);
+        if take(&mut self.shedding_helps) || cx.mono_us() >= due_us {
+            self.shed_due_us = Some(cx.mono_us() + SHED_AFTER_US);
+            if let Some(last_wave) = self.drop_segment(cx, Wave::MAX) {
+                cx.warn("history_shed", format!("this node deleted its history up to wave {last_wave} to make room"));
+                self.shed_us = Some(cx.mono_us());
+            }
+        }
     }
 
     fn start_segment(&mut self) {
@@ -278,16 +323,23 @@ impl Store {
         Some(last_wave)
     }
 
-    /// The first run of waves of the history on offer that this node has no piece of, and room for.
-    pub fn gap(&self, cx: &Context, history: Wave) -> Option<(Wave, Wave)> {
-        let first = history.max(self.dropped_through) + 1;
-        self.state.index.gap(first, self.checkpoint()).filter(|_| !self.failed_within(cx, SPARING_US))
+    /// The first run of waves of the history on offer that this node has no useful piece of.
+    pub fn gap(&self, history: Wave) -> Option<(Wave, Wave)> {
+        self.state.index.gap(history.max(self.dropped_through) + 1, self.checkpoint())
+    }
+
+    pub fn follow(&mut self, lineage: &Lineage) {
+        self.state.index.follow(lineage);
+    }
+
+    pub fn has_room(&self, cx: &Context) -> bool {
+        !self.failed_within(cx, SPARING_US)
     }
 
     pub fn on_fetch(&mut self, cx: &mut Context, asker: NodeId, token: u64, first: Wave, last: Wave) {
         if self.reads.len() < READS_MAX {
             let (read, ranges) = (cx.token(), self.state.index.locate(first, last, READ_BYTES_MAX));
-            self.reads.insert(read, Reading { asker, token, first, last });
+            self.reads.insert(read, Reading { asker, token, first, last, ranges: ranges.clone() });
             match ranges.is_empty() {
                 true => self.on_read(cx, read, &[]),
                 false => cx.output(Output::Disk(DiskOp::Read { token: read, ranges })),
@@ -296,11 +348,20 @@ impl Store {
     }
 
     pub fn on_read(&mut self, cx: &mut Context, read: u64, chunks: &[Bytes]) {
-        let Some(Reading { asker, token, first, last }) = self.reads.remove(&read) else { return };
-        let records = chunks.iter().flat_map(|chunk| record::scan(chunk));
-        let pieces =
-            records.flat_map(|found| if let Ok(Found::Record(_, record)) = found { record.pieces } else { vec![] });
-        let pieces = pieces.filter(|piece| (first..=last).contains(&piece.wave)).collect();
+        let Some(Reading { asker, token, first, last, ranges }) = self.reads.remove(&read) else { return };
+        let mut pieces = vec![];
+        for (at, chunk) in ranges.into_iter().zip(chunks) {
+            let mut intact = 0;
+            for found in record::scan(chunk) {
+                let Ok(Found::Record(range, record)) = found else { continue };
+                intact += range.len() as u64;
+                pieces.extend(record.pieces.into_iter().filter(|piece| (first..=last).contains(&piece.wave)));
+            }
+            // What has rotted becomes a gap, which the leader fills.
+            if intact < at.len && self.state.index.mark_damaged(at) {
+                cx.warn("history_rotted", format!("segment {} is damaged after byte {}", at.segment, at.offset));
+            }
+        }
         cx.send(asker, Message::Fetched { token, pieces });
     }
 

@@ -1,14 +1,15 @@
 //! Takes each message to the part of the node that it is for, and drops those of past terms on the way.
 
 use super::Node;
-use crate::leader::Leader;
 use crate::log::block::Term;
+use crate::log::roster::{Roster, is_outgrown};
 use crate::post::Packet;
 use crate::program::check_code;
 use crate::succession::Succession;
 use crate::wire::{Consumer, Hello, Message, Order, Producer, Promise};
-use crate::{NodeId, Output};
+use crate::{NodeId, Output, Wave};
 use bytes::Bytes;
+use std::sync::Arc;
 
 impl Node {
     pub(super) fn on_packet(&mut self, bytes: &Bytes) {
@@ -17,6 +18,8 @@ impl Node {
         };
         let from = self.cx.post.learn(packet.sender);
         let is_foreign = self.cx.post.is_foreign(&packet);
+        let (is_behind, is_ahead) = (self.cx.post.is_outgrown(&packet), self.cx.post.is_outgrown_by(&packet));
+        let mut is_unheard = false;
         for message in packet.messages {
             match message {
                 Message::Hello(_) if is_foreign => {
@@ -28,8 +31,20 @@ impl Node {
                 }
                 Message::Reject(_) => self.on_message(from, message),
                 _ if is_foreign => {}
+                Message::Hello(_) | Message::Farewell { .. } | Message::Outgrown { .. } => {
+                    self.on_message(from, message)
+                }
+                // An old copy of a disk may have elected itself. Until that is ruled out, neither log may touch the other.
+                _ if is_behind || is_ahead => is_unheard = true,
                 _ => self.on_message(from, message),
             }
+        }
+        if let Some(roster) = self.store.roster().filter(|_| is_unheard).cloned() {
+            // Whatever an outgrown node says brings it the roster.
+            let checkpoint = self.store.checkpoint();
+            let answer =
+                if is_behind { Message::Outgrown { roster, checkpoint } } else { Message::Outranked(Term::default()) };
+            self.cx.send(from, answer);
         }
     }
 
@@ -43,6 +58,7 @@ impl Node {
             }
             Message::Farewell { incarnation } if incarnation == cx.incarnation => cx.output(Output::Halt(Ok(()))),
             Message::Reject(_) | Message::Farewell { .. } => {}
+            Message::Outgrown { roster, checkpoint } => self.on_outgrown(roster, checkpoint),
 
             Message::Probe { token, rank, roster } => {
                 self.founding = None;
@@ -132,6 +148,24 @@ impl Node {
         }
     }
 
+    fn on_outgrown(&mut self, roster: Arc<Roster>, checkpoint: Wave) {
+        let Some(own) = self.store.roster().filter(|own| is_outgrown(own.era, roster.era)) else { return };
+        // The other roster rests on a checkpoint that is later than all that was rightly saved under this one.
+        let has_led = self.follower.leader.is_some_and(|(leader, _)| leader == self.cx.me);
+        let saved = self.store.checkpoint().max(if has_led { self.follower.marks.saved } else { 0 });
+        if own.version > roster.version || saved > checkpoint {
+            let reason = "the data folder is an old copy from when the cluster had other members, and has run by itself \
+                          since: what it acknowledged is not in the cluster's log; empty the folder, and join again";
+            return self.cx.output(Output::Halt(Err(reason.into())));
+        }
+        // A node that was drained keeps the roster that says so, or it would join again.
+        if roster.member(self.cx.me).is_some() || own.member(self.cx.me).is_none_or(|me| !me.draining) {
+            self.cx.debug("roster_outgrown", String::new());
+            self.step_down("the cluster has other members by now");
+            self.store.adopt(&mut self.cx, roster, checkpoint);
+        }
+    }
+
     /// Whether this node may still act for that term. If so, it never again acts for a lower one.
     fn heed(&mut self, from: NodeId, term: Term) -> bool {
         if term < self.store.promised() {
@@ -148,16 +182,8 @@ impl Node {
     }
 
     fn on_promise(&mut self, from: NodeId, promise: Promise) {
-        let Some((campaign, mandate)) = self.vote(|succession, voter| succession.on_promise(voter, from, promise))
-        else {
-            return;
-        };
-        match Leader::take_over(&mut self.cx, &self.store, &self.follower, campaign, mandate) {
-            Ok(leader) => self.lead(leader),
-            Err(obstacle) => {
-                self.cx.warn("takeover_failed", obstacle.clone());
-                self.succession.obstacle = Some(obstacle);
-            }
+        if let Some(leader) = self.vote(|succession, voter| succession.on_promise(voter, from, promise)) {
+            self.lead(leader);
         }
     }
 

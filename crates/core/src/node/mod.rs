@@ -178,6 +178,7 @@ impl Node {
             leader.tick(&mut self.cx, overslept_us);
         }
         self.cx.post.tick(self.cx.now.mono_us);
+        self.follower.symptoms.on_tick(overslept_us);
         self.vote(Succession::tick);
         self.store.trim(&mut self.cx, self.follower.marks.history);
         self.gateway.tick(&mut self.cx);
@@ -307,6 +308,7 @@ impl Node {
         }
         let large = self.store.roster().filter(|roster| roster.members.len() >= self.cx.settings.relay_from_nodes);
         self.cx.post.groups = large.map(|roster| Groups::new(roster, &new.view));
+        self.store.follow(&new.view.lineage);
         self.cells.on_outlook(&mut self.cx, old, &new);
         self.sinks.on_outlook(&new);
         self.follower.outlook = Some(new);
@@ -362,7 +364,11 @@ impl Node {
 
     pub fn status(&self, now: Now) -> Status {
         let outlook = self.follower.current().filter(|_| self.succession.has_leader);
-        let cluster = self.store.roster().map(|roster| status::describe(&self.cx, roster, outlook)).unwrap_or_default();
+        let cluster = self
+            .store
+            .roster()
+            .map(|roster| status::describe(&self.cx, roster, self.store.synced.is_sound, outlook))
+            .unwrap_or_default();
         let (waiting_for, marks, mut usage) = (self.waiting_for(now), self.follower.marks, self.store.usage());
         self.cells.add_usage(&mut usage);
         usage.queued_bytes += self.gateway.bytes + self.sinks.queued_bytes();
@@ -374,6 +380,7 @@ impl Node {
             saved_wave: marks.saved,
             checkpoint_wave: marks.checkpoint,
             history_wave: marks.history,
+            missing_history: self.store.gap(marks.history),
             usage,
             ..cluster
         }

@@ -7,7 +7,7 @@ mod packet;
 pub use groups::Groups;
 pub use packet::{Packet, describe_packet};
 
-use crate::log::roster::Roster;
+use crate::log::roster::{Roster, is_outgrown};
 use crate::wire::{Envelope, Message};
 use crate::{Micros, NodeId, Output};
 use std::collections::{BTreeMap, VecDeque};
@@ -48,6 +48,7 @@ pub struct Post {
     address: Arc<str>,
     name: u32,
     cluster: u64,
+    era: u64,
     directory: BTreeMap<NodeId, Arc<str>>,
     outbox: Outbox,
     /// What the node says to itself takes the same path through the code, without the wire.
@@ -73,6 +74,7 @@ impl Post {
             address,
             name,
             cluster: 0,
+            era: 0,
             directory,
             outbox,
             local,
@@ -92,12 +94,20 @@ impl Post {
     }
 
     pub fn learn_roster(&mut self, roster: &Roster) {
-        self.cluster = roster.cluster;
+        (self.cluster, self.era) = (roster.cluster, roster.era);
         self.directory.extend(roster.members.iter().map(|member| (member.id, member.profile.address.clone())));
     }
 
     pub fn is_foreign(&self, packet: &Packet) -> bool {
         packet.name != self.name || (packet.cluster != self.cluster && packet.cluster != 0 && self.cluster != 0)
+    }
+
+    pub fn is_outgrown(&self, packet: &Packet) -> bool {
+        packet.cluster != 0 && is_outgrown(packet.era, self.era)
+    }
+
+    pub fn is_outgrown_by(&self, packet: &Packet) -> bool {
+        self.cluster != 0 && is_outgrown(self.era, packet.era)
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {
@@ -212,7 +222,8 @@ impl Post {
         }
         while let Some((to, messages)) = self.outbox.pop_first() {
             if let Some(address) = self.directory.get(&to) {
-                let packet = Packet { name: self.name, cluster: self.cluster, sender: &self.address, messages };
+                let packet =
+                    Packet { name: self.name, cluster: self.cluster, era: self.era, sender: &self.address, messages };
                 outputs.push(Output::Send { to, address: address.clone(), parts: packet.encode() });
             }
         }

@@ -13,6 +13,8 @@ pub struct Packet<'a> {
     pub name: u32,
     /// The roster's cluster number, or 0 from a node that has no roster.
     pub cluster: u64,
+    /// The era of that roster.
+    pub era: u64,
     pub sender: &'a str,
     pub messages: Vec<Message>,
 }

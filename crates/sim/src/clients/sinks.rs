@@ -164,7 +164,10 @@ impl Clients<'_> {
                 }
                 self.restart_sink(desk, index, None);
             }
-            Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded)) => {
+            Response::Reply(Reply::Refused(refusal @ (Refusal::Unavailable(_) | Refusal::Overloaded))) => {
+                let lacks_history =
+                    matches!(refusal, Refusal::Unavailable(cause) if cause.contains("nodes that hold wave"));
+                sink.replaying |= lacks_history && desk.health.excuses_wait_for_history();
                 sink.logic.handle_refused(now, routes, round);
             }
             Response::Lost => sink.logic.handle_lost(now, routes, round),

@@ -27,6 +27,14 @@ impl<T> Agenda<T> {
         self.order.push(Reverse((at, self.added, slot)));
     }
 
+    /// Gives each item the time that `retime` returns for it.
+    pub fn reschedule(&mut self, retime: impl Fn(Micros, &T) -> Micros) {
+        let entries = std::mem::take(&mut self.order).into_iter().map(|Reverse((at, serial, slot))| {
+            Reverse((self.slots[slot].as_ref().map_or(at, |item| retime(at, item)), serial, slot))
+        });
+        self.order = entries.collect();
+    }
+
     pub fn next(&mut self) -> Option<(Micros, T)> {
         let Reverse((at, _, slot)) = self.order.pop()?;
         self.free.push(slot);

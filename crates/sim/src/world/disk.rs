@@ -6,7 +6,7 @@
 use crate::random::Random;
 use bytes::Bytes;
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use wavefront_core::DiskRange;
@@ -22,7 +22,8 @@ pub(crate) struct Disk {
     segments: Segments,
     unfinished: Option<Append>,
     unsynced_deletions: Segments,
-    backups: VecDeque<Segments>,
+    /// Each with the size of the roster at its time.
+    backups: VecDeque<(usize, Segments)>,
 }
 
 struct Append {
@@ -110,15 +111,17 @@ impl Disk {
         self.unsynced_deletions.clear();
     }
 
-    pub fn back_up(&mut self) {
+    pub fn back_up(&mut self, members: usize) {
         if self.backups.len() == BACKUPS_MAX {
             self.backups.pop_front();
         }
-        self.backups.push_back(self.segments.clone());
+        self.backups.push_back((members, self.segments.clone()));
     }
 
-    pub fn roll_back(&mut self, random: &mut Random) {
-        self.segments = self.backups.make_contiguous().choose(random).cloned().unwrap_or_default();
+    /// To a copy from a time with such a number of members, or else to the empty disk.
+    pub fn roll_back(&mut self, random: &mut Random, fits: impl Fn(usize) -> bool) {
+        let copies = self.backups.iter().filter(|(members, _)| fits(*members));
+        self.segments = copies.choose(random).map(|(_, segments)| segments.clone()).unwrap_or_default();
     }
 
     /// Flips a few bits, half of them in the newest segment, whose records matter most.
@@ -166,10 +169,10 @@ mod tests {
     #[test]
     fn a_rollback_restores_the_copy_and_not_later_writes() {
         let mut disk = disk_with(b"old");
-        disk.back_up();
+        disk.back_up(3);
         disk.begin_append(1, 3, Bytes::from_static(b"new")).unwrap();
         disk.finish_append();
-        disk.roll_back(&mut stream(0, "test", 0));
+        disk.roll_back(&mut stream(0, "test", 0), |_| true);
         assert_eq!(disk.segments().collect::<Vec<_>>(), [(1, Bytes::from_static(b"old"))]);
     }
 

@@ -69,7 +69,7 @@ impl World<'_> {
         from.iter_mut().for_each(|from| from.sort_unstable());
         self.announce(fault, &nodes, from.as_deref());
         let cut = Cut { action: fault.action, nodes, from, share: fault.by.unwrap_or(LOSSY_SHARE) };
-        cut.nodes.iter().for_each(|&node| self.strike(&cut, node, &mut random));
+        cut.nodes.iter().for_each(|&node| self.strike(fault, &cut, node, &mut random));
         if !fault.action.is_instant() {
             self.faults.started += 1;
             let id = self.faults.started;
@@ -124,7 +124,7 @@ impl World<'_> {
     }
 
     /// What a fault does at once. What it does while it lasts is in [`World::apply_faults`].
-    fn strike(&mut self, cut: &Cut, node: usize, random: &mut Random) {
+    fn strike(&mut self, fault: &Fault, cut: &Cut, node: usize, random: &mut Random) {
         if cut.action.cuts_power() {
             self.cut_power(node);
         } else if cut.action.stops_process() {
@@ -132,10 +132,14 @@ impl World<'_> {
         }
         match cut.action {
             Action::Wipe => self.machines[node].disk.wipe(),
-            Action::Rollback => self.machines[node].disk.roll_back(random),
+            Action::Rollback => {
+                let (machine, lost) = (&mut self.machines[node], self.health.lost_disks());
+                machine.is_outgrown = fault.beyond_minority;
+                // Before the founding there is no roster to return to.
+                machine.disk.roll_back(random, |members| (members == 0 || 2 * lost < members) != fault.beyond_minority);
+            }
             Action::Corrupt => self.machines[node].disk.flip_bits(random),
             Action::Destroy | Action::Replace => self.machines[node].retired = true,
-            Action::DiskFull => self.health.on_disk_full(node),
             Action::Reset => self.reset_connections(cut, node),
             Action::Join => self.add_machine(),
             Action::Drain => self.with_clients(|clients, desk| clients.drain(desk, node)),
@@ -200,9 +204,13 @@ impl World<'_> {
             }
             let machine = &mut self.machines[node];
             machine.clock.jump_ms = (jump_s * 1e3) as i64;
-            let changed = std::mem::replace(&mut machine.condition, condition) != condition;
+            machine.full_since = machine.full_since.or(Some(self.stage.now)).filter(|_| condition.disk_full);
+            let before = std::mem::replace(&mut machine.condition, condition);
             match machine.process {
-                Some(_) if changed => self.resume(node),
+                Some(_) if before != condition => {
+                    self.hasten(node, before.slowed_by.unwrap_or(1.0) / condition.slowed_by.unwrap_or(1.0));
+                    self.resume(node);
+                }
                 None if !condition.down && !machine.retired => self.start(node),
                 _ => {}
             }

@@ -4,6 +4,7 @@
 //! demanded while the good nodes are a majority of every roster that could be in force. The simulator learns of rosters
 //! only from the nodes' status, so wherever that leaves doubt, it takes the reading that is kinder to the cluster.
 
+use super::history::History;
 use crate::random::Random;
 use crate::scenario::{Scenario, node_name, node_named};
 use crate::time::{MILLISECOND, Micros, SECOND};
@@ -34,10 +35,11 @@ struct Standing {
     shaky: bool,
     draining: bool,
     told_to_leave: bool,
+    /// Whether it had a fault while it was draining.
+    left_unsound: bool,
     /// The run in which the disk was damaged, until a later one has caught up.
     damaged_in: Option<u32>,
     deceptive: bool,
-    ever_lost: bool,
     run: u32,
 }
 
@@ -59,7 +61,7 @@ impl Standing {
 
 pub(crate) struct Health {
     nodes: Vec<Standing>,
-    founders: usize,
+    pub(super) history: History,
     evict_after: Micros,
     /// The status of the leader that had saved the most when it was asked.
     pub view: Status,
@@ -75,7 +77,7 @@ impl Health {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
             nodes: Vec::new(),
-            founders: scenario.nodes,
+            history: History::default(),
             evict_after: scenario.settings.evict_after_s.saturating_mul(SECOND),
             view: Status::default(),
             majority_since: None,
@@ -111,7 +113,7 @@ impl Health {
                 *place = Some(entry.replica);
             }
         }
-        for (standing, listed) in self.nodes.iter_mut().zip(listed) {
+        for (node, (standing, listed)) in self.nodes.iter_mut().zip(listed).enumerate() {
             standing.counted &= listed == Some(true);
             if listed.is_some() {
                 (standing.unlisted, standing.outside) = (None, false);
@@ -119,7 +121,10 @@ impl Health {
             }
             let (since, wave) = *standing.unlisted.get_or_insert((now, status.saved_wave));
             standing.outside = now >= since + EVICTION_SETTLES && status.saved_wave > wave + 1;
-            standing.ever_lost |= std::mem::take(&mut standing.member);
+            // A node that is drained has handed its history on, unless it was out of reach.
+            if std::mem::take(&mut standing.member) && (!standing.told_to_leave || standing.left_unsound) {
+                self.history.on_lost(node);
+            }
         }
         self.view = status.clone();
     }
@@ -133,6 +138,9 @@ impl Health {
             (standing.counted, standing.member) = (true, true);
             standing.damaged_in.take_if(|&mut run| run < standing.run);
         }
+        let is_current =
+            standing.counted && standing.damaged_in.is_none() && status.checkpoint_wave >= self.view.checkpoint_wave;
+        self.history.on_status(node, is_current && status.missing_history.is_none());
     }
 
     /// `sound` is sorted.
@@ -141,10 +149,13 @@ impl Health {
             standing.shaky |= standing.unsound_since.is_some_and(|since| now - since + SECOND >= self.evict_after);
             (standing.running, standing.sound) = (running, sound.binary_search(&node).is_ok());
             standing.counted &= running;
+            standing.left_unsound |= standing.draining && !standing.sound;
             let good = standing.sound && standing.counted && !standing.draining;
             standing.good_since = good.then(|| standing.good_since.unwrap_or(now));
             standing.unsound_since = (!standing.sound).then(|| standing.unsound_since.unwrap_or(now));
         }
+        let staying = (0..self.nodes.len()).filter(|&node| self.nodes[node].member && !self.nodes[node].draining);
+        self.history.reassess(staying);
         let mut good: Vec<Micros> = self.nodes.iter().filter_map(|standing| standing.good_since).collect();
         good.sort_unstable();
         let quorum_since = good.get(self.roster_size_max() / 2).filter(|_| !self.doomed);
@@ -230,17 +241,31 @@ impl Health {
     pub(super) fn on_disk_lost(&mut self, node: usize, deceptive: bool) {
         let standing = &mut self.nodes[node];
         standing.deceptive = deceptive || (standing.deceptive && standing.damaged_in.is_some());
-        (standing.damaged_in, standing.ever_lost) = (Some(standing.run), true);
+        standing.damaged_in = Some(standing.run);
+        self.history.on_lost(node);
     }
 
-    /// A node whose disk is full gives up old history to make room.
-    pub(super) fn on_disk_full(&mut self, node: usize) {
-        self.nodes[node].ever_lost = true;
+    pub(super) fn lost_disks(&self) -> usize {
+        self.count(Standing::is_lost)
     }
 
-    /// Old history is not repaired, so it outlives only a minority of all losses ever.
+    pub(super) fn members(&self) -> usize {
+        self.count(|node| node.member)
+    }
+
     pub fn history_is_owed(&self) -> bool {
-        self.clocks_trusted && 2 * self.count(|node| node.ever_lost || node.told_to_leave) < self.founders
+        self.clocks_trusted && !self.history.is_forfeit
+    }
+
+    /// Whether a sink may be kept waiting for history that only an absent member can still have.
+    pub fn excuses_wait_for_history(&mut self) -> bool {
+        let is_excused = self.history.is_forfeit && self.count(|node| !node.sound && !node.outside) > 0;
+        self.history.was_awaited |= is_excused;
+        is_excused
+    }
+
+    pub(super) fn longest_wait_for_history(&self) -> Micros {
+        if self.history.was_awaited { self.evict_after } else { 0 }
     }
 
     pub fn set_draining(&mut self, node: usize, draining: bool) {

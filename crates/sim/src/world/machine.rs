@@ -29,6 +29,9 @@ pub(super) struct Machine {
     pub retired: bool,
     /// Whether packets to the machine vanish, rather than being refused.
     pub dark: bool,
+    pub full_since: Option<Micros>,
+    /// Whether its disk went back to a roster in which it is no minority.
+    pub is_outgrown: bool,
 }
 
 /// The sum of the faults that are on a machine now.
@@ -101,6 +104,8 @@ impl World<'_> {
             condition: Condition::default(),
             retired: false,
             dark: false,
+            full_since: None,
+            is_outgrown: false,
         });
         self.network.add_machine();
         self.health.add_node();

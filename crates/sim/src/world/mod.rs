@@ -4,6 +4,7 @@ mod agenda;
 mod disk;
 mod faults;
 mod health;
+mod history;
 mod machine;
 mod network;
 mod phases;

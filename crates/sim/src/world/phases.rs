@@ -38,7 +38,8 @@ impl World<'_> {
         self.observe();
         let rolls_back = || self.scenario.faults.iter().any(|fault| fault.action == Action::Rollback);
         if now.is_multiple_of(BACKUP_INTERVAL) && rolls_back() {
-            self.machines.iter_mut().for_each(|machine| machine.disk.back_up());
+            let members = self.health.members();
+            self.machines.iter_mut().for_each(|machine| machine.disk.back_up(members));
         }
         match self.phase {
             Phase::Forming => return self.while_forming(),
@@ -81,7 +82,7 @@ impl World<'_> {
             self.end_faults(|_| true);
             self.phase = Phase::Calm { since: self.stage.now };
         } else if let Some(open) = self.unfinished_business() {
-            if waited > RECOVERY_TIME_MAX {
+            if waited > RECOVERY_TIME_MAX + self.health.longest_wait_for_history() {
                 let message = format!("{} s after the last fault, {open}; {}", seconds(waited), self.health.describe());
                 self.stage.violate(Promise::Recovers, message);
             }
@@ -94,7 +95,7 @@ impl World<'_> {
     }
 
     fn unfinished_business(&mut self) -> Option<String> {
-        // Of two nodes with a bad link between them either may count as the sound one, so the leader's side is taken.
+        // Where the leader's side is not the sound one, a node that cannot hear it is still not expected to catch up.
         let leader = self.health.leader().filter(|_| self.health.owed_since().is_some());
         let hears_leader = |node: usize| leader.is_none_or(|leader| !self.network.is_bad(node, leader));
         let sound: Vec<usize> =
@@ -175,7 +176,17 @@ impl World<'_> {
         let machines = &self.machines;
         let is_well =
             |&node: &usize| machines[node].process.is_some() && machines[node].condition == Condition::default();
-        let sound = self.network.well_connected((0..machines.len()).filter(is_well).collect());
+        let well: Vec<usize> = (0..machines.len()).filter(is_well).collect();
+        // Either end of a bad link may count as the sound one. The leader's does, if that leaves it a majority.
+        let leader = self.health.leader().filter(|leader| well.contains(leader));
+        let with_leader =
+            leader.map(|leader| well.iter().copied().filter(|&node| !self.network.is_bad(node, leader)).collect());
+        let sound = with_leader
+            .map(|nodes| self.network.well_connected(nodes))
+            .filter(|nodes| {
+                2 * nodes.iter().filter(|&&node| self.health.is_counted(node)).count() > self.health.roster_size_max()
+            })
+            .unwrap_or_else(|| self.network.well_connected(well));
         let jumped = machines.iter().filter(|machine| machine.clock.jump_ms != 0).count();
         self.health.clocks_trusted &= jumped == 0 || 4 * jumped < self.health.roster_size_max() || {
             // With no other fault on, every node hears all clocks.

@@ -6,7 +6,7 @@ use crate::clients::{Call, Response};
 use crate::hostile;
 use crate::report::Promise;
 use crate::scenario::node_name;
-use crate::time::{MILLISECOND, Micros, from_millis};
+use crate::time::{MILLISECOND, Micros, SECOND, from_millis};
 use crate::trace::{Actor, Kind};
 use bytes::Bytes;
 use rand::Rng;
@@ -21,6 +21,8 @@ const STEP_US: Micros = 4;
 const INPUT_US: Micros = 2;
 const OUTPUT_US: Micros = 3;
 const JOB_US: Micros = 10;
+/// A disk that has been full for this long may give up old history to make room.
+const FULL_FOR_GOOD: Micros = 10 * SECOND;
 /// A node that does not read loses packets beyond this many, as its peers' drivers would drop them.
 const INBOX_PACKETS_MAX: usize = 20_000;
 /// This many steps in a row, each asking for the next at once, with no input and no output, are a busy loop.
@@ -69,6 +71,21 @@ impl World<'_> {
             process.next_step = at;
             self.stage.agenda.add(at, Due::Step { node, run: self.machines[node].run });
         }
+    }
+
+    /// What a slow node has left to do goes this many times as fast from now on.
+    pub(super) fn hasten(&mut self, node: usize, factor: f64) {
+        let now = self.stage.now;
+        let sooner = |at: Micros| at.min(now + (at.saturating_sub(now) as f64 / factor) as Micros);
+        let process = self.process(node);
+        if process.deadline == process.busy_until {
+            process.deadline = sooner(process.deadline);
+        }
+        process.workers.iter_mut().chain([&mut process.busy_until]).for_each(|at| *at = sooner(*at));
+        self.stage.agenda.reschedule(|at, due| match due {
+            Due::Input { node: of, input: Input::Done(_), .. } if *of == node => sooner(at),
+            _ => at,
+        });
     }
 
     /// Picks up what a pause or a stalled disk held back.
@@ -289,6 +306,11 @@ impl World<'_> {
         self.stage.record(Actor::Node(node), Kind::Event, [xxh3_64(name.as_bytes()), 0], || {
             format!("{name}: {}{detail}", if level == Level::Warn { "[warning] " } else { "" })
         });
+        if name == "history_shed"
+            && self.machines[node].full_since.is_some_and(|since| self.stage.now > since + FULL_FOR_GOOD)
+        {
+            self.health.history.on_lost(node);
+        }
         self.spring_traps(node, name);
     }
 
@@ -296,6 +318,12 @@ impl World<'_> {
         match outcome {
             Ok(()) if self.health.was_told_to_leave(node) => self.retire(node),
             Ok(()) => self.stage.violate(Promise::Running, format!("n{node} left the cluster unasked")),
+            Err(cause) if std::mem::take(&mut self.machines[node].is_outgrown) => {
+                self.stage.note("operator_emptied_folder", || format!("n{node}: {cause}"));
+                self.kill(node);
+                self.machines[node].disk.wipe();
+                self.apply_faults();
+            }
             Err(cause) => self.stage.violate(Promise::Running, format!("n{node} halted: {cause}")),
         }
     }

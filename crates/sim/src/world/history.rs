@@ -1,0 +1,41 @@
+//! When old history is owed.
+//!
+//! A node votes again before it has its share of old history back. So history outlasts the loss of any minority of the
+//! disks, counted from the last moment at which every member said that it lacked nothing.
+
+use std::collections::BTreeSet;
+
+#[derive(Default)]
+pub(super) struct History {
+    /// The nodes that last said that they lack nothing.
+    whole: BTreeSet<usize>,
+    /// Since all were whole: who has lost history, and the fewest members that were staying.
+    lost: BTreeSet<usize>,
+    staying_min: usize,
+    pub is_forfeit: bool,
+    /// Whether a sink has since had to wait for an absent member.
+    pub was_awaited: bool,
+}
+
+impl History {
+    pub fn on_status(&mut self, node: usize, is_whole: bool) {
+        match is_whole {
+            true => self.whole.insert(node),
+            false => self.whole.remove(&node),
+        };
+    }
+
+    pub fn on_lost(&mut self, node: usize) {
+        self.whole.remove(&node);
+        self.lost.insert(node);
+    }
+
+    pub fn reassess(&mut self, staying: impl Iterator<Item = usize> + Clone) {
+        let count = staying.clone().count();
+        self.staying_min = self.staying_min.min(count);
+        self.is_forfeit |= !self.lost.is_empty() && 2 * self.lost.len() >= self.staying_min;
+        if staying.into_iter().all(|node| self.whole.contains(&node)) {
+            (self.lost, self.staying_min) = (BTreeSet::new(), count);
+        }
+    }
+}
