@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 use std::error::Error;
 use std::path::Path;
 use std::time::Instant;
-use wavefront_core::NodeId;
 use wavefront_core::plan::{CellShape, Cut, Host, Seat, cut, place};
-use wavefront_graph::{Graph, GraphSpec, Kinds, SignalId};
+use wavefront_core::{Genesis, NodeId};
+use wavefront_graph::{Graph, Kinds, SignalId};
 use wavefront_workload::{Shape, Size};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -30,12 +30,14 @@ fn main() -> Result<(), Box<dyn Error>> {
         names.extend(Shape::ALL.map(|shape| shape.name().into()));
     }
     for name in names {
-        let spec = match Shape::named(&name) {
-            Some(shape) => shape.generate(Size::default()).graph,
-            None => GraphSpec::load(Path::new(&name))?,
+        let graph = match Shape::named(&name) {
+            Some(shape) => Graph::new(&shape.generate(Size::default()).graph, &Kinds::standard())?,
+            None => Graph::load(Path::new(&name), &Kinds::standard())?,
         };
-        let graph = Graph::new(&spec, &Kinds::standard())?;
         sizes.iter().for_each(|&nodes| report(&name, &graph, nodes));
+        let (genesis, genesis_us) = timed(|| Genesis::new(graph, sizes[sizes.len() - 1] as usize));
+        genesis?;
+        eprintln!("{name} is cut and evaluated for the last size in {} ms", genesis_us / 1000);
     }
     Ok(())
 }

@@ -156,3 +156,24 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn costly_reactors_are_rebalanced_by_measured_cost_on_any_small_cluster() {
+    let graph = generated(Shape::Costly);
+    for nodes in [2, 3, 5, 8, 16] {
+        let mut cells = shapes(&graph, nodes);
+        let host = |id| Host { id: NodeId(id), zone: "", round_trip_us: 0, is_leader: false, draining: false };
+        let hosts: Vec<Host> = (0..nodes as u64).map(host).collect();
+        let mut seats = place(&cells, &hosts, &[], 1, false);
+        // The worst hot spot: all that one node runs turns out to cost three times the estimate.
+        cells.iter_mut().zip(&seats).filter(|(_, seats)| seats[0].0 == 0).for_each(|(cell, _)| cell.cost_ns *= 3);
+        for _ in 0..100 {
+            let caught_up = |nodes: &Vec<NodeId>| nodes.iter().map(|&node| Seat { node, caught_up: true }).collect();
+            seats = place(&cells, &hosts, &seats.iter().map(caught_up).collect::<Vec<_>>(), 1, true);
+        }
+        let mut loads = vec![0; nodes];
+        cells.iter().zip(&seats).for_each(|(cell, seats)| loads[seats[0].0 as usize] += cell.cost_ns);
+        let (most, total) = (loads.iter().max().unwrap(), loads.iter().sum::<u64>());
+        assert!(most * nodes as u64 <= total * 3 / 2, "{loads:?}");
+    }
+}

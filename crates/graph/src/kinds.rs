@@ -20,7 +20,6 @@ struct Registry {
     types: BTreeMap<&'static str, ValueType>,
     /// Between Rust types: from, to.
     migrations: Vec<(TypeId, TypeId, Migration)>,
-    version: String,
 }
 
 /// One Rust type under one name.
@@ -95,18 +94,6 @@ impl Kinds {
             found.extend(olds.map(|old| (old.hash(), migration.clone())));
         }
         found
-    }
-
-    /// Names this build of the program's reactors, so that it has a fingerprint of its own.
-    #[must_use]
-    pub fn version(mut self, version: &str) -> Self {
-        Arc::make_mut(&mut self.0).version = version.to_owned();
-        self
-    }
-
-    /// Differs between programs whose kinds' names, types, declared versions or time zone data differ.
-    pub fn fingerprint(&self) -> u64 {
-        hash(&(&self.0.version, self.code_ids()))
     }
 
     /// The kinds' names, sorted.

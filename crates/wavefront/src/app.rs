@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use std::path::Path;
 use std::process::ExitCode;
-use wavefront_graph::{Data, GraphSpec, Kinds, Reactor};
+use wavefront_graph::{Data, Graph, GraphSpec, Kinds, Reactor};
 
 /// The whole `wavefront` command line, with this program's own reactor kinds and graph.
 #[must_use = "nothing runs until `main` is called"]
@@ -45,11 +45,6 @@ impl App {
         Self { kinds: self.kinds.value_type::<T>(), ..self }
     }
 
-    /// Names this build of the program's reactors. Nodes of different versions refuse each other.
-    pub fn version(self, version: &str) -> Self {
-        Self { kinds: self.kinds.version(version), ..self }
-    }
-
     /// The graph to use where the command line names no file.
     pub fn graph(self, graph: GraphSpec) -> Self {
         Self { graph: Some(graph), ..self }
@@ -72,10 +67,11 @@ impl App {
     }
 
     /// The graph in `file`, or else the program's own.
-    pub(crate) fn graph_spec(&self, file: Option<&Path>) -> Result<GraphSpec> {
-        match file {
-            Some(file) => Ok(GraphSpec::load(file)?),
-            None => self.graph.clone().context("this program has no graph of its own: add --graph FILE"),
-        }
+    pub(crate) fn load_graph(&self, file: Option<&Path>) -> Result<Graph> {
+        let own = || self.graph.as_ref().context("this program has no graph of its own: add --graph FILE");
+        Ok(match file {
+            Some(file) => Graph::load(file, &self.kinds)?,
+            None => Graph::new(own()?, &self.kinds)?,
+        })
     }
 }

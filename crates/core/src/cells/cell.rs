@@ -29,8 +29,9 @@ pub struct Cell {
 
 type States = Vec<(SignalId, SignalState)>;
 
-pub fn pack(states: &[(SignalId, SignalState)]) -> Bytes {
-    pack_with_fresh(states, &[])
+/// The same as [`pack_with_fresh`] of all that it saves, with nothing fresh.
+pub fn pack_engine(engine: &Engine) -> Bytes {
+    postcard::to_extend::<[SignalId], _>(&[], engine.pack()).expect("an empty list encodes").into()
 }
 
 pub fn pack_with_fresh(states: &[(SignalId, SignalState)], fresh: &[SignalId]) -> Bytes {
@@ -156,7 +157,7 @@ impl Run {
         for (wave, (share, frames)) in (self.first..).zip(&self.waves) {
             records.push(cell.step(wave, share, frames, progress, work_ns));
             if share.checkpoint {
-                states.push((wave, pack(&cell.engine.save())));
+                states.push((wave, pack_engine(&cell.engine)));
             }
         }
         Ok(Ran { cell, records, states })

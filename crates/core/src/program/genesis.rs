@@ -5,6 +5,7 @@ use crate::cells::cell;
 use crate::history::restore::Past;
 use crate::plan;
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use std::sync::Arc;
 use wavefront_graph::{Engine, Graph, GraphError, SignalId, SignalState};
 
@@ -35,17 +36,17 @@ impl Genesis {
         let cut = plan::cut(&graph, nodes);
         let program = Arc::new(Program::new(0, Arc::new(graph), cut, nodes, vec![]));
         // Cells come in topological order, so each finds the first values of its imports here.
-        let mut known = vec![None; program.graph.len()];
+        let (graph, mut known) = (&program.graph, FxHashMap::default());
         let mut cells = Vec::with_capacity(program.cells.len());
         for part in &program.cells {
-            let engine = Engine::new(program.graph.clone(), &part.owned, &mut |signal: SignalId| {
-                saved(signal).or_else(|| known[signal.index()].clone().filter(|_| !program.graph.is_source(signal)))
-            })?;
-            let states = engine.save();
-            cells.push(cell::pack(&states));
-            for (signal, state) in states {
-                known[signal.index()].get_or_insert(state);
-            }
+            let mut first = |signal| saved(signal).or_else(|| known.get(&signal).cloned());
+            let engine = Engine::new(graph.clone(), &part.owned, &mut first)?;
+            cells.push(cell::pack_engine(&engine));
+            let reactors = part.owned.iter().filter(|&&signal| !graph.is_source(signal));
+            known.extend(reactors.map(|&reactor| {
+                let value = engine.value(reactor).expect("a cell has its own reactors' values").clone();
+                (reactor, SignalState { value, state: vec![], trail: 0 })
+            }));
         }
         Ok(Self { nodes, program, cells, past: None })
     }

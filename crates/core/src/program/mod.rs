@@ -76,21 +76,29 @@ impl Program {
             .collect();
         let mut routes = IndexMap::<Vec<CellId>, Vec<SignalId>, FxBuildHasher>::default();
         let (mut sources, mut links) = (Vec::with_capacity(graph.source_count()), BTreeSet::new());
-        for (index, &home) in cut.cell_of.iter().enumerate() {
-            let signal = SignalId(index as u32);
+        // The class, home and route of the source before. The next usually has the same.
+        let mut last = None;
+        graph.each_name(|signal, name| {
+            let (class, home) = (graph.class(signal), cut.cell_of[signal.index()]);
             cells[home as usize].owned.push(signal);
-            let cells_reached = cells_reached(&graph, &cut, signal);
             if graph.is_source(signal) {
-                let entry = routes.entry(cells_reached);
-                let (route, members) = (entry.index() as u32, entry.or_default());
-                let name_hash = xxhash_rust::xxh3::xxh3_64(graph.name(signal).as_bytes());
-                sources.push(Routing { route, place: members.len() as u32, name_hash });
-                members.push(signal);
+                let route = match last {
+                    Some((alike, route)) if alike == (class, home) => route,
+                    _ => {
+                        let entry = routes.entry(cells_reached(&graph, &cut, signal));
+                        (entry.index(), entry.or_default()).0
+                    }
+                };
+                last = Some(((class, home), route));
+                let (place, name_hash) = (routes[route].len() as u32, xxhash_rust::xxh3::xxh3_64(name.as_bytes()));
+                sources.push(Routing { route: route as u32, place, name_hash });
+                routes[route].push(signal);
             } else {
                 cells[home as usize].reactors += 1;
-                links.extend(cells_reached.into_iter().filter(|&cell| cell != home).map(|cell| (home, cell)));
+                let reached = cells_reached(&graph, &cut, signal).into_iter();
+                links.extend(reached.filter(|&cell| cell != home).map(|cell| (home, cell)));
             }
-        }
+        });
         for (from, to) in links {
             cells[from as usize].downstream.push(to);
             cells[to as usize].upstream.push(from);

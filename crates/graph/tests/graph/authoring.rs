@@ -159,12 +159,3 @@ fn the_harness_finds_state_that_is_not_saved() {
     assert_eq!(harness.write(0, 1).wave_at(1), Ok(1));
     _ = harness.write(0, 1).wave_at(2);
 }
-
-#[test]
-fn fingerprints_follow_kinds_and_versions() {
-    let standard = Kinds::standard;
-    let programs = [standard(), standard().version("2"), standard().kind::<Runs>("a"), standard().kind::<Runs>("b")];
-    let fingerprints: std::collections::BTreeSet<_> = programs.iter().map(Kinds::fingerprint).collect();
-    assert_eq!(fingerprints.len(), programs.len());
-    assert_eq!(standard().fingerprint(), programs[0].fingerprint());
-}

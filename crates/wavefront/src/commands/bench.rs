@@ -7,7 +7,7 @@ use crate::local::ClusterFile;
 use anyhow::{Result, ensure};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use wavefront_graph::{Graph, GraphSpec};
+use wavefront_graph::Graph;
 use wavefront_workload::Traffic;
 
 #[derive(clap::Args)]
@@ -67,7 +67,7 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
         churn: args.churn.map(|every_s| Churn::new(every_s, local.clone())).transpose()?,
         fault: args.fault.map(|fault| fault.aim(local, traffic.seconds())).transpose()?,
     };
-    let wanted = args.graph.map(|file| Graph::new(&GraphSpec::load(&file)?, app.kinds())).transpose()?;
+    let wanted = args.graph.map(|file| Graph::load(&file, app.kinds())).transpose()?;
 
     let report = bench::run(&nodes, &traffic, wanted, app.kinds(), harm, args.options)?;
     if args.json {

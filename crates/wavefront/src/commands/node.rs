@@ -7,7 +7,6 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use wavefront_core::{Genesis, Profile};
-use wavefront_graph::Graph;
 use wavefront_node::access::Protection;
 use wavefront_node::{LinkDelay, Options};
 
@@ -93,7 +92,7 @@ fn serve(args: &Args, app: &App) -> Result<()> {
 
 impl Args {
     fn genesis(&self, app: &App) -> Result<Genesis> {
-        let graph = Graph::new(&app.graph_spec(self.graph.as_deref())?, app.kinds())?;
+        let graph = app.load_graph(self.graph.as_deref())?;
         Ok(Genesis::new(graph, self.nodes.unwrap_or(1).into())?)
     }
 

@@ -9,7 +9,6 @@ use std::io::{self, Write};
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use wavefront_graph::Graph;
 use wavefront_node::LinkDelay;
 
 #[derive(clap::Args)]
@@ -96,7 +95,7 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     // Nodes that only join get the graph from their cluster.
     let mut graph_digest = None;
     if machine.as_ref().is_none_or(|machine| machine.found.is_some()) {
-        let graph = Graph::new(&app.graph_spec(args.graph.as_deref())?, app.kinds())?;
+        let graph = app.load_graph(args.graph.as_deref())?;
         graph_digest = Some(xxhash_rust::xxh3::xxh3_64(&graph.encode()));
     }
     if machine.is_some() {

@@ -89,7 +89,7 @@ impl Budget {
         let nodes = nodes.max(1) as u64;
         let count = u64::from(topology.len()).max(1);
         let total = Size { reactors: count, cost_ns: topology.cost_ns.iter().sum::<u64>().max(1) };
-        let own_ns = |reactor| hint_ns(graph, reactor).saturating_sub(graph.inputs(reactor).len() as u64 * INPUT_NS);
+        let own_ns = |reactor| hint_ns(graph, reactor).saturating_sub(graph.input_count(reactor) as u64 * INPUT_NS);
         let costly_ns: u64 = reactors(graph).map(own_ns).filter(|&own_ns| own_ns >= COSTLY_REACTOR_NS).sum();
 
         let cheap_cells = cheap_cells(nodes, count);

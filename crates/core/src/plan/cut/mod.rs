@@ -33,10 +33,9 @@ impl Cut {
         let mut shapes: Vec<_> = estimate_ns(graph, self).into_iter().map(shape).collect();
         for reactor in reactors(graph) {
             let cell = self.cell_of[reactor.index()];
-            let read = graph.inputs(reactor).iter().filter(|&&input| !graph.is_source(input));
-            let shape = &mut shapes[cell as usize];
-            shape.reactors += 1;
-            shape.upstream.extend(read.map(|input| self.cell_of[input.index()]).filter(|&other| other != cell));
+            shapes[cell as usize].reactors += 1;
+            let reading = graph.readers(reactor).iter().map(|reader| self.cell_of[reader.index()]);
+            reading.filter(|&other| other != cell).for_each(|other| shapes[other as usize].upstream.push(cell));
         }
         for shape in &mut shapes {
             shape.upstream.sort_unstable();
