@@ -13,8 +13,8 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use wavefront_core::{
-    BATCH_UPDATES_MAX, Batch, Batches, Command, Frame, Program, Receipt, Refusal, Reply, Request, RequestId, Selection,
-    Start, Status, WRITER_NAME_BYTES_MAX, Wave,
+    Apply, BATCH_UPDATES_MAX, Batch, Batches, Command, Frame, Program, Receipt, Refusal, Reply, Request, RequestId,
+    Selection, Start, Status, WRITER_NAME_BYTES_MAX, Wave,
 };
 use wavefront_graph::{SignalId, Value};
 
@@ -61,11 +61,17 @@ impl Handle {
     }
 
     /// Resolves patterns. This may go through every name of the graph.
-    pub fn select(&self, patterns: &[&str]) -> Result<Selection, Refusal> {
+    ///
+    /// A request that reaches into the past may also name signals that a change of the graph has removed.
+    pub fn select(&self, patterns: &[&str], is_past: bool) -> Result<Selection, Refusal> {
         if patterns.len() > PATTERNS_MAX {
             return Err(Refusal::Invalid(format!("at most {PATTERNS_MAX} patterns are allowed: use `*` in them")));
         }
-        Selection::new(self.program()?, patterns).map_err(|error| Refusal::Invalid(error.to_string()))
+        let program = self.program()?;
+        Selection::new(program.clone(), patterns).or_else(|error| match is_past && program.generation() > 0 {
+            true => Ok(Selection::lenient(program, patterns.iter().map(ToString::to_string).collect())),
+            false => Err(Refusal::Invalid(error.to_string())),
+        })
     }
 
     pub fn write(&self, batch: Batch) -> Answer<Receipt> {
@@ -81,6 +87,11 @@ impl Handle {
     pub fn read(&self, signals: Selection, at: Option<Wave>) -> Answer<Arc<Frame>> {
         let frame = |reply| if let Reply::Frame(frame) = reply { Some(frame) } else { None };
         self.ask(Request::Read { signals, at }, frame)
+    }
+
+    /// Gives the wave from which the graph is in force.
+    pub fn apply(&self, apply: Apply) -> Answer<Wave> {
+        self.ask(Request::Apply(apply), |reply| if let Reply::Applied(wave) = reply { Some(wave) } else { None })
     }
 
     pub fn command(&self, command: Command) -> Answer<()> {
@@ -178,10 +189,6 @@ impl Drop for Subscription {
 }
 
 impl Subscription {
-    pub fn signals(&self) -> &Selection {
-        &self.signals
-    }
-
     /// The next frame, or the refusal that ends the stream. Dropping this future loses nothing.
     pub async fn next(&mut self) -> Result<Arc<SharedFrame>, Refusal> {
         if let Some(woke_at) = self.woke_at.filter(|_| self.items.is_empty()) {

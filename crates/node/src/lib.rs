@@ -16,14 +16,16 @@ mod handle;
 mod http;
 mod mailbox;
 mod metrics;
+mod naming;
 mod peers;
 mod process;
 mod requests;
+mod selecting;
 mod start;
 mod workers;
 
 pub use handle::{Answer, Handle, SharedFrame, Subscription};
-pub use http::{ErrorBody, NodeReport};
+pub use http::{ChangeReport, ErrorBody, NodeReport};
 pub use peers::LinkDelay;
 pub use process::{raise_open_file_limit, resident_bytes};
 pub use start::{Error, Options, run};

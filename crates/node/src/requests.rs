@@ -109,7 +109,7 @@ impl Recipient {
 impl Feed {
     fn wants(&self, frame: &Frame) -> bool {
         let is_due = self.last_time_ms.is_none_or(|last| frame.time_ms >= last + QUIET_MS_MAX);
-        self.every_wave || is_due || !frame.values.is_empty()
+        self.every_wave || is_due || !frame.is_empty()
     }
 
     /// Returns false if the sink's buffer is now full.

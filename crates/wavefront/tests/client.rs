@@ -93,7 +93,7 @@ fn a_malformed_batch_is_refused_alone() {
             tag,
             updates: prost::Message::encode_to_vec(updates).into(),
         });
-        let request = proto::WriteRequest { batches: batches.collect() };
+        let request = proto::WriteRequest { batches: batches.collect(), aliases: vec![] };
         let mut responses = stub.write(futures_util::stream::iter([request])).await.unwrap().into_inner();
         let mut answers = Vec::new();
         while let Some(response) = responses.message().await.unwrap() {
@@ -103,6 +103,9 @@ fn a_malformed_batch_is_refused_alone() {
         for answer in answers {
             match (answer.refusal, cases[answer.tag as usize].3) {
                 (refusal, "") => assert_eq!(refusal, None),
+                (Some(refusal), "another graph") => {
+                    assert_eq!((refusal.code(), refusal.expected), (RefusalCode::OtherGraph, graph));
+                }
                 (Some(refusal), cause) if refusal.code() == RefusalCode::Invalid && refusal.message.contains(cause) => {
                 }
                 (refusal, cause) => panic!("{refusal:?} does not say {cause:?}"),

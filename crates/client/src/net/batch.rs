@@ -11,7 +11,7 @@ use wavefront_proto::{BATCH_UPDATES_MAX, REQUEST_BYTES_MAX, Signal, Updates};
 /// Leaves room in the message for the writer's name and numbers.
 const BATCH_BYTES_MAX: usize = REQUEST_BYTES_MAX - 1024;
 
-/// A source whose name has been resolved, and which takes values of type `T`.
+/// A source whose name has been resolved, and which takes values of type `T`. It stays good when the graph changes.
 #[derive(Clone, Debug)]
 pub struct Source<T> {
     graph: u64,
@@ -81,7 +81,9 @@ impl Batch {
     /// Adds an update that may carry the time at which it was read.
     pub fn push_reading<T: Data>(&mut self, source: &Source<T>, Reading { value, key, at_ms }: Reading<T>) {
         if !self.is_empty() && self.updates.graph != source.graph {
-            self.flaw.get_or_insert_with(|| format!("{:?} was resolved in another graph than the others", source.name));
+            self.flaw.get_or_insert_with(|| {
+                format!("{:?} was resolved in another graph than the others: resolve all again", source.name)
+            });
         }
         self.updates.graph = source.graph;
         match value.into_value() {

@@ -62,6 +62,7 @@ impl Client {
         let resolve =
             |mut stub: Stub| async move { stub.resolve(ResolveRequest { patterns: strings([pattern]) }).await };
         let found = self.cluster.call(resolve).await?;
+        self.cluster.lock().directory.add_signals(&found);
         let mut sources = found.signals.into_iter().filter(|signal| signal.is_source).peekable();
         if sources.peek().is_none() {
             return Err(Error::Invalid(format!("{pattern:?} matches only reactors, and only sources can be written")));
@@ -111,6 +112,7 @@ impl Client {
     pub async fn graph(&self, kinds: &Kinds) -> Result<(Graph, u64), Error> {
         let found = self.cluster.call(|mut stub: Stub| async move { stub.get_graph(GetGraphRequest {}).await }).await?;
         let graph = Graph::decode(&found.encoded, kinds).map_err(|error| Error::Invalid(error.to_string()))?;
+        self.cluster.lock().directory.add_graph(found.graph, found.encoded, kinds);
         Ok((graph, found.graph))
     }
 }

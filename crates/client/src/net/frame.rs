@@ -13,6 +13,8 @@ pub struct Frame {
     pub wave: u64,
     pub time_ms: u64,
     pub snapshot: bool,
+    /// The matching signals that a change of the graph removed in this wave.
+    pub removed: Vec<String>,
     values: Vec<(SignalId, Value)>,
     names: Arc<Names>,
 }
@@ -42,7 +44,14 @@ impl Names {
 
 impl Frame {
     pub(super) fn new(frame: &wavefront_proto::Frame, names: Arc<Names>) -> Self {
-        Self { wave: frame.wave, time_ms: frame.time_ms, snapshot: frame.snapshot, values: frame.unpack(), names }
+        Self {
+            wave: frame.wave,
+            time_ms: frame.time_ms,
+            snapshot: frame.snapshot,
+            removed: frame.removed.clone(),
+            values: frame.unpack(),
+            names,
+        }
     }
 
     /// `None` if the signal is not in this frame, and an error if its value is one or has another type.
@@ -60,13 +69,13 @@ impl Frame {
         self.values.iter().map(|(id, value)| (self.names.name(*id), value))
     }
 
-    /// The values under the signal numbers of [`Client::graph`](super::Client::graph), rising.
+    /// The values under the signal numbers of this wave's [graph](super::Client::graph), rising.
     pub fn by_number(&self) -> &[(SignalId, Value)] {
         &self.values
     }
 
     pub fn is_empty(&self) -> bool {
-        self.values.is_empty()
+        self.values.is_empty() && self.removed.is_empty()
     }
 }
 

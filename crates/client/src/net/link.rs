@@ -3,6 +3,7 @@
 use super::cluster::Stub;
 use super::error::Failure;
 use crate::logic::{Answer, NodeIndex, Receipt};
+use std::collections::HashSet;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use wavefront_proto::{self as proto, RefusalCode, WriteRequest, WriteResponse};
@@ -25,11 +26,13 @@ pub struct Link {
     pub id: u64,
     messages: mpsc::Sender<WriteRequest>,
     task: AbortHandle,
-    draft: Vec<proto::Batch>,
+    draft: WriteRequest,
     draft_bytes: usize,
     is_clogged: bool,
     /// For each writer's number, the generation whose name this stream knows.
     introduced: Vec<Option<u32>>,
+    /// The graphs and numbers of the aliases that it knows.
+    pub told: HashSet<(u64, u32)>,
 }
 
 impl Link {
@@ -49,7 +52,8 @@ impl Link {
             let _ = events.send(Event { node, link: id, response: Err(end) }).await;
         });
         let task = task.abort_handle();
-        Self { id, messages, task, draft: Vec::new(), draft_bytes: 0, is_clogged: false, introduced: Vec::new() }
+        let (draft, introduced, told) = Default::default();
+        Self { id, messages, task, draft, draft_bytes: 0, is_clogged: false, introduced, told }
     }
 
     /// The name to send with this writer's next batch, which is empty if the node knows it.
@@ -62,21 +66,28 @@ impl Link {
     }
 
     pub fn add(&mut self, batch: proto::Batch) {
-        let bytes = HEAD_BYTES_MAX + batch.writer_name.len() + batch.updates.len();
-        if self.draft_bytes + bytes > MESSAGE_BYTES {
+        self.make_room(batch.writer_name.len() + batch.updates.len());
+        self.draft.batches.push(batch);
+    }
+
+    pub fn add_alias(&mut self, alias: proto::Alias) {
+        self.make_room(alias.name.len());
+        self.draft.aliases.push(alias);
+    }
+
+    fn make_room(&mut self, bytes: usize) {
+        if self.draft_bytes + HEAD_BYTES_MAX + bytes > MESSAGE_BYTES {
             self.flush();
         }
-        self.draft_bytes += bytes;
-        self.draft.push(batch);
+        self.draft_bytes += HEAD_BYTES_MAX + bytes;
     }
 
     /// Tells whether the link is still good.
     pub fn flush(&mut self) -> bool {
-        self.draft_bytes = 0;
-        let batches = std::mem::take(&mut self.draft);
+        let (message, bytes) = (std::mem::take(&mut self.draft), std::mem::take(&mut self.draft_bytes));
         // A later message may rely on a name in one that was dropped, so none may follow it.
-        if !batches.is_empty() && !self.is_clogged {
-            self.is_clogged = self.messages.try_send(WriteRequest { batches }).is_err();
+        if bytes > 0 && !self.is_clogged {
+            self.is_clogged = self.messages.try_send(message).is_err();
         }
         !self.is_clogged
     }
@@ -97,6 +108,8 @@ pub fn interpret(answer: proto::Answer) -> Answer {
         RefusalCode::Overloaded => Answer::Overloaded,
         RefusalCode::AlreadySaved => Answer::AlreadySaved,
         RefusalCode::SequenceGap => Answer::SequenceGap { expected: refusal.expected },
+        // All from this batch on go again at once, now with aliases.
+        RefusalCode::OtherGraph => Answer::SequenceGap { expected: answer.seq },
         RefusalCode::SequenceReused | RefusalCode::HistoryGone | RefusalCode::Invalid => {
             Answer::Rejected(refusal.message)
         }

@@ -24,6 +24,7 @@ impl Client {
     pub async fn signals(&self, patterns: &[&str]) -> Result<(Vec<SignalInfo>, u64), Error> {
         let request = || ResolveRequest { patterns: patterns.iter().map(ToString::to_string).collect() };
         let found = self.cluster.call(|mut stub: Stub| async move { stub.resolve(request()).await }).await?;
+        self.cluster.lock().directory.add_signals(&found);
         let describe = |proto::Signal { number, name, r#type, is_source }| SignalInfo {
             id: SignalId(number),
             name,
@@ -39,8 +40,9 @@ impl Client {
         // An empty batch that is far ahead is never saved, and its refusal tells the number.
         let probe = || proto::Batch { writer_name: writer.into(), seq: u64::MAX, ..proto::Batch::default() };
         let ask = |mut stub: Stub| async move {
-            let mut responses =
-                stub.write(futures_util::stream::iter([WriteRequest { batches: vec![probe()] }])).await?;
+            let mut responses = stub
+                .write(futures_util::stream::iter([WriteRequest { batches: vec![probe()], aliases: vec![] }]))
+                .await?;
             let answer = responses.get_mut().message().await?.and_then(|mut response| response.answers.pop());
             match answer.map(interpret) {
                 Some(Answer::SequenceGap { expected }) => Ok(Response::new(Ok(expected))),

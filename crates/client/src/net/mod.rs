@@ -1,5 +1,6 @@
 //! The client that speaks gRPC, on tokio.
 
+mod aliases;
 mod batch;
 mod client;
 mod cluster;

@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 use tokio::sync::mpsc;
-use wavefront_proto::{self as proto, WRITERS_PER_STREAM_MAX};
+use wavefront_proto::{self as proto, RefusalCode, WRITERS_PER_STREAM_MAX};
 
 const UNREAD_RESPONSES_MAX: usize = 1024;
 
@@ -56,6 +56,8 @@ pub struct WriterPool<T> {
     routes_version: u64,
     links: BTreeMap<NodeIndex, Link>,
     links_opened: u64,
+    /// The graph in force, once a node has refused the numbers of another.
+    graph: Option<u64>,
     events: (mpsc::Sender<Event>, mpsc::Receiver<Event>),
     arrived: Vec<Event>,
     unsettled: usize,
@@ -89,6 +91,7 @@ impl<T> WriterPool<T> {
             routes_version: 0,
             links: BTreeMap::new(),
             links_opened: 0,
+            graph: None,
             events: mpsc::channel(UNREAD_RESPONSES_MAX),
             arrived: Vec::new(),
             unsettled: 0,
@@ -212,6 +215,10 @@ impl<T> WriterPool<T> {
             let member = self.writers.get_mut(number as usize);
             let Some(member) = member.filter(|member| member.generation == generation) else { continue };
             let ticket = Ticket { node, seq: answer.seq, round: answer.tag as u32 };
+            if let Some(refusal) = answer.refusal.as_ref().filter(|it| it.code() == RefusalCode::OtherGraph) {
+                self.graph = Some(refusal.expected);
+                self.links.entry(node).and_modify(|link| link.told.clear());
+            }
             let answer = interpret(answer);
             self.retries.count(&answer);
             member.logic.handle_answer(now, &mut state.routes, ticket, answer);
@@ -252,6 +259,10 @@ impl<T> WriterPool<T> {
                 self.links_opened += 1;
                 Link::open(self.links_opened, node, state.dial(node), self.events.0.clone())
             });
+            if let Some(graph) = self.graph {
+                let aliases = state.directory.aliases(&attempt.batch.0, graph, &mut link.told);
+                aliases.into_iter().for_each(|alias| link.add_alias(alias));
+            }
             let writer_name = link.introduce(number, member.generation, &member.name);
             let tag = u64::from(member.generation) << 32 | u64::from(round);
             link.add(proto::Batch { writer: number, writer_name, seq, tag, updates: attempt.batch.0.clone() });

@@ -112,6 +112,12 @@ pub struct Frame {
     pub removed: Vec<String>,
 }
 
+impl Frame {
+    pub fn is_empty(&self) -> bool {
+        self.values.is_empty() && self.removed.is_empty()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("the cluster is behind and saved nothing of this request: slow down and send it again")]

@@ -113,7 +113,8 @@ impl Leader {
         self.changes.apply = apply.clone();
         let (old, cells) = (self.program.clone(), self.checkpoints.latest.cells.clone());
         let (nodes, entropy, kinds) = (self.cluster_size(), cx.rng.random(), cx.kinds.clone());
-        let job = cx.work(Task::Prepare(Box::new(Prepare { old, apply, nodes, entropy, kinds, cells })));
+        let leader = cx.profile.name.clone();
+        let job = cx.work(Task::Prepare(Box::new(Prepare { old, apply, nodes, entropy, leader, kinds, cells })));
         self.changes.enter(cx, Stage::Preparing(job));
     }
 

@@ -34,6 +34,12 @@ pub struct Batches {
     pub(crate) count: usize,
 }
 
+impl From<Batch> for Batches {
+    fn from(Batch { epoch, entry }: Batch) -> Self {
+        Self { epoch, entries: entry, count: 1 }
+    }
+}
+
 impl Batches {
     pub fn new(program: &Program, bytes_expected: usize) -> Self {
         Self { epoch: program.epoch, entries: Vec::with_capacity(bytes_expected), count: 0 }

@@ -34,17 +34,19 @@ pub struct Prepare {
     pub apply: Option<Apply>,
     pub nodes: usize,
     pub entropy: u32,
+    /// The leader's name and code.
+    pub leader: String,
     pub kinds: Kinds,
     pub cells: Vec<Bytes>,
 }
 
 impl Prepare {
     pub fn run(self, work_ns: &mut u64) -> Result<Arc<Bridge>, String> {
-        let Self { old, apply, nodes, entropy, kinds, cells } = self;
+        let Self { old, apply, nodes, entropy, leader, kinds, cells } = self;
         let (graph, plan) = match apply {
             Some(Apply { graph, drop_state, .. }) => {
                 let graph = Graph::decode(&graph, &kinds)
-                    .map_err(|error| format!("the leader's program cannot run this graph: {error}"))?;
+                    .map_err(|error| format!("on {leader}, the node's reactor code cannot run the graph: {error}"))?;
                 let plan = old.graph.plan_change(&graph);
                 check_drops(&plan.drops_state, &drop_state)?;
                 (Arc::new(graph), plan)

@@ -90,6 +90,11 @@ impl Graph {
         (0..self.len() as u32).map(SignalId)
     }
 
+    /// All kinds of the program that checked this graph, used or not.
+    pub fn kinds(&self) -> &Kinds {
+        &self.kinds
+    }
+
     pub fn source_count(&self) -> usize {
         self.source_count
     }

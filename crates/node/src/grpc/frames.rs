@@ -1,11 +1,11 @@
 //! `Resolve`, `Read` and `Subscribe`.
 
 use super::status;
-use crate::http::{FEW_SIGNALS_MAX, aside_if, check_sink_name, in_time};
-use crate::{Handle, Subscription};
+use crate::http::{FEW_SIGNALS_MAX, aside_if, check_sink_name};
+use crate::{Handle, Subscription, selecting};
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
-use futures_util::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
+use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use prost::Message;
 use std::time::{Duration, Instant};
 use tokio::time::timeout;
@@ -18,15 +18,6 @@ const WORKING_EVERY: Duration = Duration::from_millis(100);
 /// A sink that does not want every wave gets an empty frame, as a sign of life, after this long without any.
 const QUIET_MAX: Duration = Duration::from_millis(30);
 
-pub async fn select(handle: &Handle, patterns: Vec<String>) -> Result<Selection, Refusal> {
-    if patterns.is_empty() {
-        return Err(Refusal::Invalid("give at least one pattern".into()));
-    }
-    let has_star = patterns.iter().any(|pattern| pattern.contains('*'));
-    let (is_long, handle) = (has_star && handle.program()?.graph().len() > FEW_SIGNALS_MAX, handle.clone());
-    aside_if(is_long, move || handle.select(&patterns.iter().map(String::as_str).collect::<Vec<_>>())).await
-}
-
 pub async fn describe(selection: &Selection) -> proto::Signals {
     let Selection { program, signals, .. } = selection.clone();
     aside_if(signals.len() > FEW_SIGNALS_MAX, move || {
@@ -37,14 +28,13 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
             r#type: graph.value_type(id).name().into(),
             is_source: graph.is_source(id),
         });
-        proto::Signals { graph: program.epoch(), signals: signals.collect() }
+        proto::Signals { graph: program.graph_id(), signals: signals.collect() }
     })
     .await
 }
 
 pub async fn read(handle: &Handle, request: proto::ReadRequest) -> Result<proto::ReadResponse, Refusal> {
-    let selection = select(handle, request.patterns).await?;
-    let frame = in_time(handle.read(selection.clone(), request.wave)).await?;
+    let (selection, frame) = selecting::read(handle, request.patterns, request.wave).await?;
     Ok(proto::ReadResponse { signals: Some(describe(&selection).await), frame: Some(pack(&frame)) })
 }
 
@@ -72,32 +62,45 @@ async fn open(
         (None, Some(wave)) => Start::After(wave),
         (None, None) => Start::Snapshot,
     };
-    let selection = select(&handle, patterns).await?;
+    let selection = selecting::for_sink(&handle, patterns, &start).await?;
     let subscription = handle.subscribe(selection.clone(), start, true);
-    let is_known = known_graph == Some(selection.program.epoch());
+    let is_known = known_graph == Some(selection.program.graph_id());
     let signals = if is_known { None } else { Some(describe(&selection).await) };
-    let frames = stream::try_unfold((subscription, None), move |(subscription, sent_at)| {
-        next_frame(subscription, if every_wave { None } else { sent_at }).map(|next| next.map(Some))
+    let frames = stream::try_unfold(Feed { subscription, selection, sent_at: None }, move |mut feed| async move {
+        feed.next(every_wave).await.map(|response| Some((response, feed)))
     });
     Ok(stream::iter(signals.map(|signals| Ok(SubscribeResponse { signals: Some(signals), frame: Bytes::new() })))
         .chain(frames))
 }
 
-/// Skips the empty frames that come soon after `sent_at`.
-async fn next_frame(
-    mut subscription: Subscription,
+struct Feed {
+    subscription: Subscription,
+    /// In the graph whose numbers the client knows.
+    selection: Selection,
     sent_at: Option<Instant>,
-) -> Result<(SubscribeResponse, (Subscription, Option<Instant>)), Refusal> {
-    loop {
-        let frame = subscription.next().await?;
-        if !frame.values.is_empty() || sent_at.is_none_or(|at| at.elapsed() >= QUIET_MAX) {
-            let encoded = frame.protobuf.get_or_init(|| pack(&frame).encode_to_vec().into());
-            let response = SubscribeResponse { signals: None, frame: encoded.clone() };
-            return Ok((response, (subscription, Some(Instant::now()))));
+}
+
+impl Feed {
+    /// Skips the empty frames that come soon after the last one sent.
+    async fn next(&mut self, every_wave: bool) -> Result<SubscribeResponse, Refusal> {
+        let mut frame = self.subscription.next().await?;
+        while !every_wave && frame.is_empty() && self.sent_at.is_some_and(|at| at.elapsed() < QUIET_MAX) {
+            frame = self.subscription.next().await?;
         }
+        let mut signals = None;
+        if frame.program.graph_id() != self.selection.program.graph_id() {
+            self.selection = selecting::moved(&self.selection, &frame.program).await;
+            signals = Some(describe(&self.selection).await);
+        }
+        self.sent_at = Some(Instant::now());
+        Ok(SubscribeResponse {
+            signals,
+            frame: frame.protobuf.get_or_init(|| pack(&frame).encode_to_vec().into()).clone(),
+        })
     }
 }
 
 fn pack(frame: &Frame) -> proto::Frame {
-    proto::Frame::pack(frame.wave, frame.time_ms, frame.snapshot, &frame.values)
+    let packed = proto::Frame::pack(frame.wave, frame.time_ms, frame.snapshot, &frame.values);
+    proto::Frame { removed: frame.removed.clone(), ..packed }
 }

@@ -1,5 +1,6 @@
 //! The gRPC interface, served on the HTTP port. `docs/clients.md` describes it.
 
+mod aliases;
 mod frames;
 mod intake;
 mod usable;
@@ -101,7 +102,7 @@ impl Wavefront for Service {
 
     async fn get_graph(&self, _: Request<proto::GetGraphRequest>) -> Reply<proto::EncodedGraph> {
         let program = self.handle.program().map_err(status)?;
-        let encode = move || proto::EncodedGraph { graph: program.epoch(), encoded: program.graph().encode() };
+        let encode = move || proto::EncodedGraph { graph: program.graph_id(), encoded: program.graph().encode() };
         Ok(Response::new(aside_if(true, encode).await))
     }
 }

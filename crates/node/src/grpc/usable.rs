@@ -1,10 +1,10 @@
 //! What `Resolve` shows to a token that is limited to patterns.
 
-use super::frames::select;
 use super::status;
 use crate::Handle;
 use crate::access::{Denial, Grant};
 use crate::http::aside_if;
+use crate::selecting::select;
 use tonic::Status;
 use wavefront_core::{Refusal, Selection};
 use wavefront_graph::pattern_matches;
@@ -12,13 +12,14 @@ use wavefront_graph::pattern_matches;
 /// Those of the matching signals that the caller may read or write. It learns nothing of the others.
 pub async fn select_usable(handle: &Handle, caller: &Grant, patterns: Vec<String>) -> Result<Selection, Status> {
     if caller.may_read("*") {
-        return select(handle, patterns).await.map_err(status);
+        return select(handle, patterns, false).await.map_err(status);
     }
     let hidden = || Denial::Forbidden(format!("a pattern matches no signal that {} may use", caller.holder)).into();
-    let Selection { program, patterns, signals } = select(handle, patterns).await.map_err(|refusal| match refusal {
-        Refusal::Invalid(_) => hidden(),
-        refusal => status(refusal),
-    })?;
+    let Selection { program, patterns, signals } =
+        select(handle, patterns, false).await.map_err(|refusal| match refusal {
+            Refusal::Invalid(_) => hidden(),
+            refusal => status(refusal),
+        })?;
     let caller = caller.clone();
     let narrow = move || {
         let graph = program.graph();

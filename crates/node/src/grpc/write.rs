@@ -1,8 +1,10 @@
 //! The `Write` stream.
 
+use super::aliases::Aliases;
 use super::{Intake, pack_refusal};
 use crate::access::Caller;
 use crate::metrics::METERS;
+use crate::naming::{self, Packed};
 use crate::{Answer, Handle};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, Stream, StreamExt};
@@ -12,9 +14,9 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use tonic::{Status, Streaming};
-use wavefront_core::{Batch, Batches, Program, Receipt, Refusal};
+use wavefront_core::{Batches, Program, Receipt, Refusal};
 use wavefront_graph::{SignalId, Update};
-use wavefront_proto::{self as proto, WRITERS_PER_STREAM_MAX, WriteRequest, WriteResponse};
+use wavefront_proto::{self as proto, RefusalCode, WRITERS_PER_STREAM_MAX, WriteRequest, WriteResponse};
 
 /// Past this, the stream is not read until some are answered.
 const OPEN_BATCHES_MAX: usize = 1 << 18;
@@ -35,6 +37,7 @@ pub struct WriteStream {
     /// `None` once the client has sent its last.
     requests: Option<Streaming<WriteRequest>>,
     writers: FxHashMap<u32, String>,
+    aliases: Aliases,
     open: FuturesUnordered<Open>,
     open_batches: usize,
     /// For the next response.
@@ -50,13 +53,28 @@ struct Open {
     /// Each batch's answer, without its outcome.
     heads: Vec<proto::Answer>,
     outcomes: Answer<Vec<Result<Receipt, Refusal>>>,
+    /// Of a batch that travels alone, because it does not fit the graph.
+    misfit: Option<String>,
 }
 
 impl WriteStream {
     pub fn new(handle: Handle, intake: Arc<Intake>, caller: Caller, requests: Streaming<WriteRequest>) -> Self {
-        let (writers, open, open_batches, answers, is_crowded, packed, updates) = Default::default();
+        let (writers, aliases, open, open_batches, answers, is_crowded, packed, updates) = Default::default();
         let requests = Some(requests);
-        Self { handle, intake, caller, requests, writers, open, open_batches, answers, is_crowded, packed, updates }
+        Self {
+            handle,
+            intake,
+            caller,
+            requests,
+            writers,
+            aliases,
+            open,
+            open_batches,
+            answers,
+            is_crowded,
+            packed,
+            updates,
+        }
     }
 
     fn read_requests(&mut self, context: &mut Context<'_>) -> Result<(), Status> {
@@ -75,28 +93,40 @@ impl WriteStream {
         Ok(())
     }
 
-    fn submit(&mut self, WriteRequest { batches }: WriteRequest) {
+    fn submit(&mut self, WriteRequest { batches, aliases }: WriteRequest) {
         let (count, bytes) = (batches.len(), batches.iter().map(|batch| batch.updates.len()).sum());
         self.is_crowded |= self.intake.count(count, bytes);
         let program = self.handle.program();
+        if let Ok(program) = &program {
+            self.aliases.learn(aliases, program.graph());
+        }
         let (mut accepted, mut heads, mut update_count) = (None, Vec::with_capacity(count), 0);
         for proto::Batch { writer, writer_name, seq, tag, updates } in batches {
             let head = proto::Answer { writer, seq, tag, ..proto::Answer::default() };
-            let added = self.name_writer(writer, writer_name).and_then(|()| {
+            let encoded = self.name_writer(writer, writer_name).and_then(|()| {
                 let program = program.as_ref().map_err(Refusal::clone)?;
-                let batch = self.encode(program, writer, seq, &updates)?;
-                accepted.get_or_insert_with(|| Batches::new(program, bytes + count * HEAD_BYTES)).push(&batch);
-                update_count += self.updates.len() as u64;
-                Ok(())
+                Ok((program, self.encode(program, writer, seq, &updates)?))
             });
-            match added {
-                Ok(()) => heads.push(head),
+            match encoded {
+                Ok((program, Some(Packed { batch, misfit: None }))) => {
+                    accepted.get_or_insert_with(|| Batches::new(program, bytes + count * HEAD_BYTES)).push(&batch);
+                    update_count += self.packed.sources.len() as u64;
+                    heads.push(head);
+                }
+                Ok((_, Some(Packed { batch, misfit }))) => self.send(vec![head], batch.into(), misfit),
+                Ok((program, None)) => self.answers.push(other_graph(head, program)),
                 Err(refusal) => self.answers.push(complete(head, Err(&refusal))),
             }
         }
         METERS.updates.inc_by(update_count);
+        if let Some(batches) = accepted {
+            self.send(heads, batches, None);
+        }
+    }
+
+    fn send(&mut self, heads: Vec<proto::Answer>, batches: Batches, misfit: Option<String>) {
         self.open_batches += heads.len();
-        self.open.extend(accepted.map(|batches| Open { heads, outcomes: self.handle.write_many(batches) }));
+        self.open.push(Open { heads, outcomes: self.handle.write_many(batches), misfit });
     }
 
     fn name_writer(&mut self, writer: u32, name: String) -> Result<(), Refusal> {
@@ -112,15 +142,23 @@ impl WriteStream {
         Ok(())
     }
 
-    fn encode(&mut self, program: &Program, writer: u32, seq: u64, bytes: &[u8]) -> Result<Batch, Refusal> {
+    /// `None` if the sources' numbers are of another graph, and not all have aliases.
+    fn encode(&mut self, program: &Program, writer: u32, seq: u64, bytes: &[u8]) -> Result<Option<Packed>, Refusal> {
         let packed = &mut self.packed;
         packed.clear();
         packed.merge(bytes).map_err(|error| Refusal::Invalid(format!("the batch's `updates`: {error}")))?;
         let unnamed = || Refusal::Invalid(format!("writer {writer} has no name on this stream: set `writer_name`"));
         let writer = self.writers.get(&writer).ok_or_else(unnamed)?;
         Handle::check_batch(writer, seq, packed.sources.len())?;
-        if packed.graph != program.epoch() && !packed.sources.is_empty() {
-            return Err(Refusal::Invalid("the sources' numbers are of another graph: resolve the names again".into()));
+        if packed.graph != program.graph_id() && !packed.sources.is_empty() {
+            let name = |update: Update| Some((self.aliases.name(packed.graph, update.source)?, update));
+            let Some(named) = packed.unpack().map_err(Refusal::Invalid)?.map(name).collect::<Option<Vec<_>>>() else {
+                return Ok(None);
+            };
+            if !named.iter().all(|(name, _)| self.caller.may_write(name)) {
+                return Err(forbidden(&self.caller));
+            }
+            return naming::pack(program, writer, seq, &named).map(Some);
         }
         check_sources(&self.caller, program, &packed.sources)?;
         self.updates.clear();
@@ -128,7 +166,7 @@ impl WriteStream {
             let value = program.graph().admit(update.source, update.value);
             self.updates.push(Update { value: value.map_err(|error| Refusal::Invalid(error.to_string()))?, ..update });
         }
-        Ok(program.batch(writer, seq, &self.updates))
+        Ok(Some(Packed { batch: program.batch(writer, seq, &self.updates), misfit: None }))
     }
 }
 
@@ -138,7 +176,17 @@ fn check_sources(caller: &Caller, program: &Program, sources: &[u32]) -> Result<
     if caller.may_write("*") || sources.iter().all(is_granted) {
         return Ok(());
     }
-    Err(Refusal::Invalid(format!("the token of {} may write only {:?}", caller.holder, caller.write)))
+    Err(forbidden(caller))
+}
+
+fn forbidden(caller: &Caller) -> Refusal {
+    Refusal::Invalid(format!("the token of {} may write only {:?}", caller.holder, caller.write))
+}
+
+fn other_graph(head: proto::Answer, program: &Program) -> proto::Answer {
+    let message = "the sources' numbers are of another graph: send their aliases, or resolve the names again".into();
+    let refusal = proto::Refusal { code: RefusalCode::OtherGraph.into(), message, expected: program.graph_id() };
+    proto::Answer { refusal: Some(Box::new(refusal)), ..head }
 }
 
 impl Stream for WriteStream {
@@ -166,7 +214,10 @@ impl Future for Open {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         // A wave answers many messages at once, which tokio's budget would cut into responses of 128.
-        let outcomes = ready!(tokio::task::unconstrained(&mut self.outcomes).poll_unpin(context));
+        let mut outcomes = ready!(tokio::task::unconstrained(&mut self.outcomes).poll_unpin(context));
+        if let (Ok([alone]), Some(cause)) = (outcomes.as_deref_mut(), self.misfit.take()) {
+            *alone = naming::explain(alone.clone(), Some(cause));
+        }
         let outcome = |at: usize| outcomes.as_ref().and_then(|outcomes| outcomes[at].as_ref());
         let heads = std::mem::take(&mut self.heads).into_iter().enumerate();
         Poll::Ready(heads.map(|(at, head)| complete(head, outcome(at))).collect())

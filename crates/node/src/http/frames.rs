@@ -1,9 +1,9 @@
 //! `GET /v1/read` and `GET /v1/subscribe`.
 
 use super::admin::check_sink_name;
-use super::{ApiError, ApiResult, aside_if, in_time, json_response, to_json};
-use crate::access::{Caller, Grant};
-use crate::{Handle, SharedFrame, Subscription};
+use super::{ApiError, ApiResult, aside_if, json_response, to_json};
+use crate::access::Caller;
+use crate::{Handle, SharedFrame};
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
@@ -16,8 +16,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
-use wavefront_core::{Frame, Selection, Start, Wave};
-use wavefront_graph::Graph;
+use wavefront_core::{Frame, Start, Wave};
 
 /// How long the answer's head waits for the first frame, so that a refusal can still have its own status.
 const FIRST_FRAME_PATIENCE: Duration = Duration::from_secs(5);
@@ -48,10 +47,9 @@ pub async fn read(
     query: Result<Query<ReadQuery>, QueryRejection>,
 ) -> ApiResult {
     let Query(ReadQuery { signals, wave }) = query?;
-    let signals = select(&handle, &caller, signals).await?;
-    let graph = signals.program.graph().clone();
-    let frame = in_time(handle.read(signals, wave)).await?;
-    Ok(json_response(aside_if(frame.values.len() > FEW_SIGNALS_MAX, move || frame_json(&graph, &frame)).await))
+    caller.check_read(signals.split(','))?;
+    let (_, frame) = crate::selecting::read(&handle, split(&signals), wave).await?;
+    Ok(json_response(aside_if(frame.values.len() > FEW_SIGNALS_MAX, move || frame_json(&frame)).await))
 }
 
 pub async fn subscribe(
@@ -66,14 +64,16 @@ pub async fn subscribe(
         (None, Some(wave)) => Start::After(wave),
         (None, None) => Start::Snapshot,
     };
-    let mut subscription = handle.subscribe(select(&handle, &caller, signals).await?, start, empty);
+    caller.check_read(signals.split(','))?;
+    let selection = crate::selecting::for_sink(&handle, split(&signals), &start).await?;
+    let mut subscription = handle.subscribe(selection, start, empty);
     let first = tokio::time::timeout(FIRST_FRAME_PATIENCE, subscription.next()).await.ok().transpose()?;
 
     let events = futures_util::stream::unfold((subscription, first), move |(mut subscription, first)| async move {
         // A refusal ends the stream. The sink learns the cause when it resumes.
         let frame = if let Some(frame) = first { frame } else { subscription.next().await.ok()? };
-        let is_shown = empty || frame.snapshot || !frame.values.is_empty();
-        let event = if is_shown { event(&subscription, frame).await } else { KEEP_ALIVE };
+        let is_shown = empty || frame.snapshot || !frame.is_empty();
+        let event = if is_shown { event(frame).await } else { KEEP_ALIVE };
         Some((Ok::<_, Infallible>(event), (subscription, None)))
     });
     let head = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
@@ -86,27 +86,22 @@ fn last_event_id(headers: &HeaderMap) -> Result<Option<Wave>, ApiError> {
     wave.map(Some).ok_or_else(|| ApiError::malformed(format!("Last-Event-ID must be a wave's number, not {header:?}")))
 }
 
-async fn select(handle: &Handle, caller: &Grant, patterns: String) -> Result<Selection, ApiError> {
-    caller.check_read(patterns.split(','))?;
-    let is_long = patterns.contains('*') && handle.program()?.graph().len() > FEW_SIGNALS_MAX;
-    let handle = handle.clone();
-    Ok(aside_if(is_long, move || handle.select(&patterns.split(',').collect::<Vec<_>>())).await?)
+fn split(patterns: &str) -> Vec<String> {
+    patterns.split(',').map(String::from).collect()
 }
 
-async fn event(subscription: &Subscription, frame: Arc<SharedFrame>) -> Bytes {
+async fn event(frame: Arc<SharedFrame>) -> Bytes {
     if let Some(event) = frame.server_sent_event.get() {
         return event.clone();
     }
-    let graph = subscription.signals().program.graph().clone();
     aside_if(frame.values.len() > FEW_SIGNALS_MAX, move || {
-        let encode =
-            || [format!("id: {}\ndata: ", frame.wave).as_bytes(), &frame_json(&graph, &frame), b"\n\n"].concat();
+        let encode = || [format!("id: {}\ndata: ", frame.wave).as_bytes(), &frame_json(&frame), b"\n\n"].concat();
         frame.server_sent_event.get_or_init(|| encode().into()).clone()
     })
     .await
 }
 
-fn frame_json(graph: &Graph, frame: &Frame) -> Vec<u8> {
+fn frame_json(frame: &Frame) -> Vec<u8> {
     #[derive(Serialize)]
     struct FrameJson<'a> {
         wave: Wave,
@@ -114,12 +109,21 @@ fn frame_json(graph: &Graph, frame: &Frame) -> Vec<u8> {
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         snapshot: bool,
         #[serde(serialize_with = "by_name")]
-        values: (&'a Graph, &'a Frame),
+        values: &'a Frame,
+        #[serde(skip_serializing_if = "<[_]>::is_empty")]
+        removed: &'a [String],
     }
 
-    fn by_name<S: Serializer>((graph, frame): &(&Graph, &Frame), serializer: S) -> Result<S::Ok, S::Error> {
+    fn by_name<S: Serializer>(frame: &&Frame, serializer: S) -> Result<S::Ok, S::Error> {
+        let graph = frame.program.graph();
         serializer.collect_map(frame.values.iter().map(|(signal, value)| (graph.name(*signal), value.as_json())))
     }
 
-    to_json(&FrameJson { wave: frame.wave, time_ms: frame.time_ms, snapshot: frame.snapshot, values: (graph, frame) })
+    to_json(&FrameJson {
+        wave: frame.wave,
+        time_ms: frame.time_ms,
+        snapshot: frame.snapshot,
+        values: frame,
+        removed: &frame.removed,
+    })
 }

@@ -5,6 +5,7 @@ mod dashboard;
 mod error;
 mod frames;
 mod gate;
+mod graph;
 mod monitor;
 mod routes;
 mod server;
@@ -14,6 +15,7 @@ pub use admin::{NodeReport, check_sink_name};
 pub use error::{ErrorBody, status_and_code};
 pub use frames::FEW_SIGNALS_MAX;
 pub use gate::Gate;
+pub use graph::ChangeReport;
 pub use routes::Routes;
 pub use server::serve;
 
@@ -45,6 +47,8 @@ fn router(handle: Handle) -> Router {
         .route("/v1/status", Role::AnyToken, get(admin::status))
         .route("/v1/sinks/{name}", Role::ReadSome, delete(admin::drop_sink))
         .route("/v1/sinks/{name}/commit", Role::ReadSome, post(admin::commit_sink))
+        .route("/v1/graph", Role::ReadAll, get(graph::show))
+        .route("/v1/graph", Role::Admin, post(graph::change))
         .route("/v1/drain", Role::Admin, post(admin::drain))
         .route("/v1/recover", Role::Admin, post(admin::recover))
         .route("/", Role::Public, get(dashboard::assets::page))
@@ -68,14 +72,18 @@ fn json_response(json: Vec<u8>) -> Response {
 }
 
 async fn read_body(body: Body) -> Result<Bytes, ApiError> {
+    read_body_up_to(body, BODY_BYTES_MAX).await
+}
+
+async fn read_body_up_to(body: Body, bytes_max: usize) -> Result<Bytes, ApiError> {
     let too_large = || {
-        let message = format!("a request's body may have {BODY_BYTES_MAX} bytes: send smaller batches");
+        let message = format!("a request's body may have {bytes_max} bytes: send less at a time");
         ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
     };
-    if body.size_hint().lower() > BODY_BYTES_MAX as u64 {
+    if body.size_hint().lower() > bytes_max as u64 {
         return Err(too_large());
     }
-    match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, BODY_BYTES_MAX).collect()).await {
+    match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, bytes_max).collect()).await {
         Ok(Ok(collected)) => Ok(collected.to_bytes()),
         Ok(Err(error)) if error.is::<LengthLimitError>() => Err(too_large()),
         Ok(Err(error)) => Err(ApiError::malformed(format!("cannot read the request's body: {error}"))),

@@ -4,14 +4,15 @@ use super::{ApiError, ApiResult, aside_if, in_time, json_response, parse_body, r
 use crate::Handle;
 use crate::access::{Caller, Grant};
 use crate::metrics::METERS;
+use crate::naming::{self, Packed};
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use std::borrow::Cow;
-use wavefront_core::{Batch, Program, Refusal};
-use wavefront_graph::{Graph, Update, Value};
+use wavefront_core::{Program, Refusal};
+use wavefront_graph::{SignalId, Update, Value};
 
 /// About a millisecond of parsing.
 const SHORT_BODY_BYTES_MAX: usize = 256 << 10;
@@ -41,32 +42,32 @@ struct UpdateJson<'a> {
 pub async fn write(State(handle): State<Handle>, Extension(caller): Extension<Caller>, body: Body) -> ApiResult {
     let body = read_body(body).await?;
     let program = handle.program()?;
-    let batch = aside_if(body.len() > SHORT_BODY_BYTES_MAX, move || encode(&program, &caller, &body)).await?;
-    let receipt = in_time(handle.write(batch)).await?;
+    let Packed { batch, misfit } =
+        aside_if(body.len() > SHORT_BODY_BYTES_MAX, move || encode(&program, &caller, &body)).await?;
+    let receipt = naming::explain(in_time(handle.write(batch)).await, misfit)?;
     Ok(json_response(to_json(&receipt)))
 }
 
-fn encode(program: &Program, caller: &Grant, body: &[u8]) -> Result<Batch, ApiError> {
+fn encode(program: &Program, caller: &Grant, body: &[u8]) -> Result<Packed, ApiError> {
     let WriteJson { writer, seq, updates: named } = parse_body(body)?;
     let writer = caller.own_name(writer.into());
     Handle::check_batch(&writer, seq, named.len())?;
     let mut updates = Vec::with_capacity(named.len());
     for update in &named {
         caller.check_write(&update.source)?;
-        updates.push(resolve(program.graph(), update).map_err(Refusal::Invalid)?);
+        updates.push((&*update.source, parse(update).map_err(Refusal::Invalid)?));
     }
+    let packed = naming::pack(program, &writer, seq, &updates)?;
     METERS.updates.inc_by(updates.len() as u64);
-    Ok(program.batch(&writer, seq, &updates))
+    Ok(packed)
 }
 
-fn resolve(graph: &Graph, update: &UpdateJson) -> Result<Update, String> {
-    let source = graph.source(&update.source).map_err(|error| error.to_string())?;
+fn parse(update: &UpdateJson) -> Result<Update, String> {
     let value = match update.value.get().parse() {
         Ok(int) => Value::Int(int),
         Err(_) => serde_json::from_str(update.value.get())
             .map(|json| Value::from_json(&json))
             .map_err(|error| format!("the value for {:?} cannot be used: {error}", update.source))?,
     };
-    let value = graph.admit(source, value).map_err(|error| error.to_string())?;
-    Ok(Update { source, key: update.key, value, at_ms: update.at_ms })
+    Ok(Update { source: SignalId(0), key: update.key, value, at_ms: update.at_ms })
 }

@@ -1,5 +1,6 @@
 //! The command line. Each command is a file with `Args` and a `run`.
 
+mod apply;
 mod bench;
 mod demo;
 mod drain;
@@ -47,6 +48,8 @@ enum Command {
     Watch(watch::Args),
     /// Write the readings of a CSV file; safe to interrupt and to run again
     Import(import::Args),
+    /// Show a plan, and change a running cluster's graph in one wave, keeping its state
+    Apply(apply::Args),
     /// Make and change a cluster's certificates and tokens
     Keys(keys::Args),
     /// Run a cluster in the deterministic simulator, with faults, and check every promise
@@ -73,6 +76,7 @@ impl Cli {
             Command::Read(args) => read::run(args),
             Command::Watch(args) => watch::run(args),
             Command::Import(args) => import::run(args),
+            Command::Apply(args) => apply::run(args, app),
             Command::Keys(args) => keys::run(args),
             Command::Sim(args) => sim::run(args, app),
             Command::Bench(args) => bench::run(args, app),

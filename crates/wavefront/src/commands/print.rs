@@ -29,9 +29,13 @@ impl FrameFormat {
             write!(out, r#"{{"wave":{wave},"time_ms":{time_ms},{snapshot}"values":"#)?;
             let values = frame.iter().map(|(name, value)| (name, value.as_json()));
             serde::Serializer::collect_map(&mut serde_json::Serializer::new(&mut out), values)?;
+            if !frame.removed.is_empty() {
+                write!(out, r#","removed":{}"#, serde_json::json!(frame.removed))?;
+            }
             writeln!(out, "}}")?;
         } else {
             frame.iter().try_for_each(|(name, value)| writeln!(out, "{wave}\t{name}\t{value}"))?;
+            frame.removed.iter().try_for_each(|name| writeln!(out, "{wave}\t{name}\tremoved"))?;
         }
         out.flush()
     }

@@ -1,0 +1,75 @@
+//! `GET /v1/graph` and `POST /v1/graph`. `docs/changes.md` describes them.
+
+use super::{ApiError, ApiResult, aside_if, json_response, parse_body, read_body_up_to, to_json};
+use crate::Handle;
+use axum::body::Body;
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use wavefront_core::{Apply, Program, Refusal, Wave};
+use wavefront_graph::{ChangePlan, Graph, GraphSpec};
+
+const GRAPH_BYTES_MAX: usize = 256 << 20;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ChangeJson<'a> {
+    /// A graph, or the text of a graph file.
+    #[serde(borrow)]
+    graph: &'a RawValue,
+    #[serde(default)]
+    dry_run: bool,
+    base: Option<u64>,
+    #[serde(default)]
+    drop_state: Vec<String>,
+}
+
+/// The answer to `POST /v1/graph`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ChangeReport {
+    /// The ids of the graph before and of the new one.
+    pub base: u64,
+    pub id: u64,
+    pub plan: ChangePlan,
+    /// The new graph is in force from this wave on. A dry run has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wave: Option<Wave>,
+}
+
+pub async fn show(State(handle): State<Handle>) -> ApiResult {
+    #[derive(Serialize)]
+    struct GraphJson {
+        id: u64,
+        graph: GraphSpec,
+    }
+    let program = handle.program()?;
+    let print = move || to_json(&GraphJson { id: program.graph_id(), graph: program.graph().to_spec() });
+    Ok(json_response(aside_if(true, print).await))
+}
+
+pub async fn change(State(handle): State<Handle>, body: Body) -> ApiResult {
+    let body = read_body_up_to(body, GRAPH_BYTES_MAX).await?;
+    let program = handle.program()?;
+    let (mut report, apply) = aside_if(true, move || plan(&program, &body)).await?;
+    if let Some(apply) = apply {
+        // No time limit: the leader has its own.
+        report.wave = Some(handle.apply(apply).await?);
+    }
+    Ok(json_response(to_json(&report)))
+}
+
+fn plan(program: &Program, body: &[u8]) -> Result<(ChangeReport, Option<Apply>), ApiError> {
+    let ChangeJson { graph, dry_run, base, drop_state } = parse_body(body)?;
+    let spec = match serde_json::from_str::<String>(graph.get()) {
+        Ok(text) if text.trim_start_matches('\u{feff}').trim_start().starts_with('{') => GraphSpec::from_json(&text),
+        Ok(text) => GraphSpec::from_toml(&text),
+        Err(_) => GraphSpec::from_json(graph.get()),
+    };
+    let graph = spec
+        .and_then(|spec| Graph::new(&spec, program.graph().kinds()))
+        .map_err(|error| Refusal::Invalid(error.to_string()))?;
+    // Whatever is applied, it is the plan that is reported.
+    let apply = Apply::new(&graph, base.or(Some(program.graph_id())), drop_state);
+    let plan = program.graph().plan_change(&graph);
+    Ok((ChangeReport { base: program.graph_id(), id: apply.graph_id(), plan, wave: None }, (!dry_run).then_some(apply)))
+}

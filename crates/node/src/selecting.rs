@@ -1,0 +1,54 @@
+//! Turns a client's patterns into signals, whichever protocol brought them and whichever graph they are of.
+
+use crate::Handle;
+use crate::http::{FEW_SIGNALS_MAX, aside_if, in_time};
+use std::sync::Arc;
+use wavefront_core::{Frame, Program, Refusal, Selection, Start, Wave};
+
+pub async fn select(handle: &Handle, patterns: Vec<String>, is_past: bool) -> Result<Selection, Refusal> {
+    if patterns.is_empty() {
+        return Err(Refusal::Invalid("give at least one pattern".into()));
+    }
+    let (is_long, handle) = (is_long(&*handle.program()?, &patterns), handle.clone());
+    aside_if(is_long, move || handle.select(&borrow(&patterns), is_past)).await
+}
+
+/// A sink that resumes is not held up by signals that were removed meanwhile, unless all were.
+pub async fn for_sink(handle: &Handle, patterns: Vec<String>, start: &Start) -> Result<Selection, Refusal> {
+    let selection = select(handle, patterns, *start != Start::Snapshot).await?;
+    if selection.signals.is_empty() { strict(&selection, &selection.program).await } else { Ok(selection) }
+}
+
+/// The snapshot, and the selection in the graph of its wave.
+pub async fn read(
+    handle: &Handle,
+    patterns: Vec<String>,
+    at: Option<Wave>,
+) -> Result<(Selection, Arc<Frame>), Refusal> {
+    let selection = select(handle, patterns, at.is_some()).await?;
+    let frame = in_time(handle.read(selection.clone(), at)).await?;
+    match at.is_none() && frame.program == selection.program {
+        true => Ok((selection, frame)),
+        false => Ok((strict(&selection, &frame.program).await?, frame)),
+    }
+}
+
+/// The same patterns in another program.
+pub async fn moved(selection: &Selection, program: &Arc<Program>) -> Selection {
+    let (selection, program) = (selection.clone(), program.clone());
+    aside_if(is_long(&program, &selection.patterns), move || selection.on(&program)).await
+}
+
+async fn strict(selection: &Selection, program: &Arc<Program>) -> Result<Selection, Refusal> {
+    let (patterns, program) = (selection.patterns.clone(), program.clone());
+    let found = aside_if(is_long(&program, &patterns), move || Selection::new(program, &borrow(&patterns))).await;
+    found.map_err(|error| Refusal::Invalid(error.to_string()))
+}
+
+fn is_long(program: &Program, patterns: &[String]) -> bool {
+    program.graph().len() > FEW_SIGNALS_MAX && patterns.iter().any(|pattern| pattern.contains('*'))
+}
+
+fn borrow(patterns: &[String]) -> Vec<&str> {
+    patterns.iter().map(String::as_str).collect()
+}
