@@ -31,16 +31,20 @@ impl Caretaker {
         self.restart_at.iter().filter(|restart_at| restart_at.is_none()).count()
     }
 
+    /// The running nodes that the page does not need.
+    pub fn victims(&self) -> impl Iterator<Item = usize> {
+        (0..self.host()).filter(|&index| self.restart_at[index].is_none())
+    }
+
     /// Kills the leader, unless it serves the page.
     pub fn strike(&mut self) -> Result<()> {
         let nodes = self.cluster.nodes();
         let status =
             Remote::new(&nodes[self.host()].http, None).status().map(|report| report.status).unwrap_or_default();
         let is_leader = |index: usize| status.leader.as_ref() == Some(&nodes[index].name);
-        let running = (0..self.host()).filter(|&index| self.restart_at[index].is_none());
         // The status may not have heard of the last strike yet.
         let is_current = status.nodes.iter().filter(|node| node.up).count() <= self.running();
-        match running.max_by_key(|&index| is_leader(index)).filter(|_| is_current && status.can_lose > 0) {
+        match self.victims().max_by_key(|&index| is_leader(index)).filter(|_| is_current && status.can_lose > 0) {
             Some(victim) => {
                 let title = if is_leader(victim) { ", the leader" } else { "" };
                 say(format!(">>> Killed {}{title}.", nodes[victim].name))?;

@@ -75,7 +75,8 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     // Ctrl-C reaches the nodes too, and their end is no failure.
     outcome.or_else(|error| if is_interrupted.load(Relaxed) { Ok(()) } else { Err(error) })?;
     dir.close().context("cannot remove the demo's folder")?;
-    say("\nThe nodes are stopped and their data is removed.".into())?;
+    // The terminal may be gone.
+    let _ = say("\nThe nodes are stopped and their data is removed.".into());
     Ok(ExitCode::SUCCESS)
 }
 
@@ -83,9 +84,9 @@ fn invite(caretaker: &Caretaker) -> Result<()> {
     let nodes = caretaker.cluster.nodes();
     let http = &nodes[caretaker.host()].http;
     say(format!("\n    Watch it     http://{http}/"))?;
-    if nodes.len() >= 3 {
+    if let Some(victim) = caretaker.victims().next().filter(|_| nodes.len() >= 3) {
         let enter = if has_keyboard() { "press Enter, or: " } else { "" };
-        say(format!("    Kill a node  {enter}kill -9 {}", nodes[0].pid))?;
+        say(format!("    Kill a node  {enter}kill -9 {}", nodes[victim].pid))?;
     }
     say(format!("    Read it      curl 'http://{http}/v1/read?signals=grid/*'"))?;
     say("    Stop         Ctrl-C".into())

@@ -17,7 +17,7 @@ function note(total, raised, matching, listed) {
   if (total === 0) return "The graph has no alarms. Any reactor whose value is a bool counts as one.";
   if (raised === 0) return `All clear: none of ${count(total, "alarm")} is active.`;
   if (matching === 0) return "No active alarm matches.";
-  return listed < matching && `The first ${listed} of ${number(matching)}. Filter to see the others.`;
+  return listed < matching && `The first ${listed} of ${number(matching)}; filter for others.`;
 }
 
 export function watchAlarms() {

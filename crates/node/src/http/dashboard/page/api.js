@@ -20,7 +20,7 @@ export async function get(route, query = {}, timeoutMs = TIMEOUT_MS) {
     if (response.ok) return body;
     if (response.status !== 401 && response.status !== 403) throw new Refusal(body.message);
     // Another request may have got a new token meanwhile.
-    if (token === sessionStorage.getItem("token")) asking ??= askForToken(body.message);
+    if (token === sessionStorage.getItem("token")) asking ??= askForToken(token ? `Refused: ${body.message}` : "");
   }
 }
 

@@ -5,7 +5,7 @@ import { byId, count, h, on, show } from "./dom.js";
 const CARDS_MAX = 18;
 const NAMED_TILES_MAX = 300;
 const ZONES_MAX = 6;
-const CHIPS_MAX = 8;
+const CHIPS_MAX = 15;
 
 let [status, markedCell, pointedAt] = [null, null, null];
 
@@ -37,9 +37,10 @@ function draw() {
   const pointed = nodes.find((node) => node.name === pointedAt);
   const size = nodes.length <= CARDS_MAX ? "cards" : nodes.length <= NAMED_TILES_MAX ? "tiles" : "dots";
   byId("zones").className = size;
+  byId("zones").style.setProperty("--letters", Math.max(0, ...nodes.map((node) => node.name.length)));
   show(byId("zones"), groups.map(([zone, members]) =>
     h("div.zone", {}, zone !== null && h("h3", { title: zone }, zone), h("div", {}, members.map((node) => tile(node, pointed))))));
-  show(byId("node-detail"), pointed ? detail(pointed) : markedCell !== null && [h("span.chip.marked", {}, markedCell), " holds the signal below"]);
+  show(byId("node-detail"), pointed ? detail(pointed) : markedCell !== null && ["Cell ", h("span.chip.marked", {}, markedCell), " holds the signal below"]);
 }
 
 function tile(node, pointed) {
