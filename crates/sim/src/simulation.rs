@@ -174,7 +174,8 @@ impl Simulation {
             stage.counters.add("audit_ended_early");
         }
         let mut violations = stage.violations;
-        violations.extend(audit.violation);
+        violations
+            .extend(audit.violation.or_else(|| ledger.archives.iter().find_map(|it| it.check(&setup.kinds).err())));
         // Once a reactor is not deterministic, all else may follow from that.
         violations.sort_by_key(|violation| (violation.promise != Promise::Deterministic, from_seconds(violation.at_s)));
         Ok(Report {

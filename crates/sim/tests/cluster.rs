@@ -29,6 +29,7 @@ fn assert_reached(sweep: &Sweep, counters: &[&str]) {
 fn drawn_scenarios() {
     let sweep = simulation().check(0..100);
     assert_reached(&sweep, &["elected", "power_lost_in_append", "old_batch_resent", "ended_with_minority_broken"]);
+    assert_reached(&sweep, &["wave_explained", "last_change_explained", "archive_exported"]);
 }
 
 /// A later change to the node shifts the timing, so the neighbours of the seed that found the bug are played too.
@@ -64,12 +65,14 @@ cases! {
     destroyed_in_election: ["disk_lost_on_campaign", "disk_lost_on_elected"],
     destroyed_in_roster_change: ["disk_lost_on_roster_changed"],
     drain_and_join: ["fault_join", "node_drained"],
+    history_under_faults: ["wave_explained", "last_change_explained", "archive_paged", "gathered_from_all"],
     hostile_reactors: ["reactor_hung"],
     leader_clock_jumps: ["fault_clock_jump"],
     majority_wiped: ["ended_beyond_minority"],
     old_founder_runs_alone: ["operator_emptied_folder"],
     old_leader_behind_partition: ["fault_partition"],
     restart_with_a_member_gone: ["operator_vouched"],
+    rolling_restart: ["fault_kill", "elected"],
     sick_leader: ["fault_disk_full", "fault_slow"],
     zone_outage: ["ended_with_minority_broken"],
 }

@@ -7,6 +7,7 @@ use crate::time::{Micros, seconds};
 use std::sync::Arc;
 use std::time::Duration;
 use wavefront_core::Wave;
+use wavefront_core::history::Written;
 use wavefront_graph::{Data, Graph, SignalId, Update, Value};
 use wavefront_workload::Oracle;
 
@@ -121,6 +122,7 @@ impl Auditor<'_> {
             }
             let batches = take_while(&mut places, |place| place.wave == wave);
             let updates = || batches.iter().flat_map(|place| self.updates(place));
+            ledger.explanations.iter().try_for_each(|explained| explained.check_before(wave, &oracle))?;
             let changed = if wave == 0 { Vec::new() } else { oracle.step(wave, time_ms, updates()).to_vec() };
             let shadowed = shadows.step(wave, time_ms, updates(), &oracle);
             shadowed.map_err(|message| violation(Promise::Deterministic, at, message))?;
@@ -129,6 +131,9 @@ impl Auditor<'_> {
 
             for sighting in take_while(&mut sightings, |sighting| sighting.frame.wave == wave) {
                 self.compare(sighting, &changed, &oracle)?;
+            }
+            for explained in &ledger.explanations {
+                explained.check_after(wave, &oracle, &changed, || self.written(batches))?;
             }
             let values = Values { wave, time_ms, oracle: &oracle };
             if let Some(broken) = self.invariants.iter().find(|invariant| !(invariant.holds)(&values)) {
@@ -141,6 +146,18 @@ impl Auditor<'_> {
 
     fn updates(&self, place: &Place) -> &[Update] {
         &self.ledger.writers[place.writer].batches[place.seq - 1].updates
+    }
+
+    /// The batches' updates as an explanation would show them.
+    fn written(&self, batches: &[Place]) -> Vec<(SignalId, Written)> {
+        let mut written = vec![];
+        for place @ &Place { index, writer, seq, .. } in batches {
+            for &Update { source, key, ref value, at_ms } in self.updates(place) {
+                let writer = format!("c{}", self.ledger.writers[writer].client);
+                written.push((source, Written { writer, seq: seq as u64, index, key, value: value.clone(), at_ms }));
+            }
+        }
+        written
     }
 
     /// All acknowledged batches, and the last wave in which no other batch can be.

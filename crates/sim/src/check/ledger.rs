@@ -1,5 +1,6 @@
 //! Everything that clients sent and heard.
 
+use super::{Explained, Exported};
 use crate::report::Promise;
 use crate::time::{Micros, unix_ms};
 use crate::world::{Health, Stage};
@@ -45,6 +46,8 @@ pub(crate) struct Ledger {
     /// The longest that a healthy sink has waited for an acknowledged wave while progress was owed.
     pub sink_lag_max: Micros,
     pub updates_saved: u64,
+    pub explanations: Vec<Explained>,
+    pub archives: Vec<Exported>,
     pub(super) writers: Vec<Writer>,
     pub(super) sightings: Vec<Sighting>,
     /// Each wave's `time_ms`, and when that was first heard.
@@ -130,7 +133,7 @@ impl Ledger {
         self.sightings.push(Sighting { at: stage.now, client, node, signals, frame });
     }
 
-    fn on_wave(&mut self, stage: &mut Stage, wave: Wave, time_ms: u64) {
+    pub fn on_wave(&mut self, stage: &mut Stage, wave: Wave, time_ms: u64) {
         self.heard = self.heard.max(wave);
         let (first, _) = *self.times.entry(wave).or_insert((time_ms, stage.now));
         if first != time_ms {

@@ -5,8 +5,10 @@
 
 mod audit;
 mod determinism;
+mod history;
 mod ledger;
 
 pub use audit::Values;
 pub(crate) use audit::{Invariant, audit};
+pub(crate) use history::{Explained, Exported};
 pub(crate) use ledger::Ledger;

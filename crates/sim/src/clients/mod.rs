@@ -2,6 +2,7 @@
 //!
 //! Clients reach every machine that has power, whatever the faults between nodes.
 
+mod inquiries;
 mod sinks;
 mod visits;
 mod wire;

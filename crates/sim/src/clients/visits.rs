@@ -1,5 +1,6 @@
 //! One-off requests to any node: reads, batches sent again, batches that break the rules, and the operator's commands.
 
+use super::inquiries::Errand;
 use super::{Call, Clients, Purpose, Response, VISITOR};
 use crate::report::Promise;
 use crate::scenario::node_name;
@@ -39,6 +40,7 @@ pub(super) enum Visit {
         wave: Wave,
     },
     Drain(usize),
+    Inquire(Box<Errand>),
     Other,
 }
 
@@ -67,9 +69,10 @@ impl Clients<'_> {
     pub fn on_visit(&mut self, desk: &mut Desk) {
         self.plan_visit(desk);
         let node = self.random.random_range(0..desk.health.node_count());
-        let visit = match self.random.random_range(0..8) {
+        let visit = match self.random.random_range(0..10) {
             0..3 => Some(self.draw_read(desk, None)),
             3 => Some(self.draw_old_wave(desk)).filter(|&wave| wave > 0).map(|wave| self.draw_read(desk, Some(wave))),
+            4..6 => self.draw_inquiry(desk),
             _ => self.draw_write(desk),
         };
         if let Some((call, visit)) = visit {
@@ -99,6 +102,9 @@ impl Clients<'_> {
     }
 
     pub(super) fn on_visit_answered(&mut self, desk: &mut Desk, visit: Visit, node: usize, response: Response) {
+        if let Visit::Inquire(errand) = visit {
+            return self.on_inquiry_answered(desk, *errand, node, response);
+        }
         let reply = match &response {
             Response::Lost | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded)) => return,
             Response::Reply(reply) => reply.clone(),

@@ -4,6 +4,7 @@ use crate::random::mix;
 use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
+use wavefront_core::history::Inquiry;
 use wavefront_core::{Command, Input, Program, Reply, Request, RequestId, Selection, Start, Wave};
 use wavefront_graph::{SignalId, Update, Value};
 use xxhash_rust::xxh3::xxh3_64;
@@ -13,6 +14,7 @@ pub(crate) enum Call {
     Read { signals: Arc<[SignalId]>, at: Option<Wave> },
     Subscribe { signals: Arc<[SignalId]>, start: Start },
     Command(Command),
+    Inquire(Inquiry),
     Cancel,
 }
 
@@ -28,6 +30,7 @@ impl Call {
             Self::Read { signals, at } => Request::Read { signals: select(signals)?, at },
             Self::Subscribe { signals, start } => Request::Subscribe { signals: select(signals)?, start },
             Self::Command(command) => Request::Command(command),
+            Self::Inquire(inquiry) => Request::Inquire(inquiry),
             Self::Cancel => return Some(Input::Cancel(id)),
         };
         Some(Input::Request { id, request })
@@ -41,6 +44,7 @@ impl fmt::Display for Call {
             Self::Read { signals, at } => write!(f, "read: {} signals at {at:?}", signals.len()),
             Self::Subscribe { signals, start } => write!(f, "subscribe: {} signals from {start:?}", signals.len()),
             Self::Command(command) => write!(f, "command: {command:?}"),
+            Self::Inquire(inquiry) => write!(f, "inquire: {inquiry:?}"),
             Self::Cancel => write!(f, "cancel"),
         }
     }

@@ -1,0 +1,108 @@
+//! Holds what the cluster tells of its past against the oracle.
+
+use crate::report::{Promise, Violation};
+use crate::time::{Micros, seconds};
+use std::sync::Arc;
+use wavefront_core::Wave;
+use wavefront_core::history::{Account, Archive, Explanation, Written};
+use wavefront_graph::{Kinds, SignalId, Value};
+use wavefront_workload::Oracle;
+
+pub(crate) struct Explained {
+    pub at: Micros,
+    pub node: usize,
+    pub found: Arc<Explanation>,
+    /// If it is of the last change: the signal has had no later one up to this wave.
+    pub steady_through: Wave,
+}
+
+pub(crate) struct Exported {
+    pub at: Micros,
+    pub bytes: Vec<u8>,
+    /// It must cover the waves in `after + 1..=to`.
+    pub after: Option<Wave>,
+    pub to: Wave,
+}
+
+impl Explained {
+    /// The oracle is about to run this wave.
+    pub fn check_before(&self, wave: Wave, oracle: &Oracle) -> Result<(), Violation> {
+        let mut accounts = self.found.signals.iter().filter(|_| self.found.wave == wave);
+        accounts.try_for_each(|account| self.check_value(oracle, &account.name, &account.before))
+    }
+
+    /// The oracle has run this wave. `updates` gives all of the wave's, in order, each with its source.
+    pub fn check_after(
+        &self,
+        wave: Wave,
+        oracle: &Oracle,
+        changed: &[SignalId],
+        updates: impl FnOnce() -> Vec<(SignalId, Written)>,
+    ) -> Result<(), Violation> {
+        let Explanation { signal, signals, .. } = &*self.found;
+        if !(self.found.wave..=self.steady_through.max(self.found.wave)).contains(&wave) {
+            return Ok(());
+        }
+        let graph = oracle.graph();
+        let has_changed = graph.find(signal).is_some_and(|signal| changed.contains(&signal));
+        if wave > self.found.wave {
+            return self.require(!has_changed, || format!("is not of the last change; one came in wave {wave}"));
+        }
+        let is_about_it = signals.first().is_some_and(|first| first.name == *signal);
+        self.require(is_about_it && has_changed == self.found.changed, || "is wrong about the signal itself".into())?;
+        let updates = updates();
+        let has_news = |id: &&SignalId| changed.contains(id) || updates.iter().any(|(source, _)| source == *id);
+        for Account { name, value, causes, steady, updates: told, .. } in signals {
+            self.check_value(oracle, name, value)?;
+            steady.iter().try_for_each(|input| self.check_value(oracle, &input.name, &input.value))?;
+            let id = graph.find(name).expect("its value was right");
+            let mut owed: Vec<&str> =
+                graph.inputs(id).iter().filter(has_news).map(|&input| graph.name(input)).collect();
+            let mut named: Vec<&str> = causes.iter().map(String::as_str).collect();
+            owed.sort_unstable();
+            owed.dedup();
+            named.sort_unstable();
+            let is_followed = |cause: &String| signals.iter().any(|account| account.name == *cause);
+            self.require(named == owed && causes.iter().all(is_followed), || {
+                format!("has wrong causes; those of {name:?} are {owed:?}, not {named:?}")
+            })?;
+            let written: Vec<_> = updates.iter().filter(|(source, _)| *source == id).map(|(_, it)| it).collect();
+            self.require(told.iter().eq(written.iter().copied()), || {
+                format!("has wrong updates; those of {name:?} are {written:?}, not {told:?}")
+            })?;
+        }
+        Ok(())
+    }
+
+    fn check_value(&self, oracle: &Oracle, name: &str, value: &Value) -> Result<(), Violation> {
+        let right = oracle.graph().find(name).map(|signal| oracle.value(signal));
+        self.require(right == Some(value), || format!("has a wrong value; {name:?} is {right:?}, not {value:?}"))
+    }
+
+    fn require(&self, holds: bool, fault: impl FnOnce() -> String) -> Result<(), Violation> {
+        let Self { at, node, found, .. } = self;
+        let message = || format!("the explanation of wave {} from n{node} {}", found.wave, fault());
+        if holds {
+            Ok(())
+        } else {
+            Err(Violation { promise: Promise::GlitchFree, at_s: seconds(*at), message: message() })
+        }
+    }
+}
+
+impl Exported {
+    /// It must replay to what the cluster computed, and be fit to restore.
+    pub fn check(&self, kinds: &Kinds) -> Result<(), Violation> {
+        let open = || Archive::open(&self.bytes[..]);
+        let verdict = open().and_then(|archive| archive.restore(kinds, 3)).and_then(|_| open()?.replay(kinds, None));
+        let fault = match verdict {
+            Err(error) => format!("cannot be used; {error}"),
+            Ok(it) if it.last.wave < self.to || self.after.is_some_and(|after| it.first.wave > after) => {
+                format!("lacks waves; it has those after {} up to {}", it.first.wave, it.last.wave)
+            }
+            Ok(it) if it.mismatches.is_empty() => return Ok(()),
+            Ok(it) => format!("does not replay to the cluster's outputs; {:?}", it.mismatches[0]),
+        };
+        Err(Violation { promise: Promise::GlitchFree, at_s: seconds(self.at), message: format!("an archive {fault}") })
+    }
+}

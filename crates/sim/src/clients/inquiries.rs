@@ -1,0 +1,94 @@
+//! Visits that ask about the past: explanations, and archives whose pages each come from another node.
+
+use super::visits::Visit;
+use super::{Call, Clients, Purpose, Response, VISITOR};
+use crate::check::{Explained, Exported};
+use crate::report::Promise;
+use crate::time::{Micros, SECOND};
+use crate::world::Desk;
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use wavefront_core::history::{Finding, Inquiry, Page};
+use wavefront_core::{Refusal, Reply, Wave};
+
+/// Each archive is replayed after the run, so there are few, and they are spread over it.
+const ARCHIVE_EVERY: Micros = 2 * SECOND;
+const ARCHIVES_MAX: Micros = 8;
+const PAGE_ATTEMPTS_MAX: u32 = 8;
+
+#[derive(Clone)]
+pub(super) struct Errand {
+    /// The first request, and the one that is open.
+    first: Inquiry,
+    open: Inquiry,
+    /// The newest wave that had been heard of at the start.
+    heard: Wave,
+    pages: Vec<u8>,
+    attempts: u32,
+}
+
+impl Clients<'_> {
+    pub(super) fn draw_inquiry(&mut self, desk: &Desk) -> Option<(Call, Visit)> {
+        let (wave, heard) = (Some(self.draw_old_wave(desk)).filter(|&wave| wave > 0)?, desk.ledger.heard);
+        let signal = self.setup.graph.name(self.setup.graph.ids().choose(&mut self.random)?).into();
+        let has_room = (desk.ledger.archives.len() as Micros) < (desk.stage.now / ARCHIVE_EVERY).min(ARCHIVES_MAX);
+        let first = match self.random.random_range(0..8) {
+            0 if has_room => Inquiry::Backup,
+            1 | 2 if has_room => {
+                let (after, to) =
+                    (self.random.random_bool(0.7).then_some(wave), self.random.random_range(wave..=heard));
+                Inquiry::Export { after, to: after.and(self.random.random_bool(0.5).then_some(to)) }
+            }
+            0..5 => Inquiry::Explain { signal, wave: None },
+            _ => Inquiry::Explain { signal, wave: Some(wave) },
+        };
+        let errand = Errand { open: first.clone(), first, heard, pages: vec![], attempts: 0 };
+        Some((Call::Inquire(errand.open.clone()), Visit::Inquire(Box::new(errand))))
+    }
+
+    pub(super) fn on_inquiry_answered(&mut self, desk: &mut Desk, mut errand: Errand, node: usize, response: Response) {
+        match (response, &errand.first) {
+            (Response::Lost | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded)), _) => {
+                if !errand.pages.is_empty() && errand.attempts < PAGE_ATTEMPTS_MAX {
+                    self.go_on(desk, Errand { attempts: errand.attempts + 1, ..errand });
+                }
+            }
+            (Response::Reply(Reply::Refused(Refusal::HistoryGone { oldest })), first) => {
+                let after = match *first {
+                    Inquiry::Explain { wave: Some(wave), .. } => wave - 1,
+                    Inquiry::Export { after: Some(wave), .. } => wave,
+                    // These choose their own waves, which may expire while they are read.
+                    _ => return,
+                };
+                desk.ledger.on_history_gone(desk.stage, desk.health, node, Some(after), false, oldest);
+            }
+            (Response::Reply(Reply::Found(Finding::Explanation(found))), Inquiry::Explain { signal, wave })
+                if found.signal == *signal && wave.is_none_or(|wave| wave == found.wave) =>
+            {
+                desk.stage.counters.add(if wave.is_some() { "wave_explained" } else { "last_change_explained" });
+                let steady_through = if wave.is_some() { 0 } else { errand.heard };
+                desk.ledger.on_wave(desk.stage, found.wave, found.time_ms);
+                desk.ledger.explanations.push(Explained { at: desk.stage.now, node, found, steady_through });
+            }
+            (Response::Reply(Reply::Found(Finding::Page(Page { bytes, next }))), first) => {
+                errand.pages.extend_from_slice(&bytes);
+                let (after, to) = if let Inquiry::Export { after, to } = *first { (after, to) } else { (None, None) };
+                let Some(cursor) = next else {
+                    desk.stage.counters.add("archive_exported");
+                    let (at, to) = (desk.stage.now, to.unwrap_or(errand.heard));
+                    return desk.ledger.archives.push(Exported { at, bytes: errand.pages, after, to });
+                };
+                desk.stage.counters.add("archive_paged");
+                self.go_on(desk, Errand { open: Inquiry::NextPage(cursor), attempts: 0, ..errand });
+            }
+            (response, first) => {
+                desk.stage.violate(Promise::InOrder, format!("n{node} answered {first:?} with \"{response}\""));
+            }
+        }
+    }
+
+    fn go_on(&mut self, desk: &mut Desk, errand: Errand) {
+        let (node, call) = (self.random.random_range(0..desk.health.node_count()), Call::Inquire(errand.open.clone()));
+        self.call(desk, VISITOR, node, call, Purpose::Visit(Visit::Inquire(Box::new(errand))));
+    }
+}
