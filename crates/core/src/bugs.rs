@@ -31,6 +31,10 @@ pub enum Bug {
     CodeIgnoredInQuorum,
     /// A new leader drops the blocks that it does not know to be saved.
     TailNotRecovered,
+    /// A shard offers a parcel to the leader before it is saved.
+    ParcelOfferedUnsaved,
+    /// A gateway passes on a refusal though an earlier copy of the batch may yet be saved.
+    RefusalWithCopyUnderWay,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -1,12 +1,16 @@
 //! All of a cluster's state after one wave. It is saved in chunks inside later blocks.
 
 use crate::Wave;
+use crate::leader::ledger::Ledger;
 use crate::log::block::{Block, Lineage};
+use crate::plan::CellId;
 use crate::program::PackedProgram;
+use crate::vault::Label;
+use crate::wire::CellState;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub wave: Wave,
     pub time_ms: u64,
@@ -19,6 +23,10 @@ pub struct Checkpoint {
     pub ledger: Bytes,
     /// The state of each cell.
     pub cells: Vec<Bytes>,
+    /// The writers of each ingest shard. With any, the ledger has none.
+    pub intakes: Vec<Bytes>,
+    /// The cells and intakes whose states are not here but in parcels.
+    pub away: Vec<(CellId, Label)>,
 }
 
 /// Where in the log a checkpoint lies.
@@ -39,7 +47,12 @@ impl Checkpoint {
             let Some(chunk) = block.chunk.as_ref().filter(|chunk| chunk.checkpoint == wave) else { continue };
             bytes.extend_from_slice(&chunk.bytes);
             if chunk.is_last {
-                let checkpoint: Self = postcard::from_bytes(&bytes).ok()?;
+                let mut checkpoint: Self = postcard::from_bytes(&bytes).ok()?;
+                if let Some(states) =
+                    block.parcels.contents.get(block.parcels.batches.len()..).filter(|it| !it.is_empty())
+                {
+                    checkpoint.fill(states.to_vec());
+                }
                 let bookmark = checkpoint.bookmark(block.wave);
                 return Some((checkpoint, bookmark));
             }
@@ -57,6 +70,39 @@ impl Checkpoint {
     }
 
     pub fn bytes(&self) -> usize {
-        self.ledger.len() + self.cells.iter().map(Bytes::len).sum::<usize>()
+        let here = self.cells.iter().chain(&self.intakes).chain([&self.ledger]).map(Bytes::len);
+        here.chain(self.away.iter().map(|(_, label)| label.len)).sum()
+    }
+
+    pub fn state(&self, cell: CellId) -> Option<CellState> {
+        match self.away.iter().find(|(id, _)| *id == cell) {
+            Some((_, label)) => Some(CellState::Away(label.clone(), Default::default())),
+            None => self.cells.iter().chain(&self.intakes).nth(cell as usize).cloned().map(CellState::Here),
+        }
+    }
+
+    pub fn set_state(&mut self, cell: CellId, state: CellState) {
+        match (state, (cell as usize).checked_sub(self.cells.len())) {
+            (CellState::Away(label, _), _) => self.away.push((cell, label)),
+            (CellState::Here(bytes), Some(shard)) => self.intakes[shard] = bytes,
+            (CellState::Here(bytes), None) => self.cells[cell as usize] = bytes,
+        }
+    }
+
+    pub fn labels(&self) -> Vec<Label> {
+        self.away.iter().map(|(_, label)| label.clone()).collect()
+    }
+
+    /// Takes in the contents of [`Self::labels`].
+    pub fn fill(&mut self, contents: Vec<Bytes>) {
+        for ((cell, _), state) in std::mem::take(&mut self.away).into_iter().zip(contents) {
+            self.set_state(cell, CellState::Here(state));
+        }
+    }
+
+    /// The ledger with all shards' writers.
+    pub fn whole_ledger(&self) -> Result<Ledger, String> {
+        let mut ledger = Ledger::decode(&self.ledger)?;
+        ledger.absorb(&self.intakes).map(|()| ledger)
     }
 }

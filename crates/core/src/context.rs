@@ -3,6 +3,7 @@
 use crate::job::{Job, JobId, Task};
 use crate::log::roster::Incarnation;
 use crate::post::Post;
+use crate::vault::Shelf;
 use crate::wire::Message;
 use crate::{Config, Event, Level, Micros, NodeId, Now, Output, Profile, Reply, RequestId, Settings};
 use rand::{Rng, SeedableRng};
@@ -18,6 +19,7 @@ pub struct Context {
     pub kinds: Kinds,
     pub rng: Xoshiro256PlusPlus,
     pub post: Post,
+    pub shelf: Shelf,
     pub outputs: Vec<Output>,
     tokens: u64,
 }
@@ -36,6 +38,7 @@ impl Context {
             tokens: rng.random::<u64>() >> 16,
             post: Post::new(config.profile.address.clone(), &config.cluster, rng.random()),
             rng,
+            shelf: Shelf::default(),
             outputs: vec![],
         }
     }
@@ -75,7 +78,7 @@ impl Context {
         self.outputs.push(Output::Reply { id, reply });
     }
 
-    pub fn work(&mut self, task: Task) -> JobId {
+    pub(crate) fn work(&mut self, task: Task) -> JobId {
         let id = JobId(self.token());
         self.outputs.push(Output::Work(Job::new(id, task)));
         id

@@ -1,6 +1,6 @@
 //! Work that is too slow for the node's own thread, or that runs users' code.
 
-use crate::cells::cell::{Ran, Run};
+use crate::cells::run::{Ran, Run};
 use crate::checkpoint::Checkpoint;
 use crate::history::study::{Stint, Studied};
 use crate::leader::backfill::Recode;
@@ -47,8 +47,8 @@ pub(crate) enum Task {
     Recode(Recode),
     Prepare(Box<Prepare>),
     Unpack(PackedProgram, Kinds),
-    /// Packs a checkpoint for the next program.
-    Carry(Box<Checkpoint>, Ledger, Arc<Bridge>),
+    /// Packs a checkpoint for the next program, with this many ingest shards.
+    Carry(Box<Checkpoint>, Ledger, Arc<Bridge>, usize),
 }
 
 pub(crate) enum Outcome {
@@ -87,8 +87,11 @@ impl Job {
             }
             Task::Prepare(prepare) => Outcome::Prepared(prepare.run(&mut work_ns)),
             Task::Unpack(packed, kinds) => Outcome::Unpacked(packed.epoch, packed.unpack(&kinds)),
-            Task::Carry(mut checkpoint, ledger, bridge) => {
-                Outcome::Carried(bridge.carry(&checkpoint.cells, &mut work_ns).map(|cells| {
+            Task::Carry(mut checkpoint, mut ledger, bridge, shards) => {
+                let cells =
+                    ledger.absorb(&checkpoint.intakes).and_then(|()| bridge.carry(&checkpoint.cells, &mut work_ns));
+                Outcome::Carried(cells.map(|cells| {
+                    checkpoint.intakes = ledger.share_out(shards);
                     (checkpoint.cells, checkpoint.program, checkpoint.since) =
                         (cells, bridge.packed.clone(), checkpoint.wave);
                     let bytes = pack(&mut checkpoint, &ledger, &mut work_ns);

@@ -12,6 +12,7 @@ mod follower;
 mod founding;
 mod gateway;
 pub mod history;
+mod ingest;
 mod job;
 mod leader;
 mod log;
@@ -23,6 +24,7 @@ mod sinks;
 mod status;
 mod succession;
 mod symptoms;
+mod vault;
 mod view;
 mod wire;
 

@@ -1,9 +1,10 @@
 //! What the leader tells every node about the cluster, and what a node knows as a result.
 
 use crate::context::Context;
+use crate::ingest::Shard;
 use crate::log::block::{Lineage, Quarantine, Term};
 use crate::plan::CellId;
-use crate::wire::{Appeal, Message, Producer};
+use crate::wire::{Appeal, CellState, Message, Producer};
 use crate::{NodeId, Program, Wave};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -22,7 +23,7 @@ pub struct View {
     pub up: Vec<NodeId>,
     /// The nodes that get whole blocks, in the order in which they would succeed the leader.
     pub keepers: Vec<NodeId>,
-    /// The runners of each cell.
+    /// The runners of each cell: the program's cells, and then the intake of each ingest shard.
     pub seats: Vec<Vec<NodeId>>,
     pub quarantines: Vec<Quarantine>,
     /// Runners that started from an earlier checkpoint start again, because twins have disagreed.
@@ -66,6 +67,28 @@ pub struct Outlook {
 }
 
 impl Outlook {
+    pub fn shards(&self) -> usize {
+        self.view.seats.len() - self.program.cells.len()
+    }
+
+    pub fn intake(&self, shard: Shard) -> CellId {
+        self.program.cells.len() as CellId + shard
+    }
+
+    /// The shard whose intake this cell is.
+    pub fn shard(&self, cell: CellId) -> Option<Shard> {
+        cell.checked_sub(self.intake(0))
+    }
+
+    pub fn head(&self, shard: Shard) -> Option<NodeId> {
+        self.view.seats[self.intake(shard) as usize].first().copied()
+    }
+
+    /// Gives the leader a cell's state after `wave`, from a runner that started at `base`.
+    pub fn hand_in(&self, cx: &mut Context, cell: CellId, wave: Wave, base: Wave, state: CellState) {
+        self.appeal(cx, Appeal::State { generation: self.program.generation(), cell, wave, base, state });
+    }
+
     pub fn appeal(&self, cx: &mut Context, appeal: Appeal) {
         cx.send(self.view.leader, Message::ToLeader(self.view.term, appeal));
     }

@@ -1,12 +1,14 @@
 //! Everything that nodes say to each other.
 
 use crate::checkpoint::Bookmark;
+use crate::ingest::{Shard, Stamp};
 use crate::log::block::Term;
 use crate::log::piece::Piece;
 use crate::log::roster::{Incarnation, Roster, RosterVersion, Testimony};
 use crate::plan::CellId;
 use crate::program::{Code, PackedProgram};
 use crate::symptoms::Symptoms;
+use crate::vault::{Label, VaultMessage};
 use crate::view::{Course, Marks, View};
 use crate::{Apply, Command, Micros, NodeId, Profile, Receipt, Refusal, Wave};
 use bytes::Bytes;
@@ -50,6 +52,14 @@ pub enum Message {
 
     FromLeader(Term, Order),
     ToLeader(Term, Appeal),
+
+    // Ingest shards.
+    ToHead(Shard, ToHead),
+    FromHead {
+        ticket: u64,
+        answers: Vec<Answer>,
+    },
+    Vault(VaultMessage),
 
     // Old blocks.
     Fetch {
@@ -107,7 +117,7 @@ pub enum Order {
         cell: CellId,
         wave: Wave,
         time_ms: u64,
-        state: Bytes,
+        state: CellState,
     },
     Answers {
         ticket: u64,
@@ -127,13 +137,14 @@ pub enum Appeal {
     /// Whether the node can run the program of this epoch.
     Fit(u64, Result<(), String>),
     WantSeed(CellId),
+    Offer(Offer),
     /// `base` is the checkpoint from which the runner started.
     State {
         generation: u32,
         cell: CellId,
         wave: Wave,
         base: Wave,
-        state: Bytes,
+        state: CellState,
     },
     /// Tickets rise. One that comes after a higher one is dropped, so a refusal stays true.
     Ask {
@@ -141,6 +152,38 @@ pub enum Appeal {
         ticket: u64,
         question: Question,
     },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum CellState {
+    Here(Bytes),
+    /// In a parcel that was saved under this roster.
+    Away(Label, RosterVersion),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum ToHead {
+    /// Batches that were packed for `epoch`. The incarnations are the head's and the gateway's.
+    Ask { incarnations: (Incarnation, Incarnation), stamp: Stamp, ticket: u64, epoch: u64, entries: Bytes },
+    /// A cell's state, to be saved for the leader.
+    State { course: Course, cell: CellId, wave: Wave, base: Wave, state: Bytes },
+}
+
+/// A saved parcel of batches, for the next wave.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Offer {
+    pub shard: Shard,
+    pub label: Label,
+    pub stamp: Stamp,
+    pub incarnation: Incarnation,
+}
+
+/// What heads go by: the least time between two waves, whether writes are let in, and the code for parcels.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Tempo {
+    pub gap_us: Micros,
+    pub has_room: bool,
+    pub k: usize,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -190,6 +233,7 @@ pub struct Beat {
     pub round_trip_us: Micros,
     /// The node has been silent, so it is to answer without its relays.
     pub is_call: bool,
+    pub tempo: Tempo,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

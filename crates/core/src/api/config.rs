@@ -42,6 +42,9 @@ pub struct Settings {
     pub fixed_tick_us: Option<u64>,
     /// A cluster of at least this many nodes sends through relays.
     pub relay_from_nodes: usize,
+    /// How many shards take in the writes, from the founding or the next change of the graph. With 0 the leader does.
+    /// By default it follows the size of the graph and of the cluster.
+    pub ingest_shards: Option<usize>,
     /// How far back a sink can resume.
     pub history_s: u64,
     /// The most that a node keeps on disk for that.
@@ -68,6 +71,7 @@ impl Default for Settings {
             speculate: true,
             fixed_tick_us: None,
             relay_from_nodes: 256,
+            ingest_shards: None,
             history_s: 600,
             history_disk_bytes: 8 << 30,
             history_memory_bytes: 16 << 20,

@@ -17,6 +17,7 @@ const WORK_NS_PER_BYTE: u64 = 6;
 pub struct Cell {
     program: Arc<Program>,
     engine: Engine,
+    upstream: usize,
     /// For each route that ends here, the slots of its sources.
     routes: FxHashMap<u64, Box<[Slot]>>,
     /// For each reactor that other cells read, their parts of a record.
@@ -65,6 +66,7 @@ impl Cell {
             reactors.map(|&reactor| (reactor, readers(reactor))).filter(|(_, parts)| !parts.is_empty()).collect();
         Ok(Self {
             program: program.clone(),
+            upstream: part.upstream.len(),
             engine,
             routes,
             exports,
@@ -77,7 +79,11 @@ impl Cell {
         self.engine.value(signal)
     }
 
-    /// Runs one wave. `frames` has one from each cell upstream.
+    pub fn save(&self) -> Bytes {
+        pack_engine(&self.engine)
+    }
+
+    /// Runs one wave. `frames` has one from each cell upstream, and then a share from each ingest shard.
     pub fn step(
         &mut self,
         wave: Wave,
@@ -86,8 +92,9 @@ impl Cell {
         progress: &Progress,
         work_ns: &mut u64,
     ) -> Record {
-        self.take_share(&share.bytes);
-        for (signal, value) in frames.iter().flat_map(|frame| codec::changes(frame)) {
+        let (upstream, shares) = frames.split_at(self.upstream.min(frames.len()));
+        [&share.bytes].into_iter().chain(shares).for_each(|share| self.take_share(share));
+        for (signal, value) in upstream.iter().flat_map(|frame| codec::changes(frame)) {
             let slot = self.engine.slot(signal).expect("a frame holds only what its cell reads");
             self.engine.import(slot, value);
         }
@@ -124,42 +131,5 @@ impl Cell {
                 self.engine.write(slots[update.place], update.key, update.value, update.at_ms);
             }
         }
-    }
-}
-
-/// A job: some waves in a row for one cell.
-pub struct Run {
-    pub cell: Body,
-    pub first: Wave,
-    /// For each wave, the share and the frames.
-    pub waves: Vec<(Slice, Vec<Bytes>)>,
-}
-
-pub enum Body {
-    Saved { program: Arc<Program>, id: CellId, state: Bytes },
-    Live(Box<Cell>),
-}
-
-pub struct Ran {
-    pub cell: Box<Cell>,
-    pub records: Vec<Record>,
-    /// The cell's state after each wave that asked for a checkpoint.
-    pub states: Vec<(Wave, Bytes)>,
-}
-
-impl Run {
-    pub fn run(self, progress: &Progress, work_ns: &mut u64) -> Result<Ran, String> {
-        let mut cell = match self.cell {
-            Body::Saved { program, id, state } => Box::new(Cell::restore(&program, id, &state)?),
-            Body::Live(cell) => cell,
-        };
-        let (mut records, mut states) = (Vec::with_capacity(self.waves.len()), vec![]);
-        for (wave, (share, frames)) in (self.first..).zip(&self.waves) {
-            records.push(cell.step(wave, share, frames, progress, work_ns));
-            if share.checkpoint {
-                states.push((wave, pack_engine(&cell.engine)));
-            }
-        }
-        Ok(Ran { cell, records, states })
     }
 }

@@ -5,17 +5,21 @@ pub mod cell;
 pub mod inlet;
 pub mod outlet;
 pub mod record;
+pub mod run;
 mod runner;
 pub mod shares;
 
 use crate::context::Context;
+use crate::ingest::intake::Answers;
 use crate::job::JobId;
 use crate::plan::CellId;
+use crate::vault::Key;
 use crate::view::Outlook;
+use crate::wire::CellState;
 use crate::wire::{Appeal, Flow, Message, Producer, Pull, RunnerReport, Stream, Stuck};
 use crate::{Micros, NodeId, Usage, Wave};
-use bytes::Bytes;
-use cell::Ran;
+
+use run::Ran;
 use runner::Runner;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -67,7 +71,7 @@ impl Cells {
         cell: CellId,
         wave: Wave,
         time_ms: u64,
-        state: Bytes,
+        state: CellState,
     ) {
         if self.seeding.remove(&cell).is_some() {
             cx.debug("runner_started", format!("cell {cell} from wave {wave}"));
@@ -114,6 +118,7 @@ impl Cells {
         }
     }
 
+    /// Gives an intake's answers to each parcel, with its wave.
     pub fn on_ran(
         &mut self,
         cx: &mut Context,
@@ -121,10 +126,9 @@ impl Cells {
         job: JobId,
         ran: Result<Ran, String>,
         took_us: Micros,
-    ) {
-        if let Some(runner) = self.runners.values_mut().find(|runner| runner.has_job(job)) {
-            runner.on_ran(cx, outlook, ran, took_us);
-        }
+    ) -> Vec<(Wave, Key, Answers)> {
+        let runner = self.runners.values_mut().find(|runner| runner.has_job(job));
+        runner.map_or(vec![], |runner| runner.on_ran(cx, outlook, ran, took_us))
     }
 
     pub fn has_job(&self, job: JobId) -> bool {
@@ -146,7 +150,7 @@ impl Cells {
             let reason = runner.reason_to_restart(cx, outlook);
             match reason {
                 Some(reason) => cx.debug(reason, format!("cell {cell} at wave {}", runner.taken)),
-                None => runner.tick(cx, outlook.marks.checkpoint, history_bytes),
+                None => runner.tick(cx, outlook, history_bytes),
             }
             unseeded.extend(reason.and(Some(cell)));
             reason.is_none()

@@ -1,16 +1,20 @@
 //! One live copy of a cell. It starts from a checkpoint, and runs a wave once it holds a frame from every producer.
 
-use super::cell::{Body, Ran, Run};
 use super::inlet::Inlet;
 use super::outlet::{Outlet, Want};
+use super::run::{Body, Ran, Run};
+use super::shares;
 use crate::context::Context;
+use crate::ingest::intake::Answers;
 use crate::job::{JobId, Task};
 use crate::log::block::is_quarantined;
 use crate::plan::CellId;
 use crate::post::Lane;
 use crate::program::codec;
+use crate::vault::{Errand, Key};
 use crate::view::Outlook;
-use crate::wire::{Appeal, Consumer, Flow, Message, Producer, Pull, RunnerReport, Slice, Stream, Stuck};
+use crate::wire::{CellState, ToHead};
+use crate::wire::{Consumer, Flow, Message, Producer, Pull, RunnerReport, Slice, Stream, Stuck};
 use crate::{Micros, NodeId, Wave};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -19,6 +23,8 @@ use wavefront_graph::SignalId;
 /// A job's first frame waits for its last, so a backlog is run in stretches of about this length.
 const JOB_US_MAX: Micros = 4_000;
 const JOB_WAVES_MAX: usize = 512;
+const STATE_BYTES_PER_US: usize = 8;
+const WAIT_US_MIN: Micros = 25_000;
 const SNAPSHOTS_MAX: usize = 4096;
 /// A runner that gave up tries again after this, in case the cause was its machine.
 const STUCK_US: Micros = 10_000_000;
@@ -31,7 +37,9 @@ pub struct Runner {
     pub taken: Wave,
     time_ms: u64,
     state: State,
-    /// The log's first, then one for each cell upstream.
+    /// A state for a checkpoint, with its wave and when it is due to leave.
+    unsent: Option<(Wave, Bytes, Micros)>,
+    /// The log's first, then one for each cell upstream and for each intake.
     inlets: Vec<Inlet>,
     pub outlet: Outlet,
     /// Watches that wait for the cell to come back from a job.
@@ -43,19 +51,34 @@ pub struct Runner {
 }
 
 enum State {
+    /// Fetches the state to start from.
+    Seeding(Errand),
     Idle(Body),
-    Busy { job: JobId, since_us: Micros, is_typical: bool },
-    Stopped { stuck: Option<Stuck>, since_us: Micros },
+    /// An intake fetches the parcels that the shares of its next job name.
+    Loading(Run, Errand),
+    Busy {
+        job: JobId,
+        since_us: Micros,
+        is_typical: bool,
+    },
+    Stopped {
+        stuck: Option<Stuck>,
+        since_us: Micros,
+    },
 }
 
 impl Runner {
-    pub fn new(cx: &Context, outlook: &Outlook, id: CellId, base: Wave, time_ms: u64, state: Bytes) -> Self {
+    pub fn new(cx: &Context, outlook: &Outlook, id: CellId, base: Wave, time_ms: u64, state: CellState) -> Self {
         let mut runner = Self {
             id,
             base,
             taken: base,
             time_ms,
-            state: State::Idle(Body::Saved { program: outlook.program.clone(), id, state }),
+            state: match state {
+                CellState::Here(state) => State::Idle(Body::Saved(state)),
+                CellState::Away(label, _) => State::Seeding(Errand::new(vec![label])),
+            },
+            unsent: None,
             inlets: vec![],
             outlet: Outlet::new(base),
             snapshots: vec![],
@@ -71,7 +94,12 @@ impl Runner {
     pub fn follow(&mut self, cx: &Context, outlook: &Outlook) {
         let (view, course, consumer) = (&outlook.view, outlook.view.course(), Consumer::Cell(self.id));
         if self.inlets.first().is_none_or(|inlet| inlet.stream.course != course) {
-            let upstream = outlook.program.cells[self.id as usize].upstream.iter().copied().map(Producer::Cell);
+            let intakes = outlook.intake(0)..outlook.view.seats.len() as CellId;
+            let part = outlook.program.cells.get(self.id as usize);
+            let upstream = part
+                .into_iter()
+                .flat_map(|part| part.upstream.iter().copied().chain(intakes.clone()))
+                .map(Producer::Cell);
             let inlet = |producer| Inlet::new(Stream { course, producer, consumer }, Some(self.taken), None);
             self.inlets = [Producer::Log].into_iter().chain(upstream).map(inlet).collect();
             self.snapshots.clear();
@@ -95,7 +123,8 @@ impl Runner {
     pub fn on_pull(&mut self, cx: &mut Context, outlook: &Outlook, from: NodeId, stream: Stream, pull: Pull) {
         match (stream.consumer, pull.after, pull.signals) {
             (Consumer::Cell(consumer), Some(after), _) => {
-                if let Ok(part) = outlook.program.cells[self.id as usize].downstream.binary_search(&consumer) {
+                let own = outlook.program.cells.get(self.id as usize);
+                if let Ok(part) = own.map_or(Ok(consumer as usize), |own| own.downstream.binary_search(&consumer)) {
                     self.outlet.on_pull(cx, from, stream, Want::Part(part), after, pull.is_crowded);
                 }
             }
@@ -120,12 +149,19 @@ impl Runner {
         matches!(self.state, State::Busy { job, .. } if job == id)
     }
 
-    pub fn on_ran(&mut self, cx: &mut Context, outlook: &Outlook, ran: Result<Ran, String>, took_us: Micros) {
-        let Ran { cell, records, states } = match ran {
+    pub fn on_ran(
+        &mut self,
+        cx: &mut Context,
+        outlook: &Outlook,
+        ran: Result<Ran, String>,
+        took_us: Micros,
+    ) -> Vec<(Wave, Key, Answers)> {
+        let Ran { body, records, states, answers } = match ran {
             Ok(ran) => ran,
             Err(error) => {
                 cx.warn("cell_failed", format!("cell {}: {error}", self.id));
-                return self.stop(cx, None);
+                self.stop(cx, None);
+                return vec![];
             }
         };
         if let State::Busy { since_us, is_typical: true, .. } = self.state {
@@ -133,12 +169,29 @@ impl Runner {
             self.work_us = blend(self.work_us, took_us);
             self.turnaround_us = blend(self.turnaround_us, cx.since(since_us));
         }
-        self.state = State::Idle(Body::Live(cell));
+        self.state = State::Idle(body);
         self.time_ms = records.last().map_or(self.time_ms, |record| record.time_ms);
         records.into_iter().for_each(|record| self.outlet.push(record));
         for (wave, state) in states {
-            let generation = outlook.program.generation();
-            outlook.appeal(cx, Appeal::State { generation, cell: self.id, wave, base: self.base, state });
+            // A head takes its cells' states in turn, so that they do not hold up its batches.
+            let turn = self.id as usize / outlook.shards().max(1);
+            let wait_us = if outlook.shards() > 0 { turn * state.len() / STATE_BYTES_PER_US } else { 0 } as Micros;
+            self.unsent = Some((wave, state, cx.mono_us() + if wait_us < WAIT_US_MIN { 0 } else { wait_us }));
+            self.hand_in(cx, outlook);
+        }
+        answers
+    }
+
+    fn hand_in(&mut self, cx: &mut Context, outlook: &Outlook) {
+        let Some((wave, state, _)) = self.unsent.take_if(|(.., due_us)| *due_us <= cx.mono_us()) else { return };
+        let Self { id: cell, base, .. } = *self;
+        let shard = cell.checked_rem(outlook.shards() as u32);
+        match shard.and_then(|shard| Some((shard, outlook.head(shard)?))) {
+            Some((shard, head)) => cx.send(
+                head,
+                Message::ToHead(shard, ToHead::State { course: outlook.view.course(), cell, wave, base, state }),
+            ),
+            None => outlook.hand_in(cx, cell, wave, base, CellState::Here(state)),
         }
     }
 
@@ -156,18 +209,26 @@ impl Runner {
             State::Stopped { stuck, since_us } => {
                 (stuck.as_ref().is_some_and(is_freed) || cx.since(*since_us) > STUCK_US).then_some("runner_retried")
             }
+            // What it looks for may have been deleted.
+            State::Seeding(_) if self.base < outlook.marks.history => Some("runner_left_behind"),
+            State::Loading(run, _) if run.first <= outlook.marks.history => Some("runner_left_behind"),
             _ if self.base < outlook.view.resync => Some("runner_resynced"),
             _ => self.inlets.iter().any(Inlet::is_gone).then_some("runner_left_behind"),
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, checkpoint: Wave, history_bytes: usize) {
+    pub fn tick(&mut self, cx: &mut Context, outlook: &Outlook, history_bytes: usize) {
+        self.hand_in(cx, outlook);
         self.inlets.iter_mut().for_each(|inlet| inlet.tick(cx));
-        self.outlet.trim(checkpoint, history_bytes, self.time_ms.saturating_sub(cx.settings.history_s * 1000));
+        self.outlet.trim(
+            outlook.marks.checkpoint,
+            history_bytes,
+            self.time_ms.saturating_sub(cx.settings.history_s * 1000),
+        );
     }
 
     pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) {
-        if let State::Idle(Body::Live(cell)) = &self.state {
+        if let State::Idle(Body::Reactors(cell)) = &self.state {
             for (node, stream, signals, is_crowded) in self.snapshots.drain(..) {
                 let (wave, mut bytes) = (self.outlet.last(), vec![]);
                 let values = signals.iter().filter_map(|&signal| Some((signal, cell.value(signal)?)));
@@ -178,7 +239,9 @@ impl Runner {
             }
         }
         self.outlet.flush(cx, Lane::One(self.seat));
-        self.dispatch(cx);
+        self.fetch(cx);
+        self.dispatch(cx, outlook);
+        self.fetch(cx);
         Inlet::flush_all(cx, &mut self.inlets);
     }
 
@@ -188,9 +251,9 @@ impl Runner {
         self.inlets[..awaited].iter().map(Inlet::len).min().unwrap_or(0)
     }
 
-    fn dispatch(&mut self, cx: &mut Context) {
+    fn dispatch(&mut self, cx: &mut Context, outlook: &Outlook) {
         let State::Idle(body) = &self.state else { return };
-        let is_live = matches!(body, Body::Live(_));
+        let is_live = !matches!(body, Body::Saved(_));
         let count = self.runnable(cx).min(JOB_WAVES_MAX).min(1 + (JOB_US_MAX / (self.work_us + 1)) as usize);
         // Until its cost is known, a restored cell runs one wave at a time.
         let count = if is_live && self.turnaround_us > 0 { count } else { count.min(usize::from(is_live)) };
@@ -200,12 +263,39 @@ impl Runner {
         let Some((log, upstream)) = self.inlets.split_first_mut() else { return };
         let mut frames = || upstream.iter_mut().filter_map(|inlet| Some(inlet.pop()?.bytes)).collect();
         let waves: Vec<(Slice, Vec<Bytes>)> = (0..count).filter_map(|_| Some((log.pop()?, frames()))).collect();
-        let is_typical = is_live && waves.iter().all(|(share, _)| !share.checkpoint);
-        let stopped = State::Stopped { stuck: None, since_us: 0 };
-        let State::Idle(cell) = std::mem::replace(&mut self.state, stopped) else { unreachable!("it was idle above") };
-        let job = cx.work(Task::Run(Run { cell, first: self.taken + 1, waves }));
-        self.state = State::Busy { job, since_us: cx.mono_us(), is_typical };
+        let State::Idle(body) = self.take_state() else { unreachable!("it was idle above") };
+        let run = Run { program: outlook.program.clone(), id: self.id, body, first: self.taken + 1, waves };
         self.taken += count as Wave;
+        match outlook.shard(self.id) {
+            None => self.start(cx, run),
+            Some(_) => {
+                let errand =
+                    Errand::new(run.waves.iter().flat_map(|(share, _)| shares::labels(&share.bytes)).collect());
+                self.state = State::Loading(run, errand);
+            }
+        }
+    }
+
+    fn take_state(&mut self) -> State {
+        std::mem::replace(&mut self.state, State::Stopped { stuck: None, since_us: 0 })
+    }
+
+    fn fetch(&mut self, cx: &mut Context) {
+        let (State::Seeding(errand) | State::Loading(_, errand)) = &mut self.state else { return };
+        let Ok(Some(contents)) = errand.poll(&mut cx.shelf, cx.now.mono_us) else { return };
+        let mut contents = contents.into_iter();
+        let State::Loading(mut run, _) = self.take_state() else {
+            return self.state = State::Idle(Body::Saved(contents.next().unwrap_or_default()));
+        };
+        for (share, parcels) in &mut run.waves {
+            parcels.extend(contents.by_ref().take(shares::labels(&share.bytes).count()));
+        }
+        self.start(cx, run);
+    }
+
+    fn start(&mut self, cx: &mut Context, run: Run) {
+        let is_typical = !matches!(run.body, Body::Saved(_)) && run.waves.iter().all(|(share, _)| !share.checkpoint);
+        self.state = State::Busy { job: cx.work(Task::Run(run)), since_us: cx.mono_us(), is_typical };
     }
 
     pub fn report(&self, cx: &Context) -> RunnerReport {

@@ -3,25 +3,57 @@
 use super::record::Record;
 use crate::Program;
 use crate::log::block::{Block, Quarantine};
+use crate::plan::CellId;
 use crate::program::{batch, codec};
+use crate::vault::Label;
 use wavefront_graph::SignalId;
 
-/// A record with one part for each cell.
-pub fn deal(program: &Program, block: &Block, quarantines: &[Quarantine]) -> Record {
-    let (time_ms, checkpoint) = (block.time_ms, block.checkpoint);
+/// A record with one part for each cell, and then the labels for each shard's intake.
+pub fn deal(program: &Program, shards: usize, block: &Block, quarantines: &[Quarantine]) -> Record {
     let starting = quarantines.iter().filter(|quarantine| quarantine.from == block.wave);
     let starting = starting.filter_map(|quarantine| Some((program.graph().find(&quarantine.reactor)?, quarantine)));
-    let notices: Vec<_> =
-        starting.map(|(id, quarantine)| ([program.cell_of(id)], notice(program, id, &quarantine.cause))).collect();
-    let runs = batch::entries(&block.batches).flat_map(|entry| batch::runs(entry.runs));
-    let runs = runs.map(|run| (&program.routes[run.route as usize].cells[..], run.whole));
-    let runs: Vec<_> = notices.iter().map(|(cell, bytes)| (&cell[..], &bytes[..])).chain(runs).collect();
+    let notices = starting.map(|(id, quarantine)| ([program.cell_of(id)], notice(program, id, &quarantine.cause)));
+    let labels = block
+        .parcels
+        .batches
+        .iter()
+        .map(|(shard, label)| ([program.cells.len() as CellId + shard], crate::encode(label)));
+    let extras: Vec<_> = notices.chain(labels).collect();
+    let runs =
+        extras.iter().map(|(cell, bytes)| (&cell[..], &bytes[..])).chain(runs(program, batch::entries(&block.batches)));
+    Record { checkpoint: block.checkpoint, ..sort(program.cells.len() + shards, block.time_ms, runs.collect()) }
+}
+
+/// What an intake has let in.
+pub fn deal_batches(program: &Program, time_ms: u64, entries: Vec<batch::Entry>) -> Record {
+    sort(program.cells.len(), time_ms, runs(program, entries.into_iter()).collect())
+}
+
+/// Reads an intake's part.
+pub fn labels(mut part: &[u8]) -> impl Iterator<Item = Label> {
+    std::iter::from_fn(move || {
+        let (label, rest) = postcard::take_from_bytes(part).ok()?;
+        part = rest;
+        Some(label)
+    })
+}
+
+fn runs<'a>(
+    program: &'a Program,
+    entries: impl Iterator<Item = batch::Entry<'a>>,
+) -> impl Iterator<Item = (&'a [CellId], &'a [u8])> {
+    let runs = entries.flat_map(|entry| batch::runs(entry.runs));
+    runs.map(|run| (&program.routes[run.route as usize].cells[..], run.whole))
+}
+
+fn sort(parts: usize, time_ms: u64, runs: Vec<(&[CellId], &[u8])>) -> Record {
+    let checkpoint = false;
     if runs.is_empty() {
         return Record { time_ms, checkpoint, bytes: Default::default(), ends: [].into() };
     }
 
     // Each cell's size becomes its start, and then its end as the runs are copied in.
-    let mut cursors = vec![0u32; program.cells.len()];
+    let mut cursors = vec![0u32; parts];
     for (cells, run) in &runs {
         cells.iter().for_each(|&cell| cursors[cell as usize] += run.len() as u32);
     }

@@ -173,7 +173,7 @@ fn updates<'a>(
     block: &'a Block,
     scene: &'a Scene,
 ) -> impl Iterator<Item = (SignalId, (&'a [u8], u64, u32), batch::PackedUpdate)> {
-    (0..).zip(batch::entries(&block.batches)).flat_map(move |(index, entry)| {
+    scene.indexes.iter().copied().chain(0..).zip(batch::entries(&block.batches)).flat_map(move |(index, entry)| {
         batch::runs(entry.runs).flat_map(move |run| {
             let sources = &scene.program.routes[run.route as usize].sources;
             batch::updates(run.updates)

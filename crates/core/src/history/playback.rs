@@ -4,6 +4,7 @@ pub use super::evaluator::{Bench, Evaluator};
 
 use super::evaluator::{States, cone};
 use crate::checkpoint::{Bookmark, Checkpoint};
+use crate::ingest::intake::Intake;
 use crate::log::block::Block;
 use crate::{Program, Selection, Wave};
 use std::collections::VecDeque;
@@ -38,6 +39,31 @@ pub struct Scene {
     /// The last wave before this program, and the signals that came with it if the scene began there.
     pub since: Wave,
     pub fresh: Vec<SignalId>,
+    intakes: Vec<Intake>,
+    /// The index of each batch of this wave, where shards have given them.
+    pub indexes: Vec<u32>,
+}
+
+impl Scene {
+    /// Puts the batches in the block that the shards let in from its parcels.
+    fn take_in(&mut self, block: &mut Block) {
+        let (mut batches, mut contents) = (vec![], &block.parcels.contents[..]);
+        self.indexes.clear();
+        for labels in block.parcels.batches.chunk_by(|one, next| one.0 == next.0) {
+            let parcels = contents.split_off(..labels.len()).unwrap_or_default();
+            self.intakes[labels[0].0 as usize].step(
+                (block.wave, block.time_ms, self.program.epoch()),
+                parcels,
+                |index, entry| {
+                    self.indexes.push(index);
+                    batches.extend_from_slice(entry.whole);
+                },
+            );
+        }
+        if !batches.is_empty() {
+            block.batches = batches.into();
+        }
+    }
 }
 
 impl Scope {
@@ -82,18 +108,24 @@ impl Playback {
         };
         let states = States::of(checkpoint, &program)?;
         let evaluator = Evaluator::new(program.graph(), &self.scope.owned(&program), &states, &program)?;
-        self.scene = Some(Scene { wave, time_ms, program, evaluator, since, fresh: states.fresh });
+        let intakes = (0..)
+            .zip(&checkpoint.intakes)
+            .map(|(shard, state)| Intake::restore(shard, state))
+            .collect::<Result<_, _>>()?;
+        self.scene =
+            Some(Scene { wave, time_ms, program, evaluator, since, fresh: states.fresh, intakes, indexes: vec![] });
         Ok(())
     }
 
     /// The next block, and the scene that the caller must run it in.
     pub fn advance(&mut self) -> Result<Option<(Block, &mut Scene)>, String> {
-        let Some(block) = self.blocks.pop_front_if(|_| self.scene.is_some()) else { return Ok(None) };
+        let Some(mut block) = self.blocks.pop_front_if(|_| self.scene.is_some()) else { return Ok(None) };
         if let Some(change) = block.chunk.as_ref().filter(|it| it.is_change && it.checkpoint != self.bookmark.wave) {
             self.enter(&Checkpoint::require(change.checkpoint, [&block])?)?;
         }
         Ok(self.scene.as_mut().map(|scene| {
             (scene.wave, scene.time_ms) = (block.wave, block.time_ms);
+            scene.take_in(&mut block);
             (block, scene)
         }))
     }

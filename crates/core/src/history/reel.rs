@@ -4,29 +4,40 @@ use crate::context::Context;
 use crate::log::block::Block;
 use crate::log::gather::{Gather, Gathered};
 use crate::log::piece::{Piece, Pile};
-use crate::view::Outlook;
+use crate::vault::{Errand, Lost};
+use crate::view::{Marks, Outlook};
 use crate::{NodeId, Refusal, Wave};
+use std::collections::VecDeque;
+
+/// The parcels of one haul, unless its first block has more.
+const HAUL_BYTES_MAX: usize = 16 << 20;
 
 pub struct Reel {
     /// The last wave that was handed out, and the last that is wanted.
     read: Wave,
     last: Wave,
     gather: Option<Gather>,
+    /// Blocks that name parcels, and the errand for the first so many.
+    unfilled: VecDeque<Block>,
+    errand: Option<Box<(usize, Errand)>>,
 }
 
 /// Some waves in a row, as they came from the disks.
-pub struct Haul {
-    first: Wave,
-    piles: Vec<Pile>,
+pub enum Haul {
+    Piles { first: Wave, piles: Vec<Pile> },
+    Filled(Vec<Block>),
 }
 
 impl Reel {
     pub fn new(after: Wave, last: Wave) -> Self {
-        Self { read: after, last, gather: None }
+        Self { read: after, last, gather: None, unfilled: VecDeque::new(), errand: None }
     }
 
     /// The next waves, once they are here. It then asks for more, which come while the caller works on these.
     pub fn poll(&mut self, cx: &mut Context, outlook: &Outlook) -> Result<Option<Haul>, Refusal> {
+        if !self.unfilled.is_empty() {
+            return self.fill(cx, outlook);
+        }
         self.ask(cx, outlook);
         let Some(gather) = &mut self.gather else { return Ok(None) };
         let first = self.read + 1;
@@ -41,9 +52,39 @@ impl Reel {
             Gathered::Blocks(piles) => {
                 (self.read, self.gather) = (self.read + piles.len() as Wave, None);
                 self.ask(cx, outlook);
-                Ok(Some(Haul { first, piles }))
+                Ok(Some(Haul::Piles { first, piles }))
             }
         }
+    }
+
+    /// Takes a haul's blocks back, to hand them out again with the contents of their parcels.
+    pub fn refill(&mut self, blocks: Vec<Block>) {
+        self.unfilled = blocks.into();
+    }
+
+    fn fill(&mut self, cx: &mut Context, outlook: &Outlook) -> Result<Option<Haul>, Refusal> {
+        let (count, errand) = &mut **self.errand.get_or_insert_with(|| {
+            let (mut labels, mut bytes, mut count) = (vec![], 0, 0);
+            while let Some(block) = self.unfilled.get(count).filter(|_| bytes < HAUL_BYTES_MAX) {
+                labels.extend(block.parcels.labels().inspect(|label| bytes += label.len).cloned());
+                count += 1;
+            }
+            Box::new((count, Errand::new(labels)))
+        });
+        let (first, Marks { history, checkpoint, .. }) = (self.unfilled[0].wave, outlook.marks);
+        let mut contents = match errand.poll(&mut cx.shelf, cx.now.mono_us) {
+            Ok(Some(contents)) => contents.into_iter(),
+            Ok(None) => return Ok(None),
+            Err(_) if first <= history => return Err(Refusal::HistoryGone { oldest: history }),
+            Err(Lost { for_good: true }) => return Err(Refusal::HistoryGone { oldest: checkpoint }),
+            Err(_) => return Err(Refusal::Unavailable(format!("too few nodes that hold wave {first} answered"))),
+        };
+        let mut blocks: Vec<Block> = self.unfilled.drain(..*count).collect();
+        for Block { parcels, .. } in &mut blocks {
+            parcels.contents = contents.by_ref().take(parcels.labels().count()).collect();
+        }
+        self.errand = None;
+        Ok(Some(Haul::Filled(blocks)))
     }
 
     fn ask(&mut self, cx: &mut Context, outlook: &Outlook) {
@@ -65,10 +106,13 @@ impl Reel {
 }
 
 impl Haul {
-    /// Each block has all its batches in it. This is slow enough to belong in a job.
+    /// This is slow enough to belong in a job.
     pub fn blocks(self) -> Result<Vec<Block>, String> {
         let rebuild =
             |(wave, pile): (Wave, Pile)| pile.rebuild().ok_or_else(|| format!("wave {wave} cannot be rebuilt"));
-        (self.first..).zip(self.piles).map(rebuild).collect()
+        match self {
+            Self::Piles { first, piles } => (first..).zip(piles).map(rebuild).collect(),
+            Self::Filled(blocks) => Ok(blocks),
+        }
     }
 }

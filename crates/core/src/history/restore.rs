@@ -2,8 +2,8 @@
 
 use super::archive::{Archive, ArchiveError, Moment};
 use super::evaluator::States;
+use crate::leader::ledger::Ledger;
 use crate::{Genesis, Wave};
-use bytes::Bytes;
 use std::io::Read;
 use wavefront_graph::{Graph, Kinds};
 
@@ -13,7 +13,7 @@ const WAVES_PER_MS: Wave = 1000;
 /// What a restored cluster takes over, beside its signals' states.
 pub struct Past {
     pub end: Moment,
-    pub ledger: Bytes,
+    pub(crate) ledger: Ledger,
 }
 
 impl Past {
@@ -34,7 +34,7 @@ impl<R: Read> Archive<R> {
         let genesis = Graph::decode(&program.graph().encode(), kinds).and_then(|graph| {
             Genesis::with_states(graph, nodes, |signal| states.get(program.graph(), signal).cloned())
         });
-        let past = Some(Past { end, ledger: checkpoint.ledger });
+        let past = Some(Past { end, ledger: checkpoint.whole_ledger()? });
         Ok(Genesis { past, ..genesis.map_err(|error| error.to_string())? })
     }
 }

@@ -6,7 +6,7 @@ use super::export::{Page, Pager};
 use super::reel::{Haul, Reel};
 use crate::context::Context;
 use crate::job::{JobId, Progress, Task};
-use crate::log::block::Quarantine;
+use crate::log::block::{Block, Quarantine};
 use crate::sinks::replay::Replay;
 use crate::view::Outlook;
 use crate::{Frame, Refusal, Wave};
@@ -24,6 +24,8 @@ pub enum Subject {
     Explain(Explainer),
     Search(Search),
     Export(Pager),
+    /// Its job met blocks whose parcels must be fetched first.
+    Waiting(Box<Subject>, Vec<Block>),
 }
 
 /// What a job has found.
@@ -55,7 +57,13 @@ impl Study {
     }
 
     pub fn resume(&mut self, subject: Box<Subject>) {
-        self.subject = Ok(subject);
+        self.subject = Ok(match *subject {
+            Subject::Waiting(subject, blocks) => {
+                self.reel.refill(blocks);
+                subject
+            }
+            _ => subject,
+        });
     }
 
     pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) -> Result<(), Refusal> {
@@ -78,7 +86,7 @@ impl Subject {
             Self::Frames(Replay { playback, .. })
             | Self::Explain(Explainer { playback, .. })
             | Self::Search(Search { playback, .. }) => playback.is_hungry(),
-            Self::Export(_) => true,
+            Self::Export(_) | Self::Waiting(..) => true,
         }
     }
 }
@@ -86,6 +94,9 @@ impl Subject {
 impl Stint {
     pub fn run(mut self, progress: &Progress, work_ns: &mut u64) -> Studied {
         let blocks = self.haul.map_or(Ok(vec![]), Haul::blocks).map_err(Refusal::Unavailable)?;
+        if blocks.iter().any(|Block { parcels, .. }| parcels.contents.len() < parcels.labels().count()) {
+            return Ok((Box::new(Subject::Waiting(self.subject, blocks)), Yield::Nothing));
+        }
         let mut bench = Bench { quarantines: &self.quarantines, progress, work_ns: 0, budget_ns: STINT_NS };
         let found = match &mut *self.subject {
             Subject::Frames(replay) => replay.run(blocks, &mut bench).map(Yield::Frames),
@@ -95,6 +106,7 @@ impl Stint {
             Subject::Search(search) => {
                 search.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::LastChange))
             }
+            Subject::Waiting(..) => Ok(Yield::Nothing),
             Subject::Export(pager) => Ok(Yield::Page(pager.run(&blocks, &self.quarantines))),
         };
         *work_ns += bench.work_ns;

@@ -11,9 +11,11 @@ use super::seating::Seating;
 use crate::cells::outlet::Outlet;
 use crate::checkpoint::Checkpoint;
 use crate::context::Context;
+use crate::ingest;
 use crate::job::{JobId, Task};
 use crate::log::roster::Role;
-use crate::program::change::{Bridge, Prepare};
+use crate::program::change::{Bridge, Prepare, check_size};
+use crate::vault::Errand;
 use crate::wire::{Answer, Order};
 use crate::{Apply, Micros, NodeId, Program, Refusal};
 use bytes::Bytes;
@@ -55,6 +57,8 @@ pub struct Changes {
 enum Stage {
     #[default]
     Idle,
+    /// Fetches the latest checkpoint's parcels, for the trial.
+    Fetching(Box<Checkpoint>, Errand),
     Preparing(JobId),
     Offering(Next),
     Holding(Next, Hold),
@@ -71,6 +75,7 @@ struct Next {
 
 enum Hold {
     Collecting,
+    Fetching(Box<Checkpoint>, Ledger, Errand),
     Carrying(JobId),
     Carried(Box<Checkpoint>, Bytes),
 }
@@ -110,8 +115,18 @@ impl Leader {
     }
 
     fn prepare(&mut self, cx: &mut Context, apply: Option<Apply>) {
-        self.changes.apply = apply.clone();
-        let (old, cells) = (self.program.clone(), self.checkpoints.latest.cells.clone());
+        let latest = self.checkpoints.latest.clone();
+        let (bytes, errand) = (latest.bytes(), Errand::new(latest.labels()));
+        self.changes.apply = apply;
+        self.changes.enter(cx, Stage::Fetching(latest, errand));
+        // Fetching that much would only burden the cluster.
+        if let Err(cause) = check_size(bytes / 2) {
+            self.refuse_change(cx, Refusal::Invalid(cause));
+        }
+    }
+
+    fn try_out(&mut self, cx: &mut Context, cells: Vec<Bytes>) {
+        let (old, apply) = (self.program.clone(), self.changes.apply.clone());
         let (nodes, entropy, kinds) = (self.cluster_size(), cx.rng.random(), cx.kinds.clone());
         let leader = cx.profile.name.clone();
         let job = cx.work(Task::Prepare(Box::new(Prepare { old, apply, nodes, entropy, leader, kinds, cells })));
@@ -173,7 +188,8 @@ impl Leader {
             return self.checkpoints.pack(cx, draft, ledger);
         };
         ledger.lift_quarantines(&next.bridge);
-        *hold = Hold::Carrying(cx.work(Task::Carry(draft, ledger, next.bridge.clone())));
+        let errand = Errand::new(draft.labels());
+        *hold = Hold::Fetching(draft, ledger, errand);
     }
 
     pub fn on_carried(&mut self, cx: &mut Context, job: JobId, carried: Result<(Box<Checkpoint>, Bytes), String>) {
@@ -190,7 +206,24 @@ impl Leader {
 
     /// Takes the steps that must not wait for a tick.
     pub(super) fn advance_change(&mut self, cx: &mut Context) {
-        match &self.changes.stage {
+        match &mut self.changes.stage {
+            Stage::Fetching(latest, errand) => {
+                if let Ok(Some(states)) = errand.poll(&mut cx.shelf, cx.now.mono_us) {
+                    latest.fill(states);
+                    let cells = take(&mut latest.cells);
+                    self.try_out(cx, cells);
+                }
+            }
+            Stage::Holding(Next { bridge, .. }, hold @ Hold::Fetching(..)) => {
+                if let Hold::Fetching(_, _, errand) = hold
+                    && let Ok(Some(states)) = errand.poll(&mut cx.shelf, cx.now.mono_us)
+                    && let Hold::Fetching(mut draft, ledger, _) = std::mem::replace(hold, Hold::Collecting)
+                {
+                    draft.fill(states);
+                    let shards = ingest::shard_count(&cx.settings, bridge.new.graph(), bridge.new.nodes);
+                    *hold = Hold::Carrying(cx.work(Task::Carry(draft, ledger, bridge.clone(), shards)));
+                }
+            }
             // With the old program's waves all saved, no later leader needs to run that program again.
             Stage::Holding(_, Hold::Carried(..)) if self.saver.saved == self.last => self.switch(cx),
             Stage::Announcing if self.saver.saved > self.checkpoints.latest.since => {
@@ -212,12 +245,16 @@ impl Leader {
         let (wave, cells) = (self.last + 1, program.cells.len());
         let name = if self.changes.apply.is_some() { "graph_changed" } else { "graph_recut" };
         cx.info(name, format!("from wave {wave}, in {cells} cells, after a hold of {held_ms} ms"));
+        let shards = checkpoint.intakes.len();
+        if shards != self.shards() {
+            self.ledger = Ledger::decode(&checkpoint.ledger).expect("it was encoded just now");
+        }
         self.checkpoints.switch(checkpoint, bytes);
         self.ledger.lift_quarantines(&bridge);
         (self.blocks, self.block_bytes, self.shares) = (Default::default(), 0, Outlet::new(self.last));
-        self.seating = Seating::new(cx, &program, vec![], take(&mut self.seating.keepers));
+        self.seating = Seating::new(cx, &program, shards, vec![], take(&mut self.seating.keepers));
         self.inspector = Inspector::new(&program);
-        self.pace.restart(cells, self.last);
+        self.pace.restart(cells + shards, self.last);
         self.peers.excuse_hold(cx, self.changes.since_us);
         self.peers.forget_runners();
         (self.changes.bridge, self.changes.cut_for, self.program) = (Some(bridge), program.nodes, program);
@@ -238,7 +275,7 @@ impl Leader {
                 self.changes.size.1 = cx.mono_us() + RECUT_AGAIN_US;
                 self.prepare(cx, None);
             }
-            Stage::Preparing(_) | Stage::Offering(_) if waited_us > PREPARING_US => {
+            Stage::Fetching(..) | Stage::Preparing(_) | Stage::Offering(_) if waited_us > PREPARING_US => {
                 self.refuse_change(cx, Refusal::Unavailable("the nodes did not get ready for the change".into()));
             }
             Stage::Offering(Next { bridge, offers, trial_us, .. }) => {

@@ -6,9 +6,13 @@ use crate::checkpoint::{Bookmark, Checkpoint};
 use crate::context::Context;
 use crate::job::{JobId, Task};
 use crate::log::block::{Block, Chunk, Lineage};
+use crate::log::roster::RosterVersion;
 use crate::plan::CellId;
+use crate::vault::Label;
+use crate::wire::CellState;
 use crate::{Micros, Wave};
 use bytes::Bytes;
+use std::collections::BTreeSet;
 use std::collections::VecDeque;
 use std::mem::replace;
 
@@ -45,7 +49,9 @@ enum Stage {
     Collecting {
         draft: Box<Checkpoint>,
         ledger: Ledger,
-        missing: usize,
+        missing: BTreeSet<CellId>,
+        /// A state in a parcel must be saved under this or a later one.
+        roster: RosterVersion,
     },
     Packing(JobId),
     Writing {
@@ -110,7 +116,14 @@ impl Checkpoints {
     }
 
     /// The ledger must be as it is after this block.
-    pub fn start(&mut self, cx: &mut Context, block: &Block, lineage: &Lineage, ledger: &Ledger) {
+    pub fn start(
+        &mut self,
+        cx: &mut Context,
+        block: &Block,
+        lineage: &Lineage,
+        ledger: &Ledger,
+        roster: RosterVersion,
+    ) {
         cx.debug("checkpoint_started", format!("wave {}", block.wave));
         let draft = Box::new(Checkpoint {
             wave: block.wave,
@@ -121,24 +134,28 @@ impl Checkpoints {
             since: self.latest.since,
             ledger: Bytes::new(),
             cells: vec![Bytes::new(); self.latest.cells.len()],
+            intakes: vec![Bytes::new(); self.latest.intakes.len()],
+            away: vec![],
         });
         let ledger = if crate::planted!(cx, ReceiptsNotCheckpointed) {
             ledger.clone().without_writers()
         } else {
             ledger.clone()
         };
-        self.stage = Stage::Collecting { missing: draft.cells.len(), draft, ledger };
+        let missing = (0..(draft.cells.len() + draft.intakes.len()) as CellId).collect();
+        self.stage = Stage::Collecting { draft, ledger, missing, roster };
         (self.started, self.bytes_since, self.work_since_us) = ((block.wave, cx.mono_us()), 0, 0);
     }
 
     /// Gives the draft once it has every cell's state.
-    pub fn on_state(&mut self, cell: CellId, wave: Wave, state: Bytes) -> Option<(Box<Checkpoint>, Ledger)> {
-        let Stage::Collecting { draft, missing, .. } = &mut self.stage else { return None };
-        if draft.wave != wave || !draft.cells[cell as usize].is_empty() {
+    pub fn on_state(&mut self, cell: CellId, wave: Wave, state: CellState) -> Option<(Box<Checkpoint>, Ledger)> {
+        let Stage::Collecting { draft, missing, roster, .. } = &mut self.stage else { return None };
+        let is_outdated = matches!(&state, CellState::Away(_, under) if under < roster);
+        if draft.wave != wave || is_outdated || !missing.remove(&cell) {
             return None;
         }
-        (draft.cells[cell as usize], *missing) = (state, *missing - 1);
-        if *missing == 0
+        draft.set_state(cell, state);
+        if missing.is_empty()
             && let Stage::Collecting { draft, ledger, .. } = replace(&mut self.stage, Stage::Idle)
         {
             self.abandoned = 0;
@@ -181,6 +198,14 @@ impl Checkpoints {
         Some(chunk)
     }
 
+    /// The states in parcels of the checkpoint whose last chunk goes into this wave.
+    pub fn labels(&self, wave: Wave) -> Vec<Label> {
+        match &self.stage {
+            Stage::Saving { draft, end } if *end == wave => draft.labels(),
+            _ => vec![],
+        }
+    }
+
     /// Returns whether there is a new latest checkpoint.
     pub fn on_saved(&mut self, cx: &mut Context, saved: Wave) -> bool {
         let end = match self.stage {
@@ -198,7 +223,8 @@ impl Checkpoints {
 
     pub fn tick(&mut self, cx: &mut Context) {
         if matches!(self.stage, Stage::Collecting { .. })
-            && cx.since(self.started.1) > COLLECTING_US << self.abandoned.min(4)
+            && cx.since(self.started.1)
+                > (COLLECTING_US + (self.latest.bytes() / BYTES_PER_US_MAX) as Micros) << self.abandoned.min(4)
         {
             cx.debug("checkpoint_abandoned", format!("wave {}", self.started.0));
             self.abandon();

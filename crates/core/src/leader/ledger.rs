@@ -1,9 +1,11 @@
 //! The log's own state: which batches each writer has had saved, named sinks' positions, and quarantines.
 //! It is a function of the blocks, so a new leader arrives at the same.
 
+use crate::ingest;
 use crate::log::block::{Block, Edict, Quarantine};
 use crate::program::batch::{self, Entry};
 use crate::program::change::Bridge;
+use crate::wire::Answer;
 use crate::{Receipt, Refusal, Wave};
 use bytes::Bytes;
 use indexmap::IndexMap;
@@ -81,6 +83,35 @@ impl Ledger {
         writer.seq = entry.seq;
         writer.receipts.push_back(Kept { receipt, digest: entry.digest });
         Verdict::New
+    }
+
+    /// Answers a batch that cannot be let in. It may have been saved when it could.
+    pub fn recall(&mut self, entry: &Entry, refusal: Refusal) -> Answer {
+        match self.admit(entry, Receipt { wave: 0, time_ms: 0, index: 0 }, false) {
+            Verdict::Repeat(receipt) => Answer::Saved(receipt),
+            Verdict::Refused(Refusal::AlreadySaved) => Answer::Refused(Refusal::AlreadySaved),
+            _ => Answer::Refused(refusal),
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, String> {
+        postcard::from_bytes(bytes).map_err(|error| format!("the writers' saved receipts are unreadable: {error}"))
+    }
+
+    /// Takes the writers over from the intakes with these states.
+    pub fn absorb(&mut self, intakes: &[Bytes]) -> Result<(), String> {
+        intakes.iter().try_for_each(|state| Self::decode(state).map(|intake| self.writers.extend(intake.writers)))
+    }
+
+    /// Hands the writers to this many intakes, if any, and gives their states.
+    pub fn share_out(&mut self, shards: usize) -> Vec<Bytes> {
+        let mut intakes = vec![Self::default(); shards];
+        if shards > 0 {
+            for (name, writer) in self.writers.drain(..) {
+                intakes[ingest::shard_of(&name, shards)].writers.insert(name, writer);
+            }
+        }
+        intakes.iter().map(|intake| crate::encode(intake).into()).collect()
     }
 
     pub fn enact(&mut self, edict: &Edict) {

@@ -8,6 +8,7 @@ mod clock;
 mod fitness;
 pub mod ledger;
 mod membership;
+mod offers;
 mod pace;
 mod peers;
 mod quarantine;
@@ -19,6 +20,7 @@ mod waves;
 use crate::cells::outlet::{Outlet, Want};
 use crate::checkpoint::Checkpoint;
 use crate::context::Context;
+use crate::ingest::Stamp;
 use crate::job::JobId;
 use crate::log::block::{Block, Lineage, Term};
 use crate::log::piece::Piece;
@@ -26,6 +28,7 @@ use crate::log::roster::{Member, Role, RosterVersion};
 use crate::post::Lane;
 use crate::view::{Course, Marks, View};
 use crate::wire::{Appeal, Beat, Consumer, Hello, Message, Order, Pull, Question, Report, Stream};
+use crate::wire::{CellState, Tempo};
 use crate::{Micros, NodeId, Program, Wave};
 use bytes::Bytes;
 use pace::IDLE_WAVE_US;
@@ -58,6 +61,7 @@ pub struct Leader {
     block_bytes: usize,
     shares: Outlet,
     desk: waves::Desk,
+    offers: offers::Offers,
     ledger: ledger::Ledger,
     saver: Saver,
     pace: pace::Pace,
@@ -102,6 +106,14 @@ impl Leader {
         Course { term: self.term, generation: self.program.generation() }
     }
 
+    fn shards(&self) -> usize {
+        self.checkpoints.latest.intakes.len()
+    }
+
+    fn stamp(&self) -> Stamp {
+        Stamp { roster: self.membership.roster.version, generation: self.program.generation() }
+    }
+
     pub fn bytes(&self) -> usize {
         self.block_bytes + self.shares.bytes() + self.saver.bytes() + self.desk.bytes
     }
@@ -121,16 +133,19 @@ impl Leader {
             Appeal::Report(report) => self.on_report(cx, from, report),
             Appeal::WantProgram => self.order(cx, from, Order::Program(latest.program.clone())),
             Appeal::WantSeed(cell) => {
-                if let Some(state) = latest.cells.get(cell as usize).cloned() {
+                if let Some(state) = latest.state(cell) {
                     let (generation, wave, time_ms) = (self.program.generation(), latest.wave, latest.time_ms);
                     self.order(cx, from, Order::Seed { generation, cell, wave, time_ms, state });
                 }
             }
+            Appeal::Offer(offer) => self.offers.push(from, offer, self.stamp()),
             Appeal::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
             Appeal::State { generation, .. } if generation != self.program.generation() => {}
             Appeal::State { cell, wave, base, state, .. } => {
-                if base >= quarantine::last_disagreement(&self.ledger.quarantines) {
-                    self.inspector.on_state(cx, &self.program, cell, wave, &state);
+                if let CellState::Here(state) = &state
+                    && base >= quarantine::last_disagreement(&self.ledger.quarantines)
+                {
+                    self.inspector.on_state(cx, &self.program, cell, wave, state);
                 }
                 if let Some((draft, ledger)) = self.checkpoints.on_state(cell, wave, state) {
                     self.on_collected(cx, draft, ledger);
@@ -255,7 +270,7 @@ impl Leader {
             return Err("it has saved nothing for too long");
         }
         self.advance_change(cx);
-        self.pace.review(cx, &self.peers, &self.seating.seats, self.saver.latency_us);
+        self.pace.review(cx, &self.peers, &self.seating.seats, self.saver.latency_us, self.shards() > 0);
         if cx.mono_us() >= self.wave_due_us(cx) {
             self.close_wave(cx);
         } else if cx.mono_us() >= self.beat_us {
@@ -356,6 +371,14 @@ impl Leader {
         }
     }
 
+    fn tempo(&self, cx: &Context) -> Tempo {
+        if self.shards() == 0 {
+            return Tempo::default();
+        }
+        let audience = Audience { term: self.term, roster: &self.membership.roster, peers: &self.peers, keepers: &[] };
+        Tempo { gap_us: self.pace.gap_us, has_room: self.pace.has_room, k: audience.k(cx) }
+    }
+
     fn next_beat(&self, cx: &Context) -> Beat {
         let marks = Marks {
             history: self.checkpoints.history(),
@@ -364,7 +387,16 @@ impl Leader {
         };
         let (sent_us, next_us) = (cx.mono_us(), self.beat_us.saturating_sub(cx.mono_us()));
         let (time_ms, round_trip_us) = (self.clock.read_ms(cx), self.peers.round_trip_max_us());
-        Beat { marks, serial: self.beats, time_ms, sent_us, next_us, round_trip_us, is_call: true }
+        Beat {
+            marks,
+            serial: self.beats,
+            time_ms,
+            sent_us,
+            next_us,
+            round_trip_us,
+            is_call: true,
+            tempo: self.tempo(cx),
+        }
     }
 
     /// Tells everyone how far the log is saved, or only the nodes whose sinks wait to hear.

@@ -10,6 +10,8 @@ pub const IDLE_WAVE_US: Micros = 200_000;
 const WAVE_US_PER_NODE: Micros = 100;
 /// Writes are refused while some cell's faster runner is further behind than this.
 const LAG_US_MAX: Micros = 1_000_000;
+/// With ingest shards, so that a parcel's time is not up before it is saved.
+const SHARDED_WAVE_US: Micros = 4_000;
 const CLOSED_MAX: usize = 4096;
 const REVIEW_US: Micros = 10_000;
 /// The quickest save of two such spans stands for the cost of the path.
@@ -54,7 +56,7 @@ impl Pace {
         self.closed.get((wave + 1).saturating_sub(first) as usize).map_or(0, |&(_, closed_us)| cx.since(closed_us))
     }
 
-    pub fn review(&mut self, cx: &Context, peers: &Peers, seats: &[Vec<NodeId>], save_us: Micros) {
+    pub fn review(&mut self, cx: &Context, peers: &Peers, seats: &[Vec<NodeId>], save_us: Micros, is_sharded: bool) {
         if cx.since(self.reviewed_us) < REVIEW_US && self.gap_us > 0 {
             return;
         }
@@ -72,8 +74,11 @@ impl Pace {
         }
         let messages_us = WAVE_US_PER_NODE * peers.up().count() as Micros;
         let queues_us = (save_us.saturating_sub(self.baseline_us(cx, save_us)) / 4).min(IDLE_WAVE_US);
-        self.gap_us =
-            cx.settings.fixed_tick_us.unwrap_or(cells_us.min(LAG_US_MAX).max(messages_us).max(queues_us)).max(1);
+        self.gap_us = cx
+            .settings
+            .fixed_tick_us
+            .unwrap_or(cells_us.min(LAG_US_MAX).max(messages_us).max(queues_us))
+            .max(if is_sharded { SHARDED_WAVE_US } else { 1 });
         let slowest = self.reached.iter().copied().min().unwrap_or(0);
         (self.work_us, self.has_room) = (work_us, self.lag_us(cx, slowest) < LAG_US_MAX);
     }

@@ -38,7 +38,8 @@ impl Inspector {
     }
 
     pub fn on_state(&mut self, cx: &Context, program: &Program, cell: CellId, wave: Wave, state: &Bytes) {
-        let first = match &mut self.states[cell as usize] {
+        let Some(slot) = self.states.get_mut(cell as usize) else { return };
+        let first = match slot {
             Some((seen, first)) if *seen == wave => first,
             Some((seen, _)) if *seen > wave => return,
             slot => return *slot = Some((wave, state.clone())),

@@ -4,6 +4,7 @@ use super::peers::Peers;
 use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::piece::{Code, Piece};
+use crate::log::quorum::Quorum;
 use crate::log::roster::{Member, Roster};
 use crate::post::{Lane, Route};
 use crate::wire::{Message, Order, Report};
@@ -13,8 +14,6 @@ use std::sync::Arc;
 
 const UNSAVED_BLOCKS_MAX: usize = 512;
 const UNSAVED_BYTES_MAX: usize = 64 << 20;
-/// Below this a piece's header would outweigh what coding saves.
-const CODED_BYTES_MIN: usize = 48;
 const RETRY_US_MIN: Micros = 200_000;
 const RETRY_US_MAX: Micros = 1_000_000;
 /// Earlier attempts stay open, or a disk slower than the retries would never save anything.
@@ -43,10 +42,7 @@ struct Pending {
 /// One encoding of a block, for one roster.
 struct Attempt {
     id: u64,
-    roster: Arc<Roster>,
-    k: usize,
-    holders: Vec<bool>,
-    count: usize,
+    quorum: Quorum,
 }
 
 /// Who gets pieces.
@@ -60,9 +56,13 @@ pub struct Audience<'a> {
 
 impl Audience<'_> {
     pub fn code(&self, cx: &Context, bytes: usize) -> Code {
-        let is_coded = bytes >= CODED_BYTES_MIN && self.peers.up().nth(self.keepers.len()).is_some();
-        let k = if is_coded { self.roster.code_k(|_, member| self.peers.is_prompt(cx, member)) } else { 1 };
-        Code { k: k as u16, n: self.roster.members.len() as u16 }
+        let k = if self.peers.up().nth(self.keepers.len()).is_some() { self.k(cx) } else { 1 };
+        Code::fitting(bytes, k, self.roster.members.len())
+    }
+
+    /// How many pieces may be needed to rebuild a block, going by the nodes that keep up.
+    pub fn k(&self, cx: &Context) -> usize {
+        self.roster.code_k(|_, member| self.peers.is_prompt(cx, member))
     }
 
     /// Sends each chosen member that is up its piece, or the whole block if it is a keeper.
@@ -127,20 +127,20 @@ impl Saver {
     fn scatter(&mut self, cx: &mut Context, audience: Audience, position: usize) {
         let pending = &mut self.pending[position];
         let code = audience.code(cx, pending.whole.bytes.len());
-        let k = usize::from(code.k);
-        if pending.attempts.last().is_none_or(|last| last.k != k || last.roster.version != audience.roster.version) {
+        let is_outdated =
+            |Attempt { quorum, .. }: &Attempt| quorum.code != code || quorum.roster.version != audience.roster.version;
+        if pending.attempts.last().is_none_or(is_outdated) {
             if pending.attempts.len() == ATTEMPTS_MAX {
                 self.waves_by_attempt.remove(&pending.attempts.remove(0).id);
             }
             self.last_attempt = cx.mono_us().max(self.last_attempt + 1);
             self.waves_by_attempt.insert(self.last_attempt, pending.whole.wave);
-            let (id, roster, holders) = (self.last_attempt, audience.roster.clone(), vec![false; code.n.into()]);
-            pending.attempts.push(Attempt { id, roster, k, holders, count: 0 });
+            pending.attempts.push(Attempt { id: self.last_attempt, quorum: Quorum::new(audience.roster, code) });
         }
         pending.sent_us = cx.mono_us();
         let attempt = &pending.attempts[pending.attempts.len() - 1];
         audience.send(cx, &pending.whole, pending.whole.cut(code), Some(attempt.id), |position, _| {
-            !attempt.holders[position]
+            !attempt.quorum.holds(position)
         });
     }
 
@@ -148,12 +148,15 @@ impl Saver {
     pub fn retry(&mut self, cx: &mut Context, audience: Audience) {
         for position in 0..self.pending.len() {
             let pending = &mut self.pending[position];
-            let Some(Attempt { roster, k, holders, .. }) = pending.attempts.last().filter(|_| !pending.has_quorum)
-            else {
+            let Some(Attempt { quorum, .. }) = pending.attempts.last().filter(|_| !pending.has_quorum) else {
                 continue;
             };
             let patience_us = ((4 * self.latency_us).max(RETRY_US_MIN) << pending.retries.min(4)).min(RETRY_US_MAX);
-            let is_doomed = || !roster.saves(*k, |position, member| holders[position] || audience.peers.counts(member));
+            let is_doomed = || {
+                !quorum.roster.saves(quorum.code.k.into(), |position, member| {
+                    quorum.holds(position) || audience.peers.counts(member)
+                })
+            };
             if cx.since(pending.sent_us) > patience_us || (pending.retries < 2 && is_doomed()) {
                 pending.retries += 1;
                 cx.debug("block_sent_again", format!("wave {}", pending.whole.wave));
@@ -167,7 +170,9 @@ impl Saver {
             let Some(&wave) = self.waves_by_attempt.get(id) else { continue };
             let pending = &mut self.pending[(wave - self.saved - 1) as usize];
             let Some(attempt) = pending.attempts.iter_mut().find(|attempt| attempt.id == *id) else { continue };
-            if !pending.has_quorum && attempt.count_in(cx, from, report) {
+            // A saved block also proves that its roster is on a quorum of disks.
+            let has_roster = report.roster >= attempt.quorum.roster.version;
+            if !pending.has_quorum && has_roster && attempt.quorum.count_in(cx, from, report.incarnation) {
                 pending.has_quorum = true;
                 self.latency_us = (7 * self.latency_us + cx.since(attempt.id)) / 8;
             }
@@ -176,21 +181,5 @@ impl Saver {
             (self.saved, self.bytes) = (self.saved + 1, self.bytes - pending.whole.bytes.len());
             pending.attempts.iter().for_each(|attempt| _ = self.waves_by_attempt.remove(&attempt.id));
         }
-    }
-}
-
-impl Attempt {
-    /// Returns whether the attempt now has its quorum.
-    fn count_in(&mut self, cx: &Context, from: NodeId, report: &Report) -> bool {
-        let position =
-            self.roster.position(from).filter(|&position| self.roster.members[position].counts(report.incarnation));
-        // A saved block also proves that its roster is on a quorum of disks.
-        let Some(position) = position.filter(|_| report.roster >= self.roster.version) else { return false };
-        self.count += usize::from(!std::mem::replace(&mut self.holders[position], true));
-        if crate::planted!(cx, SavedOnTwoNodes) && self.count >= 2 {
-            return true;
-        }
-        let k = if crate::planted!(cx, CodeIgnoredInQuorum) { 1 } else { self.k };
-        self.count >= k && self.roster.saves(k, |position, _| self.holders[position])
     }
 }

@@ -24,21 +24,25 @@ pub struct Seating {
 }
 
 impl Seating {
-    pub fn new(cx: &Context, program: &Program, mut seats: Vec<Vec<NodeId>>, keepers: Vec<NodeId>) -> Self {
-        seats.resize(program.cells.len(), vec![]);
-        let estimates_ns: Vec<u64> = program.cells.iter().map(|part| part.estimate_ns).collect();
+    pub fn new(
+        cx: &Context,
+        program: &Program,
+        shards: usize,
+        mut seats: Vec<Vec<NodeId>>,
+        keepers: Vec<NodeId>,
+    ) -> Self {
+        seats.resize(program.cells.len() + shards, vec![]);
         let shape = |part: &crate::program::Part| CellShape {
             upstream: part.upstream.clone(),
             reactors: part.reactors,
             cost_ns: part.estimate_ns,
         };
-        Self {
-            seats,
-            keepers,
-            shapes: program.cells.iter().map(shape).collect(),
-            estimates_ns,
-            rebalanced_us: cx.mono_us(),
-        }
+        // An intake counts as the costliest of cells, which keeps it apart from other intakes.
+        let cost_ns = program.cells.iter().map(|part| part.estimate_ns).max().unwrap_or(1);
+        let intakes = (0..shards).map(|_| CellShape { upstream: vec![], reactors: 0, cost_ns });
+        let shapes: Vec<CellShape> = program.cells.iter().map(shape).chain(intakes).collect();
+        let estimates_ns = shapes.iter().map(|shape| shape.cost_ns).collect();
+        Self { seats, keepers, shapes, estimates_ns, rebalanced_us: cx.mono_us() }
     }
 
     pub fn is_seated(&self, node: NodeId) -> bool {

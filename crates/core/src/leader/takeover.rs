@@ -15,6 +15,7 @@ use crate::checkpoint::Checkpoint;
 use crate::context::Context;
 use crate::follower::Follower;
 use crate::history::Moment;
+use crate::ingest;
 use crate::log::block::{Block, Chunk, Lineage, Term};
 use crate::log::election::{Campaign, Clocks, Tally};
 use crate::log::recovery::recover;
@@ -50,15 +51,16 @@ impl Leader {
     /// The first block holds the whole first checkpoint, so whatever is saved can be recovered.
     pub fn found(cx: &mut Context, genesis: Genesis, roster: Roster) -> Self {
         let (origin, mut lineage) = (roster.version.0, Lineage::default());
-        let (Moment { wave, time_ms }, ledger) = match genesis.past {
+        let (Moment { wave, time_ms }, mut ledger) = match genesis.past {
             Some(past) => {
                 let start = past.restart(cx.now.wall_ms);
                 cx.info("restored", format!("wave {} of the backup is now wave {}", past.end.wave, start.wave));
                 lineage.extend(start.wave, origin);
                 (start, past.ledger)
             }
-            None => (Moment { wave: 0, time_ms: cx.now.wall_ms }, crate::encode(&Ledger::default()).into()),
+            None => (Moment { wave: 0, time_ms: cx.now.wall_ms }, Ledger::default()),
         };
+        let intakes = ledger.share_out(ingest::shard_count(&cx.settings, genesis.program.graph(), genesis.nodes));
         let checkpoint = Checkpoint {
             wave,
             time_ms,
@@ -66,8 +68,10 @@ impl Leader {
             earlier: vec![],
             program: genesis.program.pack(),
             since: 0,
-            ledger,
+            ledger: crate::encode(&ledger).into(),
             cells: genesis.cells,
+            intakes,
+            away: vec![],
         };
         let chunk =
             Some(Chunk { checkpoint: wave, is_last: true, is_change: false, bytes: crate::encode(&checkpoint).into() });
@@ -82,6 +86,7 @@ impl Leader {
             batches,
             edicts: vec![],
             chunk,
+            parcels: Default::default(),
         };
         let mut peers = Peers::default();
         roster.members.iter().for_each(|member| peers.insert(member.id, member.incarnation, true, cx.mono_us()));
@@ -164,8 +169,7 @@ impl Leader {
             Some(program) => program,
             None => latest.program.unpack(&cx.kinds)?,
         };
-        let mut ledger: Ledger =
-            postcard::from_bytes(&latest.ledger).map_err(|error| format!("a readable checkpoint: {error}"))?;
+        let (mut ledger, shards) = (Ledger::decode(&latest.ledger)?, latest.intakes.len());
         let (term, mut lineage) = (roster.version.0, latest.lineage.clone());
         for block in &blocks {
             ledger.replay(block);
@@ -186,6 +190,7 @@ impl Leader {
             block_bytes: 0,
             shares: Outlet::new(checkpoint),
             desk: Default::default(),
+            offers: Default::default(),
             ledger,
             saver: Saver::new(saved),
             pace: Default::default(),
@@ -194,7 +199,7 @@ impl Leader {
             changes: Changes::new(&program),
             membership: Membership::new(roster, last + 1),
             peers,
-            seating: Seating::new(cx, &program, seats, keepers),
+            seating: Seating::new(cx, &program, shards, seats, keepers),
             inspector: Inspector::new(&program),
             backfill: Default::default(),
             fitness: Default::default(),

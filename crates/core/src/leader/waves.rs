@@ -5,7 +5,7 @@ use super::pace::IDLE_WAVE_US;
 use super::{Leader, quarantine};
 use crate::cells::shares;
 use crate::context::Context;
-use crate::log::block::{Block, Edict, Quarantine};
+use crate::log::block::{Block, Edict, Parcels, Quarantine};
 use crate::log::piece::Piece;
 use crate::program::batch;
 use crate::wire::{Answer, Order, Question};
@@ -19,6 +19,7 @@ const ASKED_MAX: usize = 1 << 18;
 const WAVE_BYTES_MAX: usize = 16 << 20;
 /// Shares outlive the checkpoint by this much, for the sake of a twin that is a little slow.
 const SHARES_GRACE_MS: u64 = 1000;
+const SHARES_GRACE_BYTES: usize = 64 << 20;
 
 #[derive(Default)]
 pub struct Desk {
@@ -55,7 +56,9 @@ impl Leader {
     pub(super) fn wave_due_us(&self, cx: &Context) -> Micros {
         let Some(closed_us) = self.pace.closed_us() else { return 0 };
         let wants_checkpoint = self.membership.wants_checkpoint && self.checkpoints.is_idle();
-        let is_asked = !self.desk.asked.is_empty() || self.desk.held.back().is_some_and(|held| held.0 > self.last);
+        let is_asked = !self.desk.asked.is_empty()
+            || !self.offers.is_empty()
+            || self.desk.held.back().is_some_and(|held| held.0 > self.last);
         let has_business = is_asked || self.checkpoints.has_chunks() || wants_checkpoint || self.is_change_due(cx);
         let gap_us = self.pace.gap_us;
         match cx.settings.fixed_tick_us {
@@ -83,12 +86,14 @@ impl Leader {
             cx.warn("quarantined", format!("{}: {}", verdict.reactor, verdict.cause));
             self.decree(&mut draft, Edict::Quarantine(verdict));
         }
-        if !draft.batches.is_empty() {
+        let offered = self.offers.take(receipt.wave, self.stamp());
+        let bytes = draft.batches.len() + offered.iter().map(|(_, label)| label.len).sum::<usize>();
+        if bytes > 0 {
             self.written_us = cx.mono_us();
         }
 
         let Receipt { wave, time_ms, .. } = receipt;
-        self.checkpoints.count(draft.batches.len(), self.pace.work_us);
+        self.checkpoints.count(bytes, self.pace.work_us);
         let is_mending = self.checkpoints.latest.wave < quarantine::last_disagreement(&self.ledger.quarantines);
         if self.is_change_due(cx) {
             self.hold_waves(cx);
@@ -107,9 +112,10 @@ impl Leader {
             batches: draft.batches.into(),
             edicts: draft.edicts,
             chunk: self.checkpoints.next_chunk(wave, self.pace.gap_us),
+            parcels: Parcels { batches: offered, states: self.checkpoints.labels(wave), contents: vec![] },
         };
         if block.checkpoint {
-            self.checkpoints.start(cx, &block, &self.lineage, &self.ledger);
+            self.checkpoints.start(cx, &block, &self.lineage, &self.ledger, self.membership.roster.version);
         }
         self.pace.on_closed(cx, wave);
         self.publish_roster(cx);
@@ -135,7 +141,7 @@ impl Leader {
         for block in
             self.blocks.range(undealt..).take_while(|block| cx.settings.speculate || block.wave <= self.saver.saved)
         {
-            self.shares.push(shares::deal(&self.program, block, &quarantines));
+            self.shares.push(shares::deal(&self.program, self.checkpoints.latest.intakes.len(), block, &quarantines));
         }
     }
 
@@ -169,6 +175,10 @@ impl Leader {
     }
 
     fn admit(&mut self, cx: &Context, draft: &mut Draft, epoch: u64, entry: &batch::Entry) -> Answer {
+        // Its gateway has yet to hear of the shards, which alone know the writers now.
+        if self.shards() > 0 {
+            return Answer::Refused(Refusal::Unavailable("the graph has changed".into()));
+        }
         if epoch != self.program.epoch() {
             return self.admit_stranger(cx, draft, epoch, entry);
         }
@@ -193,14 +203,9 @@ impl Leader {
                 return self.admit(cx, draft, batch.epoch, &entry);
             }
             Some(Err(cause)) => Refusal::Invalid(cause),
-            None if epoch == batch::NO_EPOCH => Refusal::Invalid("the batch does not fit the graph".into()),
-            None => Refusal::Unavailable("the graph has changed".into()),
+            None => batch::stranger_refusal(epoch),
         };
-        match self.ledger.admit(entry, draft.receipt, false) {
-            Verdict::Repeat(receipt) => Answer::Saved(receipt),
-            Verdict::Refused(Refusal::AlreadySaved) => Answer::Refused(Refusal::AlreadySaved),
-            _ => Answer::Refused(refusal),
-        }
+        self.ledger.recall(entry, refusal)
     }
 
     fn command(&mut self, draft: &mut Draft, command: Command) -> Result<(), String> {
@@ -247,7 +252,11 @@ impl Leader {
             self.shares.restart(self.checkpoints.latest.wave);
         }
         self.deal(cx);
-        self.shares.trim(self.checkpoints.latest.wave, usize::MAX, self.time_ms.saturating_sub(SHARES_GRACE_MS));
+        self.shares.trim(
+            self.checkpoints.latest.wave,
+            SHARES_GRACE_BYTES,
+            self.time_ms.saturating_sub(SHARES_GRACE_MS),
+        );
         self.must_announce = true;
     }
 }

@@ -1,6 +1,8 @@
 //! The log's entries, and how one history is told from another.
 
 use crate::Wave;
+use crate::ingest::Shard;
+use crate::vault::Label;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +36,24 @@ pub struct Block {
     pub batches: Bytes,
     pub edicts: Vec<Edict>,
     pub chunk: Option<Chunk>,
+    pub parcels: Parcels,
+}
+
+/// What a block rests on outside the log, in a cluster with ingest shards.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Parcels {
+    /// In order of shard.
+    pub batches: Vec<(Shard, Label)>,
+    /// The cells' states of the checkpoint that ends in this block.
+    pub states: Vec<Label>,
+    /// Those of the batches, then of the states. Empty in the log, and fetched by whoever reads history.
+    pub contents: Vec<Bytes>,
+}
+
+impl Parcels {
+    pub fn labels(&self) -> impl Iterator<Item = &Label> {
+        self.batches.iter().map(|(_, label)| label).chain(&self.states)
+    }
 }
 
 /// A change of the log's own state.

@@ -128,6 +128,11 @@ impl Index {
         }
     }
 
+    /// Keeps a segment for as long as this wave is needed.
+    pub fn keep(&mut self, segment: u64, wave: Wave) {
+        self.segments.entry(segment).and_modify(|segment| segment.last_wave = segment.last_wave.max(wave));
+    }
+
     /// Where to read the pieces from `first` on: up to `last`, or until `bytes_max` are reached.
     pub fn locate(&self, first: Wave, last: Wave, bytes_max: u64) -> Vec<DiskRange> {
         let segments = self.segments.iter().filter(|(_, segment)| segment.last_wave >= first);

@@ -35,13 +35,28 @@ impl Piece {
 
     /// Cuts a whole piece into one piece for each of `code.n` nodes.
     pub fn cut(&self, code: Code) -> Vec<Self> {
-        let (k, n) = (usize::from(code.k), usize::from(code.n));
+        let piece = |(bytes, index)| Self { code, index: (code.k > 1).then_some(index), bytes, ..*self };
+        code.cut(&self.bytes).into_iter().zip(0..).map(piece).collect()
+    }
+}
+
+impl Code {
+    /// Below this a piece's header would outweigh what coding saves.
+    const BYTES_MIN: usize = 48;
+
+    pub fn fitting(bytes: usize, k: usize, n: usize) -> Self {
+        Self { k: if bytes < Self::BYTES_MIN { 1 } else { k.clamp(1, n) as u16 }, n: n as u16 }
+    }
+
+    /// One shard for each node. Joined again, they end in some zeros.
+    pub fn cut(self, bytes: &Bytes) -> Vec<Bytes> {
+        let (k, n) = (usize::from(self.k), usize::from(self.n));
         if k == 1 {
-            return vec![Self { code, ..self.clone() }; n];
+            return vec![bytes.clone(); n];
         }
-        // A block's encoding ends by itself, so the padding needs no length.
-        let shard_len = self.bytes.len().div_ceil(k).next_multiple_of(2);
-        let mut padded = self.bytes.to_vec();
+        let shard_len = bytes.len().div_ceil(k).next_multiple_of(2);
+        let mut padded = Vec::with_capacity(shard_len * k);
+        padded.extend_from_slice(bytes);
         padded.resize(shard_len * k, 0);
         let parity = match n - k {
             0 => vec![],
@@ -49,52 +64,72 @@ impl Piece {
         };
         let padded = Bytes::from(padded);
         let data = (0..k).map(|index| padded.slice(index * shard_len..(index + 1) * shard_len));
-        let shards = data.chain(parity.into_iter().map(Bytes::from)).zip(0..);
-        shards.map(|(bytes, index)| Self { code, index: Some(index), bytes, ..*self }).collect()
+        data.chain(parity.into_iter().map(Bytes::from)).collect()
     }
 }
 
 /// The pieces found so far of one block.
 #[derive(Default)]
 pub struct Pile {
-    /// Pieces of different codes never mix.
-    shards: BTreeMap<Code, BTreeMap<u16, Bytes>>,
-    whole: Option<(Code, Bytes)>,
+    shards: Shards,
     pub ballot: Term,
 }
 
 impl Pile {
     pub fn add(&mut self, piece: Piece) {
         self.ballot = self.ballot.max(piece.ballot);
-        match piece.index {
-            None => (self.whole, self.shards) = (Some((piece.code, piece.bytes)), BTreeMap::new()),
+        self.shards.add(piece.code, piece.index, piece.bytes);
+    }
+
+    pub fn code(&self) -> Option<Code> {
+        self.shards.code()
+    }
+
+    /// A block's encoding ends by itself, so the padding needs no length.
+    pub fn rebuild(&self) -> Option<Block> {
+        postcard::from_bytes(&self.shards.join()?).ok()
+    }
+}
+
+/// What is at hand of some bytes that were cut.
+#[derive(Default)]
+pub struct Shards {
+    /// Those of different codes never mix.
+    by_code: BTreeMap<Code, BTreeMap<u16, Bytes>>,
+    whole: Option<(Code, Bytes)>,
+}
+
+impl Shards {
+    pub fn add(&mut self, code: Code, index: Option<u16>, bytes: Bytes) {
+        match index.filter(|_| code.k > 1) {
+            None => (self.whole, self.by_code) = (Some((code, bytes)), BTreeMap::new()),
             Some(_) if self.code().is_some() => {}
-            Some(index) => _ = self.shards.entry(piece.code).or_default().insert(index, piece.bytes),
+            Some(index) => _ = self.by_code.entry(code).or_default().insert(index, bytes),
         }
     }
 
-    /// The code in which the block can be rebuilt, if there are enough pieces.
+    /// The code in which they can be joined, if there are enough.
     pub fn code(&self) -> Option<Code> {
-        let enough = self.shards.iter().find(|(code, shards)| shards.len() >= usize::from(code.k));
+        let enough = self.by_code.iter().find(|(code, shards)| shards.len() >= usize::from(code.k));
         self.whole.as_ref().map(|(code, _)| code).or(enough.map(|(code, _)| code)).copied()
     }
 
-    pub fn rebuild(&self) -> Option<Block> {
+    pub fn join(&self) -> Option<Bytes> {
         if let Some((_, bytes)) = &self.whole {
-            return postcard::from_bytes(bytes).ok();
+            return Some(bytes.clone());
         }
         let code = self.code()?;
-        let (k, shards) = (usize::from(code.k), &self.shards[&code]);
+        let (k, shards) = (usize::from(code.k), &self.by_code[&code]);
         let mut restored = BTreeMap::new();
         if shards.range(..code.k).count() < k {
             let data = shards.range(..code.k).map(|(&index, bytes)| (usize::from(index), bytes));
             let parity = shards.range(code.k..).map(|(&index, bytes)| (usize::from(index) - k, bytes));
-            restored.extend(reed_solomon_simd::decode(k, usize::from(code.n) - k, data, parity).ok()?);
+            restored.extend(reed_solomon_simd::decode(k, usize::from(code.n).checked_sub(k)?, data, parity).ok()?);
         }
         let shard = |index: u16| {
             shards.get(&index).map(|bytes| &bytes[..]).or(restored.get(&index.into()).map(|bytes| &bytes[..]))
         };
-        postcard::from_bytes(&(0..code.k).map(shard).collect::<Option<Vec<_>>>()?.concat()).ok()
+        Some((0..code.k).map(shard).collect::<Option<Vec<_>>>()?.concat().into())
     }
 }
 

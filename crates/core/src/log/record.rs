@@ -4,6 +4,7 @@
 use super::block::Term;
 use super::piece::Piece;
 use super::roster::Roster;
+use crate::vault::Scrap;
 use crate::{StartError, Wave};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -22,6 +23,7 @@ pub struct Record {
     /// The cluster's name and roster: in a segment's first record, and after a change.
     pub identity: Option<(String, Arc<Roster>)>,
     pub pieces: Vec<Piece>,
+    pub scraps: Vec<Scrap>,
 }
 
 pub enum Found {
@@ -32,7 +34,8 @@ pub enum Found {
 
 impl Record {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(256 + self.pieces.iter().map(|piece| piece.bytes.len() + 48).sum::<usize>());
+        let payloads = self.pieces.iter().map(|piece| &piece.bytes).chain(self.scraps.iter().map(|scrap| &scrap.bytes));
+        let mut bytes = Vec::with_capacity(256 + payloads.map(|bytes| bytes.len() + 48).sum::<usize>());
         bytes.extend(MAGIC.into_iter().chain([VERSION]).chain([0; 8]));
         let mut bytes = crate::encode_onto(self, bytes);
         let len = u32::try_from(bytes.len() - HEADER_BYTES).expect("the store's queue is bounded");
@@ -76,7 +79,8 @@ mod tests {
     use proptest::prelude::*;
 
     fn record(checkpoint: Wave) -> Vec<u8> {
-        Record { promised: Term::default(), checkpoint, damaged: false, identity: None, pieces: vec![] }.encode()
+        Record { promised: Term::default(), checkpoint, damaged: false, identity: None, pieces: vec![], scraps: vec![] }
+            .encode()
     }
 
     fn read(bytes: &[u8]) -> Vec<Option<Wave>> {

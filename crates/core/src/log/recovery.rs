@@ -34,7 +34,18 @@ pub mod tests {
 
     pub fn block(wave: Wave, origin: u64, parent: u64) -> Block {
         let (origin, parent, batches) = (term(origin), term(parent), bytes::Bytes::new());
-        Block { wave, origin, parent, saved: 0, time_ms: 0, checkpoint: false, batches, edicts: vec![], chunk: None }
+        Block {
+            wave,
+            origin,
+            parent,
+            saved: 0,
+            time_ms: 0,
+            checkpoint: false,
+            batches,
+            edicts: vec![],
+            chunk: None,
+            parcels: Default::default(),
+        }
     }
 
     fn whole(wave: Wave, origin: u64, parent: u64, ballot: u64) -> Piece {

@@ -85,6 +85,10 @@ pub fn minority(n: usize) -> usize {
     n.saturating_sub(1) / 2
 }
 
+fn holders_needed(n: usize, k: usize) -> usize {
+    (k + minority(n)).max(n - minority(n))
+}
+
 impl Member {
     pub fn newcomer(profile: Profile, incarnation: Incarnation, since: Wave) -> Self {
         let id = NodeId::of(&profile.address);
@@ -147,7 +151,12 @@ impl Roster {
 
     /// Whether `k` pieces are left of those on the holders, whichever minority is lost.
     pub fn saves(&self, k: usize, holds: impl Fn(usize, &Member) -> bool) -> bool {
-        self.sides(holds).iter().all(|&(n, holders)| holders >= (k + minority(n)).max(n - minority(n)))
+        self.sides(holds).iter().all(|&(n, holders)| holders >= holders_needed(n, k))
+    }
+
+    /// No fewer holders than this save anything.
+    pub fn holders_needed(&self, k: usize) -> usize {
+        self.sides(|_, _| true).iter().map(|&(n, _)| holders_needed(n, k)).max().unwrap_or(k)
     }
 
     /// The largest `k` with which a block outlives any minority of the members that are staying.

@@ -6,6 +6,7 @@ use super::piece::Piece;
 use super::record::{self, Found, Record};
 use super::roster::{Roster, RosterVersion, Standing, Testimony};
 use crate::context::Context;
+use crate::vault::{Locker, Scrap};
 use crate::wire::Message;
 use crate::{DiskOp, DiskRange, Micros, NodeId, Output, StartError, Wave};
 use bytes::Bytes;
@@ -41,6 +42,7 @@ pub struct Stored {
     tail: BTreeMap<Wave, Vec<Piece>>,
     tail_bytes: usize,
     index: Index,
+    locker: Locker,
     /// The segment that the next record goes to.
     segment: u64,
 }
@@ -64,6 +66,7 @@ impl Stored {
             }
             let at = DiskRange { segment, offset: range.start as u64, len: range.len() as u64 };
             self.index.add(at, record.pieces.iter().map(Entry::of).collect());
+            self.index.keep(segment, self.locker.note(at, record.scraps.iter().map(|scrap| scrap.key)));
             self.advance_checkpoint(record.checkpoint);
             record.pieces.into_iter().for_each(|piece| self.remember(piece));
         }
@@ -225,12 +228,26 @@ impl Store {
         self.queue.push(piece);
     }
 
+    /// Queues a scrap for the disk. Its sender hears once it is synced.
+    pub fn accept_scrap(&mut self, from: NodeId, scrap: Scrap, lane: usize) {
+        if self.queue_bytes <= QUEUE_BYTES_MAX {
+            self.queue_bytes += scrap.bytes.len();
+            self.state.locker.accept(from, scrap, lane);
+        }
+    }
+
+    pub fn locker(&mut self) -> &mut Locker {
+        &mut self.state.locker
+    }
+
     fn roster_version(&self) -> RosterVersion {
         self.roster().map(|roster| roster.version).unwrap_or_default()
     }
 
     fn is_current(&self) -> bool {
-        self.queue.is_empty() && (self.synced.promised, self.synced.roster) == (self.promised(), self.roster_version())
+        self.queue.is_empty()
+            && self.state.locker.is_idle()
+            && (self.synced.promised, self.synced.roster) == (self.promised(), self.roster_version())
     }
 
     /// Whether something waits for a disk that hangs or fails.
@@ -249,7 +266,8 @@ impl Store {
         }
         let Stored { promised, checkpoint, damaged, segment, .. } = self.state;
         let identity = self.state.identity.clone().filter(|_| self.offset == 0 || self.synced.roster != roster);
-        let record = Record { promised, checkpoint, damaged, identity, pieces: take(&mut self.queue) };
+        let (pieces, scraps) = (take(&mut self.queue), self.state.locker.start_append());
+        let record = Record { promised, checkpoint, damaged, identity, pieces, scraps };
         let bytes = Bytes::from(record.encode());
         self.queue_bytes = 0;
         self.appending = Some(Appending {
@@ -282,6 +300,7 @@ impl Store {
         self.shedding_helps |= self.shed_us.take().is_some_and(|shed_us| cx.since(shed_us) < RELIEF_US);
         (self.offset, self.synced) = (at.offset + at.len, synced);
         self.state.index.add(at, entries);
+        self.state.index.keep(at.segment, self.state.locker.on_synced(cx, at));
         acks
     }
 
@@ -319,6 +338,7 @@ impl Store {
         let newest = self.state.index.newest_segment()?;
         let (segment, last_wave) = self.state.index.drop_segment(through.min(self.synced.checkpoint), newest)?;
         cx.output(Output::Disk(DiskOp::Delete { segment }));
+        self.state.locker.forget(segment);
         cx.debug("segment_deleted", String::new());
         Some(last_wave)
     }

@@ -6,6 +6,7 @@ use crate::log::roster::{Roster, is_outgrown};
 use crate::post::Packet;
 use crate::program::check_code;
 use crate::succession::Succession;
+use crate::vault::VaultMessage;
 use crate::wire::{Consumer, Hello, Message, Order, Producer, Promise};
 use crate::{NodeId, Output, Wave};
 use bytes::Bytes;
@@ -84,6 +85,14 @@ impl Node {
                 }
             }
 
+            Message::ToHead(shard, message) => {
+                if let Some(outlook) = &self.follower.outlook {
+                    self.heads.on_message(cx, outlook, from, shard, message);
+                }
+            }
+            Message::FromHead { ticket, answers } => self.gateway.on_answers(cx, ticket, answers),
+            Message::Vault(message) => self.on_vault(from, message),
+
             Message::Fetch { token, first, last } => self.store.on_fetch(cx, from, token, first, last),
             Message::Fetched { token, pieces } => match (&mut self.leader, &self.follower.outlook) {
                 (Some(leader), _) if leader.is_gathering(token) => leader.on_fetched(from, pieces),
@@ -117,6 +126,21 @@ impl Node {
                 }
                 messages.into_iter().for_each(|message| self.on_message(from, message));
             }
+        }
+    }
+
+    fn on_vault(&mut self, from: NodeId, message: VaultMessage) {
+        let cx = &mut self.cx;
+        match message {
+            VaultMessage::Keep { scrap, is_awaited, lane } => {
+                if is_awaited {
+                    cx.shelf.put(scrap.key, scrap.bytes.clone(), cx.now.mono_us);
+                }
+                self.store.accept_scrap(from, scrap, lane);
+            }
+            VaultMessage::Kept { key, code, incarnation } => self.heads.on_kept(cx, from, key, code, incarnation),
+            VaultMessage::Fetch(keys) => self.store.locker().on_fetch(cx, from, keys),
+            VaultMessage::Fetched { keys, scraps } => cx.shelf.on_fetched(from, &keys, scraps, cx.now.mono_us),
         }
     }
 
@@ -203,6 +227,7 @@ impl Node {
             Order::Beat(beat) => {
                 self.succession.on_beat(cx, from, beat);
                 self.follower.on_beat(cx, term, beat);
+                self.heads.on_beat(beat.tempo);
                 self.store.advance_checkpoint(beat.marks.checkpoint);
             }
             Order::Roster { roster, checkpoint } => self.store.adopt(cx, roster, checkpoint),

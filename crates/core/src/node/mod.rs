@@ -9,6 +9,7 @@ use crate::founding::Founding;
 use crate::gateway::{Asker, Gateway};
 use crate::history::inquiries::Inquiries;
 use crate::history::study::Studied;
+use crate::ingest::head::Heads;
 use crate::job::Outcome;
 use crate::leader::Leader;
 use crate::log::store::Store;
@@ -40,6 +41,7 @@ pub struct Node {
     leader: Option<Box<Leader>>,
     gateway: Gateway,
     cells: Cells,
+    heads: Heads,
     sinks: Sinks,
     inquiries: Inquiries,
     tick_us: Micros,
@@ -65,7 +67,7 @@ impl Node {
         }
         let follower = Follower::default();
         let succession = Succession::new(&mut Voter { cx: &mut cx, store: &mut store, follower: &follower });
-        let (founding, leader, gateway, cells, sinks, inquiries) = Default::default();
+        let (founding, leader, gateway, cells, heads, sinks, inquiries) = Default::default();
         let (tick_us, hello_us) = (now.mono_us, now.mono_us);
         let mut node = Self {
             cx,
@@ -77,6 +79,7 @@ impl Node {
             leader,
             gateway,
             cells,
+            heads,
             sinks,
             inquiries,
             tick_us,
@@ -97,7 +100,10 @@ impl Node {
                 self.follower.on_synced(&self.cx, attempts);
                 self.vote(Succession::on_synced);
             }
-            Input::Read { token, chunks } => self.store.on_read(&mut self.cx, token, &chunks),
+            Input::Read { token, chunks } => {
+                self.store.on_read(&mut self.cx, token, &chunks);
+                self.store.locker().on_read(&mut self.cx, token, &chunks);
+            }
             Input::Done(done) => self.on_done(done),
             Input::Stuck { job, reactor, wave, cause } => {
                 // The job may be of an earlier program.
@@ -134,7 +140,11 @@ impl Node {
         outputs.append(&mut self.cx.outputs);
         self.cx.post.flush(now.mono_us, self.heard_leader(), outputs);
         let wave_us = self.leader.as_ref().map_or(Micros::MAX, |leader| leader.deadline_us(&self.cx));
-        self.tick_us.min(self.succession.deadline_us()).min(wave_us).min(self.cx.post.deadline_us())
+        self.tick_us
+            .min(self.succession.deadline_us())
+            .min(wave_us)
+            .min(self.cx.post.deadline_us())
+            .min(self.heads.deadline_us.unwrap_or(Micros::MAX))
     }
 
     fn advance(&mut self) {
@@ -163,12 +173,20 @@ impl Node {
             sinks.flush(around);
             inquiries.flush(around);
         });
-        let is_watching = self.sinks.is_watching();
+        let cluster = self.follower.current().filter(|_| self.succession.has_leader).zip(self.store.roster());
+        let cluster = cluster.filter(|(outlook, roster)| roster.version.0 == outlook.view.term);
+        self.heads.deadline_us = None;
+        if let Some((outlook, roster)) = cluster {
+            self.heads.flush(&mut self.cx, outlook, roster);
+            self.cx.shelf.flush(&mut self.cx.post, &outlook.view, roster.members.len(), self.cx.now.mono_us);
+        }
+        let leader = self.follower.leader.filter(|_| self.succession.has_leader);
+        self.gateway.flush(&mut self.cx, leader, cluster.map(|(outlook, roster)| (outlook, &**roster)));
+        let is_watching = self.sinks.is_watching() || self.heads.is_watching(&self.cx);
         if self.follower.is_report_due(&self.cx, is_watching) {
             let runners = self.cells.reports(&self.cx);
             self.follower.report(&mut self.cx, &self.store, runners, is_watching);
         }
-        self.gateway.flush(&mut self.cx, self.follower.leader.filter(|_| self.succession.has_leader));
     }
 
     fn tick(&mut self) {
@@ -182,6 +200,8 @@ impl Node {
         self.vote(Succession::tick);
         self.store.trim(&mut self.cx, self.follower.marks.history);
         self.gateway.tick(&mut self.cx);
+        self.cx.shelf.tick(self.cx.now.mono_us);
+        self.store.roster().into_iter().for_each(|roster| self.heads.tick(&self.cx, roster));
         self.adopt_outlook();
         if let Some(outlook) = self.follower.current().filter(|_| self.succession.has_leader) {
             self.cells.tick(&mut self.cx, outlook);
@@ -252,7 +272,9 @@ impl Node {
     fn on_done(&mut self, done: Done) {
         match (done.outcome, &mut self.leader, &self.follower.outlook) {
             (Outcome::Ran(ran), _, Some(outlook)) => {
-                self.cells.on_ran(&mut self.cx, outlook, done.id, ran, done.took_us)
+                for (wave, key, answers) in self.cells.on_ran(&mut self.cx, outlook, done.id, ran, done.took_us) {
+                    self.heads.on_answered(wave, key, answers);
+                }
             }
             (Outcome::Studied(studied), ..) => self.on_studied(done.id, studied),
             (Outcome::Packed(checkpoint, bytes), Some(leader), _) => leader.on_packed(done.id, checkpoint, bytes),
@@ -283,7 +305,7 @@ impl Node {
             leader.on_peer_lost(&mut self.cx, node);
         }
         if self.heard_leader() == Some(node) {
-            self.gateway.ask_again();
+            self.gateway.on_leader_lost();
         }
         self.vote(|succession, voter| succession.on_peer_lost(voter, node));
     }
@@ -307,9 +329,11 @@ impl Node {
             self.cx.output(Output::Program(new.program.clone()));
         }
         let large = self.store.roster().filter(|roster| roster.members.len() >= self.cx.settings.relay_from_nodes);
-        self.cx.post.groups = large.map(|roster| Groups::new(roster, &new.view));
+        self.cx.post.groups = large.map(|roster| Groups::new(roster, &new));
         self.store.follow(&new.view.lineage);
         self.cells.on_outlook(&mut self.cx, old, &new);
+        self.heads.on_outlook(&self.cx, old, &new);
+        self.gateway.on_outlook(&mut self.cx, &new);
         self.sinks.on_outlook(&new);
         self.follower.outlook = Some(new);
     }
@@ -371,7 +395,8 @@ impl Node {
             .unwrap_or_default();
         let (waiting_for, marks, mut usage) = (self.waiting_for(now), self.follower.marks, self.store.usage());
         self.cells.add_usage(&mut usage);
-        usage.queued_bytes += self.gateway.bytes + self.sinks.queued_bytes();
+        usage.queued_bytes +=
+            self.gateway.bytes + self.heads.bytes() + self.cx.shelf.bytes() + self.sinks.queued_bytes();
         usage.log_bytes += self.leader.as_ref().map_or(0, |leader| leader.bytes());
         Status {
             name: self.cx.profile.name.clone(),

@@ -1,6 +1,7 @@
 //! A packet's bytes. Large payloads follow the rest as they are, so neither end copies them.
 
-use crate::wire::{Appeal, Flow, Message, Order, Question};
+use crate::vault::VaultMessage;
+use crate::wire::{Appeal, Flow, Message, Order, Question, ToHead};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +60,8 @@ fn payloads(messages: &mut [Message], visit: &mut impl FnMut(&mut Bytes)) {
             Message::Flow(_, Flow::Frames { frames, .. }) => {
                 frames.iter_mut().for_each(|frame| visit(&mut frame.bytes))
             }
+            Message::ToHead(_, ToHead::Ask { entries, .. }) => visit(entries),
+            Message::Vault(VaultMessage::Keep { scrap, .. }) => visit(&mut scrap.bytes),
             Message::Relay(envelope) => payloads(&mut envelope.messages, visit),
             Message::Relayed { messages, .. } => payloads(messages, visit),
             _ => {}

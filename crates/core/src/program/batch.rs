@@ -133,6 +133,14 @@ fn digest<'a>(updates: impl ExactSizeIterator<Item = (u64, &'a Update)>) -> u64 
     })
 }
 
+/// Why a batch is refused that was packed for another program than the one in force.
+pub fn stranger_refusal(epoch: u64) -> crate::Refusal {
+    match epoch {
+        NO_EPOCH => crate::Refusal::Invalid("the batch does not fit the graph".into()),
+        _ => crate::Refusal::Unavailable("the graph has changed".into()),
+    }
+}
+
 pub fn entries(bytes: &[u8]) -> impl Iterator<Item = Entry<'_>> {
     let mut reader = Reader(bytes);
     std::iter::from_fn(move || {

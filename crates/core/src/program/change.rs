@@ -60,6 +60,13 @@ impl Prepare {
     }
 }
 
+pub fn check_size(bytes: usize) -> Result<(), String> {
+    match bytes {
+        ..=STATE_BYTES_MAX => Ok(()),
+        _ => Err(format!("the graph's state has {bytes} bytes or more, and a change can carry {STATE_BYTES_MAX}")),
+    }
+}
+
 fn check_drops(dropped: &[String], allowed: &[String]) -> Result<(), String> {
     let (patterns, names): (BTreeSet<&String>, BTreeSet<&String>) = allowed.iter().partition(|name| name.contains('*'));
     let is_allowed =
@@ -115,10 +122,7 @@ impl Bridge {
         });
         let known: Vec<SignalState> = known.collect::<Result<_, _>>()?;
         let cells: Vec<Bytes> = (0..self.new.cells.len()).map(|id| self.new_cell(id, &known)).collect();
-        match cells.iter().map(Bytes::len).sum::<usize>() {
-            ..=STATE_BYTES_MAX => Ok(cells),
-            bytes => Err(format!("the graph's state has {bytes} bytes, and a change can carry {STATE_BYTES_MAX}")),
-        }
+        check_size(cells.iter().map(Bytes::len).sum()).map(|()| cells)
     }
 
     fn new_cell(&self, id: usize, known: &[SignalState]) -> Bytes {

@@ -194,7 +194,8 @@ impl Watch {
     }
 
     pub fn on_studied(&mut self, around: &mut Surroundings, subject: Box<Subject>, found: Yield) {
-        let (Phase::Replaying(study), Yield::Frames(frames)) = (&mut self.phase, found) else { return };
+        let Phase::Replaying(study) = &mut self.phase else { return };
+        let frames = if let Yield::Frames(frames) = found { frames } else { vec![] };
         study.resume(subject);
         self.moved_us = around.cx.mono_us();
         let has_emitted = !frames.is_empty();

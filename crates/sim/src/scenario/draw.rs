@@ -131,6 +131,7 @@ impl Draw {
             runners: self.pick(&[2, 2, 2, 2, 1, 3]),
             paired_lanes: self.percent(25),
             speculate: self.percent(80),
+            ingest_shards: self.pick(&[None, None, None, Some(1), Some(2), Some(5)]),
             relay_from_nodes: self.pick(&[default.relay_from_nodes, 1]),
             fixed_tick_us: self.percent(5).then_some(50_000),
             history_s: self.pick(&[default.history_s, default.history_s, 5, 12]),

@@ -1,0 +1,68 @@
+//! A job: some waves in a row for one cell.
+
+use super::cell::Cell;
+use super::record::Record;
+use super::shares;
+use crate::ingest::intake::{Answers, Intake};
+use crate::job::Progress;
+use crate::plan::CellId;
+use crate::vault::Key;
+use crate::wire::Slice;
+use crate::{Program, Wave};
+use bytes::Bytes;
+use std::sync::Arc;
+
+pub struct Run {
+    pub program: Arc<Program>,
+    pub id: CellId,
+    pub body: Body,
+    pub first: Wave,
+    /// For each wave, the share from the log, and the frames or else the parcels that the share names.
+    pub waves: Vec<(Slice, Vec<Bytes>)>,
+}
+
+pub enum Body {
+    Saved(Bytes),
+    Reactors(Box<Cell>),
+    Intake(Box<Intake>),
+}
+
+pub struct Ran {
+    pub body: Body,
+    pub records: Vec<Record>,
+    /// The cell's state after each wave that asked for a checkpoint.
+    pub states: Vec<(Wave, Bytes)>,
+    pub answers: Vec<(Wave, Key, Answers)>,
+}
+
+impl Run {
+    pub fn run(self, progress: &Progress, work_ns: &mut u64) -> Result<Ran, String> {
+        let Self { program, id, body, first, waves } = self;
+        let body = match (body, id.checked_sub(program.cells.len() as CellId)) {
+            (Body::Saved(state), None) => Body::Reactors(Box::new(Cell::restore(&program, id, &state)?)),
+            (Body::Saved(state), Some(shard)) => Body::Intake(Box::new(Intake::restore(shard, &state)?)),
+            (live, _) => live,
+        };
+        let mut ran = Ran { body, records: Vec::with_capacity(waves.len()), states: vec![], answers: vec![] };
+        for (wave, (share, frames)) in (first..).zip(&waves) {
+            match &mut ran.body {
+                Body::Reactors(cell) => {
+                    ran.records.push(cell.step(wave, share, frames, progress, work_ns));
+                    ran.states.extend(share.checkpoint.then(|| (wave, cell.save())));
+                }
+                Body::Intake(intake) => {
+                    let mut admitted = vec![];
+                    let answers =
+                        intake.step((wave, share.time_ms, program.epoch()), frames, |_, entry| admitted.push(entry));
+                    *work_ns += frames.iter().map(|parcel| parcel.len() as u64).sum::<u64>();
+                    ran.records.push(shares::deal_batches(&program, share.time_ms, admitted));
+                    let labels = shares::labels(&share.bytes);
+                    ran.answers.extend(labels.zip(answers).map(|(label, answers)| (wave, label.key, answers)));
+                    ran.states.extend(share.checkpoint.then(|| (wave, intake.save())));
+                }
+                Body::Saved(_) => unreachable!("it was restored above"),
+            }
+        }
+        Ok(ran)
+    }
+}

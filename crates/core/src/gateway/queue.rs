@@ -1,0 +1,87 @@
+//! Questions for one place, in order. They are sent again when another node takes that place, or no answer comes.
+
+use super::Asker;
+use crate::Micros;
+use crate::context::Context;
+use crate::wire::Question;
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
+
+const ASK_AGAIN_US: Micros = 1_000_000;
+const GIVE_UP_US: Micros = 3_000_000;
+
+/// `T` tells one holder of the place from the next.
+pub struct Queue<T> {
+    unsent: VecDeque<Pending>,
+    /// By ticket.
+    sent: BTreeMap<u64, Pending>,
+    /// Those that are being worked on. They hold up no others.
+    working: BTreeMap<u64, Pending>,
+    asked: Option<T>,
+}
+
+pub struct Pending {
+    pub question: Question,
+    pub asker: Asker,
+    pub times_sent: u32,
+    since_us: Micros,
+    sent_us: Micros,
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        Self { unsent: VecDeque::new(), sent: BTreeMap::new(), working: BTreeMap::new(), asked: None }
+    }
+}
+
+impl<T: Copy + PartialEq> Queue<T> {
+    pub fn push(&mut self, cx: &Context, asker: Asker, question: Question) {
+        self.unsent.push_back(Pending { question, asker, times_sent: 0, since_us: cx.mono_us(), sent_us: 0 });
+    }
+
+    /// How long the oldest question that was sent has waited.
+    pub fn waiting_us(&self, cx: &Context) -> Micros {
+        self.sent.values().next().map_or(0, |oldest| cx.since(oldest.since_us))
+    }
+
+    pub fn remove(&mut self, ticket: u64) -> Option<Pending> {
+        self.sent.remove(&ticket).or_else(|| self.working.remove(&ticket))
+    }
+
+    pub fn on_working(&mut self, ticket: u64) {
+        self.working.extend(self.sent.remove_entry(&ticket));
+    }
+
+    /// Everything goes again, in its first order, so that a writer's batches do not overtake each other.
+    pub fn ask_again(&mut self) {
+        take(&mut self.sent).into_values().rev().for_each(|pending| self.unsent.push_front(pending));
+    }
+
+    pub fn abandon(mut self) -> impl Iterator<Item = Pending> {
+        self.ask_again();
+        self.unsent.into_iter()
+    }
+
+    /// Gives the questions that have waited too long.
+    pub fn tick(&mut self, cx: &mut Context) -> Vec<Pending> {
+        if self.sent.values().next().is_some_and(|oldest| cx.since(oldest.sent_us) > ASK_AGAIN_US) {
+            cx.debug("asked_again", String::new());
+            self.ask_again();
+        }
+        let now_us = cx.mono_us();
+        let overdue = self.working.extract_if(.., |_, pending| pending.sent_us + ASK_AGAIN_US < now_us);
+        self.unsent.extend(overdue.map(|(_, pending)| Pending { since_us: now_us, ..pending }));
+        std::iter::from_fn(|| self.unsent.pop_front_if(|pending| pending.since_us + GIVE_UP_US < now_us)).collect()
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, holder: T, mut send: impl FnMut(&mut Context, u64, &Pending)) {
+        if self.asked.replace(holder) != Some(holder) {
+            self.ask_again();
+        }
+        for pending in self.unsent.drain(..) {
+            let ticket = cx.token();
+            send(cx, ticket, &pending);
+            self.sent.insert(ticket, Pending { times_sent: pending.times_sent + 1, sent_us: cx.mono_us(), ..pending });
+        }
+    }
+}

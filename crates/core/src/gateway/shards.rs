@@ -1,0 +1,131 @@
+//! Sends each batch to the head of its writer's shard, and puts a request's answers together again.
+
+use super::queue::{Pending, Queue};
+use super::{Asker, Client, QUESTION_BYTES_MAX};
+use crate::context::Context;
+use crate::ingest::{self, Stamp};
+use crate::log::roster::Roster;
+use crate::post::{Lane, Route};
+use crate::program::batch;
+use crate::view::Outlook;
+use crate::wire::{Answer, Message, Question, ToHead};
+use crate::{NodeId, Refusal, RequestId};
+use rustc_hash::FxHashMap;
+use std::mem::take;
+
+#[derive(Default)]
+pub struct Shards {
+    lines: Vec<Line>,
+    requests: FxHashMap<RequestId, Request>,
+}
+
+/// The way to one shard.
+#[derive(Default)]
+struct Line {
+    /// Batches of one epoch that are not yet a question.
+    open: (u64, Vec<u8>, Vec<(RequestId, usize)>),
+    queue: Queue<(NodeId, Stamp)>,
+}
+
+struct Request {
+    client: Client,
+    answers: Vec<Answer>,
+    missing: usize,
+}
+
+impl Shards {
+    pub fn is_empty(&self) -> bool {
+        self.lines.is_empty()
+    }
+
+    /// Gives the questions that were for another number of shards.
+    pub fn resize(&mut self, cx: &Context, count: usize) -> Vec<Pending> {
+        if count == self.lines.len() {
+            return vec![];
+        }
+        self.lines.iter_mut().for_each(|line| line.close(cx));
+        let old = std::mem::replace(&mut self.lines, (0..count).map(|_| Line::default()).collect());
+        old.into_iter().flat_map(|line| line.queue.abandon()).collect()
+    }
+
+    pub fn write(&mut self, cx: &Context, client: Client, epoch: u64, entries: &[u8]) {
+        let mut count = 0;
+        for entry in batch::entries(entries) {
+            let shard = ingest::shard_of(entry.writer, self.lines.len());
+            let line = &mut self.lines[shard];
+            if line.open.0 != epoch || line.open.1.len() > QUESTION_BYTES_MAX {
+                line.close(cx);
+            }
+            line.open.0 = epoch;
+            line.open.1.extend_from_slice(entry.whole);
+            line.open.2.push((client.0, count));
+            count += 1;
+        }
+        self.requests.insert(client.0, Request { client, answers: vec![Answer::Done; count], missing: count });
+    }
+
+    pub fn remove(&mut self, ticket: u64) -> Option<Pending> {
+        self.lines.iter_mut().find_map(|line| line.queue.remove(ticket))
+    }
+
+    pub fn settle(
+        &mut self,
+        cx: &mut Context,
+        answers: impl Iterator<Item = ((RequestId, usize), Answer)>,
+        times_sent: u32,
+    ) {
+        for ((id, place), mut answer) in answers {
+            // These say that the request saved nothing, but an earlier copy may still be on its way into the log.
+            if times_sent > 1
+                && matches!(
+                    answer,
+                    Answer::Refused(Refusal::Overloaded | Refusal::SequenceGap { .. } | Refusal::Invalid(_))
+                )
+                && !crate::planted!(cx, RefusalWithCopyUnderWay)
+            {
+                answer = Answer::Refused(Refusal::Unavailable("the writer's shard was changing hands".into()));
+            }
+            let Some(request) = self.requests.get_mut(&id) else { continue };
+            (request.answers[place], request.missing) = (answer, request.missing - 1);
+            if request.missing == 0
+                && let Some(Request { client, answers, .. }) = self.requests.remove(&id)
+            {
+                super::reply(cx, client, answers.into_iter());
+            }
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) -> Vec<Pending> {
+        self.lines.iter_mut().flat_map(|line| line.queue.tick(cx)).collect()
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, cluster: Option<(&Outlook, &Roster)>) {
+        for (shard, line) in (0..).zip(&mut self.lines) {
+            line.close(cx);
+            let Some((outlook, roster)) = cluster else { continue };
+            let Some(head) = outlook.head(shard) else { continue };
+            let stamp = Stamp::of(roster, outlook);
+            line.queue.flush(cx, (head, stamp), |cx, ticket, pending| {
+                let (Some(member), Question::Writes { epoch, entries }) = (roster.member(head), &pending.question)
+                else {
+                    return;
+                };
+                if pending.times_sent > 0 {
+                    cx.post.bypass(head, cx.now.mono_us);
+                }
+                let (incarnations, epoch, entries) = ((member.incarnation, cx.incarnation), *epoch, entries.clone());
+                let ask = ToHead::Ask { incarnations, stamp, ticket, epoch, entries };
+                cx.post.send_by(Route::FanIn(Lane::Both), head, Message::ToHead(shard, ask));
+            });
+        }
+    }
+}
+
+impl Line {
+    fn close(&mut self, cx: &Context) {
+        if !self.open.2.is_empty() {
+            let (epoch, entries, places) = take(&mut self.open);
+            self.queue.push(cx, Asker::Batches(places), Question::Writes { epoch, entries: entries.into() });
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! Makes parcels for the shards that this node runs. A head tries nothing twice: whatever goes wrong, the gateways ask
+//! again.
+
+use super::intake::{self, Answers};
+use super::{Shard, Stamp};
+use crate::context::Context;
+use crate::log::piece::Code;
+use crate::log::roster::{Incarnation, Roster};
+use crate::plan::CellId;
+use crate::post::{Lane, Route};
+use crate::program::batch;
+use crate::vault::{Deposit, Key, Label};
+use crate::view::Outlook;
+use crate::wire::{Answer, Appeal, CellState, Message, Offer, Tempo, ToHead};
+use crate::{Micros, NodeId, Refusal, Wave};
+use bytes::Bytes;
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
+use std::sync::Arc;
+
+/// A parcel must be given its place within this many waves.
+const HORIZON_WAVES: Wave = 512;
+const BYTES_MAX: usize = 32 << 20;
+/// By then its gateways have asked again, or given up.
+const EXPIRY_US: Micros = 3_000_000;
+/// Cells' states must not crowd out batches.
+const STATE_BYTES_PER_US: usize = 8;
+
+#[derive(Default)]
+pub struct Heads {
+    heads: BTreeMap<Shard, Head>,
+    /// The last question of each gateway. One that comes twice must not be refused once and saved once.
+    tickets: BTreeMap<(NodeId, Incarnation, Shard), u64>,
+    tempo: Tempo,
+    has_beat: bool,
+    /// When to flush again, as of the last flush.
+    pub deadline_us: Option<Micros>,
+}
+
+#[derive(Default)]
+struct Head {
+    open: Vec<Asked>,
+    closed_us: Micros,
+    /// In the order in which they were made, which a writer's batches must keep.
+    parcels: VecDeque<Parcel>,
+    /// The checkpoint that cells are sending their states for, and each cell's first.
+    checkpoint: Wave,
+    states: BTreeMap<CellId, State>,
+}
+
+struct Asked {
+    asker: (NodeId, u64),
+    stamp: Stamp,
+    epoch: u64,
+    entries: Bytes,
+    since_us: Micros,
+}
+
+struct Parcel {
+    deposit: Deposit,
+    askers: Vec<(NodeId, u64)>,
+    is_offered: bool,
+    /// The wave that it is in, once this node has run it.
+    outcome: Option<(Wave, Answers)>,
+}
+
+struct State {
+    base: Wave,
+    bytes: Bytes,
+    deposit: Option<Deposit>,
+    is_reported: bool,
+}
+
+impl Heads {
+    pub fn on_outlook(&mut self, cx: &Context, old: Option<&Outlook>, new: &Outlook) {
+        if old.is_none_or(|old| old.view.course() != new.view.course()) {
+            self.heads.values_mut().for_each(|head| *head = Head { open: take(&mut head.open), ..Head::default() });
+        }
+        // A twin is ready too, since a gateway may hear first that it has taken over.
+        let own: Vec<Shard> = new.view.cells_on(cx.me).filter_map(|cell| new.shard(cell)).collect();
+        self.heads.retain(|shard, _| own.contains(shard));
+        own.into_iter().for_each(|shard| _ = self.heads.entry(shard).or_default());
+    }
+
+    pub fn on_beat(&mut self, tempo: Tempo) {
+        (self.tempo, self.has_beat) = (tempo, true);
+    }
+
+    /// Whether it must hear at once when a wave is saved.
+    pub fn is_watching(&self, cx: &Context) -> bool {
+        self.heads.values().any(|head| head.closed_us > 0 && cx.since(head.closed_us) < EXPIRY_US)
+    }
+
+    pub fn on_message(&mut self, cx: &mut Context, outlook: &Outlook, from: NodeId, shard: Shard, message: ToHead) {
+        let Some(head) = self.heads.get_mut(&shard) else { return };
+        match message {
+            ToHead::Ask { incarnations: (own, theirs), stamp, ticket, epoch, entries } => {
+                let last = self.tickets.entry((from, theirs, shard)).or_default();
+                if own != cx.incarnation || ticket <= *last {
+                    return;
+                }
+                *last = ticket;
+                if self.tempo.has_room && head.bytes() < BYTES_MAX {
+                    head.open.push(Asked { asker: (from, ticket), stamp, epoch, entries, since_us: cx.mono_us() });
+                } else {
+                    let refusals = batch::entries(&entries).map(|_| Answer::Refused(Refusal::Overloaded));
+                    answer(cx, (from, ticket), refusals.collect());
+                }
+            }
+            ToHead::State { course, .. } if course != outlook.view.course() => {}
+            ToHead::State { cell, wave, base, state, .. } => head.on_state(cx, outlook, cell, wave, base, state),
+        }
+    }
+
+    pub fn on_kept(&mut self, cx: &Context, from: NodeId, key: Key, code: Code, incarnation: Incarnation) {
+        for Head { parcels, states, .. } in self.heads.values_mut() {
+            let states = states.values_mut().filter_map(|state| state.deposit.as_mut());
+            for deposit in parcels.iter_mut().map(|parcel| &mut parcel.deposit).chain(states) {
+                deposit.on_kept(cx, from, key, code, incarnation);
+            }
+        }
+    }
+
+    pub fn on_answered(&mut self, wave: Wave, key: Key, answers: Answers) {
+        let mut parcels = self.heads.values_mut().flat_map(|head| &mut head.parcels);
+        if let Some(parcel) = parcels.find(|parcel| parcel.deposit.label.key == key) {
+            parcel.outcome = Some((wave, answers));
+        }
+    }
+
+    pub fn tick(&mut self, cx: &Context, roster: &Roster) {
+        // A gateway may be ahead of the roster here, so only what the roster has outlived is forgotten.
+        if self.tickets.len() > 4 * roster.members.len() * self.heads.len().max(1) {
+            self.tickets
+                .retain(|&(node, run, _), _| roster.member(node).is_some_and(|member| member.incarnation == run));
+        }
+        for head in self.heads.values_mut() {
+            head.open.retain(|asked| cx.since(asked.since_us) < EXPIRY_US);
+            head.parcels.retain(|parcel| cx.since(parcel.deposit.made_us) < EXPIRY_US);
+        }
+    }
+
+    /// The roster and the outlook must be of one term.
+    pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook, roster: &Arc<Roster>) {
+        // Heads that close on the same beat share the relays' packets and the disks' syncs.
+        let gap_us = self.tempo.gap_us * if take(&mut self.has_beat) { 2 } else { 5 } / 4;
+        for (&shard, head) in &mut self.heads {
+            head.forget_before(Stamp::of(roster, outlook));
+            if head.is_waiting() && cx.since(head.closed_us) >= gap_us {
+                head.close(cx, outlook, roster, shard);
+            }
+            head.advance(cx, outlook, shard, self.tempo.k);
+            let due_us = head.is_waiting().then_some(head.closed_us + self.tempo.gap_us * 5 / 4);
+            self.deadline_us = self.deadline_us.into_iter().chain(due_us).min();
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.heads.values().map(Head::bytes).sum()
+    }
+}
+
+impl Head {
+    fn bytes(&self) -> usize {
+        let open = self.open.iter().map(|asked| asked.entries.len());
+        open.chain(self.parcels.iter().map(|parcel| parcel.deposit.label.len)).sum()
+    }
+
+    fn is_waiting(&self) -> bool {
+        !self.open.is_empty() || self.states.values().any(|state| state.deposit.is_none())
+    }
+
+    fn on_state(&mut self, cx: &mut Context, outlook: &Outlook, cell: CellId, wave: Wave, base: Wave, bytes: Bytes) {
+        if wave > self.checkpoint {
+            (self.checkpoint, self.states) = (wave, BTreeMap::new());
+        }
+        match self.states.get(&cell) {
+            _ if wave < self.checkpoint => {}
+            None => _ = self.states.insert(cell, State { base, bytes, deposit: None, is_reported: false }),
+            // The leader finds the reactor that is to blame.
+            Some(first) if first.bytes != bytes => {
+                for (base, bytes) in [(first.base, first.bytes.clone()), (base, bytes)] {
+                    outlook.hand_in(cx, cell, wave, base, CellState::Here(bytes));
+                }
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// The leader takes only parcels that were saved under its present roster, and gateways ask again for each.
+    fn forget_before(&mut self, stamp @ Stamp { roster, .. }: Stamp) {
+        self.open.retain(|asked| asked.stamp >= stamp);
+        self.parcels.retain(|parcel| parcel.deposit.roster.version == roster || parcel.is_offered);
+        for state in self.states.values_mut().filter(|state| !state.is_reported) {
+            state.deposit.take_if(|deposit| deposit.roster.version != roster);
+        }
+    }
+
+    fn close(&mut self, cx: &mut Context, outlook: &Outlook, roster: &Arc<Roster>, shard: Shard) {
+        let mut budget = cx.since(self.closed_us).min(100_000) as usize * STATE_BYTES_PER_US + 1;
+        self.closed_us = cx.mono_us();
+        let deposit = |cx: &mut Context, until: Wave, bytes: Bytes, is_awaited: bool| {
+            let keepers = outlook.view.seats[outlook.intake(shard) as usize].clone();
+            let label = Label { key: Key { until, id: cx.token() }, len: bytes.len(), keepers };
+            Deposit::new(cx, roster, label, bytes, is_awaited)
+        };
+        let asked: Vec<Asked> = self.open.extract_if(.., |asked| asked.stamp == Stamp::of(roster, outlook)).collect();
+        if !asked.is_empty() {
+            let content = intake::wrap(asked.iter().map(|asked| (asked.epoch, &asked.entries)));
+            let deposit = deposit(cx, outlook.marks.saved + HORIZON_WAVES, content, true);
+            let askers = asked.iter().map(|asked| asked.asker).collect();
+            self.parcels.push_back(Parcel { deposit, askers, is_offered: false, outcome: None });
+        }
+        for state in self.states.values_mut().filter(|state| state.deposit.is_none()) {
+            if budget > 0 {
+                budget = budget.saturating_sub(state.bytes.len());
+                state.deposit = Some(deposit(cx, self.checkpoint + 1, state.bytes.clone(), false));
+            }
+        }
+    }
+
+    fn advance(&mut self, cx: &mut Context, outlook: &Outlook, shard: Shard, k: usize) {
+        let mut is_next = true;
+        for Parcel { deposit, is_offered, .. } in self.parcels.iter_mut().filter(|parcel| !parcel.is_offered) {
+            deposit.flush(cx, outlook, k, shard as usize);
+            is_next &= deposit.is_saved || crate::planted!(cx, ParcelOfferedUnsaved);
+            if is_next {
+                let (label, stamp) = (deposit.label.clone(), Stamp::of(&deposit.roster, outlook));
+                outlook.appeal(cx, Appeal::Offer(Offer { shard, label, stamp, incarnation: cx.incarnation }));
+                *is_offered = true;
+            }
+        }
+        let is_final =
+            |parcel: &mut Parcel| parcel.outcome.as_ref().is_some_and(|(wave, _)| *wave <= outlook.marks.saved);
+        while let Some(position) = self.parcels.iter_mut().position(is_final) {
+            let Some(Parcel { askers, outcome: Some((_, answers)), .. }) = self.parcels.remove(position) else { break };
+            askers.into_iter().zip(answers).for_each(|(asker, answers)| answer(cx, asker, answers));
+        }
+        for (&cell, State { base, deposit, is_reported, .. }) in
+            self.states.iter_mut().filter(|(_, it)| !it.is_reported)
+        {
+            let Some(deposit) = deposit else { continue };
+            deposit.flush(cx, outlook, k, shard as usize);
+            if deposit.is_saved {
+                let state = CellState::Away(deposit.label.clone(), deposit.roster.version);
+                outlook.hand_in(cx, cell, self.checkpoint, *base, state);
+                *is_reported = true;
+            }
+        }
+    }
+}
+
+fn answer(cx: &mut Context, (node, ticket): (NodeId, u64), answers: Vec<Answer>) {
+    cx.post.send_by(Route::FanOut(Lane::Both), node, Message::FromHead { ticket, answers });
+}

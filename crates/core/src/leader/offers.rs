@@ -1,0 +1,41 @@
+//! The parcels that heads have saved, until the next wave takes them.
+
+use crate::NodeId;
+use crate::Wave;
+use crate::ingest::{Shard, Stamp};
+use crate::log::roster::Incarnation;
+use crate::vault::Label;
+use crate::wire::Offer;
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct Offers {
+    waiting: Vec<Offer>,
+    /// The last parcel of each head under this stamp. One that was refused a batch must not come again and save it.
+    last: BTreeMap<(NodeId, Incarnation, Shard), u64>,
+    stamp: Option<Stamp>,
+}
+
+impl Offers {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn push(&mut self, from: NodeId, offer: Offer, present: Stamp) {
+        if self.stamp.replace(present) != Some(present) {
+            self.last.clear();
+        }
+        let last = self.last.entry((from, offer.incarnation, offer.shard)).or_default();
+        if offer.stamp == present && offer.label.key.id > *last {
+            *last = offer.label.key.id;
+            self.waiting.push(offer);
+        }
+    }
+
+    /// A parcel under an older roster is left out: a later checkpoint would be taken to have replaced it.
+    pub fn take(&mut self, wave: Wave, present: Stamp) -> Vec<(Shard, Label)> {
+        self.waiting.sort_by_key(|offer| offer.shard);
+        let fitting = self.waiting.drain(..).filter(|offer| offer.stamp == present && wave <= offer.label.key.until);
+        fitting.map(|offer| (offer.shard, offer.label)).collect()
+    }
+}

@@ -1,0 +1,148 @@
+//! The parcels that a node has at hand, and those that it is looking for.
+
+use super::{Key, Label, Scrap, VaultMessage};
+use crate::log::piece::Shards;
+use crate::post::Post;
+use crate::view::View;
+use crate::wire::Message;
+use crate::{Micros, NodeId};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A parcel that nobody has asked for in this time is dropped. It is still on the disks.
+const UNWANTED_US: Micros = 3_000_000;
+const KEEPER_PATIENCE_US: Micros = 200_000;
+const PATIENCE_US: Micros = 1_000_000;
+/// How much one errand looks for at a time.
+const SOUGHT_MAX: usize = 64;
+const SOUGHT_BYTES_MAX: usize = 8 << 20;
+
+#[derive(Default)]
+pub struct Shelf {
+    /// Each with when it came.
+    parcels: BTreeMap<Key, (Bytes, Micros)>,
+    searches: BTreeMap<Key, Search>,
+}
+
+struct Search {
+    label: Label,
+    shards: Shards,
+    step: Step,
+    /// Who has yet to answer in this step, and when it began.
+    awaited: BTreeSet<NodeId>,
+    asked_us: Micros,
+    wanted_us: Micros,
+    failure: Option<Lost>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    New,
+    Keepers,
+    Everyone,
+}
+
+/// Too little of a parcel was found. The search goes on for as long as it is asked for.
+#[derive(Clone, Copy)]
+pub struct Lost {
+    /// Whether every member has answered.
+    pub for_good: bool,
+}
+
+/// Collects some parcels.
+#[derive(Default)]
+pub struct Errand {
+    labels: Vec<Label>,
+    contents: Vec<Bytes>,
+}
+
+impl Errand {
+    pub fn new(labels: Vec<Label>) -> Self {
+        Self { labels, contents: vec![] }
+    }
+
+    /// Gives their contents in the labels' order, once all are here.
+    pub fn poll(&mut self, shelf: &mut Shelf, now_us: Micros) -> Result<Option<Vec<Bytes>>, Lost> {
+        while let Some((content, _)) = self.labels.get(self.contents.len()).and_then(|it| shelf.parcels.remove(&it.key))
+        {
+            self.contents.push(content);
+        }
+        let missing = &self.labels[self.contents.len()..];
+        let Some(next) = missing.first() else { return Ok(Some(std::mem::take(self).contents)) };
+        let mut bytes = 0;
+        for label in missing.iter().take(SOUGHT_MAX) {
+            shelf.seek(label, now_us);
+            bytes += label.len;
+            if bytes > SOUGHT_BYTES_MAX {
+                break;
+            }
+        }
+        shelf.searches.get(&next.key).and_then(|search| search.failure).map_or(Ok(None), Err)
+    }
+}
+
+impl Shelf {
+    pub fn put(&mut self, key: Key, content: Bytes, now_us: Micros) {
+        self.searches.remove(&key);
+        self.parcels.insert(key, (content, now_us));
+    }
+
+    fn seek(&mut self, label: &Label, now_us: Micros) {
+        if let Some((_, since_us)) = self.parcels.get_mut(&label.key) {
+            return *since_us = now_us;
+        }
+        let new = || {
+            let (label, shards, awaited) = (label.clone(), Shards::default(), BTreeSet::new());
+            Search { label, shards, step: Step::New, awaited, asked_us: 0, wanted_us: 0, failure: None }
+        };
+        self.searches.entry(label.key).or_insert_with(new).wanted_us = now_us;
+    }
+
+    pub fn on_fetched(&mut self, from: NodeId, keys: &[Key], scraps: Vec<Scrap>, now_us: Micros) {
+        for key in keys {
+            self.searches.get_mut(key).into_iter().for_each(|search| _ = search.awaited.remove(&from));
+        }
+        for Scrap { key, code, index, bytes } in scraps {
+            let Some(search) = self.searches.get_mut(&key) else { continue };
+            search.shards.add(code, index, bytes);
+            if let Some(content) = search.shards.join().filter(|padded| padded.len() >= search.label.len) {
+                let content = content.slice(..search.label.len);
+                self.put(key, content, now_us);
+            }
+        }
+    }
+
+    /// Asks the keepers first: their copies are whole, and the rest are spared the reading.
+    pub fn flush(&mut self, post: &mut Post, view: &View, members: usize, now_us: Micros) {
+        let mut requests = BTreeMap::<NodeId, Vec<Key>>::new();
+        for (&key, search) in &mut self.searches {
+            let (waited_us, all_answered) = (now_us - search.asked_us, search.awaited.is_empty());
+            let nodes = match search.step {
+                Step::New => &search.label.keepers,
+                Step::Keepers if all_answered || waited_us > KEEPER_PATIENCE_US => &view.up,
+                Step::Everyone if waited_us > PATIENCE_US => {
+                    search.failure = Some(Lost { for_good: all_answered && view.up.len() == members });
+                    &view.up
+                }
+                _ => continue,
+            };
+            search.awaited = nodes.iter().copied().filter(|&node| view.is_up(node)).collect();
+            if search.step == Step::New && search.awaited.is_empty() {
+                (search.step, search.awaited) = (Step::Keepers, view.up.iter().copied().collect());
+            }
+            (search.step, search.asked_us) =
+                (if search.step == Step::New { Step::Keepers } else { Step::Everyone }, now_us);
+            search.awaited.iter().for_each(|&node| requests.entry(node).or_default().push(key));
+        }
+        requests.into_iter().for_each(|(node, keys)| post.send(node, Message::Vault(VaultMessage::Fetch(keys))));
+    }
+
+    pub fn tick(&mut self, now_us: Micros) {
+        self.parcels.retain(|_, (_, since_us)| now_us - *since_us < UNWANTED_US);
+        self.searches.retain(|_, search| now_us - search.wanted_us < UNWANTED_US);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.parcels.values().map(|(content, _)| content.len()).sum()
+    }
+}
