@@ -1,11 +1,13 @@
 """The client against one healthy node."""
 
+import json
 import math
 import re
 import socket
+import subprocess
 
 import pytest
-from conftest import ROOT, eventually
+from conftest import GRAPH, ROOT, eventually
 
 from wavefront import AlreadySaved, Client, HistoryGone, Invalid, NoValue, Rejected, SignalError, Unreachable, Update
 
@@ -100,6 +102,22 @@ def test_a_quiet_sink_times_out_and_keeps_its_position_fresh(client):
         receipt = client.writer().write({"in/a": 1})
         assert eventually(lambda: sink.next(timeout=0)).wave == receipt.wave
         assert [next(every).values for _ in range(2)] == [{"total": 1}, {}]
+
+
+def test_writers_and_sinks_go_on_across_a_change_of_the_graph(start):
+    cluster = start(1)
+    client = cluster.connect()
+    writer, sink = client.writer(), client.sink("total", "z*")
+    writer.write({"in/a": 1})
+    next(sink)
+    changed = {"sources": [{"name": "first"}, *GRAPH["sources"]], "reactors": GRAPH["reactors"][:1]}
+    (cluster.folder / "changed.json").write_text(json.dumps(changed))
+    subprocess.run([cluster.program, "apply", "changed.json", "--dir", "."], cwd=cluster.folder, check=True)
+    writer.write({"in/a": 1, "first": 5})
+    assert [(frame.removed, frame.values) for frame in (next(sink), next(sink))] == [
+        (("zero",), {}),
+        ((), {"total": 2}),
+    ]
 
 
 def test_history_that_is_gone_is_reported(start):

@@ -218,6 +218,9 @@ fn an_interrupted_import_goes_on_and_shows_its_progress() {
     let import = Running::start(shell.command("import a.csv").stderr(OwnedFd::from(full)));
     eventually("the first batch", || (site.values()["readings"] != 0).then_some(()));
     drop(import);
+    // A new source changes the others' numbers, which must not make the rows look edited.
+    let graph = include_str!("data/readings.json").replacen("[", r#"[{"name": "new"}, "#, 1);
+    site.save("changed.json", graph).ok("apply changed.json");
     site.assert_counted(8192);
 
     let output = shell.command("import a.csv").output().unwrap();

@@ -90,7 +90,7 @@ class Sink:
                 raise
             if frame and (self._position is None or frame.wave > self._position):
                 self._position = frame.wave
-                if self._every_wave or frame.values:
+                if self._every_wave or frame.values or frame.removed:
                     return frame
             if time.monotonic() >= deadline:
                 return None

@@ -49,6 +49,8 @@ class Frame:
     time_ms: int
     snapshot: bool
     values: "Mapping[str, Json | SignalError]"
+    removed: tuple[str, ...] = ()
+    """The matching signals that a change of the graph removed in this wave."""
 
     def get(self, name: str, kind: type[T]) -> T | None:
         """None if the signal is not in this frame. Raises `NoValue` if it shows an error or is not of this type."""
@@ -64,7 +66,9 @@ class Frame:
     @classmethod
     def from_json(cls, frame: dict[str, Any]) -> Self:
         values = {name: _value(value) for name, value in frame["values"].items()}
-        return cls(frame["wave"], frame["time_ms"], frame.get("snapshot", False), values)
+        return cls(
+            frame["wave"], frame["time_ms"], frame.get("snapshot", False), values, tuple(frame.get("removed", ()))
+        )
 
 
 def _value(value: Json) -> "Json | SignalError":

@@ -1,0 +1,695 @@
+openapi: 3.1.0
+info:
+  title: Wavefront
+  version: 0.1.0
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+  description: |
+    Every node serves the whole API. `http.md` has the rules for retrying and resuming, and the limits.
+
+    A cluster with TLS needs a token. Each operation's `x-role` says which: `Public` needs none, `AnyToken` any,
+    `WriteSome` and `ReadSome` one that covers the signals named, `ReadAll` one that reads `*`, and `Admin` an admin's.
+servers:
+  - url: http://127.0.0.1:7400
+security:
+  - {}
+  - token: []
+
+paths:
+  /v1/write:
+    post:
+      operationId: write
+      summary: Save one batch of updates, all in one wave
+      description: >-
+        After a 4xx, this request saved nothing. After a 5xx, a time-out or a broken connection, send the same batch
+        again with the same `seq`, to any node.
+      x-role: WriteSome
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Batch"}
+            example: {writer: gw-7, seq: 1, updates: [{source: tx/17, key: 3, value: 812}]}
+      responses:
+        "200":
+          description: The batch is saved, by this request or an earlier one.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Receipt"}
+        "409":
+          description: "`sequence_gap`, `sequence_reused` or `already_saved`."
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Error"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/read:
+    get:
+      operationId: read
+      summary: One snapshot
+      x-role: ReadSome
+      parameters:
+        - $ref: "#/components/parameters/signals"
+        - name: wave
+          in: query
+          description: A past wave. By default, one no older than any that was acknowledged or emitted before.
+          schema: {$ref: "#/components/schemas/Count"}
+      responses:
+        "200":
+          description: All matching signals.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Frame"}
+        "410": {$ref: "#/components/responses/HistoryGone"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/subscribe:
+    get:
+      operationId: subscribe
+      summary: Follow signals
+      x-role: ReadSome
+      parameters:
+        - $ref: "#/components/parameters/signals"
+        - name: after
+          in: query
+          description: Go on after this wave, in place of a first snapshot.
+          schema: {$ref: "#/components/schemas/Count"}
+        - name: Last-Event-ID
+          in: header
+          description: Like `after`, and overrides it.
+          schema: {$ref: "#/components/schemas/Count"}
+        - name: empty
+          in: query
+          description: Send a frame for every wave, even without values.
+          schema: {type: boolean, default: false}
+        - name: sink
+          in: query
+          description: Go on after this named sink's committed wave, or after `after` if that is later.
+          schema: {$ref: "#/components/schemas/ClientName"}
+      responses:
+        "200":
+          description: An endless stream of unnamed events. Each has a wave as its `id` and a `Frame` as its `data`.
+          content:
+            text/event-stream:
+              schema:
+                type: object
+                properties:
+                  id: {type: string}
+                  data:
+                    type: string
+                    contentMediaType: application/json
+                    contentSchema: {$ref: "#/components/schemas/Frame"}
+        "410": {$ref: "#/components/responses/HistoryGone"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/sinks/{name}/commit:
+    post:
+      operationId: commitSink
+      summary: Raise a named sink's position, and keep the history after it
+      x-role: ReadSome
+      parameters:
+        - $ref: "#/components/parameters/sinkName"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [wave]
+              additionalProperties: false
+              properties:
+                wave: {$ref: "#/components/schemas/Count"}
+            example: {wave: 1}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/sinks/{name}:
+    delete:
+      operationId: dropSink
+      summary: Forget a named sink
+      x-role: ReadSome
+      parameters:
+        - $ref: "#/components/parameters/sinkName"
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/graph:
+    get:
+      operationId: showGraph
+      summary: The graph in force
+      x-role: ReadAll
+      responses:
+        "200":
+          description: The graph, and the id that stands for it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, graph]
+                properties:
+                  id: {$ref: "#/components/schemas/Count"}
+                  graph: {$ref: "#/components/schemas/Graph"}
+        default: {$ref: "#/components/responses/Refused"}
+    post:
+      operationId: changeGraph
+      summary: Put another graph in force, at one wave
+      x-role: Admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [graph]
+              additionalProperties: false
+              properties:
+                graph:
+                  description: The whole new graph, or the text of its JSON or TOML file.
+                  oneOf: [{$ref: "#/components/schemas/Graph"}, {type: string}]
+                dry_run: {type: boolean, default: false, description: Only tell the plan.}
+                base:
+                  description: Refuse the change unless the graph in force has this id.
+                  oneOf: [{$ref: "#/components/schemas/Count"}, {type: "null"}]
+                drop_state:
+                  $ref: "#/components/schemas/Names"
+                  description: Patterns of the signals that may lose their state.
+            example: {graph: {sources: [{name: tx/17, merge: sum_by_key}]}, dry_run: true}
+      responses:
+        "200":
+          description: What changed, or would change.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [base, id, plan]
+                properties:
+                  base: {$ref: "#/components/schemas/Count", description: The id of the graph before.}
+                  id: {$ref: "#/components/schemas/Count", description: The id of the new graph.}
+                  wave: {$ref: "#/components/schemas/Count", description: The new graph's first. A dry run has none.}
+                  plan:
+                    type: object
+                    required: [added, removed, replaced, migrated, rewired, retuned, drops_state]
+                    additionalProperties: {$ref: "#/components/schemas/Names"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/explain:
+    get:
+      operationId: explain
+      summary: Why a signal changed in a wave
+      x-role: ReadAll
+      parameters:
+        - {name: signal, in: query, required: true, schema: {type: string}, example: grid/load}
+        - name: wave
+          in: query
+          description: By default, that of the signal's last change.
+          schema: {$ref: "#/components/schemas/Count"}
+      responses:
+        "200":
+          description: The inputs that changed, down to the updates and their writers.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Explanation"}
+        "410": {$ref: "#/components/responses/HistoryGone"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/export:
+    get:
+      operationId: export
+      summary: A stretch of the log, for `wavefront replay`
+      x-role: Admin
+      parameters:
+        - name: after
+          in: query
+          description: By default, the oldest wave that is kept.
+          schema: {$ref: "#/components/schemas/Count"}
+        - name: to
+          in: query
+          description: By default, the newest wave.
+          schema: {$ref: "#/components/schemas/Count"}
+      responses:
+        "200": {$ref: "#/components/responses/Archive"}
+        "410": {$ref: "#/components/responses/HistoryGone"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/backup:
+    get:
+      operationId: backup
+      summary: All that a new cluster needs to go on from this one
+      x-role: Admin
+      responses:
+        "200": {$ref: "#/components/responses/Archive"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/status:
+    get:
+      operationId: status
+      summary: This node's view of the cluster, even when it is not ready
+      x-role: AnyToken
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/drain:
+    post:
+      operationId: drain
+      summary: Move all work off a node, and take it out of the cluster
+      x-role: Admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [node]
+              additionalProperties: false
+              properties:
+                node: {type: string}
+            example: {node: n3}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/recover:
+    post:
+      operationId: recover
+      summary: Vouch that this node's disk was never wiped or rolled back
+      description: If that is untrue, acknowledged updates may be lost.
+      x-role: Admin
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /healthz:
+    get:
+      operationId: health
+      summary: Whether this node's process works, whatever the others do
+      x-role: Public
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /readyz:
+    get:
+      operationId: readiness
+      summary: Whether this node serves, and its vote counts
+      x-role: Public
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This node's metrics
+      x-role: AnyToken
+      responses:
+        "200":
+          description: Prometheus's text format.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /:
+    get:
+      operationId: page
+      summary: The dashboard
+      x-role: Public
+      responses:
+        "200":
+          description: The page.
+          content:
+            text/html:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /assets/{file}:
+    get:
+      operationId: asset
+      summary: A file of the dashboard
+      x-role: Public
+      parameters:
+        - {name: file, in: path, required: true, schema: {type: string}, example: style.css}
+      responses:
+        "200":
+          description: The file.
+          content: {text/css: {}, text/javascript: {}, image/svg+xml: {}}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/pulse:
+    get:
+      operationId: pulse
+      summary: The time that a fresh read from every cell takes, and this node's counts of writes
+      x-role: ReadAll
+      responses:
+        "200":
+          description: The counts are of this node, since its start.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [wave, time_ms, latency_ms, updates, writes, writes_within_ms]
+                properties:
+                  wave: {$ref: "#/components/schemas/Count"}
+                  time_ms: {$ref: "#/components/schemas/Count"}
+                  latency_ms: {type: number}
+                  updates: {$ref: "#/components/schemas/Count"}
+                  writes: {$ref: "#/components/schemas/Count"}
+                  writes_within_ms:
+                    description: Pairs of a bound and the number of writes that were answered within it.
+                    type: array
+                    items: {type: array, items: {type: number}, minItems: 2, maxItems: 2}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/alarms:
+    get:
+      operationId: alarms
+      summary: The reactors of type bool that are true or show an error
+      x-role: ReadAll
+      parameters:
+        - $ref: "#/components/parameters/search"
+      responses:
+        "200":
+          description: Counts, and the first 200 that match, errors first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [wave, total, active, failed, matching, alarms]
+                properties:
+                  wave: {type: [integer, "null"], description: Null if the graph has no alarm.}
+                  total: {$ref: "#/components/schemas/Count"}
+                  active: {$ref: "#/components/schemas/Count"}
+                  failed: {$ref: "#/components/schemas/Count"}
+                  matching: {$ref: "#/components/schemas/Count"}
+                  alarms: {type: array, items: {$ref: "#/components/schemas/NamedValue"}}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/signals:
+    get:
+      operationId: findSignals
+      summary: Search the signals' names
+      x-role: ReadAll
+      parameters:
+        - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: The shortest names that match.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [matching, signals]
+                properties:
+                  matching: {$ref: "#/components/schemas/Count"}
+                  signals:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, kind]
+                      properties: {name: {type: string}, kind: {type: string}}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/signal:
+    get:
+      operationId: describeSignal
+      summary: A signal, with a page of its inputs and one of its readers
+      x-role: ReadAll
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}, example: grid/load}
+        - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/limit"
+        - {name: inputs_from, in: query, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: readers_from, in: query, schema: {$ref: "#/components/schemas/Count"}}
+      responses:
+        "200":
+          description: All values are of one wave.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [wave, time_ms, signal, inputs, readers]
+                properties:
+                  wave: {$ref: "#/components/schemas/Count"}
+                  time_ms: {$ref: "#/components/schemas/Count"}
+                  signal: {$ref: "#/components/schemas/Signal"}
+                  inputs: {$ref: "#/components/schemas/SignalPage"}
+                  readers: {$ref: "#/components/schemas/SignalPage"}
+        default: {$ref: "#/components/responses/Refused"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    signals:
+      name: signals
+      in: query
+      required: true
+      description: Patterns, separated by commas. `*` stands for any run of characters, and each must match a signal.
+      schema: {type: string}
+      example: grid/*,tx/17
+    sinkName:
+      name: name
+      in: path
+      required: true
+      schema: {$ref: "#/components/schemas/ClientName"}
+      example: billing
+    search:
+      name: search
+      in: query
+      description: Only the names that hold all of these words, in any letter case.
+      schema: {type: string}
+    limit:
+      name: limit
+      in: query
+      schema: {type: integer, minimum: 1, maximum: 200, default: 200}
+
+  responses:
+    Done:
+      description: An empty object.
+      content:
+        application/json:
+          schema: {type: object}
+    Archive:
+      description: An archive. A failure after its start breaks the connection.
+      content: {application/octet-stream: {}}
+    HistoryGone:
+      description: That wave is no longer kept.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    Refused:
+      description: Send the request again after 429 (more slowly) or 5xx (to any node). Other refusals are final.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+
+  schemas:
+    Count: {type: integer, minimum: 0, maximum: 18446744073709551615}
+    Names: {type: array, items: {type: string}}
+    ClientName:
+      description: Of up to 256 bytes, less the name of the token's holder and a colon.
+      type: string
+      minLength: 1
+      maxLength: 256
+    Value:
+      description: >-
+        An integer (exact to 64 bits), a float, a bool, or the JSON form of a program's own type. A signal that has no
+        value shows `{"error": "<cause>"}`, which cannot be written.
+    NamedValue:
+      type: object
+      required: [name, value]
+      properties:
+        name: {type: string}
+        value: {$ref: "#/components/schemas/Value"}
+
+    Batch:
+      type: object
+      required: [writer, seq, updates]
+      additionalProperties: false
+      properties:
+        writer: {$ref: "#/components/schemas/ClientName"}
+        seq:
+          description: A writer numbers its batches 1, 2, 3 and so on, and has one outstanding at a time.
+          type: integer
+          minimum: 1
+          maximum: 18446744073709551615
+        updates: {type: array, maxItems: 100000, items: {$ref: "#/components/schemas/Update"}}
+    Update:
+      type: object
+      required: [source, value]
+      additionalProperties: false
+      properties:
+        source: {type: string}
+        value: {$ref: "#/components/schemas/Value"}
+        key: {$ref: "#/components/schemas/Count", description: "For `sum_by_key` sources; 0 if left out."}
+        at_ms:
+          description: When the reading was taken, in Unix milliseconds.
+          oneOf: [{$ref: "#/components/schemas/Count"}, {type: "null"}]
+    Receipt:
+      type: object
+      required: [wave, time_ms, index]
+      properties:
+        wave: {$ref: "#/components/schemas/Count"}
+        time_ms: {$ref: "#/components/schemas/Count"}
+        index: {$ref: "#/components/schemas/Count", description: The batch's place in the wave.}
+    Frame:
+      description: The matching signals that changed in one wave, or all of them in a snapshot.
+      type: object
+      required: [wave, time_ms, values]
+      properties:
+        wave: {$ref: "#/components/schemas/Count"}
+        time_ms: {$ref: "#/components/schemas/Count"}
+        snapshot: {type: boolean, default: false}
+        values: {type: object, additionalProperties: {$ref: "#/components/schemas/Value"}}
+        removed: {$ref: "#/components/schemas/Names", description: The signals that a change of the graph took away.}
+
+    Graph:
+      description: "`graphs.md` has the kinds and their params."
+      type: object
+      additionalProperties: false
+      properties:
+        sources:
+          type: array
+          items:
+            type: object
+            required: [name]
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              type: {type: string, default: int}
+              merge: {enum: [last, sum, sum_by_key], default: last}
+              initial: {$ref: "#/components/schemas/Value"}
+        reactors:
+          type: array
+          items:
+            type: object
+            required: [name, kind]
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              kind: {type: string}
+              inputs: {$ref: "#/components/schemas/Names"}
+              params: {}
+
+    Error:
+      type: object
+      required: [error, message]
+      properties:
+        error:
+          enum: [malformed, invalid, unauthenticated, forbidden, not_found, method_not_allowed, timeout, too_large,
+                 sequence_gap, sequence_reused, already_saved, history_gone, overloaded, unavailable]
+        message: {type: string, description: The cause and the remedy.}
+        expected: {$ref: "#/components/schemas/Count", description: "With `sequence_gap`: the writer's next `seq`."}
+        oldest: {$ref: "#/components/schemas/Count", description: "With `history_gone`: the oldest wave to resume after."}
+
+    Status:
+      type: object
+      required: [name, ready, leader, saved_wave, checkpoint_wave, history_wave, can_lose, nodes, quarantined, usage]
+      properties:
+        name: {type: string}
+        ready: {type: boolean, description: Whether this node can take writes and serve frames now.}
+        waiting_for: {type: [string, "null"], description: Why it is not ready.}
+        leader: {type: [string, "null"]}
+        saved_wave: {$ref: "#/components/schemas/Count"}
+        checkpoint_wave: {$ref: "#/components/schemas/Count"}
+        history_wave: {$ref: "#/components/schemas/Count", description: The oldest wave to resume after.}
+        missing_history:
+          description: The first and last of the oldest waves of which this node has yet to get its share.
+          type: [array, "null"]
+          items: {$ref: "#/components/schemas/Count"}
+        can_lose: {$ref: "#/components/schemas/Count", description: "How many more nodes can be lost, disks and all."}
+        reactors: {$ref: "#/components/schemas/Count"}
+        cells: {$ref: "#/components/schemas/Count"}
+        cells_without_twin: {$ref: "#/components/schemas/Count", description: Those that run on fewer than two nodes.}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        quarantined:
+          type: array
+          items:
+            type: object
+            required: [reactor, from_wave, cause]
+            properties:
+              reactor: {type: string}
+              from_wave: {$ref: "#/components/schemas/Count"}
+              cause: {type: string}
+        usage:
+          description: The bytes that this node holds in memory and on disk.
+          type: object
+          additionalProperties: {$ref: "#/components/schemas/Count"}
+        cpu_s: {type: number}
+        resident_bytes: {$ref: "#/components/schemas/Count"}
+    Node:
+      type: object
+      required: [name, http, zone, up, replica, keeper, draining, reactors, cells]
+      properties:
+        name: {type: string}
+        http: {type: string, description: "host:port"}
+        zone: {type: string}
+        up: {type: boolean}
+        replica: {type: boolean, description: Whether its vote counts.}
+        keeper: {type: boolean, description: Whether it stores whole blocks of the log.}
+        draining: {type: boolean}
+        reactors: {$ref: "#/components/schemas/Count"}
+        cells: {type: array, items: {$ref: "#/components/schemas/Count"}}
+
+    Signal:
+      type: object
+      required: [name, kind, cell, inputs, readers, value]
+      properties:
+        name: {type: string}
+        kind: {type: string}
+        cell: {$ref: "#/components/schemas/Count"}
+        inputs: {$ref: "#/components/schemas/Count"}
+        readers: {$ref: "#/components/schemas/Count"}
+        value: {$ref: "#/components/schemas/Value"}
+    SignalPage:
+      type: object
+      required: [matching, from, signals]
+      properties:
+        matching: {$ref: "#/components/schemas/Count"}
+        from: {$ref: "#/components/schemas/Count"}
+        signals: {type: array, items: {$ref: "#/components/schemas/Signal"}}
+
+    Explanation:
+      type: object
+      required: [signal, wave, time_ms, changed, signals]
+      properties:
+        signal: {type: string}
+        wave: {$ref: "#/components/schemas/Count"}
+        time_ms: {$ref: "#/components/schemas/Count"}
+        changed: {type: boolean}
+        signals:
+          description: The signal itself, then its causes and theirs, each once.
+          type: array
+          items: {$ref: "#/components/schemas/Account"}
+    Account:
+      description: What happened to one signal in the wave.
+      type: object
+      required: [name, kind, before, value, causes, steady, updates, left_out]
+      properties:
+        name: {type: string}
+        kind: {type: string}
+        before: {$ref: "#/components/schemas/Value"}
+        value: {$ref: "#/components/schemas/Value"}
+        causes: {type: array, items: {type: string}, description: The inputs that changed or were written.}
+        steady: {type: array, items: {$ref: "#/components/schemas/NamedValue"}, description: The first other inputs.}
+        updates:
+          type: array
+          items:
+            type: object
+            required: [writer, seq, index, key, value]
+            properties:
+              writer: {type: string}
+              seq: {$ref: "#/components/schemas/Count"}
+              index: {$ref: "#/components/schemas/Count"}
+              key: {$ref: "#/components/schemas/Count"}
+              value: {$ref: "#/components/schemas/Value"}
+              at_ms: {type: [integer, "null"]}
+        left_out: {$ref: "#/components/schemas/Count", description: Inputs or updates that the limits cut off.}
