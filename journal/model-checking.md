@@ -29,9 +29,9 @@ We found these by argument, before the code was written. The model then reproduc
 | A node is made a voter, but no survivor knows that the checkpoint was saved. Recovery starts before it and finds a gap. | A roster is synced together with the checkpoint that it rests on. | not modelled |
 | A rolled-back leader draws its old term again, and pieces of two blocks mix. | Terms have a random part. | not modelled |
 
-One limit has no fix. Rolled-back disks must be a minority of every roster that they can be rolled back *to*. If a
+One limit has no full fix. Rolled-back disks must be a minority of every roster that they can be rolled back *to*. If a
 cluster grew from one node to three and that node returns to its first day, it elects itself alone
-(`minority-of-past-rosters`).
+(`minority-of-past-rosters`). The simulator later drew just that; [bugs-found.md](bugs-found.md) has what limits the harm.
 
 The tests also show that the design's other rules are needed: `suspects` (when a block may be called absent),
 `sealing`, `coded-quorum`, `one-encoding`, `ballots`, `parents`, `returning`, `checkpoint`, `joint` and `probed-incarnations` (scripted).

@@ -4,6 +4,10 @@ use std::time::Instant;
 use wavefront_graph::Kinds;
 use wavefront_sim::{Scenario, Simulation, Watch};
 
+// As in the `wavefront` program.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const HALVARD: &str = r#"
     graph = { shape = "halvard", reactors = 6000 }
     traffic.weather = "calm"

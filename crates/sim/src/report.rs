@@ -92,6 +92,11 @@ impl Counters {
         self.0.get(name).copied().unwrap_or(0)
     }
 
+    /// How many faults struck.
+    pub fn faults(&self) -> u64 {
+        self.iter().filter(|(name, _)| name.starts_with("fault_")).map(|(_, count)| count).sum()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&str, u64)> {
         self.0.iter().map(|(name, &count)| (&**name, count))
     }

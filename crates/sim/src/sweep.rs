@@ -22,6 +22,11 @@ pub struct Sweep {
     /// The first violation of each seed that has one.
     pub failures: BTreeMap<u64, Violation>,
     pub reached: BTreeMap<String, Reach>,
+    /// How many seeds had each number of nodes at the start, and each number of faults that struck.
+    pub seeds_by_nodes: BTreeMap<usize, u64>,
+    pub seeds_by_faults: BTreeMap<u64, u64>,
+    /// Of the run that saved the fewest.
+    pub updates_saved_min: Option<u64>,
     #[serde(skip)]
     simulated_us: u64,
 }
@@ -47,6 +52,9 @@ impl Sweep {
         self.simulated_s = crate::time::seconds(self.simulated_us);
         self.values_checked += report.values_checked;
         self.sink_lag_ms_max = self.sink_lag_ms_max.max(report.sink_lag_ms_max);
+        *self.seeds_by_nodes.entry(report.nodes).or_default() += 1;
+        *self.seeds_by_faults.entry(report.counters.faults()).or_default() += 1;
+        self.updates_saved_min = Some(report.updates_saved.min(self.updates_saved_min.unwrap_or(u64::MAX)));
         self.failures.extend(report.violations.first().map(|violation| (report.seed, violation.clone())));
         for (name, times) in report.counters.iter() {
             let reach = self.reached.entry(name.to_owned()).or_default();

@@ -47,6 +47,14 @@ fn the_large_scenarios_load() {
     assert!(scenarios_in("halvard").count() >= 4);
 }
 
+#[test]
+fn a_node_out_of_the_leaders_reach_does_not_join() {
+    let scenario = Scenario::load(&folder("cases").join("joiner-out-of-reach.toml")).unwrap();
+    let sweep = simulation().scenario(scenario).check(0..3);
+    assert_eq!(sweep.reached["node_evicted"].times, 3);
+    assert!(!sweep.reached.contains_key("node_joined"));
+}
+
 /// Each case, and the counters that show that it did what its name says.
 macro_rules! cases {
     ($($name:ident: $counters:expr,)*) => {$(
@@ -60,6 +68,7 @@ macro_rules! cases {
 }
 
 cases! {
+    all_disks_full: ["disk_failed", "replay"],
     blackout: ["fault_power_loss", "fault_rollback", "majority_back"],
     destroyed_in_checkpoint: ["disk_lost_on_checkpoint_started"],
     destroyed_in_election: ["disk_lost_on_campaign", "disk_lost_on_elected"],
@@ -68,7 +77,9 @@ cases! {
     history_under_faults: ["wave_explained", "last_change_explained", "archive_paged", "gathered_from_all"],
     hostile_reactors: ["reactor_hung"],
     leader_clock_jumps: ["fault_clock_jump"],
+    majority_destroyed: ["ended_beyond_minority"],
     majority_wiped: ["ended_beyond_minority"],
+    minority_destroyed: ["node_evicted", "ended_with_minority_broken"],
     old_founder_runs_alone: ["operator_emptied_folder"],
     old_leader_behind_partition: ["fault_partition"],
     restart_with_a_member_gone: ["operator_vouched"],

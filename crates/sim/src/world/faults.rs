@@ -63,7 +63,7 @@ impl World<'_> {
         self.observe();
         let nodes = self.victims(fault, trigger, &mut random);
         if nodes.is_empty() {
-            return self.stage.note("fault_spared", || format!("{} would be unfair, or has no target", fault.action));
+            return self.stage.note("nodes_spared", || format!("{} would be unfair, or has no target", fault.action));
         }
         let mut from = fault.from.as_ref().map(|from| self.resolve(from, None, trigger, &mut random));
         from.iter_mut().for_each(|from| from.sort_unstable());

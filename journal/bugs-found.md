@@ -1,0 +1,50 @@
+# Bugs that the simulator and the model found
+
+A name in the last column is a file in `scenarios/regressions`, or with `cases/` one in `scenarios/cases`. The former were shrunk
+with the code that had the bug. The six holes in the first design of the log are in [model-checking.md](model-checking.md).
+
+## Wrong answers, or lost data
+
+| What happened | Fix | Scenario |
+|---|---|---|
+| A cluster grew from one node to four, and the founder's disk went back to its days alone. It elected itself at once, with a higher term. The others took its roster, joined it as newcomers, and lost acknowledged writes. | A node listens for 600 ms before it bids, even alone. Rosters count their changes as an *era*, and nodes two eras apart exchange nothing but the roster. | `rolled-back-to-the-first-roster`, `rolled-back-just-after-growing`, `cases/old-founder-runs-alone` |
+| Wave time was seconds behind after a takeover. The new leader had its time from beats that had waited through a pause, and each such beat also lowered the estimate by a millisecond. | An estimate begins only with a beat that the wall clock bears out, and sinks by time. The leader takes the latest of its promisers'. | `beat-held-up-in-a-pause`, `beats-held-up-in-a-backlog` |
+| A restarted node showed itself as a replica on the strength of its last run's entry in the roster. An operator could have taken the next disk. | The flag needs the present incarnation. | |
+| A wiped node whose disk took no writes was made a voter, and showed as a replica with nothing on its disk. | A voter has synced something in this run, and is a replica once its mark of damage is off the disk. | `voter-with-a-full-disk` |
+
+## Lost history
+
+| What happened | Fix | Scenario |
+|---|---|---|
+| Any failed write deleted the oldest segment, ten times a second. A second of full disks took the history of named sinks. | Only after 15 s of failures, and again at once only if that helped. | `cases/all-disks-full` |
+| Draining 28 nodes to one left a single piece of each coded block. Every node had "its" piece, so nothing was repaired, and sinks asked for ever. | A piece that needs more nodes than are staying counts as missing, and leavers wait for the repair. | `drained-to-one-node` |
+| Leavers went while the disks of those that stayed were full. One more lost disk took the history. | They wait for a majority of those that stay, also at the end of the joint roster. | `drained-while-the-stayers-are-full` |
+| A node held pieces of an abandoned branch, took them for history, and never asked for the real ones. | The index knows each piece's origin. | `pieces-of-an-abandoned-branch` |
+| History was lost for good, but one member was down, so sinks were told to try again for ever. A roster of three never evicts. | It is given up once that member has been silent for `evict_after_s`. | `history-on-an-absent-member` |
+
+## Stalls
+
+| What happened | Fix | Scenario |
+|---|---|---|
+| A leader with a stalled or full disk, or too slow to save, kept beating and was never replaced. | It resigns after saving nothing for 0.9 s. | `cases/sick-leader` |
+| That rule made the only node of a cluster resign. | It needs an heir. | `lone-leader-crawls` |
+| A node that only ever answered old beats was given cells again and again. | It is up only once it answers a recent one. | |
+| Nodes that lost 70% of their packets, or ran 10,000 times slower, answered just often enough to keep their cells. A leader of that kind kept its office, or won it back. | Nodes report missed beats and late timers. | `lossy-runner`, `crawling-runner`, `lossy-leader`, `lossy-leader-elected-again` |
+| Nodes with stalled disks answered a probe first. The candidate then waited for their promises, and ignored the nodes that an operator had vouched for. | They do not answer. | `stalled-disks-answer-probes`, `stalled-leader-and-a-restart` |
+| A candidate's patience doubled with each failure, for the sake of long logs. After a lossy spell it waited 10 s for a lost promise. | It doubles only after a promise has come late. | `election-after-a-lossy-spell` |
+| A newcomer entered the quorums before its disk held a roster. After a power cut it looked wiped, and the cluster waited for an operator. | It joins once its disk is sound. | `joiner-with-an-empty-disk` |
+| A lost request for the program was repeated only after 2 s. | 400 ms, doubling. | `lost-request-for-the-program` |
+| A drained node joined again, and a leaver was dismissed while an election could still need it. | Its disk remembers the drain. It is dismissed once a block is saved without it. | `cases/drain-and-join` |
+| A node that reached everyone but the leader was taken in through others, evicted, and taken in again. | It must answer a beat first. | `cases/joiner-out-of-reach` |
+
+## Where the simulator was wrong
+- A slow node's backlog kept its stretched length after the fault had ended, so a node counted as good while it stood still for seconds.
+- Of the two ends of a broken link it might call the leader the faulty one, and then demand that the other end catch up.
+- It let a founder go back to a roster of one while nobody could reach it. No design survives that. Drawn rollbacks now keep to the stated assumption.
+- It excused lost history whenever disks had been full, which hid the first bug under "Lost history". It also excused it once half
+  of the nodes had lost a disk or been drained, at any times in the run. It now counts from the last moment at which every node said that it lacked nothing.
+
+## Wrong guesses
+- The runs in which a node stayed "not a replica" beside stalled disks looked like unfair scenarios. They were the probe bug.
+- We first told lossy nodes by how often the leader waited for their reports. That also described a busy machine, and took
+  over a second to be sure. Counting missed beats at the node has no false alarm over TCP.
