@@ -12,6 +12,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
+use wavefront_core::history::{Finding, Inquiry};
 use wavefront_core::{
     Apply, BATCH_UPDATES_MAX, Batch, Batches, Command, Frame, Program, Receipt, Refusal, Reply, Request, RequestId,
     Selection, Start, Status, WRITER_NAME_BYTES_MAX, Wave,
@@ -92,6 +93,13 @@ impl Handle {
     /// Gives the wave from which the graph is in force.
     pub fn apply(&self, apply: Apply) -> Answer<Wave> {
         self.ask(Request::Apply(apply), |reply| if let Reply::Applied(wave) = reply { Some(wave) } else { None })
+    }
+
+    pub fn inquire(&self, inquiry: Inquiry) -> Answer<Finding> {
+        self.ask(
+            Request::Inquire(inquiry),
+            |reply| if let Reply::Found(finding) = reply { Some(finding) } else { None },
+        )
     }
 
     pub fn command(&self, command: Command) -> Answer<()> {

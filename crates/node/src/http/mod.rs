@@ -6,6 +6,7 @@ mod error;
 mod frames;
 mod gate;
 mod graph;
+mod history;
 mod monitor;
 mod routes;
 mod server;
@@ -49,6 +50,9 @@ fn router(handle: Handle) -> Router {
         .route("/v1/sinks/{name}/commit", Role::ReadSome, post(admin::commit_sink))
         .route("/v1/graph", Role::ReadAll, get(graph::show))
         .route("/v1/graph", Role::Admin, post(graph::change))
+        .route("/v1/explain", Role::ReadAll, get(history::explain))
+        .route("/v1/export", Role::Admin, get(history::export))
+        .route("/v1/backup", Role::Admin, get(history::backup))
         .route("/v1/drain", Role::Admin, post(admin::drain))
         .route("/v1/recover", Role::Admin, post(admin::recover))
         .route("/", Role::Public, get(dashboard::assets::page))

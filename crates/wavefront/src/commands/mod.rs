@@ -1,9 +1,11 @@
 //! The command line. Each command is a file with `Args` and a `run`.
 
 mod apply;
+mod archive;
 mod bench;
 mod demo;
 mod drain;
+mod explain;
 mod generate;
 mod import;
 mod keys;
@@ -11,6 +13,7 @@ mod node;
 mod print;
 mod read;
 mod recover;
+mod replay;
 mod settings;
 mod sim;
 mod status;
@@ -52,6 +55,14 @@ enum Command {
     Apply(apply::Args),
     /// Make and change a cluster's certificates and tokens
     Keys(keys::Args),
+    /// Show why a signal changed, down to the updates and their writers
+    Explain(explain::Args),
+    /// Run past waves again: check the cluster's outputs, or see what another graph would have done
+    Replay(replay::Args),
+    /// Save past waves in a file, to explain and replay them without the cluster
+    Export(archive::ExportArgs),
+    /// Save a running cluster's state in a file, from which `up` or `node` can --restore it
+    Backup(archive::BackupArgs),
     /// Run a cluster in the deterministic simulator, with faults, and check every promise
     Sim(sim::Args),
     /// Play a traffic file against a cluster, measure the latency and check every output
@@ -78,6 +89,10 @@ impl Cli {
             Command::Import(args) => import::run(args),
             Command::Apply(args) => apply::run(args, app),
             Command::Keys(args) => keys::run(args),
+            Command::Explain(args) => explain::run(args, app),
+            Command::Replay(args) => replay::run(args, app),
+            Command::Export(args) => archive::export(args),
+            Command::Backup(args) => archive::backup(args),
             Command::Sim(args) => sim::run(args, app),
             Command::Bench(args) => bench::run(args, app),
             Command::Generate(args) => generate::run(args),

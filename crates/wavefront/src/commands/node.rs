@@ -52,6 +52,9 @@ pub struct Args {
     /// The new cluster's graph [default: this program's own]
     #[arg(long, value_name = "FILE", requires = "found")]
     graph: Option<PathBuf>,
+    /// Found the cluster on this backup, with its graph and state
+    #[arg(long, value_name = "FILE", requires = "found", conflicts_with = "graph")]
+    restore: Option<PathBuf>,
     /// How many nodes the new cluster waits for, this one included [default: 1]
     #[arg(long, requires = "found", value_parser = clap::value_parser!(u16).range(1..))]
     nodes: Option<u16>,
@@ -92,8 +95,12 @@ fn serve(args: &Args, app: &App) -> Result<()> {
 
 impl Args {
     fn genesis(&self, app: &App) -> Result<Genesis> {
+        let nodes = self.nodes.unwrap_or(1).into();
+        if let Some(backup) = &self.restore {
+            return super::archive::read(backup, |archive| archive.restore(app.kinds(), nodes));
+        }
         let graph = app.load_graph(self.graph.as_deref())?;
-        Ok(Genesis::new(graph, self.nodes.unwrap_or(1).into())?)
+        Ok(Genesis::new(graph, nodes)?)
     }
 
     fn options(&self) -> Result<Options> {

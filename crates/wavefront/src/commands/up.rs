@@ -19,6 +19,9 @@ pub struct Args {
     /// The graph file [default: this program's own graph]
     #[arg(long, value_name = "FILE")]
     graph: Option<PathBuf>,
+    /// Found the cluster on this backup, with its graph and state
+    #[arg(long, value_name = "FILE", conflicts_with = "graph")]
+    restore: Option<PathBuf>,
     /// The folder for data, logs and cluster.json; if it holds a cluster, that cluster is restarted
     #[arg(long)]
     dir: PathBuf,
@@ -92,9 +95,13 @@ fn host(text: &str) -> Result<String, &'static str> {
 pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     super::settings::parse(&args.set)?;
     let machine = args.machine.machine(args.tls.clone(), args.nodes)?;
-    // Nodes that only join get the graph from their cluster.
+    // Nodes that only join get the graph from their cluster, and a cluster that is restarted has it in its data.
+    let is_founder = machine.as_ref().is_none_or(|machine| machine.found.is_some());
     let mut graph_digest = None;
-    if machine.as_ref().is_none_or(|machine| machine.found.is_some()) {
+    if let Some(backup) = &args.restore {
+        ensure!(is_founder, "--restore goes with --found, on the first machine");
+        super::archive::read(backup, |archive| archive.restore(app.kinds(), 1))?;
+    } else if is_founder && (args.graph.is_some() || app.own_graph().is_some() || !LocalCluster::is_in(&args.dir)) {
         let graph = app.load_graph(args.graph.as_deref())?;
         graph_digest = Some(xxhash_rust::xxh3::xxh3_64(&graph.encode()));
     }
@@ -105,6 +112,7 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     let program = std::env::current_exe().context("cannot find this program's own file")?;
     let mut cluster = LocalCluster::start(Launch {
         graph: args.graph,
+        restore: args.restore,
         graph_digest,
         link_delay: args.link_delay_ms,
         settings: args.set,

@@ -34,6 +34,8 @@ pub struct Launch {
     pub nodes: usize,
     /// `None` for the program's own graph.
     pub graph: Option<PathBuf>,
+    /// A backup to found the cluster on, instead of a graph.
+    pub restore: Option<PathBuf>,
     /// If given, a restart with another digest is refused.
     pub graph_digest: Option<u64>,
     pub link_delay: Option<LinkDelay>,
@@ -53,6 +55,7 @@ impl Launch {
             dir,
             nodes,
             graph: None,
+            restore: None,
             graph_digest: None,
             link_delay: None,
             settings: Vec::new(),
@@ -115,6 +118,11 @@ impl LocalCluster {
         let _ = fs::remove_file(ClusterFile::path(&dir));
         let with_data = nodes_with_data(&dir)?;
         let machine = launch.machine.as_ref();
+        ensure!(
+            launch.restore.is_none() || with_data.is_empty(),
+            "{} holds a cluster already: restore into an empty folder, or restart it without --restore",
+            dir.display()
+        );
         let layout = Layout::claim(&dir, launch.nodes, launch.graph_digest, !with_data.is_empty(), machine)?;
 
         let (protection, token_file) = match machine {
@@ -133,14 +141,17 @@ impl LocalCluster {
         // Other machines come when they come.
         let ready_timeout = if machine.is_some() { Duration::MAX } else { READY_TIMEOUT };
         let mut cluster = Self { dir, file, processes: Vec::new(), layout, protection, ready_timeout, _lock: lock };
+        // Data on any other node means that the cluster exists, even if the founder's own folder is empty.
+        let may_found = with_data.is_empty() || (with_data == [0] && launch.graph_digest.is_some());
         let founders = machine.map_or(Some(launch.nodes), |machine| machine.found);
         for index in 0..launch.nodes {
             let entry = cluster.entry(&launch, index)?;
             let mut command = entry.command.clone();
-            // Data on any other node means that the cluster exists, even if the founder's own folder is empty.
-            if let Some(founders) = founders.filter(|_| index == 0 && with_data.iter().all(|&node| node == 0)) {
+            if let Some(founders) = founders.filter(|_| index == 0 && may_found) {
                 command.extend(["--found".into(), format!("--nodes={founders}")]);
                 command.extend(launch.graph.as_deref().map(text).transpose()?.map(|path| format!("--graph={path}")));
+                command
+                    .extend(launch.restore.as_deref().map(text).transpose()?.map(|path| format!("--restore={path}")));
             }
             cluster.file.nodes.push(entry);
             cluster.processes.push(None);
@@ -149,6 +160,11 @@ impl LocalCluster {
         cluster.wait_until_ready()?;
         write_json(&ClusterFile::path(&cluster.dir), &cluster.file)?;
         Ok(cluster)
+    }
+
+    /// Whether the folder has nodes' data.
+    pub fn is_in(dir: &Path) -> bool {
+        nodes_with_data(dir).is_ok_and(|nodes| !nodes.is_empty())
     }
 
     pub fn nodes(&self) -> &[NodeEntry] {

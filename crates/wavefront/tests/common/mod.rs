@@ -130,6 +130,15 @@ impl Http {
         body
     }
 
+    /// Starts again if the answer breaks off.
+    pub fn download(&self, path: &str) -> Vec<u8> {
+        eventually(path, || {
+            let ((status, mut body), mut bytes) = (self.open("GET", path, ("accept", "*/*"), ""), vec![]);
+            assert_eq!(status, 200);
+            std::io::copy(&mut body, &mut bytes).ok().map(|_| bytes)
+        })
+    }
+
     pub fn values(&self, signals: &str) -> Value {
         self.get(&format!("/v1/read?signals={signals}"))["values"].take()
     }

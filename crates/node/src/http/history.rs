@@ -1,0 +1,81 @@
+//! `GET /v1/explain`, `/v1/export` and `/v1/backup`.
+
+use super::{ApiResult, aside_if, in_time, json_response, to_json};
+use crate::Handle;
+use axum::body::Body;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::response::IntoResponse;
+use futures_util::{StreamExt, stream};
+use serde::Deserialize;
+use std::time::Duration;
+use wavefront_core::history::{Cursor, Finding, Inquiry, Page};
+use wavefront_core::{Refusal, Wave};
+
+const PAGE_AGAIN: Duration = Duration::from_millis(200);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ExplainQuery {
+    signal: String,
+    wave: Option<Wave>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ExportQuery {
+    after: Option<Wave>,
+    to: Option<Wave>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BackupQuery {}
+
+pub async fn explain(State(handle): State<Handle>, query: Result<Query<ExplainQuery>, QueryRejection>) -> ApiResult {
+    let Query(ExplainQuery { signal, wave }) = query?;
+    let Finding::Explanation(explanation) = in_time(handle.inquire(Inquiry::Explain { signal, wave })).await? else {
+        unreachable!("the node answers each inquiry in kind")
+    };
+    Ok(json_response(aside_if(true, move || to_json(&explanation)).await))
+}
+
+pub async fn export(State(handle): State<Handle>, query: Result<Query<ExportQuery>, QueryRejection>) -> ApiResult {
+    let Query(ExportQuery { after, to }) = query?;
+    archive(handle, Inquiry::Export { after, to }).await
+}
+
+pub async fn backup(State(handle): State<Handle>, query: Result<Query<BackupQuery>, QueryRejection>) -> ApiResult {
+    query?;
+    archive(handle, Inquiry::Backup).await
+}
+
+/// A page is asked for only when the client has taken the last. A refusal after the first breaks the connection.
+async fn archive(handle: Handle, inquiry: Inquiry) -> ApiResult {
+    let first = page(&handle, inquiry).await?;
+    let rest = stream::try_unfold((handle, first.next), async |(handle, cursor)| {
+        let Some(cursor) = cursor else { return Ok::<_, Refusal>(None) };
+        let Page { bytes, next } = in_time(next_page(&handle, cursor)).await?;
+        Ok(Some((bytes, (handle, next))))
+    });
+    let head = [(CONTENT_TYPE, "application/octet-stream"), (CACHE_CONTROL, "no-store")];
+    Ok((head, Body::from_stream(stream::iter([Ok(first.bytes)]).chain(rest))).into_response())
+}
+
+/// Waits out an election, so that a long export need not start again.
+async fn next_page(handle: &Handle, cursor: Cursor) -> Result<Page, Refusal> {
+    loop {
+        match page(handle, Inquiry::NextPage(cursor)).await {
+            Err(Refusal::Unavailable(_) | Refusal::Overloaded) => tokio::time::sleep(PAGE_AGAIN).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn page(handle: &Handle, inquiry: Inquiry) -> Result<Page, Refusal> {
+    let Finding::Page(page) = handle.inquire(inquiry).await? else {
+        unreachable!("the node answers each inquiry in kind")
+    };
+    Ok(page)
+}

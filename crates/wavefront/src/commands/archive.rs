@@ -1,0 +1,94 @@
+//! `wavefront backup` and `wavefront export`, and how other commands get at an archive.
+
+use super::target::Target;
+use anyhow::{Context, Result};
+use std::fs::File;
+use std::io::{self, BufReader, Read};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use tempfile::NamedTempFile;
+use wavefront_core::Wave;
+use wavefront_core::history::{Archive, ArchiveError, Moment};
+
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    /// Where to write it; a file that is there is replaced only by a whole new one
+    file: PathBuf,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Args)]
+pub struct ExportArgs {
+    #[command(flatten)]
+    output: BackupArgs,
+    #[command(flatten)]
+    stretch: Stretch,
+}
+
+#[derive(clap::Args)]
+pub struct Stretch {
+    /// Begin after this wave, or at the checkpoint before it [default: the oldest that is kept]
+    #[arg(long, value_name = "WAVE")]
+    after: Option<Wave>,
+    /// End with this wave, or at the checkpoint after it [default: the present]
+    #[arg(long, value_name = "WAVE")]
+    to: Option<Wave>,
+}
+
+impl Stretch {
+    pub fn download(&self, target: Target) -> Result<impl Read + use<>> {
+        let bounds = [("after", self.after), ("to", self.to)].into_iter();
+        download(target, "export", bounds.filter_map(|(key, wave)| Some((key, wave?.to_string()))).collect())
+    }
+}
+
+fn download(target: Target, route: &str, query: Vec<(&str, String)>) -> Result<impl Read + use<>> {
+    let (node, _) = target.find()?;
+    Ok(node.body(node.get(route).query_pairs(query).call())?.into_reader())
+}
+
+pub fn backup(BackupArgs { file, target }: BackupArgs) -> Result<ExitCode> {
+    let (_, last, bytes) = save(&file, || download(target, "backup", vec![]))?;
+    println!("{} holds the cluster as of {}, in {bytes} bytes", file.display(), describe(last));
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn export(ExportArgs { output: BackupArgs { file, target }, stretch }: ExportArgs) -> Result<ExitCode> {
+    let (first, last, bytes) = save(&file, || stretch.download(target))?;
+    println!("{} holds all after {} up to {}, in {bytes} bytes", file.display(), describe(first), describe(last));
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The file gets its name once it is synced and has been read back.
+fn save<R: Read>(path: &Path, fetch: impl FnOnce() -> Result<R>) -> Result<(Moment, Moment, u64)> {
+    let cannot_write = || format!("cannot write {}", path.display());
+    let folder = std::path::absolute(path)?.parent().with_context(cannot_write)?.to_owned();
+    let mut draft = NamedTempFile::new_in(&folder).with_context(cannot_write)?;
+    let bytes = io::copy(&mut fetch()?, &mut draft)
+        .with_context(|| format!("the archive broke off, and {} is as it was", path.display()))?;
+    let (first, last) = read(draft.path(), |archive| {
+        let ends = (archive.first(), archive.last());
+        archive.check().map(|()| ends)
+    })?;
+    draft.as_file().sync_all().with_context(cannot_write)?;
+    draft
+        .persist(path)
+        .map_err(io::Error::from)
+        .and_then(|_| File::open(folder)?.sync_all())
+        .with_context(cannot_write)?;
+    Ok((first, last, bytes))
+}
+
+pub fn read<T>(path: &Path, work: impl FnOnce(Archive<BufReader<File>>) -> Result<T, ArchiveError>) -> Result<T> {
+    let open = || Archive::open(BufReader::new(File::open(path)?));
+    open().and_then(work).with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// Such as `wave 812 (2027-01-05T12:00:00.250Z)`.
+pub fn describe(Moment { wave, time_ms }: Moment) -> String {
+    match jiff::Timestamp::from_millisecond(time_ms as i64) {
+        Ok(time) => format!("wave {wave} ({time:.3})"),
+        Err(_) => format!("wave {wave}"),
+    }
+}
