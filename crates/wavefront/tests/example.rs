@@ -5,8 +5,8 @@ mod common;
 mod peak {
     include!("../examples/peak.rs");
 
-    pub fn run() -> ExitCode {
-        main().unwrap()
+    pub fn run() -> std::process::ExitCode {
+        main()
     }
 }
 

@@ -76,7 +76,8 @@ impl Traffic {
     pub fn load(path: &Path) -> Result<Self, TrafficError> {
         let text = std::fs::read_to_string(path)
             .map_err(|error| TrafficError(format!("cannot read {}: {error}", path.display())))?;
-        serde_json::from_str(&text).map_err(|error| TrafficError(format!("{}: {error}", path.display())))
+        serde_json::from_str(text.trim_start_matches('\u{feff}'))
+            .map_err(|error| TrafficError(format!("{}: {error}", path.display())))
     }
 
     /// The same traffic with every rate multiplied.

@@ -1,0 +1,72 @@
+//! Readings as they really come, on real processes.
+
+mod common;
+
+use common::{Cluster, WAVEFRONT, eventually};
+use serde_json::{Value, json};
+use std::time::Duration;
+
+fn cluster(reactors: Value) -> Cluster {
+    let sources = json!([{"name": "meter"}, {"name": "volts", "type": "float", "merge": "sum"}]);
+    Cluster::of(WAVEFRONT.into(), 3, Some(&json!({"sources": sources, "reactors": reactors})), &[])
+}
+
+fn now_ms(cluster: &Cluster, node: usize) -> u64 {
+    cluster.node(node).get("/v1/read?signals=meter")["time_ms"].as_u64().unwrap()
+}
+
+#[test]
+fn late_resent_and_future_readings_count_right_across_the_loss_of_the_leader() {
+    let mut cluster = cluster(json!([
+        {"name": "price", "kind": "tariff", "params": {"zone": "Europe/Oslo", "price": 9, "rates": [{"price": 2}]}},
+        {"name": "bill", "kind": "bill", "inputs": ["price", "meter"]},
+        {"name": "used", "kind": "register", "inputs": ["meter"], "params": {"rollover": 1000}},
+        {"name": "peak", "kind": "peak", "inputs": ["meter"]},
+    ]));
+    let (leader, now_ms) = (cluster.leader(), now_ms(&cluster, 0));
+    let node = cluster.node((leader + 1) % 3);
+    let write = |seq, readings: &[(i64, u64)]| {
+        let updates = readings.iter().map(|(value, at_ms)| json!({"source": "meter", "value": value, "at_ms": at_ms}));
+        assert_eq!(node.try_write(seq, updates.collect()).0, 200);
+    };
+    write(1, &[(900, now_ms - 9000), (990, now_ms - 8000), (20, now_ms - 7000)]);
+    cluster.kill(leader);
+    write(2, &[(20, now_ms - 7000), (950, now_ms - 8500)]);
+    assert_eq!(node.values("meter,used,peak,bill"), json!({"meter": 20, "used": 120, "peak": 990, "bill": 5760}));
+    write(3, &[(30, now_ms + 86_400_000), (40, now_ms - 6000)]);
+    assert_eq!(node.values("meter,used"), json!({"meter": 40, "used": 140}));
+
+    (4..).zip([1e300, 0.1, -1e300]).for_each(|(seq, volts)| _ = node.write(seq, "volts", volts));
+    for not_finite in ["NaN", "1e999", "\"inf\""] {
+        let body =
+            format!(r#"{{"writer": "test", "seq": 7, "updates": [{{"source": "volts", "value": {not_finite}}}]}}"#);
+        assert_eq!(node.call("POST", "/v1/write", &body).0, 400);
+    }
+    assert_eq!(node.values("volts"), json!({"volts": 0.1}));
+}
+
+#[test]
+fn a_delay_runs_on_and_a_meter_stays_fresh_while_the_whole_cluster_is_down() {
+    const MS: u64 = 4000;
+    let mut cluster = cluster(json!([
+        {"name": "alarm", "kind": "threshold", "inputs": ["meter"], "params": {"on_above": 0, "off_below": 0, "on_delay_ms": MS}},
+        {"name": "heard", "kind": "fresh", "inputs": ["meter"], "params": {"ms": MS}},
+    ]));
+    let written = cluster.node(0).write(1, "meter", 100);
+    (0..3).for_each(|node| cluster.kill(node));
+    std::thread::sleep(Duration::from_millis(MS));
+    (0..3).for_each(|node| cluster.restart(node).unwrap());
+    eventually("staleness", || (cluster.node(0).values("heard")["heard"] == 0).then_some(()));
+
+    let mut sink = cluster.node(1).subscribe(&format!("signals=alarm,heard&empty=true&after={}", written - 1));
+    let first = sink.frame();
+    assert_eq!(first["values"], json!({"heard": 1}));
+    let (start_ms, mut frames) = (first["time_ms"].as_u64().unwrap(), Vec::new());
+    while frames.last().is_none_or(|(_, values): &(u64, Value)| values["heard"] != 0) {
+        let mut frame = sink.frame();
+        frames.push((frame["time_ms"].as_u64().unwrap() - start_ms, frame["values"].take()));
+    }
+    let due = frames.iter().position(|(passed_ms, _)| *passed_ms >= MS).unwrap();
+    assert_eq!(frames.iter().position(|(_, values)| values["alarm"] == true), Some(due));
+    assert!(frames.last().unwrap().0 >= 2 * MS, "the outage was counted: {frames:?}");
+}
