@@ -1,4 +1,6 @@
 //! Times one engine that owns a whole graph, on one core: `cargo bench -p wavefront-workload --bench engine [-- SHAPE…]`.
+//!
+//! With the word `dated` among the shapes, every update has a reading time.
 
 use std::hint::black_box;
 use std::sync::Arc;
@@ -31,10 +33,12 @@ fn play(shape: Shape, load: f64, wave_ms: u64) {
     let (mut engine, building) = timed(|| Engine::new(graph.clone(), &all, &mut |_| None).unwrap());
     let waves = draw_waves(&Schedule::new(&workload.storm, &graph).unwrap(), &engine, wave_ms);
 
+    let is_dated = std::env::args().any(|word| word == "dated");
     let (start, running) = (Instant::now(), AtomicU32::new(0));
     let (mut wave, mut updates) = (0, 0);
     for writes in waves.iter().cycle().take_while(|_| start.elapsed() < RUN_TIME) {
-        writes.iter().for_each(|&(slot, key, value)| engine.write(slot, key.into(), Value::Int(value.into()), None));
+        let at_ms = is_dated.then_some(wave * wave_ms);
+        writes.iter().for_each(|&(slot, key, value)| engine.write(slot, key.into(), Value::Int(value.into()), at_ms));
         (wave, updates) = (wave + 1, updates + writes.len() as u64);
         engine.run(wave, wave * wave_ms, &running, &mut |id, value| _ = black_box((id, value)));
     }

@@ -107,6 +107,7 @@ impl Engine {
             written: Marks::new(sources.len()),
             marked: Marks::new(edge_slots.len()),
             wakes: BTreeSet::new(),
+            believed_ms: 0,
             tallied: Vec::new(),
             waiting: Vec::new(),
             touched: Vec::new(),

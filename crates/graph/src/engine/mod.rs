@@ -16,7 +16,7 @@ use crate::author::reactor::Moment;
 use crate::graph::tables::Lists;
 use crate::live::{Board, SlotNames, Tallied, Wires};
 use crate::runner::{Call, Outcome, Runner};
-use crate::{Graph, Reading, SignalId, Value};
+use crate::{Graph, Reading, SignalId, Value, limits};
 use indexmap::IndexSet;
 use marks::Marks;
 use rustc_hash::FxBuildHasher;
@@ -51,12 +51,14 @@ pub struct Engine {
     edge_reactors: Vec<u32>,
     /// Times, each with a place in `reactors`.
     wakes: BTreeSet<(u64, u32)>,
+    /// Dates up to this one were believed in the last wave, and so will be in the next.
+    believed_ms: u64,
 
     // The rest is empty between waves, but for marks that a restore or a quarantine left.
     written: Marks,
     tallied: Vec<u32>,
     marked: Marks,
-    /// The first dated update and all after it. They wait for the wave's time, which decides if a date is believed.
+    /// Updates dated after `believed_ms`, and all later ones of their sources. The wave's time decides on their dates.
     waiting: Vec<(u32, Reading<Value>)>,
     /// The slots to clear when the wave ends.
     touched: Vec<u32>,
@@ -112,8 +114,10 @@ impl Engine {
             self.written.insert(slot);
             source.update_count += 1;
             match value {
-                Value::Int(int) if at_ms.is_none() && !inlet.is_logged && self.waiting.is_empty() => {
-                    source.merge_int(key, int);
+                Value::Int(int) if !inlet.is_logged && source.can_merge_now(at_ms, self.believed_ms) => {
+                    if source.takes(key, at_ms) {
+                        source.merge_int(key, int);
+                    }
                 }
                 value => self.write_reading(slot, Reading { value, key, at_ms }),
             }
@@ -123,9 +127,10 @@ impl Engine {
     #[inline(never)]
     fn write_reading(&mut self, slot: u32, reading: Reading<Value>) {
         let source = &mut self.sources[slot as usize];
-        if reading.at_ms.is_none() && self.waiting.is_empty() {
-            source.merge(reading.key, &reading.value);
+        if source.can_merge_now(reading.at_ms, self.believed_ms) {
+            source.merge_dated(&reading, reading.at_ms);
         } else if source.is_read() {
+            source.is_waiting = true;
             self.waiting.push((slot, reading.clone()));
         }
         if self.inlets[slot as usize].is_logged {
@@ -176,8 +181,10 @@ impl Engine {
 
     fn settle_sources(&mut self, time_ms: u64, changed: &mut dyn FnMut(SignalId, &Value)) {
         for (slot, reading) in self.waiting.drain(..) {
-            self.sources[slot as usize].merge_dated(&reading, time_ms);
+            self.sources[slot as usize].is_waiting = false;
+            self.sources[slot as usize].merge_dated(&reading, reading.trusted_at_ms(time_ms));
         }
+        self.believed_ms = time_ms.saturating_add(limits::CLOCK_LEAD_MS_MAX);
         for &tally in &self.tallied {
             self.marked.insert_all(self.readers.get(self.ids.len() + tally as usize));
         }

@@ -21,6 +21,8 @@ type ByKey<T> = IndexMap<u64, T, FxBuildHasher>;
 pub(super) struct Source {
     /// In this wave.
     pub update_count: u32,
+    /// Some of this wave's updates wait for its time.
+    pub is_waiting: bool,
     /// `None` if nobody here reads the value.
     merge: Option<Merge>,
     is_int: bool,
@@ -30,6 +32,8 @@ pub(super) struct Source {
     flat: [i32; FLAT_KEYS],
     rest: Option<Box<Rest>>,
 }
+
+const _: () = assert!(size_of::<Source>() == 64);
 
 #[derive(Default)]
 struct Rest {
@@ -44,7 +48,8 @@ struct Rest {
 struct Keys {
     /// The latest update of each key that is not in the array. A float is held as its bits.
     latest: ByKey<i64>,
-    /// The time of the newest dated reading, for each key that has had one.
+    /// The time of each key's newest dated reading, or 0.
+    flat_dates: [u64; FLAT_KEYS],
     dates: ByKey<u64>,
 }
 
@@ -69,6 +74,7 @@ impl Source {
         source
     }
 
+    #[inline]
     fn rest(&mut self) -> &mut Rest {
         self.rest.get_or_insert_default()
     }
@@ -101,8 +107,7 @@ impl Source {
     #[inline]
     pub fn merge_int(&mut self, key: u64, int: i64) {
         if self.merge == Some(Merge::SumByKey) {
-            let flat = usize::try_from(key).ok().and_then(|key| self.flat.get_mut(key));
-            let replaced = match (flat, i32::try_from(int)) {
+            let replaced = match (flat_entry(&mut self.flat, key), i32::try_from(int)) {
                 (Some(flat), Ok(small)) if *flat != ELSEWHERE && small != ELSEWHERE => {
                     std::mem::replace(flat, small).into()
                 }
@@ -119,26 +124,30 @@ impl Source {
     /// A key that has left the array stays out of it.
     #[inline(never)]
     fn replace_elsewhere(&mut self, key: u64, int: i64) -> i64 {
-        let flat = usize::try_from(key).ok().and_then(|key| self.flat.get_mut(key));
-        let flat = flat.map_or(0, |flat| std::mem::replace(flat, ELSEWHERE));
+        let flat = flat_entry(&mut self.flat, key).map_or(0, |flat| std::mem::replace(flat, ELSEWHERE));
         self.rest().keys.latest.insert(key, int).unwrap_or(flat.into())
     }
 
-    /// Applies an update unless it would replace one with a later date.
-    pub fn merge_dated(&mut self, reading: &Reading<Value>, time_ms: u64) {
-        let replaced_key = match self.merge {
-            Some(Merge::Last) => Some(0),
-            Some(Merge::SumByKey) => Some(reading.key),
-            Some(Merge::Sum) | None => None,
-        };
-        if let (Some(key), Some(at_ms)) = (replaced_key, reading.trusted_at_ms(time_ms)) {
-            let newest_ms = self.rest().keys.dates.entry(key).or_default();
-            if at_ms < *newest_ms {
-                return;
-            }
-            *newest_ms = at_ms;
+    #[inline]
+    pub fn can_merge_now(&self, at_ms: Option<u64>, believed_ms: u64) -> bool {
+        !self.is_waiting && at_ms.is_none_or(|at_ms| at_ms <= believed_ms)
+    }
+
+    /// Notes an update's believed date. False if it would replace one with a later date.
+    #[inline]
+    pub fn takes(&mut self, key: u64, at_ms: Option<u64>) -> bool {
+        let (Some(at_ms), Some(merge @ (Merge::Last | Merge::SumByKey))) = (at_ms, self.merge) else { return true };
+        let key = if merge == Merge::Last { 0 } else { key };
+        let Keys { flat_dates, dates, .. } = &mut self.rest().keys;
+        let newest_ms = flat_entry(flat_dates, key).unwrap_or_else(|| dates.entry(key).or_default());
+        *newest_ms = at_ms.max(*newest_ms);
+        *newest_ms == at_ms
+    }
+
+    pub fn merge_dated(&mut self, reading: &Reading<Value>, believed_at_ms: Option<u64>) {
+        if self.takes(reading.key, believed_at_ms) {
+            self.merge(reading.key, &reading.value);
         }
-        self.merge(reading.key, &reading.value);
     }
 
     /// The usual case of [`Source::value`].
@@ -198,6 +207,11 @@ impl Source {
         }
         Ok(source)
     }
+}
+
+#[inline]
+fn flat_entry<T>(flat: &mut [T; FLAT_KEYS], key: u64) -> Option<&mut T> {
+    flat.get_mut(usize::try_from(key).ok()?)
 }
 
 fn float_of(bits: i64) -> f64 {
