@@ -2,8 +2,10 @@
 
 use crate::Handle;
 use crate::http::{FEW_SIGNALS_MAX, aside_if, in_time};
+use std::ops::Range;
 use std::sync::Arc;
 use wavefront_core::{Frame, Program, Refusal, Selection, Start, Wave};
+use wavefront_graph::SignalId;
 
 pub async fn select(handle: &Handle, patterns: Vec<String>, is_past: bool) -> Result<Selection, Refusal> {
     if patterns.is_empty() {
@@ -25,7 +27,24 @@ pub async fn read(
     patterns: Vec<String>,
     at: Option<Wave>,
 ) -> Result<(Selection, Arc<Frame>), Refusal> {
-    let selection = select(handle, patterns, at.is_some()).await?;
+    read_some(handle, patterns, at, None).await
+}
+
+/// Like [`read`], but only the signals with these numbers. Numbers are of the graph in force, and no other.
+pub async fn read_some(
+    handle: &Handle,
+    patterns: Vec<String>,
+    at: Option<Wave>,
+    numbers: Option<Range<SignalId>>,
+) -> Result<(Selection, Arc<Frame>), Refusal> {
+    let mut selection = select(handle, patterns, at.is_some()).await?;
+    if let Some(numbers) = numbers {
+        let [start, end] = [numbers.start, numbers.end].map(|id| selection.signals.partition_point(|&it| it < id));
+        selection.signals = selection.signals[start..end].into();
+        let frame = in_time(handle.read(selection.clone(), at)).await?;
+        let changed = || Refusal::Invalid("that wave is of another graph, with other numbers".into());
+        return (frame.program == selection.program).then_some((selection, frame)).ok_or_else(changed);
+    }
     let frame = in_time(handle.read(selection.clone(), at)).await?;
     match at.is_none() && frame.program == selection.program {
         true => Ok((selection, frame)),

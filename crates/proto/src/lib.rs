@@ -57,6 +57,16 @@ impl Updates {
 
     /// Fails if the columns differ in length.
     pub fn unpack(&self) -> Result<impl ExactSizeIterator<Item = Update>, String> {
+        self.rows(|at| self.ints.get(at).map_or_else(|| (&self.values[at]).into(), |&int| graph::Value::Int(int)))
+    }
+
+    /// A quicker [`unpack`](Self::unpack) for when `values` is empty.
+    pub fn unpack_ints(&self) -> Result<impl ExactSizeIterator<Item = Update>, String> {
+        self.rows(|at| graph::Value::Int(self.ints[at]))
+    }
+
+    #[inline]
+    fn rows(&self, value: impl Fn(usize) -> graph::Value) -> Result<impl ExactSizeIterator<Item = Update>, String> {
         let count = self.sources.len();
         let columns = [self.keys.len(), self.ints.len(), self.values.len(), self.at_ms_plus_one.len()];
         if columns.iter().any(|&len| len != 0 && len != count) || self.ints.len() + self.values.len() != count {
@@ -65,10 +75,10 @@ impl Updates {
                  and {count} or none in `keys` and `at_ms_plus_one`"
             ));
         }
-        Ok(self.sources.iter().enumerate().map(|(at, &source)| Update {
+        Ok(self.sources.iter().enumerate().map(move |(at, &source)| Update {
             source: SignalId(source),
             key: self.keys.get(at).copied().unwrap_or(0),
-            value: self.ints.get(at).map_or_else(|| (&self.values[at]).into(), |&int| graph::Value::Int(int)),
+            value: value(at),
             at_ms: self.at_ms_plus_one.get(at).and_then(|time| time.checked_sub(1)),
         }))
     }

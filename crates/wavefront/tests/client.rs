@@ -4,6 +4,7 @@ mod common;
 
 use common::{Cluster, PATIENCE, run};
 use rustix::process::{Pid, Signal, kill_process};
+use std::time::Duration;
 use wavefront::client::{Batch, Client, Error, Options};
 use wavefront_proto::wavefront_client::WavefrontClient;
 use wavefront_proto::{self as proto, RefusalCode};
@@ -42,6 +43,43 @@ fn typed_values_go_in_and_come_out() {
         assert!(frame.get::<bool>("open").unwrap().unwrap() && frame.value("zero").is_none());
         let before = client.read_at(["total"], receipt.wave - 1).await.unwrap();
         assert_eq!(before.get::<i64>("total").unwrap().unwrap(), 0);
+    });
+}
+
+#[test]
+fn pages_hold_what_one_read_does() {
+    let cluster = Cluster::start(1);
+    run(async {
+        let client = connect(&cluster).await;
+        let (_, graph) = client.graph(&wavefront::Kinds::standard()).await.unwrap();
+        let a = client.source::<i64>("in/a").await.unwrap();
+        client.writer().write(Batch::new().with(&a, 7)).await.unwrap();
+        let page = async |numbers| client.read_numbers(graph, numbers).await.unwrap().by_number().to_vec();
+        assert_eq!([page(0..4).await, page(4..99).await].concat(), client.read(["*"]).await.unwrap().by_number());
+        assert_eq!(page(99..100).await, []);
+        assert!(matches!(client.read_numbers(graph ^ 1, 0..4).await, Err(Error::Invalid(_))));
+    });
+}
+
+#[test]
+fn a_sink_that_has_two_subscriptions_after_a_silence_gets_each_frame_once() {
+    let cluster = Cluster::start(1);
+    let node = Pid::from_raw(cluster.nodes()[0].pid as i32).unwrap();
+    run(async {
+        let client = connect(&cluster).await;
+        let (a, mut writer) = (client.source::<i64>("in/a").await.unwrap(), client.writer());
+        let mut sink = client.sink(["total"]);
+        sink.next().await.unwrap();
+        for total in 1..=6 {
+            if total % 3 == 2 {
+                kill_process(node, Signal::STOP).unwrap();
+                assert!(tokio::time::timeout(Duration::from_millis(900), sink.next()).await.is_err());
+                kill_process(node, Signal::CONT).unwrap();
+            }
+            let receipt = writer.write(Batch::new().with(&a, 1)).await.unwrap();
+            let frame = sink.next().await.unwrap();
+            assert_eq!((frame.wave, frame.get::<i64>("total").unwrap().unwrap()), (receipt.wave, total));
+        }
     });
 }
 

@@ -90,6 +90,16 @@ impl SinkLogic {
         true
     }
 
+    /// The subscription that was given up for its silence has spoken after all, `silent_us` after its last frame, and
+    /// no frame has been accepted in between. It goes on in place of the present one, in the round that this gives.
+    pub fn handle_revived(&mut self, now: Micros, routes: &mut Routes, node: NodeIndex, silent_us: Micros) -> u32 {
+        routes.handle_latency(now, silent_us);
+        let silent_at = now + self.patience_us(now, routes);
+        self.state = State::Open { node, opened_at: now, silent_at, has_frame: true };
+        self.round = self.round.wrapping_add(1);
+        self.round
+    }
+
     /// The node says that it is still working on the first frame.
     pub fn handle_working(&mut self, now: Micros, round: u32) {
         if let State::Open { opened_at, silent_at, has_frame: false, .. } = &mut self.state

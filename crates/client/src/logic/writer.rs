@@ -88,7 +88,7 @@ pub struct WriterLogic<B> {
     capacity: usize,
     /// The slots before this one were sent in this round, or have an outcome.
     sent: usize,
-    /// How many slots may be in flight: halved on overload, and one more for each saved batch.
+    /// How many slots may be in flight: halved on overload, and doubled by each saved batch.
     window: usize,
     round: u32,
     /// The node in use, and the version of the routes that chose it.
@@ -240,7 +240,7 @@ impl<B> WriterLogic<B> {
         routes.handle_served(now, node);
         routes.handle_latency(now, now.saturating_sub(self.slots[place].first_sent_at.unwrap_or(now)));
         self.slots[place].outcome = Some(outcome);
-        self.window = (self.window + 1).min(BATCHES_IN_FLIGHT_MAX);
+        self.window = (2 * self.window).min(BATCHES_IN_FLIGHT_MAX);
         (self.failures, self.silences, self.has_saved) = (0, 0, true);
         // Only the oldest open batch restarts the wait, or later receipts would hide that its own was lost.
         match self.slots.iter().take(self.sent).position(|slot| slot.outcome.is_none()) {

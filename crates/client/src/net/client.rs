@@ -4,11 +4,12 @@ use super::cluster::{Cluster, Stub, random};
 use super::frame::Names;
 use super::writer::Pump;
 use super::{Credentials, Error, Frame, Sink, Source, Writer};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use wavefront_graph::{Data, Graph, Kinds};
-use wavefront_proto::{DropSinkRequest, GetGraphRequest, ReadRequest, ResolveRequest};
+use wavefront_proto::{DropSinkRequest, GetGraphRequest, Numbers, ReadRequest, ResolveRequest};
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -94,12 +95,25 @@ impl Client {
 
     /// A snapshot that is no older than any wave acknowledged or emitted before this call.
     pub async fn read(&self, patterns: impl IntoIterator<Item: Into<String>>) -> Result<Frame, Error> {
-        self.snapshot(ReadRequest { patterns: strings(patterns), wave: None }).await
+        self.snapshot(ReadRequest { patterns: strings(patterns), ..ReadRequest::default() }).await
     }
 
     /// A snapshot of a past wave.
     pub async fn read_at(&self, patterns: impl IntoIterator<Item: Into<String>>, wave: u64) -> Result<Frame, Error> {
-        self.snapshot(ReadRequest { patterns: strings(patterns), wave: Some(wave) }).await
+        self.snapshot(ReadRequest { patterns: strings(patterns), wave: Some(wave), ..ReadRequest::default() }).await
+    }
+
+    /// A fresh snapshot of the signals with these numbers in the [graph](Self::graph), to read a large one in pages.
+    /// The frame has values only [by number](Frame::by_number).
+    pub async fn read_numbers(&self, graph: u64, numbers: Range<u32>) -> Result<Frame, Error> {
+        let numbers = Some(Numbers { first: numbers.start, count: numbers.len() as u32 });
+        let request = &ReadRequest { patterns: strings(["*"]), wave: None, numbers, known_graph: Some(graph) };
+        let response =
+            self.cluster.call_large(|mut stub: Stub| async move { stub.read(request.clone()).await }).await?;
+        match response.signals {
+            Some(_) => Err(Error::Invalid("the graph has changed, and with it the signals' numbers".into())),
+            None => Ok(Frame::new(&response.frame.unwrap_or_default(), Arc::default())),
+        }
     }
 
     async fn snapshot(&self, request: ReadRequest) -> Result<Frame, Error> {
@@ -110,7 +124,8 @@ impl Client {
 
     /// The graph in force, and the number by which [`Batch::of_updates`](super::Batch::of_updates) refers to it.
     pub async fn graph(&self, kinds: &Kinds) -> Result<(Graph, u64), Error> {
-        let found = self.cluster.call(|mut stub: Stub| async move { stub.get_graph(GetGraphRequest {}).await }).await?;
+        let found =
+            self.cluster.call_large(|mut stub: Stub| async move { stub.get_graph(GetGraphRequest {}).await }).await?;
         let graph = Graph::decode(&found.encoded, kinds).map_err(|error| Error::Invalid(error.to_string()))?;
         self.cluster.lock().directory.add_graph(found.graph, found.encoded, kinds);
         Ok((graph, found.graph))

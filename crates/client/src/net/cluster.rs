@@ -26,6 +26,7 @@ const PING_EVERY: Duration = Duration::from_secs(20);
 /// A snapshot of a large graph is one message.
 const RESPONSE_BYTES_MAX: usize = 2 << 30;
 const CALL_PATIENCE_MIN: Duration = Duration::from_millis(350);
+const LARGE_CALL_PATIENCE_MIN: Duration = Duration::from_secs(3);
 const CALL_PAUSE: Duration = Duration::from_millis(20);
 const SURVEY_EVERY: Duration = Duration::from_secs(1);
 /// Blamed nodes that one survey asks whether they are well again.
@@ -160,8 +161,23 @@ impl Cluster {
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
+        self.call_with(CALL_PATIENCE_MIN, request).await
+    }
+
+    /// For a call that may cost a node much, so that it is not soon made on a second one too.
+    pub async fn call_large<T, F>(&self, request: impl Fn(Stub) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
+        self.call_with(LARGE_CALL_PATIENCE_MIN, request).await
+    }
+
+    async fn call_with<T, F>(&self, patience_min: Duration, request: impl Fn(Stub) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
         let give_up_at = Instant::now() + self.call_timeout;
-        let mut patience = CALL_PATIENCE_MIN.max(Duration::from_micros(self.lock().routes.patience_us(self.now())));
+        let mut patience = patience_min.max(Duration::from_micros(self.lock().routes.patience_us(self.now())));
         let mut open = FuturesUnordered::new();
         loop {
             let node = self.lock().routes.for_sink(0);

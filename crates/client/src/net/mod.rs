@@ -11,6 +11,7 @@ mod link;
 mod lookup;
 mod pool;
 mod sink;
+mod throttle;
 mod writer;
 
 pub use batch::{Batch, Source};

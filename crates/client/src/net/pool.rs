@@ -3,6 +3,7 @@
 use super::cluster::{Cluster, State};
 use super::error::Failure;
 use super::link::{Event, Link, interpret};
+use super::throttle::Throttle;
 use super::{Batch, Client, Error};
 use crate::logic::{Answer, BATCHES_IN_FLIGHT_MAX, Micros, NodeIndex, Outcome, Receipt, Ticket, WriterLogic};
 use prost::bytes::Bytes;
@@ -61,6 +62,7 @@ pub struct WriterPool<T> {
     events: (mpsc::Sender<Event>, mpsc::Receiver<Event>),
     arrived: Vec<Event>,
     unsettled: usize,
+    throttle: Throttle,
     retries: Retries,
 }
 
@@ -95,6 +97,7 @@ impl<T> WriterPool<T> {
             events: mpsc::channel(UNREAD_RESPONSES_MAX),
             arrived: Vec::new(),
             unsettled: 0,
+            throttle: Throttle::new(),
             retries: Retries::default(),
         }
     }
@@ -130,6 +133,12 @@ impl<T> WriterPool<T> {
     /// Whether the writer has fewer than 64 batches unsettled.
     pub fn has_room(&self, writer: WriterId) -> bool {
         !self.writers[writer.0 as usize].logic.is_full()
+    }
+
+    /// Whether the cluster is overloaded and this pool has its share of batches unsettled. Wait with further ones, or
+    /// drop them, so that those which were refused get through.
+    pub fn is_throttled(&self) -> bool {
+        !self.throttle.allows_more(self.unsettled)
     }
 
     /// Gives the batch its `seq`. Fails if it is invalid or the writer has no room.
@@ -221,6 +230,13 @@ impl<T> WriterPool<T> {
             }
             let answer = interpret(answer);
             self.retries.count(&answer);
+            match answer {
+                Answer::Saved(_) => self.throttle.handle_saved(),
+                Answer::Overloaded => {
+                    self.throttle.handle_overloaded(now, self.unsettled, state.routes.patience_us(now));
+                }
+                _ => {}
+            }
             member.logic.handle_answer(now, &mut state.routes, ticket, answer);
             self.stir(number);
         }

@@ -4,13 +4,13 @@ use super::cluster::{Cluster, Stub};
 use super::error::Failure;
 use super::frame::Names;
 use super::{Error, Frame};
-use crate::logic::SinkLogic;
+use crate::logic::{Micros, NodeIndex, SinkLogic};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use prost::Message;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 use tonic::Status;
 use wavefront_proto::{CommitSinkRequest, SubscribeRequest, SubscribeResponse};
 
@@ -26,20 +26,40 @@ pub struct Sink {
     logic: SinkLogic,
     request: SubscribeRequest,
     names: Option<Arc<Names>>,
-    /// The open subscription and its round.
-    stream: Option<(u32, BoxStream<'static, Result<SubscribeResponse, Status>>)>,
+    stream: Option<Open>,
+    /// The subscription that had the last frame and then fell silent, and its names. It is kept until another has a
+    /// frame, since the whole cluster may only be slow, and a new subscription is slower to start.
+    former: Option<(Open, Option<Arc<Names>>)>,
+    /// The frame in hand. It is here to keep its memory.
+    packed: wavefront_proto::Frame,
+}
+
+struct Open {
+    round: u32,
+    node: NodeIndex,
+    last_frame_at: Option<Micros>,
+    responses: BoxStream<'static, Result<SubscribeResponse, Status>>,
+}
+
+/// Waits for ever if there is no subscription.
+async fn respond(open: Option<&mut Open>) -> Option<Result<SubscribeResponse, Status>> {
+    match open {
+        Some(open) => open.responses.next().await,
+        None => std::future::pending().await,
+    }
 }
 
 impl Sink {
     pub(super) fn new(cluster: Arc<Cluster>, key: u64, patterns: Vec<String>) -> Self {
         let request = SubscribeRequest { patterns, ..SubscribeRequest::default() };
-        Self { cluster, key, logic: SinkLogic::new(key, None), request, names: None, stream: None }
+        let (names, stream, former, packed) = Default::default();
+        Self { cluster, key, logic: SinkLogic::new(key, None), request, names, stream, former, packed }
     }
 
     /// Goes on after this wave. Store each frame's wave together with its effect, and pass it here after a restart:
     /// then each wave takes effect exactly once.
     pub fn after(self, wave: u64) -> Self {
-        Self { logic: SinkLogic::new(self.key, Some(wave)), stream: None, ..self }
+        Self { logic: SinkLogic::new(self.key, Some(wave)), stream: None, former: None, ..self }
     }
 
     /// Has the cluster keep this sink's [committed](Self::commit) position. It never starts from before that.
@@ -58,23 +78,30 @@ impl Sink {
     pub async fn next(&mut self) -> Result<Frame, Error> {
         loop {
             let deadline = self.cluster.instant(self.logic.deadline());
-            let Some((round, stream)) = &mut self.stream else {
-                if Instant::now() < deadline {
-                    sleep_until(deadline).await;
+            let deadline = if self.stream.is_some() { deadline.max(Instant::now() + GRACE) } else { deadline };
+            let outcome = tokio::select! {
+                biased;
+                outcome = respond(self.former.as_mut().map(|(open, _)| open)) => {
+                    let former = self.former.take().filter(|_| matches!(outcome, Some(Ok(_))));
+                    let Some((open, names)) = former else { continue };
+                    self.revive(open, names);
+                    outcome
                 }
-                self.subscribe_if_due();
-                continue;
+                outcome = respond(self.stream.as_mut()) => outcome,
+                () = sleep_until(deadline) => {
+                    self.subscribe_if_due();
+                    continue;
+                }
             };
-            let round = *round;
-            match timeout_at(deadline.max(Instant::now() + GRACE), stream.next()).await {
-                Ok(Some(Ok(response))) => {
+            let round = self.stream.as_ref().map_or(0, |open| open.round);
+            match outcome {
+                Some(Ok(response)) => {
                     if let Some(frame) = self.on_response(round, response) {
                         return Ok(frame);
                     }
                 }
-                Ok(Some(Err(status))) => self.on_end(round, status.into())?,
-                Ok(None) => self.on_end(round, Failure::Lost(String::new()))?,
-                Err(_) => self.subscribe_if_due(),
+                Some(Err(status)) => self.on_end(round, status.into())?,
+                None => self.on_end(round, Failure::Lost(String::new()))?,
             }
         }
     }
@@ -96,7 +123,18 @@ impl Sink {
         let request = SubscribeRequest { after: next.after, known_graph, ..self.request.clone() };
         let mut stub = state.dial(next.node);
         let opening = async move { stub.subscribe(request).await.map(tonic::Response::into_inner) };
-        self.stream = Some((next.round, stream::once(opening).try_flatten().boxed()));
+        let responses = stream::once(opening).try_flatten().boxed();
+        let silent = self.stream.replace(Open { round: next.round, node: next.node, last_frame_at: None, responses });
+        if let Some(silent) = silent.filter(|open| open.last_frame_at.is_some()) {
+            self.former = Some((silent, self.names.clone()));
+        }
+    }
+
+    fn revive(&mut self, open: Open, names: Option<Arc<Names>>) {
+        let now = self.cluster.now();
+        let silent_us = now - open.last_frame_at.unwrap_or(now);
+        let round = self.logic.handle_revived(now, &mut self.cluster.lock().routes, open.node, silent_us);
+        (self.stream, self.names) = (Some(Open { round, ..open }), names);
     }
 
     fn on_response(&mut self, round: u32, response: SubscribeResponse) -> Option<Frame> {
@@ -108,15 +146,18 @@ impl Sink {
             self.logic.handle_working(now, round);
             return None;
         }
-        let Ok(frame) = wavefront_proto::Frame::decode(&response.frame[..]) else {
+        self.packed.clear();
+        if self.packed.merge(&response.frame[..]).is_err() {
             self.stream = None;
             self.logic.handle_lost(now, &mut self.cluster.lock().routes, round);
             return None;
-        };
-        if !self.logic.handle_frame(now, &mut self.cluster.lock().routes, round, frame.wave) {
+        }
+        if !self.logic.handle_frame(now, &mut self.cluster.lock().routes, round, self.packed.wave) {
             return None;
         }
-        let frame = Frame::new(&frame, self.names.clone().unwrap_or_default());
+        self.former = None;
+        self.stream.as_mut()?.last_frame_at = Some(now);
+        let frame = Frame::new(&self.packed, self.names.clone().unwrap_or_default());
         (self.request.every_wave || !frame.is_empty()).then_some(frame)
     }
 

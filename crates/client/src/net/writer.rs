@@ -103,8 +103,9 @@ impl Pump {
 async fn pump(mut pool: WriterPool<Waiter>, mut orders: mpsc::UnboundedReceiver<Order>) {
     let (mut arrived, mut is_open) = (Vec::new(), true);
     while is_open || pool.unsettled() > 0 {
+        let takes_orders = is_open && !pool.is_throttled();
         tokio::select! {
-            count = orders.recv_many(&mut arrived, ORDERS_PER_TURN_MAX), if is_open => is_open = count > 0,
+            count = orders.recv_many(&mut arrived, ORDERS_PER_TURN_MAX), if takes_orders => is_open = count > 0,
             () = pool.wait() => {}
         }
         for order in arrived.drain(..) {

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use tokio::time::timeout;
 use tonic::Status;
 use wavefront_core::{Frame, Refusal, Selection, Start};
+use wavefront_graph::SignalId;
 use wavefront_proto::{self as proto, SubscribeRequest, SubscribeResponse};
 
 /// How often a sink hears that its first frame is still being worked on.
@@ -34,8 +35,12 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
 }
 
 pub async fn read(handle: &Handle, request: proto::ReadRequest) -> Result<proto::ReadResponse, Refusal> {
-    let (selection, frame) = selecting::read(handle, request.patterns, request.wave).await?;
-    Ok(proto::ReadResponse { signals: Some(describe(&selection).await), frame: Some(pack(&frame)) })
+    let proto::ReadRequest { patterns, wave, numbers, known_graph } = request;
+    let numbers = numbers.map(|numbers| SignalId(numbers.first)..SignalId(numbers.first.saturating_add(numbers.count)));
+    let (selection, frame) = selecting::read_some(handle, patterns, wave, numbers).await?;
+    let is_known = known_graph == Some(selection.program.graph_id());
+    let signals = if is_known { None } else { Some(describe(&selection).await) };
+    Ok(proto::ReadResponse { signals, frame: Some(pack(&frame)) })
 }
 
 pub fn subscribe(handle: Handle, request: SubscribeRequest) -> BoxStream<'static, Result<SubscribeResponse, Status>> {

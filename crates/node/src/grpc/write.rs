@@ -162,9 +162,15 @@ impl WriteStream {
         }
         check_sources(&self.caller, program, &packed.sources)?;
         self.updates.clear();
-        for update in packed.unpack().map_err(Refusal::Invalid)? {
-            let value = program.graph().admit(update.source, update.value);
-            self.updates.push(Update { value: value.map_err(|error| Refusal::Invalid(error.to_string()))?, ..update });
+        let graph = program.graph();
+        let takes_int = |id| graph.is_source(id) && graph.value_type(id).name() == "int";
+        if packed.values.is_empty() && packed.sources.iter().all(|&source| takes_int(SignalId(source))) {
+            self.updates.extend(packed.unpack_ints().map_err(Refusal::Invalid)?);
+        } else {
+            for update in packed.unpack().map_err(Refusal::Invalid)? {
+                let value = graph.admit(update.source, update.value).map_err(|it| Refusal::Invalid(it.to_string()))?;
+                self.updates.push(Update { value, ..update });
+            }
         }
         Ok(Some(Packed { batch: program.batch(writer, seq, &self.updates), misfit: None }))
     }

@@ -30,7 +30,7 @@ impl GrpcWriters {
 
 impl Writers for GrpcWriters {
     fn has_room(&self) -> bool {
-        !self.room.is_empty()
+        !self.room.is_empty() && !self.pool.is_throttled()
     }
 
     fn push(&mut self, id: BatchId) -> Result<()> {

@@ -62,15 +62,19 @@ impl<'a> Judge<'a> {
         Ok(())
     }
 
-    /// `last` has all signals, from after the run. Gives the figures, and what was wrong.
-    pub fn finish(mut self, last: &Frame) -> Result<(Tally<'a>, Option<String>)> {
+    /// The pages hold all signals, and were read in turn after the run. Gives the figures, and what was wrong.
+    pub fn finish(mut self, pages: &[Frame]) -> Result<(Tally<'a>, Option<String>)> {
         self.follow()?;
-        self.advance(last.wave)?;
-        let (wave, is_done) = (self.position.wave, self.waves.is_empty());
-        self.verify(|verifier| {
-            ensure!(is_done && wave <= last.wave, "the last read gave wave {}, older than a saved one", last.wave);
-            verifier.check_final(last)
-        });
+        for page in pages {
+            self.advance(page.wave)?;
+            let is_fresh = self.waves.is_empty() && self.position.wave == page.wave;
+            self.verify(|verifier| {
+                ensure!(is_fresh, "a final read gave wave {}, older than a saved one", page.wave);
+                verifier.check_final(page)
+            });
+        }
+        let is_whole = pages.iter().flat_map(Frame::by_number).map(|(id, _)| *id).eq(self.plan.graph.ids());
+        self.verify(|_| is_whole.then_some(()).context("the final reads leave signals out"));
         Ok((self.tally, self.problem))
     }
 

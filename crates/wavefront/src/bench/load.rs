@@ -204,11 +204,13 @@ impl Cursor<'_> {
 
     fn push_due(&mut self, writers: &mut impl Writers, now_us: u64, blocked_until_us: u64) -> Result<()> {
         let Sending { parts, threads, sheds, .. } = self.load.sending;
-        for _ in 0..BATCHES_PER_TURN_MAX {
+        let mut pushed = 0;
+        while pushed < BATCHES_PER_TURN_MAX {
             let Some((due_us, stream)) = self.peek().filter(|(due_us, _)| *due_us <= now_us) else { break };
             if writers.has_room() {
                 self.played.lag.record(now_us - due_us.max(blocked_until_us));
                 writers.push(self.packer.open(stream as u32, self.next[stream]))?;
+                pushed += 1;
             } else if sheds {
                 self.played.shed_batches += 1;
             } else {

@@ -43,6 +43,8 @@ use wavefront_core::Status;
 use wavefront_graph::{Graph, Kinds};
 use wavefront_workload::{Schedule, Targets, Traffic};
 
+/// Reading more at once would hold up the node that serves them.
+const PAGE_SIGNALS: u32 = 100_000;
 /// A longer run is checked as it goes, and reports each minute.
 const SHORT_RUN_S_MAX: f64 = 120.0;
 /// For the threads to start before the first batch is due.
@@ -145,11 +147,16 @@ pub fn run(
         seconds: traffic.seconds(),
         options,
     });
-    // A run that is not verified needs only the wave.
-    let all = if plan.options.no_verify { plan.patterns.clone() } else { vec!["*".into()] };
-    let read_all = || control.block_on(client.read(&all)).context("cannot read the signals' values");
+    let read_page = |first: u32| {
+        let read = client.read_numbers(graph_number, first..first + PAGE_SIGNALS);
+        control.block_on(read).context("cannot read the signals' values")
+    };
+    // The last page has the reactors that depend on most, so it shows earlier writes. Unverified, only a wave is needed.
+    let last_page = (plan.graph.len() as u32).saturating_sub(PAGE_SIGNALS);
+    let pages = if plan.options.no_verify { last_page..last_page + 1 } else { 0..plan.graph.len() as u32 };
     let read_at = |wave| control.block_on(client.read_at(&plan.patterns, wave)).ok();
-    let verifier = (!plan.options.no_verify).then(|| Verifier::new(&plan, &read_all()?, &read_at)).transpose()?;
+    let verifier =
+        (!plan.options.no_verify).then(|| Verifier::new(&plan, &read_page(last_page)?, &read_at)).transpose()?;
 
     let brief = Brief { traffic: serde_json::to_string(traffic)?, targets, graph_number, sending };
     let senders = match listener {
@@ -167,8 +174,8 @@ pub fn run(
         let following = plan.is_long().then(|| scope.spawn(|| judge.follow()));
         let run = Run { plan: &plan, nodes, status: &status, start, struck_at: &struck_at };
         let findings = run.play(senders, outboxes, harm, &before)?;
-        let last = read_all()?;
-        sinks.finish(last.wave)?;
+        let last = pages.step_by(PAGE_SIGNALS as usize).map(read_page).collect::<Result<Vec<_>>>()?;
+        sinks.finish(last.last().map_or(0, |page| page.wave))?;
         following.map(|thread| join(thread.join())).transpose()?;
         anyhow::Ok((findings, last))
     })?;

@@ -2,13 +2,14 @@
 
 use super::http::{HttpSink, Session};
 use super::{Plan, STALL_MAX, connect, join, runtime};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures_util::future::try_join_all;
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Instant;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use wavefront_client::Sink;
 use wavefront_graph::{SignalId, Value};
@@ -91,7 +92,7 @@ impl Sinks {
 }
 
 enum Subscriber {
-    Grpc(Sink),
+    Grpc(Box<Sink>),
     Http(HttpSink),
 }
 
@@ -109,13 +110,21 @@ impl Subscriber {
         };
         timeout(STALL_MAX, next).await.with_context(|| format!("a sink got no frame for {} s", STALL_MAX.as_secs()))?
     }
+
+    /// For a subscriber that keeps no record.
+    async fn next_wave(&mut self) -> Result<u64> {
+        match self {
+            Self::Http(sink) => Ok(sink.next().await?.wave),
+            Self::Grpc(sink) => Ok(sink.next().await?.wave),
+        }
+    }
 }
 
 async fn listen(
     plan: Arc<Plan>,
     numbers: Range<u32>,
     started: mpsc::Sender<Vec<mpsc::Receiver<Heard>>>,
-    last_wave: watch::Receiver<u64>,
+    mut last_wave: watch::Receiver<u64>,
 ) -> Result<()> {
     let spread = plan.options.spread || numbers.start > 0;
     let mut subscribers: Vec<_> = if plan.options.http {
@@ -123,32 +132,60 @@ async fn listen(
         numbers.clone().map(|number| Subscriber::Http(HttpSink::new(session.clone(), number.into()))).collect()
     } else {
         let client = connect(&plan.load.entry, &plan.load.addresses, spread).await?;
-        numbers.clone().map(|_| Subscriber::Grpc(client.sink(&plan.patterns).every_wave())).collect()
+        numbers.clone().map(|_| Subscriber::Grpc(client.sink(&plan.patterns).every_wave().into())).collect()
     };
     let mut snapshots = Vec::new();
     for some in subscribers.chunks_mut(FIRST_FRAMES_AT_ONCE) {
         snapshots.extend(try_join_all(some.iter_mut().map(Subscriber::next)).await?);
     }
-    let mut records = Vec::new();
-    let follow = |((mut subscriber, snapshot), number): ((Subscriber, Heard), u32)| {
-        let (mut last_wave, mut frame, (record, frames)) = (last_wave.clone(), snapshot, mpsc::channel());
-        records.extend((number == 0 || number % RECORDING_EVERY == STALLED_SUBSCRIBER + 1).then_some(frames));
+    let (mut records, mut following) = (Vec::new(), JoinSet::new());
+    for ((subscriber, snapshot), number) in subscribers.into_iter().zip(snapshots).zip(numbers) {
+        let is_recording = number == 0 || number % RECORDING_EVERY == STALLED_SUBSCRIBER + 1;
+        let (record, frames) = is_recording.then(mpsc::channel).unzip();
+        records.extend(frames);
         let stalls = number == STALLED_SUBSCRIBER && !plan.options.no_stall;
-        async move {
-            // The run has been given up once nobody is left to name the last wave.
-            while last_wave.has_changed().is_ok() || *last_wave.borrow() < u64::MAX {
-                let _ = record.send(frame);
-                if stalls {
-                    return Ok(last_wave.changed().await?);
-                } else if frame.wave >= *last_wave.borrow() {
-                    break;
-                }
-                frame = subscriber.next().await?;
-            }
-            anyhow::Ok(())
-        }
-    };
-    let following: Vec<_> = subscribers.into_iter().zip(snapshots).zip(numbers).map(follow).collect();
+        following.spawn(follow(subscriber, snapshot, record, stalls, last_wave.clone()));
+    }
     let _ = started.send(records);
-    try_join_all(following).await.map(drop)
+    let all_ended = async {
+        while let Some(outcome) = following.join_next().await {
+            outcome??;
+        }
+        Ok(())
+    };
+    let given_up = async {
+        // Without a last wave, the run has failed.
+        last_wave.changed().await?;
+        tokio::time::sleep(STALL_MAX).await;
+        bail!("a sink did not get the last wave within {} s", STALL_MAX.as_secs())
+    };
+    tokio::select! {
+        outcome = all_ended => outcome,
+        outcome = given_up => outcome,
+    }
+}
+
+async fn follow(
+    mut subscriber: Subscriber,
+    snapshot: Heard,
+    record: Option<mpsc::Sender<Heard>>,
+    stalls: bool,
+    mut last_wave: watch::Receiver<u64>,
+) -> Result<()> {
+    if stalls {
+        return Ok(last_wave.changed().await?);
+    }
+    let keep = |frame: Heard| {
+        let _ = record.as_ref().map(|record| record.send(frame));
+        frame.wave
+    };
+    let (mut wave, mut end) = (keep(snapshot), u64::MAX);
+    while wave < end {
+        wave = if record.is_some() { keep(subscriber.next().await?) } else { subscriber.next_wave().await? };
+        // Unlike `borrow`, this takes no lock that all threads share.
+        if last_wave.has_changed()? {
+            end = *last_wave.borrow();
+        }
+    }
+    Ok(())
 }

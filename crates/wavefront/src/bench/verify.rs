@@ -19,7 +19,7 @@ pub struct Verifier<'a> {
 }
 
 impl<'a> Verifier<'a> {
-    /// `first` has all signals, from before the run.
+    /// `first` was read before the run.
     pub fn new(plan: &'a Plan, first: &Frame, read_at: ReadAt<'a>) -> Result<Self> {
         let mut is_sink = vec![false; plan.graph.len()];
         plan.load.schedule.sinks.iter().for_each(|id| is_sink[id.index()] = true);
@@ -59,9 +59,8 @@ impl<'a> Verifier<'a> {
         Ok(())
     }
 
-    /// `last` has all signals, at the wave that was checked last.
+    /// `last` is of the wave that was checked last.
     pub fn check_final(&self, last: &Frame) -> Result<()> {
-        ensure!(last.by_number().len() == self.plan.graph.len(), "the last read leaves signals out");
         self.difference(last).map_or(Ok(()), |difference| bail!("a final value is wrong: {difference}"))
     }
 

@@ -1,0 +1,54 @@
+//! How many batches all writers of a pool may have unsettled while the cluster is overloaded.
+//!
+//! Without it, new batches compete with refused ones, and an unlucky writer is refused again and again.
+
+use crate::logic::{BATCHES_IN_FLIGHT_MAX, Micros};
+
+/// The limit grows by one for this many saved batches: by an eighth in each round trip.
+const SAVED_PER_STEP: usize = 8;
+
+pub struct Throttle {
+    /// In steps of one saved batch.
+    limit: usize,
+    /// Refusals until then are of batches that were sent before the last cut.
+    cut_until: Micros,
+}
+
+impl Throttle {
+    pub fn new() -> Self {
+        Self { limit: usize::MAX, cut_until: 0 }
+    }
+
+    pub fn allows_more(&self, unsettled: usize) -> bool {
+        unsettled < self.limit / SAVED_PER_STEP
+    }
+
+    pub fn handle_saved(&mut self) {
+        self.limit = self.limit.saturating_add(1);
+    }
+
+    pub fn handle_overloaded(&mut self, now: Micros, unsettled: usize, round_trip_us_max: Micros) {
+        if now >= self.cut_until {
+            self.limit = (unsettled / 2).max(BATCHES_IN_FLIGHT_MAX) * SAVED_PER_STEP;
+            self.cut_until = now + round_trip_us_max;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_of_refusals_halves_the_limit_once_and_saves_restore_it() {
+        let mut throttle = Throttle::new();
+        assert!(throttle.allows_more(1_000_000));
+        throttle.handle_overloaded(0, 1000, 50);
+        throttle.handle_overloaded(49, 600, 50);
+        assert!(throttle.allows_more(499) && !throttle.allows_more(500));
+        (0..4000).for_each(|_| throttle.handle_saved());
+        assert!(throttle.allows_more(999));
+        throttle.handle_overloaded(50, 2, 50);
+        assert!(throttle.allows_more(BATCHES_IN_FLIGHT_MAX - 1));
+    }
+}
