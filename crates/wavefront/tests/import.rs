@@ -32,8 +32,12 @@ struct Site {
 
 impl Site {
     fn start(nodes: usize) -> Self {
+        Self::with(nodes, &[])
+    }
+
+    fn with(nodes: usize, settings: &[&str]) -> Self {
         let graph = serde_json::from_str(include_str!("data/readings.json")).unwrap();
-        let cluster = Cluster::of(WAVEFRONT.into(), nodes, Some(&graph), &[]);
+        let cluster = Cluster::of(WAVEFRONT.into(), nodes, Some(&graph), settings);
         Self { shell: Shell::of(&cluster), cluster }
     }
 
@@ -231,7 +235,16 @@ fn an_interrupted_import_goes_on_and_shows_its_progress() {
 
 #[test]
 fn rows_count_once_while_imports_race_and_are_killed_and_the_leader_dies() {
-    let (mut site, mut random) = (Site::start(3), Xoshiro256PlusPlus::seed_from_u64(2));
+    race(Site::start(3));
+}
+
+#[test]
+fn they_do_so_with_ingest_shards_too() {
+    race(Site::with(3, &["ingest_shards=2"]));
+}
+
+fn race(mut site: Site) {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(2);
     let mut rows = 0;
     for round in 0..8 {
         let mut imports = [(); 2].map(|()| {
