@@ -10,6 +10,8 @@ mod checkpoint;
 mod context;
 mod follower;
 mod founding;
+#[cfg(any(test, fuzzing))]
+pub mod fuzz;
 mod gateway;
 pub mod history;
 mod ingest;

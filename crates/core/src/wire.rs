@@ -82,6 +82,7 @@ pub enum Message {
     Relayed {
         from: NodeId,
         serial: Option<u64>,
+        #[serde(deserialize_with = "crate::post::nested")]
         messages: Vec<Message>,
     },
 }
@@ -93,6 +94,7 @@ pub struct Envelope {
     pub serial: Option<u64>,
     /// Whether it goes towards a busy node or comes from one. `None` on a detour, which is not held up.
     pub is_inward: Option<bool>,
+    #[serde(deserialize_with = "crate::post::nested")]
     pub messages: Vec<Message>,
 }
 

@@ -2,9 +2,11 @@
 //! cluster around broken links.
 
 mod groups;
+mod nesting;
 mod packet;
 
 pub use groups::Groups;
+pub use nesting::nested;
 pub use packet::{Packet, describe_packet};
 
 use crate::log::roster::{Roster, is_outgrown};

@@ -157,6 +157,9 @@ impl fmt::Debug for Program {
     }
 }
 
+/// No more than this comes out of a byte, so a damaged size takes no memory.
+const LZ4_RATIO_MAX: usize = 255;
+
 impl PackedProgram {
     pub fn unpack(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
         check_code(&self.code, &kinds.code_ids())?;
@@ -164,10 +167,16 @@ impl PackedProgram {
     }
 
     pub fn unpack_for_any_code(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
-        let plain = lz4_flex::decompress_size_prepended(&self.compressed).map_err(|error| error.to_string())?;
-        let (graph, cut, nodes, removed): (&[u8], _, _, _) =
+        let damaged = || "the saved graph is damaged".to_owned();
+        let (size, packed) = lz4_flex::block::uncompressed_size(&self.compressed).map_err(|_| damaged())?;
+        let plain = (size <= packed.len() * LZ4_RATIO_MAX).then(|| lz4_flex::decompress(packed, size).ok());
+        let plain = plain.flatten().ok_or_else(damaged)?;
+        let (graph, cut, nodes, removed): (&[u8], Cut, _, _) =
             postcard::from_bytes(&plain).map_err(|error| error.to_string())?;
         let graph = Graph::decode(graph, kinds).map_err(|error| error.to_string())?;
+        if !cut.fits(&graph) {
+            return Err(damaged());
+        }
         Ok(Arc::new(Program::new(self.epoch, Arc::new(graph), cut, nodes, removed)))
     }
 }

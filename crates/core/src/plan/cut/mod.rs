@@ -27,6 +27,12 @@ pub struct Cut {
 }
 
 impl Cut {
+    /// Whether each of the graph's signals has a cell. A change of the graph may leave some cells empty.
+    pub fn fits(&self, graph: &Graph) -> bool {
+        let is_whole = self.cell_of.len() == graph.len() && self.cell_of.iter().all(|&cell| cell < self.cells);
+        is_whole && self.cells as usize <= graph.len().max(1 << 16)
+    }
+
     /// Each cell's shape, with its estimated cost and its upstream cells in rising order.
     pub fn shapes(&self, graph: &Graph) -> Vec<CellShape> {
         let shape = |cost_ns| CellShape { upstream: Vec::new(), reactors: 0, cost_ns };

@@ -1,0 +1,135 @@
+//! Any bytes, given to any decoder, end in a value or a refusal. The tests here and `cargo fuzz` share this.
+
+mod samples;
+
+pub use samples::samples;
+
+use crate::Stored;
+use crate::cells::cell;
+use crate::checkpoint::Checkpoint;
+use crate::leader::ledger::Ledger;
+use crate::log::piece::{Piece, Pile};
+use crate::log::record::Record;
+use crate::post::Packet;
+use crate::program::{batch, codec};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+use wavefront_graph::{Engine, Graph, Kinds, SignalId};
+
+static KINDS: LazyLock<Kinds> = LazyLock::new(Kinds::standard);
+
+#[derive(Clone, Copy, Debug, PartialEq, strum::FromRepr, strum::EnumCount)]
+#[repr(u8)]
+enum Decoder {
+    Packet,
+    Segment,
+    /// Behind the checksum, which no mutation gets past.
+    Record,
+    Pieces,
+    Batches,
+    Checkpoint,
+    Graph,
+    /// A graph's length as a varint, the graph, and a cell's state.
+    State,
+}
+
+/// The first byte picks the decoder. Tells whether that accepted the rest.
+pub fn decode(input: &[u8]) -> bool {
+    let attempt = || {
+        let (&first, bytes) = input.split_first()?;
+        match Decoder::from_repr(first)? {
+            Decoder::Packet => packet(bytes),
+            Decoder::Segment => load(bytes.to_vec()),
+            Decoder::Record => load(postcard::from_bytes::<Record>(bytes).ok()?.encode()),
+            Decoder::Pieces => pieces(bytes),
+            Decoder::Batches => batches(bytes),
+            Decoder::Checkpoint => checkpoint(bytes),
+            Decoder::Graph => graph(bytes),
+            Decoder::State => {
+                let mut reader = codec::Reader(bytes);
+                state(&Arc::new(Graph::decode(reader.bytes()?, &KINDS).ok()?), reader.0)
+            }
+        }
+    };
+    attempt().is_some()
+}
+
+fn packet(bytes: &[u8]) -> Option<()> {
+    let once = Bytes::from(Packet::decode(&Bytes::copy_from_slice(bytes))?.encode().concat());
+    assert_eq!(Packet::decode(&once).expect("what was encoded decodes").encode().concat(), once);
+    Some(())
+}
+
+fn load(segment: Vec<u8>) -> Option<()> {
+    Stored::default().load(0, segment.into()).ok()
+}
+
+fn pieces(bytes: &[u8]) -> Option<()> {
+    let mut pile = Pile::default();
+    postcard::from_bytes::<Vec<Piece>>(bytes).ok()?.into_iter().for_each(|piece| pile.add(piece));
+    pile.rebuild().map(drop)
+}
+
+fn batches(bytes: &[u8]) -> Option<()> {
+    let runs = batch::entries(bytes).flat_map(|entry| batch::runs(entry.runs));
+    let updates = runs.flat_map(|run| batch::updates(run.updates)).count();
+    assert!(updates <= bytes.len() && codec::changes(bytes).count() <= bytes.len());
+    (updates > 0).then_some(())
+}
+
+fn checkpoint(bytes: &[u8]) -> Option<()> {
+    let checkpoint: Checkpoint = postcard::from_bytes(bytes).ok()?;
+    postcard::from_bytes::<Ledger>(&checkpoint.ledger).ok()?;
+    let program = checkpoint.program.unpack(&KINDS).ok()?;
+    checkpoint.cells.iter().try_for_each(|cell| state(program.graph(), cell))
+}
+
+fn graph(bytes: &[u8]) -> Option<()> {
+    let once = Graph::decode(bytes, &KINDS).ok()?.encode();
+    assert_eq!(Graph::decode(&once, &KINDS).expect("what was encoded decodes").encode(), once);
+    Some(())
+}
+
+fn state(graph: &Arc<Graph>, bytes: &[u8]) -> Option<()> {
+    let mut states: BTreeMap<_, _> = cell::unpack(bytes).ok()?.into_iter().collect();
+    let owned: Vec<SignalId> = states.keys().copied().collect();
+    Engine::new(graph.clone(), &owned, &mut |signal| states.remove(&signal)).ok().map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng};
+    use rand_xoshiro::Xoshiro256PlusPlus;
+    use strum::EnumCount;
+
+    const MUTANTS_PER_DECODER: usize = 20_000;
+
+    fn mutate(input: &mut Vec<u8>, rng: &mut impl Rng) {
+        let at = rng.random_range(1..=input.len());
+        let end = rng.random_range(at..=input.len().min(at + 8));
+        let filling = match rng.random_range(0..6) {
+            0 => return input.truncate(at),
+            1 => input[at..end].iter().map(|byte| byte ^ 1 << rng.random_range(0..8)).collect(),
+            2 => vec![0xff; rng.random_range(1..10)],
+            3 => input[at..end].repeat(rng.random_range(0..4)),
+            _ => return input.iter_mut().skip(at).take(1).for_each(|byte| *byte = rng.random::<u8>() >> (at % 8)),
+        };
+        input.splice(at..end, filling);
+    }
+
+    #[test]
+    fn no_mutation_of_real_bytes_makes_a_decoder_panic() {
+        let (samples, mut rng) = (samples(), Xoshiro256PlusPlus::seed_from_u64(1));
+        for decoder in (0..Decoder::COUNT as u8).filter_map(Decoder::from_repr) {
+            let own: Vec<_> = samples.iter().filter(|sample| sample[0] == decoder as u8).collect();
+            assert!(!own.is_empty() && own.iter().all(|sample| decode(sample)), "{decoder:?}");
+            for sample in own.iter().cycle().take(MUTANTS_PER_DECODER) {
+                let mut mutant = sample.to_vec();
+                (0..rng.random_range(1..4)).for_each(|_| mutate(&mut mutant, &mut rng));
+                assert!(std::panic::catch_unwind(|| decode(&mutant)).is_ok(), "{decoder:?}: {mutant:?}");
+            }
+        }
+    }
+}

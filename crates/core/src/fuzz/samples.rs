@@ -1,0 +1,112 @@
+//! Valid input for every decoder, taken from a short run of a cluster so that it follows the formats.
+
+use super::{Decoder, KINDS};
+use crate::checkpoint::Checkpoint;
+use crate::log::block::Block;
+use crate::log::piece::{Code, Piece};
+use crate::log::record::{Found, scan};
+use crate::program::codec::put_bytes;
+use crate::{Config, DiskOp, Genesis, Input, Node, NodeId, Now, Output, Profile, Request, Settings, Stored};
+use crate::{describe_packet, encode};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use wavefront_graph::{Graph, GraphSpec, SignalId, Update, Value};
+
+const ADDRESSES: [&str; 3] = ["a:1", "b:1", "c:1"];
+const STEP_MS: u64 = 5;
+const RUN_MS: u64 = 15_000;
+const WRITE_EVERY_MS: u64 = 2_000;
+
+const GRAPH: &str = r#"{
+    "sources": [{"name": "in/a", "merge": "sum_by_key"}, {"name": "in/b", "type": "float"}, {"name": "in/c", "merge": "sum"}],
+    "reactors": [
+        {"name": "sum", "kind": "linear", "inputs": ["in/a", "in/c"], "params": {"weights": [1, -2]}},
+        {"name": "window", "kind": "window", "inputs": ["in/a", "in/b"], "params": {"ms": 60000}},
+        {"name": "peak", "kind": "peak", "inputs": ["in/a"], "params": {"ms": 60000}},
+        {"name": "fresh", "kind": "fresh", "inputs": ["in/a"], "params": {"ms": 60000}},
+        {"name": "register", "kind": "register", "inputs": ["in/a"]},
+        {"name": "price", "kind": "tariff", "inputs": [], "params": {"zone": "UTC", "price": 3}},
+        {"name": "bill", "kind": "bill", "inputs": ["price", "in/a"]},
+        {"name": "alarm", "kind": "threshold", "inputs": ["sum"], "params": {"on_above": 9, "off_below": 2}}]}"#;
+
+pub fn samples() -> Vec<Vec<u8>> {
+    let graph = Graph::new(&GraphSpec::from_json(GRAPH).unwrap(), &KINDS).unwrap();
+    let encoded = graph.encode();
+    let (packets, records) = run(Genesis::new(graph, ADDRESSES.len()).unwrap());
+    let mut samples = Vec::new();
+    let mut add = |decoder: Decoder, bytes: &[u8]| samples.push([&[decoder as u8], bytes].concat());
+    add(Decoder::Graph, &encoded);
+    packets.values().for_each(|packet| add(Decoder::Packet, packet));
+    add(Decoder::Segment, &records[..3].concat());
+
+    let mut blocks = Vec::<Block>::new();
+    for found in scan(&records.concat()) {
+        let Ok(Found::Record(_, record)) = found else { panic!("nothing damaged the log") };
+        if record.identity.is_some() {
+            add(Decoder::Record, &encode(&record));
+        }
+        blocks.extend(record.pieces.iter().map(|piece| postcard::from_bytes(&piece.bytes).unwrap()));
+    }
+    for block in blocks.iter().filter(|block| !block.batches.is_empty()) {
+        add(Decoder::Batches, &block.batches);
+        add(Decoder::Pieces, &encode(&Piece::whole(block, block.origin).cut(Code { k: 2, n: 4 }).split_off(1)));
+    }
+    let chunks = blocks.iter().filter_map(|block| block.chunk.as_ref().filter(|chunk| chunk.is_last));
+    for (checkpoint, _) in chunks.filter_map(|chunk| Checkpoint::find(chunk.checkpoint, &blocks)) {
+        add(Decoder::Checkpoint, &encode(&checkpoint));
+        for cell in &checkpoint.cells {
+            let mut bytes = Vec::new();
+            put_bytes(&mut bytes, &encoded);
+            add(Decoder::State, &[&bytes[..], cell].concat());
+        }
+    }
+    samples
+}
+
+/// The last packet with each list of messages, and the first node's records.
+fn run(genesis: Genesis) -> (BTreeMap<String, Bytes>, Vec<Bytes>) {
+    let (program, mut genesis) = (genesis.program.clone(), Some(genesis));
+    let mut nodes = ADDRESSES.map(|name| {
+        let profile = Profile { name: name.into(), address: name.into(), http: name.into(), zone: name.into() };
+        let join = ADDRESSES.into_iter().filter(|other| *other != name).map(String::from).collect();
+        let config = Config { cluster: "fuzz".into(), profile, join, seed: NodeId::of(name).0, settings: Settings::default() };
+        (NodeId::of(name), Node::new(config, KINDS.clone(), Stored::default(), genesis.take(), Now::default()).unwrap())
+    });
+    let mut inboxes = BTreeMap::<NodeId, Vec<Input>>::new();
+    let (mut packets, mut records, mut outputs, first) = (BTreeMap::new(), Vec::new(), Vec::new(), nodes[0].0);
+    for ms in (STEP_MS..RUN_MS).step_by(STEP_MS as usize) {
+        let now = Now { mono_us: ms * 1_000, wall_ms: ms };
+        if ms % WRITE_EVERY_MS == 0 {
+            let seq = ms / WRITE_EVERY_MS;
+            let request = Request::Write(program.batch("writer", seq, &updates(ms)));
+            inboxes.entry(nodes[1].0).or_default().push(Input::Request { id: seq, request });
+        }
+        for (id, node) in &mut nodes {
+            inboxes.remove(id).into_iter().flatten().for_each(|input| node.handle(now, input));
+            node.flush(now, &mut outputs);
+            for output in outputs.drain(..) {
+                let (to, input) = match output {
+                    Output::Send { to, parts, .. } => {
+                        let bytes = Bytes::from(parts.concat());
+                        packets.insert(describe_packet(&bytes), bytes.clone());
+                        (to, Input::Packet { from: *id, bytes })
+                    }
+                    Output::Disk(DiskOp::Append { bytes, .. }) => {
+                        records.extend((*id == first).then_some(bytes));
+                        (*id, Input::Appended(Ok(())))
+                    }
+                    Output::Work(job) => (*id, Input::Done(job.run())),
+                    _ => continue,
+                };
+                inboxes.entry(to).or_default().push(input);
+            }
+        }
+    }
+    (packets, records)
+}
+
+fn updates(ms: u64) -> Vec<Update> {
+    let int = |key| Update { source: SignalId(0), key, value: Value::Int((ms * key) as i64), at_ms: Some(ms) };
+    let float = Update { source: SignalId(1), key: 0, value: Value::Float(0.1), at_ms: None };
+    (0..8).map(int).chain(ms.is_multiple_of(2 * WRITE_EVERY_MS).then_some(float)).collect()
+}
