@@ -5,7 +5,7 @@ mod common;
 use common::shell::{Running, Shell};
 use common::{Cluster, WAVEFRONT, diamond, eventually, run, write_graph};
 use serde_json::{Value, json};
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -97,15 +97,19 @@ impl Closed {
         Client::connect_with([&self.cluster.nodes()[0].http], options).await
     }
 
+    /// Its value for the first node.
+    fn flag(&self, flag: &str) -> &str {
+        let words = &self.cluster.nodes()[0].command;
+        &words[words.iter().position(|word| word == flag).unwrap() + 1]
+    }
+
     /// Starts a node that tries to join. Returns it with its log.
     fn joiner(&self, name: &str, keys: Option<&Path>) -> (Running, PathBuf) {
-        let own = &self.cluster.nodes()[0].command;
-        let value = |flag: &str| &own[own.iter().position(|word| word == flag).unwrap() + 1];
         let ports = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let [listen, http] = ports.map(|port| port.local_addr().unwrap().to_string());
         let (dir, log) = (self.cluster.dir.path().join(name), self.cluster.dir.path().join(format!("{name}.log")));
         let mut command = Command::new(WAVEFRONT);
-        command.args(["node", "--name", name, "--cluster", value("--cluster"), "--join", value("--listen")]);
+        command.args(["node", "--name", name, "--cluster", self.flag("--cluster"), "--join", self.flag("--listen")]);
         command.args(["--listen", &listen, "--http", &http]).arg("--dir").arg(dir);
         command.args(keys.iter().flat_map(|keys| ["--tls".as_ref(), keys.as_os_str()]));
         (Running::start(command.stderr(std::fs::File::create(&log).unwrap())), log)
@@ -172,6 +176,7 @@ fn over_http_each_route_needs_its_role() {
     let (neither, all) = ([&writer, &narrow], [&writer, &reader, &narrow]);
     for (request, forbidden) in [
         ("GET /v1/status", &[][..]),
+        ("GET /metrics", &[]),
         ("POST /v1/write", &[&reader]),
         ("GET /v1/read?signals=in/a", &[&writer]),
         ("GET /v1/read?signals=in/a,total", &neither),
@@ -180,6 +185,15 @@ fn over_http_each_route_needs_its_role() {
         ("GET /v1/subscribe?signals=in*", &neither),
         ("POST /v1/sinks/s/commit", &[&writer]),
         ("DELETE /v1/sinks/s", &[&writer]),
+        ("GET /v1/graph", &neither),
+        ("GET /v1/explain?signal=in/a", &neither),
+        ("GET /v1/pulse", &neither),
+        ("GET /v1/alarms", &neither),
+        ("GET /v1/signals", &neither),
+        ("GET /v1/signal", &neither),
+        ("POST /v1/graph", &all),
+        ("GET /v1/export", &all),
+        ("GET /v1/backup", &all),
         ("POST /v1/drain", &all),
         ("POST /v1/recover", &all),
     ] {
@@ -202,6 +216,26 @@ fn over_http_each_route_needs_its_role() {
     assert_eq!(closed.write(&writer, "gw", 1, "in/a", 4), 200);
     assert_eq!(closed.write(&closed.token("writer --write *"), "gw", 1, "in/a", 4), 200);
     assert_eq!(closed.total(), 7);
+}
+
+#[test]
+fn connections_that_show_no_token_or_certificate_are_closed() {
+    let closed = Closed::start(1);
+    let node = &closed.cluster.nodes()[0];
+    let mut sink = closed.open(0, &closed.first_token("reader"), "GET /v1/subscribe?signals=total", "").unwrap().1;
+    let (mut silent, mut half) =
+        (TcpStream::connect(closed.flag("--listen")).unwrap(), TcpStream::connect(&node.http).unwrap());
+    half.write_all(&[22, 3, 1]).unwrap();
+    for stream in [&mut silent, &mut half] {
+        stream.set_read_timeout(Some(common::PATIENCE)).unwrap();
+        assert_eq!(stream.read_to_end(&mut Vec::new()).unwrap(), 0);
+    }
+    assert_eq!(closed.write(&closed.first_token("writer"), "gw", 1, "in/a", 777), 200);
+    assert!(hears_777(&mut sink));
+}
+
+fn hears_777(events: impl Read) -> bool {
+    BufReader::new(events).lines().map_while(Result::ok).any(|line| line.contains(r#""total":777"#))
 }
 
 #[test]
@@ -246,7 +280,7 @@ fn a_revoked_token_loses_its_open_streams_and_others_keep_theirs() {
     let closed = Closed::start(3);
     let (old, new) = (closed.token("gw --write * --read *"), closed.token("gw --write * --read *"));
     let subscribe = |token| closed.open(1, token, "GET /v1/subscribe?signals=total", "").unwrap().1;
-    let (mut ended, mut kept) = (subscribe(&old), subscribe(&new));
+    let (ended, kept) = (subscribe(&old), subscribe(&new));
     run(async {
         let client = closed.client(Some(&old)).await.unwrap();
         let (a, mut writer, mut sink) = (client.source("in/a").await.unwrap(), client.writer(), client.sink(["total"]));
@@ -260,11 +294,7 @@ fn a_revoked_token_loses_its_open_streams_and_others_keep_theirs() {
         assert!(writer.write(Batch::new().with(&a, 1)).await.unwrap_err().to_string().contains("revoked"));
         assert!(matches!(sink.next().await.err(), Some(Error::Denied(_))));
     });
-    let mut heard = Vec::new();
-    let _ = ended.read_to_end(&mut heard);
-    assert!(!String::from_utf8_lossy(&heard).contains(r#""total":777"#));
-    let mut lines = std::io::BufRead::lines(std::io::BufReader::new(&mut kept));
-    assert!(lines.any(|line| line.unwrap().contains(r#""total":777"#)));
+    assert!(!hears_777(ended) && hears_777(kept));
 }
 
 #[test]

@@ -69,7 +69,8 @@ fn run(genesis: Genesis) -> (BTreeMap<String, Bytes>, Vec<Bytes>) {
     let mut nodes = ADDRESSES.map(|name| {
         let profile = Profile { name: name.into(), address: name.into(), http: name.into(), zone: name.into() };
         let join = ADDRESSES.into_iter().filter(|other| *other != name).map(String::from).collect();
-        let config = Config { cluster: "fuzz".into(), profile, join, seed: NodeId::of(name).0, settings: Settings::default() };
+        let config =
+            Config { cluster: "fuzz".into(), profile, join, seed: NodeId::of(name).0, settings: Settings::default() };
         (NodeId::of(name), Node::new(config, KINDS.clone(), Stored::default(), genesis.take(), Now::default()).unwrap())
     });
     let mut inboxes = BTreeMap::<NodeId, Vec<Input>>::new();

@@ -33,6 +33,11 @@ pub enum Found {
 }
 
 impl Record {
+    /// No cluster gets this far, so the store may count on from any wave that it reads.
+    fn is_possible(&self) -> bool {
+        self.pieces.iter().map(|piece| piece.wave).chain([self.checkpoint]).all(|wave| wave < Wave::MAX / 2)
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let payloads = self.pieces.iter().map(|piece| &piece.bytes).chain(self.scraps.iter().map(|scrap| &scrap.bytes));
         let mut bytes = Vec::with_capacity(256 + payloads.map(|bytes| bytes.len() + 48).sum::<usize>());
@@ -69,7 +74,8 @@ pub fn scan(bytes: &[u8]) -> impl Iterator<Item = Result<Found, StartError>> {
         if version != VERSION {
             return Some(Err(StartError::UnknownFormat(version)));
         }
-        Some(Ok(postcard::from_bytes(body).map_or(Found::Damage, |record| Found::Record(start..offset, record))))
+        let record = postcard::from_bytes(body).ok().filter(Record::is_possible);
+        Some(Ok(record.map_or(Found::Damage, |record| Found::Record(start..offset, record))))
     })
 }
 

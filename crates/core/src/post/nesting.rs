@@ -31,7 +31,8 @@ mod tests {
     fn messages_nested_without_end_are_refused() {
         let empty = crate::encode(&Message::Relayed { from: NodeId(1), serial: None, messages: vec![] });
         let around_one = [&empty[..empty.len() - 1], &[1]].concat();
-        let decodes = |depth| postcard::from_bytes::<Message>(&[around_one.repeat(depth), empty.clone()].concat()).is_ok();
+        let decodes =
+            |depth| postcard::from_bytes::<Message>(&[around_one.repeat(depth), empty.clone()].concat()).is_ok();
         assert!(!decodes(1_000_000) && decodes(8));
     }
 }

@@ -1,6 +1,6 @@
 //! `GET /v1/graph` and `POST /v1/graph`. `docs/changes.md` describes them.
 
-use super::{ApiError, ApiResult, aside_if, json_response, parse_body, read_body_up_to, to_json};
+use super::{ApiError, ApiResult, aside_if, json_response, parse_body, read_admins_body, to_json};
 use crate::Handle;
 use axum::body::Body;
 use axum::extract::State;
@@ -48,7 +48,7 @@ pub async fn show(State(handle): State<Handle>) -> ApiResult {
 }
 
 pub async fn change(State(handle): State<Handle>, body: Body) -> ApiResult {
-    let body = read_body_up_to(body, GRAPH_BYTES_MAX).await?;
+    let body = read_admins_body(body, GRAPH_BYTES_MAX).await?;
     let program = handle.program()?;
     let (mut report, apply) = aside_if(true, move || plan(&program, &body)).await?;
     if let Some(apply) = apply {

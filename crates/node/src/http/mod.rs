@@ -1,6 +1,7 @@
 //! The HTTP API. `docs/http.md` describes it.
 
 mod admin;
+mod body;
 mod dashboard;
 mod error;
 mod frames;
@@ -23,19 +24,16 @@ pub use server::serve;
 use crate::Handle;
 use crate::access::Role;
 use axum::Router;
-use axum::body::{Body, HttpBody};
-use axum::http::{HeaderValue, StatusCode, header::CONTENT_TYPE};
+use axum::body::Body;
+use axum::http::{HeaderValue, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
-use bytes::Bytes;
+use body::{read_admins_body, read_body};
 use error::ApiError;
-use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use wavefront_core::Refusal;
 
-const BODY_BYTES_MAX: usize = 16 << 20;
-const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 
 type ApiResult = Result<Response, ApiError>;
@@ -73,29 +71,6 @@ fn to_json(value: &impl Serialize) -> Vec<u8> {
 
 fn json_response(json: Vec<u8>) -> Response {
     ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Body::from(json)).into_response()
-}
-
-async fn read_body(body: Body) -> Result<Bytes, ApiError> {
-    read_body_up_to(body, BODY_BYTES_MAX).await
-}
-
-async fn read_body_up_to(body: Body, bytes_max: usize) -> Result<Bytes, ApiError> {
-    let too_large = || {
-        let message = format!("a request's body may have {bytes_max} bytes: send less at a time");
-        ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
-    };
-    if body.size_hint().lower() > bytes_max as u64 {
-        return Err(too_large());
-    }
-    match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, bytes_max).collect()).await {
-        Ok(Ok(collected)) => Ok(collected.to_bytes()),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(too_large()),
-        Ok(Err(error)) => Err(ApiError::malformed(format!("cannot read the request's body: {error}"))),
-        Err(_) => {
-            let message = format!("the request's body took more than {} s: send it again", BODY_TIMEOUT.as_secs());
-            Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", message))
-        }
-    }
 }
 
 fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {

@@ -140,8 +140,10 @@ async fn converse(stream: std::net::TcpStream, router: Router, gate: Gate) -> Re
         }
     };
     tokio::select! {
-        outcome = talk => outcome,
+        // So that nothing more is sent once a token is revoked.
+        biased;
         () = visit.overstayed() => Err("it has no valid token".into()),
+        outcome = talk => outcome,
     }
 }
 
