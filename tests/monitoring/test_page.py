@@ -116,6 +116,8 @@ def test_an_alarm_is_explained_down_to_the_write(page: Page, tmp_path: Path) -> 
     with cluster(tmp_path, 1, SMALL) as [node]:
         page.goto(node.url)
         expect(page.locator("#alarm-note")).to_contain_text("All clear")
+        page.get_by_role("button", name="Why did it change?").click()
+        expect(page.locator("#causes")).to_contain_text("It has not changed")
         node.write("gw-1", {"a": 60})
         wave = node.write("gw-2", {"b": 70})
         page.locator(".alarm").click()

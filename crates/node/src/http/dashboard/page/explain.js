@@ -8,6 +8,8 @@ const TIMEOUT_MS = 120_000;
 /** Branches open by themselves while the tree is this small. */
 const OPEN_ROWS_MAX = 14;
 const OPEN_DEPTH_MAX = 10;
+/** Of one signal's causes or updates. An answer may hold 100,000. */
+const LISTED_MAX = 500;
 
 let latest = 0;
 
@@ -28,8 +30,8 @@ export async function explain(signal) {
 byId("dismiss").addEventListener("click", () => (byId("explanation").hidden = true));
 
 function account({ wave, time_ms, changed, signals }) {
-  const when = `in wave ${number(wave)}, at ${new Date(time_ms).toLocaleString()}`;
-  const steps = new Map(signals.map((step) => [step.name, step]));
+  if (!changed) return [h("p.quiet", {}, "It has not changed in the history that the cluster keeps.")];
+  const steps = new Map(signals.map((step) => [step.name, shorten(step)]));
   let rows = 1;
 
   /** Many paths may lead to one signal, so a branch is built only when it is opened. */
@@ -49,7 +51,14 @@ function account({ wave, time_ms, changed, signals }) {
     return details;
   }
 
-  return [h("p.quiet", {}, changed ? `It changed ${when}.` : `It did not change ${when}.`), branch(signals[0], 0)];
+  const time = new Date(time_ms).toLocaleString();
+  return [h("p.quiet", {}, `It changed in wave ${number(wave)}, at ${time}.`), branch(steps.get(signals[0].name), 0)];
+}
+
+function shorten(step) {
+  const [causes, updates] = [step.causes.slice(0, LISTED_MAX), step.updates.slice(0, LISTED_MAX)];
+  const dropped = step.causes.length - causes.length + step.updates.length - updates.length;
+  return { ...step, causes, updates, left_out: step.left_out + dropped };
 }
 
 const link = (name) => h("a", { href: linkTo(name) }, name);
