@@ -34,12 +34,16 @@ with the code that had the bug. The six holes in the first design of the log are
 | A candidate's patience doubled with each failure, for the sake of long logs. After a lossy spell it waited 10 s for a lost promise. | It doubles only after a promise has come late. | `election-after-a-lossy-spell` |
 | A newcomer entered the quorums before its disk held a roster. After a power cut it looked wiped, and the cluster waited for an operator. | It joins once its disk is sound. | `joiner-with-an-empty-disk` |
 | A lost request for the program was repeated only after 2 s. | 400 ms, doubling. | `lost-request-for-the-program` |
+| Runners had started from a checkpoint that the next leader did not know to be saved. The cells after them started from the one before, and starved for ever. | They start again with the term. | `runner-ahead-of-the-new-leader` |
+| With a bare majority behind relays on long links, a lost piece was sent again after 1 s, and the leader resigned after 0.9 s. So did the next. | It is sent sooner and without relays, and the limit grows with the round trip. | `bare-majority-behind-relays` |
+| A crawling leader still saved often enough to stay. | It resigns, if it once kept up. | `crawling-leader` |
 | A drained node joined again, and a leaver was dismissed while an election could still need it. | Its disk remembers the drain. It is dismissed once a block is saved without it. | `cases/drain-and-join` |
 | A node that reached everyone but the leader was taken in through others, evicted, and taken in again. | It must answer a beat first. | `cases/joiner-out-of-reach` |
 
 ## Where the simulator was wrong
 - A slow node's backlog kept its stretched length after the fault had ended, so a node counted as good while it stood still for seconds.
 - Of the two ends of a broken link it might call the leader the faulty one, and then demand that the other end catch up.
+- It owed history to a named sink whose first commit arrived after that history had expired (`commit-of-an-expired-wave`).
 - It let a founder go back to a roster of one while nobody could reach it. No design survives that. Drawn rollbacks now keep to the stated assumption.
 - It excused lost history whenever disks had been full, which hid the first bug under "Lost history". It also excused it once half
   of the nodes had lost a disk or been drained, at any times in the run. It now counts from the last moment at which every node said that it lacked nothing.

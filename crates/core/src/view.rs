@@ -28,6 +28,10 @@ pub struct View {
     pub quarantines: Vec<Quarantine>,
     /// Runners that started from an earlier checkpoint start again, because twins have disagreed.
     pub resync: Wave,
+    /// The checkpoint with which the term began. The last leader may have handed out a later one.
+    pub first_checkpoint: Wave,
+    /// Whether a member is down that may yet return with history that the others lack.
+    pub awaits_absent: bool,
 }
 
 /// One program in one term. Cells' numbers, and frames, mean nothing in another.

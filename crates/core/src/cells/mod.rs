@@ -47,7 +47,9 @@ impl Cells {
             if !is_on_course {
                 cx.debug("runner_rolled_back", format!("cell {cell} from wave {}", runner.taken));
             }
-            seated.contains(cell) && (is_on_course || crate::planted!(cx, NoRollback))
+            // It could not give a runner that starts from the new leader's checkpoint the frames since.
+            let is_ahead = !is_same_course && runner.base > new.view.first_checkpoint;
+            seated.contains(cell) && !is_ahead && (is_on_course || crate::planted!(cx, NoRollback))
         });
         for cell in seated {
             match self.runners.get_mut(&cell) {

@@ -100,9 +100,7 @@ impl Backfill {
                 Gathered::Missing { all_answered } => {
                     cx.debug("history_missing", format!("wave {}", gather.first));
                     // A member that is down may hold the wave. It is waited for as long as before an eviction.
-                    let may_return = |(id, peer): (NodeId, &Peer)| {
-                        !gather.has_asked(id) && cx.since(peer.heard_us) < cx.settings.evict_after_s * 1_000_000
-                    };
+                    let may_return = |(id, peer): (NodeId, &Peer)| !gather.has_asked(id) && !peer.is_gone(cx);
                     let lost = (all_answered && !audience.peers.all().any(may_return)).then_some(gather.first);
                     self.failures += u32::from(lost.is_none());
                     (self.cursor, self.step) = (lost.unwrap_or(gather.last) + 1, Step::Resting);

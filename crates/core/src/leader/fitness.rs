@@ -8,6 +8,10 @@ use std::collections::BTreeMap;
 
 /// Symptoms do not matter until a runner, or saving, is this far behind.
 const LAG_US: Micros = 300_000;
+/// A leader resigns once it has been sluggish for this long.
+const CRAWLING_US: Micros = 700_000;
+/// Unless it never kept up for this many ticks: then it is overloaded, and so would its heir be.
+const PROVEN_TICKS: u32 = 30;
 /// A node gets cells again once it has been well for this long.
 const RECOVERY_US: Micros = 5_000_000;
 
@@ -15,8 +19,11 @@ const RECOVERY_US: Micros = 5_000_000;
 pub struct Fitness {
     /// When each last ailed.
     ailing: BTreeMap<NodeId, Micros>,
-    /// Whether so many links lose beats that the cause is likely to be here.
-    pub is_leader_lossy: bool,
+    /// When the leader itself was last not sluggish, and in how many ticks.
+    brisk_us: Micros,
+    brisk_ticks: u32,
+    /// Why the leader should make way, if it should.
+    pub own_ailment: Option<&'static str>,
 }
 
 impl Fitness {
@@ -30,13 +37,21 @@ impl Fitness {
         let lags = |peer: &Peer| peer.runners.iter().any(|runner| pace.lag_us(cx, runner.wave) > LAG_US);
         let lossy = peers.all().filter(|(_, peer)| peer.symptoms.is_lossy() && cx.since(peer.heard_us) < RECOVERY_US);
         let (lossy, up) = (lossy.count(), peers.up().count());
-        self.is_leader_lossy =
-            lossy >= 2 && 2 * lossy > up && (unsaved_us > LAG_US || peers.up().any(|(_, peer)| lags(peer)));
+        let is_lagging = || unsaved_us > LAG_US || peers.up().any(|(_, peer)| lags(peer));
+        if lossy >= 2 && 2 * lossy > up && is_lagging() {
+            self.own_ailment = Some("most of its links lose much of what is sent");
+        }
+        if peers.get(cx.me).is_some_and(|own| !own.symptoms.is_sluggish()) {
+            (self.brisk_us, self.brisk_ticks) = (cx.mono_us(), self.brisk_ticks.saturating_add(1));
+        }
 
         let unwell = || peers.up().filter(|(_, peer)| peer.symptoms.is_lossy() || peer.symptoms.is_sluggish());
         // If most are unwell, there is no better place for their cells.
         if 2 * unwell().count() > up {
             return false;
+        }
+        if up > 2 && self.brisk_ticks > PROVEN_TICKS && cx.since(self.brisk_us) > CRAWLING_US && is_lagging() {
+            self.own_ailment = Some("it runs far slower than the others");
         }
         let before = self.ailing.len();
         for (node, peer) in unwell() {

@@ -92,10 +92,7 @@ impl Membership {
         draft.greet(cx, std::mem::take(&mut self.hellos));
         draft.follow_incarnations(cx, peers, self.settled);
 
-        let is_gone = |member: &Member| {
-            let silent_us = peers.get(member.id).filter(|peer| !peer.is_up).map_or(0, |peer| cx.since(peer.heard_us));
-            silent_us > cx.settings.evict_after_s * 1_000_000
-        };
+        let is_gone = |member: &Member| peers.get(member.id).is_some_and(|peer| peer.is_gone(cx));
         let is_drained = |member: &Member| member.draining && !is_needed(member) && member.id != cx.me;
         let mut removed =
             draft.remove(|member| member.role == Role::Learner && (is_gone(member) || is_drained(member)));

@@ -266,7 +266,10 @@ impl Leader {
         if let Some(reason) = self.told.reason_to_resign {
             return Err(reason);
         }
-        if self.saver.waiting_us(cx) > STALL_US + 2 * self.election_us && self.membership.roster.members.len() > 1 {
+        // Over long paths, a block that must be sent again takes several round trips.
+        let overdue_us = self.saver.waiting_us(cx).saturating_sub(STALL_US + 2 * self.election_us);
+        if overdue_us > 0 && overdue_us > 6 * self.peers.round_trip_max_us() && self.membership.roster.members.len() > 1
+        {
             return Err("it has saved nothing for too long");
         }
         self.advance_change(cx);
@@ -321,8 +324,8 @@ impl Leader {
             roster.members.iter().any(|heir| heir.role == Role::Full && !heir.draining && self.peers.counts(heir));
         if roster.spare(|_, member| self.peers.counts(member)).is_none() {
             self.told.reason_to_resign = Some("too few nodes that count are in reach");
-        } else if self.fitness.is_leader_lossy {
-            self.told.reason_to_resign = Some("most of its links lose much of what is sent");
+        } else if let Some(ailment) = self.fitness.own_ailment {
+            self.told.reason_to_resign = Some(ailment);
         } else if roster.member(cx.me).is_some_and(is_drained) && has_heir {
             self.told.reason_to_resign = Some("this node is draining");
         }
@@ -341,6 +344,8 @@ impl Leader {
             seats: self.seating.seats.clone(),
             quarantines: self.ledger.quarantines_in_force(self.saver.saved),
             resync: if self.checkpoints.latest.wave >= disagreement { disagreement } else { 0 },
+            first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
+            awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up && !peer.is_gone(cx)),
         };
         if told == Some(&view) {
             return;

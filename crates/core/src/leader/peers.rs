@@ -51,6 +51,11 @@ pub struct Peer {
 }
 
 impl Peer {
+    /// Whether it has been silent for long enough to be evicted.
+    pub fn is_gone(&self, cx: &Context) -> bool {
+        !self.is_up && cx.since(self.heard_us) > cx.settings.evict_after_s * 1_000_000
+    }
+
     fn path_us(&self) -> Micros {
         self.round_trip_us.unwrap_or(ROUND_TRIP_US_MAX / 4).min(ROUND_TRIP_US_MAX)
     }

@@ -151,13 +151,20 @@ impl Saver {
             let Some(Attempt { quorum, .. }) = pending.attempts.last().filter(|_| !pending.has_quorum) else {
                 continue;
             };
-            let patience_us = ((4 * self.latency_us).max(RETRY_US_MIN) << pending.retries.min(4)).min(RETRY_US_MAX);
+            let patience_us = ((4 * self.latency_us).clamp(RETRY_US_MIN, RETRY_US_MAX / 2) << pending.retries.min(4))
+                .min(RETRY_US_MAX);
             let is_doomed = || {
                 !quorum.roster.saves(quorum.code.k.into(), |position, member| {
                     quorum.holds(position) || audience.peers.counts(member)
                 })
             };
             if cx.since(pending.sent_us) > patience_us || (pending.retries < 2 && is_doomed()) {
+                // The relays may be what failed.
+                for (_, member) in
+                    quorum.roster.members.iter().enumerate().filter(|&(position, _)| !quorum.holds(position))
+                {
+                    cx.post.bypass(member.id, cx.now.mono_us);
+                }
                 pending.retries += 1;
                 cx.debug("block_sent_again", format!("wave {}", pending.whole.wave));
                 self.scatter(cx, audience, position);

@@ -178,7 +178,7 @@ impl Node {
         self.heads.deadline_us = None;
         if let Some((outlook, roster)) = cluster {
             self.heads.flush(&mut self.cx, outlook, roster);
-            self.cx.shelf.flush(&mut self.cx.post, &outlook.view, roster.members.len(), self.cx.now.mono_us);
+            self.cx.shelf.flush(&mut self.cx.post, &outlook.view, self.cx.now.mono_us);
         }
         let leader = self.follower.leader.filter(|_| self.succession.has_leader);
         self.gateway.flush(&mut self.cx, leader, cluster.map(|(outlook, roster)| (outlook, &**roster)));

@@ -45,7 +45,7 @@ enum Step {
 /// Too little of a parcel was found. The search goes on for as long as it is asked for.
 #[derive(Clone, Copy)]
 pub struct Lost {
-    /// Whether every member has answered.
+    /// Whether every member has answered, or has been silent for long enough to be evicted.
     pub for_good: bool,
 }
 
@@ -113,7 +113,7 @@ impl Shelf {
     }
 
     /// Asks the keepers first: their copies are whole, and the rest are spared the reading.
-    pub fn flush(&mut self, post: &mut Post, view: &View, members: usize, now_us: Micros) {
+    pub fn flush(&mut self, post: &mut Post, view: &View, now_us: Micros) {
         let mut requests = BTreeMap::<NodeId, Vec<Key>>::new();
         for (&key, search) in &mut self.searches {
             let (waited_us, all_answered) = (now_us - search.asked_us, search.awaited.is_empty());
@@ -121,7 +121,7 @@ impl Shelf {
                 Step::New => &search.label.keepers,
                 Step::Keepers if all_answered || waited_us > KEEPER_PATIENCE_US => &view.up,
                 Step::Everyone if waited_us > PATIENCE_US => {
-                    search.failure = Some(Lost { for_good: all_answered && view.up.len() == members });
+                    search.failure = Some(Lost { for_good: all_answered && !view.awaits_absent });
                     &view.up
                 }
                 _ => continue,

@@ -39,6 +39,8 @@ pub(super) struct Sink {
     /// The highest position that the cluster has confirmed, and the highest that it was sent.
     pub committed: Option<Wave>,
     offered: Option<Wave>,
+    /// Whether a commit was confirmed while the history after it was still on offer.
+    pub pins_history: bool,
 }
 
 /// What the next frame of the open subscription may be.
@@ -103,6 +105,7 @@ impl Clients<'_> {
                 replaying: false,
                 committed: None,
                 offered: None,
+                pins_history: false,
             });
             self.poll_sink(desk, sink);
             if habit != Habit::Steady {
@@ -157,7 +160,7 @@ impl Clients<'_> {
             }
             Response::Reply(Reply::Refused(Refusal::HistoryGone { oldest })) => {
                 let wanted = sink.expected.after.map(|(first, _)| first);
-                let pinned = sink.committed.is_some();
+                let pinned = sink.pins_history;
                 desk.ledger.on_history_gone(desk.stage, desk.health, node, wanted, pinned, oldest);
                 if sink.habit == Habit::Named {
                     sink.habit = Habit::Steady;

@@ -133,6 +133,7 @@ impl Clients<'_> {
             (Visit::SkipSeq { saved, .. }, Reply::Refused(Refusal::SequenceGap { expected })) if expected > saved => {}
             (Visit::Commit { sink, wave }, Reply::Done) => {
                 self.sinks[sink].committed = self.sinks[sink].committed.max(Some(wave));
+                self.sinks[sink].pins_history |= desk.health.view.history_wave <= wave;
             }
             (Visit::Drain(_), Reply::Done) => {}
             (Visit::Drain(drained), Reply::Refused(Refusal::Invalid(_))) if !desk.health.is_listed(drained) => {}
