@@ -3,27 +3,19 @@
 use wavefront_core::{Batch, Program, Receipt, Refusal};
 use wavefront_graph::Update;
 
-/// A batch for the node, and why it is refused unless it turns out to have been saved under an earlier graph.
+/// A batch for the node, and why it does not fit the graph. Even that is the cluster's to refuse, since it may
+/// have been saved under an earlier graph, and this node may not have the latest.
 pub struct Packed {
     pub batch: Batch,
     pub misfit: Option<String>,
 }
 
 /// Each update's `source` is ignored.
-pub fn pack(program: &Program, writer: &str, seq: u64, named: &[(&str, Update)]) -> Result<Packed, Refusal> {
-    let graph = program.graph();
-    let mut updates = Vec::with_capacity(named.len());
-    for (name, update) in named {
-        let admitted = graph.source(name).and_then(|source| Ok((source, graph.admit(source, update.value.clone())?)));
-        match admitted {
-            Ok((source, value)) => updates.push(Update { source, value, key: update.key, at_ms: update.at_ms }),
-            Err(error) if program.generation() == 0 => return Err(Refusal::Invalid(error.to_string())),
-            Err(error) => {
-                return Ok(Packed { batch: Batch::misfit(writer, seq, named), misfit: Some(error.to_string()) });
-            }
-        }
+pub fn pack(program: &Program, writer: &str, seq: u64, named: &[(&str, Update)]) -> Packed {
+    match program.batch_by_name(writer, seq, named) {
+        Ok(batch) => Packed { batch, misfit: None },
+        Err(error) => Packed { batch: program.misfit(writer, seq, named), misfit: Some(error.to_string()) },
     }
-    Ok(Packed { batch: program.batch(writer, seq, &updates), misfit: None })
 }
 
 /// Puts the cause into the refusal of a misfit.

@@ -20,6 +20,7 @@
 
 mod check;
 mod clients;
+mod editions;
 mod hostile;
 mod panics;
 mod random;

@@ -1,5 +1,6 @@
 //! The graph and the traffic of one run.
 
+use crate::editions::Editions;
 use crate::random::{Random, stream};
 use crate::scenario::{GraphPlan, Scenario, Shape, TrafficPlan, Weather};
 use crate::time::{Micros, from_seconds, unix_ms};
@@ -20,6 +21,7 @@ pub(crate) type Reader = dyn Fn(&str, i64) -> Option<Value> + Send + Sync;
 pub(crate) struct Setup<'a> {
     pub kinds: Kinds,
     pub graph: Arc<Graph>,
+    pub editions: Editions,
     pub sink_signals: Arc<[SignalId]>,
     pub writers: usize,
     seed: u64,
@@ -87,7 +89,8 @@ impl<'a> Setup<'a> {
                 (Load::Even { plan, sources, reader }, draw_sink_signals(&graph, &mut random), plan.writers)
             }
         };
-        Ok(Self { kinds, graph, sink_signals: sink_signals.into(), writers, seed, load })
+        let editions = Editions::new(&graph, &scenario.graph.changes, &mut random)?;
+        Ok(Self { kinds, graph, editions, sink_signals: sink_signals.into(), writers, seed, load })
     }
 
     /// A copy for the founder to own.

@@ -56,7 +56,10 @@ fn candidates(Shrunk { scenario, violation }: &Shrunk) -> Vec<Scenario> {
     try_out(&|s| {
         s.seconds = s.seconds.min(violation.at_s.ceil().max(1.0));
         s.faults.retain(|fault| fault.at <= violation.at_s);
+        s.graph.changes.retain(|change| change.at <= violation.at_s);
     });
+    try_out(&|s| s.graph.changes.clear());
+    try_out(&|s| _ = s.graph.changes.pop());
     for fault in 0..scenario.faults.len() {
         try_out(&|s| _ = s.faults.remove(fault));
     }
@@ -84,6 +87,7 @@ fn candidates(Shrunk { scenario, violation }: &Shrunk) -> Vec<Scenario> {
     try_out(&|s| {
         let idle = s.faults.iter().map(|fault| fault.at.floor() - 2.0).reduce(f64::min).unwrap_or(0.0).max(0.0);
         s.faults.iter_mut().for_each(|fault| fault.at = ((fault.at - idle) * 1e3).round() / 1e3);
+        s.graph.changes.iter_mut().for_each(|change| change.at = (change.at - idle).max(0.0));
         s.seconds -= idle;
     });
     all

@@ -92,8 +92,9 @@ impl Simulation {
             Some(given) => Scenario { nodes: self.nodes.unwrap_or(given.nodes), ..given.clone() },
             None => {
                 let mut drawn = Scenario::draw(seed, self.nodes, self.traffic.as_ref().map(Traffic::seconds));
-                // Extreme values are meant to test the runtime. They would only trip the invariants of a user's graph.
+                // Extreme values and drawn changes are meant to test the runtime. They would only trip the invariants of a user's graph.
                 drawn.traffic.odd *= f64::from(self.graph.is_none());
+                drawn.graph.changes.retain(|_| self.graph.is_none());
                 drawn
             }
         }
@@ -169,7 +170,7 @@ impl Simulation {
         let World { mut stage, ledger, .. } = world;
         stage.trace.finish().map_err(Error::Output)?;
 
-        let audit = audit(&ledger, &setup.graph, &self.invariants);
+        let audit = audit(&ledger, &setup.editions, &self.invariants);
         if audit.waves < ledger.heard {
             stage.counters.add("audit_ended_early");
         }

@@ -70,10 +70,12 @@ macro_rules! cases {
 cases! {
     all_disks_full: ["disk_failed", "replay"],
     blackout: ["fault_power_loss", "fault_rollback", "majority_back"],
+    changes_under_faults: ["change_applied", "change_would_drop_state", "batch_of_removed_source_resent", "replay"],
     destroyed_in_checkpoint: ["disk_lost_on_checkpoint_started"],
     destroyed_in_election: ["disk_lost_on_campaign", "disk_lost_on_elected"],
     destroyed_in_roster_change: ["disk_lost_on_roster_changed"],
     drain_and_join: ["fault_join", "node_drained"],
+    grown_from_one_node: ["graph_recut"],
     history_under_faults: ["wave_explained", "last_change_explained", "archive_paged", "gathered_from_all"],
     hostile_reactors: ["reactor_hung"],
     leader_clock_jumps: ["fault_clock_jump"],

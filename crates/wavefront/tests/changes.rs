@@ -2,9 +2,10 @@
 
 mod common;
 
-use common::shell::Shell;
+use common::shell::{Running, Shell};
 use common::{Cluster, Http, PATIENCE, WAVEFRONT, diamond, eventually, run};
 use serde_json::{Value, json};
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use wavefront::client::{Batch, Client, Error, Options};
 
@@ -210,4 +211,38 @@ fn the_rust_client_writes_and_listens_through_changes_and_the_leaders_death() {
         let refusal = writer.write(Batch::new().with(&spare, 1)).await;
         assert!(matches!(&refusal, Err(Error::Rejected(cause)) if cause.contains("spare/0")), "{refusal:?}");
     });
+}
+
+#[test]
+fn a_cluster_grown_from_one_node_to_nine_spreads_its_reactors() {
+    let each = |entry: fn(usize) -> Value| (0..90).map(entry).collect::<Value>();
+    let graph = json!({
+        "sources": each(|n| json!({"name": format!("in/{n}")})),
+        "reactors": each(|n| json!({"name": format!("energy/{n}"), "kind": "total", "inputs": [format!("in/{n}")]})),
+    });
+    let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&graph), &[]);
+    let node = cluster.node(0);
+    node.write(1, "in/7", 5);
+    let mut sink = node.subscribe("signals=energy/7");
+    sink.frame();
+    let founder = &cluster.nodes()[0].command;
+    let flag = |name: &str| founder.iter().skip_while(|argument| *argument != name).nth(1).unwrap().as_str();
+    let join = |index: usize| {
+        let mut command = Command::new(WAVEFRONT);
+        command.arg("node").arg("--dir").arg(cluster.dir.path().join(format!("joiner{index}")));
+        command.args(["--name", &format!("n{index}"), "--cluster", flag("--cluster"), "--join", flag("--listen")]);
+        command.args(["--zone", &format!("zone-{}", index % 3)]);
+        let free = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let [peer, http] = free.map(|listener| listener.local_addr().unwrap().to_string());
+        Running::start(command.args(["--listen", &peer, "--http", &http]).stderr(Stdio::null()))
+    };
+    let _joiners: Vec<Running> = (1..9).map(join).collect();
+    // The founder's cut has four cells, whose eight runners cannot reach nine nodes.
+    eventually("every node to run a share", || {
+        let status = node.get("/v1/status");
+        let shares = status["nodes"].as_array()?.iter().map(|node| node["reactors"].as_u64().unwrap());
+        (shares.filter(|share| (1..=40).contains(share)).count() == 9).then_some(())
+    });
+    node.write(2, "in/7", 1);
+    assert_eq!(sink.frame()["values"], json!({"energy/7": 6}));
 }

@@ -7,6 +7,6 @@ mod oracle;
 mod shapes;
 mod traffic;
 
-pub use oracle::Oracle;
+pub use oracle::{Carried, Oracle};
 pub use shapes::{Shape, Size, Workload, chain, halvard, mesh, scramble};
 pub use traffic::{Draw, Phase, Schedule, Stream, StreamSchedule, Targets, Traffic, TrafficError};

@@ -41,7 +41,7 @@ impl Intake {
         let mut next = Receipt { wave, time_ms, index: self.shard << 24 };
         let mut answer = |packed_for: u64, entry: batch::Entry<'a>| {
             if packed_for != epoch {
-                return self.ledger.recall(&entry, batch::stranger_refusal(packed_for));
+                return self.ledger.recall(&entry, batch::stranger_refusal(packed_for, epoch));
             }
             match self.ledger.admit(&entry, next, true) {
                 Verdict::Refused(refusal) => Answer::Refused(refusal),

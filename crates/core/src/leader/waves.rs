@@ -203,7 +203,7 @@ impl Leader {
                 return self.admit(cx, draft, batch.epoch, &entry);
             }
             Some(Err(cause)) => Refusal::Invalid(cause),
-            None => batch::stranger_refusal(epoch),
+            None => batch::stranger_refusal(epoch, self.program.epoch()),
         };
         self.ledger.recall(entry, refusal)
     }

@@ -16,8 +16,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub const WRITER_NAME_BYTES_MAX: usize = 256;
 pub const BATCH_UPDATES_MAX: usize = 100_000;
-/// Of a batch that fits no program.
-pub(crate) const NO_EPOCH: u64 = u64::MAX;
+/// Added to the epoch of a program that a batch does not fit.
+const MISFIT: u64 = 1 << 63;
 
 /// One write, ready for the log.
 #[derive(Clone, Debug)]
@@ -92,16 +92,16 @@ impl Program {
         }
         Batch::new(self.epoch, writer, seq, digest, &runs)
     }
+
+    /// Stands for a batch that does not fit this graph. It gets its receipt if it was saved under an earlier one, and is
+    /// refused as invalid only if this one is still in force. Each update comes with its source's name.
+    pub fn misfit(&self, writer: &str, seq: u64, updates: &[(&str, Update)]) -> Batch {
+        let digest = digest(updates.iter().map(|(name, update)| (xxh3_64(name.as_bytes()), update)));
+        Batch::new(self.epoch | MISFIT, writer.as_bytes(), seq, digest, &[])
+    }
 }
 
 impl Batch {
-    /// Stands for a batch that does not fit the graph, but may have been saved under an earlier one. It gets its
-    /// receipt if so, and is refused as invalid if not. Each update comes with its source's name.
-    pub fn misfit(writer: &str, seq: u64, updates: &[(&str, Update)]) -> Self {
-        let digest = digest(updates.iter().map(|(name, update)| (xxh3_64(name.as_bytes()), update)));
-        Self::new(NO_EPOCH, writer.as_bytes(), seq, digest, &[])
-    }
-
     fn new(epoch: u64, writer: &[u8], seq: u64, digest: u64, runs: &[u8]) -> Self {
         let mut entry = Vec::with_capacity(writer.len() + 24 + runs.len());
         put_bytes(&mut entry, writer);
@@ -134,10 +134,10 @@ fn digest<'a>(updates: impl ExactSizeIterator<Item = (u64, &'a Update)>) -> u64 
 }
 
 /// Why a batch is refused that was packed for another program than the one in force.
-pub fn stranger_refusal(epoch: u64) -> crate::Refusal {
-    match epoch {
-        NO_EPOCH => crate::Refusal::Invalid("the batch does not fit the graph".into()),
-        _ => crate::Refusal::Unavailable("the graph has changed".into()),
+pub fn stranger_refusal(packed_for: u64, in_force: u64) -> crate::Refusal {
+    match packed_for == in_force | MISFIT {
+        true => crate::Refusal::Invalid("the batch does not fit the graph".into()),
+        false => crate::Refusal::Unavailable("the graph has changed".into()),
     }
 }
 

@@ -7,7 +7,7 @@ use crate::{Apply, plan};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use wavefront_graph::{ChangePlan, Engine, Graph, Kinds, SignalId, SignalState, Update, pattern_matches};
+use wavefront_graph::{ChangePlan, Engine, Graph, GraphError, Kinds, SignalId, SignalState, Update, pattern_matches};
 
 /// The state crosses in one block, which every keeper must be able to queue.
 const STATE_BYTES_MAX: usize = 48 << 20;
@@ -78,6 +78,18 @@ fn check_drops(dropped: &[String], allowed: &[String]) -> Result<(), String> {
     let shown = refused[..refused.len().min(NAMES_SHOWN_MAX)].join(", ");
     let more = refused.len().checked_sub(NAMES_SHOWN_MAX + 1).map_or(String::new(), |n| format!(" and {} more", n + 1));
     Err(format!("the change would drop the state of {shown}{more}: keep them, or name them in drop_state"))
+}
+
+impl Program {
+    /// Finds and checks each update's source by the name that comes with it.
+    pub fn batch_by_name(&self, writer: &str, seq: u64, named: &[(&str, Update)]) -> Result<Batch, GraphError> {
+        let mut updates = Vec::with_capacity(named.len());
+        for (name, Update { key, value, at_ms, .. }) in named {
+            let source = self.graph.source(name)?;
+            updates.push(Update { source, key: *key, value: self.graph.admit(source, value.clone())?, at_ms: *at_ms });
+        }
+        Ok(self.batch(writer, seq, &updates))
+    }
 }
 
 impl Bridge {

@@ -158,7 +158,7 @@ impl WriteStream {
             if !named.iter().all(|(name, _)| self.caller.may_write(name)) {
                 return Err(forbidden(&self.caller));
             }
-            return naming::pack(program, writer, seq, &named).map(Some);
+            return Ok(Some(naming::pack(program, writer, seq, &named)));
         }
         check_sources(&self.caller, program, &packed.sources)?;
         self.updates.clear();

@@ -57,8 +57,8 @@ fn encode(program: &Program, caller: &Grant, body: &[u8]) -> Result<Packed, ApiE
         caller.check_write(&update.source)?;
         updates.push((&*update.source, parse(update).map_err(Refusal::Invalid)?));
     }
-    let packed = naming::pack(program, &writer, seq, &updates)?;
-    METERS.updates.inc_by(updates.len() as u64);
+    let packed = naming::pack(program, &writer, seq, &updates);
+    METERS.updates.inc_by(if packed.misfit.is_none() { updates.len() as u64 } else { 0 });
     Ok(packed)
 }
 

@@ -2,6 +2,7 @@
 
 use super::determinism::{Shadows, differs};
 use super::ledger::{Ledger, Sighting};
+use crate::editions::Editions;
 use crate::report::{Promise, Violation};
 use crate::time::{Micros, seconds};
 use std::sync::Arc;
@@ -57,16 +58,30 @@ struct Place {
 
 struct Auditor<'a> {
     ledger: &'a Ledger,
+    editions: &'a Editions,
+    /// The graph in force, its number and its first wave.
     graph: &'a Arc<Graph>,
+    edition: usize,
+    changed_in: Wave,
     invariants: &'a [Invariant],
     audit: Audit,
     /// The outputs of the user's own reactors, whenever they changed.
     trail: Vec<(Wave, SignalId, Value)>,
 }
 
-pub(crate) fn audit(ledger: &Ledger, graph: &Arc<Graph>, invariants: &[Invariant]) -> Audit {
+pub(crate) fn audit(ledger: &Ledger, editions: &Editions, invariants: &[Invariant]) -> Audit {
+    let graph = &editions.graphs[0].0;
     let run = || {
-        let mut auditor = Auditor { ledger, graph, invariants, audit: Audit::default(), trail: Vec::new() };
+        let mut auditor = Auditor {
+            ledger,
+            editions,
+            graph,
+            edition: 0,
+            changed_in: 0,
+            invariants,
+            audit: Audit::default(),
+            trail: Vec::new(),
+        };
         auditor.audit.violation = auditor.run().err();
         (auditor.audit, auditor.trail)
     };
@@ -95,6 +110,8 @@ impl Auditor<'_> {
     fn run(&mut self) -> Result<(), Violation> {
         let (ledger, graph) = (self.ledger, self.graph);
         let (places, last_known) = self.places()?;
+        let firsts = ledger.first_waves(self.editions);
+        let (firsts, last_certain) = firsts.map_err(|message| violation(Promise::InOrder, 0, message))?;
         let mut sightings: Vec<&Sighting> = ledger.sightings.iter().collect();
         sightings.sort_by_key(|sighting| sighting.frame.wave);
         let (mut places, mut sightings) = (&places[..], &sightings[..]);
@@ -104,7 +121,7 @@ impl Auditor<'_> {
         shadows.start(&oracle).map_err(|message| violation(Promise::Deterministic, 0, message))?;
         self.trail.extend(shadows.reactors().map(|reactor| (0, reactor, oracle.value(reactor).clone())));
         let mut last_time_ms = 0;
-        for (&wave, &(time_ms, at)) in ledger.times.range(..=last_known) {
+        for (&wave, &(time_ms, at)) in ledger.times.range(..=last_known.min(last_certain)) {
             // Windows need every wave's time. If no sink saw one, the rest cannot be judged.
             if wave > self.audit.waves + 1 {
                 break;
@@ -116,21 +133,38 @@ impl Auditor<'_> {
                     format!("wave {wave} has an earlier time than the one before"),
                 ));
             }
+            let mut fresh = vec![];
+            if firsts.get(self.edition + 1) == Some(&wave) {
+                (self.edition, self.graph) = (self.edition + 1, &self.editions.graphs[self.edition + 1].0);
+                self.changed_in = wave;
+                let carried = oracle.change(self.graph.clone());
+                let carried = carried.map_err(|message| violation(Promise::Running, at, message))?;
+                shadows.change(self.graph, &carried.untouched);
+                fresh = carried.fresh;
+            }
             for (reactor, (_, cause)) in ledger.quarantines.iter().filter(|(_, (from, _))| *from == wave) {
-                graph.find(reactor).into_iter().for_each(|reactor| oracle.quarantine(reactor, cause));
+                self.graph.find(reactor).into_iter().for_each(|reactor| oracle.quarantine(reactor, cause));
                 shadows.forget(reactor);
             }
             let batches = take_while(&mut places, |place| place.wave == wave);
-            let updates = || batches.iter().flat_map(|place| self.updates(place));
+            let updates =
+                batches.iter().map(|place| self.updates(place)).collect::<Option<Vec<_>>>().ok_or_else(|| {
+                    violation(Promise::ExactlyOnce, at, format!("wave {wave} saved a batch whose source was removed"))
+                })?;
+            let updates = || updates.iter().flat_map(|updates| &**updates);
             ledger.explanations.iter().try_for_each(|explained| explained.check_before(wave, &oracle))?;
             let changed = if wave == 0 { Vec::new() } else { oracle.step(wave, time_ms, updates()).to_vec() };
             let shadowed = shadows.step(wave, time_ms, updates(), &oracle);
             shadowed.map_err(|message| violation(Promise::Deterministic, at, message))?;
-            let own_changes = shadows.reactors().filter(|reactor| changed.binary_search(reactor).is_ok());
+            let own_changes =
+                shadows.reactors().filter(|reactor| self.edition == 0 && changed.binary_search(reactor).is_ok());
             self.trail.extend(own_changes.map(|reactor| (wave, reactor, oracle.value(reactor).clone())));
 
+            let mut shown = [&changed[..], &fresh].concat();
+            shown.sort_unstable();
+            shown.dedup();
             for sighting in take_while(&mut sightings, |sighting| sighting.frame.wave == wave) {
-                self.compare(sighting, &changed, &oracle)?;
+                self.compare(sighting, &shown, &oracle)?;
             }
             for explained in &ledger.explanations {
                 explained.check_after(wave, &oracle, &changed, || self.written(batches))?;
@@ -144,17 +178,24 @@ impl Auditor<'_> {
         Ok(())
     }
 
-    fn updates(&self, place: &Place) -> &[Update] {
-        &self.ledger.writers[place.writer].batches[place.seq - 1].updates
+    /// Under the numbers of the graph in force. Nothing if that lacks a source.
+    fn updates(&self, place: &Place) -> Option<Vec<Update>> {
+        let updates = self.ledger.writers[place.writer].batches[place.seq - 1].updates.iter();
+        updates.map(|update| Some(Update { source: self.renumber(update.source)?, ..update.clone() })).collect()
+    }
+
+    fn renumber(&self, signal: SignalId) -> Option<SignalId> {
+        let is_first = self.edition == 0 && signal.index() < self.graph.len();
+        if is_first { Some(signal) } else { self.graph.find(self.editions.name(signal)) }
     }
 
     /// The batches' updates as an explanation would show them.
     fn written(&self, batches: &[Place]) -> Vec<(SignalId, Written)> {
         let mut written = vec![];
         for place @ &Place { index, writer, seq, .. } in batches {
-            for &Update { source, key, ref value, at_ms } in self.updates(place) {
+            for Update { source, key, value, at_ms } in self.updates(place).into_iter().flatten() {
                 let writer = format!("c{}", self.ledger.writers[writer].client);
-                written.push((source, Written { writer, seq: seq as u64, index, key, value: value.clone(), at_ms }));
+                written.push((source, Written { writer, seq: seq as u64, index, key, value, at_ms }));
             }
         }
         written
@@ -191,10 +232,24 @@ impl Auditor<'_> {
         }
     }
 
+    fn removed(&self, Sighting { signals, frame, .. }: &Sighting) -> Vec<String> {
+        let Some(before) = self.edition.checked_sub(1).filter(|_| self.changed_in == frame.wave && !frame.snapshot)
+        else {
+            return vec![];
+        };
+        let (first, before) = (&self.editions.graphs[0].0, &self.editions.graphs[before].0);
+        let is_wanted = |name: &String| first.find(name).is_none_or(|id| signals.contains(&id));
+        let names = before.ids().map(|id| before.name(id).to_string());
+        names.filter(|name| self.graph.find(name).is_none() && is_wanted(name)).collect()
+    }
+
     fn compare(&mut self, sighting: &Sighting, changed: &[SignalId], oracle: &Oracle) -> Result<(), Violation> {
         let Sighting { at, client, node, signals, frame } = sighting;
+        let later = self.editions.later_names.iter().filter_map(|name| self.graph.find(name));
+        let mut signals: Vec<SignalId> = signals.iter().filter_map(|&id| self.renumber(id)).chain(later).collect();
+        signals.sort_unstable();
         let mut owed = match frame.snapshot {
-            true => signals.to_vec(),
+            true => signals.clone(),
             false => changed.iter().copied().filter(|signal| signals.binary_search(signal).is_ok()).collect(),
         }
         .into_iter();
@@ -206,6 +261,9 @@ impl Auditor<'_> {
                 format!("the {kind} of wave {} from n{node} to c{client} {what}", frame.wave),
             ))
         };
+        if frame.removed != self.removed(sighting) {
+            return wrong(format!("names the wrong signals as removed: {:?}", frame.removed));
+        }
         let lacks = |signal| format!("lacks a value; {:?} is {:?}", self.graph.name(signal), oracle.value(signal));
         for (signal, value) in &frame.values {
             let (name, right) = (self.graph.name(*signal), oracle.value(*signal));

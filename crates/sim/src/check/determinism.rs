@@ -30,6 +30,13 @@ impl<'a> Shadows<'a> {
         Self { graph, copies: reactors.map(copies).collect() }
     }
 
+    /// Goes on with those that a change of the graph leaves alone, each given by its new number and its old.
+    pub fn change(&mut self, graph: &'a Graph, untouched: &[(SignalId, SignalId)]) {
+        let mut old: FxHashMap<_, _> = self.copies.drain(..).map(|copies| (copies.reactor, copies)).collect();
+        let kept = untouched.iter().filter_map(|&(reactor, was)| Some(Copies { reactor, ..old.remove(&was)? }));
+        (self.graph, self.copies) = (graph, kept.collect());
+    }
+
     pub fn reactors(&self) -> impl Iterator<Item = SignalId> {
         self.copies.iter().map(|copies| copies.reactor)
     }

@@ -49,6 +49,8 @@ pub(crate) struct Ledger {
     pub explanations: Vec<Explained>,
     pub archives: Vec<Exported>,
     pub(super) writers: Vec<Writer>,
+    /// Each change that was confirmed: a wave in which it was in force, and its number.
+    pub(super) applied: Vec<(Wave, usize)>,
     pub(super) sightings: Vec<Sighting>,
     /// Each wave's `time_ms`, and when that was first heard.
     pub(super) times: BTreeMap<Wave, (u64, Micros)>,

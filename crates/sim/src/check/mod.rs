@@ -4,6 +4,7 @@
 //! sequential oracle and compares every value that any client saw.
 
 mod audit;
+mod changes;
 mod determinism;
 mod history;
 mod ledger;

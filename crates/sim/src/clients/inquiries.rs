@@ -81,6 +81,8 @@ impl Clients<'_> {
                 desk.stage.counters.add("archive_paged");
                 self.go_on(desk, Errand { open: Inquiry::NextPage(cursor), attempts: 0, ..errand });
             }
+            (Response::Reply(Reply::Refused(Refusal::Invalid(_))), Inquiry::Explain { signal, .. })
+                if self.setup.editions.graphs.iter().any(|(graph, _)| graph.find(signal).is_none()) => {}
             (response, first) => {
                 desk.stage.violate(Promise::InOrder, format!("n{node} answered {first:?} with \"{response}\""));
             }

@@ -2,6 +2,7 @@
 //!
 //! Clients reach every machine that has power, whatever the faults between nodes.
 
+mod changes;
 mod inquiries;
 mod sinks;
 mod visits;
@@ -35,6 +36,7 @@ pub(crate) struct Clients<'a> {
     seats: Vec<Seat>,
     sinks: Vec<sinks::Sink>,
     writers: Vec<writers::Writer>,
+    operator: changes::Operator,
     calls: BTreeMap<RequestId, OpenCall>,
     calls_made: RequestId,
     final_read: visits::FinalRead,
@@ -61,6 +63,7 @@ enum Purpose {
     Write { writer: usize, ticket: Ticket },
     Stream { sink: usize, round: u32 },
     Visit(visits::Visit),
+    Change(changes::Step),
 }
 
 const VISITOR: usize = 0;
@@ -77,6 +80,7 @@ impl<'a> Clients<'a> {
             seats: Vec::new(),
             sinks: Vec::new(),
             writers: Vec::new(),
+            operator: Default::default(),
             calls: BTreeMap::new(),
             calls_made: 0,
             final_read: visits::FinalRead::NotAsked,
@@ -88,6 +92,7 @@ impl<'a> Clients<'a> {
         self.add_seat(desk, false);
         self.add_sinks(desk);
         self.add_writers(desk);
+        self.add_operator(desk);
         self.plan_visit(desk);
     }
 
@@ -156,6 +161,7 @@ impl<'a> Clients<'a> {
         match purpose {
             Purpose::Write { writer, ticket } => self.on_write_answered(desk, writer, ticket, node, response),
             Purpose::Stream { sink, round } => self.on_stream(desk, sink, round, response),
+            Purpose::Change(step) => self.on_step_answered(desk, step, node, response),
             Purpose::Visit(visit) => self.on_visit_answered(desk, visit, node, response),
         }
     }
@@ -190,6 +196,9 @@ impl<'a> Clients<'a> {
         if let Some(writer) = self.writers.iter().find(|writer| writer.logic.unsettled() > 0) {
             let seq = writer.logic.next_seq() - writer.logic.unsettled() as u64;
             return Some(format!("batch {seq} of c{} is still not acknowledged", writer.client));
+        }
+        if let Some(change) = self.unfinished_change() {
+            return Some(change);
         }
         if !self.read_everything(desk) {
             return Some("no node has answered a read of all signals".into());

@@ -1,11 +1,12 @@
 //! What passes between a client and a node's driver.
 
+use crate::editions::{Editions, SPARE};
 use crate::random::mix;
 use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
 use wavefront_core::history::Inquiry;
-use wavefront_core::{Command, Input, Program, Reply, Request, RequestId, Selection, Start, Wave};
+use wavefront_core::{Apply, Batch, Command, Input, Program, Reply, Request, RequestId, Selection, Start, Wave};
 use wavefront_graph::{SignalId, Update, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,26 +16,37 @@ pub(crate) enum Call {
     Subscribe { signals: Arc<[SignalId]>, start: Start },
     Command(Command),
     Inquire(Inquiry),
+    Apply(Apply),
     Cancel,
 }
 
 impl Call {
     /// Does the driver's part. Returns nothing if that takes a program and the node has announced none.
-    pub fn into_input(self, id: RequestId, program: Option<&Arc<Program>>) -> Option<Input> {
+    pub fn into_input(self, id: RequestId, program: Option<&Arc<Program>>, editions: &Editions) -> Option<Input> {
         let select = |signals: Arc<[SignalId]>| {
-            let patterns = signals.iter().map(|&signal| Some(program?.graph().name(signal).to_owned()));
-            Some(Selection::lenient(program?.clone(), patterns.collect::<Option<_>>()?))
+            let names = signals.iter().map(|&signal| editions.name(signal).to_string());
+            Some(Selection::lenient(program?.clone(), names.chain(editions.later_names.iter().cloned()).collect()))
         };
         let request = match self {
-            Self::Write { writer, seq, updates } => Request::Write(program?.batch(&writer, seq, &updates)),
+            Self::Write { writer, seq, updates } => Request::Write(pack(program?, editions, &writer, seq, &updates)),
             Self::Read { signals, at } => Request::Read { signals: select(signals)?, at },
             Self::Subscribe { signals, start } => Request::Subscribe { signals: select(signals)?, start },
             Self::Command(command) => Request::Command(command),
             Self::Inquire(inquiry) => Request::Inquire(inquiry),
+            Self::Apply(apply) => Request::Apply(apply),
             Self::Cancel => return Some(Input::Cancel(id)),
         };
         Some(Input::Request { id, request })
     }
+}
+
+/// Goes by the sources' names, as a driver does.
+fn pack(program: &Program, editions: &Editions, writer: &str, seq: u64, updates: &[Update]) -> Batch {
+    if program.graph_id() == editions.graphs[0].1 && updates.iter().all(|update| update.source != SPARE) {
+        return program.batch(writer, seq, updates);
+    }
+    let named: Vec<_> = updates.iter().map(|update| (editions.name(update.source), update.clone())).collect();
+    program.batch_by_name(writer, seq, &named).unwrap_or_else(|_| program.misfit(writer, seq, &named))
 }
 
 impl fmt::Display for Call {
@@ -45,6 +57,7 @@ impl fmt::Display for Call {
             Self::Subscribe { signals, start } => write!(f, "subscribe: {} signals from {start:?}", signals.len()),
             Self::Command(command) => write!(f, "command: {command:?}"),
             Self::Inquire(inquiry) => write!(f, "inquire: {inquiry:?}"),
+            Self::Apply(apply) => write!(f, "apply: graph {}", apply.graph_id()),
             Self::Cancel => write!(f, "cancel"),
         }
     }

@@ -75,6 +75,7 @@ impl Draw {
             reactors: if is_large { 600 } else { self.0.random_range(1..=reactors) },
             panicking: if self.percent(15) { self.0.random_range(1..=2) } else { 0 },
             hanging_at: self.percent(5).then(|| self.between(0.1 * seconds, 0.9 * seconds)).into_iter().collect(),
+            changes: Vec::new(),
         }
     }
 

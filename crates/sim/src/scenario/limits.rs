@@ -41,6 +41,7 @@ impl Scenario {
             )])
         });
         let hangs = graph.hanging_at.iter().map(|&at| ("graph.hanging_at", at, 0.0, SECONDS_MAX));
+        let times = hangs.chain(graph.changes.iter().map(|change| ("graph.changes.at", change.at, 0.0, self.seconds)));
         let values = [
             ("nodes", self.nodes as f64, 1.0, NODES_MAX),
             ("zones", self.zones as f64, 1.0, ZONES_MAX as f64),
@@ -72,7 +73,7 @@ impl Scenario {
             ("settings.runners", self.settings.runners as f64, 1.0, NODES_MAX),
             ("settings.reactor_timeout_ms", self.settings.reactor_timeout_ms as f64, 1.0, SECONDS_MAX * 1e3),
         ];
-        values.into_iter().chain(storm).chain(hangs).try_for_each(|(name, value, a, b)| within(name, value, a, b))
+        values.into_iter().chain(storm).chain(times).try_for_each(|(name, value, a, b)| within(name, value, a, b))
     }
 
     fn check_fault(&self, fault: &Fault) -> Result<(), String> {

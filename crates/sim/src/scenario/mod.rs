@@ -45,6 +45,16 @@ pub struct GraphPlan {
     pub panicking: usize,
     /// Adds a reactor that loops for ever from each of these seconds on.
     pub hanging_at: Vec<f64>,
+    /// An operator applies these in turn, with leave to drop whatever state they drop.
+    pub changes: Vec<GraphChange>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GraphChange {
+    pub at: f64,
+    /// The next graph. Without it, the seed adds, removes, replaces, rewires and retunes a few signals.
+    pub file: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -168,7 +178,14 @@ impl Default for Scenario {
 
 impl Default for GraphPlan {
     fn default() -> Self {
-        Self { file: None, shape: Shape::Mesh, reactors: 100, panicking: 0, hanging_at: Vec::new() }
+        Self {
+            file: None,
+            shape: Shape::Mesh,
+            reactors: 100,
+            panicking: 0,
+            hanging_at: Vec::new(),
+            changes: Vec::new(),
+        }
     }
 }
 
@@ -224,7 +241,8 @@ impl Scenario {
         let in_file = |cause: String| Error::Scenario(format!("{}: {cause}", path.display()));
         let text = std::fs::read_to_string(path).map_err(|error| in_file(error.to_string()))?;
         let mut scenario = Self::from_toml(&text).map_err(|error| in_file(error.to_string()))?;
-        for file in [&mut scenario.graph.file, &mut scenario.traffic.file].into_iter().flatten() {
+        let changes = scenario.graph.changes.iter_mut().map(|change| &mut change.file);
+        for file in changes.chain([&mut scenario.graph.file, &mut scenario.traffic.file]).flatten() {
             let relative = path.with_file_name(&file);
             *file = std::path::absolute(&relative).unwrap_or(relative);
         }

@@ -58,6 +58,7 @@ pub(crate) enum Due {
     ClientTimer(usize),
     Chore(usize),
     Visit,
+    Operator,
     Fault {
         index: usize,
         trigger: Option<usize>,
@@ -180,6 +181,7 @@ impl<'a> World<'a> {
             Due::Batch => self.with_clients(Clients::on_batch),
             Due::ClientTimer(client) => self.with_clients(|clients, desk| clients.on_timer(desk, client)),
             Due::Chore(client) => self.with_clients(|clients, desk| clients.on_chore(desk, client)),
+            Due::Operator => self.with_clients(Clients::on_operator),
             Due::Visit => self.with_clients(Clients::on_visit),
             Due::Fault { index, trigger } => self.on_fault(index, trigger),
             Due::FaultEnds(id) => self.end_faults(|fault| fault.id == id),

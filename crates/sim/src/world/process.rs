@@ -271,7 +271,7 @@ impl World<'_> {
         self.stage.record(Actor::Node(node), Kind::Work, [took, hang.is_some().into()], || format!("job: {took} µs"));
         let (at, input) = if let Some((reactor, wave)) = hang {
             let timeout = self.scenario.settings.reactor_timeout_ms * MILLISECOND;
-            self.stage.note("reactor_hung", || format!("{} in wave {wave} on n{node}", self.setup.graph.name(reactor)));
+            self.stage.note("reactor_hung", || format!("in wave {wave} on n{node}"));
             self.health.excuse_until(now + timeout);
             (now + timeout, Input::Stuck { job: id, reactor, wave, cause: "it did not return in time".into() })
         } else {
@@ -285,7 +285,11 @@ impl World<'_> {
 
     pub(super) fn on_call(&mut self, node: usize, id: RequestId, call: Call) {
         let machine = &self.machines[node];
-        match machine.process.as_ref().map(|process| call.into_input(id, process.program.as_ref())) {
+        match machine
+            .process
+            .as_ref()
+            .map(|process| call.into_input(id, process.program.as_ref(), &self.setup.editions))
+        {
             Some(Some(input)) => self.deliver(node, input),
             Some(None) => {
                 let refusal = Refusal::Unavailable("this node does not know the graph yet".into());

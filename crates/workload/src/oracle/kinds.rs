@@ -59,6 +59,19 @@ impl Model {
         })
     }
 
+    /// Takes the state of a model of the same kind, and keeps its own params.
+    pub fn inherit(&mut self, earlier: Self) {
+        match (self, earlier) {
+            (Self::Threshold { is_on, .. }, Self::Threshold { is_on: was_on, .. }) => *is_on = was_on,
+            (Self::Window { waves, total, .. }, Self::Window { waves: kept, total: sum, .. }) => {
+                (*waves, *total) = (kept, sum);
+            }
+            (Self::Digest { hash, .. }, Self::Digest { hash: kept, .. }) => *hash = kept,
+            (Self::Linear { .. }, _) => {}
+            (without_params, earlier) => *without_params = earlier,
+        }
+    }
+
     pub fn is_timed(&self) -> bool {
         matches!(self, Self::Window { .. })
     }

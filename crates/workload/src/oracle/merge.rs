@@ -22,7 +22,8 @@ struct Rare {
 }
 
 enum Total {
-    Last(Value),
+    /// And whether it was ever written.
+    Last(Value, bool),
     Int(i128),
     Float(Box<FloatSum>),
 }
@@ -36,7 +37,7 @@ impl Merger {
                 sum.add(float);
                 Total::Float(sum)
             }
-            _ => Total::Last(initial.clone()),
+            _ => Total::Last(initial.clone(), false),
         };
         Self { merge, total, small_keys: Vec::new(), rare: None }
     }
@@ -53,7 +54,7 @@ impl Merger {
         };
         let old = if self.merge == Merge::SumByKey { std::mem::replace(self.latest(update.key), bits) } else { 0 };
         match &mut self.total {
-            Total::Last(last) => last.clone_from(&update.value),
+            Total::Last(last, is_written) => (*last, *is_written) = (update.value.clone(), true),
             Total::Int(sum) => *sum += i128::from(bits as i64) - i128::from(old as i64),
             Total::Float(sum) => {
                 sum.remove(f64::from_bits(old));
@@ -84,10 +85,23 @@ impl Merger {
         at_ms < *newest_ms
     }
 
+    /// Gives the source another initial value.
+    pub fn retune(&mut self, old: &Value, new: &Value) {
+        match (&mut self.total, old, new) {
+            (Total::Last(last, false), ..) => last.clone_from(new),
+            (Total::Int(sum), &Value::Int(old), &Value::Int(new)) => *sum += i128::from(new) - i128::from(old),
+            (Total::Float(sum), &Value::Float(old), &Value::Float(new)) => {
+                sum.remove(old);
+                sum.add(new);
+            }
+            _ => {}
+        }
+    }
+
     /// `None` if it overflows.
     pub fn value(&self) -> Option<Value> {
         match &self.total {
-            Total::Last(last) => Some(last.clone()),
+            Total::Last(last, _) => Some(last.clone()),
             Total::Int(sum) => i64::try_from(*sum).ok().map(Value::Int),
             Total::Float(sum) => sum.get().ok().map(Value::Float),
         }

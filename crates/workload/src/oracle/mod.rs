@@ -1,7 +1,10 @@
 //! A sequential evaluator, written apart from the engine so that the two can check each other.
 
+mod change;
 mod kinds;
 mod merge;
+
+pub use change::Carried;
 
 use kinds::Model;
 use merge::Merger;
@@ -57,9 +60,18 @@ enum Reactor {
 impl Oracle {
     /// The state before the first wave.
     pub fn new(graph: Arc<Graph>) -> Self {
+        let mut oracle = Self::with_sources(graph.clone());
+        for (id, spec) in graph.ids().skip(graph.source_count()).zip(graph.to_spec().reactors) {
+            assert_eq!(spec.name, graph.name(id), "a graph lists its reactors in order of their ids");
+            oracle.add_reactor(id, Model::new(&graph, id, spec.params));
+        }
+        oracle
+    }
+
+    fn with_sources(graph: Arc<Graph>) -> Self {
         let sources = graph.ids().take(graph.source_count());
         let values = sources.clone().map(|id| graph.initial(id).clone()).collect();
-        let mut oracle = Self {
+        Self {
             signals: Signals {
                 values,
                 counts: vec![0; graph.len()],
@@ -74,12 +86,7 @@ impl Oracle {
             written: Vec::new(),
             changed: Vec::new(),
             graph: graph.clone(),
-        };
-        for (id, spec) in graph.ids().skip(graph.source_count()).zip(graph.to_spec().reactors) {
-            assert_eq!(spec.name, graph.name(id), "a graph lists its reactors in order of their ids");
-            oracle.add_reactor(id, Model::new(&graph, id, spec.params));
         }
-        oracle
     }
 
     fn add_reactor(&mut self, id: SignalId, model: Option<Model>) {
@@ -176,6 +183,7 @@ impl Oracle {
     pub fn finish(&mut self, wave: u64, time_ms: u64) -> &[SignalId] {
         self.changed.clear();
         self.written.sort_unstable();
+        self.written.dedup();
         for place in 0..self.written.len() {
             let source = self.written[place];
             let value = self.mergers[source.index()].value().unwrap_or_else(|| overflow(&self.graph, source));

@@ -1,0 +1,148 @@
+//! The operator who applies the scenario's changes of the graph, and a writer whose source comes and goes with them.
+
+use super::{Call, Clients, Purpose, Response, VISITOR};
+use crate::editions::SPARE;
+use crate::report::Promise;
+use crate::time::{MILLISECOND, Micros, SECOND, from_seconds};
+use crate::world::{Desk, Due};
+use rand::Rng;
+use wavefront_core::{Apply, Refusal, Reply, RequestId};
+use wavefront_graph::{Update, Value};
+
+const TURN: Micros = 100 * MILLISECOND;
+const PATIENCE: Micros = 4 * SECOND;
+
+#[derive(Default)]
+pub(super) struct Operator {
+    /// How many changes are known to be in force, and how many may be.
+    applied: usize,
+    sent: usize,
+    /// The open call, and when it was made.
+    call: Option<(RequestId, Micros)>,
+    /// The spare source's writer: its place in the ledger, and how many batches it has made and had saved.
+    writer: usize,
+    made: u64,
+    saved: u64,
+}
+
+#[derive(Clone)]
+pub(super) enum Step {
+    Apply {
+        may_drop: bool,
+    },
+    /// `since` is the oldest graph that a node which follows the leader could have had.
+    Write {
+        seq: u64,
+        was_saved: bool,
+        since: usize,
+    },
+}
+
+impl Clients<'_> {
+    pub(super) fn add_operator(&mut self, desk: &mut Desk) {
+        if !self.scenario.graph.changes.is_empty() {
+            self.operator.writer = self.writers.len();
+            desk.ledger.add_writer(VISITOR);
+            desk.stage.after(0, Due::Operator);
+        }
+    }
+
+    pub fn on_operator(&mut self, desk: &mut Desk) {
+        let (now, Operator { applied, call, .. }) = (desk.stage.now, &self.operator);
+        let is_due = self.scenario.graph.changes.get(*applied).is_some_and(|change| from_seconds(change.at) <= now);
+        match *call {
+            Some((id, at)) if now > at + PATIENCE => {
+                self.cancel(desk, id);
+                self.apply(desk);
+            }
+            None if is_due => self.apply(desk),
+            _ => {}
+        }
+        if self.setup.editions.has_spare(self.scenario.graph.changes.len()) {
+            self.write_to_spare(desk);
+        }
+        if !self.is_storm_over(desk) || self.unfinished_change().is_some() {
+            desk.stage.after(self.random.random_range(1..2 * TURN), Due::Operator);
+        }
+    }
+
+    /// The first try may leave out the permission to drop state.
+    fn apply(&mut self, desk: &mut Desk) {
+        let next = self.operator.applied + 1;
+        let [(old, base), (new, _)] = &self.setup.editions.graphs[next - 1..=next] else { unreachable!("two") };
+        let mut drop_state = old.plan_change(new).drops_state;
+        let may_drop = self.operator.sent == next || self.random.random() || drop_state.pop().is_none();
+        self.operator.sent = if may_drop { next } else { next - 1 };
+        let (node, call) = (self.any_node(desk), Call::Apply(Apply::new(new, Some(*base), drop_state)));
+        let id = self.call(desk, VISITOR, node, call, Purpose::Change(Step::Apply { may_drop }));
+        self.operator.call = Some((id, desk.stage.now));
+    }
+
+    fn any_node(&mut self, desk: &Desk) -> usize {
+        let any = self.random.random_range(0..desk.health.node_count());
+        if self.random.random() { any } else { desk.health.best_node(&mut self.random) }
+    }
+
+    /// A batch is sent until its source is there to take it. Saved ones are sent again, be it there or not.
+    fn write_to_spare(&mut self, desk: &mut Desk) {
+        let Operator { writer, made, saved, applied, .. } = self.operator;
+        let seq = if saved > 0 && self.random.random_ratio(1, 3) { saved } else { saved + 1 };
+        if seq > made {
+            if self.is_storm_over(desk) {
+                return;
+            }
+            let update = Update { source: SPARE, key: 0, value: Value::Int(seq as i64), at_ms: None };
+            desk.ledger.on_batch(desk.stage.now, writer, [update].into());
+            self.operator.made = seq;
+        }
+        let call = Call::Write { writer: format!("c{VISITOR}").into(), seq, updates: desk.ledger.updates(writer, seq) };
+        let (node, step) = (self.any_node(desk), Step::Write { seq, was_saved: seq <= saved, since: applied });
+        self.call(desk, VISITOR, node, call, Purpose::Change(step));
+    }
+
+    pub(super) fn on_step_answered(&mut self, desk: &mut Desk, step: Step, node: usize, response: Response) {
+        let (operator, editions) = (&mut self.operator, &self.setup.editions);
+        operator.call.take_if(|_| matches!(step, Step::Apply { .. }));
+        let reply = match &response {
+            Response::Lost | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded)) => return,
+            Response::Reply(reply) => reply,
+        };
+        match (step, reply) {
+            (Step::Apply { may_drop: true }, &Reply::Applied(wave)) => {
+                operator.applied += 1;
+                desk.stage.counters.add("change_applied");
+                desk.ledger.on_applied(wave, operator.applied);
+            }
+            (Step::Apply { may_drop: false }, Reply::Refused(Refusal::Invalid(cause))) if cause.contains("drop") => {
+                desk.stage.counters.add("change_would_drop_state");
+            }
+            (Step::Apply { .. }, _) => {
+                let message = format!("n{node} answered change {} with \"{response}\"", operator.applied + 1);
+                desk.stage.violate(Promise::Running, message);
+            }
+            (Step::Write { seq, was_saved, since }, &Reply::Saved(receipt)) => {
+                if was_saved && !editions.has_spare(since) {
+                    desk.stage.counters.add("batch_of_removed_source_resent");
+                }
+                operator.saved = operator.saved.max(seq);
+                desk.ledger.on_receipt(desk.stage, desk.health, operator.writer, seq, receipt);
+            }
+            (Step::Write { seq, .. }, Reply::Refused(Refusal::AlreadySaved))
+                if desk.ledger.may_be_forgotten(operator.writer, seq) => {}
+            (Step::Write { was_saved: false, since, .. }, Reply::Refused(Refusal::Invalid(_)))
+                if !(since..=operator.sent).all(|edition| editions.has_spare(edition)) => {}
+            (Step::Write { seq, .. }, _) => {
+                let message = format!("n{node} answered batch {seq} for the spare source with \"{response}\"");
+                desk.stage.violate(Promise::ExactlyOnce, message);
+            }
+        }
+    }
+
+    pub(super) fn unfinished_change(&self) -> Option<String> {
+        let Operator { applied, made, saved, .. } = self.operator;
+        let change =
+            (applied < self.scenario.graph.changes.len()).then(|| format!("change {} is not in force", applied + 1));
+        change
+            .or_else(|| (saved < made).then(|| format!("batch {made} for the spare source is still not acknowledged")))
+    }
+}

@@ -1,0 +1,127 @@
+//! The graphs that a run goes through, one after the other.
+
+use crate::Error;
+use crate::random::Random;
+use crate::scenario::GraphChange;
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use serde_json::json;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use wavefront_core::Apply;
+use wavefront_graph::{Graph, GraphSpec, Merge, ReactorSpec, SignalId, SourceSpec};
+
+/// A source that drawn changes add and remove in turn. The last graph has it.
+const SPARE_NAME: &str = "sim/spare";
+/// Clients know sources by their numbers in the first graph, which does not have the spare.
+pub(crate) const SPARE: SignalId = SignalId(u32::MAX);
+
+pub(crate) struct Editions {
+    /// Each with its id, from the first on.
+    pub graphs: Vec<(Arc<Graph>, u64)>,
+    /// The names that only later graphs have. Every sink asks for them too.
+    pub later_names: BTreeSet<String>,
+}
+
+impl Editions {
+    pub fn new(first: &Arc<Graph>, changes: &[GraphChange], random: &mut Random) -> Result<Self, Error> {
+        let identify = |graph: Arc<Graph>| (graph.clone(), Apply::new(&graph, None, vec![]).graph_id());
+        let (mut graphs, mut later_names) = (vec![identify(first.clone())], BTreeSet::new());
+        for (number, change) in changes.iter().enumerate() {
+            let graph = match &change.file {
+                Some(file) => Graph::new(&GraphSpec::load(file)?, first.kinds())?,
+                None => draw(&graphs[number].0, number, (changes.len() - number) % 2 == 1, random),
+            };
+            let names = graph.ids().map(|id| graph.name(id).to_string());
+            later_names.extend(names.filter(|name| first.find(name).is_none()));
+            let (graph, id) = identify(Arc::new(graph));
+            if id == graphs[number].1 {
+                return Err(Error::Scenario(format!("change {} leaves the graph as it is", number + 1)));
+            }
+            graphs.push((graph, id));
+        }
+        Ok(Self { graphs, later_names })
+    }
+
+    pub fn name(&self, signal: SignalId) -> &str {
+        if signal == SPARE { SPARE_NAME } else { self.graphs[0].0.name(signal) }
+    }
+
+    pub fn has_spare(&self, edition: usize) -> bool {
+        self.graphs[edition].0.find(SPARE_NAME).is_some()
+    }
+}
+
+fn draw(graph: &Graph, number: usize, has_spare: bool, random: &mut Random) -> Graph {
+    loop {
+        let mut spec = graph.to_spec();
+        for step in 0..random.random_range(1..=6) {
+            mutate(graph, &mut spec, format!("sim/added/{number}/{step}"), random);
+        }
+        spec.sources.retain(|source| source.name != SPARE_NAME);
+        spec.reactors.retain(|reactor| !reactor.name.starts_with(SPARE_NAME));
+        if has_spare {
+            spec.sources.push(source(SPARE_NAME.into()));
+            spec.reactors.push(reactor(format!("{SPARE_NAME}/total"), "total", vec![SPARE_NAME.into()]));
+        }
+        // This one makes every graph differ from all others, and shifts every signal's number.
+        spec.sources.insert(0, source(format!("sim/added/{number}")));
+        // A mutation may spoil an earlier one.
+        if let Ok(graph) = Graph::new(&spec, graph.kinds()) {
+            return graph;
+        }
+    }
+}
+
+fn mutate(graph: &Graph, spec: &mut GraphSpec, new_name: String, random: &mut Random) {
+    const KINDS: [&str; 6] = ["sum", "max", "total", "count", "digest", "window"];
+    let is_int = |id: &SignalId| graph.value_type(*id).name() == "int";
+    let is_fair = |id: &SignalId| !["sim/hostile", SPARE_NAME].iter().any(|own| graph.name(*id).starts_with(own));
+    let int_before = |end: usize, random: &mut Random| {
+        graph.ids().take(end).filter(is_int).filter(is_fair).choose(random).map(|id| graph.name(id).to_string())
+    };
+    let Some(id) = graph.ids().skip(graph.source_count()).filter(is_fair).choose(random) else { return };
+    let Some(place) = spec.reactors.iter().position(|reactor| graph.find(&reactor.name) == Some(id)) else { return };
+    let (kind, chosen) = (*KINDS.choose(random).expect("there are kinds"), &mut spec.reactors[place]);
+    match random.random_range(0..6) {
+        0 => {
+            let inputs = (0..3).filter_map(|_| int_before(graph.len(), random)).collect();
+            spec.reactors.insert(place, reactor(new_name, kind, inputs));
+        }
+        1 if graph.readers(id).is_empty() => _ = spec.reactors.remove(place),
+        1 | 2 => {
+            let ints = chosen.inputs.iter_mut().filter(|input| graph.find(input).as_ref().is_some_and(is_int));
+            if let (Some(input), Some(other)) = (ints.choose(random), int_before(id.index(), random)) {
+                *input = other;
+            }
+        }
+        3 => match (chosen.kind.as_str(), is_int(&id) || graph.kind(id) == "threshold") {
+            ("linear", true) => chosen.params["offset"] = random.random_range(-9..9).into(),
+            ("window", true) => chosen.params["ms"] = random.random_range(1..3_000).into(),
+            ("digest", true) => chosen.params = json!({"rounds": random.random_range(1..4)}),
+            ("threshold", true) => (chosen.params["on_above"], chosen.params["off_below"]) = (10.into(), (-10).into()),
+            _ => {}
+        },
+        4 if is_int(&id) && graph.inputs(id).iter().all(is_int) => {
+            *chosen = reactor(chosen.name.clone(), kind, chosen.inputs.clone());
+        }
+        _ => {
+            let Some(source) = spec.sources.iter_mut().filter(|it| it.value_type == "int").choose(random) else {
+                return;
+            };
+            match random.random_ratio(1, 3) {
+                true => source.merge = *[Merge::Last, Merge::Sum, Merge::SumByKey].choose(random).expect("three"),
+                false => source.initial = random.random_range(-99..99).into(),
+            }
+        }
+    }
+}
+
+fn source(name: String) -> SourceSpec {
+    SourceSpec { name, value_type: "int".into(), merge: Merge::Sum, initial: 7.into() }
+}
+
+fn reactor(name: String, kind: &str, inputs: Vec<String>) -> ReactorSpec {
+    let params = if kind == "window" { json!({"ms": 700}) } else { json!(null) };
+    ReactorSpec { name, kind: kind.into(), inputs, params }
+}

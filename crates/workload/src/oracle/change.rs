@@ -1,0 +1,66 @@
+//! What a change of the graph must do to every signal.
+
+use super::kinds::Model;
+use super::{Oracle, Reactor, mark};
+use std::sync::Arc;
+use wavefront_graph::{Graph, GraphSpec, SignalId};
+
+/// Of the new graph's signals.
+pub struct Carried {
+    /// Those that started without a state, rising. The next frame has them, changed or not.
+    pub fresh: Vec<SignalId>,
+    /// Each reactor that goes on just as it was, with its number in the old graph.
+    pub untouched: Vec<(SignalId, SignalId)>,
+}
+
+impl Oracle {
+    /// Puts another graph in force from the next wave on. An error names a reactor that the oracle cannot follow.
+    pub fn change(&mut self, graph: Arc<Graph>) -> Result<Carried, String> {
+        let old = std::mem::replace(self, Self::with_sources(graph.clone()));
+        let (before, after) = (old.graph.to_spec(), graph.to_spec());
+        let mut mergers: Vec<_> = old.mergers.into_iter().map(Some).collect();
+        let mut reactors: Vec<_> = old.reactors.into_iter().map(Some).collect();
+        let (mut fresh, mut untouched, mut stirred) = (vec![], vec![], vec![]);
+        let keeps_shape =
+            |id| graph.predecessor(id, &old.graph).is_some_and(|was| old.graph.kind(was) == graph.kind(id));
+        for id in graph.ids() {
+            let was = graph.predecessor(id, &old.graph);
+            fresh.extend(was.is_none().then_some(id));
+            if graph.is_source(id) {
+                let Some(was) = was else { continue };
+                let mut merger = mergers[was.index()].take().expect("a source has one heir");
+                if old.graph.initial(was) != graph.initial(id) {
+                    merger.retune(old.graph.initial(was), graph.initial(id));
+                    self.written.push(id);
+                }
+                (self.mergers[id.index()], self.signals.values[id.index()]) =
+                    (merger, old.signals.values[was.index()].clone());
+                self.signals.error_count += usize::from(self.value(id).is_error());
+                continue;
+            }
+            let spec = spec_of(&after, &graph, id);
+            self.add_reactor(id, Model::new(&graph, id, spec.params.clone()));
+            let Some(was) = was else { continue };
+            let inputs_keep_shape = graph.inputs(id).iter().all(|&input| keeps_shape(input));
+            let is_untouched = spec == spec_of(&before, &old.graph, was) && inputs_keep_shape;
+            let earlier = reactors[was.index() - old.graph.source_count()].take().expect("a reactor has one heir");
+            match (self.reactors.last_mut().expect("it was added above"), earlier) {
+                (slot, earlier @ Reactor::Quarantined(_)) => *slot = earlier,
+                (slot, earlier) if is_untouched => *slot = earlier,
+                (Reactor::Modelled(model), Reactor::Modelled(earlier)) if keeps_shape(id) => model.inherit(earlier),
+                (Reactor::Foreign(instance), Reactor::Foreign(earlier)) => {
+                    instance.restore(&earlier.save()).map_err(|error| error.to_string())?;
+                }
+                _ => return Err(format!("the oracle cannot carry the state of {:?} across", spec.name)),
+            }
+            self.set(id, old.signals.values[was.index()].clone());
+            if is_untouched { untouched.push((id, was)) } else { stirred.push(id) }
+        }
+        mark(&mut self.signals.news, &stirred);
+        Ok(Carried { fresh, untouched })
+    }
+}
+
+fn spec_of<'a>(spec: &'a GraphSpec, graph: &Graph, reactor: SignalId) -> &'a wavefront_graph::ReactorSpec {
+    &spec.reactors[reactor.index() - graph.source_count()]
+}
