@@ -125,7 +125,7 @@ impl Leader {
         }
     }
 
-    fn try_out(&mut self, cx: &mut Context, cells: Vec<Bytes>) {
+    fn try_out(&mut self, cx: &mut Context, cells: Option<Vec<Bytes>>) {
         let (old, apply) = (self.program.clone(), self.changes.apply.clone());
         let (nodes, entropy, kinds) = (self.cluster_size(), cx.rng.random(), cx.kinds.clone());
         let leader = cx.profile.name.clone();
@@ -210,7 +210,8 @@ impl Leader {
             Stage::Fetching(latest, errand) => {
                 if let Ok(Some(states)) = errand.poll(&mut cx.shelf, cx.now.mono_us) {
                     latest.fill(states);
-                    let cells = take(&mut latest.cells);
+                    // A cluster's first states leave out all that starts afresh.
+                    let cells = (latest.wave > 0).then(|| take(&mut latest.cells));
                     self.try_out(cx, cells);
                 }
             }
@@ -283,8 +284,7 @@ impl Leader {
                 let is_owed = |node: &NodeId| offers.get(node).is_none_or(|sent| sent.as_ref().is_some_and(is_due));
                 let owed: Vec<NodeId> = self.peers.up().map(|(node, _)| node).filter(is_owed).collect();
                 offers.extend(owed.iter().map(|&node| (node, Some(cx.mono_us()))));
-                let packed = bridge.packed.clone();
-                owed.into_iter().for_each(|node| self.order(cx, node, Order::Program(packed.clone())));
+                self.handouts.owe(&bridge.packed, owed);
             }
             Stage::Holding(next, _) if waited_us > HOLD_US + next.trial_us + 2 * self.peers.round_trip_max_us() => {
                 self.give_up_hold(cx);

@@ -6,6 +6,7 @@ mod changes;
 mod checkpoints;
 mod clock;
 mod fitness;
+mod handouts;
 pub mod ledger;
 mod membership;
 mod offers;
@@ -62,6 +63,7 @@ pub struct Leader {
     shares: Outlet,
     desk: waves::Desk,
     offers: offers::Offers,
+    handouts: handouts::Handouts,
     ledger: ledger::Ledger,
     saver: Saver,
     pace: pace::Pace,
@@ -131,7 +133,7 @@ impl Leader {
         let latest = &self.checkpoints.latest;
         match appeal {
             Appeal::Report(report) => self.on_report(cx, from, report),
-            Appeal::WantProgram => self.order(cx, from, Order::Program(latest.program.clone())),
+            Appeal::WantProgram => self.handouts.owe(&latest.program, [from]),
             Appeal::WantSeed(cell) => {
                 if let Some(state) = latest.state(cell) {
                     let (generation, wave, time_ms) = (self.program.generation(), latest.wave, latest.time_ms);
@@ -272,6 +274,7 @@ impl Leader {
         {
             return Err("it has saved nothing for too long");
         }
+        self.handouts.flush(cx, self.term);
         self.advance_change(cx);
         self.pace.review(cx, &self.peers, &self.seating.seats, self.saver.latency_us, self.shards() > 0);
         if cx.mono_us() >= self.wave_due_us(cx) {

@@ -90,7 +90,16 @@ impl Leader {
         };
         let mut peers = Peers::default();
         roster.members.iter().for_each(|member| peers.insert(member.id, member.incarnation, true, cx.mono_us()));
-        cx.info("founded", format!("{} nodes, {} cells", roster.members.len(), genesis.program.cells.len()));
+        cx.info(
+            "founded",
+            format!(
+                "{} nodes, {} cells, {} ingest shards, a graph of {} bytes",
+                roster.members.len(),
+                checkpoint.cells.len(),
+                checkpoint.intakes.len(),
+                checkpoint.program.bytes()
+            ),
+        );
         let (blocks, programs) = (vec![block], vec![genesis.program]);
         let estate = Estate {
             roster,
@@ -191,6 +200,7 @@ impl Leader {
             shares: Outlet::new(checkpoint),
             desk: Default::default(),
             offers: Default::default(),
+            handouts: Default::default(),
             ledger,
             saver: Saver::new(saved),
             pace: Default::default(),

@@ -37,7 +37,7 @@ pub struct Prepare {
     /// The leader's name and code.
     pub leader: String,
     pub kinds: Kinds,
-    pub cells: Vec<Bytes>,
+    pub cells: Option<Vec<Bytes>>,
 }
 
 impl Prepare {
@@ -55,7 +55,7 @@ impl Prepare {
         };
         let (epoch, cut) = ((u64::from(old.generation()) + 1) << 32 | u64::from(entropy), plan::cut(&graph, nodes));
         let bridge = Bridge::new(old, Arc::new(Program::new(epoch, graph, cut, nodes, plan.removed)), &plan.migrated);
-        bridge.carry(&cells, work_ns)?;
+        cells.map(|cells| bridge.carry(&cells, work_ns)).transpose()?;
         Ok(Arc::new(bridge))
     }
 }

@@ -39,9 +39,14 @@ impl Genesis {
         let (graph, mut known) = (&program.graph, FxHashMap::default());
         let mut cells = Vec::with_capacity(program.cells.len());
         for part in &program.cells {
-            let mut first = |signal| saved(signal).or_else(|| known.get(&signal).cloned());
-            let engine = Engine::new(graph.clone(), &part.owned, &mut first)?;
-            cells.push(cell::pack_engine(&engine));
+            let (mut imports, mut is_restored) = (vec![], false);
+            let engine = Engine::new(graph.clone(), &part.owned, &mut |signal| {
+                let import =
+                    || known.get(&signal).cloned().inspect(|state: &SignalState| imports.push((signal, state.clone())));
+                saved(signal).inspect(|_| is_restored = true).or_else(import)
+            })?;
+            // What starts afresh does so again on each runner. That keeps the first block of a large graph small.
+            cells.push(if is_restored { cell::pack_engine(&engine) } else { cell::pack_with_fresh(&imports, &[]) });
             let reactors = part.owned.iter().filter(|&&signal| !graph.is_source(signal));
             known.extend(reactors.map(|&reactor| {
                 let value = engine.value(reactor).expect("a cell has its own reactors' values").clone();

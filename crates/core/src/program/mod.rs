@@ -14,6 +14,7 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
+use std::io::Read;
 use std::sync::Arc;
 use wavefront_graph::{Graph, Kinds, SignalId};
 
@@ -140,7 +141,7 @@ impl Program {
 
     pub(crate) fn pack(&self) -> PackedProgram {
         let plain = crate::encode(&(Bytes::from(self.graph.encode()), &self.cut, self.nodes, &self.removed));
-        let compressed = lz4_flex::compress_prepend_size(&plain).into();
+        let compressed = zstd::bulk::compress(&plain, 0).expect("there is memory for it").into();
         PackedProgram { epoch: self.epoch, code: self.graph.code_ids(), compressed }
     }
 }
@@ -157,20 +158,24 @@ impl fmt::Debug for Program {
     }
 }
 
-/// No more than this comes out of a byte, so a damaged size takes no memory.
-const LZ4_RATIO_MAX: usize = 255;
+/// Far more than the largest graph takes, so that damaged bytes cannot take all memory.
+const UNPACKED_BYTES_MAX: u64 = 2 << 30;
 
 impl PackedProgram {
+    pub fn bytes(&self) -> usize {
+        self.compressed.len()
+    }
+
     pub fn unpack(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
         check_code(&self.code, &kinds.code_ids())?;
         self.unpack_for_any_code(kinds)
     }
 
     pub fn unpack_for_any_code(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
-        let damaged = || "the saved graph is damaged".to_owned();
-        let (size, packed) = lz4_flex::block::uncompressed_size(&self.compressed).map_err(|_| damaged())?;
-        let plain = (size <= packed.len() * LZ4_RATIO_MAX).then(|| lz4_flex::decompress(packed, size).ok());
-        let plain = plain.flatten().ok_or_else(damaged)?;
+        let (damaged, mut plain) = (|| "the saved graph is damaged".to_owned(), vec![]);
+        zstd::Decoder::new(&self.compressed[..])
+            .and_then(|decoder| decoder.take(UNPACKED_BYTES_MAX).read_to_end(&mut plain))
+            .map_err(|_| damaged())?;
         let (graph, cut, nodes, removed): (&[u8], Cut, _, _) =
             postcard::from_bytes(&plain).map_err(|error| error.to_string())?;
         let graph = Graph::decode(graph, kinds).map_err(|error| error.to_string())?;
