@@ -33,6 +33,19 @@ cores were busy. Runs differ by about 15%, so only the first step is certain. Fi
 - **Saving** into one buffer, with no allocation for each signal, took Halvard's state from 4.8 ms to 2.7 ms, and now includes the
   encoding that came on top.
 
+## Readings with dates
+No benchmark had `at_ms`, which real meters send. With `-- halvard dated`, the first dated update made all later ones of its wave
+wait for the wave's time, and each then went through a hash map. The machine was too busy for absolute figures, so these are
+ratios between runs made one after the other, in waves of 10 ms at 20 million a second.
+
+| step | time, against the step before |
+|---|---|
+| the dates of low keys in an array, behind the source's pointer | about a half |
+| no wait for a date that the last wave would have believed; else only that source waits | about two thirds |
+| the arrays in one table by slot | 0.6 |
+
+A dated update now costs 1.5 times an undated one.
+
 ## What is left
 A storm wave of 5 ms costs 220 µs, not the 100 that I aimed at. The hot source and the price change in every such wave, so nearly
 all 6,000 reactors run, at about 35 ns each with their sources. On five nodes that is spread over twelve cells.

@@ -1,6 +1,6 @@
 //! Lays out an engine for a part of a graph, and starts each signal from its saved state or from scratch.
 
-use super::{Engine, Inlet, Marks, Owned, SignalState, Source};
+use super::{DateTable, Engine, Inlet, Marks, Owned, SignalState, Source};
 use crate::author::ports::Port;
 use crate::author::reactor::Moment;
 use crate::graph::partition::{Classes, Partition};
@@ -107,6 +107,7 @@ impl Engine {
             written: Marks::new(sources.len()),
             marked: Marks::new(edge_slots.len()),
             wakes: BTreeSet::new(),
+            dates: DateTable::default(),
             believed_ms: 0,
             tallied: Vec::new(),
             waiting: Vec::new(),
@@ -158,7 +159,11 @@ impl Engine {
     fn start_source(&mut self, slot: usize, saved: Option<SignalState>) -> Result<Value> {
         let source = &mut self.sources[slot];
         let Some(saved) = saved.filter(|_| source.is_read()) else { return Ok(self.source_value(slot)) };
-        *source = Source::restore(self.graph.source_setup(self.ids[slot]), &saved.value, &saved.state)?;
+        let dates;
+        (*source, dates) = Source::restore(self.graph.source_setup(self.ids[slot]), &saved.value, &saved.state)?;
+        if let Some(dates) = dates {
+            *self.dates.of(slot) = dates;
+        }
         // They differ when `initial` was changed, which then shows in the next wave.
         if self.source_value(slot) != saved.value {
             self.written.insert(slot as u32);

@@ -21,7 +21,7 @@ use indexmap::IndexSet;
 use marks::Marks;
 use rustc_hash::FxBuildHasher;
 pub use save::SignalState;
-use source::Source;
+use source::{DateTable, Source};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -39,9 +39,10 @@ pub struct Engine {
     /// Rising, so sources come first. An id's index is its slot.
     ids: IndexSet<SignalId, FxBuildHasher>,
     board: Board,
-    /// Both by source.
+    /// All three by source.
     inlets: Vec<Inlet>,
     sources: Vec<Source>,
+    dates: DateTable,
     /// The owned ones, rising.
     reactors: Vec<Owned>,
     /// For each slot, the edges that read it.
@@ -115,7 +116,7 @@ impl Engine {
             source.update_count += 1;
             match value {
                 Value::Int(int) if !inlet.is_logged && source.can_merge_now(at_ms, self.believed_ms) => {
-                    if source.takes(key, at_ms) {
+                    if at_ms.is_none_or(|at_ms| source.takes(key, at_ms, self.dates.of(slot as usize))) {
                         source.merge_int(key, int);
                     }
                 }
@@ -128,13 +129,20 @@ impl Engine {
     fn write_reading(&mut self, slot: u32, reading: Reading<Value>) {
         let source = &mut self.sources[slot as usize];
         if source.can_merge_now(reading.at_ms, self.believed_ms) {
-            source.merge_dated(&reading, reading.at_ms);
+            self.merge(slot as usize, &reading, reading.at_ms);
         } else if source.is_read() {
             source.is_waiting = true;
             self.waiting.push((slot, reading.clone()));
         }
         if self.inlets[slot as usize].is_logged {
             self.board.log(slot, reading);
+        }
+    }
+
+    fn merge(&mut self, slot: usize, reading: &Reading<Value>, believed_at_ms: Option<u64>) {
+        let source = &mut self.sources[slot];
+        if believed_at_ms.is_none_or(|at_ms| source.takes(reading.key, at_ms, self.dates.of(slot))) {
+            source.merge(reading.key, &reading.value);
         }
     }
 
@@ -180,9 +188,9 @@ impl Engine {
     }
 
     fn settle_sources(&mut self, time_ms: u64, changed: &mut dyn FnMut(SignalId, &Value)) {
-        for (slot, reading) in self.waiting.drain(..) {
+        for (slot, reading) in std::mem::take(&mut self.waiting) {
             self.sources[slot as usize].is_waiting = false;
-            self.sources[slot as usize].merge_dated(&reading, reading.trusted_at_ms(time_ms));
+            self.merge(slot as usize, &reading, reading.trusted_at_ms(time_ms));
         }
         self.believed_ms = time_ms.saturating_add(limits::CLOCK_LEAD_MS_MAX);
         for &tally in &self.tallied {

@@ -47,7 +47,7 @@ impl Engine {
             state.clear();
             match (self.sources.get(slot), owned) {
                 (Some(source), _) if !source.is_read() => continue,
-                (Some(source), _) => source.save(self.graph.source_setup(id), &mut state),
+                (Some(source), _) => source.save(self.graph.source_setup(id), self.dates.get(slot), &mut state),
                 (None, Some(owned)) => owned.runner.save(self.graph.setup(id), &mut state),
                 (None, None) => {}
             }

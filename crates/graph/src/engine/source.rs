@@ -2,7 +2,7 @@
 
 use crate::append::append;
 use crate::graph::SourceSetup;
-use crate::{Error, ExactSum, FloatSum, IntSum, Merge, Reading, Result, Value};
+use crate::{Error, ExactSum, FloatSum, IntSum, Merge, Result, Value};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
@@ -48,9 +48,31 @@ struct Rest {
 struct Keys {
     /// The latest update of each key that is not in the array. A float is held as its bits.
     latest: ByKey<i64>,
-    /// The time of each key's newest dated reading, or 0.
-    flat_dates: [u64; FLAT_KEYS],
+    /// As [`Dates`], for the higher keys.
     dates: ByKey<u64>,
+}
+
+/// The time of the newest dated reading of each low key, or 0.
+#[repr(align(64))]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Dates([u64; FLAT_KEYS]);
+
+/// [`Dates`] by slot. They lie apart from the sources, so that they cost nothing until a reading has a date.
+#[derive(Default)]
+pub(super) struct DateTable(Vec<Dates>);
+
+impl DateTable {
+    #[inline]
+    pub fn of(&mut self, slot: usize) -> &mut Dates {
+        if self.0.len() <= slot {
+            self.0.resize(slot + 1, Dates::default());
+        }
+        &mut self.0[slot]
+    }
+
+    pub fn get(&self, slot: usize) -> Option<&Dates> {
+        self.0.get(slot).filter(|&dates| *dates != Dates::default())
+    }
 }
 
 /// Leaves `initial` out, so that it can change.
@@ -74,7 +96,6 @@ impl Source {
         source
     }
 
-    #[inline]
     fn rest(&mut self) -> &mut Rest {
         self.rest.get_or_insert_default()
     }
@@ -135,19 +156,20 @@ impl Source {
 
     /// Notes an update's believed date. False if it would replace one with a later date.
     #[inline]
-    pub fn takes(&mut self, key: u64, at_ms: Option<u64>) -> bool {
-        let (Some(at_ms), Some(merge @ (Merge::Last | Merge::SumByKey))) = (at_ms, self.merge) else { return true };
-        let key = if merge == Merge::Last { 0 } else { key };
-        let Keys { flat_dates, dates, .. } = &mut self.rest().keys;
-        let newest_ms = flat_entry(flat_dates, key).unwrap_or_else(|| dates.entry(key).or_default());
+    pub fn takes(&mut self, key: u64, at_ms: u64, dates: &mut Dates) -> bool {
+        let key = match self.merge {
+            Some(Merge::SumByKey) => key,
+            Some(Merge::Last) => 0,
+            Some(Merge::Sum) | None => return true,
+        };
+        let newest_ms = flat_entry(&mut dates.0, key).unwrap_or_else(|| self.high_date(key));
         *newest_ms = at_ms.max(*newest_ms);
         *newest_ms == at_ms
     }
 
-    pub fn merge_dated(&mut self, reading: &Reading<Value>, believed_at_ms: Option<u64>) {
-        if self.takes(reading.key, believed_at_ms) {
-            self.merge(reading.key, &reading.value);
-        }
+    #[inline(never)]
+    fn high_date(&mut self, key: u64) -> &mut u64 {
+        self.rest().keys.dates.entry(key).or_default()
     }
 
     /// The usual case of [`Source::value`].
@@ -165,7 +187,7 @@ impl Source {
         last.clone().map(Ok).or_else(|| Some(floats.as_ref()?.get().map(Value::Float)))
     }
 
-    pub fn save(&self, setup: &SourceSetup, out: &mut Vec<u8>) {
+    pub fn save(&self, setup: &SourceSetup, dates: Option<&Dates>, out: &mut Vec<u8>) {
         let saved = match (setup.merge, &setup.initial) {
             (Merge::Sum, &Value::Int(initial)) => Saved::IntSum(self.int - i128::from(initial)),
             (Merge::Sum, &Value::Float(initial)) => {
@@ -178,11 +200,11 @@ impl Source {
             _ => Saved::Last { is_written: self.is_written },
         };
         let keys = self.rest.as_ref().map(|rest| &rest.keys);
-        append(out, &(saved, keys)).expect("numbers encode");
+        append(out, &(saved, keys, dates)).expect("numbers encode");
     }
 
-    pub fn restore(setup: &SourceSetup, value: &Value, bytes: &[u8]) -> Result<Self> {
-        let (saved, keys): (Saved, Option<Keys>) = postcard::from_bytes(bytes)?;
+    pub fn restore(setup: &SourceSetup, value: &Value, bytes: &[u8]) -> Result<(Self, Option<Dates>)> {
+        let (saved, keys, dates): (Saved, Option<Keys>, _) = postcard::from_bytes(bytes)?;
         let latest = keys.iter().flat_map(|keys| keys.latest.values().copied());
         let mut source = Self::new(setup);
         match (setup.merge, source.is_int, saved) {
@@ -205,7 +227,7 @@ impl Source {
         if let Some(keys) = keys {
             source.rest().keys = keys;
         }
-        Ok(source)
+        Ok((source, dates))
     }
 }
 
