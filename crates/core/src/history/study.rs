@@ -11,7 +11,7 @@ use crate::sinks::replay::Replay;
 use crate::view::Outlook;
 use crate::{Frame, Refusal, Wave};
 
-const STINT_NS: u64 = 4_000_000;
+const STINT_NS: u64 = 1_000_000;
 
 pub struct Study {
     pub reel: Reel,

@@ -1,5 +1,6 @@
 //! Reads and subscriptions. Nothing here sends a client a wave that is not saved.
 
+mod lanes;
 pub mod replay;
 mod watch;
 
@@ -92,7 +93,8 @@ impl Sinks {
     }
 
     pub fn on_answer(&mut self, around: &mut Surroundings, token: u64, answer: Answer) {
-        let is_busy = || self.watches.values().filter(|watch| watch.is_replaying()).count() >= REPLAYS_MAX;
+        let others = self.watches.iter().filter(|&(&other, watch)| other != token && watch.is_replaying());
+        let is_busy = || others.count() >= REPLAYS_MAX;
         let answer = if matches!(answer, Answer::Located(_)) && is_busy() {
             Answer::Refused(Refusal::Overloaded)
         } else {
@@ -105,14 +107,14 @@ impl Sinks {
 
     pub fn on_fetched(&mut self, outlook: &Outlook, from: NodeId, token: u64, pieces: Vec<Piece>) {
         if let Some(watch) = self.watches.values_mut().find(|watch| watch.is_gathering(token)) {
-            watch.on_fetched(outlook, from, pieces);
+            watch.on_fetched(outlook, from, token, pieces);
         }
     }
 
     pub fn on_studied(&mut self, around: &mut Surroundings, job: JobId, studied: Studied) {
         let Some((&token, watch)) = self.watches.iter_mut().find(|(_, watch)| watch.has_job(job)) else { return };
         match studied {
-            Ok((subject, found)) => watch.on_studied(around, subject, found),
+            Ok((subject, found)) => watch.on_studied(around, job, subject, found),
             Err(refusal) => self.end(around.cx, token, Some(&refusal)),
         }
     }

@@ -20,6 +20,14 @@ pub enum Goal {
     SnapshotAt(Wave),
 }
 
+impl Goal {
+    /// The latest wave whose checkpoint it can start from.
+    pub fn wave(self) -> Wave {
+        let (Self::FramesAfter(wave) | Self::SnapshotAt(wave)) = self;
+        wave
+    }
+}
+
 /// The selection in the program that the playback has reached.
 struct Wanted {
     selection: Selection,

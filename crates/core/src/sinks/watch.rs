@@ -1,10 +1,11 @@
 //! One selection of signals on its way to the sinks that want it: a cell without outputs.
 
-use super::replay::{Goal, Replay};
+use super::lanes::Lanes;
+use super::replay::Goal;
 use crate::cells::inlet::Inlet;
 use crate::context::Context;
 use crate::gateway::{Asker, Gateway};
-use crate::history::study::{Study, Subject, Yield};
+use crate::history::study::{Subject, Yield};
 use crate::job::JobId;
 use crate::log::piece::Piece;
 use crate::plan::CellId;
@@ -44,7 +45,7 @@ enum Phase {
     /// An inlet for each cell with a selected signal, in order of cell.
     Live(Vec<Inlet>),
     Locating(Goal),
-    Replaying(Study),
+    Replaying(Box<Lanes>),
 }
 
 /// What a watch needs from the rest of the node.
@@ -101,9 +102,8 @@ impl Watch {
     }
 
     fn locate(&mut self, around: &mut Surroundings, goal: Goal) {
-        let (Goal::FramesAfter(wave) | Goal::SnapshotAt(wave)) = goal;
         self.phase = Phase::Locating(goal);
-        self.ask(around, Question::Locate(wave));
+        self.ask(around, Question::Locate(goal.wave()));
     }
 
     fn go_live(&mut self, outlook: &Outlook) {
@@ -149,7 +149,7 @@ impl Watch {
     }
 
     pub fn has_job(&self, id: JobId) -> bool {
-        matches!(&self.phase, Phase::Replaying(study) if study.job() == Some(id))
+        matches!(&self.phase, Phase::Replaying(lanes) if lanes.studies().any(|study| study.job() == Some(id)))
     }
 
     pub fn on_answer(&mut self, around: &mut Surroundings, answer: Answer) -> Result<(), Refusal> {
@@ -166,9 +166,16 @@ impl Watch {
             {
                 self.ask(around, Question::Locate(wave - 1));
             }
-            (Answer::Located(bookmark), &Phase::Locating(goal)) => {
+            // An answer for an earlier replay's lanes may come late.
+            (Answer::Located(bookmark), &Phase::Locating(goal)) if bookmark.wave <= goal.wave() => {
                 around.cx.debug("replay", format!("from wave {}", bookmark.wave));
-                self.phase = Phase::Replaying(Replay::study(self.selection.clone(), goal, bookmark, &around.cx.kinds));
+                let lanes = Lanes::new(around.cx, around.outlook, self.selection.clone(), goal, bookmark);
+                self.phase = Phase::Replaying(Box::new(lanes));
+            }
+            (Answer::Located(bookmark), _) => {
+                if let Phase::Replaying(lanes) = &mut self.phase {
+                    lanes.on_located(around.cx, bookmark);
+                }
             }
             _ => {}
         }
@@ -184,19 +191,21 @@ impl Watch {
     }
 
     pub fn is_gathering(&self, token: u64) -> bool {
-        matches!(&self.phase, Phase::Replaying(study) if study.reel.awaits(token))
+        matches!(&self.phase, Phase::Replaying(lanes) if lanes.studies().any(|study| study.reel.awaits(token)))
     }
 
-    pub fn on_fetched(&mut self, outlook: &Outlook, from: NodeId, pieces: Vec<Piece>) {
-        if let Phase::Replaying(study) = &mut self.phase {
+    pub fn on_fetched(&mut self, outlook: &Outlook, from: NodeId, token: u64, pieces: Vec<Piece>) {
+        if let Phase::Replaying(lanes) = &mut self.phase
+            && let Some(study) = lanes.studies_mut().find(|study| study.reel.awaits(token))
+        {
             study.reel.on_fetched(outlook, from, pieces);
         }
     }
 
-    pub fn on_studied(&mut self, around: &mut Surroundings, subject: Box<Subject>, found: Yield) {
-        let Phase::Replaying(study) = &mut self.phase else { return };
+    pub fn on_studied(&mut self, around: &mut Surroundings, job: JobId, subject: Box<Subject>, found: Yield) {
+        let Phase::Replaying(lanes) = &mut self.phase else { return };
         let frames = if let Yield::Frames(frames) = found { frames } else { vec![] };
-        study.resume(subject);
+        let frames = lanes.on_studied(job, subject, frames);
         self.moved_us = around.cx.mono_us();
         let has_emitted = !frames.is_empty();
         frames.into_iter().for_each(|frame| self.emit(around.cx, frame));
@@ -217,7 +226,7 @@ impl Watch {
 
     pub fn tick(&mut self, cx: &mut Context) -> Result<(), Refusal> {
         match &mut self.phase {
-            Phase::Replaying(study) if study.job().is_some() => return Ok(()),
+            Phase::Replaying(lanes) if lanes.studies().any(|study| study.job().is_some()) => return Ok(()),
             Phase::Live(inlets) if self.until.is_none() => inlets.iter_mut().for_each(|inlet| inlet.tick(cx)),
             _ => {}
         }
@@ -249,7 +258,13 @@ impl Watch {
                 }
                 Ok(())
             }
-            Phase::Replaying(study) if !self.subscribers.is_empty() => study.flush(around.cx, around.outlook),
+            Phase::Replaying(lanes) if !self.subscribers.is_empty() => {
+                lanes.flush(around.cx, around.outlook)?;
+                if let Some(wave) = lanes.seek(around.outlook) {
+                    self.ask(around, Question::Locate(wave));
+                }
+                Ok(())
+            }
             _ => Ok(()),
         }
     }
@@ -276,6 +291,10 @@ impl Watch {
     }
 
     pub fn queued_bytes(&self) -> usize {
-        if let Phase::Live(inlets) = &self.phase { inlets.iter().map(Inlet::bytes).sum() } else { 0 }
+        match &self.phase {
+            Phase::Live(inlets) => inlets.iter().map(Inlet::bytes).sum(),
+            Phase::Replaying(lanes) => lanes.queued_bytes(),
+            _ => 0,
+        }
     }
 }
