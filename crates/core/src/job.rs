@@ -3,9 +3,9 @@
 use crate::cells::run::{Ran, Run};
 use crate::checkpoint::Checkpoint;
 use crate::history::study::{Stint, Studied};
-use crate::leader::backfill::Recode;
+use crate::leader::backfill::{Recode, Recoded};
 use crate::leader::ledger::Ledger;
-use crate::log::piece::Piece;
+
 use crate::program::PackedProgram;
 use crate::program::change::{Bridge, Prepare};
 use crate::{Micros, Program, Wave};
@@ -59,8 +59,7 @@ pub(crate) enum Outcome {
     /// With the program's epoch.
     Unpacked(u64, Result<Arc<Program>, String>),
     Carried(Result<(Box<Checkpoint>, Bytes), String>),
-    /// For each block, the whole of it and then a piece for each node.
-    Recoded(Vec<(Piece, Vec<Piece>)>),
+    Recoded(Vec<Recoded>),
 }
 
 impl Job {

@@ -222,7 +222,7 @@ impl Head {
     fn advance(&mut self, cx: &mut Context, outlook: &Outlook, shard: Shard, k: usize) {
         let mut is_next = true;
         for Parcel { deposit, is_offered, .. } in self.parcels.iter_mut().filter(|parcel| !parcel.is_offered) {
-            deposit.flush(cx, outlook, k, shard as usize);
+            deposit.flush(cx, &outlook.view, k, shard as usize);
             is_next &= deposit.is_saved || crate::planted!(cx, ParcelOfferedUnsaved);
             if is_next {
                 let (label, stamp) = (deposit.label.clone(), Stamp::of(&deposit.roster, outlook));
@@ -240,7 +240,7 @@ impl Head {
             self.states.iter_mut().filter(|(_, it)| !it.is_reported)
         {
             let Some(deposit) = deposit else { continue };
-            deposit.flush(cx, outlook, k, shard as usize);
+            deposit.flush(cx, &outlook.view, k, shard as usize);
             if deposit.is_saved {
                 let state = CellState::Away(deposit.label.clone(), deposit.roster.version);
                 outlook.hand_in(cx, cell, self.checkpoint, *base, state);

@@ -2,6 +2,7 @@
 //! replaced those blocks. It keeps the history that sinks resume from whole through one lost disk after another.
 
 use super::peers::{Peer, Peers};
+use super::refill::{Failure, Refill};
 use super::saver::Audience;
 use crate::context::Context;
 use crate::job::{JobId, Task};
@@ -9,6 +10,7 @@ use crate::log::block::Term;
 use crate::log::gather::{Gather, Gathered};
 use crate::log::piece::{Code, Piece, Pile};
 use crate::log::roster::{Member, Role, Roster, minority};
+use crate::vault::Label;
 use crate::view::View;
 use crate::{Micros, NodeId, Wave};
 
@@ -35,6 +37,15 @@ enum Step {
     Resting,
     Gathering(Gather),
     Recoding(JobId, Vec<Option<Code>>),
+    /// The blocks' parcels go first, so that a node that has a block has those too.
+    Refilling(Refill, Vec<(Recoded, Option<Code>)>),
+}
+
+pub struct Recoded {
+    whole: Piece,
+    /// One for each node.
+    pieces: Vec<Piece>,
+    labels: Vec<Label>,
 }
 
 /// A job: rebuilds blocks and cuts them again.
@@ -47,12 +58,13 @@ pub struct Recode {
 }
 
 impl Recode {
-    pub fn run(self) -> Vec<(Piece, Vec<Piece>)> {
+    pub fn run(self) -> Vec<Recoded> {
         let recode = |pile: &Pile| {
-            let whole = Piece::whole(&pile.rebuild()?, self.ballot);
+            let block = pile.rebuild()?;
+            let whole = Piece::whole(&block, self.ballot);
             let fits = |code: &Code| code.n == self.code.n && usize::from(code.k) <= self.k_max;
             let pieces = whole.cut(pile.code().filter(fits).unwrap_or(self.code));
-            Some((whole, pieces))
+            Some(Recoded { whole, pieces, labels: block.parcels.labels().cloned().collect() })
         };
         self.piles.iter().map_while(recode).collect()
     }
@@ -84,7 +96,14 @@ impl Backfill {
     }
 
     /// Gives a wave that no member has enough of, so that history cannot reach back past it.
-    pub fn poll(&mut self, cx: &mut Context, audience: Audience, view: &View, history: Wave) -> Option<Wave> {
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        audience: Audience,
+        view: &View,
+        history: Wave,
+        positions_since: Wave,
+    ) -> Option<Wave> {
         match &mut self.step {
             Step::Resting if cx.mono_us() >= self.resume_us => {
                 let cursor = self.cursor.max(history + 1);
@@ -113,9 +132,28 @@ impl Backfill {
                     self.step = Step::Recoding(cx.work(Task::Recode(recode)), codes);
                 }
             },
+            Step::Refilling(refill, blocks) => match refill.poll(cx, audience, view) {
+                Ok(false) => {}
+                Ok(true) => {
+                    let blocks = std::mem::take(blocks);
+                    self.send(cx, audience, positions_since, blocks);
+                }
+                Err(Failure::Lost(wave)) => {
+                    (self.cursor, self.step) = (wave + 1, Step::Resting);
+                    return Some(wave);
+                }
+                Err(Failure::PutOff) => {
+                    let last = blocks.last().map_or(self.cursor, |(block, _)| block.whole.wave);
+                    (self.cursor, self.step, self.failures) = (last + 1, Step::Resting, self.failures + 1);
+                }
+            },
             _ => {}
         }
         None
+    }
+
+    pub fn refill(&mut self) -> Option<&mut Refill> {
+        if let Step::Refilling(refill, _) = &mut self.step { Some(refill) } else { None }
     }
 
     fn rest(&mut self, cx: &Context) {
@@ -125,24 +163,30 @@ impl Backfill {
         (self.cursor, self.resume_us) = (0, cx.mono_us() + rest_us.min(REST_US_MAX));
     }
 
-    pub fn on_recoded(
+    pub fn on_recoded(&mut self, job: JobId, blocks: Vec<Recoded>) {
+        if let Step::Recoding(recoding, codes) = &self.step
+            && *recoding == job
+        {
+            let labels =
+                blocks.iter().flat_map(|block| block.labels.iter().map(|label| (block.whole.wave, label.clone())));
+            let refill = Refill::new(labels.collect());
+            self.step = Step::Refilling(refill, blocks.into_iter().zip(codes.iter().copied()).collect());
+        }
+    }
+
+    fn send(
         &mut self,
         cx: &mut Context,
         audience: Audience,
         positions_since: Wave,
-        job: JobId,
-        blocks: Vec<(Piece, Vec<Piece>)>,
+        blocks: Vec<(Recoded, Option<Code>)>,
     ) {
-        let Step::Recoding(recoding, codes) = &self.step else { return };
-        if *recoding != job {
-            return;
-        }
         cx.debug("history_backfilled", format!("{} waves", blocks.len()));
         let mut bytes = 0;
-        for ((whole, pieces), old_code) in blocks.into_iter().zip(codes) {
+        for (Recoded { whole, pieces, .. }, old_code) in blocks {
             // Pieces of a new code are of no use beside the old ones, and after a change of positions they may repeat
             // them. So everyone gets one.
-            let is_new = |code: Code| Some(code) != *old_code || whole.wave < positions_since;
+            let is_new = |code: Code| Some(code) != old_code || whole.wave < positions_since;
             let is_recut = pieces.first().is_some_and(|piece| piece.code.k > 1 && is_new(piece.code));
             let lacks = |id| {
                 audience

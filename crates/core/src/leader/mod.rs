@@ -13,6 +13,7 @@ mod offers;
 mod pace;
 mod peers;
 mod quarantine;
+mod refill;
 mod saver;
 mod seating;
 mod takeover;
@@ -24,9 +25,11 @@ use crate::context::Context;
 use crate::ingest::Stamp;
 use crate::job::JobId;
 use crate::log::block::{Block, Lineage, Term};
-use crate::log::piece::Piece;
+use crate::log::piece::{Code, Piece};
+use crate::log::roster::Incarnation;
 use crate::log::roster::{Member, Role, RosterVersion};
 use crate::post::Lane;
+use crate::vault::Key;
 use crate::view::{Course, Marks, View};
 use crate::wire::{Appeal, Beat, Consumer, Hello, Message, Order, Pull, Question, Report, Stream};
 use crate::wire::{CellState, Tempo};
@@ -222,14 +225,13 @@ impl Leader {
         }
     }
 
-    pub fn on_recoded(&mut self, cx: &mut Context, job: JobId, blocks: Vec<(Piece, Vec<Piece>)>) {
-        let audience = Audience {
-            term: self.term,
-            roster: &self.membership.roster,
-            peers: &self.peers,
-            keepers: &self.seating.keepers,
-        };
-        self.backfill.on_recoded(cx, audience, self.membership.positions_since, job, blocks);
+    pub fn on_recoded(&mut self, cx: &mut Context, job: JobId, blocks: Vec<backfill::Recoded>) {
+        self.backfill.on_recoded(job, blocks);
+        self.mend_history(cx);
+    }
+
+    pub fn on_kept(&mut self, cx: &Context, from: NodeId, key: Key, code: Code, incarnation: Incarnation) {
+        self.backfill.refill().into_iter().for_each(|refill| refill.on_kept(cx, from, key, code, incarnation));
     }
 
     pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros) {
@@ -246,6 +248,10 @@ impl Leader {
         self.publish(cx);
         let (saver, audience) = self.saver_and_audience();
         saver.retry(cx, audience);
+        self.mend_history(cx);
+    }
+
+    fn mend_history(&mut self, cx: &mut Context) {
         let audience = Audience {
             term: self.term,
             roster: &self.membership.roster,
@@ -253,7 +259,8 @@ impl Leader {
             keepers: &self.seating.keepers,
         };
         if let Some(view) = &self.told.view {
-            let lost = self.backfill.poll(cx, audience, view, self.checkpoints.history());
+            let lost =
+                self.backfill.poll(cx, audience, view, self.checkpoints.history(), self.membership.positions_since);
             self.dropped_through = self.dropped_through.max(lost.unwrap_or(0));
         }
     }
@@ -383,8 +390,13 @@ impl Leader {
         if self.shards() == 0 {
             return Tempo::default();
         }
-        let audience = Audience { term: self.term, roster: &self.membership.roster, peers: &self.peers, keepers: &[] };
-        Tempo { gap_us: self.pace.gap_us, has_room: self.pace.has_room, k: audience.k(cx) }
+        let audience = Audience {
+            term: self.term,
+            roster: &self.membership.roster,
+            peers: &self.peers,
+            keepers: &self.seating.keepers,
+        };
+        Tempo { gap_us: self.pace.gap_us, has_room: self.pace.has_room, k: audience.code(cx, usize::MAX).k.into() }
     }
 
     fn next_beat(&self, cx: &Context) -> Beat {

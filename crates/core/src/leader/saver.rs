@@ -56,13 +56,12 @@ pub struct Audience<'a> {
 
 impl Audience<'_> {
     pub fn code(&self, cx: &Context, bytes: usize) -> Code {
-        let k = if self.peers.up().nth(self.keepers.len()).is_some() { self.k(cx) } else { 1 };
+        let k = if self.peers.up().nth(self.keepers.len()).is_some() {
+            self.roster.code_k(|_, member| self.peers.is_prompt(cx, member))
+        } else {
+            1
+        };
         Code::fitting(bytes, k, self.roster.members.len())
-    }
-
-    /// How many pieces may be needed to rebuild a block, going by the nodes that keep up.
-    pub fn k(&self, cx: &Context) -> usize {
-        self.roster.code_k(|_, member| self.peers.is_prompt(cx, member))
     }
 
     /// Sends each chosen member that is up its piece, or the whole block if it is a keeper.

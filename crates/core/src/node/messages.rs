@@ -138,7 +138,10 @@ impl Node {
                 }
                 self.store.accept_scrap(from, scrap, lane);
             }
-            VaultMessage::Kept { key, code, incarnation } => self.heads.on_kept(cx, from, key, code, incarnation),
+            VaultMessage::Kept { key, code, incarnation } => {
+                self.heads.on_kept(cx, from, key, code, incarnation);
+                self.leader.iter_mut().for_each(|leader| leader.on_kept(cx, from, key, code, incarnation));
+            }
             VaultMessage::Fetch(keys) => self.store.locker().on_fetch(cx, from, keys),
             VaultMessage::Fetched { keys, scraps } => cx.shelf.on_fetched(from, &keys, scraps, cx.now.mono_us),
         }

@@ -6,7 +6,7 @@ use crate::log::piece::Code;
 use crate::log::quorum::Quorum;
 use crate::log::roster::{Incarnation, Roster};
 use crate::post::{Lane, Route};
-use crate::view::Outlook;
+use crate::view::View;
 use crate::wire::Message;
 use crate::{Micros, NodeId};
 use bytes::Bytes;
@@ -33,7 +33,7 @@ impl Deposit {
     }
 
     /// Sends the scraps, at first or when the quorum is late. Any `k` of them are to rebuild the parcel.
-    pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook, k: usize, lane: usize) {
+    pub fn flush(&mut self, cx: &mut Context, view: &View, k: usize, lane: usize) {
         let is_first = self.quorums.is_empty();
         if self.is_saved || !(is_first || cx.since(self.sent_us) > RETRY_US) {
             return;
@@ -49,7 +49,7 @@ impl Deposit {
         self.sent_us = cx.mono_us();
         let Self { label: Label { key, keepers, .. }, quorums, .. } = self;
         for ((index, member), shard) in (0..).zip(&self.roster.members).zip(code.cut(&self.bytes)) {
-            if quorums[position].holds(index.into()) || !outlook.view.is_up(member.id) {
+            if quorums[position].holds(index.into()) || !view.is_up(member.id) {
                 continue;
             }
             let is_keeper = keepers.contains(&member.id);

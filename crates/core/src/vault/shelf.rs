@@ -61,6 +61,11 @@ impl Errand {
         Self { labels, contents: vec![] }
     }
 
+    /// How many are here, from the first on.
+    pub fn found(&self) -> usize {
+        self.contents.len()
+    }
+
     /// Gives their contents in the labels' order, once all are here.
     pub fn poll(&mut self, shelf: &mut Shelf, now_us: Micros) -> Result<Option<Vec<Bytes>>, Lost> {
         while let Some((content, _)) = self.labels.get(self.contents.len()).and_then(|it| shelf.parcels.remove(&it.key))

@@ -77,7 +77,7 @@ impl Health {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
             nodes: Vec::new(),
-            history: History::new(scenario.nodes, scenario.settings.ingest_shards.is_none_or(|shards| shards == 0)),
+            history: History::default(),
             evict_after: scenario.settings.evict_after_s.saturating_mul(SECOND),
             view: Status::default(),
             majority_since: None,
@@ -122,9 +122,7 @@ impl Health {
             let (since, wave) = *standing.unlisted.get_or_insert((now, status.saved_wave));
             standing.outside = now >= since + EVICTION_SETTLES && status.saved_wave > wave + 1;
             // A node that is drained has handed its history on, unless it was out of reach.
-            if std::mem::take(&mut standing.member)
-                && !(standing.told_to_leave && !standing.left_unsound && self.history.is_repaired)
-            {
+            if std::mem::take(&mut standing.member) && (!standing.told_to_leave || standing.left_unsound) {
                 self.history.on_lost(node);
             }
         }

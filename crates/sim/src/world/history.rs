@@ -1,8 +1,7 @@
 //! When old history is owed.
 //!
 //! A node votes again before it has its share of old history back. So history outlasts the loss of any minority of the
-//! disks, counted from the last moment at which every member said that it lacked nothing. The parcels of ingest shards
-//! are not repaired, so with them the count never starts again, and a drained node counts too.
+//! disks, counted from the last moment at which every member said that it lacked nothing.
 
 use std::collections::BTreeSet;
 
@@ -13,17 +12,12 @@ pub(super) struct History {
     /// Since all were whole: who has lost history, and the fewest members that were staying.
     lost: BTreeSet<usize>,
     staying_min: usize,
-    pub is_repaired: bool,
     pub is_forfeit: bool,
     /// Whether a sink has since had to wait for an absent member.
     pub was_awaited: bool,
 }
 
 impl History {
-    pub fn new(founders: usize, is_repaired: bool) -> Self {
-        Self { is_repaired, staying_min: founders, ..Self::default() }
-    }
-
     pub fn on_status(&mut self, node: usize, is_whole: bool) {
         match is_whole {
             true => self.whole.insert(node),
@@ -38,11 +32,9 @@ impl History {
 
     pub fn reassess(&mut self, staying: impl Iterator<Item = usize> + Clone) {
         let count = staying.clone().count();
-        if self.is_repaired {
-            self.staying_min = self.staying_min.min(count);
-        }
+        self.staying_min = self.staying_min.min(count);
         self.is_forfeit |= !self.lost.is_empty() && 2 * self.lost.len() >= self.staying_min;
-        if self.is_repaired && staying.into_iter().all(|node| self.whole.contains(&node)) {
+        if staying.into_iter().all(|node| self.whole.contains(&node)) {
             (self.lost, self.staying_min) = (BTreeSet::new(), count);
         }
     }
