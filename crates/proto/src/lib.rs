@@ -1,5 +1,7 @@
 //! The messages and stubs made from `wavefront.proto`, and how updates and frames are packed into them.
 
+mod columns;
+
 use wavefront_graph::{self as graph, SignalId, Update};
 
 tonic::include_proto!("wavefront.v1");
@@ -40,7 +42,7 @@ impl From<&Value> for graph::Value {
 
 impl Updates {
     /// Starts a column only when an update needs it.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, update: &Update) {
         let earlier = self.sources.len();
         push_sparse(&mut self.keys, earlier, update.key);
@@ -48,11 +50,13 @@ impl Updates {
         self.sources.push(update.source.0);
         match update.value {
             graph::Value::Int(int) if self.values.is_empty() => self.ints.push(int),
-            ref value => {
-                self.values.extend(self.ints.drain(..).map(|int| Value::from(&graph::Value::Int(int))));
-                self.values.push(value.into());
-            }
+            ref value => self.push_other(value),
         }
+    }
+
+    fn push_other(&mut self, value: &graph::Value) {
+        self.values.extend(self.ints.drain(..).map(|int| Value::from(&graph::Value::Int(int))));
+        self.values.push(value.into());
     }
 
     /// Fails if the columns differ in length.
@@ -86,7 +90,9 @@ impl Updates {
 
 #[inline]
 fn push_sparse(column: &mut Vec<u64>, earlier: usize, entry: u64) {
-    if entry != 0 || !column.is_empty() {
+    if !column.is_empty() {
+        column.push(entry);
+    } else if entry != 0 {
         column.resize(earlier, 0);
         column.push(entry);
     }

@@ -109,7 +109,7 @@ impl Batch {
             let cause = format!("a batch may hold {BATCH_UPDATES_MAX} updates, not {}: split it", self.len());
             return Err(Error::Invalid(cause));
         }
-        let encoded = self.updates.encode_to_vec();
+        let encoded = self.updates.encode_quickly();
         if encoded.len() > BATCH_BYTES_MAX {
             return Err(Error::Invalid(format!("a batch may take {BATCH_BYTES_MAX} bytes: split it")));
         }

@@ -1,0 +1,74 @@
+//! Encodes [`Updates`] in one pass. The generated code sums the varints' lengths twice and then writes byte by byte,
+//! which was half of a writer's work.
+
+use crate::Updates;
+use prost::encoding::{WireType, encode_key, encode_varint, message, uint64};
+
+/// Numbers below this take at most four bytes.
+const SHORT_END: u64 = 1 << 28;
+
+impl Updates {
+    /// Decodes like [`encode_to_vec`](prost::Message::encode_to_vec)'s bytes.
+    pub fn encode_quickly(&self) -> Vec<u8> {
+        let mut out = Vec::with_capacity(32 + 7 * self.sources.len());
+        uint64::encode(1, &self.graph, &mut out);
+        put_column(&mut out, 2, self.sources.iter().map(|&source| source.into()));
+        put_column(&mut out, 3, self.keys.iter().copied());
+        put_column(&mut out, 4, self.ints.iter().map(|&int| ((int << 1) ^ (int >> 63)) as u64));
+        message::encode_repeated(5, &self.values, &mut out);
+        put_column(&mut out, 6, self.at_ms_plus_one.iter().copied());
+        out
+    }
+}
+
+/// The length is written afterwards, as a varint that is padded to four bytes.
+#[inline]
+fn put_column(out: &mut Vec<u8>, field: u32, numbers: impl ExactSizeIterator<Item = u64>) {
+    if numbers.len() == 0 {
+        return;
+    }
+    encode_key(field, WireType::LengthDelimited, out);
+    out.extend_from_slice(&[0; 4]);
+    let start = out.len();
+    for number in numbers {
+        if number < SHORT_END {
+            let len = (u64::BITS - (number | 1).leading_zeros()).div_ceil(7) as usize;
+            // Writing all four bytes and taking some back needs no branch.
+            out.extend_from_slice(&short_varint(number as u32, len));
+            out.truncate(out.len() - (4 - len));
+        } else {
+            encode_varint(number, out);
+        }
+    }
+    let len = out.len() - start;
+    assert!((len as u64) < SHORT_END, "a batch is checked for its size before it is encoded");
+    out[start - 4..start].copy_from_slice(&short_varint(len as u32, 4));
+}
+
+#[inline]
+fn short_varint(number: u32, len: usize) -> [u8; 4] {
+    let digits = number & 0x7f | (number << 1) & 0x7f00 | (number << 2) & 0x7f_0000 | (number << 3) & 0x7f00_0000;
+    (digits | 0x80_8080 >> (8 * (4 - len))).to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use prost::Message;
+
+    #[test]
+    fn the_generated_code_reads_numbers_of_every_length_back() {
+        let edges = || (0..64).flat_map(|bits| [(1_u64 << bits) - 1, 1 << bits]).chain([u64::MAX]);
+        let full = Updates {
+            graph: u64::MAX,
+            sources: edges().map(|number| number as u32).collect(),
+            keys: edges().collect(),
+            ints: edges().flat_map(|number| [number as i64, !number as i64]).collect(),
+            values: vec![(&wavefront_graph::Value::Float(0.5)).into(); 2],
+            at_ms_plus_one: edges().cycle().take(50_000).collect(),
+        };
+        for updates in [full, Updates::default()] {
+            assert_eq!(Updates::decode(&updates.encode_quickly()[..]).unwrap(), updates);
+        }
+    }
+}
