@@ -13,6 +13,10 @@ mod log;
 mod operator;
 
 #[cfg(doctest)]
+#[doc = include_str!("../../../docs/clients.md")]
+mod clients_manual {}
+
+#[cfg(doctest)]
 #[doc = include_str!("../../../docs/reactors.md")]
 mod reactors_manual {}
 
