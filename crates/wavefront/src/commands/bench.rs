@@ -40,8 +40,8 @@ pub struct Args {
     /// Kill a node this often and start it again, every third one with an empty disk
     #[arg(long, value_name = "SECONDS", conflicts_with_all = ["attach", "fault"])]
     churn: Option<f64>,
-    /// Kill or stop the leader, or the busiest other node, at this second, as in kill:leader@10
-    #[arg(long, value_name = "kill|stop:leader|busiest@SECONDS", conflicts_with = "attach")]
+    /// Kill or stop the leader, or the busiest other node, at this second, as in kill:leader@10; or kill a minority
+    #[arg(long, value_name = "kill|stop:leader|busiest|minority@SECONDS", conflicts_with = "attach")]
     fault: Option<Fault>,
     #[command(flatten)]
     access: Access,

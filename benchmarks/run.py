@@ -1,0 +1,191 @@
+#!/usr/bin/env python3
+"""Runs cases from cases.toml, each on a fresh local cluster, and prints one line for each."""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+import urllib.request
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+HERE = Path(__file__).resolve().parent
+CASES = tomllib.loads((HERE / "cases.toml").read_text())
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+Json = dict[str, Any]
+
+
+@dataclass
+class Case:
+    shape: str = "halvard"
+    scale: float = 1.0
+    nodes: int = 5
+    delay: str = ""  # of the links, in ms
+    pin: int = 0  # cores for each node; with 0 they share all
+    seconds: int = 10
+    rate: float = -1.0  # of the first stream, if not the storm's; with 0 the cluster is idle
+    batch: int = 0  # of the first stream, if not the storm's
+    hot: float = 0.0  # the rate of Halvard's hot source, if not the storm's
+    after: int = 0  # seconds of the plain storm at the end
+    resume: int = 0  # with 1, a snapshot and a resume are timed after the run
+    flags: str = ""  # for `wavefront bench`
+    settings: list[str] = field(default_factory=list)
+
+    @classmethod
+    def parse(cls, text: str) -> "Case":
+        name, *changes = text.split(",")
+        if name not in CASES:
+            sys.exit(f"there is no case {name!r}: choose from {', '.join(CASES)}")
+        case = cls(**CASES[name])
+        for change in changes:
+            key, _, value = change.partition("=")
+            if key == "flags":
+                case.flags += f" {value}"
+            elif hasattr(cls, key):
+                setattr(case, key, type(getattr(cls, key))(value))
+            else:
+                case.settings.append(change)
+        return case
+
+
+def write_workload(program: Path, case: Case, folder: Path) -> Json:
+    size = [f"--scale={case.scale}", f"--seconds={case.seconds}"]
+    subprocess.run([program, "generate", case.shape, folder, *size], check=True, stdout=subprocess.DEVNULL)
+    traffic: Json = json.loads((folder / "storm.json").read_text())
+    streams = traffic["streams"]
+    for stream in streams if case.after else []:
+        stream["phases"].append(stream["phases"][-1] | {"seconds": case.after})
+    if case.rate > 0:
+        streams[0]["phases"][0]["rate"] = case.rate
+    if case.batch:
+        streams[0]["batch"] = case.batch
+    if case.hot:
+        streams[1]["phases"][0]["rate"] = case.hot
+    (folder / "storm.json").write_text(json.dumps(traffic))
+    return traffic
+
+
+@contextmanager
+def cluster(program: Path, case: Case, folder: Path) -> Iterator[list[Json]]:
+    command = [str(program), "up", f"--nodes={case.nodes}", f"--graph={folder}/graph.json", f"--dir={folder}/grid"]
+    command += [f"--set={setting}" for setting in case.settings]
+    command += [f"--link-delay-ms={case.delay}"] if case.delay else []
+    with (folder / "up.log").open("w") as log, subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log) as up:
+        try:
+            if not (up.stdout and up.stdout.readline()):
+                sys.exit(f"the cluster did not start: {(folder / 'up.log').read_text()}")
+            yield json.loads((folder / "grid/cluster.json").read_text())["nodes"]
+        finally:
+            up.terminate()
+
+
+def pin(nodes: list[Json], cores_each: int) -> None:
+    cores = sorted(os.sched_getaffinity(0))
+    if len(cores) < len(nodes) * cores_each:
+        sys.exit(f"this case needs {len(nodes) * cores_each} cores")
+    for at, node in enumerate(nodes):
+        own = ",".join(map(str, cores[at * cores_each : (at + 1) * cores_each]))
+        subprocess.run(["taskset", "-apc", own, str(node["pid"])], check=True, stdout=subprocess.DEVNULL)
+
+
+def get(node: Json, path: str) -> Json:
+    with DIRECT.open(f"http://{node['http']}/v1/{path}") as answer:
+        body: Json = json.load(answer)
+        return body
+
+
+def measure_idle(nodes: list[Json], seconds: int) -> str:
+    before, start = [get(node, "status") for node in nodes], time.monotonic()
+    time.sleep(seconds)
+    elapsed, after = time.monotonic() - start, [get(node, "status") for node in nodes]
+    cores = sum(new["cpu_s"] - old["cpu_s"] for old, new in zip(before, after)) / elapsed
+    sizes = sorted(status["resident_bytes"] // 10**6 for status in after)
+    return f"cores {cores:.2f} MB median {sizes[len(sizes) // 2]} most {sizes[-1]}"
+
+
+def measure_resume(node: Json, patterns: list[str]) -> str:
+    start = time.monotonic()
+    last = get(node, "read?signals=*")["wave"]
+    snapshot_s, first, start = time.monotonic() - start, get(node, "status")["history_wave"], time.monotonic()
+    query = f"signals={','.join(patterns)}&after={first}&empty=true"
+    with DIRECT.open(f"http://{node['http']}/v1/subscribe?{query}") as events:
+        next(line for line in events if line.startswith(b"id:") and int(line[3:]) >= last)
+    return f" snapshot {snapshot_s * 1e3:.0f}ms resume {last - first} waves {time.monotonic() - start:.1f}s"
+
+
+def loopback_bytes() -> int:
+    return int(Path("/sys/class/net/lo/statistics/tx_bytes").read_text())
+
+
+def disk_bytes(folder: Path) -> int:
+    return sum(path.stat().st_size for path in folder.glob("grid/**/*") if path.is_file())
+
+
+def summary(report: Json, case: Case) -> str:
+    latency = report["latency_ms"]
+    line = f"{report['updates_per_s'] / 1e6:.3g}M/s p50 {latency['p50']:.3g} p99 {latency['p99']:.4g}"
+    line += f" max {latency['max']:.0f} ack99 {report['acknowledgement_ms']['p99']:.3g} waves {report['waves_per_s']}"
+    line += f" cores {report['cores']:.1f}+{report['bench_cores']:.1f}"
+    line += f" MB {max(node['memory_mb'] for node in report['nodes'])}"
+    if refused := report["retries"]["overloaded"]:
+        line += f" 429s {refused}"
+    if others := report.get("subscribers_latency_ms"):
+        line += f" others99 {others['p99']:.3g}"
+    if fault := report.get("fault"):
+        line += f" wait {fault['longest_wait_ms']:.0f} ({fault['reactors']} reactors)"
+    if timeline := report.get("timeline"):
+        step = max(1, case.seconds // 6)
+        shown = timeline[step - 1 : case.seconds : step] + timeline[case.seconds :]
+        line += " second:M/s,p99,MB" + "".join(
+            f" {it['from_s']}:{it['updates'] / 1e6:.3g},{it['latency_ms']['p99']:.0f},{it.get('memory_mb_max')}"
+            for it in shown
+        )
+    return line if report["verified"] else f"{line} UNVERIFIED {report.get('problem', '')}"
+
+
+def play(program: Path, case: Case, folder: Path) -> str:
+    sent, stored = loopback_bytes(), disk_bytes(folder)
+    command = [str(program), "bench", "--json", f"--dir={folder}/grid", f"--traffic={folder}/storm.json"]
+    done = subprocess.run(command + case.flags.split(), capture_output=True, text=True, check=False)
+    if not done.stdout:
+        return f"FAILED {done.stderr.strip()}"
+    net, disk = (loopback_bytes() - sent) / case.seconds, (disk_bytes(folder) - stored) / case.seconds
+    return f"{summary(json.loads(done.stdout), case)} MB/s net {net / 1e6:.0f} disk {disk / 1e6:.0f}"
+
+
+def run(case: Case, program: Path, nodes_program: Path, folder: Path) -> str:
+    traffic = write_workload(program, case, folder)
+    start = time.monotonic()
+    with cluster(nodes_program, case, folder) as nodes:
+        start_s = time.monotonic() - start
+        if case.pin:
+            pin(nodes, case.pin)
+        time.sleep(1 + case.nodes / 50)  # Cells are still being spread.
+        line = measure_idle(nodes, case.seconds) if case.rate == 0 else play(program, case, folder)
+        line += measure_resume(nodes[-1], traffic["sinks"]) if case.resume else ""
+        terms = sum(log.read_text().count("elected") for log in folder.glob("grid/logs/*"))
+    return f"{line} up {start_s:.1f}s" + (f" elections {terms - 1}" if terms > 1 else "")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, epilog=f"Cases: {', '.join(CASES)}.")
+    parser.add_argument("cases", nargs="+", metavar="CASE[,KEY=VALUE...]")
+    parser.add_argument("--bin", type=Path, default=HERE.parent / "target/release/wavefront")
+    parser.add_argument("--nodes-bin", type=Path, help="another build for the nodes")
+    parser.add_argument("--dir", type=Path, help="on the disk to be measured [default: the temporary folder]")
+    args = parser.parse_args()
+    for text, case in [(text, Case.parse(text)) for text in args.cases]:
+        with tempfile.TemporaryDirectory(prefix="wavefront-", dir=args.dir) as folder:
+            print(f"{text}: {run(case, args.bin, args.nodes_bin or args.bin, Path(folder))}", flush=True)
+        os.sync()  # The next case should not wait for this one's files to be deleted.
+
+
+if __name__ == "__main__":
+    main()
