@@ -36,6 +36,7 @@ with the code that had the bug. The six holes in the first design of the log are
 | A lost request for the program was repeated only after 2 s. | 400 ms, doubling. | `lost-request-for-the-program` |
 | Runners had started from a checkpoint that the next leader did not know to be saved. The cells after them started from the one before, and starved for ever. | They start again with the term. | `runner-ahead-of-the-new-leader` |
 | With a bare majority behind relays on long links, a lost piece was sent again after 1 s, and the leader resigned after 0.9 s. So did the next. | It is sent sooner and without relays, and the limit grows with the round trip. | `bare-majority-behind-relays` |
+| A new leader sent its first views through relays that had failed with the old one. | For 2 s it uses none. | `takeover-through-dead-relays` |
 | A crawling leader still saved often enough to stay. | It resigns, if it once kept up. | `crawling-leader` |
 | A drained node joined again, and a leaver was dismissed while an election could still need it. | Its disk remembers the drain. It is dismissed once a block is saved without it. | `cases/drain-and-join` |
 | A node that reached everyone but the leader was taken in through others, evicted, and taken in again. | It must answer a beat first. | `cases/joiner-out-of-reach` |

@@ -190,6 +190,8 @@ impl Leader {
         let view = view.filter(|view| view.epoch == program.epoch());
         let (seats, keepers) = view.map(|view| (view.seats.clone(), view.keepers.clone())).unwrap_or_default();
         cx.post.learn_roster(&roster);
+        // The relays may have failed with the last leader.
+        roster.members.iter().for_each(|member| cx.post.bypass(member.id, cx.now.mono_us));
         let mut leader = Self {
             term,
             last: checkpoint,

@@ -15,6 +15,9 @@ use wavefront_workload::Oracle;
 /// Long enough for a reactor that reads the clock in whole seconds to give itself away.
 const CLOCK_MOVES_ON: Duration = Duration::from_millis(1_100);
 
+/// Copies that iterate over a small hash map may all agree by chance.
+const REPEATS: usize = 8;
+
 pub(crate) struct Invariant {
     pub name: String,
     pub holds: Box<dyn Fn(&Values) -> bool + Send + Sync>,
@@ -89,14 +92,16 @@ pub(crate) fn audit(ledger: &Ledger, editions: &Editions, invariants: &[Invarian
     if audit.violation.as_ref().is_some_and(|wrong| wrong.promise == Promise::GlitchFree) && !trail.is_empty() {
         // Copies that run side by side see the same clock. The cluster's ran earlier, so try a later one too.
         std::thread::sleep(CLOCK_MOVES_ON);
-        let (later, later_trail) = run();
-        if later.violation.as_ref().is_some_and(|wrong| wrong.promise == Promise::Deterministic) {
-            return later;
-        }
-        if let Some((first, second)) = trail.iter().zip(&later_trail).find(|(first, second)| first != second) {
-            let (wave, reactor) = (first.0, first.1).min((second.0, second.1));
-            let message = differs(graph, reactor, wave, &first.2, &second.2);
-            audit.violation = Some(violation(Promise::Deterministic, 0, message));
+        for (later, later_trail) in std::iter::repeat_with(run).take(REPEATS) {
+            if later.violation.as_ref().is_some_and(|wrong| wrong.promise == Promise::Deterministic) {
+                return later;
+            }
+            if let Some((first, second)) = trail.iter().zip(&later_trail).find(|(first, second)| first != second) {
+                let (wave, reactor) = (first.0, first.1).min((second.0, second.1));
+                let message = differs(graph, reactor, wave, &first.2, &second.2);
+                audit.violation = Some(violation(Promise::Deterministic, 0, message));
+                break;
+            }
         }
     }
     audit

@@ -17,7 +17,17 @@ const LOAD: f64 = 60.0;
 /// Moments at which a fault is most likely to find a bug.
 const TRIGGERS: [&str; 4] = ["roster_changed", "checkpoint_started", "campaign", "elected"];
 
+const FAULTS_MIN: usize = 3;
+
 struct Draw(Random);
+
+/// Others may wait in vain for their trigger, find no such node, or be spared as unfair.
+fn is_sure_to_strike(fault: &Fault) -> bool {
+    let may_be_spared = fault.action.loses_disk() || matches!(fault.action, Action::Drain | Action::Vouch);
+    fault.on.is_none()
+        && !may_be_spared
+        && !matches!(fault.nodes, Target::Follower | Target::Zone(_) | Target::Unharmed)
+}
 
 impl Scenario {
     pub(crate) fn draw(seed: u64, nodes: Option<usize>, seconds: Option<f64>) -> Self {
@@ -169,6 +179,11 @@ impl Draw {
             faults.push(Fault { count, beyond_minority: true, ..self.fault(at, action, zones) });
         }
         faults.retain(|fault| fault.at <= seconds);
+        for _ in faults.iter().filter(|fault| is_sure_to_strike(fault)).count()..FAULTS_MIN {
+            let action = self.pick(&[Action::Kill, Action::PowerLoss, Action::Pause, Action::Partition]);
+            let at = self.between(0.05 * seconds, 0.9 * seconds);
+            faults.push(Fault::new(at, action, Target::Any).lasting(self.between(0.05, 3.0)));
+        }
         faults.sort_by(|a, b| a.at.total_cmp(&b.at));
         faults
     }
