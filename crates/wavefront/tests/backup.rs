@@ -4,6 +4,7 @@ mod common;
 
 use common::shell::{Running, Shell};
 use common::{Cluster, Http, WAVEFRONT, eventually};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -124,4 +125,12 @@ fn a_backup_under_load_and_a_dying_leader_is_one_moment_with_all_that_was_acknow
     let count = values["count"].as_u64().unwrap();
     assert!(count >= acknowledged && values["bill"] == 6 * count, "{values} after {acknowledged}");
     assert_eq!(new.nodes[0].try_write(count + 2, json!([])).1["expected"], count + 1);
+
+    // It is a cluster like any other, from its first wave on.
+    let leader = eventually("a leader", || new.nodes[0].get("/v1/status")["leader"].as_str().map(str::to_owned));
+    let nodes = ClusterFile::load(new.dir.path()).unwrap().nodes;
+    let leader = nodes.iter().position(|node| node.name == leader).unwrap();
+    kill_process(Pid::from_raw(nodes[leader].pid as i32).unwrap(), Signal::KILL).unwrap();
+    new.nodes[(leader + 1) % 3].write(count + 1, "meter", 3);
+    assert_eq!(new.nodes[(leader + 2) % 3].values("count")["count"], count + 1);
 }

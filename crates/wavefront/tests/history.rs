@@ -4,8 +4,11 @@ mod common;
 
 use common::shell::Shell;
 use common::{Cluster, Http, WAVEFRONT};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::process::{Command, Output};
+use wavefront::{Kinds, Levels, Reactor, View, Wave};
+use wavefront_core::history::Archive;
 
 /// An alarm on the load of two transformers, above `on_above` more than their rating.
 fn grid(on_above: i64) -> Value {
@@ -125,6 +128,59 @@ fn a_replay_is_equal_with_the_same_graph_and_shows_what_another_would_have_done(
     let text = String::from_utf8(replay(50, "--each").stdout).unwrap();
     let each = format!("wave {raised}: alarm would be false, not true\nwave {later}: alarm is true in both again\n");
     assert!(text.starts_with(&each) && text.contains("retune 1: alarm"), "{text}");
+}
+
+#[test]
+fn the_past_is_told_in_the_graph_that_was_in_force() {
+    let (cluster, shell, [_, raised, _]) = storm();
+    let (node, mut graph) = (cluster.node(0), grid(10));
+    graph["sources"].as_array_mut().unwrap().insert(0, json!({"name": "tx/0", "initial": 7}));
+    graph["reactors"][0]["inputs"] = json!(["tx/0", "tx/1"]);
+    graph["reactors"].as_array_mut().unwrap().pop();
+    let (_, applied) = node.call("POST", "/v1/graph", &json!({"graph": graph, "drop_state": ["readings"]}).to_string());
+    let changed = applied["wave"].as_u64().unwrap();
+    let after = write(&node, "gw-0", 1, &[("tx/0", 0, 500)]);
+
+    let read = |signals, wave| node.get(&format!("/v1/read?signals={signals}&wave={wave}"))["values"].take();
+    assert_eq!(read("load,readings", changed - 1), json!({"load": 170, "readings": 5}));
+    assert_eq!(read("load,alarm,tx/0", changed), json!({"load": 97, "alarm": false, "tx/0": 7}));
+    assert!(shell.ok(&format!("explain readings --wave {raised}")).contains("readings (count): 2 → 4"));
+    assert!(
+        shell.ok(&format!("explain alarm --wave {changed}")).contains("170 → 97, by the passing of time or a change")
+    );
+    assert!(shell.ok("explain alarm").contains("gw-0 wrote 500"));
+    shell.fails(&format!("explain readings --wave {after}"), "had no signal \"readings\" in wave");
+
+    // What if the graph had stayed as it was?
+    common::write_graph(&shell.0, &grid(10));
+    let verdict: Value = serde_json::from_str(&shell.ok("replay --graph graph.json --signals alarm --json")).unwrap();
+    assert_eq!((&verdict["updates"], &verdict["mismatches"]), (&json!(7), &json!([])));
+    let alarm = &verdict["divergences"][0];
+    assert_eq!((&alarm["first"]["wave"], &alarm["waves"]), (&json!(changed), &json!(after - changed)));
+}
+
+/// Takes the place of `sum`, and is off by one for one load.
+#[derive(Default, Serialize, Deserialize)]
+struct FaultySum;
+
+impl Reactor for FaultySum {
+    type Inputs = Levels<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> wavefront::Result<i64> {
+        let sum = inputs.iter().map(|input| input.value()).sum::<wavefront::Result<i64>>()?;
+        Ok(sum + i64::from(sum == 130))
+    }
+}
+
+#[test]
+fn a_replay_finds_an_output_that_differed_in_a_single_wave() {
+    let (cluster, _, [_, raised, _]) = storm();
+    let (bytes, kinds) = (cluster.node(0).download("/v1/export"), Kinds::standard().kind::<FaultySum>("sum"));
+    let mismatches = Archive::open(&bytes[..]).unwrap().replay(&kinds, None).unwrap().mismatches;
+    assert_eq!(mismatches.iter().map(|it| &it.signal[..]).collect::<Vec<_>>(), ["load", "excess"]);
+    assert!((mismatches[0].after + 1..=mismatches[0].wave).contains(&raised));
 }
 
 #[test]

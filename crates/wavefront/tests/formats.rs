@@ -1,0 +1,191 @@
+//! Files of every released format open whole, and unknown formats are refused by their number.
+
+mod common;
+
+use common::shell::Running;
+use common::{Http, WAVEFRONT, eventually};
+use serde_json::{Value, json};
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::Write;
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Mutex;
+use tempfile::TempDir;
+
+const CENTURY_S: u64 = 100 * 365 * 86_400;
+
+fn fixture(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/format-1").join(name)
+}
+
+/// Every merge, type and standard kind.
+fn graph(rating: i64) -> Value {
+    let on_meter = |kind, params: Value| json!({"name": kind, "kind": kind, "inputs": ["meter"], "params": params});
+    let (long, zone) = (CENTURY_S * 1000, "Europe/Oslo");
+    let mut reactors = ["sum", "min", "max", "total", "count", "peak", "digest", "register"]
+        .map(|kind| on_meter(kind, json!({})))
+        .to_vec();
+    reactors.extend([
+        on_meter("linear", json!({"weights": [-1], "offset": rating})),
+        on_meter("threshold", json!({"on_above": 8, "off_below": 2})),
+        on_meter("window", json!({"ms": long})),
+        on_meter("fresh", json!({"ms": long})),
+        on_meter("so_far", json!({"zone": zone, "period": "day"})),
+        on_meter("close", json!({"zone": zone, "period": "day"})),
+        json!({"name": "tariff", "kind": "tariff", "inputs": [], "params": {"zone": zone, "price": 3}}),
+        json!({"name": "bill", "kind": "bill", "inputs": ["tariff", "meter"]}),
+        json!({"name": "float_total", "kind": "total", "inputs": ["ratio"]}),
+    ]);
+    let sources = json!([{"name": "meter", "merge": "sum_by_key"}, {"name": "ratio", "type": "float", "merge": "sum"},
+                         {"name": "open", "type": "bool"}]);
+    json!({"sources": sources, "reactors": reactors})
+}
+
+fn batch(seq: u64) -> Value {
+    let mut updates: Vec<_> = (0..8).map(|key| json!({"source": "meter", "key": key, "value": seq})).collect();
+    updates.extend([json!({"source": "ratio", "value": 0.25, "at_ms": seq}), json!({"source": "open", "value": true})]);
+    updates.into()
+}
+
+/// Never the same twice, since tests run side by side.
+fn free_address() -> String {
+    static GIVEN: Mutex<BTreeSet<SocketAddr>> = Mutex::new(BTreeSet::new());
+    let mut drawn = std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap());
+    drawn.find(|&address| GIVEN.lock().unwrap().insert(address)).unwrap().to_string()
+}
+
+/// A cluster of one node. It never dials its advertised address, which only keeps its identity the same on any port.
+fn node(dir: &Path) -> (Command, Http, String) {
+    let (http, peers) = (free_address(), free_address());
+    let mut node = Command::new(WAVEFRONT);
+    node.args([
+        "node",
+        "--name",
+        "n0",
+        "--zone",
+        "a",
+        "--advertise",
+        "127.0.0.1:7401",
+        "--listen",
+        &peers,
+        "--http",
+        &http,
+    ]);
+    node.args(["--set", &format!("history_s={CENTURY_S}"), "--dir"]).arg(dir);
+    (node, Http(http), peers)
+}
+
+fn copy_of_the_folder() -> TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    for file in fs::read_dir(fixture("node")).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+    }
+    copy
+}
+
+fn expected() -> Value {
+    serde_json::from_slice(&fs::read(fixture("expected.json")).unwrap()).unwrap()
+}
+
+/// The writer's receipts, and reactors' states that no value shows.
+fn assert_goes_on(node: &Http) {
+    assert_eq!(node.try_write(3, batch(3)).1, expected()["receipts"][2]);
+    assert_eq!(node.try_write(4, batch(4)).0, 200);
+    let values = json!({"meter": 32, "count": 32, "total": 80, "window": 80, "bill": 240, "register": 24, "linear": 168,
+                        "peak": 4, "threshold": true, "ratio": 1.0, "float_total": 1.0, "fresh": 1});
+    assert_eq!(node.values(&values.as_object().unwrap().keys().cloned().collect::<Vec<_>>().join(",")), values);
+}
+
+#[test]
+fn a_data_folder_opens_whole() {
+    let (dir, expected) = (copy_of_the_folder(), expected());
+    let (mut command, node, _) = node(dir.path());
+    let _running = Running::start(&mut command);
+    for read in expected["reads"].as_array().unwrap() {
+        assert_eq!(node.get(&format!("/v1/read?signals=*&wave={}", read["wave"])), *read);
+    }
+    assert_eq!(node.subscribe("signals=count&sink=billing").frame()["values"], json!({"count": 16}));
+    assert_goes_on(&node);
+}
+
+#[test]
+fn a_backup_and_an_export_open_whole() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut command, node, _) = node(dir.path());
+    let _running = Running::start(command.args(["--found", "--restore"]).arg(fixture("backup.wfa")));
+    node.values("count");
+    let first = &node.get("/v1/status")["history_wave"];
+    assert_eq!(node.get(&format!("/v1/read?signals=*&wave={first}"))["values"], expected()["reads"][2]["values"]);
+    assert_goes_on(&node);
+    let replay = Command::new(WAVEFRONT).arg("replay").arg(fixture("export.wfa")).output().unwrap();
+    assert!(
+        replay.status.success() && String::from_utf8_lossy(&replay.stdout).contains("from 30 updates"),
+        "{replay:?}"
+    );
+}
+
+#[test]
+#[ignore = "writes the fixture anew, which is right only while its format is not released"]
+fn write_the_fixture() {
+    let (scratch, dir) = (tempfile::tempdir().unwrap(), fixture("node"));
+    let _ = fs::remove_dir_all(fixture(""));
+    let (mut command, node, _) = node(&dir);
+    let running =
+        Running::start(command.args(["--found", "--graph"]).arg(common::write_graph(scratch.path(), &graph(100))));
+    let (mut receipts, mut reads) = (vec![], vec![]);
+    for seq in 1..=3 {
+        let (_, receipt) = node.try_write(seq, batch(seq));
+        reads.push(node.get(&format!("/v1/read?signals=*&wave={}", receipt["wave"])));
+        if seq == 1 {
+            let position = json!({"wave": receipt["wave"]}).to_string();
+            assert_eq!(node.call("POST", "/v1/sinks/billing/commit", &position).0, 200);
+            assert_eq!(node.call("POST", "/v1/graph", &json!({"graph": graph(200)}).to_string()).0, 200);
+        }
+        receipts.push(receipt);
+    }
+    fs::write(fixture("backup.wfa"), node.download("/v1/backup")).unwrap();
+    fs::write(fixture("export.wfa"), node.download("/v1/export")).unwrap();
+    fs::write(fixture("expected.json"), json!({"receipts": receipts, "reads": reads}).to_string()).unwrap();
+    drop(running);
+    // Most of a young segment is the zeros that are written ahead.
+    for path in fs::read_dir(dir).unwrap().map(|file| file.unwrap().path()) {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0) + 1024);
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+#[test]
+fn a_data_folder_of_an_unknown_format_is_refused_and_left_alone() {
+    let dir = copy_of_the_folder();
+    let path = fs::read_dir(dir.path()).unwrap().next().unwrap().unwrap().path();
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[3] = 77;
+    let length = u32::from_le_bytes(bytes[4..8].try_into().unwrap()) as usize;
+    let checksum = crc32c::crc32c(&[&bytes[..8], &bytes[12..12 + length]].concat());
+    bytes[8..12].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(&path, &bytes).unwrap();
+    let output = node(dir.path()).0.output().unwrap();
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("format version 77"),
+        "{output:?}"
+    );
+    assert!(fs::read(path).unwrap() == bytes);
+}
+
+#[test]
+fn a_peer_of_an_unknown_wire_version_is_refused() {
+    let dir = copy_of_the_folder();
+    let ((mut command, node, peers), log) = (node(dir.path()), tempfile::NamedTempFile::new().unwrap());
+    let _running = Running::start(command.stderr(Stdio::from(log.reopen().unwrap())));
+    node.values("count");
+    let (hello, mut peer) = (
+        b"wavefront\x4d127.0.0.1:7403",
+        TcpStream::connect(peers).unwrap_or_else(|error| panic!("{error}: {:?}", fs::read_to_string(log.path()))),
+    );
+    peer.write_all(&[&(hello.len() as u32).to_le_bytes()[..], hello].concat()).unwrap();
+    eventually("the refusal", || fs::read_to_string(log.path()).unwrap().contains("wire version 77").then_some(()));
+    assert_eq!(node.values("count"), json!({"count": 24}));
+}
