@@ -15,13 +15,6 @@ async fn connect(cluster: &Cluster) -> Client {
     Client::connect_with([&cluster.nodes()[0].http], options).await.unwrap()
 }
 
-fn leader(cluster: &Cluster) -> usize {
-    common::eventually("a leader", || {
-        let status = cluster.node(0).get("/v1/status");
-        cluster.nodes().iter().position(|node| status["leader"] == node.name.as_str())
-    })
-}
-
 #[test]
 fn typed_values_go_in_and_come_out() {
     let cluster = Cluster::start(1);
@@ -157,7 +150,7 @@ fn a_malformed_batch_is_refused_alone() {
 fn lose_the_leader_under_a_writer_and_a_sink(signal: Signal) {
     const BATCHES: usize = 2000;
     let cluster = Cluster::start(3);
-    let victim = Pid::from_raw(cluster.nodes()[leader(&cluster)].pid as i32).unwrap();
+    let victim = Pid::from_raw(cluster.nodes()[cluster.leader()].pid as i32).unwrap();
     run(async {
         let client = connect(&cluster).await;
         let a = client.source::<i64>("in/a").await.unwrap();
@@ -214,7 +207,7 @@ fn a_sink_that_stores_its_wave_with_its_effect_gets_each_wave_once() {
         }
         for life in 0..6 {
             if life == 3 {
-                let victim = leader(&cluster);
+                let victim = cluster.leader();
                 cluster.kill(victim);
             }
             let mut sink = client.sink(["total"]).after(wave);
