@@ -177,8 +177,10 @@ fn the_rust_client_writes_and_listens_through_changes_and_the_leaders_death() {
     let mut cluster = Cluster::of(WAVEFRONT.into(), 3, Some(&diamond_with("spare/0")), &[]);
     run(async {
         let options = Options { call_timeout: PATIENCE, ..Options::default() };
-        let client = Client::connect_with([&cluster.nodes()[0].http], options).await.unwrap();
-        let (a, spare) = (client.source::<i64>("in/a").await.unwrap(), client.source::<i64>("spare/0").await.unwrap());
+        let connect = async || Client::connect_with([&cluster.nodes()[0].http], options.clone()).await.unwrap();
+        let (resolver, client) = (connect().await, connect().await);
+        let (a, spare) =
+            (resolver.source::<i64>("in/a").await.unwrap(), client.source::<i64>("spare/0").await.unwrap());
         let mut sink = client.sink(["total", "zero", "spare/*"]);
         sink.next().await.unwrap();
         let (mut writer, mut pending, leader) = (client.writer(), vec![], cluster.leader());

@@ -1,9 +1,15 @@
 //! Sources stay good when the graph changes: a node is told the names behind the numbers of an earlier graph.
 
+use parking_lot::Mutex;
 use prost::Message;
 use std::collections::{HashMap, HashSet};
+use std::sync::LazyLock;
 use wavefront_graph::{Graph, Kinds, SignalId};
 use wavefront_proto::{Alias, Signals, Updates};
+
+/// One for all clients, since a source may be resolved through one and written through another. A graph's id is a
+/// hash of its content, so clusters cannot be confused.
+pub static DIRECTORY: LazyLock<Mutex<Directory>> = LazyLock::new(Mutex::default);
 
 /// The names of the sources that the program has resolved, by graph.
 #[derive(Default)]

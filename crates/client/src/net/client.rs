@@ -1,5 +1,6 @@
 //! The entry point.
 
+use super::aliases::DIRECTORY;
 use super::cluster::{Cluster, Stub, random};
 use super::frame::Names;
 use super::writer::Pump;
@@ -63,7 +64,7 @@ impl Client {
         let resolve =
             |mut stub: Stub| async move { stub.resolve(ResolveRequest { patterns: strings([pattern]) }).await };
         let found = self.cluster.call(resolve).await?;
-        self.cluster.lock().directory.add_signals(&found);
+        DIRECTORY.lock().add_signals(&found);
         let mut sources = found.signals.into_iter().filter(|signal| signal.is_source).peekable();
         if sources.peek().is_none() {
             return Err(Error::Invalid(format!("{pattern:?} matches only reactors, and only sources can be written")));
@@ -127,7 +128,7 @@ impl Client {
         let found =
             self.cluster.call_large(|mut stub: Stub| async move { stub.get_graph(GetGraphRequest {}).await }).await?;
         let graph = Graph::decode(&found.encoded, kinds).map_err(|error| Error::Invalid(error.to_string()))?;
-        self.cluster.lock().directory.add_graph(found.graph, found.encoded, kinds);
+        DIRECTORY.lock().add_graph(found.graph, found.encoded, kinds);
         Ok((graph, found.graph))
     }
 }

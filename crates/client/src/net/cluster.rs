@@ -1,7 +1,6 @@
 //! What a client's parts share: the nodes' addresses, their standing, and a clock.
 
 use super::Options;
-use super::aliases::Directory;
 use super::credentials::{Bearer, Credentials};
 use super::error::{Error, Failure};
 use crate::logic::{Micros, NodeIndex, Routes};
@@ -42,7 +41,6 @@ pub struct Cluster {
 
 pub struct State {
     pub routes: Routes,
-    pub directory: Directory,
     nodes: Vec<Node>,
     by_address: HashMap<String, NodeIndex>,
     spread_until: Micros,
@@ -129,14 +127,8 @@ impl Cluster {
         let by_address = nodes.iter().map(|node| node.address.clone()).zip(0..).collect();
         let mut routes = Routes::new(nodes.len(), random());
         routes.set_spread(spread);
-        let state = State {
-            routes,
-            directory: Directory::default(),
-            nodes,
-            by_address,
-            spread_until: if spread { Micros::MAX } else { 0 },
-            credentials,
-        };
+        let state =
+            State { routes, nodes, by_address, spread_until: if spread { Micros::MAX } else { 0 }, credentials };
         let cluster = Arc::new(Self { started: Instant::now(), call_timeout, state: Mutex::new(state) });
         let list = cluster.call(list_nodes).await?;
         cluster.lock().learn(cluster.now(), &list);

@@ -1,5 +1,6 @@
 //! Questions for programs that learn their sources, or where their writers stood, only when they run.
 
+use super::aliases::DIRECTORY;
 use super::cluster::Stub;
 use super::link::interpret;
 use super::{Client, Error};
@@ -24,7 +25,7 @@ impl Client {
     pub async fn signals(&self, patterns: &[&str]) -> Result<(Vec<SignalInfo>, u64), Error> {
         let request = || ResolveRequest { patterns: patterns.iter().map(ToString::to_string).collect() };
         let found = self.cluster.call(|mut stub: Stub| async move { stub.resolve(request()).await }).await?;
-        self.cluster.lock().directory.add_signals(&found);
+        DIRECTORY.lock().add_signals(&found);
         let describe = |proto::Signal { number, name, r#type, is_source }| SignalInfo {
             id: SignalId(number),
             name,

@@ -1,5 +1,6 @@
 //! Drives many [`WriterLogic`]s over one stream to each node.
 
+use super::aliases::DIRECTORY;
 use super::cluster::{Cluster, State};
 use super::error::Failure;
 use super::link::{Event, Link, interpret};
@@ -276,7 +277,7 @@ impl<T> WriterPool<T> {
                 Link::open(self.links_opened, node, state.dial(node), self.events.0.clone())
             });
             if let Some(graph) = self.graph {
-                let aliases = state.directory.aliases(&attempt.batch.0, graph, &mut link.told);
+                let aliases = DIRECTORY.lock().aliases(&attempt.batch.0, graph, &mut link.told);
                 aliases.into_iter().for_each(|alias| link.add_alias(alias));
             }
             let writer_name = link.introduce(number, member.generation, &member.name);
