@@ -107,7 +107,9 @@ impl Runner {
         let lane = view.seats[self.id as usize].iter().position(|&node| node == cx.me);
         self.seat = lane.unwrap_or(0);
         for inlet in &mut self.inlets {
-            inlet.aim(view.producers(&inlet.stream.producer), lane.filter(|_| cx.settings.paired_lanes));
+            // Shares are most of all bytes, and a twin on the other lane covers for an intake that fails.
+            let is_paired = cx.settings.paired_lanes || inlet.stream.producer >= Producer::Cell(outlook.intake(0));
+            inlet.aim(view.producers(&inlet.stream.producer), lane.filter(|_| is_paired));
         }
         self.outlet.retain_pullers(|node, stream| stream.course == course && view.is_up(node));
     }
