@@ -84,11 +84,12 @@ impl Job {
                 let bytes = pack(&mut checkpoint, &ledger, &mut work_ns);
                 Outcome::Packed(checkpoint, bytes)
             }
-            Task::Prepare(prepare) => Outcome::Prepared(prepare.run(&mut work_ns)),
+            Task::Prepare(prepare) => Outcome::Prepared(prepare.run(&self.progress, &mut work_ns)),
             Task::Unpack(packed, kinds) => Outcome::Unpacked(packed.epoch, packed.unpack(&kinds)),
             Task::Carry(mut checkpoint, mut ledger, bridge, shards) => {
-                let cells =
-                    ledger.absorb(&checkpoint.intakes).and_then(|()| bridge.carry(&checkpoint.cells, &mut work_ns));
+                let cells = ledger
+                    .absorb(&checkpoint.intakes)
+                    .and_then(|()| bridge.carry(&checkpoint.cells, &self.progress, &mut work_ns));
                 Outcome::Carried(cells.map(|cells| {
                     checkpoint.intakes = ledger.share_out(shards);
                     (checkpoint.cells, checkpoint.program, checkpoint.since) =

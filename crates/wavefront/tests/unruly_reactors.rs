@@ -54,6 +54,19 @@ fn main() -> ExitCode {
     assert_eq!(cluster.node(0).values("out/0"), json!({"out/0": 42}));
     let quarantined = || Some(cluster.node(0).get("/v1/status")["quarantined"].as_array()?.len());
     eventually("the status to name three reactors", || quarantined().filter(|&count| count == 3));
+
+    // A change that adds a reader of a fatal order is refused, and one that removes a reactor ends its quarantine.
+    for (order, cause) in [(2, "more than 2000 ms"), (3, "overflowed its stack"), (4, "abort")] {
+        let mut next = graph.clone();
+        next["reactors"][0] = json!({"name": "newcomer", "kind": "unruly", "inputs": [format!("order/{order}")]});
+        let (status, body) = cluster.node(1).call("POST", "/v1/graph", &json!({"graph": next}).to_string());
+        let message = body["message"].as_str().unwrap_or_default();
+        assert!(status == 400 && message.contains("newcomer") && message.contains(cause), "{body}");
+    }
+    let next = json!({"graph": {"sources": sources, "reactors": [reactor(0), reactor(4)]}});
+    assert_eq!(cluster.node(0).call("POST", "/v1/graph", &next.to_string()).0, 200);
+    assert!(cluster.node(1).values("out/4")["out/4"]["error"].as_str().unwrap().contains("abort"));
+    eventually("the status to name one reactor", || quarantined().filter(|&count| count == 1));
     assert_eq!(cluster.reap(), Vec::<String>::new());
     ExitCode::SUCCESS
 }

@@ -23,6 +23,7 @@ use rand::Rng;
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
+use wavefront_graph::{Graph, SignalId};
 
 /// For making the program and getting it to every node.
 const PREPARING_US: Micros = 60_000_000;
@@ -152,6 +153,16 @@ impl Leader {
                 self.review_change(cx);
             }
         }
+    }
+
+    /// A reactor that hangs or crashes as it starts or migrates costs only the change.
+    pub fn on_stuck(&mut self, cx: &mut Context, job: JobId, reactor: SignalId, cause: &str) {
+        if !matches!(self.changes.stage, Stage::Preparing(own) | Stage::Holding(_, Hold::Carrying(own)) if own == job) {
+            return;
+        }
+        let graph = self.changes.apply.as_ref().and_then(|apply| Graph::decode(&apply.graph, &cx.kinds).ok());
+        let name = graph.map(|graph| graph.name(reactor).to_string()).unwrap_or_default();
+        self.refuse_change(cx, Refusal::Invalid(format!("reactor {name:?} cannot be started: {cause}")));
     }
 
     /// A node's word on whether it can run the program that it was sent.

@@ -111,6 +111,7 @@ impl Node {
                 let name = outlook.map_or("a reactor", |outlook| outlook.program.graph().name(reactor));
                 self.cx.warn("reactor_stuck", format!("{name} in wave {wave}: {cause}"));
                 self.on_studied(job, Err(Refusal::Unavailable(cause.clone())));
+                self.leader.iter_mut().for_each(|leader| leader.on_stuck(&mut self.cx, job, reactor, &cause));
                 self.cells.on_stuck(&mut self.cx, job, Stuck { reactor, wave, cause });
             }
             Input::Request { id, request } => self.on_request(id, request),

@@ -3,7 +3,7 @@
 use super::batch::{self, Batch, Entry};
 use super::{PackedProgram, Program};
 use crate::cells::cell;
-use crate::{Apply, plan};
+use crate::{Apply, Progress, plan};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -41,7 +41,7 @@ pub struct Prepare {
 }
 
 impl Prepare {
-    pub fn run(self, work_ns: &mut u64) -> Result<Arc<Bridge>, String> {
+    pub fn run(self, progress: &Progress, work_ns: &mut u64) -> Result<Arc<Bridge>, String> {
         let Self { old, apply, nodes, entropy, leader, kinds, cells } = self;
         let (graph, plan) = match apply {
             Some(Apply { graph, drop_state, .. }) => {
@@ -55,7 +55,7 @@ impl Prepare {
         };
         let (epoch, cut) = ((u64::from(old.generation()) + 1) << 32 | u64::from(entropy), plan::cut(&graph, nodes));
         let bridge = Bridge::new(old, Arc::new(Program::new(epoch, graph, cut, nodes, plan.removed)), &plan.migrated);
-        cells.map(|cells| bridge.carry(&cells, work_ns)).transpose()?;
+        cells.map(|cells| bridge.carry(&cells, progress, work_ns)).transpose()?;
         Ok(Arc::new(bridge))
     }
 }
@@ -110,7 +110,7 @@ impl Bridge {
     }
 
     /// Turns the old cells' states after some wave into the new cells'.
-    pub fn carry(&self, cells: &[Bytes], work_ns: &mut u64) -> Result<Vec<Bytes>, String> {
+    pub fn carry(&self, cells: &[Bytes], progress: &Progress, work_ns: &mut u64) -> Result<Vec<Bytes>, String> {
         let graph = &self.new.graph;
         *work_ns += WORK_NS_PER_SIGNAL * graph.len() as u64;
         let mut known = vec![None; graph.len()];
@@ -123,7 +123,8 @@ impl Bridge {
         }
         // Only what starts afresh or migrates needs an engine. All other states go across as bytes.
         let started = [&self.fresh[..], &self.migrated].concat();
-        let engine = Engine::new(graph.clone(), &started, &mut |signal| known[signal.index()].clone());
+        let mut saved = |signal: SignalId| known[signal.index()].clone();
+        let engine = Engine::new_watched(graph.clone(), &started, &mut saved, &progress.reactor);
         for (signal, state) in engine.map_err(|error| error.to_string())?.save() {
             if self.fresh.binary_search(&signal).is_ok() || self.migrated.binary_search(&signal).is_ok() {
                 known[signal.index()] = Some(state);

@@ -11,6 +11,7 @@ use crate::{Error, Graph, GraphError, Result, SignalId, Value};
 use indexmap::IndexSet;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 type Saved<'a> = &'a mut dyn FnMut(SignalId) -> Option<SignalState>;
 
@@ -21,6 +22,16 @@ impl Engine {
     /// is evaluated once with no updates. States may come from an older graph: a reactor whose inputs or params differ
     /// keeps its state and runs in the next wave. A state of another kind is migrated or refused.
     pub fn new(graph: Arc<Graph>, owned: &[SignalId], saved: Saved) -> Result<Self, GraphError> {
+        Self::new_watched(graph, owned, saved, &AtomicU32::new(u32::MAX))
+    }
+
+    /// As [`new`](Self::new), with `running` as in [`run`](Self::run).
+    pub fn new_watched(
+        graph: Arc<Graph>,
+        owned: &[SignalId],
+        saved: Saved,
+        running: &AtomicU32,
+    ) -> Result<Self, GraphError> {
         if let Some(id) = owned.iter().find(|id| id.index() >= graph.len()) {
             return Err(GraphError::new(format!("the graph has no signal number {}", id.0)));
         }
@@ -34,7 +45,12 @@ impl Engine {
             let started = match state {
                 _ if engine.graph.is_source(id) => engine.start_source(slot, state),
                 Some(import) if !is_owned => Ok(import.value),
-                _ => engine.start_reactor(slot, state),
+                _ => {
+                    running.store(id.0, Ordering::Relaxed);
+                    let started = engine.start_reactor(slot, state);
+                    running.store(u32::MAX, Ordering::Relaxed);
+                    started
+                }
             };
             let value = started.map_err(|error| refusal(&engine.graph, id, &error))?;
             engine.set(slot, value);
