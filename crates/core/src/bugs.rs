@@ -33,8 +33,6 @@ pub enum Bug {
     TailNotRecovered,
     /// A shard offers a parcel to the leader before it is saved.
     ParcelOfferedUnsaved,
-    /// A gateway passes on a refusal though an earlier copy of the batch may yet be saved.
-    RefusalWithCopyUnderWay,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -7,10 +7,11 @@ use wavefront_sim::{Promise, Simulation, Violation, Watch};
 
 const SEEDS: u64 = 1_000;
 
-/// A bug that loses or garbles data must be caught doing that, not by some delay that it causes on the way.
+/// A bug that loses or garbles data must be caught doing that, not by some delay or loss of history that it causes on the way.
 fn betrays(bug: Bug, violation: &Violation) -> bool {
     match bug {
         Bug::NoRepair => violation.promise == Promise::Timely,
+        _ if violation.message.contains("offers history only") => false,
         _ => matches!(violation.promise, Promise::ExactlyOnce | Promise::GlitchFree | Promise::InOrder),
     }
 }

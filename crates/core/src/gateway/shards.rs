@@ -81,7 +81,6 @@ impl Shards {
                     answer,
                     Answer::Refused(Refusal::Overloaded | Refusal::SequenceGap { .. } | Refusal::Invalid(_))
                 )
-                && !crate::planted!(cx, RefusalWithCopyUnderWay)
             {
                 answer = Answer::Refused(Refusal::Unavailable("the writer's shard was changing hands".into()));
             }

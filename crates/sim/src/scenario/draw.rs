@@ -4,7 +4,8 @@
 //! even mix of everything, in which the cluster would be down most of the time.
 
 use super::{
-    Action, Bounds, Clients, Count, Fault, GraphPlan, Links, Machines, Scenario, Shape, Storm, Target, TrafficPlan,
+    Action, Bounds, Clients, Count, Fault, GraphChange, GraphPlan, Links, Machines, Scenario, Shape, Storm, Target,
+    TrafficPlan,
 };
 use crate::random::{Random, stream};
 use rand::Rng;
@@ -85,8 +86,15 @@ impl Draw {
             reactors: if is_large { 600 } else { self.0.random_range(1..=reactors) },
             panicking: if self.percent(15) { self.0.random_range(1..=2) } else { 0 },
             hanging_at: self.percent(5).then(|| self.between(0.1 * seconds, 0.9 * seconds)).into_iter().collect(),
-            changes: Vec::new(),
+            changes: self.changes(seconds),
         }
+    }
+
+    fn changes(&mut self, seconds: f64) -> Vec<GraphChange> {
+        let count = self.pick(&[0, 0, 0, 0, 1, 3]);
+        let mut times: Vec<f64> = (0..count).map(|_| self.between(0.05 * seconds, 0.9 * seconds)).collect();
+        times.sort_by(f64::total_cmp);
+        times.into_iter().map(|at| GraphChange { at, file: None }).collect()
     }
 
     fn traffic(&mut self, nodes: usize, seconds: f64) -> TrafficPlan {
