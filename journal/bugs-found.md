@@ -20,6 +20,7 @@ with the code that had the bug. The six holes in the first design of the log are
 | Draining 28 nodes to one left a single piece of each coded block. Every node had "its" piece, so nothing was repaired, and sinks asked for ever. | A piece that needs more nodes than are staying counts as missing, and leavers wait for the repair. | `drained-to-one-node` |
 | Leavers went while the disks of those that stayed were full. One more lost disk took the history. | They wait for a majority of those that stay, also at the end of the joint roster. | `drained-while-the-stayers-are-full` |
 | A node held pieces of an abandoned branch, took them for history, and never asked for the real ones. | The index knows each piece's origin. | `pieces-of-an-abandoned-branch` |
+| A node had its piece of a block but had missed a parcel that the block names, so nothing was repaired. | Up to 32 nodes, pieces name their parcels. | `missed-parcel` |
 | History was lost for good, but one member was down, so sinks were told to try again for ever. A roster of three never evicts. | It is given up once that member has been silent for `evict_after_s`. | `history-on-an-absent-member` |
 
 ## Stalls

@@ -2,9 +2,13 @@
 
 use super::block::{Block, Term};
 use crate::Wave;
+use crate::vault::Key;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+
+/// In a larger cluster so many hold each parcel that a few who missed it do not matter.
+const NAMING_NODES_MAX: u16 = 32;
 
 /// Any `k` of `n` pieces rebuild a block. With `k` = 1 every piece is the whole block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,18 +28,23 @@ pub struct Piece {
     pub code: Code,
     /// `None` for the whole block, which can stand in for any piece.
     pub index: Option<u16>,
+    /// Those that the block names, by which a node can tell that it missed one.
+    pub parcels: Vec<Key>,
     pub bytes: Bytes,
 }
 
 impl Piece {
     pub fn whole(block: &Block, ballot: Term) -> Self {
         let (bytes, code) = (crate::encode(block).into(), Code { k: 1, n: 1 });
-        Self { wave: block.wave, origin: block.origin, parent: block.parent, ballot, code, index: None, bytes }
+        let parcels = block.parcels.labels().map(|label| label.key).collect();
+        Self { wave: block.wave, origin: block.origin, parent: block.parent, ballot, code, index: None, parcels, bytes }
     }
 
     /// Cuts a whole piece into one piece for each of `code.n` nodes.
     pub fn cut(&self, code: Code) -> Vec<Self> {
-        let piece = |(bytes, index)| Self { code, index: (code.k > 1).then_some(index), bytes, ..*self };
+        let parcels = || if code.n <= NAMING_NODES_MAX { self.parcels.clone() } else { vec![] };
+        let piece =
+            |(bytes, index)| Self { code, index: (code.k > 1).then_some(index), parcels: parcels(), bytes, ..*self };
         code.cut(&self.bytes).into_iter().zip(0..).map(piece).collect()
     }
 }

@@ -6,7 +6,7 @@ use super::piece::Piece;
 use super::record::{self, Found, Record};
 use super::roster::{Roster, RosterVersion, Standing, Testimony};
 use crate::context::Context;
-use crate::vault::{Locker, Scrap};
+use crate::vault::{Inventory, Locker, Scrap};
 use crate::wire::Message;
 use crate::{DiskOp, DiskRange, Micros, NodeId, Output, StartError, Wave};
 use bytes::Bytes;
@@ -43,6 +43,7 @@ pub struct Stored {
     tail_bytes: usize,
     index: Index,
     locker: Locker,
+    inventory: Inventory,
     /// The segment that the next record goes to.
     segment: u64,
 }
@@ -58,7 +59,7 @@ impl Stored {
                 continue;
             };
             (self.promised, self.damaged) = (self.promised.max(record.promised), record.damaged);
-            self.identity = record.identity.or(self.identity.take());
+            self.identity = record.identity.clone().or(self.identity.take());
             if let Some(piece) = record.pieces.last().filter(|piece| piece.wave > record.checkpoint)
                 && self.damage_through == Wave::MAX
             {
@@ -67,10 +68,16 @@ impl Stored {
             let at = DiskRange { segment, offset: range.start as u64, len: range.len() as u64 };
             self.index.add(at, record.pieces.iter().map(Entry::of).collect());
             self.index.keep(segment, self.locker.note(at, record.scraps.iter().map(|scrap| scrap.key)));
+            self.take_stock(&record);
             self.advance_checkpoint(record.checkpoint);
             record.pieces.into_iter().for_each(|piece| self.remember(piece));
         }
         Ok(())
+    }
+
+    fn take_stock(&mut self, record: &Record) {
+        record.scraps.iter().for_each(|scrap| self.inventory.on_scrap(scrap.key));
+        record.pieces.iter().for_each(|piece| self.inventory.on_piece(piece.wave, &piece.parcels));
     }
 
     fn remember(&mut self, piece: Piece) {
@@ -105,7 +112,7 @@ pub struct Synced {
 struct Appending {
     at: DiskRange,
     since_us: Micros,
-    entries: Vec<Entry>,
+    record: Record,
     acks: Vec<(Term, u64)>,
     synced: Synced,
 }
@@ -273,7 +280,7 @@ impl Store {
         self.appending = Some(Appending {
             at: DiskRange { segment, offset: self.offset, len: bytes.len() as u64 },
             since_us: cx.mono_us(),
-            entries: record.pieces.iter().map(Entry::of).collect(),
+            record,
             acks: take(&mut self.queued_acks),
             synced: Synced { promised, roster, is_sound: !damaged, checkpoint },
         });
@@ -282,7 +289,7 @@ impl Store {
 
     /// Gives the attempts that are now synced, each with its term.
     pub fn on_appended(&mut self, cx: &mut Context, outcome: Result<(), String>) -> Vec<(Term, u64)> {
-        let Some(Appending { at, entries, acks, synced, .. }) = self.appending.take() else { return vec![] };
+        let Some(Appending { at, record, acks, synced, .. }) = self.appending.take() else { return vec![] };
         if let Err(error) = outcome {
             if !self.failed_within(cx, SPARING_US) {
                 cx.warn("disk_failed", format!("this node acknowledges nothing until its disk works again: {error}"));
@@ -299,7 +306,8 @@ impl Store {
         self.shed_due_us = None;
         self.shedding_helps |= self.shed_us.take().is_some_and(|shed_us| cx.since(shed_us) < RELIEF_US);
         (self.offset, self.synced) = (at.offset + at.len, synced);
-        self.state.index.add(at, entries);
+        self.state.index.add(at, record.pieces.iter().map(Entry::of).collect());
+        self.state.take_stock(&record);
         self.state.index.keep(at.segment, self.state.locker.on_synced(cx, at));
         acks
     }
@@ -326,6 +334,7 @@ impl Store {
 
     /// Deletes what lies before the history on offer, and what the disk budget has no room for.
     pub fn trim(&mut self, cx: &mut Context, history: Wave) {
+        self.state.inventory.forget_through(history);
         while self.drop_segment(cx, history).is_some() {}
         while self.state.index.bytes() > cx.settings.history_disk_bytes {
             let Some(last_wave) = self.drop_segment(cx, Wave::MAX) else { break };
@@ -345,7 +354,8 @@ impl Store {
 
     /// The first run of waves of the history on offer that this node has no useful piece of.
     pub fn gap(&self, history: Wave) -> Option<(Wave, Wave)> {
-        self.state.index.gap(history.max(self.dropped_through) + 1, self.checkpoint())
+        let (first, last) = (history.max(self.dropped_through) + 1, self.checkpoint());
+        self.state.index.gap(first, last).into_iter().chain(self.state.inventory.gap(first, last)).min()
     }
 
     pub fn follow(&mut self, lineage: &Lineage) {

@@ -4,10 +4,12 @@
 //! brings parcels back.
 
 mod deposit;
+mod inventory;
 mod locker;
 mod shelf;
 
 pub use deposit::Deposit;
+pub use inventory::Inventory;
 pub use locker::Locker;
 pub use shelf::{Errand, Lost, Shelf};
 
