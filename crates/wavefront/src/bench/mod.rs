@@ -111,6 +111,13 @@ impl Plan {
         self.seconds > SHORT_RUN_S_MAX
     }
 
+    /// With parts, a run is large and each of its steps may take minutes.
+    fn note(&self, step: &str) {
+        if self.options.parts.is_some() {
+            eprintln!("{step}");
+        }
+    }
+
     /// Of the timeline.
     fn period(&self) -> Option<Duration> {
         let seconds = if self.options.timeline { Some(1) } else { self.is_long().then_some(60) };
@@ -164,7 +171,9 @@ pub fn run(
         None if plan.options.http => Senders::Lanes(Lane::on_http(&plan)?),
         None => Senders::Lanes(Lane::on_grpc(&plan.load, 0)?),
     };
+    plan.note("the parts are ready; waiting for the sink's snapshot");
     let (sinks, records) = Sinks::start(&plan)?;
+    plan.note("playing the traffic");
     let (outboxes, receipts) = (0..sending.parts * sending.threads).map(|_| mpsc::channel()).unzip();
     let before = Usage::measure(&plan.load.entry, &status.nodes, None);
     let start = Instant::now() + if plan.options.parts.is_some() { parts::LEAD } else { LEAD };
@@ -174,11 +183,13 @@ pub fn run(
         let following = plan.is_long().then(|| scope.spawn(|| judge.follow()));
         let run = Run { plan: &plan, nodes, status: &status, start, struck_at: &struck_at };
         let findings = run.play(senders, outboxes, harm, &before)?;
+        plan.note("reading the final values");
         let last = pages.step_by(PAGE_SIGNALS as usize).map(read_page).collect::<Result<Vec<_>>>()?;
         sinks.finish(last.last().map_or(0, |page| page.wave))?;
         following.map(|thread| join(thread.join())).transpose()?;
         anyhow::Ok((findings, last))
     })?;
+    plan.note("checking");
     let (tally, problem) = judge.finish(&last)?;
     Ok(Report::new(&plan, tally, problem, findings))
 }
