@@ -54,17 +54,18 @@ fn they_agree_on_every_shape_under_its_own_traffic() {
 }
 
 #[test]
-fn many_cores_merge_a_wave_as_one_does() {
-    let workload = Shape::named("halvard").unwrap().generate(Size { scale: 0.1, ..Size::default() });
-    let Pair { graph, oracle: mut one, .. } = Pair::new(&workload.graph);
-    let (mut many, schedule) = (Oracle::new(graph.clone()), Schedule::new(&workload.day, &graph).unwrap());
+fn they_agree_on_waves_that_the_oracle_spreads_over_cores() {
+    let workload = Shape::named("halvard").unwrap().generate(Size { scale: 0.5, ..Size::default() });
+    let mut pair = Pair::new(&workload.graph);
+    let (mut many, schedule) = (Oracle::new(pair.graph.clone()), Schedule::new(&workload.day, &pair.graph).unwrap());
     let meters = &schedule.streams[0];
-    for wave in 1..4 {
-        let batches: Vec<u64> = (wave * 1000..wave * 1000 + 1000).rev().collect();
-        many.write_batches(&batches, |&batch| meters.reach(batch), |&batch| meters.updates(batch), wave);
+    for (wave, count) in [(1, 3000), (2, 10), (3, 3000), (4, 0), (5, 3000)] {
+        let (batches, time_ms): (Vec<u64>, _) = ((wave * 3000..wave * 3000 + count).rev().collect(), wave * 4000);
+        many.write_batches(&batches, |&batch| meters.reach(batch), |&batch| meters.updates(batch), time_ms);
         let updates: Vec<_> = batches.iter().flat_map(|&batch| meters.updates(batch)).collect();
-        assert_eq!(many.finish(wave, wave), one.step(wave, wave, &updates));
-        assert!(graph.ids().all(|id| many.value(id) == one.value(id)));
+        let changed = pair.step("wide", wave, time_ms, &updates);
+        assert!(many.finish(wave, time_ms).len() == changed && (count < 3000 || changed > 15_000));
+        assert!(pair.graph.ids().all(|id| many.value(id) == pair.oracle.value(id)));
     }
 }
 

@@ -17,6 +17,10 @@ use wavefront_graph::{Graph, Instance, Reading, Seen, SignalId, Update, Value};
 /// Fewer are not worth waking other threads for.
 const PARALLEL_BATCHES_MIN: usize = 256;
 
+/// A wave that writes this many sources has its reactors worked out level by level, if the levels are few.
+const PARALLEL_SOURCES_MIN: usize = 10_000;
+const PARALLEL_LEVELS_MAX: u32 = 64;
+
 /// What every signal must be after each wave.
 ///
 /// Each reactor with news is worked out afresh from all of its inputs, in topological order. The standard kinds on ints
@@ -30,6 +34,8 @@ pub struct Oracle {
     timed: Vec<u64>,
     /// This wave's updates, for those sources that an [`Instance`] reads.
     readings: FxHashMap<SignalId, Vec<Reading<Value>>>,
+    /// By reactor, once a wave has needed them: the most reactors on a path to it.
+    levels: Vec<u32>,
     written: Vec<SignalId>,
     changed: Vec<SignalId>,
 }
@@ -47,7 +53,7 @@ struct Signals {
 
 impl Signals {
     fn has_news(&self, id: SignalId) -> bool {
-        self.news[id.index() / 64] >> (id.index() % 64) & 1 == 1
+        is_marked(&self.news, id)
     }
 }
 
@@ -55,6 +61,30 @@ enum Reactor {
     Modelled(Model),
     Foreign(Box<Instance>),
     Quarantined(Arc<str>),
+}
+
+impl Reactor {
+    fn work_out(
+        &mut self,
+        graph: &Graph,
+        id: SignalId,
+        signals: &Signals,
+        readings: &FxHashMap<SignalId, Vec<Reading<Value>>>,
+        wave: u64,
+        time_ms: u64,
+    ) -> Value {
+        match self {
+            Self::Modelled(model) => model.evaluate(graph, id, signals, time_ms),
+            Self::Quarantined(cause) => Value::Error(cause.clone()),
+            Self::Foreign(instance) => {
+                let see = |input: &SignalId| Seen {
+                    value: &signals.values[input.index()],
+                    updates: readings.get(input).map_or(&[], Vec::as_slice),
+                };
+                instance.step(wave, time_ms, graph.inputs(id).iter().map(see)).clone()
+            }
+        }
+    }
 }
 
 impl Oracle {
@@ -83,6 +113,7 @@ impl Oracle {
             reactors: Vec::new(),
             timed: vec![0; graph.len().div_ceil(64)],
             readings: FxHashMap::default(),
+            levels: Vec::new(),
             written: Vec::new(),
             changed: Vec::new(),
             graph: graph.clone(),
@@ -190,13 +221,9 @@ impl Oracle {
             self.set(source, value);
             mark(&mut self.signals.news, self.graph.readers(source));
         }
-        for word in self.graph.source_count() / 64..self.timed.len() {
-            let mut done = 0;
-            while let due @ 1.. = (self.signals.news[word] | self.timed[word]) & !done {
-                done |= 1 << due.trailing_zeros();
-                self.work_out(SignalId(word as u32 * 64 + due.trailing_zeros()), wave, time_ms);
-            }
-            self.signals.news[word] = 0;
+        match (self.written.len() >= PARALLEL_SOURCES_MIN).then(|| self.top_level()) {
+            Some(top @ ..PARALLEL_LEVELS_MAX) => self.work_out_by_level(top, wave, time_ms),
+            _ => self.work_out_in_turn(wave, time_ms),
         }
         for id in self.written.drain(..).chain(self.changed.iter().copied()) {
             (self.signals.counts[id.index()], self.signals.sums[id.index()]) = (0, 0);
@@ -205,18 +232,47 @@ impl Oracle {
         &self.changed
     }
 
-    fn work_out(&mut self, id: SignalId, wave: u64, time_ms: u64) {
-        let value = match &mut self.reactors[id.index() - self.graph.source_count()] {
-            Reactor::Modelled(model) => model.evaluate(&self.graph, id, &self.signals, time_ms),
-            Reactor::Quarantined(cause) => Value::Error(cause.clone()),
-            Reactor::Foreign(instance) => {
-                let see = |input: &SignalId| Seen {
-                    value: &self.signals.values[input.index()],
-                    updates: self.readings.get(input).map_or(&[], Vec::as_slice),
-                };
-                instance.step(wave, time_ms, self.graph.inputs(id).iter().map(see)).clone()
+    fn work_out_in_turn(&mut self, wave: u64, time_ms: u64) {
+        for word in self.graph.source_count() / 64..self.timed.len() {
+            let mut done = 0;
+            while let due @ 1.. = (self.signals.news[word] | self.timed[word]) & !done {
+                done |= 1 << due.trailing_zeros();
+                let id = SignalId(word as u32 * 64 + due.trailing_zeros());
+                let reactor = &mut self.reactors[id.index() - self.graph.source_count()];
+                let value = reactor.work_out(&self.graph, id, &self.signals, &self.readings, wave, time_ms);
+                self.settle(id, value);
             }
-        };
+            self.signals.news[word] = 0;
+        }
+    }
+
+    /// No reactor reads one of its own level, so all cores can share a level.
+    fn work_out_by_level(&mut self, top: u32, wave: u64, time_ms: u64) {
+        let (first, sources_changed) = (self.graph.source_count(), self.changed.len());
+        for level in 0..=top {
+            let Self { graph, signals, reactors, levels, timed, readings, .. } = self;
+            let all = reactors.par_iter_mut().zip(&*levels).enumerate().with_min_len(1024);
+            let values = all.filter_map(|(place, (reactor, &own))| {
+                let id = SignalId((first + place) as u32);
+                let is_due = own == level && (signals.has_news(id) || is_marked(timed, id));
+                is_due.then(|| (id, reactor.work_out(graph, id, signals, readings, wave, time_ms)))
+            });
+            values.collect_vec_list().into_iter().flatten().for_each(|(id, value)| self.settle(id, value));
+        }
+        self.signals.news.fill(0);
+        self.changed[sources_changed..].sort();
+    }
+
+    fn top_level(&mut self) -> u32 {
+        let first = self.graph.source_count();
+        for id in self.graph.ids().skip(first + self.levels.len()) {
+            let reactors = self.graph.inputs(id).iter().filter_map(|input| input.index().checked_sub(first));
+            self.levels.push(reactors.map(|place| self.levels[place] + 1).max().unwrap_or(0));
+        }
+        self.levels.iter().copied().max().unwrap_or(0)
+    }
+
+    fn settle(&mut self, id: SignalId, value: Value) {
         let number = kinds::number(&value);
         if self.set(id, value) {
             (self.signals.counts[id.index()], self.signals.sums[id.index()]) = (1, number.into());
@@ -245,6 +301,10 @@ fn take_in(source: (&mut Merger, &mut u64, &mut i128), update: &Update, time_ms:
     *count += 1;
     *sum += i128::from(kinds::number(&update.value));
     merger.apply(update, time_ms);
+}
+
+fn is_marked(bits: &[u64], id: SignalId) -> bool {
+    bits[id.index() / 64] >> (id.index() % 64) & 1 == 1
 }
 
 fn mark(bits: &mut [u64], ids: &[SignalId]) {
