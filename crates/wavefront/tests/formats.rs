@@ -114,11 +114,16 @@ fn a_data_folder_opens_whole() {
 fn a_backup_and_an_export_open_whole() {
     let dir = tempfile::tempdir().unwrap();
     let (mut command, node, _) = node(dir.path());
-    let _running = Running::start(command.args(["--found", "--restore"]).arg(fixture("backup.wfa")));
+    let running = Running::start(command.args(["--found", "--restore"]).arg(fixture("backup.wfa")));
     node.values("count");
     let first = &node.get("/v1/status")["history_wave"];
     assert_eq!(node.get(&format!("/v1/read?signals=*&wave={first}"))["values"], expected()["reads"][2]["values"]);
+    assert_eq!(node.call("GET", "/v1/subscribe?signals=count&sink=billing", "").1["error"], "history_gone");
+    assert_eq!(node.call("DELETE", "/v1/sinks/billing", "").0, 200);
+    assert_eq!(node.subscribe("signals=count&sink=billing").frame()["snapshot"], true);
     assert_goes_on(&node);
+    drop(running);
+    assert!(String::from_utf8_lossy(&command.output().unwrap().stderr).contains("holds a cluster already"));
     let replay = Command::new(WAVEFRONT).arg("replay").arg(fixture("export.wfa")).output().unwrap();
     assert!(
         replay.status.success() && String::from_utf8_lossy(&replay.stdout).contains("from 30 updates"),

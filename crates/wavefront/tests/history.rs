@@ -184,6 +184,29 @@ fn a_replay_finds_an_output_that_differed_in_a_single_wave() {
 }
 
 #[test]
+fn a_sink_that_resumes_behind_many_checkpoints_gets_the_frames_that_were_sent_live() {
+    // The reactor is slow enough for later stretches to start before the first is through.
+    let digest = json!({"name": "digest", "kind": "digest", "inputs": ["in"], "params": {"rounds": 200_000}});
+    let graph = json!({"sources": [{"name": "in"}], "reactors": [digest]});
+    let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&graph), &["history_memory_bytes=0"]);
+    let node = cluster.node(0);
+    let mut live = node.subscribe("signals=*");
+    let start = live.frame()["wave"].take();
+    let mut frames = vec![];
+    for seq in 1..=900 {
+        node.write(seq, "in", seq);
+        frames.push(live.frame());
+        if seq % 150 == 0 {
+            node.download("/v1/backup");
+        }
+    }
+    let mut resumed = node.subscribe(&format!("signals=*&after={start}"));
+    frames.iter().for_each(|frame| assert_eq!(resumed.frame(), *frame));
+    let wave = node.write(901, "in", 0);
+    assert_eq!(resumed.frame()["wave"], wave);
+}
+
+#[test]
 fn what_cannot_be_answered_is_refused_by_its_cause() {
     let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&grid(10)), &["history_s=1"]);
     let (node, shell) = (cluster.node(0), Shell::of(&cluster));

@@ -80,7 +80,7 @@ fn report(out: &mut impl Write, verdict: &Verdict) -> io::Result<()> {
     })?;
     let Some(plan) = plan else { return Ok(()) };
     write!(out, "\nwith the other graph:\n{plan}")?;
-    writeln!(out, "{} signals would have differed", divergences.len())?;
+    writeln!(out, "signals that would have differed: {}", divergences.len())?;
     list(out, divergences, |Divergence { signal, waves, first, last }| {
         let end = if last.differs() { contrast(last) } else { "is the same".into() };
         format!("{signal}: in {waves} waves. In wave {} it {}. In the end it {end}", first.wave, contrast(first))
