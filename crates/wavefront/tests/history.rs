@@ -190,20 +190,19 @@ fn a_sink_that_resumes_behind_many_checkpoints_gets_the_frames_that_were_sent_li
     let graph = json!({"sources": [{"name": "in"}], "reactors": [digest]});
     let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&graph), &["history_memory_bytes=0"]);
     let node = cluster.node(0);
-    let mut live = node.subscribe("signals=*");
+    let mut live = node.subscribe("signals=*&empty=true");
     let start = live.frame()["wave"].take();
-    let mut frames = vec![];
     for seq in 1..=900 {
         node.write(seq, "in", seq);
-        frames.push(live.frame());
         if seq % 150 == 0 {
             node.download("/v1/backup");
         }
     }
-    let mut resumed = node.subscribe(&format!("signals=*&after={start}"));
-    frames.iter().for_each(|frame| assert_eq!(resumed.frame(), *frame));
-    let wave = node.write(901, "in", 0);
-    assert_eq!(resumed.frame()["wave"], wave);
+    let mut resumed = node.subscribe(&format!("signals=*&empty=true&after={start}"));
+    let last = node.write(901, "in", 0);
+    for frame in std::iter::repeat_with(|| live.frame()).take_while(|frame| frame["wave"].as_u64() <= Some(last)) {
+        assert_eq!(resumed.frame(), frame);
+    }
 }
 
 #[test]
