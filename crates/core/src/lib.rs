@@ -22,6 +22,7 @@ mod node;
 pub mod plan;
 mod post;
 mod program;
+mod recent;
 mod sinks;
 mod status;
 mod succession;

@@ -9,6 +9,7 @@ use crate::log::roster::{Incarnation, Roster};
 use crate::plan::CellId;
 use crate::post::{Lane, Route};
 use crate::program::batch;
+use crate::recent::Recent;
 use crate::vault::{Deposit, Key, Label};
 use crate::view::Outlook;
 use crate::wire::{Answer, Appeal, CellState, Message, Offer, Tempo, ToHead};
@@ -29,8 +30,8 @@ const STATE_BYTES_PER_US: usize = 8;
 #[derive(Default)]
 pub struct Heads {
     heads: BTreeMap<Shard, Head>,
-    /// The last question of each gateway. One that comes twice must not be refused once and saved once.
-    tickets: BTreeMap<(NodeId, Incarnation, Shard), u64>,
+    /// The last questions of each gateway. One that comes twice must not be refused once and saved once.
+    tickets: BTreeMap<(NodeId, Incarnation, Shard), Recent>,
     tempo: Tempo,
     has_beat: bool,
     /// When to flush again, as of the last flush.
@@ -95,11 +96,9 @@ impl Heads {
         let Some(head) = self.heads.get_mut(&shard) else { return };
         match message {
             ToHead::Ask { incarnations: (own, theirs), stamp, ticket, epoch, entries } => {
-                let last = self.tickets.entry((from, theirs, shard)).or_default();
-                if own != cx.incarnation || ticket <= *last {
+                if own != cx.incarnation || !self.tickets.entry((from, theirs, shard)).or_default().insert(ticket) {
                     return;
                 }
-                *last = ticket;
                 if self.tempo.has_room && head.bytes() < BYTES_MAX {
                     head.open.push(Asked { asker: (from, ticket), stamp, epoch, entries, since_us: cx.mono_us() });
                 } else {

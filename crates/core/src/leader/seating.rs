@@ -19,7 +19,7 @@ pub struct Seating {
     pub seats: Vec<Vec<NodeId>>,
     pub keepers: Vec<NodeId>,
     shapes: Vec<CellShape>,
-    estimates_ns: Vec<u64>,
+
     rebalanced_us: Micros,
 }
 
@@ -41,8 +41,7 @@ impl Seating {
         let cost_ns = program.cells.iter().map(|part| part.estimate_ns).max().unwrap_or(1);
         let intakes = (0..shards).map(|_| CellShape { upstream: vec![], reactors: 0, cost_ns });
         let shapes: Vec<CellShape> = program.cells.iter().map(shape).chain(intakes).collect();
-        let estimates_ns = shapes.iter().map(|shape| shape.cost_ns).collect();
-        Self { seats, keepers, shapes, estimates_ns, rebalanced_us: cx.mono_us() }
+        Self { seats, keepers, shapes, rebalanced_us: cx.mono_us() }
     }
 
     pub fn is_seated(&self, node: NodeId) -> bool {
@@ -57,7 +56,7 @@ impl Seating {
         let rebalance = cx.since(self.rebalanced_us) > REBALANCE_US;
         if rebalance {
             self.rebalanced_us = cx.mono_us();
-            self.measure(peers);
+            self.measure(peers, pace);
         }
         let up: Vec<&Member> = roster.members.iter().filter(|member| peers.is_up(member.id)).collect();
         let round_trip_us = |member: &Member| peers.get(member.id).and_then(|peer| peer.round_trip_us).unwrap_or(0);
@@ -90,8 +89,9 @@ impl Seating {
         self.choose_keepers(cx, &up, round_trip_us);
     }
 
-    /// Measured costs are used only where some cell is really costly, and then for all, so that they compare.
-    fn measure(&mut self, peers: &Peers) {
+    /// Costs are taken from measurement only where some node is really busy, and then for all, so that they compare.
+    /// Otherwise a move would cost more than it gains.
+    fn measure(&mut self, peers: &Peers, pace: &Pace) {
         let measured = |(cell, seats): (u32, &Vec<NodeId>)| {
             seats
                 .iter()
@@ -101,13 +101,13 @@ impl Seating {
                 .min()
         };
         let measured_us: Vec<Option<Micros>> = (0..).zip(&self.seats).map(measured).collect();
-        let is_costly = measured_us.iter().any(|&us| us > Some(MEASURABLE_US));
-        for ((shape, estimate_ns), measured_us) in self.shapes.iter_mut().zip(&self.estimates_ns).zip(measured_us) {
-            shape.cost_ns = match measured_us {
-                _ if !is_costly => *estimate_ns,
-                Some(us) => us * 1000,
-                None => shape.cost_ns,
-            };
+        let is_busy = peers
+            .up()
+            .any(|(_, peer)| 2 * peer.runners.iter().map(|runner| runner.work_us).sum::<Micros>() > pace.gap_us);
+        if is_busy && measured_us.iter().any(|&us| us > Some(MEASURABLE_US)) {
+            for (shape, measured_us) in self.shapes.iter_mut().zip(measured_us) {
+                shape.cost_ns = measured_us.map_or(shape.cost_ns, |us| us * 1000);
+            }
         }
     }
 

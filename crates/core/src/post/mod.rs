@@ -10,6 +10,7 @@ pub use nesting::nested;
 pub use packet::{Packet, describe_packet};
 
 use crate::log::roster::{Roster, is_outgrown};
+use crate::recent::Recent;
 use crate::wire::{Envelope, Message};
 use crate::{Micros, NodeId, Output};
 use std::collections::{BTreeMap, VecDeque};
@@ -23,7 +24,7 @@ const DETOUR_US: Micros = 10_000_000;
 const BYPASS_US: Micros = 2_000_000;
 /// A relay passes messages on no more often than this, which is what combines them.
 const HOLD_US: Micros = 8_000;
-/// A serial further back than this is from a new run of its sender.
+/// A serial further off than this is from a new run of its sender.
 const SERIALS_RECENT: u64 = 1 << 24;
 
 /// How a message travels where there are relays.
@@ -59,9 +60,9 @@ pub struct Post {
     detours: BTreeMap<NodeId, Micros>,
     bypasses: BTreeMap<NodeId, Micros>,
     pub groups: Option<Groups>,
-    /// The last envelope that this node sent on both lanes, and that it got from each peer.
+    /// The last envelope that this node sent on both lanes, and those that it got from each peer.
     serial: u64,
-    serials: BTreeMap<NodeId, u64>,
+    serials: BTreeMap<NodeId, Recent>,
     /// What this node relays, away from the busy nodes and towards them, and when each was last passed on.
     held: [(Outbox, Micros); 2],
 }
@@ -173,12 +174,11 @@ impl Post {
 
     /// Whether this is the first copy of an envelope that took both lanes.
     pub fn is_news(&mut self, from: NodeId, serial: u64) -> bool {
-        let last = self.serials.entry(from).or_default();
-        let is_news = last.wrapping_sub(serial) > SERIALS_RECENT;
-        if is_news {
-            *last = serial;
+        let recent = self.serials.entry(from).or_default();
+        if recent.highest().abs_diff(serial) > SERIALS_RECENT {
+            *recent = Recent::default();
         }
-        is_news
+        recent.insert(serial)
     }
 
     /// Sends frames for this peer through the leader for a while. Returns whether that is new.
