@@ -9,6 +9,7 @@ with the code that had the bug. The six holes in the first design of the log are
 |---|---|---|
 | A cluster grew from one node to four, and the founder's disk went back to its days alone. It elected itself at once, with a higher term. The others took its roster, joined it as newcomers, and lost acknowledged writes. | A node listens for 600 ms before it bids, even alone. Rosters count their changes as an *era*, and nodes two eras apart exchange nothing but the roster. | `rolled-back-to-the-first-roster`, `rolled-back-just-after-growing`, `cases/old-founder-runs-alone` |
 | Wave time was seconds behind after a takeover. The new leader had its time from beats that had waited through a pause, and each such beat also lowered the estimate by a millisecond. | An estimate begins only with a beat that the wall clock bears out, and sinks by time. The leader takes the latest of its promisers'. | `beat-held-up-in-a-pause`, `beats-held-up-in-a-backlog` |
+| The same, from promises that had waited through the candidate's pause. | They count only until the campaign's deadline. | `promises-held-up-in-a-pause` |
 | A restarted node showed itself as a replica on the strength of its last run's entry in the roster. An operator could have taken the next disk. | The flag needs the present incarnation. | |
 | A wiped node whose disk took no writes was made a voter, and showed as a replica with nothing on its disk. | A voter has synced something in this run, and is a replica once its mark of damage is off the disk. | `voter-with-a-full-disk` |
 
@@ -38,9 +39,15 @@ with the code that had the bug. The six holes in the first design of the log are
 | Runners had started from a checkpoint that the next leader did not know to be saved. The cells after them started from the one before, and starved for ever. | They start again with the term. | `runner-ahead-of-the-new-leader` |
 | With a bare majority behind relays on long links, a lost piece was sent again after 1 s, and the leader resigned after 0.9 s. So did the next. | It is sent sooner and without relays, and the limit grows with the round trip. | `bare-majority-behind-relays` |
 | A new leader sent its first views through relays that had failed with the old one. | For 2 s it uses none. | `takeover-through-dead-relays` |
+| A member was evicted while two of the other four had stalled disks, which left no quorum when it came back. | The sides change only if the prompt members are a quorum of both. | `evicted-beside-stalled-disks` |
+| A new leader gave cells to lossy nodes that had none, and so did not lag. Its election had waited for followers who missed the resignation. | Such nodes get none, and a follower on a lossy link answers probes. | `lossy-minority-on-long-links` |
 | A crawling leader still saved often enough to stay. | It resigns, if it once kept up. | `crawling-leader` |
 | A drained node joined again, and a leaver was dismissed while an election could still need it. | Its disk remembers the drain. It is dismissed once a block is saved without it. | `cases/drain-and-join` |
 | A node that reached everyone but the leader was taken in through others, evicted, and taken in again. | It must answer a beat first. | `cases/joiner-out-of-reach` |
+
+## Still open
+With `runners = 1`, the 2 s promise is missed by a fraction of a second when faults pile up: a leader that loses 70% of its packets together with
+another such node, or several failures within 2 s on links of 50 ms. `lossy-minority-on-long-links` fails in 19 of 300 seeds, down from 95.
 
 ## Where the simulator was wrong
 - A slow node's backlog kept its stretched length after the fault had ended, so a node counted as good while it stood still for seconds.

@@ -154,7 +154,9 @@ impl Succession {
         if voter.store.is_stuck(voter.cx) {
             return;
         }
-        if self.bound.is_some_and(|(bound, _)| bound != from) {
+        // Over a lossy link, the leader's resignation may well have been missed.
+        let is_doubtful = self.has_leader && voter.follower.symptoms.is_lossy();
+        if self.bound.is_some_and(|(bound, _)| bound != from) && !is_doubtful {
             self.deferred.insert(from, (voter.cx.mono_us(), token, roster));
             return;
         }
@@ -222,7 +224,13 @@ impl Succession {
 
     /// Gives the new leader once the promises suffice. If they lack part of the log, a later one may bring it.
     pub fn on_promise(&mut self, voter: &mut Voter, from: NodeId, promise: Promise) -> Option<Leader> {
-        self.was_promised_late |= self.campaign.as_ref().is_none_or(|campaign| campaign.term != Some(promise.term));
+        // One that waited through a pause of this node would understate the time.
+        let is_open =
+            |campaign: &Campaign| campaign.term == Some(promise.term) && voter.cx.mono_us() <= campaign.deadline_us;
+        if !self.campaign.as_ref().is_some_and(is_open) {
+            self.was_promised_late = true;
+            return None;
+        }
         let campaign = self.campaign.as_mut().filter(|campaign| campaign.term == Some(voter.store.promised()))?;
         let mandate = campaign.on_promise(voter.cx, voter.store, from, promise);
         if mandate == Mandate::None {

@@ -55,7 +55,8 @@ impl Fitness {
         }
         let before = self.ailing.len();
         for (node, peer) in unwell() {
-            if self.ails(node) || lags(peer) {
+            // One without cells is kept from getting any, which costs nothing.
+            if self.ails(node) || lags(peer) || peer.runners.is_empty() {
                 self.ailing.insert(node, cx.mono_us());
             }
         }

@@ -104,7 +104,7 @@ impl Membership {
                 removed.extend(draft.remove(|member| member.role == Role::Leaving));
                 (self.sides_since, era) = (next_wave, era + 1);
             }
-        } else if let Some(joint) = draft.joint(&self.roster, peers, is_gone, is_drained) {
+        } else if let Some(joint) = draft.joint(cx, &self.roster, peers, is_gone, is_drained) {
             match self.settled >= self.sides_since {
                 true => (draft.members, self.sides_since, era) = (Cow::Owned(joint), next_wave, era + 1),
                 false => draft.is_waiting = true,
@@ -177,6 +177,7 @@ impl Draft<'_> {
     /// quorum holds a full member, who can lead.
     fn joint(
         &self,
+        cx: &Context,
         roster: &Roster,
         peers: &Peers,
         is_gone: impl Fn(&Member) -> bool,
@@ -203,7 +204,7 @@ impl Draft<'_> {
                 (member.role, member.since, full) = (Role::Leaving, self.next_wave, full - 1);
             }
         }
-        let can_go_on = joint.spare(|_, member| peers.counts(member)).is_some();
+        let can_go_on = joint.spare(|_, member| peers.is_prompt(cx, member)).is_some();
         (can_go_on && joint.members.iter().any(Member::is_changing_sides)).then_some(joint.members)
     }
 }
