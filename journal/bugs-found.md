@@ -39,7 +39,6 @@ with the code that had the bug. The six holes in the first design of the log are
 | Runners had started from a checkpoint that the next leader did not know to be saved. The cells after them started from the one before, and starved for ever. | They start again with the term. | `runner-ahead-of-the-new-leader` |
 | With a bare majority behind relays on long links, a lost piece was sent again after 1 s, and the leader resigned after 0.9 s. So did the next. | It is sent sooner and without relays, and the limit grows with the round trip. | `bare-majority-behind-relays` |
 | A new leader sent its first views through relays that had failed with the old one. | For 2 s it uses none. | `takeover-through-dead-relays` |
-| A member was evicted while two of the other four had stalled disks, which left no quorum when it came back. | The sides change only if the prompt members are a quorum of both. | `evicted-beside-stalled-disks` |
 | A new leader gave cells to lossy nodes that had none, and so did not lag. Its election had waited for followers who missed the resignation. | Such nodes get none, and a follower on a lossy link answers probes. | `lossy-minority-on-long-links` |
 | A crawling leader still saved often enough to stay. | It resigns, if it once kept up. | `crawling-leader` |
 | A drained node joined again, and a leaver was dismissed while an election could still need it. | Its disk remembers the drain. It is dismissed once a block is saved without it. | `cases/drain-and-join` |
@@ -53,6 +52,8 @@ another such node, or several failures within 2 s on links of 50 ms. `lossy-mino
 - A slow node's backlog kept its stretched length after the fault had ended, so a node counted as good while it stood still for seconds.
 - Of the two ends of a broken link it might call the leader the faulty one, and then demand that the other end catch up.
 - It owed history to a named sink whose first commit arrived after that history had expired (`commit-of-an-expired-wave`).
+- It counted on a member whose eviction had begun, when two of the other four had just stalled (`evicted-beside-stalled-disks`). The
+  leader now also changes sides only with prompt quorums, but cannot see a stall that young.
 - It let a founder go back to a roster of one while nobody could reach it. No design survives that. Drawn rollbacks now keep to the stated assumption.
 - It excused lost history whenever disks had been full, which hid the first bug under "Lost history". It also excused it once half
   of the nodes had lost a disk or been drained, at any times in the run. It now counts from the last moment at which every node said that it lacked nothing.

@@ -212,9 +212,12 @@ impl Health {
 
     /// Whether the sound members with honest disks would be a majority, once their votes count again.
     pub(super) fn majority_is_possible(&self) -> bool {
-        let honest = self.count(|node| node.sound && node.member && node.damaged_in.is_none() && !node.draining);
+        let is_well = |node: &Standing| node.sound && node.damaged_in.is_none() && !node.draining;
+        // One whose eviction may have begun is in only half of the roster.
+        let is_member = |node: &Standing| node.member && (node.counted || !node.shaky);
+        let honest = self.count(|node| is_well(node) && is_member(node));
         // A newcomer that is well can only help.
-        let newcomers = self.count(|node| node.sound && !node.member && node.damaged_in.is_none() && !node.draining);
+        let newcomers = self.count(|node| is_well(node) && !is_member(node));
         2 * honest > self.roster_size_max() - newcomers
     }
 
