@@ -33,6 +33,8 @@ struct Standing {
     outside: bool,
     /// Whether it was away for long enough to be evicted.
     shaky: bool,
+    /// Since when leaders have listed it as down.
+    down_since: Option<Micros>,
     draining: bool,
     told_to_leave: bool,
     /// Whether it had a fault while it was draining.
@@ -110,11 +112,13 @@ impl Health {
         let mut listed = vec![None; self.nodes.len()];
         for entry in &status.nodes {
             if let Some(place) = node_named(&entry.name).and_then(|node| listed.get_mut(node)) {
-                *place = Some(entry.replica);
+                *place = Some((entry.replica, entry.up));
             }
         }
         for (node, (standing, listed)) in self.nodes.iter_mut().zip(listed).enumerate() {
-            standing.counted &= listed == Some(true);
+            standing.counted &= listed.is_some_and(|(replica, _)| replica);
+            standing.down_since = standing.down_since.or(Some(now)).filter(|_| listed.is_some_and(|(_, up)| !up));
+            standing.shaky |= standing.down_since.is_some_and(|since| now - since + SECOND >= self.evict_after);
             if listed.is_some() {
                 (standing.unlisted, standing.outside) = (None, false);
                 continue;
