@@ -4,8 +4,10 @@
 //! zeros beyond itself, and the next ones only overwrite.
 
 use super::Folder;
+use rustix::fs::{Advice, fadvise};
 use std::fs::File;
 use std::io;
+use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
@@ -50,6 +52,10 @@ impl Appender {
             }
         }
         open.file.sync_data()?;
+        if bytes.len() > SMALL_APPEND_BYTES_MAX {
+            // The log is seldom read, and pages that are given back at once are still warm for the next append.
+            let _ = fadvise(&open.file, 0, NonZeroU64::new(open.end), Advice::DontNeed);
+        }
         self.open = Some(open);
         Ok(())
     }

@@ -65,12 +65,14 @@ impl Connection {
         Ok(())
     }
 
-    pub fn write(&mut self, outbox: &mut Outbox) -> io::Result<()> {
-        match &mut self.session {
+    /// If this fails, reading finds the same end, after the last packets that the peer sent.
+    pub fn write(&mut self, outbox: &mut Outbox) {
+        let outcome = match &mut self.session {
             _ if !self.is_open => Ok(()),
             Some(session) => outbox.write_to(&mut session.writer(&mut self.stream)),
             None => outbox.write_to(&mut self.stream),
-        }
+        };
+        self.is_closing |= outcome.is_err();
     }
 
     /// Writes what TLS still holds. If that fails, reading finds the end.

@@ -4,6 +4,7 @@
 //! dial each other at the same moment keep both connections, and each writes to one. Nothing is sent again here: the
 //! node copes with lost packets.
 
+mod bulk;
 mod connection;
 mod delay;
 mod secure;
@@ -25,6 +26,7 @@ use mio::{Interest, Registry, Token, event::Event};
 use rustc_hash::FxHashMap;
 use secure::Session;
 use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 use std::io::{self, ErrorKind};
 use std::mem::take;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -185,19 +187,27 @@ impl Peers {
 
     /// Writes what was queued, with one system call for each peer.
     pub fn send(&mut self, now: Micros) {
+        let mut loads = Vec::new();
         for id in take(&mut self.writable) {
             let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.outbox.is_empty()) else { continue };
-            match peer.connections.first().and_then(|token| Some((*token, self.connections.get_mut(token)?))) {
-                Some((token, connection)) => {
-                    if connection.write(&mut peer.outbox).is_err() {
-                        // Reading finds the same end, after the last packets that the peer sent.
-                        connection.is_closing = true;
-                        self.readable.push(token);
-                    }
+            match peer.connections.first().map(|&token| (token, self.connections.entry(token))) {
+                Some((token, Entry::Occupied(connection))) if peer.outbox.bytes() >= bulk::BYTES_MIN => {
+                    let (connection, outbox) = (connection.remove(), take(&mut peer.outbox));
+                    loads.push(bulk::Load { peer: id, token, connection, outbox });
                 }
-                None if peer.is_waiting => {}
-                None => self.resolve(id, now),
+                Some((token, Entry::Occupied(mut connection))) => {
+                    connection.get_mut().write(&mut peer.outbox);
+                    self.readable.extend(connection.get().is_closing.then_some(token));
+                }
+                _ if peer.is_waiting => {}
+                _ => self.resolve(id, now),
             }
+        }
+        bulk::write(&mut loads);
+        for bulk::Load { peer, token, connection, outbox } in loads {
+            self.readable.extend(connection.is_closing.then_some(token));
+            self.connections.insert(token, connection);
+            self.peers.entry(peer).or_default().outbox = outbox;
         }
     }
 

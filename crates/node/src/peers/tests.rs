@@ -80,6 +80,23 @@ fn so_does_one_with_tls() {
 }
 
 #[test]
+fn large_queues_for_several_peers_arrive_in_order_though_one_peer_ends() {
+    let (mut a, mut b, mut c, mut ending) = (End::new(), End::new(), End::new(), End::new());
+    let addresses = [b.address.clone(), c.address.clone(), ending.address.clone()];
+    addresses.iter().for_each(|address| a.send(address, "first"));
+    until([&mut a, &mut b, &mut c, &mut ending], |[_, others @ ..]| others.iter().all(|end| end.packets.len() == 1));
+    drop(ending);
+    let packets: Vec<Bytes> = (0..40).map(|index| vec![index; 2 * bulk::BYTES_MIN].into()).collect();
+    for address in &addresses {
+        packets.iter().for_each(|packet| a.peers.queue(NodeId::of(address), address.clone(), vec![packet.clone()]));
+    }
+    a.peers.send(a.clock.mono_us());
+    until([&mut a, &mut b, &mut c], |[a, b, c]| b.packets.len() + c.packets.len() == 82 && !a.lost.is_empty());
+    assert!([b, c].iter().all(|end| end.packets[1..].iter().map(|(_, packet)| packet).eq(&packets)));
+    assert_eq!(a.lost[0], NodeId::of(&addresses[2]));
+}
+
+#[test]
 fn a_trusted_certificate_of_another_name_makes_no_peer() {
     use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
     let ((authority, identity), (other, other_identity)) = (self_signed(NODE_NAME), self_signed("printer"));

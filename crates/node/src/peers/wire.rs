@@ -61,6 +61,10 @@ impl Outbox {
         self.packets.is_empty()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
     /// Returns false if the packet was dropped.
     pub fn push(&mut self, body: Vec<Bytes>) -> bool {
         let len: usize = body.iter().map(Bytes::len).sum();
