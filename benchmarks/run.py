@@ -26,6 +26,7 @@ Json = dict[str, Any]
 class Case:
     shape: str = "halvard"
     scale: float = 1.0
+    load: float = 1.0
     nodes: int = 5
     delay: str = ""  # of the links, in ms
     pin: int = 0  # cores for each node; with 0 they share all
@@ -56,7 +57,7 @@ class Case:
 
 
 def write_workload(program: Path, case: Case, folder: Path) -> Json:
-    size = [f"--scale={case.scale}", f"--seconds={case.seconds}"]
+    size = [f"--scale={case.scale}", f"--load={case.load}", f"--seconds={case.seconds}"]
     subprocess.run([program, "generate", case.shape, folder, *size], check=True, stdout=subprocess.DEVNULL)
     traffic: Json = json.loads((folder / "storm.json").read_text())
     streams = traffic["streams"]
@@ -130,8 +131,8 @@ def disk_bytes(folder: Path) -> int:
 
 def summary(report: Json, case: Case) -> str:
     latency = report["latency_ms"]
-    line = f"{report['updates_per_s'] / 1e6:.3g}M/s p50 {latency['p50']:.3g} p99 {latency['p99']:.4g}"
-    line += f" max {latency['max']:.0f} ack99 {report['acknowledgement_ms']['p99']:.3g} waves {report['waves_per_s']}"
+    line = f"{report['updates_per_s'] / 1e6:.3g}M/s p50 {latency['p50']:.1f} p99 {latency['p99']:.1f}"
+    line += f" max {latency['max']:.0f} ack99 {report['acknowledgement_ms']['p99']:.1f} waves {report['waves_per_s']}"
     line += f" cores {report['cores']:.1f}+{report['bench_cores']:.1f}"
     line += f" MB {max(node['memory_mb'] for node in report['nodes'])}"
     if refused := report["retries"]["overloaded"]:
