@@ -113,6 +113,20 @@ fn overload_brings_a_pause_and_a_smaller_window() {
 }
 
 #[test]
+fn a_forbidden_batch_is_called_unsaved_only_if_it_was_sent_once() {
+    for (is_answer_lost, expected) in [(false, Outcome::Rejected("no".into())), (true, Outcome::Abandoned("no".into()))]
+    {
+        let (mut writer, mut routes) = (writer_with(1), Routes::new(2, 1));
+        let mut ticket = sent(&mut writer, 0, &mut routes)[0];
+        if is_answer_lost {
+            ticket = sent(&mut writer, 1000 * MS, &mut routes)[0];
+        }
+        writer.handle_answer(1000 * MS, &mut routes, ticket, Answer::Forbidden("no".into()));
+        assert_eq!(writer.poll_settled().unwrap().outcome, expected);
+    }
+}
+
+#[test]
 fn a_rejected_batch_stops_the_writer_but_not_the_batches_before_it() {
     let (mut writer, mut routes) = (writer_with(3), Routes::new(1, 1));
     let tickets = sent(&mut writer, 0, &mut routes);

@@ -49,6 +49,8 @@ pub enum Answer {
     Lost,
     /// The batch can never be saved: it is invalid, or its `seq` was used for other updates.
     Rejected(String),
+    /// The writer may not write these sources now. That says nothing of the batch's other sendings.
+    Forbidden(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,6 +75,7 @@ pub struct Settled<B> {
 struct Slot<B> {
     batch: B,
     first_sent_at: Option<Micros>,
+    is_resent: bool,
     outcome: Option<Outcome>,
 }
 
@@ -131,7 +134,7 @@ impl<B> WriterLogic<B> {
             return Err(batch);
         }
         let outcome = self.stopped.clone().map(Outcome::Abandoned);
-        self.slots.push_back(Slot { batch, first_sent_at: None, outcome });
+        self.slots.push_back(Slot { batch, first_sent_at: None, is_resent: false, outcome });
         Ok(self.next_seq() - 1)
     }
 
@@ -181,6 +184,7 @@ impl<B> WriterLogic<B> {
         let ticket = Ticket { node, seq: self.first_seq + self.sent as u64, round: self.round };
         let slot = &mut self.slots[self.sent];
         self.sent += 1;
+        slot.is_resent = slot.first_sent_at.is_some();
         slot.first_sent_at.get_or_insert(now);
         Some(Attempt { ticket, batch: &slot.batch })
     }
@@ -207,7 +211,8 @@ impl<B> WriterLogic<B> {
         match answer {
             Answer::Saved(receipt) => self.on_saved(now, routes, ticket.node, place, Outcome::Saved(receipt)),
             Answer::AlreadySaved => self.on_saved(now, routes, ticket.node, place, Outcome::AlreadySaved),
-            Answer::Rejected(cause) => self.stop(place, cause),
+            Answer::Forbidden(cause) if self.slots[place].is_resent => self.abandon(place, cause),
+            Answer::Rejected(cause) | Answer::Forbidden(cause) => self.stop(place, cause),
             _ if ticket.round != self.round => {}
             Answer::SequenceGap { expected } if expected < self.first_seq && !self.has_saved => {
                 self.stop(0, format!("this writer's next seq is {expected}, not {}", self.first_seq));
@@ -264,7 +269,6 @@ impl<B> WriterLogic<B> {
         }
     }
 
-    /// Batches before the rejected one go on to their own outcomes.
     /// The node will not let this client write. Batches that were sent before may be saved all the same.
     pub fn handle_denied(&mut self, node: NodeIndex, cause: &str) {
         if self.node() == Some(node) {
@@ -272,6 +276,7 @@ impl<B> WriterLogic<B> {
         }
     }
 
+    /// Batches before the rejected one go on to their own outcomes.
     fn stop(&mut self, place: usize, cause: String) {
         self.slots[place].outcome = Some(Outcome::Rejected(cause.clone()));
         self.abandon(place, cause);

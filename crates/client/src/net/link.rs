@@ -110,6 +110,7 @@ pub fn interpret(answer: proto::Answer) -> Answer {
         RefusalCode::SequenceGap => Answer::SequenceGap { expected: refusal.expected },
         // All from this batch on go again at once, now with aliases.
         RefusalCode::OtherGraph => Answer::SequenceGap { expected: answer.seq },
+        RefusalCode::Forbidden => Answer::Forbidden(refusal.message),
         RefusalCode::SequenceReused | RefusalCode::HistoryGone | RefusalCode::Invalid => {
             Answer::Rejected(refusal.message)
         }

@@ -103,19 +103,18 @@ impl WriteStream {
         let (mut accepted, mut heads, mut update_count) = (None, Vec::with_capacity(count), 0);
         for proto::Batch { writer, writer_name, seq, tag, updates } in batches {
             let head = proto::Answer { writer, seq, tag, ..proto::Answer::default() };
-            let encoded = self.name_writer(writer, writer_name).and_then(|()| {
+            let encoded = self.name_writer(writer, writer_name).map_err(Unfit::from).and_then(|()| {
                 let program = program.as_ref().map_err(Refusal::clone)?;
                 Ok((program, self.encode(program, writer, seq, &updates)?))
             });
             match encoded {
-                Ok((program, Some(Packed { batch, misfit: None }))) => {
+                Ok((program, Packed { batch, misfit: None })) => {
                     accepted.get_or_insert_with(|| Batches::new(program, bytes + count * HEAD_BYTES)).push(&batch);
                     update_count += self.packed.sources.len() as u64;
                     heads.push(head);
                 }
-                Ok((_, Some(Packed { batch, misfit }))) => self.send(vec![head], batch.into(), misfit),
-                Ok((program, None)) => self.answers.push(other_graph(head, program)),
-                Err(refusal) => self.answers.push(complete(head, Err(&refusal))),
+                Ok((_, Packed { batch, misfit })) => self.send(vec![head], batch.into(), misfit),
+                Err(Unfit(refusal)) => self.answers.push(proto::Answer { refusal: Some(refusal), ..head }),
             }
         }
         METERS.updates.inc_by(update_count);
@@ -142,8 +141,7 @@ impl WriteStream {
         Ok(())
     }
 
-    /// `None` if the sources' numbers are of another graph, and not all have aliases.
-    fn encode(&mut self, program: &Program, writer: u32, seq: u64, bytes: &[u8]) -> Result<Option<Packed>, Refusal> {
+    fn encode(&mut self, program: &Program, writer: u32, seq: u64, bytes: &[u8]) -> Result<Packed, Unfit> {
         let packed = &mut self.packed;
         packed.clear();
         packed.merge(bytes).map_err(|error| Refusal::Invalid(format!("the batch's `updates`: {error}")))?;
@@ -153,12 +151,12 @@ impl WriteStream {
         if packed.graph != program.graph_id() && !packed.sources.is_empty() {
             let name = |update: Update| Some((self.aliases.name(packed.graph, update.source)?, update));
             let Some(named) = packed.unpack().map_err(Refusal::Invalid)?.map(name).collect::<Option<Vec<_>>>() else {
-                return Ok(None);
+                return Err(other_graph(program));
             };
             if !named.iter().all(|(name, _)| self.caller.may_write(name)) {
                 return Err(forbidden(&self.caller));
             }
-            return Ok(Some(naming::pack(program, writer, seq, &named)));
+            return Ok(naming::pack(program, writer, seq, &named));
         }
         check_sources(&self.caller, program, &packed.sources)?;
         self.updates.clear();
@@ -172,11 +170,11 @@ impl WriteStream {
                 self.updates.push(Update { value, ..update });
             }
         }
-        Ok(Some(Packed { batch: program.batch(writer, seq, &self.updates), misfit: None }))
+        Ok(Packed { batch: program.batch(writer, seq, &self.updates), misfit: None })
     }
 }
 
-fn check_sources(caller: &Caller, program: &Program, sources: &[u32]) -> Result<(), Refusal> {
+fn check_sources(caller: &Caller, program: &Program, sources: &[u32]) -> Result<(), Unfit> {
     let graph = program.graph();
     let is_granted = |&source: &u32| (source as usize) < graph.len() && caller.may_write(graph.name(SignalId(source)));
     if caller.may_write("*") || sources.iter().all(is_granted) {
@@ -185,14 +183,25 @@ fn check_sources(caller: &Caller, program: &Program, sources: &[u32]) -> Result<
     Err(forbidden(caller))
 }
 
-fn forbidden(caller: &Caller) -> Refusal {
-    Refusal::Invalid(format!("the token of {} may write only {:?}", caller.holder, caller.write))
+/// Why a batch goes no further than this node.
+struct Unfit(Box<proto::Refusal>);
+
+impl From<Refusal> for Unfit {
+    fn from(refusal: Refusal) -> Self {
+        Self(Box::new(pack_refusal(&refusal)))
+    }
 }
 
-fn other_graph(head: proto::Answer, program: &Program) -> proto::Answer {
+fn forbidden(caller: &Caller) -> Unfit {
+    let cause = format!("the token of {} may write only {:?}", caller.holder, caller.write);
+    let mut unfit = Unfit::from(Refusal::Invalid(cause));
+    unfit.0.set_code(RefusalCode::Forbidden);
+    unfit
+}
+
+fn other_graph(program: &Program) -> Unfit {
     let message = "the sources' numbers are of another graph: send their aliases, or resolve the names again".into();
-    let refusal = proto::Refusal { code: RefusalCode::OtherGraph.into(), message, expected: program.graph_id() };
-    proto::Answer { refusal: Some(Box::new(refusal)), ..head }
+    Unfit(Box::new(proto::Refusal { code: RefusalCode::OtherGraph.into(), message, expected: program.graph_id() }))
 }
 
 impl Stream for WriteStream {
