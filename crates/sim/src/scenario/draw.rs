@@ -23,8 +23,10 @@ const FAULTS_MIN: usize = 3;
 struct Draw(Random);
 
 /// Others may wait in vain for their trigger, find no such node, or be spared as unfair.
-fn is_sure_to_strike(fault: &Fault) -> bool {
-    let may_be_spared = fault.action.loses_disk() || matches!(fault.action, Action::Drain | Action::Vouch);
+fn is_sure_to_strike(fault: &Fault, nodes: usize) -> bool {
+    let is_for_nobody = nodes < 3 && fault.count == Some(Count::Minority);
+    let may_be_spared =
+        is_for_nobody || fault.action.loses_disk() || matches!(fault.action, Action::Drain | Action::Vouch);
     fault.on.is_none()
         && !may_be_spared
         && !matches!(fault.nodes, Target::Follower | Target::Zone(_) | Target::Unharmed)
@@ -48,7 +50,7 @@ impl Scenario {
             machines: draw.machines(),
             settings: draw.settings(),
             bounds: Bounds::default(),
-            faults: draw.faults(zones, seconds),
+            faults: draw.faults(nodes, zones, seconds),
         }
     }
 }
@@ -162,7 +164,7 @@ impl Draw {
         }
     }
 
-    fn faults(&mut self, zones: usize, seconds: f64) -> Vec<Fault> {
+    fn faults(&mut self, nodes: usize, zones: usize, seconds: f64) -> Vec<Fault> {
         let mut actions: Vec<Action> = (0..self.0.random_range(1..=6)).map(|_| self.pick(&Action::ALL)).collect();
         // Restarts are where a log protocol is most delicate, and they are what sets off the triggers.
         actions.push(self.pick(&[Action::Kill, Action::PowerLoss, Action::Wipe, Action::Rollback, Action::Partition]));
@@ -187,7 +189,7 @@ impl Draw {
             faults.push(Fault { count, beyond_minority: true, ..self.fault(at, action, zones) });
         }
         faults.retain(|fault| fault.at <= seconds);
-        for _ in faults.iter().filter(|fault| is_sure_to_strike(fault)).count()..FAULTS_MIN {
+        for _ in faults.iter().filter(|fault| is_sure_to_strike(fault, nodes)).count()..FAULTS_MIN {
             let action = self.pick(&[Action::Kill, Action::PowerLoss, Action::Pause, Action::Partition]);
             let at = self.between(0.05 * seconds, 0.9 * seconds);
             faults.push(Fault::new(at, action, Target::Any).lasting(self.between(0.05, 3.0)));
