@@ -1,0 +1,25 @@
+//! Every command of `wavefront`, with more kinds. `client JOB` runs the Rust client instead.
+
+mod client;
+mod reactors;
+
+use std::process::ExitCode;
+
+use reactors::{Chain, ChainV2, Fragile, Silent, Stuck};
+use wavefront::App;
+
+fn main() -> anyhow::Result<ExitCode> {
+    if let [_, command, job] = std::env::args().collect::<Vec<_>>().as_slice()
+        && command == "client"
+    {
+        return client::run(serde_json::from_str(job)?).map(|()| ExitCode::SUCCESS);
+    }
+    Ok(App::new()
+        .kind::<Chain>("chain")
+        .kind::<ChainV2>("chain_v2")
+        .kind::<Fragile>("fragile")
+        .kind::<Silent>("silent")
+        .kind::<Stuck>("stuck")
+        .migration::<Chain, ChainV2>(|old| Ok(ChainV2 { hash: old.hash }))
+        .main())
+}

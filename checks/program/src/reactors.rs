@@ -1,0 +1,98 @@
+//! Reactors whose output shows any update that was lost, repeated or reordered, and some that misbehave.
+
+use serde::{Deserialize, Serialize};
+use wavefront::{Input, Level, Reactor, Reading, Result, Updates, View, Wave};
+
+fn mix(hash: i64, factor: i64, readings: impl Iterator<Item = Reading<i64>>, time_ms: u64) -> i64 {
+    readings.fold(hash, |hash, reading| {
+        (hash * factor + reading.value + reading.key as i64 + time_ms as i64).rem_euclid(1_000_000_007)
+    })
+}
+
+/// A hash of every update, in order, and of its wave's time.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Chain {
+    pub hash: i64,
+}
+
+impl Reactor for Chain {
+    type Inputs = Updates<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
+        self.hash = mix(self.hash, 31, inputs.readings(), wave.time_ms());
+        Ok(self.hash)
+    }
+}
+
+/// What `Chain` is migrated to.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ChainV2 {
+    pub hash: i64,
+}
+
+impl Reactor for ChainV2 {
+    type Inputs = Updates<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
+        self.hash = mix(self.hash, 37, inputs.readings(), wave.time_ms());
+        Ok(self.hash)
+    }
+}
+
+/// Counts its runs, and then panics at some values.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Fragile {
+    runs: i64,
+}
+
+impl Reactor for Fragile {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        self.runs += 1;
+        assert!(input.value()?.rem_euclid(5) != 3, "an unlucky value");
+        Ok(self.runs)
+    }
+}
+
+/// True once its input has had no update for 300 ms.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Silent {
+    deadline_ms: Option<u64>,
+}
+
+impl Reactor for Silent {
+    type Inputs = Input<i64>;
+    type Output = bool;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, wave: &mut Wave) -> Result<bool> {
+        if input.update_count() > 0 {
+            let deadline_ms = wave.time_ms() + 300;
+            self.deadline_ms = Some(deadline_ms);
+            wave.wake_at(deadline_ms);
+        }
+        Ok(self.deadline_ms.is_some_and(|deadline_ms| deadline_ms <= wave.time_ms()))
+    }
+}
+
+/// Never returns once its input is not 0.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Stuck;
+
+impl Reactor for Stuck {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        while std::hint::black_box(input.value()?) != 0 {}
+        Ok(0)
+    }
+}

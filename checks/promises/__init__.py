@@ -1,0 +1,1 @@
+"""Checks a running cluster against docs/guarantees.md, from the outside."""

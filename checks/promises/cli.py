@@ -1,0 +1,118 @@
+"""Records what clients send and get back while nodes fail, and checks it against docs/guarantees.md."""
+
+import argparse
+import json
+import shutil
+import subprocess
+import tempfile
+import time
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
+from dataclasses import dataclass
+from pathlib import Path
+
+from . import faults, workload
+from .cluster import Cluster, own_host
+from .drive import drive
+from .report import Verdict, judge
+from .session import Session
+
+
+@dataclass(frozen=True)
+class Case:
+    nodes: int
+    flags: tuple[str, ...] = ()
+    tls: bool = False
+    faults: tuple[str, ...] = tuple(faults.FAULTS)
+
+
+CASES = {
+    "plain": Case(5),
+    "tls": Case(3, tls=True),
+    "large": Case(9, ("--set", "ingest_shards=2", "--set", "relay_from_nodes=1", "--link-delay-ms", "1..50")),
+    "short": Case(3, tls=True, faults=("kill-leader", "kill-everyone")),
+}
+
+
+def prepare(program: Path, folder: Path, hosts: str | None) -> None:
+    """Writes the graph, and with `hosts` the keys."""
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "graph.json").write_text(json.dumps(workload.graph(0)))
+    if hosts:
+
+        def keys(verb: str, *arguments: str) -> bytes:
+            line = [str(program), "keys", verb, str(folder / "keys"), *arguments]
+            return subprocess.run(line, check=True, capture_output=True).stdout
+
+        keys("new", "--hosts", hosts)
+        (folder / "keys/narrow.token").write_bytes(keys("token", "narrow", "--write", "in/tx/1*", "--read", "grid/*"))
+        (folder / "keys/revoked.token").write_bytes(keys("token", "revoked", "--admin"))
+        keys("revoke", "revoked")
+
+
+def _record_locally(session: Session, case: Case, names: list[str]) -> None:
+    rng = session.rng("faults")
+    rng.shuffle(names)
+    with closing(Cluster(session, "checked", 29000, case.flags)) as cluster:
+        cluster.found(case.nodes, "--graph", str(session.folder / "graph.json"))
+        session.addresses = cluster.addresses()
+        for node in cluster.nodes:
+            faults.copy_disk(node)
+
+        def inject_all() -> None:
+            for name in names:
+                faults.inject(cluster, name, rng)
+
+        drive(session, inject_all, 6 * len(names))
+
+
+def run(name: str, options: argparse.Namespace) -> Verdict:
+    folder = Path(tempfile.mkdtemp(prefix=f"promises-{name}-{options.seed}-"))
+    keys = options.keys if options.attach else folder / "keys" if CASES[name].tls else None
+    session = Session(options.program, folder, options.attach or [], keys, options.seed)
+    try:
+        if options.attach:
+            drive(session, lambda: time.sleep(options.seconds), options.seconds)
+        else:
+            prepare(options.program, folder, own_host() if keys else None)
+            _record_locally(session, CASES[name], options.faults or list(CASES[name].faults))
+    except (TimeoutError, RuntimeError, subprocess.TimeoutExpired) as error:
+        session.record.expect("recovers", "the run", str(error))
+    verdict = judge(f"{name}, seed {options.seed}", folder / "record.jsonl", options.forge)
+    if verdict == Verdict.SLOW and options.safety_only:
+        verdict = Verdict.HELD
+    if verdict == Verdict.HELD:
+        shutil.rmtree(folder)
+    else:
+        print(f"  the record and the nodes' logs are in {folder}", flush=True)
+    return verdict
+
+
+def main() -> int:
+    def items(text: str) -> list[str]:
+        return text.split(",")
+
+    parser = argparse.ArgumentParser("checks/run", description=__doc__)
+    add = parser.add_argument
+    add("--program", type=Path, required=True, help="the build of checks/program")
+    add("--seed", type=int, default=1, help="fixes the traffic and the faults' order and draws, not the timing")
+    add("--case", choices=CASES, nargs="+", default=["plain", "tls", "large"], help="these run side by side")
+    add("--faults", choices=faults.FAULTS, nargs="+", help="in place of the case's own")
+    add("--forge", action="store_true", help="also show that forgeries of the record are found")
+    add("--safety-only", action="store_true", help="print the timings, but do not fail on them")
+    add("--judge", type=Path, metavar="RECORD", help="only judge a record that was kept")
+    add("--prepare", type=Path, metavar="DIR", help="only write the graph for --attach, and with --hosts the keys")
+    add("--hosts", help="the nodes' hosts, separated by commas")
+    add("--attach", type=items, metavar="HOST:PORT,…", help="check this new cluster, and inject no faults")
+    add("--keys", type=Path, help="with --attach: the keys from --prepare")
+    add("--seconds", type=float, default=120, help="with --attach: how long the load lasts")
+    options = parser.parse_args()
+    if options.prepare:
+        prepare(options.program, options.prepare, options.hosts)
+        return 0
+    if options.judge:
+        return judge(str(options.judge), options.judge, options.forge)
+    names = ["attached"] if options.attach else options.case
+    with ProcessPoolExecutor(len(names), max_tasks_per_child=1) as pool:
+        verdicts = list(pool.map(run, names, [options] * len(names)))
+    return min(filter(None, verdicts), default=Verdict.HELD)

@@ -1,0 +1,94 @@
+"""Node processes on this machine."""
+
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from .record import Json
+from .session import Session
+
+READY_WITHIN_S = 60
+
+
+def own_host() -> str:
+    """A loopback address for this process alone, so that no other cluster takes the ports of a dead node."""
+    pid = os.getpid()
+    return f"127.{1 + (pid >> 14)}.{pid >> 7 & 127}.{1 + (pid & 127)}"
+
+
+@dataclass
+class Node:
+    name: str
+    http: str
+    folder: Path
+    command: list[str]
+    process: subprocess.Popen[bytes] | None = None
+
+    def start(self, *flags: str) -> None:
+        with self.folder.with_suffix(".log").open("a") as log:
+            self.process = subprocess.Popen([*self.command, *flags], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def signal(self, number: signal.Signals) -> None:
+        if self.process:
+            self.process.send_signal(number)
+
+
+def kill(nodes: Sequence[Node]) -> None:
+    for node in nodes:
+        node.signal(signal.SIGKILL)
+    for node in nodes:
+        if node.process:
+            node.process.wait()
+
+
+class Cluster:
+    def __init__(self, session: Session, name: str, first_port: int, flags: Sequence[str]) -> None:
+        self.session, self._name, self._first_port, self._flags = session, name, first_port, flags
+        self.nodes: list[Node] = []
+        self._made = 0
+
+    def found(self, size: int, *origin: str) -> None:
+        for number in range(size):
+            self.add(size).start(*(("--found", "--nodes", str(size), *origin) if number == 0 else ()))
+        self.wait_until_whole()
+
+    def add(self, peers: int) -> Node:
+        """Makes a node that looks for the cluster at the addresses of the first `peers` nodes."""
+        number, self._made = self._made, self._made + 1
+        host, port, folder = own_host(), self._first_port + 2 * number, self.session.folder / f"{self._name}-n{number}"
+        join = ",".join(f"{host}:{self._first_port + 2 * other + 1}" for other in range(peers) if other != number)
+        command = [str(self.session.program), "node", "--cluster", self._name, "--name", f"n{number}", *self._flags]
+        command += ["--zone", f"zone-{number % 3}", "--dir", str(folder), "--join", join]
+        command += ["--http", f"{host}:{port}", "--listen", f"{host}:{port + 1}"]
+        command += ["--tls", str(self.session.keys / "node")] if self.session.keys else []
+        self.nodes.append(Node(f"n{number}", f"{host}:{port}", folder, command))
+        return self.nodes[-1]
+
+    def addresses(self) -> list[str]:
+        return [node.http for node in self.nodes]
+
+    def _lacks(self, node: Node) -> Json | None:
+        if node.process and node.process.poll() is not None:
+            raise RuntimeError(f"{node.name} ended by itself, with {node.process.returncode}")
+        _, status = self.session.ask(node.http, "/v1/status")
+        voters = [member for member in status.get("nodes", []) if member["up"] and member["replica"]]
+        is_whole = len(voters) == len(self.nodes) and status["ready"] and not status["missing_history"]
+        return None if is_whole else {"node": node.name, "voters": len(voters)} | {key: status.get(key) for key in ("waiting_for", "missing_history")}
+
+    def wait_until_whole(self) -> None:
+        deadline = time.monotonic() + READY_WITHIN_S
+        while lack := next(filter(None, map(self._lacks, self.nodes)), None):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"not whole after {READY_WITHIN_S} s: {lack}")
+            time.sleep(0.1)
+
+    def leader_first(self) -> list[Node]:
+        leader = self.session.insist("/v1/status", nodes=self.addresses())[1]["leader"]
+        return sorted(self.nodes, key=lambda node: node.name != leader)
+
+    def close(self) -> None:
+        kill(self.nodes)

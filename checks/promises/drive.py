@@ -1,0 +1,74 @@
+"""One run: start the clients, let the faults happen, settle everything, and read the final state."""
+
+import threading
+import time
+from collections.abc import Callable
+
+from . import sinks, visitors, workload, writers
+from .backup import Backup
+from .session import PATIENCE_S, Session
+from .sinks import Wish
+
+
+def _join(threads: list[threading.Thread]) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    for thread in threads:
+        thread.join(max(0, deadline - time.monotonic()))
+    if stuck := [thread.name for thread in threads if thread.is_alive()]:
+        raise TimeoutError(f"{stuck} had not finished {PATIENCE_S} s after the last fault")
+
+
+def _measure_own_lag(session: Session, name: str) -> None:
+    while not session.stopping.is_set():
+        due = time.monotonic() + 0.05
+        time.sleep(0.05)
+        if (lag := time.monotonic() - due) > 0.05:
+            session.record.add("lag", seconds=lag)
+
+
+def drive(session: Session, faults: Callable[[], None], expected_s: float) -> None:
+    start, backup = session.start, Backup()
+    first = session.insist("/v1/read?signals=*")[1]
+    if first["values"]["grid/count"] or first["values"]["version"]:
+        raise SystemExit("the cluster has been written to: found a new one")
+    lasting = [
+        start("rust", sinks.lasting, sinks.rust, Wish(("*",), after=first["wave"])),
+        start("python", sinks.lasting, sinks.Python, Wish(("grid/*", "own/*", "extra/*"))),
+        start("watch", sinks.lasting, sinks.watch, Wish(("own/*", "huge/*", "*/alarm"), every_wave=False)),
+    ]
+    clients = [
+        *(start(f"http-{number}", writers.over_http) for number in range(3)),
+        *(start(f"reader-{number}", visitors.reader) for number in range(4)),
+        start("python-writer", writers.with_python),
+        start("rust-at-leader", writers.with_rust, False),
+        start("rust-spread", writers.with_rust, True),
+        start("importer", writers.importer),
+        start("rust-named", sinks.restarting, sinks.rust, Wish(("feeder/*/bill",), name="rust-named")),
+        start("python-named", sinks.restarting, sinks.Python, Wish(("grid/*",), name="python-named", every_wave=False)),
+        start("rust-visitor", sinks.restarting, sinks.rust, Wish(("grid/*", "extra/*", "a-spare/*", "own/*"))),
+        start("historian", visitors.historian),
+        start("changer", visitors.changer),
+        start("backup", backup.take, session.rng("backup").uniform(0.2, 0.8) * expected_s),
+        start("lag", _measure_own_lag),
+        *([start("unauthorised", visitors.unauthorised)] if session.keys else []),
+    ]
+    try:
+        time.sleep(2)
+        faults()
+    except TimeoutError as error:
+        session.record.expect("recovers", "a fault", str(error))
+    finally:
+        session.stopping.set()
+    loaded_until = time.time()
+    _join(clients)
+    # Every lasting sink has a signal that this changes.
+    writers.write(session, "last", 1, [(meter, 0, 1) for meter in workload.METERS])
+    idle_from = time.time()
+    time.sleep(2)
+    session.record.add("idle", began=idle_from, loaded_until=loaded_until)
+    asked, last = time.time(), session.insist("/v1/read?signals=*")[1]
+    visitors.record_read(session, asked, "*", None, last)
+    session.last_wave = last["wave"]
+    _join(lasting)
+    session.record.expect("history", "replay", "equal to the cluster" in session.command("replay"), True)
+    backup.restore(session)

@@ -1,0 +1,96 @@
+"""What the clients of one run share: the way to the cluster, the record, and when to stop."""
+
+import json
+import os
+import random
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import urllib3
+
+from .record import Json, Recorder
+
+PATIENCE_S = 90
+"""How long anything may take before the cluster is said not to recover."""
+
+
+class Session:
+    def __init__(self, program: Path, folder: Path, addresses: list[str], keys: Path | None, seed: int) -> None:
+        self.program, self.folder, self.addresses, self.keys, self.seed = program, folder, addresses, keys, seed
+        self.record = Recorder(folder / "record.jsonl")
+        self.ca = keys and keys / "ca.pem"
+        self.stopping = threading.Event()
+        self.waves: list[int] = []
+        """Those of the receipts so far."""
+        self.last_wave: int | None = None
+        """Sinks end once they hold it."""
+        self._pool = urllib3.PoolManager(64, maxsize=16, retries=False, ca_certs=self.ca and str(self.ca))
+
+    def rng(self, name: str) -> random.Random:
+        return random.Random(f"{self.seed} {name}")
+
+    def token(self, holder: str | None) -> str | None:
+        return (self.keys / f"{holder}.token").read_text().strip() if self.keys and holder else None
+
+    def environment(self, holder: str) -> dict[str, str]:
+        others = {name: value for name, value in os.environ.items() if not name.startswith("WAVEFRONT_")}
+        return others | ({"WAVEFRONT_CA": str(self.ca), "WAVEFRONT_TOKEN": str(self.token(holder))} if self.ca else {})
+
+    def ask(
+        self, node: str, path: str, body: Json | None = None, holder: str | None = "admin", timeout: float = 3
+    ) -> tuple[int, Json]:
+        """One request. The status is 599 if no answer came."""
+        token = self.token(holder)
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        url = f"{'https' if self.ca else 'http'}://{node}{path}"
+        try:
+            answer = self._pool.request("POST" if body else "GET", url, json=body, headers=headers, timeout=timeout)
+        except urllib3.exceptions.HTTPError:
+            return 599, {}
+        return answer.status, json.loads(answer.data)
+
+    def insist(
+        self, path: str, body: Json | None = None, holder: str | None = "admin", nodes: list[str] | None = None
+    ) -> tuple[int, Json]:
+        """Sends a request to one node after another, until an answer settles it."""
+        deadline, timeout = time.monotonic() + PATIENCE_S, 0.5
+        while time.monotonic() < deadline:
+            status, answer = self.ask(random.choice(nodes or self.addresses), path, body, holder, timeout)
+            if status < 500 and status != 429:
+                return status, answer
+            timeout = min(timeout * 1.5, 5)
+            time.sleep(0.03)
+        raise TimeoutError(f"no node settled {path}")
+
+    def command_line(self, *arguments: object) -> list[str]:
+        nodes = random.sample(self.addresses, len(self.addresses))
+        return [str(self.program), *map(str, arguments), "--http", ",".join(nodes)]
+
+    def command(self, *arguments: object) -> str:
+        """Runs a command of the program as an admin until it succeeds, and returns its output."""
+        deadline = time.monotonic() + PATIENCE_S
+        while True:
+            line, environment = self.command_line(*arguments), self.environment("admin")
+            done = subprocess.run(line, env=environment, capture_output=True, text=True, timeout=PATIENCE_S)
+            if done.returncode == 0:
+                return done.stdout
+            self.record.add("retry", command=arguments[0], cause=done.stderr)
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{arguments[0]} keeps failing: {done.stderr}")
+            time.sleep(0.3)
+
+    def start(self, name: str, work: Callable[..., None], *arguments: object) -> threading.Thread:
+        """Runs a client on a thread. One that fails is a violation."""
+
+        def run() -> None:
+            try:
+                work(self, name, *arguments)
+            except Exception as error:
+                self.record.expect("recovers" if isinstance(error, TimeoutError) else "api", name, repr(error))
+
+        thread = threading.Thread(target=run, name=name, daemon=True)
+        thread.start()
+        return thread

@@ -1,0 +1,81 @@
+"""Readers of the present and the past, an operator who changes the graph, and callers without the right token."""
+
+import itertools
+import json
+import re
+import time
+
+from . import workload, writers
+from .record import Json
+from .session import Session
+
+
+def record_read(session: Session, asked: float, pattern: str, wanted: int | None, frame: Json) -> None:
+    session.record.add("read", asked=asked, patterns=[pattern], wanted=wanted, **frame)
+
+
+def reader(session: Session, name: str) -> None:
+    """Waits for paused nodes too, since one that wakes up may still think that it leads."""
+    rng = session.rng(name)
+    while not session.stopping.wait(rng.uniform(0, 0.3)):
+        asked, pattern = time.time(), rng.choice(["*", "grid/*", "feeder/*/bill", "in/tx/7"])
+        status, frame = session.ask(rng.choice(session.addresses), f"/v1/read?signals={pattern}", None, "reader", 10)
+        if status == 200:
+            record_read(session, asked, pattern, None, frame)
+        else:
+            session.record.expect("api", f"a read: {frame}", status, 429, 503, 599)
+
+
+def historian(session: Session, name: str) -> None:
+    rng = session.rng(name)
+    while not session.stopping.wait(rng.uniform(0, 0.5)):
+        if not session.waves:
+            continue
+        wave = rng.choice(rng.choice([session.waves, session.waves[-20:]]))
+        signal = rng.choice(["grid/digest", "grid/imbalance", "own/chain", "feeder/3/alarm", "feeder/1/bill"])
+        is_read = rng.random() < 0.5
+        path = f"/v1/read?signals=*&wave={wave}" if is_read else f"/v1/explain?signal={signal}&wave={wave}"
+        status, answer = session.insist(path, holder="reader")
+        if status != 200:
+            session.record.expect("history", f"{path}: {answer}", status, 200)
+        elif is_read:
+            record_read(session, 0, "*", wave, answer)
+        else:
+            session.record.add("explanation", wanted=wave, **answer)
+
+
+def changer(session: Session, name: str) -> None:
+    rng, path = session.rng(name), session.folder / "next-graph.json"
+    for version in itertools.count(1):
+        path.write_text(json.dumps(workload.graph(version)))
+        said = session.command("apply", path, "--drop-state", "extra/*,a-spare/*")
+        # A repeat of a change whose answer was lost finds nothing to do.
+        wave = re.search(r"in force from wave (\d+)", said) if "rewire" in said else None
+        session.record.add("applied", version=version, wave=wave and int(wave[1]))
+        if session.stopping.wait(rng.uniform(0, 5)):
+            return
+
+
+def unauthorised(session: Session, name: str) -> None:
+    """No state of a node may let these through. A write that was saved anyway would also show in the values."""
+    rng, write = session.rng(name), writers.request(name, 1, [("in/tx/0", 0, 1)])
+    attempts: list[tuple[str | None, str, Json | None, int]] = [
+        (None, "/v1/write", write, 401),
+        (None, "/v1/read?signals=*", None, 401),
+        (None, "/v1/status", None, 401),
+        ("revoked", "/v1/write", write, 401),
+        ("reader", "/v1/write", write, 403),
+        ("narrow", "/v1/write", write, 403),
+        ("narrow", "/v1/read?signals=*", None, 403),
+        ("narrow", "/v1/subscribe?signals=feeder/*", None, 403),
+        ("narrow", "/v1/explain?signal=grid/load", None, 403),
+        ("writer", "/v1/read?signals=grid/load", None, 403),
+        ("writer", "/v1/graph", {"graph": workload.graph(0)}, 403),
+        ("reader", "/v1/backup", None, 403),
+        ("reader", "/v1/drain", {"node": "n0"}, 403),
+    ]
+    while not session.stopping.wait(0.1):
+        holder, path, body, refusal = rng.choice(attempts)
+        status, _ = session.ask(rng.choice(session.addresses), path, body, holder)
+        if status < 500:
+            session.record.expect("tokens", f"{path} as {holder}", status, refusal)

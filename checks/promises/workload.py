@@ -1,0 +1,63 @@
+"""The graph in each of its versions, and the traffic for it."""
+
+import random
+
+from .record import Json, Update
+
+METERS = [f"in/tx/{number}" for number in range(96)]
+FEEDERS = 12
+ON_THE_CLOCK = ("grid/window", "own/silent")
+"""These change without any update."""
+
+
+def graph(version: int) -> Json:
+    """Each version rewires, retunes, adds and removes. The third migrates, and `version` shows which is in force."""
+    sources: list[Json] = [{"name": f"a-spare/{version}", "initial": version}]
+    sources += [{"name": name, "merge": ("sum_by_key", "sum", "last")[at % 3]} for at, name in enumerate(METERS)]
+    sources += [{"name": name} for name in ("in/pulse", "in/huge", "in/poison", "file/meter", "zero")]
+    reactors: list[Json] = []
+
+    def add(name: str, kind: str, inputs: list[str], **params: object) -> str:
+        reactors.append({"name": name, "kind": kind, "inputs": inputs} | ({"params": params} if params else {}))
+        return name
+
+    loads, chains = [], []
+    for feeder in range(FEEDERS):
+        own = METERS[feeder * 8 : feeder * 8 + 8]
+        # Each feeder's first meter moves on with every version, which must never show in the grid's sum.
+        load = add(f"feeder/{feeder}/load", "sum", [METERS[(feeder + version) % FEEDERS * 8], *own[1:]])
+        add(f"feeder/{feeder}/alarm", "threshold", [load], on_above=1000 + 50 * version, off_below=-1000)
+        chains.append(add(f"feeder/{feeder}/chain", "chain_v2" if version >= 2 and feeder % 2 else "chain", own))
+        price = add(f"feeder/{feeder}/fragile", "fragile", [chains[-1]])
+        add(f"feeder/{feeder}/bill", "bill", [price, *own])
+        loads.append(load)
+    by_feeders, by_meters = add("grid/load", "sum", loads), add("grid/direct", "sum", METERS)
+    imbalance = add("grid/imbalance", "linear", [by_feeders, by_meters], weights=[1, -1])
+    add("grid/glitches", "count", [imbalance])
+    add("grid/count", "count", METERS)
+    add("grid/total", "total", METERS)
+    add("grid/window", "window", METERS[:16], ms=700)
+    add("grid/digest", "digest", [by_feeders, *chains])
+    add("grid/spread", "linear", [add("grid/max", "max", loads), add("grid/min", "min", loads)], weights=[1, -1])
+    doubled = add("huge/doubled", "linear", ["in/huge", by_meters], weights=[6, 1], divisor=3)
+    add("huge/alarm", "threshold", [doubled], on_above=2**61, off_below=-(2**61))
+    add("own/chain", "chain", [*chains, by_meters])
+    add("own/silent", "silent", ["in/pulse"])
+    add("own/after-fragile", "sum", ["feeder/0/fragile", by_meters])
+    add("own/after-stuck", "sum", [add("own/stuck", "stuck", ["in/poison"]), "zero"])
+    add("file/count", "count", ["file/meter"])
+    add("file/chain", "chain", ["file/meter"])
+    add("version", "linear", ["zero"], weights=[1], offset=version)
+    for recent in range(max(0, version - 1), version + 1):
+        add(f"extra/{recent}/total", "total", METERS[recent % 7 :: 7])
+        add(f"extra/{recent}/max", "max", loads[:3])
+    return {"sources": sources, "reactors": reactors}
+
+
+def batch(rng: random.Random, size: int) -> list[Update]:
+    updates = [(rng.choice(METERS), rng.randrange(5), rng.randint(-500, 500)) for _ in range(rng.randint(1, size))]
+    if rng.random() < 0.01:
+        updates.append(("in/pulse", 0, 1))
+    if rng.random() < 0.05:
+        updates.append(("in/huge", 0, rng.randrange(-(2**63), 2**63)))
+    return updates
