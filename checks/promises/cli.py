@@ -23,7 +23,7 @@ class Case:
     nodes: int
     flags: tuple[str, ...] = ()
     tls: bool = False
-    faults: tuple[str, ...] = tuple(faults.FAULTS)
+    faults: tuple[str, ...] = faults.USUAL
 
 
 CASES = {
@@ -51,7 +51,7 @@ def prepare(program: Path, folder: Path, hosts: str | None) -> None:
 
 
 def _record_locally(session: Session, case: Case, names: list[str]) -> None:
-    rng = session.rng("faults")
+    rng = session.rng(f"faults {case.nodes}")
     rng.shuffle(names)
     with closing(Cluster(session, "checked", 29000, case.flags)) as cluster:
         cluster.found(case.nodes, "--graph", str(session.folder / "graph.json"))

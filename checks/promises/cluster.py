@@ -71,19 +71,32 @@ class Cluster:
     def addresses(self) -> list[str]:
         return [node.http for node in self.nodes]
 
-    def _lacks(self, node: Node) -> Json | None:
+    def _status(self, node: Node) -> Json:
         if node.process and node.process.poll() is not None:
             raise RuntimeError(f"{node.name} ended by itself, with {node.process.returncode}")
-        _, status = self.session.ask(node.http, "/v1/status")
-        voters = [member for member in status.get("nodes", []) if member["up"] and member["replica"]]
-        is_whole = len(voters) == len(self.nodes) and status["ready"] and not status["missing_history"]
-        return None if is_whole else {"node": node.name, "voters": len(voters)} | {key: status.get(key) for key in ("waiting_for", "missing_history")}
+        return self.session.ask(node.http, "/v1/status")[1]
+
+    def _unready(self, node: Node) -> str | None:
+        status = self._status(node)
+        voters = sum(member["up"] and member["replica"] for member in status.get("nodes", []))
+        if voters == len(self.nodes) and status["ready"]:
+            return None
+        return f"{node.name} sees {voters} replicas, and waits for {status.get('waiting_for')}"
+
+    def wait_for_replicas(self) -> None:
+        deadline = time.monotonic() + READY_WITHIN_S
+        while cause := next(filter(None, map(self._unready, self.nodes)), None):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"after {READY_WITHIN_S} s, {cause}")
+            time.sleep(0.1)
 
     def wait_until_whole(self) -> None:
-        deadline = time.monotonic() + READY_WITHIN_S
-        while lack := next(filter(None, map(self._lacks, self.nodes)), None):
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"not whole after {READY_WITHIN_S} s: {lack}")
+        """No time is promised for the repair of history, so it only has to keep moving."""
+        self.wait_for_replicas()
+        first_seen: dict[str, float] = {}
+        while any(gaps := [self._status(node).get("missing_history", "no answer") for node in self.nodes]):
+            if time.monotonic() - first_seen.setdefault(str(gaps), time.monotonic()) > READY_WITHIN_S:
+                raise TimeoutError(f"the nodes have lacked this history for {READY_WITHIN_S} s: {gaps}")
             time.sleep(0.1)
 
     def leader_first(self) -> list[Node]:

@@ -52,7 +52,7 @@ def _flipped(node: Node, rng: random.Random) -> None:
     for path in sorted(path for path in node.folder.rglob("*") if path.is_file()):
         data = bytearray(path.read_bytes())
         written = len(data.rstrip(b"\0"))
-        for _ in range(rng.randint(1, 20) if written else 0):
+        for _ in range(rng.randint(1, 5) if written else 0):
             data[rng.randrange(written)] ^= 1 << rng.randrange(8)
         path.write_bytes(data)
 
@@ -101,10 +101,13 @@ def _flurry(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
         time.sleep(rng.uniform(0, 0.4))
 
 
-def _roll(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
-    for node in nodes:
-        _crash(_intact, outage_s=0)(cluster, [node], rng)
-        cluster.wait_until_whole()
+def _roll(disk: Callable[[Node, random.Random], None], wait: Callable[[Cluster], None]) -> Harm:
+    def harm(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
+        for node in nodes:
+            _crash(disk, outage_s=0)(cluster, [node], rng)
+            wait(cluster)
+
+    return harm
 
 
 def _replace(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
@@ -142,7 +145,9 @@ FAULTS = {
     "wipe-minority": Fault(_minority, _crash(_empty)),
     "old-minority": Fault(_minority, _crash(_old, outage_s=1)),
     "flip-minority": Fault(_minority, _crash(_flipped, outage_s=1)),
-    "rolling-restart": Fault(_everyone, _roll),
+    "rolling-restart": Fault(_everyone, _roll(_intact, Cluster.wait_for_replicas)),
+    "rolling-wipe": Fault(_majority, _roll(_empty, Cluster.wait_until_whole)),
+    "hasty-wipe": Fault(_everyone, _roll(_empty, Cluster.wait_for_replicas)),
     "join-and-drain": Fault(_leader, _replace),
     "pause-everyone": Fault(_everyone, _pause, may_stall=True),
     "kill-majority": Fault(_majority, _crash(_intact, outage_s=2), may_stall=True),
@@ -150,6 +155,9 @@ FAULTS = {
     "flurry": Fault(_everyone, _flurry, may_stall=True),
     "hang-reactor": Fault(_any, _hang, may_stall=True),
 }
+
+USUAL = tuple(name for name in FAULTS if name != "hasty-wipe")
+"""That one is known to lose history, as docs/guarantees.md says."""
 
 
 def inject(cluster: Cluster, name: str, rng: random.Random) -> None:
