@@ -218,7 +218,7 @@ impl Runner {
             Ok(body) => body.react(call, &mut self.wake_ms),
             Err(cause) => {
                 self.wake_ms = None;
-                call.give(Err(Error::passed_on(cause.clone())))
+                call.give(Err(Error::new(cause)))
             }
         }
     }

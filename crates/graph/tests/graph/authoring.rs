@@ -109,7 +109,7 @@ fn a_quarantine_lasts_through_failover_and_keeps_its_first_cause() {
     assert_eq!(rig.get("total"), 0);
     assert_eq!(rig.switch_to(rig.engine.graph().clone()).wave(1).changed, ["total", "next"]);
     rig.engine.quarantine(rig.id("total"), "again");
-    assert_eq!(rig.write("a", 1).wave(2).error("next"), "it hung");
+    assert_eq!(rig.write("a", 1).wave(2).error("next"), "total: it hung");
 }
 
 static RUNNING: AtomicU32 = AtomicU32::new(7);

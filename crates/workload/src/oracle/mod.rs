@@ -75,7 +75,7 @@ impl Reactor {
     ) -> Value {
         match self {
             Self::Modelled(model) => model.evaluate(graph, id, signals, time_ms),
-            Self::Quarantined(cause) => Value::Error(cause.clone()),
+            Self::Quarantined(cause) => Value::Error(format!("{}: {cause}", graph.name(id)).into()),
             Self::Foreign(instance) => {
                 let see = |input: &SignalId| Seen {
                     value: &signals.values[input.index()],
