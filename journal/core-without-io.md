@@ -21,7 +21,7 @@ The node takes `Input`s and gives `Output`s. The real driver and the simulator a
 - Time moves only between calls, so a pause, a slow CPU or a clock jump is a few lines in the simulator.
 - Reactor work is a value (`Job`) with a cost that depends only on the job. It can be delayed, or never finish, which is how
   overload and endless loops are simulated.
-- There is no executor between an event and its handler. The measured speeds are in `docs/simulator.md`.
+- There is no executor between an event and its handler. `cargo bench -p wavefront-sim` measures the speed.
 
 ## What it costs
 - Anything that takes several steps is an explicit state with a token, where async code would have been a function.
