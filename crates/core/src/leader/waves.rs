@@ -124,10 +124,13 @@ impl Leader {
     }
 
     /// Starts saving a block and, unless told to wait for that, running it.
-    pub(super) fn append(&mut self, cx: &mut Context, block: Block) {
+    pub(super) fn append(&mut self, cx: &mut Context, mut block: Block) {
         if block.wave > self.saver.saved {
+            let whole = Piece::whole(&block, self.term);
+            debug_assert_eq!(block.batches, whole.batches());
+            block.batches = whole.batches();
             let (saver, audience) = self.saver_and_audience();
-            saver.push(cx, audience, Piece::whole(&block, audience.term));
+            saver.push(cx, audience, whole);
         }
         (self.last, self.time_ms, self.block_bytes) =
             (block.wave, block.time_ms, self.block_bytes + block.batches.len());

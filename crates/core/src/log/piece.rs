@@ -35,9 +35,18 @@ pub struct Piece {
 
 impl Piece {
     pub fn whole(block: &Block, ballot: Term) -> Self {
-        let (bytes, code) = (crate::encode(block).into(), Code { k: 1, n: 1 });
+        // A buffer that grew to this size would be copied again, and kept at twice its length.
+        let len = postcard::experimental::serialized_size(block).expect("the core's types always serialise");
+        let (bytes, code) = (crate::encode_onto(block, Vec::with_capacity(len)).into(), Code { k: 1, n: 1 });
         let parcels = block.parcels.labels().map(|label| label.key).collect();
         Self { wave: block.wave, origin: block.origin, parent: block.parent, ballot, code, index: None, parcels, bytes }
+    }
+
+    /// The batches in a whole piece, without a copy.
+    pub fn batches(&self) -> Bytes {
+        type Start<'a> = (Wave, Term, Term, Wave, u64, bool, &'a [u8]);
+        let ((.., batches), _) = postcard::take_from_bytes::<Start>(&self.bytes).expect("a block starts like this");
+        self.bytes.slice_ref(batches)
     }
 
     /// Cuts a whole piece into one piece for each of `code.n` nodes.
