@@ -105,7 +105,7 @@ impl Backfill {
         positions_since: Wave,
     ) -> Option<Wave> {
         match &mut self.step {
-            Step::Resting if cx.mono_us() >= self.resume_us && view.up.len() <= view.keepers.len() => {
+            Step::Resting if cx.mono_us() >= self.resume_us => {
                 let cursor = self.cursor.max(history + 1);
                 let gaps =
                     audience.peers.up().filter_map(|(_, peer)| peer.gap).map(|(first, last)| (first.max(cursor), last));

@@ -56,7 +56,7 @@ pub struct Audience<'a> {
 
 impl Audience<'_> {
     pub fn code(&self, cx: &Context, bytes: usize) -> Code {
-        let k = if self.keepers.is_empty() {
+        let k = if self.peers.up().nth(self.keepers.len()).is_some() {
             self.roster.code_k(|_, member| self.peers.is_prompt(cx, member))
         } else {
             1
@@ -74,7 +74,7 @@ impl Audience<'_> {
         is_chosen: impl Fn(usize, &Member) -> bool,
     ) {
         for (position, (member, piece)) in self.roster.members.iter().zip(pieces).enumerate() {
-            if self.keepers.contains(&member.id) && self.peers.is_up(member.id) && is_chosen(position, member) {
+            if self.peers.is_up(member.id) && is_chosen(position, member) {
                 let (piece, route) = match self.keepers.contains(&member.id) {
                     true => (Piece { code: piece.code, ..whole.clone() }, Route::Direct),
                     false => (piece, Route::FanOut(Lane::Both)),

@@ -119,7 +119,7 @@ impl Leader {
         }
         self.pace.on_closed(cx, wave);
         self.publish_roster(cx);
-        self.beat(cx, cx.mono_us() >= self.beat_us);
+        self.beat(cx, true);
         self.append(cx, block);
     }
 

@@ -39,6 +39,6 @@ impl Quorum {
         if crate::planted!(cx, CodeIgnoredInQuorum) {
             return self.roster.saves(1, |position, _| self.holders[position]);
         }
-        self.count >= self.least.min(3)
+        self.count >= self.least && self.roster.saves(self.code.k.into(), |position, _| self.holders[position])
     }
 }
