@@ -111,7 +111,7 @@ impl Succession {
     fn schedule(&mut self, voter: &mut Voter, wait_us: Micros) {
         let rank = voter.rank() as u64;
         let turns = if rank < 8 { rank } else { 2 * u64::from(rank.ilog2()) + 2 };
-        let turn_us = TURN_US + self.round_trip_us / 2;
+        let turn_us = TURN_US + self.round_trip_us / 2 + voter.cx.post.slack_us;
         let jitter_us = voter.cx.rng.random_range(0..=turn_us * turns.min(2) / 2);
         self.bid_us = voter.cx.mono_us() + wait_us + turns * turn_us + jitter_us;
     }
@@ -121,7 +121,7 @@ impl Succession {
             self.lateness_us = self.lateness_us.max(cx.since(self.beat_due_us)).min(PATIENCE_US);
         }
         self.beat_due_us = cx.mono_us() + beat.next_us;
-        self.bound = Some((leader, self.beat_due_us + PATIENCE_US + self.lateness_us));
+        self.bound = Some((leader, self.beat_due_us + PATIENCE_US + cx.post.slack_us + self.lateness_us));
         (self.has_leader, self.round_trip_us) = (true, beat.round_trip_us);
         (self.bids, self.late_bids, self.was_promised_late) = (0, 0, false);
         (self.campaign, self.owed, self.obstacle) = (None, None, None);
@@ -169,7 +169,7 @@ impl Succession {
         if !self.campaign.as_ref().is_some_and(is_ahead) && from != cx.me && self.yielded.insert(from) {
             self.campaign = None;
             if self.yielded.len() <= 2 || self.bid_us < cx.mono_us() {
-                self.schedule(voter, YIELD_US);
+                self.schedule(voter, YIELD_US + 2 * voter.cx.post.slack_us);
             }
         }
     }
@@ -179,7 +179,12 @@ impl Succession {
         if campaign.on_probed(voter.cx, voter.store, from, probed) {
             let own = voter.saved_blocks();
             self.late_bids = if std::mem::take(&mut self.was_promised_late) { self.late_bids + 1 } else { 0 };
-            campaign.prepare(voter.cx, voter.store, own, PREPARING_US << self.late_bids.min(DOUBLINGS_MAX));
+            campaign.prepare(
+                voter.cx,
+                voter.store,
+                own,
+                (PREPARING_US + 2 * voter.cx.post.slack_us) << self.late_bids.min(DOUBLINGS_MAX),
+            );
         }
     }
 

@@ -341,6 +341,15 @@ pub struct Pull {
     pub signals: Option<Arc<[SignalId]>>,
     /// Whether the consumer has so many producers that their frames should come through relays.
     pub is_crowded: bool,
+    pub way: Way,
+}
+
+/// How a pull travels, and so the frames that answer it. Each is tried when the one before has got no answer.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Way {
+    Usual,
+    PastRelays,
+    Detour,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

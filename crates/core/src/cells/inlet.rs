@@ -1,8 +1,8 @@
 //! The receiving end of frames. Every runner of a producer sends the same, so the first copy of each wave is kept.
 
 use crate::context::Context;
-use crate::post::LINKS_MAX;
-use crate::wire::{Flow, Message, Pull, Slice, Stream};
+use crate::post::{LINKS_MAX, Lane, Route};
+use crate::wire::{Flow, Message, Pull, Slice, Stream, Way};
 use crate::{Micros, NodeId, Wave};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,6 +18,8 @@ const GAP_US: Micros = 100_000;
 
 pub struct Inlet {
     pub stream: Stream,
+    /// Whether the producer has so many consumers that it is reached through relays.
+    pub is_from_hub: bool,
     signals: Option<Arc<[SignalId]>>,
     /// The latest wave here. `None` until the values come that a snapshot starts from.
     received: Option<Wave>,
@@ -33,6 +35,7 @@ struct Feed {
     state: FeedState,
     since_us: Micros,
     pulled_us: Micros,
+    way: Way,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -47,7 +50,16 @@ enum FeedState {
 
 impl Inlet {
     pub fn new(stream: Stream, after: Option<Wave>, signals: Option<Arc<[SignalId]>>) -> Self {
-        Self { stream, signals, received: after, queue: VecDeque::new(), bytes: 0, feeds: vec![], is_due: false }
+        Self {
+            stream,
+            is_from_hub: false,
+            signals,
+            received: after,
+            queue: VecDeque::new(),
+            bytes: 0,
+            feeds: vec![],
+            is_due: false,
+        }
     }
 
     /// Follows the producer's runners: all of them, or at first only the one in `lane`.
@@ -59,7 +71,7 @@ impl Inlet {
             match self.feeds.iter_mut().find(|feed| feed.node == node) {
                 Some(feed) if feed.state == FeedState::Spare => feed.state = state,
                 Some(_) => {}
-                None => self.feeds.push(Feed { node, state, since_us: 0, pulled_us: 0 }),
+                None => self.feeds.push(Feed { node, state, since_us: 0, pulled_us: 0, way: Way::Usual }),
             }
         }
         self.is_due = true;
@@ -124,7 +136,8 @@ impl Inlet {
                 FeedState::Due
             }
         };
-        (self.feeds[position].state, self.feeds[position].since_us) = (state, cx.mono_us());
+        let feed = &mut self.feeds[position];
+        (feed.state, feed.since_us, feed.way) = (state, cx.mono_us(), Way::Usual);
         self.is_due |= state == FeedState::Due;
         if state == FeedState::Gone {
             self.call_spares();
@@ -147,11 +160,9 @@ impl Inlet {
         let mut is_starving = false;
         for feed in &mut self.feeds {
             match feed.state {
-                FeedState::Flowing | FeedState::Gone if cx.since(feed.since_us) > SILENCE_US => {}
-                FeedState::Pulled if cx.since(feed.since_us) > UNANSWERED_US => {
-                    if feed.node != cx.me && cx.post.detour(feed.node, cx.now.mono_us) {
-                        cx.debug("detour", String::new());
-                    }
+                FeedState::Flowing | FeedState::Gone if cx.since(feed.since_us) > SILENCE_US + cx.post.slack_us => {}
+                FeedState::Pulled if cx.since(feed.since_us) > UNANSWERED_US + 2 * cx.post.slack_us => {
+                    feed.try_another_way(cx)
                 }
                 _ => continue,
             }
@@ -175,10 +186,27 @@ impl Inlet {
         self.is_due = false;
         for feed in self.feeds.iter_mut().filter(|feed| feed.state == FeedState::Due) {
             (feed.state, feed.since_us, feed.pulled_us) = (FeedState::Pulled, cx.mono_us(), cx.mono_us());
-            cx.send(
-                feed.node,
-                Message::Pull(self.stream, Pull { after: self.received, signals: self.signals.clone(), is_crowded }),
-            );
+            let route = match (self.is_from_hub, is_crowded) {
+                (true, _) => Route::FanIn(Lane::Both),
+                (_, true) => Route::FanOut(Lane::Both),
+                _ => Route::Direct,
+            };
+            let pull = Pull { after: self.received, signals: self.signals.clone(), is_crowded, way: feed.way };
+            cx.post.send_by(route, feed.node, Message::Pull(self.stream, pull));
+        }
+    }
+}
+
+impl Feed {
+    fn try_another_way(&mut self, cx: &mut Context) {
+        if self.way == Way::Usual && cx.post.groups.is_some() {
+            self.way = Way::PastRelays;
+            cx.post.bypass(self.node, cx.now.mono_us);
+        } else if self.node != cx.me {
+            self.way = Way::Detour;
+            if cx.post.detour(self.node, cx.now.mono_us) {
+                cx.debug("detour", String::new());
+            }
         }
     }
 }

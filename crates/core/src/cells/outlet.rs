@@ -17,6 +17,7 @@ const BURST_WAVES_MAX: usize = 2048;
 pub struct Outlet {
     /// The wave before the first record.
     floor: Wave,
+    is_hub: bool,
     records: VecDeque<Record>,
     bytes: usize,
     pullers: BTreeMap<(NodeId, Consumer), Puller>,
@@ -28,6 +29,8 @@ struct Puller {
     want: Want,
     sent: Wave,
     is_crowded: bool,
+    /// It has asked again for frames that were sent, so one relay may not be enough.
+    has_missed: bool,
 }
 
 /// What of each record a consumer gets.
@@ -56,9 +59,18 @@ impl Want {
     }
 }
 
+fn route(is_hub: bool, is_crowded: bool, lane: Lane) -> Route {
+    match (is_hub, is_crowded) {
+        (true, _) => Route::FanOut(lane),
+        (_, true) => Route::FanIn(lane),
+        _ => Route::Direct,
+    }
+}
+
 impl Outlet {
-    pub fn new(floor: Wave) -> Self {
-        Self { floor, records: VecDeque::new(), bytes: 0, pullers: BTreeMap::new(), is_dirty: false }
+    /// A hub has so many consumers that it reaches them through relays.
+    pub fn new(floor: Wave, is_hub: bool) -> Self {
+        Self { floor, is_hub, records: VecDeque::new(), bytes: 0, pullers: BTreeMap::new(), is_dirty: false }
     }
 
     /// Drops all records, for new ones after `floor`. Pullers keep their places.
@@ -101,15 +113,12 @@ impl Outlet {
         after: Wave,
         is_crowded: bool,
     ) {
-        // A pull may be a sign that a relay has failed.
-        cx.post.bypass(from, cx.now.mono_us);
-        self.pullers.insert((from, stream.consumer), Puller { stream, want, sent: after, is_crowded });
+        let has_missed = self.pullers.get(&(from, stream.consumer)).is_some_and(|old| after < old.sent);
+        self.pullers.insert((from, stream.consumer), Puller { stream, want, sent: after, is_crowded, has_missed });
         self.is_dirty = true;
         if after >= self.last() {
-            cx.send(
-                from,
-                Message::Flow(stream, Flow::Frames { first: after.saturating_add(1), frames: vec![], more: false }),
-            );
+            let frames = Flow::Frames { first: after.saturating_add(1), frames: vec![], more: false };
+            cx.post.send_by(route(self.is_hub, is_crowded, Lane::Both), from, Message::Flow(stream, frames));
         }
     }
 
@@ -122,8 +131,8 @@ impl Outlet {
             return;
         }
         let last = self.last();
-        let route = if self.pullers.len() > LINKS_MAX { Route::FanOut(lane) } else { Route::Direct };
-        self.pullers.retain(|&(node, _), Puller { stream, want, sent, is_crowded }| {
+        let is_hub = self.is_hub || self.pullers.len() > LINKS_MAX;
+        self.pullers.retain(|&(node, _), Puller { stream, want, sent, is_crowded, has_missed }| {
             if *sent >= last {
                 return true;
             }
@@ -143,7 +152,7 @@ impl Outlet {
             }
             *sent += frames.len() as Wave;
             let more = *sent < last;
-            let route = if *is_crowded && route == Route::Direct { Route::FanIn(lane) } else { route };
+            let route = route(is_hub, *is_crowded, if *has_missed { Lane::Both } else { lane });
             cx.post.send_by(route, node, Message::Flow(*stream, Flow::Frames { first, frames, more }));
             !more
         });

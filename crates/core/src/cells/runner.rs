@@ -9,7 +9,7 @@ use crate::ingest::intake::Answers;
 use crate::job::{JobId, Task};
 use crate::log::block::is_quarantined;
 use crate::plan::CellId;
-use crate::post::Lane;
+use crate::post::{LINKS_MAX, Lane};
 use crate::program::codec;
 use crate::vault::{Errand, Key};
 use crate::view::Outlook;
@@ -25,6 +25,7 @@ const JOB_US_MAX: Micros = 4_000;
 const JOB_WAVES_MAX: usize = 512;
 const STATE_BYTES_PER_US: usize = 8;
 const WAIT_US_MIN: Micros = 25_000;
+const WAIT_US_MAX: Micros = 1_000_000;
 const SNAPSHOTS_MAX: usize = 4096;
 /// A runner that gave up tries again after this, in case the cause was its machine.
 const STUCK_US: Micros = 10_000_000;
@@ -67,6 +68,12 @@ enum State {
     },
 }
 
+/// The log and the intakes feed every cell.
+fn is_hub(outlook: &Outlook, producer: Producer) -> bool {
+    let Producer::Cell(cell) = producer else { return true };
+    outlook.program.cells.get(cell as usize).is_none_or(|part| 2 * part.downstream.len() > LINKS_MAX)
+}
+
 impl Runner {
     pub fn new(cx: &Context, outlook: &Outlook, id: CellId, base: Wave, time_ms: u64, state: CellState) -> Self {
         let mut runner = Self {
@@ -80,7 +87,7 @@ impl Runner {
             },
             unsent: None,
             inlets: vec![],
-            outlet: Outlet::new(base),
+            outlet: Outlet::new(base, is_hub(outlook, Producer::Cell(id))),
             snapshots: vec![],
             seat: 0,
             work_us: 0,
@@ -107,6 +114,7 @@ impl Runner {
         let lane = view.seats[self.id as usize].iter().position(|&node| node == cx.me);
         self.seat = lane.unwrap_or(0);
         for inlet in &mut self.inlets {
+            inlet.is_from_hub = is_hub(outlook, inlet.stream.producer);
             // Shares are most of all bytes, and a twin on the other lane covers for an intake that fails.
             let is_paired = cx.settings.paired_lanes || inlet.stream.producer >= Producer::Cell(outlook.intake(0));
             inlet.aim(view.producers(&inlet.stream.producer), lane.filter(|_| is_paired));
@@ -176,8 +184,8 @@ impl Runner {
         records.into_iter().for_each(|record| self.outlet.push(record));
         for (wave, state) in states {
             // A head takes its cells' states in turn, so that they do not hold up its batches.
-            let turn = self.id as usize / outlook.shards().max(1);
-            let wait_us = if outlook.shards() > 0 { turn * state.len() / STATE_BYTES_PER_US } else { 0 } as Micros;
+            let turn = (self.id as usize).checked_div(outlook.shards()).filter(|_| outlook.shard(self.id).is_none());
+            let wait_us = ((turn.unwrap_or(0) * state.len() / STATE_BYTES_PER_US) as Micros).min(WAIT_US_MAX);
             self.unsent = Some((wave, state, cx.mono_us() + if wait_us < WAIT_US_MIN { 0 } else { wait_us }));
             self.hand_in(cx, outlook);
         }

@@ -263,7 +263,7 @@ impl Leader {
         }
         self.checkpoints.switch(checkpoint, bytes);
         self.ledger.lift_quarantines(&bridge);
-        (self.blocks, self.block_bytes, self.shares) = (Default::default(), 0, Outlet::new(self.last));
+        (self.blocks, self.block_bytes, self.shares) = (Default::default(), 0, Outlet::new(self.last, true));
         self.seating = Seating::new(cx, &program, shards, vec![], take(&mut self.seating.keepers));
         self.inspector = Inspector::new(&program);
         self.pace.restart(cells + shards, self.last);

@@ -34,7 +34,8 @@ impl Fitness {
     /// Returns whether a node has begun to ail.
     pub fn tick(&mut self, cx: &mut Context, peers: &Peers, pace: &Pace, unsaved_us: Micros) -> bool {
         self.ailing.retain(|_, ailed_us| cx.since(*ailed_us) < RECOVERY_US);
-        let lags = |peer: &Peer| peer.runners.iter().any(|runner| pace.lag_us(cx, runner.wave) > LAG_US);
+        let lags =
+            |peer: &Peer| peer.runners.iter().any(|runner| pace.lag_us(cx, runner.wave) > LAG_US + cx.post.slack_us);
         let lossy = peers.all().filter(|(_, peer)| peer.symptoms.is_lossy() && cx.since(peer.heard_us) < RECOVERY_US);
         let (lossy, up) = (lossy.count(), peers.up().count());
         let is_lagging = || unsaved_us > LAG_US || peers.up().any(|(_, peer)| lags(peer));

@@ -182,7 +182,8 @@ impl Leader {
         let is_new = self.peers.on_report(cx, from, report);
         if let Some(peer) = self.peers.get_mut(from) {
             peer.synced_attempt = peer.synced_attempt.max(attempt.unwrap_or(0));
-            let is_overdue = cx.since(peer.told_us) > TELL_AGAIN_US + peer.round_trip_us.unwrap_or(0);
+            let is_overdue =
+                cx.since(peer.told_us) > TELL_AGAIN_US + 2 * cx.post.slack_us + peer.round_trip_us.unwrap_or(0);
             let lacks_view = self.told.view.as_ref().is_some_and(|told| view < told.version);
             if is_new || is_overdue {
                 self.tell(cx, &[from], roster < self.told.roster, lacks_view && !is_new);
@@ -276,7 +277,7 @@ impl Leader {
             return Err(reason);
         }
         // Over long paths, a block that must be sent again takes several round trips.
-        let overdue_us = self.saver.waiting_us(cx).saturating_sub(STALL_US + 2 * self.election_us);
+        let overdue_us = self.saver.waiting_us(cx).saturating_sub(STALL_US + 2 * (self.election_us + cx.post.slack_us));
         if overdue_us > 0 && overdue_us > 6 * self.peers.round_trip_max_us() && self.membership.roster.members.len() > 1
         {
             return Err("it has saved nothing for too long");
@@ -434,7 +435,8 @@ impl Leader {
             if !(calls_the_absent || (peer.is_up && (to_all || peer.is_watching))) {
                 continue;
             }
-            if peer.is_up && cx.since(peer.heard_us) < QUIET_US + peer.round_trip_us.unwrap_or(0) {
+            if peer.is_up && cx.since(peer.heard_us) < QUIET_US + cx.post.slack_us / 2 + peer.round_trip_us.unwrap_or(0)
+            {
                 heard.push(node);
             } else {
                 cx.post.bypass(node, cx.now.mono_us);

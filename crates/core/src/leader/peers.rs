@@ -135,7 +135,8 @@ impl Peers {
             (peer.echo_us, peer.heard_us) = (report.echo_us, peer.heard_us.max(report.echo_us));
         }
         // A node that only ever answers old beats is too slow to be given work.
-        let is_new = (is_restarted || !peer.is_up) && cx.since(report.echo_us) < SILENCE_US / 2 + peer.path_us();
+        let is_new = (is_restarted || !peer.is_up)
+            && cx.since(report.echo_us) < (SILENCE_US + cx.post.slack_us) / 2 + peer.path_us();
         peer.is_up |= is_new;
         (peer.is_watching, peer.runners, peer.gap) = (report.is_watching, report.runners, report.gap);
         (peer.generation, peer.symptoms) = (report.generation, report.symptoms);
@@ -168,7 +169,7 @@ impl Peers {
         let mut silent = vec![];
         for (&id, peer) in &mut self.by_id {
             peer.heard_us = (peer.heard_us + overslept_us).min(cx.mono_us());
-            if peer.is_up && cx.since(peer.heard_us) > SILENCE_US + peer.path_us() {
+            if peer.is_up && cx.since(peer.heard_us) > SILENCE_US + cx.post.slack_us / 2 + peer.path_us() {
                 silent.push(id);
             }
         }

@@ -199,7 +199,7 @@ impl Leader {
             lineage,
             blocks: Default::default(),
             block_bytes: 0,
-            shares: Outlet::new(checkpoint),
+            shares: Outlet::new(checkpoint, true),
             desk: Default::default(),
             offers: Default::default(),
             handouts: Default::default(),

@@ -7,7 +7,7 @@ use crate::post::Packet;
 use crate::program::check_code;
 use crate::succession::Succession;
 use crate::vault::VaultMessage;
-use crate::wire::{Consumer, Hello, Message, Order, Producer, Promise};
+use crate::wire::{Consumer, Hello, Message, Order, Producer, Promise, Pull, Stream, Way};
 use crate::{NodeId, Output, Wave};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -103,13 +103,7 @@ impl Node {
                 _ => {}
             },
 
-            Message::Pull(stream, pull) => match (stream.producer, &mut self.leader) {
-                (Producer::Log, Some(leader)) if leader.course() == stream.course => {
-                    leader.on_pull(cx, from, stream, pull)
-                }
-                (Producer::Log, _) => {}
-                (Producer::Cell(_), _) => self.cells.on_pull(cx, self.follower.outlook.as_ref(), from, stream, pull),
-            },
+            Message::Pull(stream, pull) => self.on_pull(from, stream, pull),
             Message::Stop(stream) => self.cells.on_stop(from, stream),
             Message::Flow(stream, flow) => match stream.consumer {
                 _ if self.follower.outlook.as_ref().is_none_or(|outlook| outlook.view.term != stream.course.term) => {}
@@ -120,12 +114,22 @@ impl Node {
             Message::Relay(envelope) => cx.post.relay(from, envelope),
             Message::Relayed { from, serial: Some(serial), .. } if !cx.post.is_news(from, serial) => {}
             Message::Relayed { from, messages, .. } => {
-                // The answer to a pull must come back the same way, and the puller decides for how long.
-                if messages.iter().any(|message| matches!(message, Message::Pull(..))) {
-                    cx.post.detour(from, cx.now.mono_us);
-                }
                 messages.into_iter().for_each(|message| self.on_message(from, message));
             }
+        }
+    }
+
+    fn on_pull(&mut self, from: NodeId, stream: Stream, pull: Pull) {
+        let cx = &mut self.cx;
+        match pull.way {
+            Way::Usual => {}
+            Way::PastRelays => cx.post.bypass(from, cx.now.mono_us),
+            Way::Detour => _ = cx.post.detour(from, cx.now.mono_us),
+        }
+        match (stream.producer, &mut self.leader) {
+            (Producer::Log, Some(leader)) if leader.course() == stream.course => leader.on_pull(cx, from, stream, pull),
+            (Producer::Log, _) => {}
+            (Producer::Cell(_), _) => self.cells.on_pull(cx, self.follower.outlook.as_ref(), from, stream, pull),
         }
     }
 

@@ -22,6 +22,8 @@ pub const LINKS_MAX: usize = 32;
 /// After these the usual way is tried again.
 const DETOUR_US: Micros = 10_000_000;
 const BYPASS_US: Micros = 2_000_000;
+const NODES_WITHOUT_SLACK: usize = 200;
+const SLACK_US_PER_NODE: Micros = 400;
 /// A relay passes messages on no more often than this, which is what combines them.
 const HOLD_US: Micros = 8_000;
 /// A serial further off than this is from a new run of its sender.
@@ -56,10 +58,12 @@ pub struct Post {
     outbox: Outbox,
     /// What the node says to itself takes the same path through the code, without the wire.
     pub local: VecDeque<Message>,
-    /// Peers that are reached through the leader, and peers that are reached without a relay, each until when.
+    /// Peers that are reached through a third node, and peers that are reached without a relay, each until when.
     detours: BTreeMap<NodeId, Micros>,
     bypasses: BTreeMap<NodeId, Micros>,
     pub groups: Option<Groups>,
+    /// What every time-out allows for the size of the cluster. A false alarm sets all of its nodes to work.
+    pub slack_us: Micros,
     /// The last envelope that this node sent on both lanes, and those that it got from each peer.
     serial: u64,
     serials: BTreeMap<NodeId, Recent>,
@@ -84,6 +88,7 @@ impl Post {
             detours,
             bypasses,
             groups,
+            slack_us: 0,
             serial,
             serials,
             held,
@@ -97,6 +102,7 @@ impl Post {
     }
 
     pub fn learn_roster(&mut self, roster: &Roster) {
+        self.slack_us = roster.members.len().saturating_sub(NODES_WITHOUT_SLACK) as Micros * SLACK_US_PER_NODE;
         (self.cluster, self.era) = (roster.cluster, roster.era);
         self.directory.extend(roster.members.iter().map(|member| (member.id, member.profile.address.clone())));
     }
@@ -181,7 +187,7 @@ impl Post {
         recent.insert(serial)
     }
 
-    /// Sends frames for this peer through the leader for a while. Returns whether that is new.
+    /// Sends frames for this peer through a third node for a while. Returns whether that is new.
     pub fn detour(&mut self, peer: NodeId, now_us: Micros) -> bool {
         let is_new = self.detours.get(&peer).is_none_or(|&until_us| until_us <= now_us);
         if is_new {
@@ -214,16 +220,22 @@ impl Post {
                 *passed_us = now_us;
             }
         }
-        if let Some(leader) = leader.filter(|&leader| leader != self.me) {
-            for &to in self.detours.keys().filter(|&&peer| peer != leader) {
-                if let Some(messages) = self.outbox.remove(&to) {
+        // One leader could not carry a large cluster's detours.
+        let relays = self.groups.as_ref().and_then(|groups| groups.relays(self.me)).into_iter().flatten();
+        if let Some(third) = relays.filter(|_| self.slack_us > 0).chain(leader).find(|&node| node != self.me) {
+            for &to in self.detours.keys().filter(|&&peer| peer != third) {
+                // What is relayed already goes on as it is, or it could go round in circles.
+                let is_own = |message: &mut Message| !matches!(message, Message::Relay(_) | Message::Relayed { .. });
+                let messages: Vec<Message> =
+                    self.outbox.get_mut(&to).map_or(vec![], |all| all.extract_if(.., is_own).collect());
+                if !messages.is_empty() {
                     let envelope = Envelope { to: vec![to], serial: None, is_inward: None, messages };
-                    self.outbox.entry(leader).or_default().push(Message::Relay(envelope));
+                    self.outbox.entry(third).or_default().push(Message::Relay(envelope));
                 }
             }
         }
         while let Some((to, messages)) = self.outbox.pop_first() {
-            if let Some(address) = self.directory.get(&to) {
+            if let Some(address) = self.directory.get(&to).filter(|_| !messages.is_empty()) {
                 let packet =
                     Packet { name: self.name, cluster: self.cluster, era: self.era, sender: &self.address, messages };
                 outputs.push(Output::Send { to, address: address.clone(), parts: packet.encode() });

@@ -35,7 +35,7 @@ impl Deposit {
     /// Sends the scraps, at first or when the quorum is late. Any `k` of them are to rebuild the parcel.
     pub fn flush(&mut self, cx: &mut Context, view: &View, k: usize, lane: usize) {
         let is_first = self.quorums.is_empty();
-        if self.is_saved || !(is_first || cx.since(self.sent_us) > RETRY_US) {
+        if self.is_saved || !(is_first || cx.since(self.sent_us) > RETRY_US + cx.post.slack_us) {
             return;
         }
         let code = Code::fitting(self.bytes.len(), k, self.roster.members.len());

@@ -315,6 +315,9 @@ impl World<'_> {
         {
             self.health.history.on_lost(node);
         }
+        if name == "bad_packet" {
+            self.stage.violate(Promise::Running, format!("n{node} could not read a packet: {detail}"));
+        }
         self.spring_traps(node, name);
     }
 
