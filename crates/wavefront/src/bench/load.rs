@@ -58,7 +58,7 @@ impl Sending {
         let batches: f64 = streams.iter().map(|stream| stream.batches_per_s_max()).sum();
         let updates: f64 = streams.iter().map(|stream| stream.batches_per_s_max() * stream.batch_len() as f64).sum();
         // What one thread sends while staying half idle.
-        let needed = if options.http { batches / 1e4 + updates / 2e6 } else { batches / 6e5 + updates / 1.5e7 };
+        let needed = if options.http { batches / 1e4 + updates / 2e6 } else { batches / 4e5 + updates / 1e7 };
         let needed = ((needed / parts as f64).ceil() as usize).clamp(1, THREADS_MAX);
         let threads = options.threads.map_or(needed, |threads| threads as usize);
         let (lanes, gateways) = (parts * threads, streams.iter().map(|stream| stream.gateway_count()).sum::<usize>());
