@@ -30,6 +30,11 @@ impl Handouts {
         }
     }
 
+    /// Whether more was asked for than a burst, as only a change of the graph or the start of many nodes brings about.
+    pub fn is_busy(&self, cx: &Context) -> bool {
+        self.owed.len() > crate::post::LINKS_MAX && self.busy_until_us > cx.mono_us()
+    }
+
     pub fn flush(&mut self, cx: &mut Context, term: Term) {
         while let (Some(program), Some(&next)) = (&self.program, self.owed.first())
             && self.busy_until_us < cx.mono_us() + BURST_US

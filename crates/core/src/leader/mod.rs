@@ -53,6 +53,8 @@ const RESEAT_US: Micros = 5_000;
 /// A leader that cannot save a block for this long may itself be the cause, and lets another try.
 const STALL_US: Micros = 900_000;
 
+const START_UP_SLACKS: Micros = 16;
+
 pub struct Leader {
     pub term: Term,
     /// The last block's wave and time.
@@ -277,7 +279,10 @@ impl Leader {
             return Err(reason);
         }
         // Over long paths, a block that must be sent again takes several round trips.
-        let overdue_us = self.saver.waiting_us(cx).saturating_sub(STALL_US + 2 * (self.election_us + cx.post.slack_us));
+        let overdue_us = self
+            .saver
+            .waiting_us(cx)
+            .saturating_sub(STALL_US + 2 * (self.election_us + cx.post.slack_us) + self.start_up_us(cx));
         if overdue_us > 0 && overdue_us > 6 * self.peers.round_trip_max_us() && self.membership.roster.members.len() > 1
         {
             return Err("it has saved nothing for too long");
@@ -387,6 +392,11 @@ impl Leader {
         }
     }
 
+    /// How late it may be while a large cluster gets its first block and its program, which fill the leader's links.
+    fn start_up_us(&self, cx: &Context) -> Micros {
+        if self.saver.saved == 0 || self.handouts.is_busy(cx) { START_UP_SLACKS * cx.post.slack_us } else { 0 }
+    }
+
     fn tempo(&self, cx: &Context) -> Tempo {
         if self.shards() == 0 {
             return Tempo::default();
@@ -406,7 +416,7 @@ impl Leader {
             checkpoint: self.checkpoints.saved(),
             saved: self.saver.saved,
         };
-        let (sent_us, next_us) = (cx.mono_us(), self.beat_us.saturating_sub(cx.mono_us()));
+        let (sent_us, next_us) = (cx.mono_us(), self.beat_us.saturating_sub(cx.mono_us()) + self.start_up_us(cx));
         let (time_ms, round_trip_us) = (self.clock.read_ms(cx), self.peers.round_trip_max_us());
         Beat {
             marks,
