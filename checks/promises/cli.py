@@ -78,6 +78,8 @@ def run(name: str, options: argparse.Namespace) -> Verdict:
             _record_locally(session, CASES[name], options.faults or list(CASES[name].faults))
     except (TimeoutError, RuntimeError, subprocess.TimeoutExpired) as error:
         session.record.expect("recovers", "the run", str(error))
+    finally:
+        session.close()
     verdict = judge(f"{name}, seed {options.seed}", folder / "record.jsonl", options.forge)
     if verdict == Verdict.SLOW and options.safety_only:
         verdict = Verdict.HELD

@@ -11,24 +11,23 @@ from .session import Session
 
 
 class Pipe:
-    def __init__(self, line: list[str], environment: dict[str, str]) -> None:
-        self._process = subprocess.Popen(
-            line, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-        )
+    def __init__(self, process: subprocess.Popen[str]) -> None:
+        self._process = process
         self._lines: queue.SimpleQueue[Json] = queue.SimpleQueue()
         threading.Thread(target=self._read, daemon=True).start()
 
     @classmethod
     def to_rust_client(cls, session: Session, holder: str, spread: bool, **role: object) -> Self:
         job = json.dumps({"addresses": session.addresses, "spread": spread, **role})
-        return cls([str(session.program), "client", job], session.environment(holder))
+        return cls(session.spawn([str(session.program), "client", job], holder))
 
     def _read(self) -> None:
         assert self._process.stdout
+        assert self._process.stderr
         for line in self._process.stdout:
             if line.endswith("\n"):
                 self._lines.put(json.loads(line))
-        self._lines.put({"failed": f"the process ended with {self._process.wait()}"})
+        self._lines.put({"failed": f"the process ended with {self._process.wait()}: {self._process.stderr.read()}"})
 
     def send(self, message: object) -> None:
         print(json.dumps(message), file=self._process.stdin, flush=True)

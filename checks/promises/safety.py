@@ -121,6 +121,8 @@ def _reads(record: Record, truth: Truth) -> Violations:
 def _explanations(record: Record, truth: Truth) -> Violations:
     for told in record["explanation"]:
         wave = told["wanted"]
+        if wave > truth.last_wave:
+            continue
         what = f"the explanation of {told['signal']} in wave {wave}"
         if told["wave"] != wave or told["changed"] != (told["signal"] in truth.changes[wave]):
             yield "history", f"{what} is of wave {told['wave']}, and says changed = {told['changed']}"

@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
+from weakref import WeakSet
 
 import urllib3
 
@@ -27,6 +28,7 @@ class Session:
         """Those of the receipts so far."""
         self.last_wave: int | None = None
         """Sinks end once they hold it."""
+        self._children: WeakSet[subprocess.Popen[str]] = WeakSet()
         self._pool = urllib3.PoolManager(64, maxsize=16, retries=False, ca_certs=self.ca and str(self.ca))
 
     def rng(self, name: str) -> random.Random:
@@ -35,7 +37,7 @@ class Session:
     def token(self, holder: str | None) -> str | None:
         return (self.keys / f"{holder}.token").read_text().strip() if self.keys and holder else None
 
-    def environment(self, holder: str) -> dict[str, str]:
+    def _environment(self, holder: str) -> dict[str, str]:
         others = {name: value for name, value in os.environ.items() if not name.startswith("WAVEFRONT_")}
         return others | ({"WAVEFRONT_CA": str(self.ca), "WAVEFRONT_TOKEN": str(self.token(holder))} if self.ca else {})
 
@@ -65,6 +67,18 @@ class Session:
             time.sleep(0.03)
         raise TimeoutError(f"no node settled {path}")
 
+    def spawn(self, line: list[str], holder: str) -> subprocess.Popen[str]:
+        """Starts a client's process, which `close` ends if nothing else has."""
+        pipe, environment = subprocess.PIPE, self._environment(holder)
+        child = subprocess.Popen(line, env=environment, stdin=pipe, stdout=pipe, stderr=pipe, text=True)
+        self._children.add(child)
+        return child
+
+    def close(self) -> None:
+        self.stopping.set()
+        for child in list(self._children):
+            child.kill()
+
     def command_line(self, *arguments: object) -> list[str]:
         nodes = random.sample(self.addresses, len(self.addresses))
         return [str(self.program), *map(str, arguments), "--http", ",".join(nodes)]
@@ -73,13 +87,16 @@ class Session:
         """Runs a command of the program as an admin until it succeeds, and returns its output."""
         deadline = time.monotonic() + PATIENCE_S
         while True:
-            line, environment = self.command_line(*arguments), self.environment("admin")
-            done = subprocess.run(line, env=environment, capture_output=True, text=True, timeout=PATIENCE_S)
-            if done.returncode == 0:
-                return done.stdout
-            self.record.add("retry", command=arguments[0], cause=done.stderr)
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"{arguments[0]} keeps failing: {done.stderr}")
+            child = self.spawn(self.command_line(*arguments), "admin")
+            try:
+                output, cause = child.communicate(timeout=PATIENCE_S)
+            finally:
+                child.kill()
+            if child.returncode == 0:
+                return output
+            self.record.add("retry", command=arguments[0], cause=cause)
+            if time.monotonic() > deadline or child.returncode < 0:
+                raise TimeoutError(f"{arguments[0]} keeps failing: {cause}")
             time.sleep(0.3)
 
     def start(self, name: str, work: Callable[..., None], *arguments: object) -> threading.Thread:

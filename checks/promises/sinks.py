@@ -40,7 +40,7 @@ def rust(session: Session, wish: Wish) -> Stream:
 
 
 def watch(session: Session, wish: Wish) -> Stream:
-    return Pipe(session.command_line("watch", *wish.patterns, "--json"), session.environment("reader"))
+    return Pipe(session.spawn(session.command_line("watch", *wish.patterns, "--json"), "reader"))
 
 
 class Python:

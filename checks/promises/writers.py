@@ -1,9 +1,8 @@
 """Writers over HTTP, the Python client and the Rust client, and an import that keeps being killed."""
 
-import subprocess
 import time
 from collections import deque
-from contextlib import closing, suppress
+from contextlib import closing
 from dataclasses import asdict
 
 import wavefront
@@ -101,9 +100,9 @@ def importer(session: Session, name: str) -> None:
         with path.open("a") as file:
             file.writelines(f"file/meter,{value}\n" for value in values)
         for _ in range(3):
-            line, environment = session.command_line("import", path), session.environment("admin")
-            with suppress(subprocess.TimeoutExpired):
-                subprocess.run(line, env=environment, capture_output=True, timeout=rng.uniform(0.01, 0.3))
+            with session.spawn(session.command_line("import", path), "admin") as doomed:
+                time.sleep(rng.uniform(0.01, 0.3))
+                doomed.kill()
         session.command("import", path)
         if session.stopping.wait(rng.uniform(1, 5)):
             return
