@@ -170,3 +170,13 @@ fn a_sink_waits_for_a_node_that_is_working_on_old_history() {
     }
     assert!(sink.handle_frame(20_000 * MS, &mut routes, round, 4));
 }
+
+#[test]
+fn a_refusal_that_a_later_one_overtook_is_not_waited_out() {
+    let (mut writer, mut routes) = (writer_with(8), Routes::new(3, 0));
+    let tickets = sent(&mut writer, 0, &mut routes);
+    // A gateway refuses at once, and the leader only after a wave.
+    writer.handle_answer(MS, &mut routes, tickets[6], Answer::Overloaded);
+    writer.handle_answer(2 * MS, &mut routes, tickets[0], Answer::Overloaded);
+    assert_eq!(sent(&mut writer, 20 * MS, &mut routes).first().map(|ticket| ticket.seq), Some(1));
+}

@@ -23,7 +23,7 @@ pub struct Receipt {
 pub struct Ticket {
     pub node: NodeIndex,
     pub seq: u64,
-    /// Counts the times that the writer went back. Refusals from earlier rounds are stale.
+    /// Counts the times that the writer went back. A refusal counts only for a batch's latest attempt.
     pub round: u32,
 }
 
@@ -76,6 +76,8 @@ struct Slot<B> {
     batch: B,
     first_sent_at: Option<Micros>,
     is_resent: bool,
+    /// Of its latest attempt.
+    round: u32,
     outcome: Option<Outcome>,
 }
 
@@ -134,7 +136,7 @@ impl<B> WriterLogic<B> {
             return Err(batch);
         }
         let outcome = self.stopped.clone().map(Outcome::Abandoned);
-        self.slots.push_back(Slot { batch, first_sent_at: None, is_resent: false, outcome });
+        self.slots.push_back(Slot { batch, first_sent_at: None, is_resent: false, round: 0, outcome });
         Ok(self.next_seq() - 1)
     }
 
@@ -184,7 +186,7 @@ impl<B> WriterLogic<B> {
         let ticket = Ticket { node, seq: self.first_seq + self.sent as u64, round: self.round };
         let slot = &mut self.slots[self.sent];
         self.sent += 1;
-        slot.is_resent = slot.first_sent_at.is_some();
+        (slot.is_resent, slot.round) = (slot.first_sent_at.is_some(), self.round);
         slot.first_sent_at.get_or_insert(now);
         Some(Attempt { ticket, batch: &slot.batch })
     }
@@ -213,7 +215,7 @@ impl<B> WriterLogic<B> {
             Answer::AlreadySaved => self.on_saved(now, routes, ticket.node, place, Outcome::AlreadySaved),
             Answer::Forbidden(cause) if self.slots[place].is_resent => self.abandon(place, cause),
             Answer::Rejected(cause) | Answer::Forbidden(cause) => self.stop(place, cause),
-            _ if ticket.round != self.round => {}
+            _ if ticket.round != self.slots[place].round || place >= self.sent => {}
             Answer::SequenceGap { expected } if expected < self.first_seq && !self.has_saved => {
                 self.stop(0, format!("this writer's next seq is {expected}, not {}", self.first_seq));
             }
