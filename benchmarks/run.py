@@ -52,7 +52,7 @@ class Case:
             elif hasattr(cls, key):
                 setattr(case, key, type(getattr(cls, key))(value))
             else:
-                case.settings.append(change)
+                case.settings = [*case.settings, change]
         return case
 
 
