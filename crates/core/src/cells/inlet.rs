@@ -12,6 +12,7 @@ const QUEUE_BYTES_MAX: usize = 64 << 20;
 const QUEUE_WAVES_MAX: usize = 16_384;
 /// Even an idle cluster makes a wave more often than this.
 const SILENCE_US: Micros = 450_000;
+const SPARE_AFTER_US: Micros = 200_000;
 const UNANSWERED_US: Micros = 250_000;
 /// Frames that were on their way when a gap was reported do not report it again.
 const GAP_US: Micros = 100_000;
@@ -156,11 +157,14 @@ impl Inlet {
     }
 
     /// Pulls again from feeds that have gone quiet.
-    pub fn tick(&mut self, cx: &mut Context) {
+    /// `is_owed` says that the producer is known to have had waves to run.
+    pub fn tick(&mut self, cx: &mut Context, is_owed: bool) {
         let mut is_starving = false;
+        let has_spare = self.feeds.iter().any(|feed| feed.state == FeedState::Spare);
+        let silence_us = if is_owed && has_spare { SPARE_AFTER_US } else { SILENCE_US + cx.post.slack_us };
         for feed in &mut self.feeds {
             match feed.state {
-                FeedState::Flowing | FeedState::Gone if cx.since(feed.since_us) > SILENCE_US + cx.post.slack_us => {}
+                FeedState::Flowing | FeedState::Gone if cx.since(feed.since_us) > silence_us => {}
                 FeedState::Pulled if cx.since(feed.since_us) > UNANSWERED_US + 2 * cx.post.slack_us => {
                     feed.try_another_way(cx)
                 }

@@ -23,9 +23,9 @@ use wavefront_graph::SignalId;
 /// A job's first frame waits for its last, so a backlog is run in stretches of about this length.
 const JOB_US_MAX: Micros = 4_000;
 const JOB_WAVES_MAX: usize = 512;
-const STATE_BYTES_PER_US: usize = 8;
+const STATE_BYTES_PER_US: usize = 2;
 const WAIT_US_MIN: Micros = 25_000;
-const WAIT_US_MAX: Micros = 1_000_000;
+const WAIT_US_MAX: Micros = 3_000_000;
 const SNAPSHOTS_MAX: usize = 4096;
 /// A runner that gave up tries again after this, in case the cause was its machine.
 const STUCK_US: Micros = 10_000_000;
@@ -185,7 +185,7 @@ impl Runner {
         for (wave, state) in states {
             // A head takes its cells' states in turn, so that they do not hold up its batches.
             let turn = (self.id as usize).checked_div(outlook.shards()).filter(|_| outlook.shard(self.id).is_none());
-            let wait_us = ((turn.unwrap_or(0) * state.len() / STATE_BYTES_PER_US) as Micros).min(WAIT_US_MAX);
+            let wait_us = ((turn.unwrap_or(0) * state.len() / STATE_BYTES_PER_US) as Micros) % WAIT_US_MAX;
             self.unsent = Some((wave, state, cx.mono_us() + if wait_us < WAIT_US_MIN { 0 } else { wait_us }));
             self.hand_in(cx, outlook);
         }
@@ -229,7 +229,15 @@ impl Runner {
 
     pub fn tick(&mut self, cx: &mut Context, outlook: &Outlook, history_bytes: usize) {
         self.hand_in(cx, outlook);
-        self.inlets.iter_mut().for_each(|inlet| inlet.tick(cx));
+        // Intakes wait for nothing but the log, so one that is waves behind most others has failed.
+        let is_intake = |inlet: &Inlet| inlet.stream.producer >= Producer::Cell(outlook.intake(0));
+        let mut reached: Vec<_> = self.inlets.iter().filter(|inlet| is_intake(inlet)).map(Inlet::received).collect();
+        reached.sort_unstable();
+        let usual = reached.get(reached.len() / 2).copied().flatten();
+        for inlet in &mut self.inlets {
+            let is_owed = is_intake(inlet) && inlet.received().map(|wave| wave + 1) < usual;
+            inlet.tick(cx, is_owed);
+        }
         self.outlet.trim(
             outlook.marks.checkpoint,
             history_bytes,

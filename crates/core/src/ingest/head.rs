@@ -25,7 +25,7 @@ const BYTES_MAX: usize = 32 << 20;
 /// By then its gateways have asked again, or given up.
 const EXPIRY_US: Micros = 3_000_000;
 /// Cells' states must not crowd out batches.
-const STATE_BYTES_PER_US: usize = 8;
+const STATE_BYTES_PER_US: usize = 3;
 
 #[derive(Default)]
 pub struct Heads {

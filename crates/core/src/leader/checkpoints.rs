@@ -224,7 +224,8 @@ impl Checkpoints {
     pub fn tick(&mut self, cx: &mut Context) {
         if matches!(self.stage, Stage::Collecting { .. })
             && cx.since(self.started.1)
-                > (COLLECTING_US + (self.latest.bytes() / BYTES_PER_US_MAX) as Micros) << self.abandoned.min(4)
+                > (COLLECTING_US + 8 * cx.post.slack_us + (self.latest.bytes() / BYTES_PER_US_MAX) as Micros)
+                    << self.abandoned.min(4)
         {
             cx.debug("checkpoint_abandoned", format!("wave {}", self.started.0));
             self.abandon();

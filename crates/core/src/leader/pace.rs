@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 pub const IDLE_WAVE_US: Micros = 200_000;
 /// A wave costs each node a sync and some messages, whatever is in it.
 const WAVE_US_PER_NODE: Micros = 100;
+const WAVE_US_PER_RELAYED_NODE: Micros = 60;
 /// And the leader a share for each cell. Waves closer than this only queue for the disks.
 const WAVE_US: Micros = 400;
 /// Writes are refused while some cell's faster runner is further behind than this.
@@ -74,7 +75,9 @@ impl Pace {
             cells_us = cells_us.max(needs_us().max().unwrap_or(0).min(least_us * 3 / 2));
             (work_us, *reached) = (work_us.max(ahead.work_us), ahead.wave);
         }
-        let messages_us = WAVE_US + WAVE_US_PER_NODE * peers.up().count() as Micros;
+        let (nodes, direct) = (peers.up().count() as Micros, cx.settings.relay_from_nodes as Micros);
+        let messages_us =
+            WAVE_US + WAVE_US_PER_NODE * nodes.min(direct) + WAVE_US_PER_RELAYED_NODE * nodes.saturating_sub(direct);
         let queues_us = (save_us.saturating_sub(self.baseline_us(cx, save_us)) / 4).min(IDLE_WAVE_US);
         self.gap_us = cx
             .settings

@@ -227,7 +227,7 @@ impl Watch {
     pub fn tick(&mut self, cx: &mut Context) -> Result<(), Refusal> {
         match &mut self.phase {
             Phase::Replaying(lanes) if lanes.studies().any(|study| study.job().is_some()) => return Ok(()),
-            Phase::Live(inlets) if self.until.is_none() => inlets.iter_mut().for_each(|inlet| inlet.tick(cx)),
+            Phase::Live(inlets) if self.until.is_none() => inlets.iter_mut().for_each(|inlet| inlet.tick(cx, false)),
             _ => {}
         }
         match cx.since(self.moved_us) > STALL_US {
