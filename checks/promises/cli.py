@@ -30,6 +30,9 @@ CASES = {
     "plain": Case(5),
     "tls": Case(3, tls=True),
     "large": Case(9, ("--set", "ingest_shards=2", "--set", "relay_from_nodes=1", "--link-delay-ms", "1..50")),
+    "evicting": Case(
+        5, ("--set", "evict_after_s=2", "--set", "segment_bytes=200000", "--set", "history_memory_bytes=50000")
+    ),
     "short": Case(3, tls=True, faults=("kill-leader", "kill-everyone")),
 }
 
