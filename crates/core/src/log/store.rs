@@ -18,6 +18,8 @@ use std::sync::Arc;
 const QUEUE_BYTES_MAX: usize = 128 << 20;
 const READ_BYTES_MAX: u64 = 2 << 20;
 const READS_MAX: usize = 64;
+/// Gaps this close to the first count as one with it, since each repair takes several round trips.
+const REPAIR_RUN_WAVES: Wave = 128;
 const RETRY_AFTER_FAILURE_US: Micros = 100_000;
 /// A disk that was full is given no old history for this long.
 const SPARING_US: Micros = 10_000_000;
@@ -352,10 +354,16 @@ impl Store {
         Some(last_wave)
     }
 
-    /// The first run of waves of the history on offer that this node has no useful piece of.
+    /// The first run of waves of the history on offer that this node has no useful piece of, or lacks parcels of.
     pub fn gap(&self, history: Wave) -> Option<(Wave, Wave)> {
         let (first, last) = (history.max(self.dropped_through) + 1, self.checkpoint());
-        self.state.index.gap(first, last).into_iter().chain(self.state.inventory.gap(first, last)).min()
+        let Stored { index, inventory, .. } = &self.state;
+        let gap_from = |first| index.gap(first, last).into_iter().chain(inventory.gap(first, last)).min();
+        let (start, mut end) = gap_from(first)?;
+        while let Some((_, later_end)) = gap_from(end + 1).filter(|&(next, _)| next < start + REPAIR_RUN_WAVES) {
+            end = later_end;
+        }
+        Some((start, end))
     }
 
     pub fn follow(&mut self, lineage: &Lineage) {

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// A parcel is named soon after it is saved, so only the latest need be remembered.
 const RECENT_MIN: usize = 8192;
-/// Waves this close to the first that lacks a parcel are repaired with it.
-const RUN_WAVES: Wave = 64;
+/// How many blocks may overtake a parcel.
+const OVERTAKING_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Inventory {
@@ -23,7 +23,7 @@ impl Inventory {
         }
         self.recent[0].insert(key);
         // It may have been overtaken by its block.
-        for (_, keys) in self.missing.iter_mut().rev().take(RUN_WAVES as usize) {
+        for (_, keys) in self.missing.iter_mut().rev().take(OVERTAKING_MAX) {
             keys.retain(|missing| *missing != key);
         }
         while self.missing.last_entry().filter(|last| last.get().is_empty()).map(|last| last.remove()).is_some() {}
@@ -42,12 +42,10 @@ impl Inventory {
         self.missing = self.missing.split_off(&(wave + 1));
     }
 
-    /// The first run of waves in `first..=last` that lack parcels.
+    /// The first wave in `first..=last` that lacks parcels, as a run of one.
     pub fn gap(&self, first: Wave, last: Wave) -> Option<(Wave, Wave)> {
-        let lacking = self.missing.range(first..).filter(|(_, keys)| !keys.is_empty());
-        let mut waves = lacking.map(|(&wave, _)| wave).take_while(|&wave| wave <= last);
-        let start = waves.next()?;
-        Some((start, waves.take_while(|&wave| wave < start + RUN_WAVES).last().unwrap_or(start)))
+        let (&wave, _) = self.missing.range(first..).find(|(_, keys)| !keys.is_empty())?;
+        (wave <= last).then_some((wave, wave))
     }
 }
 
@@ -62,7 +60,7 @@ mod tests {
         inventory.on_piece(3, &[key(1)]);
         inventory.on_piece(4, &[key(2)]);
         inventory.on_piece(6, &[key(3)]);
-        assert_eq!(inventory.gap(1, 9), Some((4, 6)));
+        assert_eq!((inventory.gap(1, 9), inventory.gap(5, 9)), (Some((4, 4)), Some((6, 6))));
         inventory.on_scrap(key(2));
         assert_eq!((inventory.gap(1, 9), inventory.gap(1, 5)), (Some((6, 6)), None));
     }
