@@ -342,6 +342,8 @@ pub struct Pull {
     /// Whether the consumer has so many producers that their frames should come through relays.
     pub is_crowded: bool,
     pub way: Way,
+    /// Asks only how far the frames were sent, as they may be in a queue that copies would lengthen.
+    pub is_probe: bool,
 }
 
 /// How a pull travels, and so the frames that answer it. Each is tried when the one before has got no answer.

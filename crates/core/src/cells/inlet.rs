@@ -37,6 +37,7 @@ struct Feed {
     since_us: Micros,
     pulled_us: Micros,
     way: Way,
+    is_probe: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -72,7 +73,9 @@ impl Inlet {
             match self.feeds.iter_mut().find(|feed| feed.node == node) {
                 Some(feed) if feed.state == FeedState::Spare => feed.state = state,
                 Some(_) => {}
-                None => self.feeds.push(Feed { node, state, since_us: 0, pulled_us: 0, way: Way::Usual }),
+                None => {
+                    self.feeds.push(Feed { node, state, since_us: 0, pulled_us: 0, way: Way::Usual, is_probe: false })
+                }
             }
         }
         self.is_due = true;
@@ -130,7 +133,7 @@ impl Inlet {
             }
             (Flow::Frames { .. }, _) => {
                 let feed = &self.feeds[position];
-                if feed.state == FeedState::Pulled && cx.since(feed.pulled_us) < GAP_US {
+                if feed.state == FeedState::Pulled && !feed.is_probe && cx.since(feed.pulled_us) < GAP_US {
                     return;
                 }
                 cx.debug("frames_missed", String::new());
@@ -138,7 +141,7 @@ impl Inlet {
             }
         };
         let feed = &mut self.feeds[position];
-        (feed.state, feed.since_us, feed.way) = (state, cx.mono_us(), Way::Usual);
+        (feed.state, feed.since_us, feed.way, feed.is_probe) = (state, cx.mono_us(), Way::Usual, false);
         self.is_due |= state == FeedState::Due;
         if state == FeedState::Gone {
             self.call_spares();
@@ -170,7 +173,9 @@ impl Inlet {
                 }
                 _ => continue,
             }
-            (feed.state, self.is_due, is_starving) = (FeedState::Due, true, true);
+            (feed.state, feed.is_probe) = (FeedState::Due, cx.post.slack_us > 0);
+            (self.is_due, is_starving) =
+                (true, is_starving || is_owed || cx.post.slack_us == 0 || feed.way != Way::Usual);
         }
         if is_starving {
             self.call_spares();
@@ -195,7 +200,13 @@ impl Inlet {
                 (_, true) => Route::FanOut(Lane::Both),
                 _ => Route::Direct,
             };
-            let pull = Pull { after: self.received, signals: self.signals.clone(), is_crowded, way: feed.way };
+            let pull = Pull {
+                after: self.received,
+                signals: self.signals.clone(),
+                is_crowded,
+                way: feed.way,
+                is_probe: feed.is_probe,
+            };
             cx.post.send_by(route, feed.node, Message::Pull(self.stream, pull));
         }
     }

@@ -4,7 +4,7 @@ use super::record::Record;
 use crate::context::Context;
 use crate::post::{LINKS_MAX, Lane, Route};
 use crate::program::codec;
-use crate::wire::{Consumer, Flow, Message, Slice, Stream};
+use crate::wire::{Consumer, Flow, Message, Pull, Slice, Stream};
 use crate::{NodeId, Program, Wave};
 use fixedbitset::FixedBitSet;
 use std::collections::{BTreeMap, VecDeque};
@@ -104,21 +104,20 @@ impl Outlet {
     }
 
     /// Always answers, so that the consumer knows that the link works.
-    pub fn on_pull(
-        &mut self,
-        cx: &mut Context,
-        from: NodeId,
-        stream: Stream,
-        want: Want,
-        after: Wave,
-        is_crowded: bool,
-    ) {
+    pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, want: Want, after: Wave, pull: &Pull) {
+        let (is_crowded, is_hub) = (pull.is_crowded, self.is_hub);
+        let answer = |cx: &mut Context, sent: Wave| {
+            let frames = Flow::Frames { first: sent.saturating_add(1), frames: vec![], more: false };
+            cx.post.send_by(route(is_hub, is_crowded, Lane::Both), from, Message::Flow(stream, frames));
+        };
+        if let Some(puller) = self.pullers.get(&(from, stream.consumer)).filter(|_| pull.is_probe) {
+            return answer(cx, puller.sent);
+        }
         let has_missed = self.pullers.get(&(from, stream.consumer)).is_some_and(|old| after < old.sent);
         self.pullers.insert((from, stream.consumer), Puller { stream, want, sent: after, is_crowded, has_missed });
         self.is_dirty = true;
         if after >= self.last() {
-            let frames = Flow::Frames { first: after.saturating_add(1), frames: vec![], more: false };
-            cx.post.send_by(route(self.is_hub, is_crowded, Lane::Both), from, Message::Flow(stream, frames));
+            answer(cx, after);
         }
     }
 

@@ -44,7 +44,7 @@ pub struct Runner {
     inlets: Vec<Inlet>,
     pub outlet: Outlet,
     /// Watches that wait for the cell to come back from a job.
-    snapshots: Vec<(NodeId, Stream, Arc<[SignalId]>, bool)>,
+    snapshots: Vec<(NodeId, Stream, Arc<[SignalId]>, Pull)>,
     /// Its place among the cell's runners.
     seat: usize,
     work_us: Micros,
@@ -131,25 +131,18 @@ impl Runner {
     }
 
     pub fn on_pull(&mut self, cx: &mut Context, outlook: &Outlook, from: NodeId, stream: Stream, pull: Pull) {
-        match (stream.consumer, pull.after, pull.signals) {
+        match (stream.consumer, pull.after, pull.signals.clone()) {
             (Consumer::Cell(consumer), Some(after), _) => {
                 let own = outlook.program.cells.get(self.id as usize);
                 if let Ok(part) = own.map_or(Ok(consumer as usize), |own| own.downstream.binary_search(&consumer)) {
-                    self.outlet.on_pull(cx, from, stream, Want::Part(part), after, pull.is_crowded);
+                    self.outlet.on_pull(cx, from, stream, Want::Part(part), after, &pull);
                 }
             }
             (_, Some(after), Some(signals)) => {
-                self.outlet.on_pull(
-                    cx,
-                    from,
-                    stream,
-                    Want::signals(&outlook.program, &signals),
-                    after,
-                    pull.is_crowded,
-                );
+                self.outlet.on_pull(cx, from, stream, Want::signals(&outlook.program, &signals), after, &pull);
             }
             (_, None, Some(signals)) if self.snapshots.len() < SNAPSHOTS_MAX => {
-                self.snapshots.push((from, stream, signals, pull.is_crowded))
+                self.snapshots.push((from, stream, signals, Pull { is_probe: false, ..pull }))
             }
             _ => {}
         }
@@ -247,13 +240,13 @@ impl Runner {
 
     pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) {
         if let State::Idle(Body::Reactors(cell)) = &self.state {
-            for (node, stream, signals, is_crowded) in self.snapshots.drain(..) {
+            for (node, stream, signals, pull) in self.snapshots.drain(..) {
                 let (wave, mut bytes) = (self.outlet.last(), vec![]);
                 let values = signals.iter().filter_map(|&signal| Some((signal, cell.value(signal)?)));
                 values.for_each(|(signal, value)| codec::put_change(&mut bytes, signal, value));
                 let values = Slice { time_ms: self.time_ms, checkpoint: false, bytes: bytes.into() };
                 cx.send(node, Message::Flow(stream, Flow::Values { wave, values }));
-                self.outlet.on_pull(cx, node, stream, Want::signals(&outlook.program, &signals), wave, is_crowded);
+                self.outlet.on_pull(cx, node, stream, Want::signals(&outlook.program, &signals), wave, &pull);
             }
         }
         self.outlet.flush(cx, Lane::One(self.seat));

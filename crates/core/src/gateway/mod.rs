@@ -71,10 +71,10 @@ impl Gateway {
         if self.bytes > if is_queued { QUEUE_BYTES } else { PENDING_BYTES_MAX } {
             return cx.reply(client.0, Reply::Refused(Refusal::Overloaded));
         }
-        self.bytes += entries.len();
         if !self.shards.is_empty() && !entries.is_empty() {
-            return self.shards.write(cx, client, epoch, &entries);
+            return self.bytes += self.shards.write(cx, client, epoch, &entries);
         }
+        self.bytes += entries.len();
         if self.open.0 != epoch || self.open.1.len() > QUESTION_BYTES_MAX {
             self.close(cx);
         }

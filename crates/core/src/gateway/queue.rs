@@ -64,7 +64,7 @@ impl<T: Copy + PartialEq> Queue<T> {
 
     /// Gives the questions that have waited too long.
     pub fn tick(&mut self, cx: &mut Context) -> Vec<Pending> {
-        if self.sent.values().next().is_some_and(|oldest| cx.since(oldest.sent_us) > ASK_AGAIN_US) {
+        if self.sent.values().next().is_some_and(|oldest| cx.since(oldest.sent_us) > ASK_AGAIN_US + cx.post.slack_us) {
             cx.debug("asked_again", String::new());
             self.ask_again();
         }

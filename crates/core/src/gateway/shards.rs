@@ -1,7 +1,7 @@
 //! Sends each batch to the head of its writer's shard, and puts a request's answers together again.
 
 use super::queue::{Pending, Queue};
-use super::{Asker, Client, QUESTION_BYTES_MAX};
+use super::{Asker, Client, QUESTION_BYTES_MAX, QUEUE_US};
 use crate::context::Context;
 use crate::ingest::{self, Stamp};
 use crate::log::roster::Roster;
@@ -12,6 +12,9 @@ use crate::wire::{Answer, Message, Question, ToHead};
 use crate::{NodeId, Refusal, RequestId};
 use rustc_hash::FxHashMap;
 use std::mem::take;
+
+/// What is taken for a shard that has stopped answering.
+const QUEUE_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub struct Shards {
@@ -25,6 +28,8 @@ struct Line {
     /// Batches of one epoch that are not yet a question.
     open: (u64, Vec<u8>, Vec<(RequestId, usize)>),
     queue: Queue<(NodeId, Stamp)>,
+    /// Batches since the queue was last seen to move.
+    bytes_behind: usize,
 }
 
 struct Request {
@@ -48,20 +53,31 @@ impl Shards {
         old.into_iter().flat_map(|line| line.queue.abandon()).collect()
     }
 
-    pub fn write(&mut self, cx: &Context, client: Client, epoch: u64, entries: &[u8]) {
-        let mut count = 0;
+    /// Returns the bytes that it took.
+    pub fn write(&mut self, cx: &mut Context, client: Client, epoch: u64, entries: &[u8]) -> usize {
+        let (mut answers, mut missing, mut bytes) = (vec![], 0, 0);
         for entry in batch::entries(entries) {
             let shard = ingest::shard_of(entry.writer, self.lines.len());
             let line = &mut self.lines[shard];
+            let is_queued = line.queue.waiting_us(cx) > 2 * QUEUE_US + cx.post.slack_us / 2;
+            line.bytes_behind = if is_queued { line.bytes_behind + entry.whole.len() } else { 0 };
+            answers.push(Answer::Refused(Refusal::Overloaded));
+            if line.bytes_behind > QUEUE_BYTES {
+                continue;
+            }
             if line.open.0 != epoch || line.open.1.len() > QUESTION_BYTES_MAX {
                 line.close(cx);
             }
             line.open.0 = epoch;
             line.open.1.extend_from_slice(entry.whole);
-            line.open.2.push((client.0, count));
-            count += 1;
+            line.open.2.push((client.0, answers.len() - 1));
+            (missing, bytes) = (missing + 1, bytes + entry.whole.len());
         }
-        self.requests.insert(client.0, Request { client, answers: vec![Answer::Done; count], missing: count });
+        match missing {
+            0 => super::reply(cx, client, answers.into_iter()),
+            _ => _ = self.requests.insert(client.0, Request { client, answers, missing }),
+        }
+        bytes
     }
 
     pub fn remove(&mut self, ticket: u64) -> Option<Pending> {

@@ -22,6 +22,9 @@ use std::sync::Arc;
 /// A parcel must be given its place within this many waves.
 const HORIZON_WAVES: Wave = 512;
 const BYTES_MAX: usize = 32 << 20;
+/// More than this, with some of it waiting that long, would only add to a queue. Each byte is sent some twenty times.
+const QUEUE_BYTES: usize = 256 << 10;
+const QUEUE_US: Micros = 300_000;
 /// By then its gateways have asked again, or given up.
 const EXPIRY_US: Micros = 3_000_000;
 /// Cells' states must not crowd out batches.
@@ -99,7 +102,7 @@ impl Heads {
                 if own != cx.incarnation || !self.tickets.entry((from, theirs, shard)).or_default().insert(ticket) {
                     return;
                 }
-                if self.tempo.has_room && head.bytes() < BYTES_MAX {
+                if self.tempo.has_room && head.has_room(cx) {
                     head.open.push(Asked { asker: (from, ticket), stamp, epoch, entries, since_us: cx.mono_us() });
                 } else {
                     let refusals = batch::entries(&entries).map(|_| Answer::Refused(Refusal::Overloaded));
@@ -165,6 +168,14 @@ impl Head {
         open.chain(self.parcels.iter().map(|parcel| parcel.deposit.label.len)).sum()
     }
 
+    fn has_room(&self, cx: &Context) -> bool {
+        let is_queued = self
+            .parcels
+            .front()
+            .is_some_and(|oldest| cx.since(oldest.deposit.made_us) > QUEUE_US + cx.post.slack_us / 2);
+        self.bytes() < if is_queued { QUEUE_BYTES } else { BYTES_MAX }
+    }
+
     fn is_waiting(&self) -> bool {
         !self.open.is_empty() || self.states.values().any(|state| state.deposit.is_none())
     }
@@ -221,7 +232,10 @@ impl Head {
     fn advance(&mut self, cx: &mut Context, outlook: &Outlook, shard: Shard, k: usize) {
         let mut is_next = true;
         for Parcel { deposit, is_offered, .. } in self.parcels.iter_mut().filter(|parcel| !parcel.is_offered) {
-            deposit.flush(cx, &outlook.view, k, shard as usize);
+            // Only the oldest is sent again, since the others may just be queued behind it.
+            if is_next || !deposit.is_sent() {
+                deposit.flush(cx, &outlook.view, k, shard as usize);
+            }
             is_next &= deposit.is_saved || crate::planted!(cx, ParcelOfferedUnsaved);
             if is_next {
                 let (label, stamp) = (deposit.label.clone(), Stamp::of(&deposit.roster, outlook));

@@ -206,7 +206,7 @@ impl Leader {
 
     pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, pull: Pull) {
         if let (Consumer::Cell(cell), Some(after)) = (stream.consumer, pull.after) {
-            self.shares.on_pull(cx, from, stream, Want::Part(cell as usize), after, pull.is_crowded);
+            self.shares.on_pull(cx, from, stream, Want::Part(cell as usize), after, &pull);
         }
     }
 
@@ -238,7 +238,7 @@ impl Leader {
     }
 
     pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros) {
-        self.peers.tick(cx, overslept_us);
+        self.peers.tick(cx, overslept_us + self.start_up_us(cx));
         self.clock.adjust(cx, self.peers.up().filter_map(|(_, peer)| peer.clock_offset_ms).collect());
         self.peers.has_changed |= self.fitness.tick(cx, &self.peers, &self.pace, self.saver.waiting_us(cx));
         self.checkpoints.tick(cx);

@@ -34,8 +34,8 @@ impl Deposit {
 
     /// Sends the scraps, at first or when the quorum is late. Any `k` of them are to rebuild the parcel.
     pub fn flush(&mut self, cx: &mut Context, view: &View, k: usize, lane: usize) {
-        let is_first = self.quorums.is_empty();
-        if self.is_saved || !(is_first || cx.since(self.sent_us) > RETRY_US + cx.post.slack_us) {
+        let is_first = !self.is_sent();
+        if self.is_saved || !(is_first || cx.since(self.sent_us) > RETRY_US + 2 * cx.post.slack_us) {
             return;
         }
         let code = Code::fitting(self.bytes.len(), k, self.roster.members.len());
@@ -60,6 +60,10 @@ impl Deposit {
             let lane = lane + usize::from(!is_first);
             cx.post.send_by(route, member.id, Message::Vault(VaultMessage::Keep { scrap, is_awaited, lane }));
         }
+    }
+
+    pub fn is_sent(&self) -> bool {
+        !self.quorums.is_empty()
     }
 
     pub fn on_kept(&mut self, cx: &Context, from: NodeId, key: Key, code: Code, incarnation: Incarnation) {
