@@ -249,7 +249,8 @@ impl Runner {
                 self.outlet.on_pull(cx, node, stream, Want::signals(&outlook.program, &signals), wave, &pull);
             }
         }
-        self.outlet.flush(cx, Lane::One(self.seat));
+        // One machine can take a twin and the other's relay with it. Only shares are too large to send twice.
+        self.outlet.flush(cx, outlook.shard(self.id).map_or(Lane::Both, |_| Lane::One(self.seat)));
         self.fetch(cx);
         self.dispatch(cx, outlook);
         self.fetch(cx);
