@@ -43,6 +43,7 @@ with the code that had the bug. The six holes in the first design of the log are
 | A crawling leader still saved often enough to stay. | It resigns, if it once kept up. | `crawling-leader` |
 | A drained node joined again, and a leaver was dismissed while an election could still need it. | Its disk remembers the drain. It is dismissed once a block is saved without it. | `cases/drain-and-join` |
 | A node that reached everyone but the leader was taken in through others, evicted, and taken in again. | It must answer a beat first. | `cases/joiner-out-of-reach` |
+| With ingest shards on real processes, outputs stalled for 3.3 s after disks were lost, and two leaders resigned as too slow. Each stretch of a disk was indexed by the least and the most wave of its parcels. States and refills lie among new batches, so every fetch read and checked most stretches, and that took half of all CPU time. The outside checker found it. | A stretch has a span for each group of nearby waves. | |
 
 ## Still open
 With `runners = 1`, the 2 s promise is missed by a fraction of a second when faults pile up: a leader that loses 70% of its packets together with
