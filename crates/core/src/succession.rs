@@ -138,10 +138,11 @@ impl Succession {
     }
 
     pub fn release(&mut self, voter: &mut Voter) {
-        // A leader that has given up may be the cause, so it waits for those too who missed its farewell.
+        // A leader that has given up may be the cause, so it waits for those too who missed its farewell. So does a
+        // node that would be no better.
         let has_led = self.has_leader && self.is_bound_to(voter.cx.me);
         (self.bound, self.has_leader) = (None, false);
-        self.schedule(voter, if has_led { 2 * PATIENCE_US } else { 0 });
+        self.schedule(voter, if has_led || voter.cx.post.links.are_lossy() { 2 * PATIENCE_US } else { 0 });
         for (candidate, (since_us, token, roster)) in std::mem::take(&mut self.deferred) {
             if voter.cx.since(since_us) < YIELD_US {
                 self.on_probe(voter, candidate, token, 0, roster);
@@ -155,7 +156,8 @@ impl Succession {
             return;
         }
         // Over a lossy link, the leader's resignation may well have been missed.
-        let is_doubtful = self.has_leader && voter.follower.symptoms.is_lossy();
+        let is_lossy = |(leader, _)| voter.follower.symptoms.is_lossy() || voter.cx.post.links.is_lossy(leader);
+        let is_doubtful = self.has_leader && self.bound.is_some_and(is_lossy);
         if self.bound.is_some_and(|(bound, _)| bound != from) && !is_doubtful {
             self.deferred.insert(from, (voter.cx.mono_us(), token, roster));
             return;
@@ -165,6 +167,10 @@ impl Succession {
         let roster = store.roster().filter(|own| own.version > roster).cloned();
         cx.send(from, Message::Probed(Probed { token, testimony, promised, checkpoint, roster }));
 
+        // A rival on a lossy link is not waited for.
+        if cx.post.links.is_lossy(from) && !cx.post.links.are_lossy() {
+            return;
+        }
         let is_ahead = |own: &Campaign| own.term.is_some() || (own.rank, cx.me) <= (rank, from);
         if !self.campaign.as_ref().is_some_and(is_ahead) && from != cx.me && self.yielded.insert(from) {
             self.campaign = None;

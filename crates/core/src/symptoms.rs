@@ -1,4 +1,4 @@
-//! What a node can tell by itself about its link from the leader and its share of a processor.
+//! What a node can tell by itself about its links and its share of a processor.
 
 use crate::Micros;
 use serde::{Deserialize, Serialize};
@@ -9,13 +9,43 @@ const MISSED_MAX: u64 = 2;
 const SLUGGISH_US: Micros = 25_000;
 const LOSSY_PERMILLE: u32 = 150;
 
-/// Running means.
+/// A running mean of how many of a numbered series went missing.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Symptoms {
-    lateness_us: Micros,
-    missed_permille: u32,
+pub struct Losses {
+    permille: u32,
     #[serde(skip)]
     serial: u64,
+}
+
+impl Losses {
+    pub fn after(serial: u64) -> Self {
+        Self { permille: 0, serial }
+    }
+
+    /// Returns whether it is the latest.
+    pub fn on_serial(&mut self, serial: u64) -> bool {
+        if serial <= self.serial {
+            return false;
+        }
+        for _ in 0..(serial - self.serial - 1).min(MISSED_MAX) {
+            self.permille += (1000 - self.permille) / 14;
+        }
+        (self.permille, self.serial) = (self.permille * 13 / 14, serial);
+        true
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.permille > LOSSY_PERMILLE
+    }
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Symptoms {
+    /// A running mean.
+    lateness_us: Micros,
+    beats: Losses,
+    /// Unlike missed beats, this cannot be the leader's fault.
+    pub has_lossy_links: bool,
 }
 
 impl Symptoms {
@@ -24,20 +54,15 @@ impl Symptoms {
     }
 
     pub fn on_beat(&mut self, serial: u64) {
-        if serial > self.serial {
-            for _ in 0..(serial - self.serial - 1).min(MISSED_MAX) {
-                self.missed_permille += (1000 - self.missed_permille) / 14;
-            }
-            (self.missed_permille, self.serial) = (self.missed_permille * 13 / 14, serial);
-        }
+        self.beats.on_serial(serial);
     }
 
     pub fn on_new_leader(&mut self) {
-        (self.missed_permille, self.serial) = (0, 0);
+        self.beats = Losses::default();
     }
 
     pub fn is_lossy(&self) -> bool {
-        self.missed_permille > LOSSY_PERMILLE
+        self.beats.is_lossy() || self.has_lossy_links
     }
 
     pub fn is_sluggish(&self) -> bool {

@@ -27,6 +27,13 @@ pub struct Fitness {
 }
 
 impl Fitness {
+    /// Starts from what this node saw of its links while it followed.
+    pub fn at_takeover(cx: &Context, peers: &Peers) -> Self {
+        let is_to_blame = |&node: &NodeId| cx.post.links.is_lossy(node) && !cx.post.links.are_lossy();
+        let ailing = peers.all().map(|(node, _)| node).filter(is_to_blame).map(|node| (node, cx.mono_us()));
+        Self { ailing: ailing.collect(), ..Self::default() }
+    }
+
     pub fn ails(&self, node: NodeId) -> bool {
         self.ailing.contains_key(&node)
     }
@@ -39,16 +46,20 @@ impl Fitness {
         let lossy = peers.all().filter(|(_, peer)| peer.symptoms.is_lossy() && cx.since(peer.heard_us) < RECOVERY_US);
         let (lossy, up) = (lossy.count(), peers.up().count());
         let is_lagging = || unsaved_us > LAG_US || peers.up().any(|(_, peer)| lags(peer));
-        if lossy >= 2 && 2 * lossy > up && is_lagging() {
+        let is_own_fault = cx.post.links.are_lossy();
+        if (is_own_fault || (lossy >= 2 && 2 * lossy > up)) && is_lagging() {
             self.own_ailment = Some("most of its links lose much of what is sent");
         }
         if peers.get(cx.me).is_some_and(|own| !own.symptoms.is_sluggish()) {
             (self.brisk_us, self.brisk_ticks) = (cx.mono_us(), self.brisk_ticks.saturating_add(1));
         }
 
-        let unwell = || peers.up().filter(|(_, peer)| peer.symptoms.is_lossy() || peer.symptoms.is_sluggish());
+        let is_unwell = |&(node, peer): &(NodeId, &Peer)| {
+            peer.symptoms.is_lossy() || peer.symptoms.is_sluggish() || cx.post.links.is_lossy(node)
+        };
+        let unwell = || peers.up().filter(is_unwell);
         // If most are unwell, there is no better place for their cells.
-        if 2 * unwell().count() > up {
+        if is_own_fault || 2 * unwell().count() > up {
             return false;
         }
         if up > 2 && self.brisk_ticks > PROVEN_TICKS && cx.since(self.brisk_us) > CRAWLING_US && is_lagging() {

@@ -4,6 +4,7 @@ use super::Leader;
 use super::changes::Changes;
 use super::checkpoints::Checkpoints;
 use super::clock::Clock;
+use super::fitness::Fitness;
 use super::ledger::Ledger;
 use super::membership::Membership;
 use super::peers::Peers;
@@ -188,7 +189,10 @@ impl Leader {
         lineage.extend(last + 1, term);
 
         let view = view.filter(|view| view.epoch == program.epoch());
-        let (seats, keepers) = view.map(|view| (view.seats.clone(), view.keepers.clone())).unwrap_or_default();
+        let (mut seats, keepers) = view.map(|view| (view.seats.clone(), view.keepers.clone())).unwrap_or_default();
+        // Runners start again with the term, so this is the time to take cells from lossy nodes at no cost.
+        let fitness = Fitness::at_takeover(cx, &peers);
+        seats.iter_mut().for_each(|seats| seats.retain(|&node| !fitness.ails(node)));
         cx.post.learn_roster(&roster);
         // The relays may have failed with the last leader.
         roster.members.iter().for_each(|member| cx.post.bypass(member.id, cx.now.mono_us));
@@ -214,7 +218,7 @@ impl Leader {
             seating: Seating::new(cx, &program, shards, seats, keepers),
             inspector: Inspector::new(&program),
             backfill: Default::default(),
-            fitness: Default::default(),
+            fitness,
             beats: 0,
             program,
             told: Default::default(),

@@ -2,6 +2,7 @@
 
 use super::block::{Lineage, Term};
 use super::piece::Piece;
+use crate::vault::Inventory;
 use crate::{DiskRange, Wave};
 use std::collections::BTreeMap;
 
@@ -40,13 +41,15 @@ impl Standard {
 pub struct Entry {
     origin: Term,
     wave: Wave,
-    /// How many such pieces rebuild the block.
+    /// How many such pieces rebuild the block and its parcels.
     k: usize,
 }
 
 impl Entry {
-    pub fn of(piece: &Piece) -> Self {
-        Self { origin: piece.origin, wave: piece.wave, k: if piece.index.is_none() { 1 } else { piece.code.k.into() } }
+    pub fn of(piece: &Piece, inventory: &Inventory) -> Self {
+        let k = if piece.index.is_none() { 1 } else { piece.code.k.into() };
+        let k = piece.parcels.iter().filter_map(|key| inventory.k(key)).fold(k, usize::max);
+        Self { origin: piece.origin, wave: piece.wave, k }
     }
 }
 

@@ -68,18 +68,18 @@ impl Stored {
                 self.damage_through = piece.wave;
             }
             let at = DiskRange { segment, offset: range.start as u64, len: range.len() as u64 };
-            self.index.add(at, record.pieces.iter().map(Entry::of).collect());
+            self.take_stock(at, &record);
             self.index.keep(segment, self.locker.note(at, record.scraps.iter().map(|scrap| scrap.key)));
-            self.take_stock(&record);
             self.advance_checkpoint(record.checkpoint);
             record.pieces.into_iter().for_each(|piece| self.remember(piece));
         }
         Ok(())
     }
 
-    fn take_stock(&mut self, record: &Record) {
-        record.scraps.iter().for_each(|scrap| self.inventory.on_scrap(scrap.key));
+    fn take_stock(&mut self, at: DiskRange, record: &Record) {
+        record.scraps.iter().for_each(|scrap| self.inventory.on_scrap(scrap));
         record.pieces.iter().for_each(|piece| self.inventory.on_piece(piece.wave, &piece.parcels));
+        self.index.add(at, record.pieces.iter().map(|piece| Entry::of(piece, &self.inventory)).collect());
     }
 
     fn remember(&mut self, piece: Piece) {
@@ -308,8 +308,7 @@ impl Store {
         self.shed_due_us = None;
         self.shedding_helps |= self.shed_us.take().is_some_and(|shed_us| cx.since(shed_us) < RELIEF_US);
         (self.offset, self.synced) = (at.offset + at.len, synced);
-        self.state.index.add(at, record.pieces.iter().map(Entry::of).collect());
-        self.state.take_stock(&record);
+        self.state.take_stock(at, &record);
         self.state.index.keep(at.segment, self.state.locker.on_synced(cx, at));
         acks
     }

@@ -18,6 +18,7 @@ impl Node {
             return self.cx.warn("bad_packet", format!("dropped {} bytes that are no packet", bytes.len()));
         };
         let from = self.cx.post.learn(packet.sender);
+        self.cx.post.links.on_packet(from, packet.serial, self.cx.now.mono_us);
         let is_foreign = self.cx.post.is_foreign(&packet);
         let (is_behind, is_ahead) = (self.cx.post.is_outgrown(&packet), self.cx.post.is_outgrown_by(&packet));
         let mut is_unheard = false;

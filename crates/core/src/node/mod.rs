@@ -12,11 +12,12 @@ use crate::history::study::Studied;
 use crate::ingest::head::Heads;
 use crate::job::Outcome;
 use crate::leader::Leader;
+use crate::log::block::Term;
 use crate::log::store::Store;
 use crate::post::Groups;
 use crate::sinks::{Sinks, Surroundings, Wish};
 use crate::succession::{Succession, Voter};
-use crate::wire::{Hello, Message, Question, Stuck};
+use crate::wire::{Hello, Message, Order, Question, Stuck};
 use crate::*;
 use rand::seq::IndexedRandom;
 use wavefront_graph::Kinds;
@@ -24,6 +25,8 @@ use wavefront_graph::Kinds;
 /// How often time-outs are looked at. Only closing a wave and electing a leader need a finer clock.
 const TICK_US: Micros = 50_000;
 const HELLO_US: Micros = 300_000;
+/// By then followers have given up on a leader without being told.
+const RESIGNING_US: Micros = 700_000;
 /// A node that has seen no wave saved for this long sends its clients elsewhere.
 const CUT_OFF_US: Micros = 2_000_000;
 
@@ -39,6 +42,8 @@ pub struct Node {
     succession: Succession,
     founding: Option<Founding>,
     leader: Option<Box<Leader>>,
+    /// The term that this node last gave up, and when.
+    resigned: Option<(Term, Micros)>,
     gateway: Gateway,
     cells: Cells,
     heads: Heads,
@@ -77,6 +82,7 @@ impl Node {
             succession,
             founding,
             leader,
+            resigned: None,
             gateway,
             cells,
             heads,
@@ -198,6 +204,7 @@ impl Node {
         }
         self.cx.post.tick(self.cx.now.mono_us);
         self.follower.symptoms.on_tick(overslept_us);
+        self.follower.symptoms.has_lossy_links = self.cx.post.links.are_lossy();
         self.vote(Succession::tick);
         self.store.trim(&mut self.cx, self.follower.marks.history);
         self.gateway.tick(&mut self.cx);
@@ -215,6 +222,16 @@ impl Node {
             None => self.sinks.tick(&mut self.cx),
         }
         self.greet();
+        self.repeat_resignation();
+    }
+
+    /// A leader often resigns because its packets get lost, so it says so until the next term has begun.
+    fn repeat_resignation(&mut self) {
+        self.resigned
+            .take_if(|&mut (term, since_us)| term < self.store.promised() || self.cx.since(since_us) > RESIGNING_US);
+        if let Some(((term, _), roster)) = self.resigned.zip(self.store.roster()) {
+            roster.members.iter().for_each(|member| self.cx.send(member.id, Message::FromLeader(term, Order::Resign)));
+        }
     }
 
     /// Asks to be taken in, until a leader's roster describes this node as it is.
@@ -319,6 +336,7 @@ impl Node {
     fn step_down(&mut self, reason: &str) {
         if let Some(leader) = self.leader.take() {
             self.cx.info("stepped_down", reason.into());
+            self.resigned = Some((leader.term, self.cx.mono_us()));
             leader.resign(&mut self.cx);
         }
     }

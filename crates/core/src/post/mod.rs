@@ -2,6 +2,7 @@
 //! cluster around broken links.
 
 mod groups;
+mod links;
 mod nesting;
 mod packet;
 
@@ -13,6 +14,7 @@ use crate::log::roster::{Roster, is_outgrown};
 use crate::recent::Recent;
 use crate::wire::{Envelope, Message};
 use crate::{Micros, NodeId, Output};
+use links::Links;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
@@ -62,6 +64,7 @@ pub struct Post {
     detours: BTreeMap<NodeId, Micros>,
     bypasses: BTreeMap<NodeId, Micros>,
     pub groups: Option<Groups>,
+    pub links: Links,
     /// What every time-out allows for the size of the cluster. A false alarm sets all of its nodes to work.
     pub slack_us: Micros,
     /// The last envelope that this node sent on both lanes, and those that it got from each peer.
@@ -88,6 +91,7 @@ impl Post {
             detours,
             bypasses,
             groups,
+            links: Links::default(),
             slack_us: 0,
             serial,
             serials,
@@ -206,6 +210,7 @@ impl Post {
     pub fn tick(&mut self, now_us: Micros) {
         self.detours.retain(|_, until_us| *until_us > now_us);
         self.bypasses.retain(|_, until_us| *until_us > now_us);
+        self.links.tick(now_us);
     }
 
     pub fn deadline_us(&self) -> Micros {
@@ -222,7 +227,11 @@ impl Post {
         }
         // One leader could not carry a large cluster's detours.
         let relays = self.groups.as_ref().and_then(|groups| groups.relays(self.me)).into_iter().flatten();
-        if let Some(third) = relays.filter(|_| self.slack_us > 0).chain(leader).find(|&node| node != self.me) {
+        if let Some(third) = relays
+            .filter(|_| self.slack_us > 0)
+            .chain(leader)
+            .find(|&node| node != self.me && !self.links.is_lossy(node))
+        {
             for &to in self.detours.keys().filter(|&&peer| peer != third) {
                 // What is relayed already goes on as it is, or it could go round in circles.
                 let is_own = |message: &mut Message| !matches!(message, Message::Relay(_) | Message::Relayed { .. });
@@ -236,8 +245,8 @@ impl Post {
         }
         while let Some((to, messages)) = self.outbox.pop_first() {
             if let Some(address) = self.directory.get(&to).filter(|_| !messages.is_empty()) {
-                let packet =
-                    Packet { name: self.name, cluster: self.cluster, era: self.era, sender: &self.address, messages };
+                let (sender, serial) = (&self.address, self.links.next_serial(to));
+                let packet = Packet { name: self.name, cluster: self.cluster, era: self.era, serial, sender, messages };
                 outputs.push(Output::Send { to, address: address.clone(), parts: packet.encode() });
             }
         }

@@ -16,6 +16,8 @@ pub struct Packet<'a> {
     pub cluster: u64,
     /// The era of that roster.
     pub era: u64,
+    /// Counts the sender's packets to this receiver.
+    pub serial: u64,
     pub sender: &'a str,
     pub messages: Vec<Message>,
 }

@@ -1,8 +1,8 @@
 //! Notices the parcels that a block names and that this node missed, so that the block counts as a gap in its history.
 
-use super::Key;
+use super::{Key, Scrap};
 use crate::Wave;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// A parcel is named soon after it is saved, so only the latest need be remembered.
 const RECENT_MIN: usize = 8192;
@@ -11,17 +11,18 @@ const OVERTAKING_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Inventory {
-    /// The newer set first.
-    recent: [BTreeSet<Key>; 2],
+    /// Each with how many such scraps rebuild it. The newer map first.
+    recent: [BTreeMap<Key, usize>; 2],
     missing: BTreeMap<Wave, Vec<Key>>,
 }
 
 impl Inventory {
-    pub fn on_scrap(&mut self, key: Key) {
+    pub fn on_scrap(&mut self, &Scrap { key, code, index, .. }: &Scrap) {
         if self.recent[0].len() == RECENT_MIN {
-            self.recent = [BTreeSet::new(), std::mem::take(&mut self.recent[0])];
+            self.recent = [BTreeMap::new(), std::mem::take(&mut self.recent[0])];
         }
-        self.recent[0].insert(key);
+        let k = if index.is_none() { 1 } else { code.k.into() };
+        self.recent[0].insert(key, self.k(&key).map_or(k, |held| held.min(k)));
         // It may have been overtaken by its block.
         for (_, keys) in self.missing.iter_mut().rev().take(OVERTAKING_MAX) {
             keys.retain(|missing| *missing != key);
@@ -29,9 +30,14 @@ impl Inventory {
         while self.missing.last_entry().filter(|last| last.get().is_empty()).map(|last| last.remove()).is_some() {}
     }
 
+    /// How many nodes it takes to rebuild a parcel, going by the best scrap here.
+    pub fn k(&self, key: &Key) -> Option<usize> {
+        self.recent.iter().find_map(|recent| recent.get(key).copied())
+    }
+
     /// The latest piece of a wave decides, as an earlier one may be of an abandoned branch.
     pub fn on_piece(&mut self, wave: Wave, parcels: &[Key]) {
-        let is_missing = |key: &Key| !self.recent.iter().any(|recent| recent.contains(key));
+        let is_missing = |key: &Key| self.k(key).is_none();
         match parcels.iter().copied().filter(is_missing).collect::<Vec<_>>() {
             keys if keys.is_empty() => self.missing.remove(&wave),
             keys => self.missing.insert(wave, keys),
@@ -52,16 +58,18 @@ impl Inventory {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::log::piece::Code;
 
     #[test]
     fn a_wave_is_a_gap_until_its_parcels_are_here() {
         let (mut inventory, key) = (Inventory::default(), |id| Key { until: 9, id });
-        inventory.on_scrap(key(1));
+        let scrap = |id| Scrap { key: key(id), code: Code { k: 1, n: 1 }, index: None, bytes: Default::default() };
+        inventory.on_scrap(&scrap(1));
         inventory.on_piece(3, &[key(1)]);
         inventory.on_piece(4, &[key(2)]);
         inventory.on_piece(6, &[key(3)]);
         assert_eq!((inventory.gap(1, 9), inventory.gap(5, 9)), (Some((4, 4)), Some((6, 6))));
-        inventory.on_scrap(key(2));
+        inventory.on_scrap(&scrap(2));
         assert_eq!((inventory.gap(1, 9), inventory.gap(1, 5)), (Some((6, 6)), None));
     }
 }

@@ -93,9 +93,10 @@ impl Disk {
     }
 
     pub fn read(&self, range: &DiskRange) -> Bytes {
-        let span = range.offset as usize..range.offset.saturating_add(range.len) as usize;
-        let bytes = self.segments.get(&range.segment).and_then(|content| content.get(span));
-        bytes.map(Bytes::copy_from_slice).unwrap_or_default()
+        let rest = self.segments.get(&range.segment).and_then(|content| content.get(range.offset as usize..));
+        // Files are written ahead with zeros, and those may have completed a torn record when the node started.
+        let padded = |rest: &[u8]| rest.iter().copied().chain(std::iter::repeat(0)).take(range.len as usize).collect();
+        rest.map(padded).unwrap_or_default()
     }
 
     pub fn delete(&mut self, segment: u64) {

@@ -151,6 +151,10 @@ impl Health {
     pub(super) fn reassess(&mut self, now: Micros, running: impl Iterator<Item = bool>, sound: &[usize]) {
         for (node, (standing, running)) in self.nodes.iter_mut().zip(running).enumerate() {
             standing.shaky |= standing.unsound_since.is_some_and(|since| now - since + SECOND >= self.evict_after);
+            // A roster too small to evict a member gives up its history after the same time.
+            if standing.member && standing.unsound_since.is_some_and(|since| now - since >= self.evict_after) {
+                self.history.on_lost(node);
+            }
             (standing.running, standing.sound) = (running, sound.binary_search(&node).is_ok());
             standing.counted &= running;
             standing.left_unsound |= standing.draining && !standing.sound;

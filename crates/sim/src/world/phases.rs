@@ -188,7 +188,8 @@ impl World<'_> {
             })
             .unwrap_or_else(|| self.network.well_connected(well));
         let jumped = machines.iter().filter(|machine| machine.clock.jump_ms != 0).count();
-        self.health.clocks_trusted &= jumped == 0 || 4 * jumped < self.health.roster_size_max() || {
+        // A node that has yet to join has no say in the time.
+        self.health.clocks_trusted &= jumped == 0 || 4 * jumped < self.health.members() || {
             // With no other fault on, every node hears all clocks.
             2 * jumped < sound.len() && sound.len() == self.health.roster_size_max()
         };
