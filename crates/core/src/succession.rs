@@ -23,6 +23,8 @@ const TURN_US: Micros = 15_000;
 const YIELD_US: Micros = 400_000;
 /// How long a candidate may take over its promises. It doubles while they come late, for the sake of long logs.
 const PREPARING_US: Micros = 600_000;
+/// How long after the last beat a candidate on a lossy link gets no answer.
+const WARY_US: Micros = 1_500_000;
 const DOUBLINGS_MAX: u32 = 4;
 
 #[derive(Default)]
@@ -155,9 +157,14 @@ impl Succession {
         if voter.store.is_stuck(voter.cx) {
             return;
         }
-        // Over a lossy link, the leader's resignation may well have been missed.
-        let is_lossy = |(leader, _)| voter.follower.symptoms.is_lossy() || voter.cx.post.links.is_lossy(leader);
-        let is_doubtful = self.has_leader && self.bound.is_some_and(is_lossy);
+        // A candidate on a lossy link would soon resign, so the others get their chance first.
+        let links = &voter.cx.post.links;
+        if links.is_to_blame(from) && voter.cx.since(self.beat_due_us) < WARY_US {
+            return;
+        }
+        // Over a lossy link, the leader's resignation may well have been missed, and a candidate's bid gets stuck.
+        let is_doubtful = (self.has_leader && voter.follower.symptoms.is_lossy())
+            || self.bound.is_some_and(|(bound, _)| links.is_lossy(bound));
         if self.bound.is_some_and(|(bound, _)| bound != from) && !is_doubtful {
             self.deferred.insert(from, (voter.cx.mono_us(), token, roster));
             return;
@@ -167,10 +174,6 @@ impl Succession {
         let roster = store.roster().filter(|own| own.version > roster).cloned();
         cx.send(from, Message::Probed(Probed { token, testimony, promised, checkpoint, roster }));
 
-        // A rival on a lossy link is not waited for.
-        if cx.post.links.is_lossy(from) && !cx.post.links.are_lossy() {
-            return;
-        }
         let is_ahead = |own: &Campaign| own.term.is_some() || (own.rank, cx.me) <= (rank, from);
         if !self.campaign.as_ref().is_some_and(is_ahead) && from != cx.me && self.yielded.insert(from) {
             self.campaign = None;

@@ -29,8 +29,8 @@ pub struct Fitness {
 impl Fitness {
     /// Starts from what this node saw of its links while it followed.
     pub fn at_takeover(cx: &Context, peers: &Peers) -> Self {
-        let is_to_blame = |&node: &NodeId| cx.post.links.is_lossy(node) && !cx.post.links.are_lossy();
-        let ailing = peers.all().map(|(node, _)| node).filter(is_to_blame).map(|node| (node, cx.mono_us()));
+        let ailing =
+            peers.all().filter(|&(node, _)| cx.post.links.is_to_blame(node)).map(|(node, _)| (node, cx.mono_us()));
         Self { ailing: ailing.collect(), ..Self::default() }
     }
 

@@ -36,6 +36,10 @@ impl Links {
         self.heard.get(&peer).is_some_and(|(losses, _)| losses.is_lossy())
     }
 
+    pub fn is_to_blame(&self, peer: NodeId) -> bool {
+        self.is_lossy(peer) && !self.are_lossy()
+    }
+
     /// Whether so many links are lossy that the fault must be at this end.
     pub fn are_lossy(&self) -> bool {
         let lossy = self.heard.values().filter(|(losses, _)| losses.is_lossy()).count();

@@ -218,6 +218,31 @@ impl Post {
         waiting.map(|(_, passed_us)| passed_us + HOLD_US).min().unwrap_or(Micros::MAX)
     }
 
+    /// Hands what waits for the peers with a detour to third nodes.
+    fn divert(&mut self, leader: Option<NodeId>) {
+        if self.detours.is_empty() {
+            return;
+        }
+        // With relays, a node may be up and yet not reach the leader. A large cluster can afford only one copy, and
+        // one leader could not carry its detours.
+        let relays = self.groups.as_ref().and_then(|groups| groups.relays(self.me)).into_iter().flatten();
+        let fit = relays.chain(leader).filter(|&node| node != self.me && !self.links.is_lossy(node));
+        let thirds: Vec<NodeId> = fit.take(if self.slack_us > 0 { 1 } else { usize::MAX }).collect();
+        for &to in self.detours.keys().filter(|&&peer| thirds.iter().any(|&third| third != peer)) {
+            // What is relayed already goes on as it is, or it could go round in circles.
+            let is_own = |message: &mut Message| !matches!(message, Message::Relay(_) | Message::Relayed { .. });
+            let messages: Vec<Message> =
+                self.outbox.get_mut(&to).map_or(vec![], |all| all.extract_if(.., is_own).collect());
+            if !messages.is_empty() {
+                self.serial += 1;
+                let envelope = Envelope { to: vec![to], serial: Some(self.serial), is_inward: None, messages };
+                for &third in &thirds {
+                    self.outbox.entry(third).or_default().push(Message::Relay(envelope.clone()));
+                }
+            }
+        }
+    }
+
     pub fn flush(&mut self, now_us: Micros, leader: Option<NodeId>, outputs: &mut Vec<Output>) {
         for (held, passed_us) in &mut self.held {
             if !held.is_empty() && now_us >= *passed_us + HOLD_US {
@@ -225,24 +250,7 @@ impl Post {
                 *passed_us = now_us;
             }
         }
-        // One leader could not carry a large cluster's detours.
-        let relays = self.groups.as_ref().and_then(|groups| groups.relays(self.me)).into_iter().flatten();
-        if let Some(third) = relays
-            .filter(|_| self.slack_us > 0)
-            .chain(leader)
-            .find(|&node| node != self.me && !self.links.is_lossy(node))
-        {
-            for &to in self.detours.keys().filter(|&&peer| peer != third) {
-                // What is relayed already goes on as it is, or it could go round in circles.
-                let is_own = |message: &mut Message| !matches!(message, Message::Relay(_) | Message::Relayed { .. });
-                let messages: Vec<Message> =
-                    self.outbox.get_mut(&to).map_or(vec![], |all| all.extract_if(.., is_own).collect());
-                if !messages.is_empty() {
-                    let envelope = Envelope { to: vec![to], serial: None, is_inward: None, messages };
-                    self.outbox.entry(third).or_default().push(Message::Relay(envelope));
-                }
-            }
-        }
+        self.divert(leader);
         while let Some((to, messages)) = self.outbox.pop_first() {
             if let Some(address) = self.directory.get(&to).filter(|_| !messages.is_empty()) {
                 let (sender, serial) = (&self.address, self.links.next_serial(to));
