@@ -23,6 +23,7 @@ with the code that had the bug. The six holes in the first design of the log are
 | A node held pieces of an abandoned branch, took them for history, and never asked for the real ones. | The index knows each piece's origin. | `pieces-of-an-abandoned-branch` |
 | A node had its piece of a block but had missed a parcel that the block names, so nothing was repaired. | Up to 32 nodes, pieces name their parcels. | `missed-parcel` |
 | History was lost for good, but one member was down, so sinks were told to try again for ever. A roster of three never evicts. | It is given up once that member has been silent for `evict_after_s`. | `history-on-an-absent-member` |
+| A node had whole blocks but only scraps of their parcels. It lacked nothing, so the others were drained, and the parcels were lost. | Up to 32 nodes, a piece counts as needing as many nodes as its parcels do. | `parcels-coded-for-nodes-that-left` |
 
 ## Stalls
 
@@ -44,10 +45,16 @@ with the code that had the bug. The six holes in the first design of the log are
 | A drained node joined again, and a leaver was dismissed while an election could still need it. | Its disk remembers the drain. It is dismissed once a block is saved without it. | `cases/drain-and-join` |
 | A node that reached everyone but the leader was taken in through others, evicted, and taken in again. | It must answer a beat first. | `cases/joiner-out-of-reach` |
 | With ingest shards on real processes, outputs stalled for 3.3 s after disks were lost, and two leaders resigned as too slow. Each stretch of a disk was indexed by the least and the most wave of its parcels. States and refills lie among new batches, so every fetch read and checked most stretches, and that took half of all CPU time. The outside checker found it. | A stretch has a span for each group of nearby waves. | |
+| That scenario still failed in 61 of 600 seeds. A lossy leader handed over to a lossy keeper, or nobody got its resignation. | Packets are numbered, so a node knows its lossy links and whether the fault is its own. It then resigns, bids last, is passed over by voters and gets no cells. A resignation is repeated. Now 0 of 600. | `lossy-minority-on-long-links` |
+| A node that reached the leader only through relays sent its detours to the leader, and so did its peers. | Up to 200 nodes, detours also take both ends' relays. | `detour-through-an-unreachable-leader`, `detour-back-through-the-leader` |
+| With 31 of 61 nodes left, each got the whole of each checkpoint. Beats queued behind that, the leader resigned, and the next had the same blocks to send, for ever. | With so many copies, one small chunk is under way at a time. The time for inherited blocks doubles with each term that left some. | `checkpoint-with-a-bare-majority` |
 
 ## Still open
-With `runners = 1`, the 2 s promise is missed by a fraction of a second when faults pile up: a leader that loses 70% of its packets together with
-another such node, or several failures within 2 s on links of 50 ms. `lossy-minority-on-long-links` fails in 19 of 300 seeds, down from 95.
+The 2 s promise is missed by a fraction of a second, rarely, when faults pile up:
+- With `runners = 1`, a lossy node may win an election before anyone has seen enough of its packets. `lossy-minority-on-long-links` fails in about one seed of a thousand.
+- A leader that is first cut off from some nodes and then crawls (seed 119920), or a bare majority behind relays on long links (seed 47757).
+
+If a paused node returns while it is being evicted, and other nodes fail just then, the joint roster may wait for an operator while the simulator counts a majority (seed 1708).
 
 ## Where the simulator was wrong
 - A slow node's backlog kept its stretched length after the fault had ended, so a node counted as good while it stood still for seconds.
@@ -58,6 +65,9 @@ another such node, or several failures within 2 s on links of 50 ms. `lossy-mino
 - It let a founder go back to a roster of one while nobody could reach it. No design survives that. Drawn rollbacks now keep to the stated assumption.
 - It excused lost history whenever disks had been full, which hid the first bug under "Lost history". It also excused it once half
   of the nodes had lost a disk or been drained, at any times in the run. It now counts from the last moment at which every node said that it lacked nothing.
+- It showed a starting node the zeros after a torn record, which completed that record, and later read the file without them (`torn-record-completed-by-zeros`).
+- It counted nodes that had yet to join among the right clocks (`wrong-clock-beside-newcomers`).
+- It owed history after one of three nodes had lost its disk and another had been silent for `evict_after_s`. Such a node now counts as lost, as an evicted one does.
 
 ## Wrong guesses
 - The runs in which a node stayed "not a replica" beside stalled disks looked like unfair scenarios. They were the probe bug.

@@ -26,6 +26,10 @@ const IDLE_US_MAX: Micros = 60_000_000;
 const SPACING_US_MIN: Micros = 400_000;
 const BYTES_PER_US_MAX: usize = 16;
 const CHUNK_BYTES_MIN: usize = 32 << 10;
+/// With a bare majority, each node gets nearly the whole block. Past this many copies, one chunk is under way at a
+/// time, of this size for all nodes together. More would hold up the beats behind it.
+const COPIES_MAX: usize = 12;
+const COPIED_BYTES_MAX: usize = 2 << 20;
 const CHUNKS_MAX: usize = 64;
 /// States may get lost on their way. The wait doubles each time, as a cell may also just be slow.
 const COLLECTING_US: Micros = 1_500_000;
@@ -42,6 +46,8 @@ pub struct Checkpoints {
     abandoned: u32,
     /// An export waits for a checkpoint of this wave or a later one.
     wanted: Wave,
+    /// The last wave with a chunk.
+    chunk_wave: Wave,
 }
 
 enum Stage {
@@ -83,6 +89,7 @@ impl Checkpoints {
             work_since_us: 0,
             abandoned: 0,
             wanted: 0,
+            chunk_wave: 0,
         }
     }
 
@@ -181,14 +188,22 @@ impl Checkpoints {
     }
 
     /// The chunk for this wave. The further apart waves are, the more each takes.
-    pub fn next_chunk(&mut self, wave: Wave, gap_us: Micros) -> Option<Chunk> {
+    pub fn next_chunk(&mut self, wave: Wave, saved: Wave, gap_us: Micros, copies: usize) -> Option<Chunk> {
         if let Stage::Switching(bytes) = &self.stage {
             let chunk = Chunk { checkpoint: self.latest.wave, is_last: true, is_change: true, bytes: bytes.clone() };
             self.stage = Stage::Switched;
             return Some(chunk);
         }
         let Stage::Writing { draft, rest, chunk_bytes } = &mut self.stage else { return None };
-        let bytes = rest.split_to((*chunk_bytes).max(gap_us as usize * BYTES_PER_US_MAX / 2).min(rest.len()));
+        let mut len = (*chunk_bytes).max(gap_us as usize * BYTES_PER_US_MAX / 2).min(rest.len());
+        if copies > COPIES_MAX {
+            if saved < self.chunk_wave {
+                return None;
+            }
+            len = len.min(COPIED_BYTES_MAX / copies);
+        }
+        self.chunk_wave = wave;
+        let bytes = rest.split_to(len);
         let chunk = Chunk { checkpoint: draft.wave, is_last: rest.is_empty(), is_change: false, bytes };
         if chunk.is_last
             && let Stage::Writing { draft, .. } = replace(&mut self.stage, Stage::Idle)

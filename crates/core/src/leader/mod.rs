@@ -93,6 +93,7 @@ pub struct Leader {
     dropped_through: Wave,
     /// What its election took. Where disks or links are slow for all, it shows how slow.
     election_us: Micros,
+    backlog: takeover::Backlog,
 }
 
 /// What the nodes were last sent.
@@ -392,22 +393,22 @@ impl Leader {
         }
     }
 
-    /// How late it may be while a large cluster gets its first block and its program, which fill the leader's links.
+    /// How late it may be while a large cluster gets its first block and its program, or the last leaders' blocks are
+    /// sent again. Those fill the leader's links.
     fn start_up_us(&self, cx: &Context) -> Micros {
-        if self.saver.saved == 0 || self.handouts.is_busy(cx) { START_UP_SLACKS * cx.post.slack_us } else { 0 }
+        let is_starting = self.saver.saved == 0 || self.handouts.is_busy(cx);
+        self.backlog.grace_us(cx, self.saver.saved) + if is_starting { START_UP_SLACKS * cx.post.slack_us } else { 0 }
     }
 
     fn tempo(&self, cx: &Context) -> Tempo {
         if self.shards() == 0 {
             return Tempo::default();
         }
-        let audience = Audience {
-            term: self.term,
-            roster: &self.membership.roster,
-            peers: &self.peers,
-            keepers: &self.seating.keepers,
-        };
-        Tempo { gap_us: self.pace.gap_us, has_room: self.pace.has_room, k: audience.code(cx, usize::MAX).k.into() }
+        Tempo {
+            gap_us: self.pace.gap_us,
+            has_room: self.pace.has_room,
+            k: self.audience().code(cx, usize::MAX).k.into(),
+        }
     }
 
     fn next_beat(&self, cx: &Context) -> Beat {
@@ -459,6 +460,15 @@ impl Leader {
 
     fn order(&self, cx: &mut Context, to: NodeId, order: Order) {
         cx.send(to, Message::FromLeader(self.term, order));
+    }
+
+    fn audience(&self) -> Audience<'_> {
+        Audience {
+            term: self.term,
+            roster: &self.membership.roster,
+            peers: &self.peers,
+            keepers: &self.seating.keepers,
+        }
     }
 
     fn saver_and_audience(&mut self) -> (&mut Saver, Audience<'_>) {

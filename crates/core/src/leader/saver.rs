@@ -64,6 +64,11 @@ impl Audience<'_> {
         Code::fitting(bytes, k, self.roster.members.len())
     }
 
+    /// How many times its size the pieces of a large block come to.
+    pub fn copies(&self, cx: &Context) -> usize {
+        self.peers.up().count() / usize::from(self.code(cx, usize::MAX).k)
+    }
+
     /// Sends each chosen member that is up its piece, or the whole block if it is a keeper.
     pub fn send(
         &self,

@@ -34,6 +34,38 @@ const HEAD_START_US: Micros = 300_000;
 /// A founder has had no election to measure the cluster by.
 const STARTING_US: Micros = 100_000;
 
+/// A backlog is given the time that it takes on a link this slow, at most.
+const BACKLOG_BYTES_PER_US: usize = 4;
+const BACKLOG_US: Micros = 250_000;
+const BACKLOG_DOUBLINGS_MAX: usize = 8;
+
+/// The blocks that a new leader must save again. Its beats queue behind them, so on a slow link each leader could give
+/// up and leave more to the next. The time for them therefore doubles with each term that has left some.
+pub struct Backlog {
+    last: Wave,
+    since_us: Micros,
+    span_us: Micros,
+}
+
+impl Backlog {
+    fn new(cx: &Context, blocks: &[Block], saved: Wave, nodes: usize) -> Self {
+        let unsaved = &blocks[blocks.partition_point(|block| block.wave <= saved)..];
+        let terms = unsaved.chunk_by(|before, after| before.origin == after.origin).count();
+        let weigh = |block: &Block| block.batches.len() + block.chunk.as_ref().map_or(0, |chunk| chunk.bytes.len());
+        let sending_us = (unsaved.iter().map(weigh).sum::<usize>() * nodes / BACKLOG_BYTES_PER_US) as Micros;
+        let earned_us = if terms > 1 { BACKLOG_US << terms.min(BACKLOG_DOUBLINGS_MAX) } else { 0 };
+        Self {
+            last: unsaved.last().map_or(0, |block| block.wave),
+            since_us: cx.mono_us(),
+            span_us: sending_us.min(earned_us),
+        }
+    }
+
+    pub fn grace_us(&self, cx: &Context, saved: Wave) -> Micros {
+        if saved < self.last && cx.since(self.since_us) < self.span_us { self.span_us } else { 0 }
+    }
+}
+
 /// What a leader starts from.
 struct Estate {
     roster: Roster,
@@ -196,6 +228,7 @@ impl Leader {
         cx.post.learn_roster(&roster);
         // The relays may have failed with the last leader.
         roster.members.iter().for_each(|member| cx.post.bypass(member.id, cx.now.mono_us));
+        let backlog = Backlog::new(cx, &blocks, saved, roster.members.len());
         let mut leader = Self {
             term,
             last: checkpoint,
@@ -228,6 +261,7 @@ impl Leader {
             must_announce: false,
             dropped_through: 0,
             election_us: STARTING_US,
+            backlog,
         };
         leader.publish(cx);
         blocks.into_iter().for_each(|block| leader.append(cx, block));

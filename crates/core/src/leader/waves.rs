@@ -102,6 +102,7 @@ impl Leader {
             || self.membership.wants_checkpoint
             || is_mending
             || self.checkpoints.is_due(cx, wave);
+        let copies = if self.checkpoints.has_chunks() { self.audience().copies(cx) } else { 1 };
         let block = Block {
             wave,
             origin: self.term,
@@ -111,7 +112,7 @@ impl Leader {
             checkpoint: is_wanted && self.checkpoints.is_idle(),
             batches: draft.batches.into(),
             edicts: draft.edicts,
-            chunk: self.checkpoints.next_chunk(wave, self.pace.gap_us),
+            chunk: self.checkpoints.next_chunk(wave, self.saver.saved, self.pace.gap_us, copies),
             parcels: Parcels { batches: offered, states: self.checkpoints.labels(wave), contents: vec![] },
         };
         if block.checkpoint {

@@ -15,7 +15,7 @@ use crate::recent::Recent;
 use crate::wire::{Envelope, Message};
 use crate::{Micros, NodeId, Output};
 use links::Links;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
 
@@ -220,15 +220,19 @@ impl Post {
 
     /// Hands what waits for the peers with a detour to third nodes.
     fn divert(&mut self, leader: Option<NodeId>) {
-        if self.detours.is_empty() {
-            return;
-        }
-        // With relays, a node may be up and yet not reach the leader. A large cluster can afford only one copy, and
-        // one leader could not carry its detours.
-        let relays = self.groups.as_ref().and_then(|groups| groups.relays(self.me)).into_iter().flatten();
-        let fit = relays.chain(leader).filter(|&node| node != self.me && !self.links.is_lossy(node));
-        let thirds: Vec<NodeId> = fit.take(if self.slack_us > 0 { 1 } else { usize::MAX }).collect();
-        for &to in self.detours.keys().filter(|&&peer| thirds.iter().any(|&third| third != peer)) {
+        let relays = |node| self.groups.as_ref().and_then(|groups| groups.relays(node)).into_iter().flatten();
+        for &to in self.detours.keys() {
+            if !self.outbox.contains_key(&to) {
+                continue;
+            }
+            // With relays, either end may be up and yet not reach the leader. A large cluster can afford only one
+            // copy, and one leader could not carry its detours.
+            let known = relays(self.me).chain(relays(to)).chain(leader);
+            let fit = known.filter(|&node| node != self.me && !self.links.is_lossy(node));
+            let thirds: BTreeSet<NodeId> = fit.take(if self.slack_us > 0 { 1 } else { usize::MAX }).collect();
+            if thirds.iter().all(|&third| third == to) {
+                continue;
+            }
             // What is relayed already goes on as it is, or it could go round in circles.
             let is_own = |message: &mut Message| !matches!(message, Message::Relay(_) | Message::Relayed { .. });
             let messages: Vec<Message> =
