@@ -47,6 +47,7 @@ with the code that had the bug. The six holes in the first design of the log are
 | With ingest shards on real processes, outputs stalled for 3.3 s after disks were lost, and two leaders resigned as too slow. Each stretch of a disk was indexed by the least and the most wave of its parcels. States and refills lie among new batches, so every fetch read and checked most stretches, and that took half of all CPU time. The outside checker found it. | A stretch has a span for each group of nearby waves. | |
 | That scenario still failed in 61 of 600 seeds. A lossy leader handed over to a lossy keeper, or nobody got its resignation. | Packets are numbered, so a node knows its lossy links and whether the fault is its own. It then resigns, bids last, is passed over by voters and gets no cells. A resignation is repeated. Now 0 of 600. | `lossy-minority-on-long-links` |
 | A node that reached the leader only through relays sent its detours to the leader, and so did its peers. | Up to 200 nodes, detours also take both ends' relays. | `detour-through-an-unreachable-leader`, `detour-back-through-the-leader` |
+| A detour through a relay that was gone swallowed the probes of an election for 10 s. | A node without a leader takes no detours. | `detour-through-a-dead-relay` |
 | With 31 of 61 nodes left, each got the whole of each checkpoint. Beats queued behind that, the leader resigned, and the next had the same blocks to send, for ever. | With so many copies, one small chunk is under way at a time. The time for inherited blocks doubles with each term that left some. | `checkpoint-with-a-bare-majority` |
 
 ## Still open

@@ -219,7 +219,7 @@ impl Post {
     }
 
     /// Hands what waits for the peers with a detour to third nodes.
-    fn divert(&mut self, leader: Option<NodeId>) {
+    fn divert(&mut self, leader: NodeId) {
         let relays = |node| self.groups.as_ref().and_then(|groups| groups.relays(node)).into_iter().flatten();
         for &to in self.detours.keys() {
             if !self.outbox.contains_key(&to) {
@@ -227,7 +227,7 @@ impl Post {
             }
             // With relays, either end may be up and yet not reach the leader. A large cluster can afford only one
             // copy, and one leader could not carry its detours.
-            let known = relays(self.me).chain(relays(to)).chain(leader);
+            let known = relays(self.me).chain(relays(to)).chain([leader]);
             let fit = known.filter(|&node| node != self.me && !self.links.is_lossy(node));
             let thirds: BTreeSet<NodeId> = fit.take(if self.slack_us > 0 { 1 } else { usize::MAX }).collect();
             if thirds.iter().all(|&third| third == to) {
@@ -254,7 +254,8 @@ impl Post {
                 *passed_us = now_us;
             }
         }
-        self.divert(leader);
+        // Without a leader, nobody knows which relays are up, and an election must not depend on them.
+        leader.into_iter().for_each(|leader| self.divert(leader));
         while let Some((to, messages)) = self.outbox.pop_first() {
             if let Some(address) = self.directory.get(&to).filter(|_| !messages.is_empty()) {
                 let (sender, serial) = (&self.address, self.links.next_serial(to));
