@@ -141,8 +141,8 @@ def summary(report: Json, case: Case) -> str:
         line += f" others99 {others['p99']:.3g}"
     if fault := report.get("fault"):
         line += f" wait {fault['longest_wait_ms']:.0f} ({fault['reactors']} reactors)"
-    if timeline := report.get("timeline"):
-        step = max(1, case.seconds // 6)
+    if "--timeline" in case.flags:
+        timeline, step = report["timeline"], max(1, case.seconds // 6)
         shown = timeline[step - 1 : case.seconds : step] + timeline[case.seconds :]
         line += " second:M/s,p99,MB" + "".join(
             f" {it['from_s']}:{it['updates'] / 1e6:.3g},{it['latency_ms']['p99']:.0f},{it.get('memory_mb_max')}"

@@ -1,0 +1,41 @@
+# The gain over the baseline
+
+The tag `baseline` is commit `ed78937`, the first that kept every promise in an outside check on 1, 5 and 150 nodes. One run each on a
+busy machine gave a p99 of 17.3, 6.6 and 242 ms, the last with links of 1 to 50 ms. It has no gRPC and no `bench`. Commit `10e2631`
+adds those and no work on speed, so it stands in below.
+
+## Then and now
+5 nodes on 32 cores, three runs each, with `benchmarks/run.py --bin`. The old build's runs last 5 s, and above the storm's rate their
+outputs were not checked. Nobody tuned anything to the mesh.
+
+| Load | `10e2631` | `1a063b3` |
+|---|---|---|
+| the storm: p99, ms | 3.6, 4.1, 3.3 | 3.7, 3.5, 3.3 |
+| cores | 6.5, 7.0, 6.1 | 4.4, 4.3, 4.2 |
+| 20 million a second: served, millions | 4.2 (with 6 elections), 8.8, 12.9 | 20, 20, 20 |
+| p99, ms | 20,500, 7,200, 3,400 | 29, 25, 18 |
+| the mesh at 10 million a second: served, millions | 7.9, 8.8, 10 | 10, 10, 10 |
+| p99, ms | 1,839, 1,465, 560 | 29, 25, 27 |
+
+So the storm got cheaper and no quicker, and the gain is at high rates. Against the tag itself, the outside checker played 4 s of storm
+over HTTP: p99 was 48, 47 and 40 ms then, and 50, 54 and 55 ms now. That is no gain, and perhaps a loss. The checker reported that
+it fell behind in the last two, and runs this short probably measure the opening of connections.
+
+## Attempts
+| Attempt | Result |
+|---|---|
+| Payloads attached to packets without a copy, integers packed in 3 bytes instead of 6, and gateways that refuse once a queue is 300 ms old (`4b9c29e`) | Of 18 million a second, 8.2 million were served before, amid elections; all of them after, at about 24 ms p99 in steady seconds. One run each, on 12 busy cores and a RAM disk |
+| Large queues written to peers in parallel, synced pages dropped from the cache, and a block encoded at its exact size and held once | Of 40 million a second, 18 million before, with 4 elections; 39 million after, with none. At 20 million, p99 went from 90 ms to 35 and 21. Measured together |
+| 400 µs more between waves | A third fewer cores in the storm; see [clocking waves](clocking-waves.md) |
+| An allocator that keeps freed memory for 20 s | At 40 million, p99 387 ms against 422, and 200 MB more. Dropped |
+| Huge pages | 932 ms. Dropped |
+| A RAM disk, to see whether the disk was the limit | 899 ms, so it was not |
+
+The profile that led to the second row: the leader's thread was always busy, with about 45% in socket writes, 24% in page faults and
+giving memory back, and 14% in copies.
+
+The overload case also found a fault in the writer. Some batches waited 4 s after the overload had ended. A gateway refuses at once
+and the leader a wave later, so the refusal of an earlier batch came second and was taken for stale. The writer then waited out its
+patience. Now each batch remembers the round of its latest attempt.
+
+Not tried: on five nodes every node has the whole block, so it could deal its own shares, which are about a quarter of what the leader sends.
