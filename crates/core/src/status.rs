@@ -3,17 +3,28 @@
 use crate::context::Context;
 use crate::log::roster::{Member, Role, Roster, Standing};
 use crate::view::Outlook;
-use crate::{NodeId, NodeStatus, QuarantineStatus, Status};
+use crate::{NodeId, NodeStatus, QuarantineStatus, Status, Wave};
 use std::collections::BTreeMap;
 
-/// `outlook` is given only while its leader is heard from. `is_sound` is whether this node's disk is free of the mark of damage.
-pub fn describe(cx: &Context, roster: &Roster, is_sound: bool, outlook: Option<&Outlook>) -> Status {
+/// This node's own.
+#[derive(Clone, Copy)]
+pub struct Disk {
+    /// Whether it is free of the mark of damage.
+    pub is_sound: bool,
+    /// The oldest wave of the history of which it lacks its share.
+    pub first_gap: Option<Wave>,
+}
+
+/// `outlook` is given only while its leader is heard from.
+pub fn describe(cx: &Context, roster: &Roster, disk: Disk, outlook: Option<&Outlook>) -> Status {
     let is_up = |id| outlook.map_or(id == cx.me, |outlook| outlook.view.is_up(id));
     let is_voter = |member: &Member| {
         let is_current =
-            outlook.is_some() && (member.id != cx.me || (member.incarnation == cx.incarnation && is_sound));
+            outlook.is_some() && (member.id != cx.me || (member.incarnation == cx.incarnation && disk.is_sound));
         is_current && member.standing == Standing::Voter && matches!(member.role, Role::Full | Role::Leaving)
     };
+    // Whoever replaces disks takes the next once this node is a replica, so by then it must have its history back.
+    let is_refilling = |member: &Member| member.id == cx.me && disk.first_gap.is_some_and(|wave| wave < member.since);
     let mut cells = BTreeMap::<NodeId, (Vec<u32>, usize)>::new();
     if let Some(Outlook { view, program, .. }) = outlook {
         for ((cell, seats), part) in (0..).zip(&view.seats).zip(&program.cells) {
@@ -31,7 +42,7 @@ pub fn describe(cx: &Context, roster: &Roster, is_sound: bool, outlook: Option<&
             http: member.profile.http.clone(),
             zone: member.profile.zone.clone(),
             up: is_up(member.id),
-            replica: is_voter(member) && is_up(member.id),
+            replica: is_voter(member) && is_up(member.id) && !is_refilling(member),
             keeper: outlook.is_some_and(|outlook| outlook.view.keepers.contains(&member.id)),
             draining: member.draining,
             reactors,

@@ -407,11 +407,10 @@ impl Node {
 
     pub fn status(&self, now: Now) -> Status {
         let outlook = self.follower.current().filter(|_| self.succession.has_leader);
-        let cluster = self
-            .store
-            .roster()
-            .map(|roster| status::describe(&self.cx, roster, self.store.synced.is_sound, outlook))
-            .unwrap_or_default();
+        let missing_history = self.store.gap(self.follower.marks.history);
+        let disk = status::Disk { is_sound: self.store.synced.is_sound, first_gap: missing_history.map(|gap| gap.0) };
+        let cluster =
+            self.store.roster().map(|roster| status::describe(&self.cx, roster, disk, outlook)).unwrap_or_default();
         let (waiting_for, marks, mut usage) = (self.waiting_for(now), self.follower.marks, self.store.usage());
         self.cells.add_usage(&mut usage);
         usage.queued_bytes +=
@@ -424,7 +423,7 @@ impl Node {
             saved_wave: marks.saved,
             checkpoint_wave: marks.checkpoint,
             history_wave: marks.history,
-            missing_history: self.store.gap(marks.history),
+            missing_history,
             usage,
             ..cluster
         }
