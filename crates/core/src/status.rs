@@ -42,6 +42,7 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, outlook: Option<&Outl
             http: member.profile.http.clone(),
             zone: member.profile.zone.clone(),
             up: is_up(member.id),
+            votes: is_voter(member) && is_up(member.id),
             replica: is_voter(member) && is_up(member.id) && !is_refilling(member),
             keeper: outlook.is_some_and(|outlook| outlook.view.keepers.contains(&member.id)),
             draining: member.draining,

@@ -37,6 +37,9 @@ pub struct NodeStatus {
     pub up: bool,
     /// Whether the node's vote counts.
     pub replica: bool,
+    /// Like `replica`, but true already while the node gets its history back.
+    #[serde(skip)]
+    pub votes: bool,
     /// Whether the node stores whole blocks, and so is among the first to succeed the leader.
     pub keeper: bool,
     pub draining: bool,

@@ -2,6 +2,7 @@
 //! and when to take a checkpoint.
 
 pub mod backfill;
+mod beats;
 mod changes;
 mod checkpoints;
 mod clock;
@@ -17,6 +18,7 @@ mod refill;
 mod saver;
 mod seating;
 mod takeover;
+mod views;
 mod waves;
 
 use crate::cells::outlet::{Outlet, Want};
@@ -27,33 +29,25 @@ use crate::job::JobId;
 use crate::log::block::{Block, Lineage, Term};
 use crate::log::piece::{Code, Piece};
 use crate::log::roster::Incarnation;
-use crate::log::roster::{Member, Role, RosterVersion};
+use crate::log::roster::Member;
 use crate::post::Lane;
 use crate::vault::Key;
-use crate::view::{Course, Marks, View};
-use crate::wire::{Appeal, Beat, Consumer, Hello, Message, Order, Pull, Question, Report, Stream};
-use crate::wire::{CellState, Tempo};
+use crate::view::Course;
+use crate::wire::CellState;
+use crate::wire::{Appeal, Consumer, Hello, Message, Order, Pull, Question, Report, Stream};
 use crate::{Micros, NodeId, Program, Wave};
 use bytes::Bytes;
-use pace::IDLE_WAVE_US;
 use saver::{Audience, Saver};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// Under load a beat is promised this often, so that a stopped leader is missed sooner.
-const BUSY_BEAT_US: Micros = 50_000;
-const BUSY_US: Micros = 500_000;
 /// A node that lacks the roster or the view this long after they were sent gets them again.
 const TELL_AGAIN_US: Micros = 250_000;
-/// A node that has not answered a beat for this long is called without relays.
-const QUIET_US: Micros = 300_000;
 /// Nodes that fail together are dealt with together.
 const RESEAT_US: Micros = 5_000;
 
 /// A leader that cannot save a block for this long may itself be the cause, and lets another try.
 const STALL_US: Micros = 900_000;
-
-const START_UP_SLACKS: Micros = 16;
 
 pub struct Leader {
     pub term: Term,
@@ -81,7 +75,7 @@ pub struct Leader {
     seating: seating::Seating,
     inspector: quarantine::Inspector,
     backfill: backfill::Backfill,
-    told: Told,
+    told: views::Told,
     /// When the next beat is owed to the nodes that are up, and when the others were last called.
     beat_us: Micros,
     called_us: Micros,
@@ -94,15 +88,6 @@ pub struct Leader {
     /// What its election took. Where disks or links are slow for all, it shows how slow.
     election_us: Micros,
     backlog: takeover::Backlog,
-}
-
-/// What the nodes were last sent.
-#[derive(Default)]
-struct Told {
-    roster: RosterVersion,
-    view: Option<Arc<View>>,
-    seated_us: Option<Micros>,
-    reason_to_resign: Option<&'static str>,
 }
 
 impl Leader {
@@ -315,147 +300,6 @@ impl Leader {
             roster.members.iter().filter(|member| member.draining).filter(is_needed).map(|member| member.id).collect();
         self.membership.review(cx, &self.peers, self.last + 1, |member| needed.contains(&member.id));
         self.publish_roster(cx);
-    }
-
-    /// A roster must reach the nodes before any block that is sent under it.
-    fn publish_roster(&mut self, cx: &mut Context) {
-        let roster = self.membership.roster.clone();
-        if std::mem::replace(&mut self.told.roster, roster.version) != roster.version {
-            cx.debug("roster_changed", format!("{} members", roster.members.len()));
-            cx.post.learn_roster(&roster);
-            self.peers.follow_roster(cx, &roster);
-            self.tell_all(cx, true, false);
-        }
-    }
-
-    /// Brings the seats up to date with the nodes that are up, and tells the nodes what has changed.
-    fn publish(&mut self, cx: &mut Context) {
-        self.publish_roster(cx);
-        let roster = &self.membership.roster;
-        if std::mem::take(&mut self.peers.has_changed) {
-            self.seating.review(cx, roster, &self.peers, &self.pace, &self.fitness);
-            self.told.seated_us = Some(cx.mono_us());
-        }
-        let is_drained = |me: &Member| me.draining && me.since <= self.membership.settled;
-        let has_heir =
-            roster.members.iter().any(|heir| heir.role == Role::Full && !heir.draining && self.peers.counts(heir));
-        if roster.spare(|_, member| self.peers.counts(member)).is_none() {
-            self.told.reason_to_resign = Some("too few nodes that count are in reach");
-        } else if let Some(ailment) = self.fitness.own_ailment {
-            self.told.reason_to_resign = Some(ailment);
-        } else if roster.member(cx.me).is_some_and(is_drained) && has_heir {
-            self.told.reason_to_resign = Some("this node is draining");
-        }
-
-        let told = self.told.view.as_deref();
-        let disagreement = quarantine::last_disagreement(&self.ledger.quarantines);
-        let mut view = View {
-            term: self.term,
-            version: told.map_or(0, |view| view.version),
-            leader: cx.me,
-            epoch: self.program.epoch(),
-            since: self.checkpoints.latest.since,
-            lineage: self.lineage.clone(),
-            up: self.peers.up().map(|(node, _)| node).collect(),
-            keepers: self.seating.keepers.clone(),
-            seats: self.seating.seats.clone(),
-            quarantines: self.ledger.quarantines_in_force(self.saver.saved),
-            resync: if self.checkpoints.latest.wave >= disagreement { disagreement } else { 0 },
-            first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
-            awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up && !peer.is_gone(cx)),
-        };
-        if told == Some(&view) {
-            return;
-        }
-        let went_down = |member: &&Member| told.is_some_and(|told| told.is_up(member.id)) && !view.is_up(member.id);
-        roster.members.iter().filter(went_down).for_each(|member| cx.info("node_down", member.profile.name.clone()));
-        view.version += 1;
-        self.shares.retain_pullers(
-            |node, stream| matches!(stream.consumer, Consumer::Cell(cell) if view.seats[cell as usize].contains(&node)),
-        );
-        self.told.view = Some(Arc::new(view));
-        self.tell_all(cx, false, true);
-    }
-
-    fn tell_all(&mut self, cx: &mut Context, roster: bool, view: bool) {
-        let nodes: Vec<NodeId> = self.peers.up().map(|(node, _)| node).collect();
-        self.tell(cx, &nodes, roster, view);
-    }
-
-    fn tell(&mut self, cx: &mut Context, nodes: &[NodeId], roster: bool, view: bool) {
-        let checkpoint = self.checkpoints.saved();
-        let roster = roster.then(|| Order::Roster { roster: self.membership.roster.clone(), checkpoint });
-        for order in roster.into_iter().chain(self.told.view.clone().filter(|_| view).map(Order::View)) {
-            cx.post.broadcast(nodes.iter().copied(), &Message::FromLeader(self.term, order));
-            for &node in nodes {
-                self.peers.get_mut(node).into_iter().for_each(|peer| peer.told_us = cx.mono_us());
-            }
-        }
-    }
-
-    /// How late it may be while a large cluster gets its first block and its program, or the last leaders' blocks are
-    /// sent again. Those fill the leader's links.
-    fn start_up_us(&self, cx: &Context) -> Micros {
-        let is_starting = self.saver.saved == 0 || self.handouts.is_busy(cx);
-        self.backlog.grace_us(cx, self.saver.saved) + if is_starting { START_UP_SLACKS * cx.post.slack_us } else { 0 }
-    }
-
-    fn tempo(&self, cx: &Context) -> Tempo {
-        if self.shards() == 0 {
-            return Tempo::default();
-        }
-        Tempo {
-            gap_us: self.pace.gap_us,
-            has_room: self.pace.has_room,
-            k: self.audience().code(cx, usize::MAX).k.into(),
-        }
-    }
-
-    fn next_beat(&self, cx: &Context) -> Beat {
-        let marks = Marks {
-            history: self.checkpoints.history(),
-            checkpoint: self.checkpoints.saved(),
-            saved: self.saver.saved,
-        };
-        let (sent_us, next_us) = (cx.mono_us(), self.beat_us.saturating_sub(cx.mono_us()) + self.start_up_us(cx));
-        let (time_ms, round_trip_us) = (self.clock.read_ms(cx), self.peers.round_trip_max_us());
-        Beat {
-            marks,
-            serial: self.beats,
-            time_ms,
-            sent_us,
-            next_us,
-            round_trip_us,
-            is_call: true,
-            tempo: self.tempo(cx),
-        }
-    }
-
-    /// Tells everyone how far the log is saved, or only the nodes whose sinks wait to hear.
-    fn beat(&mut self, cx: &mut Context, to_all: bool) {
-        let calls_the_absent = to_all && cx.since(self.called_us) >= IDLE_WAVE_US;
-        if to_all {
-            self.beats += 1;
-            self.beat_us = cx.mono_us() + if cx.since(self.written_us) < BUSY_US { BUSY_BEAT_US } else { IDLE_WAVE_US };
-        }
-        if calls_the_absent {
-            self.called_us = cx.mono_us();
-        }
-        let (beat, mut heard) = (self.next_beat(cx), vec![]);
-        for (node, peer) in self.peers.all() {
-            if !(calls_the_absent || (peer.is_up && (to_all || peer.is_watching))) {
-                continue;
-            }
-            if peer.is_up && cx.since(peer.heard_us) < QUIET_US + cx.post.slack_us / 2 + peer.round_trip_us.unwrap_or(0)
-            {
-                heard.push(node);
-            } else {
-                cx.post.bypass(node, cx.now.mono_us);
-                self.order(cx, node, Order::Beat(beat));
-            }
-        }
-        cx.post.broadcast(heard, &Message::FromLeader(self.term, Order::Beat(Beat { is_call: false, ..beat })));
-        self.must_announce = false;
     }
 
     fn order(&self, cx: &mut Context, to: NodeId, order: Order) {

@@ -112,7 +112,7 @@ impl Health {
         let mut listed = vec![None; self.nodes.len()];
         for entry in &status.nodes {
             if let Some(place) = node_named(&entry.name).and_then(|node| listed.get_mut(node)) {
-                *place = Some((entry.replica, entry.up));
+                *place = Some((entry.votes, entry.up));
             }
         }
         for (node, (standing, listed)) in self.nodes.iter_mut().zip(listed).enumerate() {
@@ -136,7 +136,7 @@ impl Health {
     /// Only a node itself can tell that the roster names this run of it, and not an earlier one.
     pub(super) fn on_own_status(&mut self, node: usize, status: &Status) {
         let name = node_name(node);
-        let is_replica = |status: &Status| status.nodes.iter().any(|entry| entry.replica && entry.name == name);
+        let is_replica = |status: &Status| status.nodes.iter().any(|entry| entry.votes && entry.name == name);
         let standing = &mut self.nodes[node];
         if !standing.counted && is_replica(status) && is_replica(&self.view) {
             (standing.counted, standing.member) = (true, true);

@@ -1,0 +1,82 @@
+//! The leader's sign of life, which also says how far the log is saved.
+
+use super::Leader;
+use super::pace::IDLE_WAVE_US;
+use crate::Micros;
+use crate::context::Context;
+use crate::view::Marks;
+use crate::wire::{Beat, Message, Order, Tempo};
+
+/// Under load a beat is promised this often, so that a stopped leader is missed sooner.
+const BUSY_BEAT_US: Micros = 50_000;
+const BUSY_US: Micros = 500_000;
+/// A node that has not answered a beat for this long is called without relays.
+const QUIET_US: Micros = 300_000;
+const START_UP_SLACKS: Micros = 16;
+
+impl Leader {
+    /// How late it may be while a large cluster gets its first block and its program, or the last leaders' blocks are
+    /// sent again. Those fill the leader's links.
+    pub(super) fn start_up_us(&self, cx: &Context) -> Micros {
+        let is_starting = self.saver.saved == 0 || self.handouts.is_busy(cx);
+        self.backlog.grace_us(cx, self.saver.saved) + if is_starting { START_UP_SLACKS * cx.post.slack_us } else { 0 }
+    }
+
+    fn tempo(&self, cx: &Context) -> Tempo {
+        if self.shards() == 0 {
+            return Tempo::default();
+        }
+        Tempo {
+            gap_us: self.pace.gap_us,
+            has_room: self.pace.has_room,
+            k: self.audience().code(cx, usize::MAX).k.into(),
+        }
+    }
+
+    pub(super) fn next_beat(&self, cx: &Context) -> Beat {
+        let marks = Marks {
+            history: self.checkpoints.history(),
+            checkpoint: self.checkpoints.saved(),
+            saved: self.saver.saved,
+        };
+        let (sent_us, next_us) = (cx.mono_us(), self.beat_us.saturating_sub(cx.mono_us()) + self.start_up_us(cx));
+        let (time_ms, round_trip_us) = (self.clock.read_ms(cx), self.peers.round_trip_max_us());
+        Beat {
+            marks,
+            serial: self.beats,
+            time_ms,
+            sent_us,
+            next_us,
+            round_trip_us,
+            is_call: true,
+            tempo: self.tempo(cx),
+        }
+    }
+
+    /// Tells everyone how far the log is saved, or only the nodes whose sinks wait to hear.
+    pub(super) fn beat(&mut self, cx: &mut Context, to_all: bool) {
+        let calls_the_absent = to_all && cx.since(self.called_us) >= IDLE_WAVE_US;
+        if to_all {
+            self.beats += 1;
+            self.beat_us = cx.mono_us() + if cx.since(self.written_us) < BUSY_US { BUSY_BEAT_US } else { IDLE_WAVE_US };
+        }
+        if calls_the_absent {
+            self.called_us = cx.mono_us();
+        }
+        let (beat, mut heard) = (self.next_beat(cx), vec![]);
+        for (node, peer) in self.peers.all() {
+            if !(calls_the_absent || (peer.is_up && (to_all || peer.is_watching))) {
+                continue;
+            }
+            if peer.is_up && cx.since(peer.heard_us) < QUIET_US + cx.post.slack_us / 2 + peer.round_trip_us.unwrap_or(0)
+            {
+                heard.push(node);
+            } else {
+                cx.post.bypass(node, cx.now.mono_us);
+                self.order(cx, node, Order::Beat(beat));
+            }
+        }
+        cx.post.broadcast(heard, &Message::FromLeader(self.term, Order::Beat(Beat { is_call: false, ..beat })));
+        self.must_announce = false;
+    }
+}

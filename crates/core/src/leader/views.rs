@@ -1,0 +1,96 @@
+//! Tells the nodes the roster and the view, whenever those change.
+
+use super::{Leader, quarantine};
+use crate::context::Context;
+use crate::log::roster::{Member, Role, RosterVersion};
+use crate::view::View;
+use crate::wire::{Consumer, Message, Order};
+use crate::{Micros, NodeId};
+use std::sync::Arc;
+
+/// What the nodes were last sent.
+#[derive(Default)]
+pub struct Told {
+    pub roster: RosterVersion,
+    pub view: Option<Arc<View>>,
+    pub seated_us: Option<Micros>,
+    pub reason_to_resign: Option<&'static str>,
+}
+
+impl Leader {
+    /// A roster must reach the nodes before any block that is sent under it.
+    pub(super) fn publish_roster(&mut self, cx: &mut Context) {
+        let roster = self.membership.roster.clone();
+        if std::mem::replace(&mut self.told.roster, roster.version) != roster.version {
+            cx.debug("roster_changed", format!("{} members", roster.members.len()));
+            cx.post.learn_roster(&roster);
+            self.peers.follow_roster(cx, &roster);
+            self.tell_all(cx, true, false);
+        }
+    }
+
+    /// Brings the seats up to date with the nodes that are up, and tells the nodes what has changed.
+    pub(super) fn publish(&mut self, cx: &mut Context) {
+        self.publish_roster(cx);
+        let roster = &self.membership.roster;
+        if std::mem::take(&mut self.peers.has_changed) {
+            self.seating.review(cx, roster, &self.peers, &self.pace, &self.fitness);
+            self.told.seated_us = Some(cx.mono_us());
+        }
+        let is_drained = |me: &Member| me.draining && me.since <= self.membership.settled;
+        let has_heir =
+            roster.members.iter().any(|heir| heir.role == Role::Full && !heir.draining && self.peers.counts(heir));
+        if roster.spare(|_, member| self.peers.counts(member)).is_none() {
+            self.told.reason_to_resign = Some("too few nodes that count are in reach");
+        } else if let Some(ailment) = self.fitness.own_ailment {
+            self.told.reason_to_resign = Some(ailment);
+        } else if roster.member(cx.me).is_some_and(is_drained) && has_heir {
+            self.told.reason_to_resign = Some("this node is draining");
+        }
+
+        let told = self.told.view.as_deref();
+        let disagreement = quarantine::last_disagreement(&self.ledger.quarantines);
+        let mut view = View {
+            term: self.term,
+            version: told.map_or(0, |view| view.version),
+            leader: cx.me,
+            epoch: self.program.epoch(),
+            since: self.checkpoints.latest.since,
+            lineage: self.lineage.clone(),
+            up: self.peers.up().map(|(node, _)| node).collect(),
+            keepers: self.seating.keepers.clone(),
+            seats: self.seating.seats.clone(),
+            quarantines: self.ledger.quarantines_in_force(self.saver.saved),
+            resync: if self.checkpoints.latest.wave >= disagreement { disagreement } else { 0 },
+            first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
+            awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up && !peer.is_gone(cx)),
+        };
+        if told == Some(&view) {
+            return;
+        }
+        let went_down = |member: &&Member| told.is_some_and(|told| told.is_up(member.id)) && !view.is_up(member.id);
+        roster.members.iter().filter(went_down).for_each(|member| cx.info("node_down", member.profile.name.clone()));
+        view.version += 1;
+        self.shares.retain_pullers(
+            |node, stream| matches!(stream.consumer, Consumer::Cell(cell) if view.seats[cell as usize].contains(&node)),
+        );
+        self.told.view = Some(Arc::new(view));
+        self.tell_all(cx, false, true);
+    }
+
+    fn tell_all(&mut self, cx: &mut Context, roster: bool, view: bool) {
+        let nodes: Vec<NodeId> = self.peers.up().map(|(node, _)| node).collect();
+        self.tell(cx, &nodes, roster, view);
+    }
+
+    pub(super) fn tell(&mut self, cx: &mut Context, nodes: &[NodeId], roster: bool, view: bool) {
+        let checkpoint = self.checkpoints.saved();
+        let roster = roster.then(|| Order::Roster { roster: self.membership.roster.clone(), checkpoint });
+        for order in roster.into_iter().chain(self.told.view.clone().filter(|_| view).map(Order::View)) {
+            cx.post.broadcast(nodes.iter().copied(), &Message::FromLeader(self.term, order));
+            for &node in nodes {
+                self.peers.get_mut(node).into_iter().for_each(|peer| peer.told_us = cx.mono_us());
+            }
+        }
+    }
+}
