@@ -25,3 +25,6 @@ The long runs by reference ended in 6 to 15 elections and a minute without an ac
 after 14 s because it had saved nothing for too long, with 60 GB of disk free. Five nodes write 1.2 GB/s to one disk there, which is
 about its limit, so the likely cause is that parcels queue ahead of the log's blocks and nothing refuses them in time. The short
 run had hidden this.
+
+Commit `6d64b59` then made heads and gateways refuse once they have a queue. That was not enough: of three more runs, two had held three
+elections each after 30 s, and all were cut off unfinished at 50 s. Whether they would have recovered is not known.
