@@ -23,7 +23,7 @@ class Case:
     nodes: int
     flags: tuple[str, ...] = ()
     tls: bool = False
-    faults: tuple[str, ...] = faults.USUAL
+    faults: tuple[str, ...] = tuple(faults.FAULTS)
 
 
 CASES = {

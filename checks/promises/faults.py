@@ -101,11 +101,11 @@ def _flurry(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
         time.sleep(rng.uniform(0, 0.4))
 
 
-def _roll(disk: Callable[[Node, random.Random], None], wait: Callable[[Cluster], None]) -> Harm:
+def _roll(disk: Callable[[Node, random.Random], None]) -> Harm:
     def harm(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
         for node in nodes:
             _crash(disk, outage_s=0)(cluster, [node], rng)
-            wait(cluster)
+            cluster.wait_for_replicas()
 
     return harm
 
@@ -145,9 +145,8 @@ FAULTS = {
     "wipe-minority": Fault(_minority, _crash(_empty)),
     "old-minority": Fault(_minority, _crash(_old, outage_s=1)),
     "flip-minority": Fault(_minority, _crash(_flipped, outage_s=1)),
-    "rolling-restart": Fault(_everyone, _roll(_intact, Cluster.wait_for_replicas)),
-    "rolling-wipe": Fault(_majority, _roll(_empty, Cluster.wait_until_whole)),
-    "hasty-wipe": Fault(_everyone, _roll(_empty, Cluster.wait_for_replicas)),
+    "rolling-restart": Fault(_everyone, _roll(_intact)),
+    "rolling-wipe": Fault(_everyone, _roll(_empty)),
     "join-and-drain": Fault(_leader, _replace),
     "pause-everyone": Fault(_everyone, _pause, may_stall=True),
     "kill-majority": Fault(_majority, _crash(_intact, outage_s=2), may_stall=True),
@@ -155,9 +154,6 @@ FAULTS = {
     "flurry": Fault(_everyone, _flurry, may_stall=True),
     "hang-reactor": Fault(_any, _hang, may_stall=True),
 }
-
-USUAL = tuple(name for name in FAULTS if name != "hasty-wipe")
-"""That one is known to lose history, as docs/guarantees.md says."""
 
 
 def inject(cluster: Cluster, name: str, rng: random.Random) -> None:
