@@ -21,6 +21,17 @@ So the storm got cheaper and no quicker, and the gain is at high rates. Against 
 over HTTP: p99 was 48, 47 and 40 ms then, and 50, 54 and 55 ms now. That is no gain, and perhaps a loss. The checker reported that
 it fell behind in the last two, and runs this short probably measure the opening of connections.
 
+A longer comparison with the tag was made at `1a86785`, on a workload that nobody had seen: `generate mesh --scale 2 --load 2 --seed 77`, 12 s of
+storm from the outside checker over HTTP, on 5 nodes, alternately. The checker kept up. **It is a loss.**
+
+| | `baseline` | `1a86785` |
+|---|---|---|
+| p50, ms | 3.0, 3.2, 3.4 | 4.5, 3.6, 3.6 |
+| p99, ms | 13.6, 16.8, 15.6 | 27.0, 28.1, 22.9 |
+
+It was not profiled. The longer gap between waves would explain the median, but not the tail. One difference in method: each of the newer
+build's runs came straight after two other benchmarks on the same disk.
+
 ## Attempts
 | Attempt | Result |
 |---|---|
