@@ -74,3 +74,14 @@ If a paused node returns while it is being evicted, and other nodes fail just th
 - The runs in which a node stayed "not a replica" beside stalled disks looked like unfair scenarios. They were the probe bug.
 - We first told lossy nodes by how often the leader waited for their reports. That also described a busy machine, and took
   over a second to be sure. Counting missed beats at the node has no false alarm over TCP.
+
+## Open after 100,000 new seeds
+Seeds 1000000..1100000 at `a98a9e6`: 14 failed, none on a value or a lost update. None has been diagnosed.
+
+| Check | Seeds |
+|---|---|
+| a wave was more than 2 s late | 1009238, 1013894, 1025131, 1035146, 1066292, 1077916, 1094553, 1096645 |
+| no write was acknowledged for 5 s | 1089547 |
+| a node was no replica 60 s after the last fault | 1031197, 1047192, 1071774 |
+| a change of the graph was not in force by then | 1029407 |
+| a named sink's history was gone | 1096189 |
