@@ -23,6 +23,8 @@ pub struct Report {
     pub values_checked: u64,
     /// The longest that a healthy sink waited for an acknowledged wave while a majority was reachable.
     pub sink_lag_ms_max: f64,
+    /// When that wait ended.
+    pub sink_lag_until_s: f64,
     pub counters: Counters,
     /// Each running node's status at the first violation, or when the run was stopped early.
     #[serde(skip)]

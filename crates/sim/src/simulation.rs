@@ -189,7 +189,8 @@ impl Simulation {
             updates_saved: ledger.updates_saved,
             waves_checked: audit.waves,
             values_checked: audit.values,
-            sink_lag_ms_max: ledger.sink_lag_max as f64 / 1e3,
+            sink_lag_ms_max: ledger.sink_lag_max.0 as f64 / 1e3,
+            sink_lag_until_s: seconds(ledger.sink_lag_max.1),
             counters: stage.counters,
             statuses,
         })

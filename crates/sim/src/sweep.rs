@@ -8,6 +8,9 @@ use std::ops::{ControlFlow, Range};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, mpsc};
 
+const LAG_STEP_MS: u64 = 250;
+const SLOWEST_SEEDS: usize = 10;
+
 /// The sum of many runs. It does not depend on the number of threads, unless the sweep was stopped early.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Sweep {
@@ -25,6 +28,10 @@ pub struct Sweep {
     /// How many seeds had each number of nodes at the start, and each number of faults that struck.
     pub seeds_by_nodes: BTreeMap<usize, u64>,
     pub seeds_by_faults: BTreeMap<u64, u64>,
+    /// How many seeds had a longest sink lag of so many milliseconds, or up to 250 more.
+    pub seeds_by_sink_lag_ms: BTreeMap<u64, u64>,
+    /// The longest lags in milliseconds, each with its seed: the near misses.
+    pub slowest: Vec<(u64, u64)>,
     /// Of the run that saved the fewest.
     pub updates_saved_min: Option<u64>,
     #[serde(skip)]
@@ -52,6 +59,10 @@ impl Sweep {
         self.simulated_s = crate::time::seconds(self.simulated_us);
         self.values_checked += report.values_checked;
         self.sink_lag_ms_max = self.sink_lag_ms_max.max(report.sink_lag_ms_max);
+        let lag_ms = report.sink_lag_ms_max as u64;
+        *self.seeds_by_sink_lag_ms.entry(lag_ms - lag_ms % LAG_STEP_MS).or_default() += 1;
+        self.slowest.insert(self.slowest.partition_point(|&slow| slow > (lag_ms, report.seed)), (lag_ms, report.seed));
+        self.slowest.truncate(SLOWEST_SEEDS);
         *self.seeds_by_nodes.entry(report.nodes).or_default() += 1;
         *self.seeds_by_faults.entry(report.counters.faults()).or_default() += 1;
         self.updates_saved_min = Some(report.updates_saved.min(self.updates_saved_min.unwrap_or(u64::MAX)));

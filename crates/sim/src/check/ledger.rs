@@ -43,8 +43,8 @@ pub(crate) struct Ledger {
     /// The newest wave that any client has heard of.
     pub heard: Wave,
     pub last_receipt_at: Micros,
-    /// The longest that a healthy sink has waited for an acknowledged wave while progress was owed.
-    pub sink_lag_max: Micros,
+    /// The longest that a healthy sink has waited for an acknowledged wave while progress was owed, and until when.
+    pub sink_lag_max: (Micros, Micros),
     pub updates_saved: u64,
     pub explanations: Vec<Explained>,
     pub archives: Vec<Exported>,

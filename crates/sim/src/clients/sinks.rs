@@ -233,7 +233,7 @@ impl Clients<'_> {
         let Some(owed_since) = desk.health.owed_since() else { return };
         let Some((wave, acknowledged_at)) = desk.ledger.first_receipt_after(sink.logic.position()) else { return };
         let lag = now.saturating_sub(acknowledged_at.max(owed_since).max(sink.healthy_since));
-        desk.ledger.sink_lag_max = desk.ledger.sink_lag_max.max(lag);
+        desk.ledger.sink_lag_max = desk.ledger.sink_lag_max.max((lag, now));
         if lag > LAG_MAX && desk.stage.violations.is_empty() {
             let message = format!(
                 "wave {wave} has been owed since {:.3} s and did not reach the sink c{} on n{} within 2 s, though {}",

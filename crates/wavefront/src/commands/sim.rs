@@ -219,9 +219,11 @@ fn describe_run(report: &Report, took_s: f64) -> String {
         report;
     format!(
         "seed {seed} {}: {nodes} nodes, {simulated_s:.1} s simulated in {took_s:.2} s, {events} events, trace {trace_hash}\n\
-         {updates_saved} updates saved, {values_checked} values of {waves_checked} waves checked, longest sink lag {:.0} ms",
+         {updates_saved} updates saved, {values_checked} values of {waves_checked} waves checked, \
+         longest sink lag {:.0} ms, until {:.3} s",
         if report.violations.is_empty() { "passed" } else { "FAILED" },
-        report.sink_lag_ms_max
+        report.sink_lag_ms_max,
+        report.sink_lag_until_s
     )
 }
 
