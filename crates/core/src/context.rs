@@ -36,7 +36,7 @@ impl Context {
             kinds,
             // An answer to an earlier run of this node must not pass for one to this run.
             tokens: rng.random::<u64>() >> 16,
-            post: Post::new(config.profile.address.clone(), &config.cluster, rng.random()),
+            post: Post::new(config, rng.random()),
             rng,
             shelf: Shelf::default(),
             outputs: vec![],

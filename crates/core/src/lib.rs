@@ -3,6 +3,7 @@
 //! Start at [`Node`]. One update takes this path: `gateway` sends its batch to the `leader`, which numbers a wave,
 //! saves it in the `log` of every node and deals it out to the `cells`; `sinks` put their frames together.
 
+mod admission;
 mod api;
 mod bugs;
 mod cells;

@@ -42,6 +42,10 @@ pub struct Settings {
     pub fixed_tick_us: Option<u64>,
     /// A cluster of at least this many nodes sends through relays.
     pub relay_from_nodes: usize,
+    /// Time-outs grow with each node past this many, and a runner asks a quiet producer how far it is before it pulls again.
+    pub patient_from_nodes: usize,
+    /// How much a node takes in for writers while earlier writes are held up. It refuses the rest.
+    pub queue_bytes: usize,
     /// How many shards take in the writes, from the founding or the next change of the graph. With 0 the leader does.
     /// By default it follows the size of the graph and of the cluster.
     pub ingest_shards: Option<usize>,
@@ -71,6 +75,8 @@ impl Default for Settings {
             speculate: true,
             fixed_tick_us: None,
             relay_from_nodes: 256,
+            patient_from_nodes: 200,
+            queue_bytes: 1 << 20,
             ingest_shards: None,
             history_s: 600,
             history_disk_bytes: 8 << 30,

@@ -111,6 +111,7 @@ impl Outlet {
             cx.post.send_by(route(is_hub, is_crowded, Lane::Both), from, Message::Flow(stream, frames));
         };
         if let Some(puller) = self.pullers.get(&(from, stream.consumer)).filter(|_| pull.is_probe) {
+            cx.debug("feed_probed", String::new());
             return answer(cx, puller.sent);
         }
         let has_missed = self.pullers.get(&(from, stream.consumer)).is_some_and(|old| after < old.sent);

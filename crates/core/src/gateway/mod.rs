@@ -4,20 +4,17 @@
 mod queue;
 mod shards;
 
+use crate::admission::Gate;
 use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::roster::Roster;
 use crate::view::Outlook;
 use crate::wire::{Answer, Appeal, Message, Question};
-use crate::{Micros, NodeId, Receipt, Refusal, Reply, RequestId};
+use crate::{NodeId, Receipt, Refusal, Reply, RequestId};
 use queue::{Pending, Queue};
 use shards::Shards;
 use std::mem::take;
 
-const PENDING_BYTES_MAX: usize = 32 << 20;
-/// More than this, with some of it waiting that long, is a queue and not the way to the leader. It would only grow.
-const QUEUE_BYTES: usize = 1 << 20;
-const QUEUE_US: Micros = 300_000;
 /// Batches that arrive together travel as one question, up to this size.
 const QUESTION_BYTES_MAX: usize = 1 << 20;
 
@@ -67,8 +64,8 @@ fn reply(cx: &mut Context, (id, count): Client, mut answers: impl Iterator<Item 
 
 impl Gateway {
     pub fn write(&mut self, cx: &mut Context, client: Client, epoch: u64, entries: Vec<u8>) {
-        let is_queued = self.shards.is_empty() && self.leader.waiting_us(cx) > QUEUE_US;
-        if self.bytes > if is_queued { QUEUE_BYTES } else { PENDING_BYTES_MAX } {
+        let waited_us = if self.shards.is_empty() { self.leader.waiting_us(cx) } else { 0 };
+        if !Gate::GATEWAY.admits(cx, self.bytes, waited_us) {
             return cx.reply(client.0, Reply::Refused(Refusal::Overloaded));
         }
         if !self.shards.is_empty() && !entries.is_empty() {

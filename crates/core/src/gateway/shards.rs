@@ -1,7 +1,8 @@
 //! Sends each batch to the head of its writer's shard, and puts a request's answers together again.
 
 use super::queue::{Pending, Queue};
-use super::{Asker, Client, QUESTION_BYTES_MAX, QUEUE_US};
+use super::{Asker, Client, QUESTION_BYTES_MAX};
+use crate::admission::Gate;
 use crate::context::Context;
 use crate::ingest::{self, Stamp};
 use crate::log::roster::Roster;
@@ -12,9 +13,6 @@ use crate::wire::{Answer, Message, Question, ToHead};
 use crate::{NodeId, Refusal, RequestId};
 use rustc_hash::FxHashMap;
 use std::mem::take;
-
-/// What is taken for a shard that has stopped answering.
-const QUEUE_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub struct Shards {
@@ -59,10 +57,11 @@ impl Shards {
         for entry in batch::entries(entries) {
             let shard = ingest::shard_of(entry.writer, self.lines.len());
             let line = &mut self.lines[shard];
-            let is_queued = line.queue.waiting_us(cx) > 2 * QUEUE_US + cx.post.slack_us / 2;
+            let waited_us = line.queue.waiting_us(cx);
+            let is_queued = Gate::LINE.is_queued(cx, waited_us);
             line.bytes_behind = if is_queued { line.bytes_behind + entry.whole.len() } else { 0 };
             answers.push(Answer::Refused(Refusal::Overloaded));
-            if line.bytes_behind > QUEUE_BYTES {
+            if !Gate::LINE.admits(cx, line.bytes_behind, waited_us) {
                 continue;
             }
             if line.open.0 != epoch || line.open.1.len() > QUESTION_BYTES_MAX {
@@ -98,6 +97,7 @@ impl Shards {
                     Answer::Refused(Refusal::Overloaded | Refusal::SequenceGap { .. } | Refusal::Invalid(_))
                 )
             {
+                cx.debug("refusal_in_doubt", String::new());
                 answer = Answer::Refused(Refusal::Unavailable("the writer's shard was changing hands".into()));
             }
             let Some(request) = self.requests.get_mut(&id) else { continue };

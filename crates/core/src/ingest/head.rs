@@ -3,6 +3,7 @@
 
 use super::intake::{self, Answers};
 use super::{Shard, Stamp};
+use crate::admission::Gate;
 use crate::context::Context;
 use crate::log::piece::Code;
 use crate::log::roster::{Incarnation, Roster};
@@ -21,10 +22,6 @@ use std::sync::Arc;
 
 /// A parcel must be given its place within this many waves.
 const HORIZON_WAVES: Wave = 512;
-const BYTES_MAX: usize = 32 << 20;
-/// More than this, with some of it waiting that long, would only add to a queue. Each byte is sent some twenty times.
-const QUEUE_BYTES: usize = 256 << 10;
-const QUEUE_US: Micros = 300_000;
 /// By then its gateways have asked again, or given up.
 const EXPIRY_US: Micros = 3_000_000;
 /// Cells' states must not crowd out batches.
@@ -168,12 +165,9 @@ impl Head {
         open.chain(self.parcels.iter().map(|parcel| parcel.deposit.label.len)).sum()
     }
 
-    fn has_room(&self, cx: &Context) -> bool {
-        let is_queued = self
-            .parcels
-            .front()
-            .is_some_and(|oldest| cx.since(oldest.deposit.made_us) > QUEUE_US + cx.post.slack_us / 2);
-        self.bytes() < if is_queued { QUEUE_BYTES } else { BYTES_MAX }
+    fn has_room(&self, cx: &mut Context) -> bool {
+        let waited_us = self.parcels.front().map_or(0, |oldest| cx.since(oldest.deposit.made_us));
+        Gate::HEAD.admits(cx, self.bytes(), waited_us)
     }
 
     fn is_waiting(&self) -> bool {

@@ -13,7 +13,7 @@ pub use packet::{Packet, describe_packet};
 use crate::log::roster::{Roster, is_outgrown};
 use crate::recent::Recent;
 use crate::wire::{Envelope, Message};
-use crate::{Micros, NodeId, Output};
+use crate::{Config, Micros, NodeId, Output};
 use links::Links;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
@@ -24,7 +24,6 @@ pub const LINKS_MAX: usize = 32;
 /// After these the usual way is tried again.
 const DETOUR_US: Micros = 10_000_000;
 const BYPASS_US: Micros = 2_000_000;
-const NODES_WITHOUT_SLACK: usize = 200;
 const SLACK_US_PER_NODE: Micros = 400;
 /// A relay passes messages on no more often than this, which is what combines them.
 const HOLD_US: Micros = 8_000;
@@ -67,6 +66,7 @@ pub struct Post {
     pub links: Links,
     /// What every time-out allows for the size of the cluster. A false alarm sets all of its nodes to work.
     pub slack_us: Micros,
+    patient_from_nodes: usize,
     /// The last envelope that this node sent on both lanes, and those that it got from each peer.
     serial: u64,
     serials: BTreeMap<NodeId, Recent>,
@@ -75,8 +75,9 @@ pub struct Post {
 }
 
 impl Post {
-    pub fn new(address: Arc<str>, cluster_name: &str, entropy: u64) -> Self {
-        let (me, name) = (NodeId::of(&address), crc32c::crc32c(cluster_name.as_bytes()));
+    pub fn new(config: &Config, entropy: u64) -> Self {
+        let address = config.profile.address.clone();
+        let (me, name) = (NodeId::of(&address), crc32c::crc32c(config.cluster.as_bytes()));
         let (directory, outbox, local, detours, bypasses, groups, serials, held) = Default::default();
         let serial = entropy >> 16;
         Self {
@@ -93,6 +94,7 @@ impl Post {
             groups,
             links: Links::default(),
             slack_us: 0,
+            patient_from_nodes: config.settings.patient_from_nodes,
             serial,
             serials,
             held,
@@ -106,7 +108,7 @@ impl Post {
     }
 
     pub fn learn_roster(&mut self, roster: &Roster) {
-        self.slack_us = roster.members.len().saturating_sub(NODES_WITHOUT_SLACK) as Micros * SLACK_US_PER_NODE;
+        self.slack_us = roster.members.len().saturating_sub(self.patient_from_nodes) as Micros * SLACK_US_PER_NODE;
         (self.cluster, self.era) = (roster.cluster, roster.era);
         self.directory.extend(roster.members.iter().map(|member| (member.id, member.profile.address.clone())));
     }

@@ -17,6 +17,8 @@ const SECONDS: f64 = 30.0;
 const LOAD: f64 = 60.0;
 /// Moments at which a fault is most likely to find a bug.
 const TRIGGERS: [&str; 4] = ["roster_changed", "checkpoint_started", "campaign", "elected"];
+/// The leader begins to hold waves for a change of the graph, and sends the new graph's first block.
+const CHANGE_TRIGGERS: [&str; 3] = ["change_started", "graph_changed", "graph_changed"];
 
 const FAULTS_MIN: usize = 3;
 
@@ -38,7 +40,7 @@ impl Scenario {
         let nodes = nodes.unwrap_or(draw.nodes());
         let seconds = seconds.unwrap_or(SECONDS);
         let zones = draw.pick(&[1, 2, 3, 3, 3, 5]);
-        Self {
+        let mut scenario = Self {
             seed: None,
             nodes,
             zones,
@@ -51,7 +53,10 @@ impl Scenario {
             settings: draw.settings(),
             bounds: Bounds::default(),
             faults: draw.faults(nodes, zones, seconds),
-        }
+        };
+        draw.strike_at_changes(&mut scenario);
+        draw.as_if_large(&mut scenario.settings);
+        scenario
     }
 }
 
@@ -164,6 +169,30 @@ impl Draw {
         }
     }
 
+    /// Takes a small cluster down the paths that otherwise need hundreds of nodes, or megabytes of writes.
+    fn as_if_large(&mut self, settings: &mut Settings) {
+        if self.percent(if settings.relay_from_nodes == 1 { 40 } else { 5 }) {
+            settings.patient_from_nodes = 0;
+        }
+        if self.percent(20) {
+            settings.queue_bytes = self.pick(&[0, 256, 2 << 10]);
+        }
+    }
+
+    /// Changes of the graph set off faults, which a draw by the clock would hardly ever place within their few milliseconds.
+    fn strike_at_changes(&mut self, scenario: &mut Scenario) {
+        use Action::{DiskStall, Kill, Partition, Pause, PowerLoss, Reset, Rollback, Wipe};
+        for change in &scenario.graph.changes {
+            for _ in 0..self.pick(&[0, 1, 1, 2]) {
+                let action =
+                    self.pick(&[Kill, PowerLoss, PowerLoss, Wipe, Rollback, Partition, Reset, Pause, DiskStall]);
+                let on = Some(self.pick(&CHANGE_TRIGGERS));
+                scenario.faults.push(self.fault_on(on, change.at, action, scenario.zones));
+            }
+        }
+        scenario.faults.sort_by(|a, b| a.at.total_cmp(&b.at));
+    }
+
     fn faults(&mut self, nodes: usize, zones: usize, seconds: f64) -> Vec<Fault> {
         let mut actions: Vec<Action> = (0..self.0.random_range(1..=6)).map(|_| self.pick(&Action::ALL)).collect();
         // Restarts are where a log protocol is most delicate, and they are what sets off the triggers.
@@ -221,7 +250,11 @@ impl Draw {
     }
 
     fn fault(&mut self, at: f64, action: Action, zones: usize) -> Fault {
-        let on = self.percent(20).then(|| self.pick(&TRIGGERS).to_string());
+        let on = self.percent(20).then(|| self.pick(&TRIGGERS));
+        self.fault_on(on, at, action, zones)
+    }
+
+    fn fault_on(&mut self, on: Option<&str>, at: f64, action: Action, zones: usize) -> Fault {
         let zone = Target::Zone(self.0.random_range(0..zones));
         let nodes = match self.0.random_range(0..20) {
             0..10 if on.is_some() => Target::Trigger,
@@ -256,6 +289,6 @@ impl Draw {
         };
         let lasts = (!for_good).then(|| self.between(0.0, longest));
         let count = if action == Action::Join { Some(Count::Exactly(self.0.random_range(1..=3))) } else { count };
-        Fault { on, count, from, lasts, by, ..Fault::new(at, action, nodes) }
+        Fault { on: on.map(String::from), count, from, lasts, by, ..Fault::new(at, action, nodes) }
     }
 }

@@ -112,8 +112,9 @@ impl World<'_> {
 
     fn announce(&mut self, fault: &Fault, nodes: &[usize], from: Option<&[usize]>) {
         self.stage.counters.add_fault(fault.action);
-        if let Some(event) = fault.on.as_ref().filter(|_| fault.action.loses_disk()) {
-            self.stage.counters.add(format!("disk_lost_on_{event}"));
+        if let Some(event) = &fault.on {
+            let harm = if fault.action.loses_disk() { "disk_lost" } else { "struck" };
+            self.stage.counters.add(format!("{harm}_on_{event}"));
         }
         self.stage.record(Actor::World, Kind::Fault, [fault.action as u64, nodes[0] as u64], || {
             let from = from.map(|from| format!(" from {}", names(from))).unwrap_or_default();

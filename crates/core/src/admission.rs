@@ -1,0 +1,38 @@
+//! When writes are refused for want of room. What merely is on its way may be large. But once the oldest of it has
+//! waited long, it is a queue, which more writes would only lengthen.
+
+use crate::Micros;
+use crate::context::Context;
+
+const BYTES_MAX: usize = 32 << 20;
+
+/// A place where writes wait.
+pub struct Gate {
+    /// What has waited longer than this is in a queue.
+    patience_us: Micros,
+    /// A queue here may hold the setting `queue_bytes`, divided by this.
+    divisor: usize,
+    event: &'static str,
+}
+
+impl Gate {
+    pub const GATEWAY: Self = Self { patience_us: 300_000, divisor: 1, event: "refused_at_gateway" };
+    /// A gateway's way to one shard, which may have stopped answering.
+    pub const LINE: Self = Self { patience_us: 600_000, divisor: 32, event: "refused_for_shard" };
+    /// Each byte that a head takes is sent some twenty times.
+    pub const HEAD: Self = Self { patience_us: 300_000, divisor: 4, event: "refused_at_head" };
+
+    pub fn is_queued(&self, cx: &Context, waited_us: Micros) -> bool {
+        waited_us > self.patience_us + cx.post.slack_us / 2
+    }
+
+    /// Whether there is room beside these bytes, of which the oldest have waited that long.
+    pub fn admits(&self, cx: &mut Context, bytes: usize, waited_us: Micros) -> bool {
+        let queue_bytes = BYTES_MAX.min(cx.settings.queue_bytes / self.divisor);
+        let has_room = bytes <= if self.is_queued(cx, waited_us) { queue_bytes } else { BYTES_MAX };
+        if !has_room {
+            cx.debug(self.event, String::new());
+        }
+        has_room
+    }
+}
