@@ -6,7 +6,7 @@ use crate::leader::Leader;
 use crate::log::block::Term;
 use crate::log::election::{Campaign, may_lead};
 use crate::log::piece::Piece;
-use crate::log::roster::{Mandate, RosterVersion, Standing};
+use crate::log::roster::{Mandate, Member, RosterVersion, Standing};
 use crate::log::store::Store;
 use crate::wire::{Beat, Message, Probed, Promise};
 use crate::{Micros, NodeId, Wave};
@@ -19,8 +19,14 @@ const PATIENCE_US: Micros = 320_000;
 pub const LISTEN_US: Micros = 600_000;
 /// The time between two candidates' turns, before the network's share.
 const TURN_US: Micros = 15_000;
-/// How long another's probe keeps this node from bidding, and how long a probe waits for an answer.
-const YIELD_US: Micros = 400_000;
+/// The time that a rival gets to sync its promise, before the network's share. It doubles with each bid that fails.
+const YIELD_US: Micros = 80_000;
+/// The most that a rival gets, and how long a probe waits for an answer.
+const YIELD_US_MAX: Micros = 400_000;
+/// A node that was not run for this long has stood still, and what it reads next may be as old.
+const STANDSTILL_US: Micros = 150_000;
+/// How long it takes to read what has queued up meanwhile.
+const WAKING_US: Micros = 80_000;
 /// How long a candidate may take over its promises. It doubles while they come late, for the sake of long logs.
 const PREPARING_US: Micros = 600_000;
 /// How long after the last beat a candidate on a lossy link gets no answer.
@@ -36,6 +42,11 @@ pub struct Succession {
     beat_due_us: Micros,
     lateness_us: Micros,
     round_trip_us: Micros,
+    /// When the last beat was sent, by its leader's clock, and when it reached this machine.
+    beat_times_us: (Micros, Micros),
+    /// When this node last ran, and when it last woke from a standstill.
+    ran_us: Micros,
+    woke_us: Micros,
     /// Probes that came while this node was bound: when, and what they asked.
     deferred: BTreeMap<NodeId, (Micros, u64, RosterVersion)>,
     /// Each rival is yielded to once, since it may be unable to win.
@@ -66,8 +77,11 @@ impl Voter<'_> {
         let keepers = self.follower.outlook.as_ref().map_or(&[][..], |outlook| &outlook.view.keepers);
         let successors = keepers.iter().skip(1);
         let by_roster = successors.len() + roster.position(me).unwrap_or(0);
+        let is_voter =
+            |member: &Member| member.standing == Standing::Voter && member.incarnation == self.cx.incarnation;
         let is_fit = keepers.first() != Some(&me)
-            && roster.member(me).is_some_and(|member| !member.draining && member.standing == Standing::Voter);
+            && self.store.has_room(self.cx)
+            && roster.member(me).is_some_and(|member| !member.draining && is_voter(member));
         match is_fit {
             true => successors.clone().position(|&keeper| keeper == me).unwrap_or(by_roster),
             false => by_roster + roster.members.len().min(8),
@@ -92,7 +106,7 @@ impl Voter<'_> {
 
 impl Succession {
     pub fn new(voter: &mut Voter) -> Self {
-        let mut succession = Self::default();
+        let mut succession = Self { ran_us: voter.cx.mono_us(), ..Self::default() };
         succession.schedule(voter, LISTEN_US);
         succession
     }
@@ -112,18 +126,43 @@ impl Succession {
     /// Far down the ranks, several share a turn, or a large cluster would wait for seconds.
     fn schedule(&mut self, voter: &mut Voter, wait_us: Micros) {
         let rank = voter.rank() as u64;
-        let turns = if rank < 8 { rank } else { 2 * u64::from(rank.ilog2()) + 2 };
+        let turns = if rank < 2 { rank } else { u64::from(rank.ilog2()) + 1 };
         let turn_us = TURN_US + self.round_trip_us / 2 + voter.cx.post.slack_us;
         let jitter_us = voter.cx.rng.random_range(0..=turn_us * turns.min(2) / 2);
         self.bid_us = voter.cx.mono_us() + wait_us + turns * turn_us + jitter_us;
     }
 
-    pub fn on_beat(&mut self, cx: &Context, leader: NodeId, beat: Beat) {
-        if self.has_leader {
-            self.lateness_us = self.lateness_us.max(cx.since(self.beat_due_us)).min(PATIENCE_US);
+    /// A rival may be deaf or dead, so it gets no more time than it needs.
+    fn yield_us(&self, cx: &Context) -> Micros {
+        let needed_us = if self.beat_due_us > 0 { YIELD_US + self.round_trip_us * 3 / 2 } else { YIELD_US_MAX };
+        (needed_us << self.bids.min(DOUBLINGS_MAX)).min(YIELD_US_MAX) + 2 * cx.post.slack_us
+    }
+
+    fn note_running(&mut self, cx: &Context) {
+        if cx.since(self.ran_us) > STANDSTILL_US {
+            self.woke_us = cx.mono_us();
         }
-        self.beat_due_us = cx.mono_us() + beat.next_us;
-        self.bound = Some((leader, self.beat_due_us + PATIENCE_US + cx.post.slack_us + self.lateness_us));
+        self.ran_us = cx.mono_us();
+    }
+
+    /// A beat that has waited through a standstill of this node does not show that the leader lives now.
+    fn arrival_us(&mut self, cx: &Context, leader: NodeId, beat: &Beat) -> Micros {
+        self.note_running(cx);
+        let (sent_us, arrived_us) = self.beat_times_us;
+        match self.has_leader && self.is_bound_to(leader) && cx.since(self.woke_us) < WAKING_US {
+            true => (arrived_us + beat.sent_us.saturating_sub(sent_us)).min(cx.mono_us()),
+            false => cx.mono_us(),
+        }
+    }
+
+    pub fn on_beat(&mut self, cx: &Context, leader: NodeId, beat: Beat) {
+        let arrived_us = self.arrival_us(cx, leader, &beat);
+        if self.has_leader {
+            self.lateness_us = self.lateness_us.max(arrived_us.saturating_sub(self.beat_due_us)).min(PATIENCE_US);
+        }
+        (self.beat_times_us, self.beat_due_us) = ((beat.sent_us, arrived_us), arrived_us + beat.next_us);
+        let until_us = self.beat_due_us + PATIENCE_US + cx.post.slack_us + self.lateness_us;
+        self.bound = Some((leader, until_us.max(cx.mono_us() + WAKING_US + cx.post.slack_us)));
         (self.has_leader, self.round_trip_us) = (true, beat.round_trip_us);
         (self.bids, self.late_bids, self.was_promised_late) = (0, 0, false);
         (self.campaign, self.owed, self.obstacle) = (None, None, None);
@@ -146,7 +185,7 @@ impl Succession {
         (self.bound, self.has_leader) = (None, false);
         self.schedule(voter, if has_led || voter.cx.post.links.are_lossy() { 2 * PATIENCE_US } else { 0 });
         for (candidate, (since_us, token, roster)) in std::mem::take(&mut self.deferred) {
-            if voter.cx.since(since_us) < YIELD_US {
+            if voter.cx.since(since_us) < YIELD_US_MAX {
                 self.on_probe(voter, candidate, token, 0, roster);
             }
         }
@@ -178,7 +217,7 @@ impl Succession {
         if !self.campaign.as_ref().is_some_and(is_ahead) && from != cx.me && self.yielded.insert(from) {
             self.campaign = None;
             if self.yielded.len() <= 2 || self.bid_us < cx.mono_us() {
-                self.schedule(voter, YIELD_US + 2 * voter.cx.post.slack_us);
+                self.schedule(voter, self.yield_us(voter.cx));
             }
         }
     }
@@ -267,13 +306,14 @@ impl Succession {
 
     pub fn tick(&mut self, voter: &mut Voter) {
         self.lateness_us -= self.lateness_us / 200;
-        self.deferred.retain(|_, (since_us, ..)| voter.cx.since(*since_us) < YIELD_US);
+        self.deferred.retain(|_, (since_us, ..)| voter.cx.since(*since_us) < YIELD_US_MAX);
         if let Some(campaign) = &mut self.campaign {
             campaign.tick(voter.cx, voter.store);
         }
     }
 
     pub fn flush(&mut self, voter: &mut Voter) {
+        self.note_running(voter.cx);
         if self.deadline_us() > voter.cx.mono_us() {
             return;
         }
@@ -284,7 +324,7 @@ impl Succession {
             let doublings = self.bids.min(campaign.rank as u32 / 16).min(DOUBLINGS_MAX);
             let rest_us = voter.cx.rng.random_range(0..=campaign.rank as Micros * 20_000) << doublings;
             // One that held the others' promises in vain lets them go first.
-            self.schedule(voter, rest_us + if campaign.term.is_some() { YIELD_US } else { 0 });
+            self.schedule(voter, rest_us + if campaign.term.is_some() { YIELD_US_MAX } else { 0 });
         } else if self.bound.is_some() {
             voter.cx.debug("leader_silent", String::new());
             self.release(voter);
@@ -294,7 +334,7 @@ impl Succession {
             let rank = voter.rank();
             (self.campaign, self.bids) = (Some(Campaign::start(voter.cx, voter.store, rank)), self.bids + 1);
         } else {
-            self.schedule(voter, YIELD_US);
+            self.schedule(voter, YIELD_US_MAX);
         }
     }
 }

@@ -16,6 +16,8 @@ const SPARE_AFTER_US: Micros = 200_000;
 const UNANSWERED_US: Micros = 250_000;
 /// Frames that were on their way when a gap was reported do not report it again.
 const GAP_US: Micros = 100_000;
+/// Two gaps this close together show that the way is bad.
+const GAPS_US: Micros = 600_000;
 
 pub struct Inlet {
     pub stream: Stream,
@@ -28,6 +30,8 @@ pub struct Inlet {
     bytes: usize,
     feeds: Vec<Feed>,
     is_due: bool,
+    /// Whether the consumer has so many producers that it is reached through relays.
+    is_crowded: bool,
 }
 
 /// One runner of the producer.
@@ -38,6 +42,8 @@ struct Feed {
     pulled_us: Micros,
     way: Way,
     is_probe: bool,
+    /// When frames were last missed, and the way that was tried then.
+    gap: Option<(Micros, Way)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -61,6 +67,7 @@ impl Inlet {
             bytes: 0,
             feeds: vec![],
             is_due: false,
+            is_crowded: false,
         }
     }
 
@@ -73,9 +80,15 @@ impl Inlet {
             match self.feeds.iter_mut().find(|feed| feed.node == node) {
                 Some(feed) if feed.state == FeedState::Spare => feed.state = state,
                 Some(_) => {}
-                None => {
-                    self.feeds.push(Feed { node, state, since_us: 0, pulled_us: 0, way: Way::Usual, is_probe: false })
-                }
+                None => self.feeds.push(Feed {
+                    node,
+                    state,
+                    since_us: 0,
+                    pulled_us: 0,
+                    way: Way::Usual,
+                    is_probe: false,
+                    gap: None,
+                }),
             }
         }
         self.is_due = true;
@@ -115,6 +128,7 @@ impl Inlet {
         let Some(position) = self.feeds.iter().position(|feed| feed.node == from) else {
             return cx.send(from, Message::Stop(self.stream));
         };
+        let mut is_gap = false;
         let state = match (flow, self.received) {
             (Flow::Values { wave, values }, None) => {
                 self.received = Some(wave);
@@ -137,11 +151,16 @@ impl Inlet {
                     return;
                 }
                 cx.debug("frames_missed", String::new());
+                is_gap = true;
                 FeedState::Due
             }
         };
         let feed = &mut self.feeds[position];
         (feed.state, feed.since_us, feed.way, feed.is_probe) = (state, cx.mono_us(), Way::Usual, false);
+        // A link that loses much is never silent for long, and yet lets few frames through in order.
+        if is_gap {
+            feed.on_gap(cx);
+        }
         self.is_due |= state == FeedState::Due;
         if state == FeedState::Gone {
             self.call_spares();
@@ -169,7 +188,7 @@ impl Inlet {
             match feed.state {
                 FeedState::Flowing | FeedState::Gone if cx.since(feed.since_us) > silence_us => {}
                 FeedState::Pulled if cx.since(feed.since_us) > UNANSWERED_US + 2 * cx.post.slack_us => {
-                    feed.try_another_way(cx)
+                    feed.try_another_way(cx, self.is_from_hub || self.is_crowded)
                 }
                 _ => continue,
             }
@@ -192,7 +211,7 @@ impl Inlet {
         if !self.is_due || self.is_full() {
             return;
         }
-        self.is_due = false;
+        (self.is_due, self.is_crowded) = (false, is_crowded);
         for feed in self.feeds.iter_mut().filter(|feed| feed.state == FeedState::Due) {
             (feed.state, feed.since_us, feed.pulled_us) = (FeedState::Pulled, cx.mono_us(), cx.mono_us());
             let route = match (self.is_from_hub, is_crowded) {
@@ -213,15 +232,29 @@ impl Inlet {
 }
 
 impl Feed {
-    fn try_another_way(&mut self, cx: &mut Context) {
-        if self.way == Way::Usual && cx.post.groups.is_some() {
+    fn on_gap(&mut self, cx: &mut Context) {
+        if cx.post.links.is_to_blame(self.node) {
+            self.take_detour(cx);
+        } else if let Some((_, way)) = self.gap.filter(|&(gap_us, _)| cx.since(gap_us) < GAPS_US) {
+            self.way = way;
+            self.try_another_way(cx, true);
+        }
+        self.gap = Some((cx.mono_us(), self.way));
+    }
+
+    fn try_another_way(&mut self, cx: &mut Context, may_be_relayed: bool) {
+        if self.way == Way::Usual && may_be_relayed && cx.post.groups.is_some() {
             self.way = Way::PastRelays;
             cx.post.bypass(self.node, cx.now.mono_us);
         } else if self.node != cx.me {
-            self.way = Way::Detour;
-            if cx.post.detour(self.node, cx.now.mono_us) {
-                cx.debug("detour", String::new());
-            }
+            self.take_detour(cx);
+        }
+    }
+
+    fn take_detour(&mut self, cx: &mut Context) {
+        self.way = Way::Detour;
+        if cx.post.detour(self.node, cx.now.mono_us) {
+            cx.debug("detour", String::new());
         }
     }
 }

@@ -58,6 +58,7 @@ impl Leader {
         let calls_the_absent = to_all && cx.since(self.called_us) >= IDLE_WAVE_US;
         if to_all {
             self.beats += 1;
+            self.peers.expect_answers(cx);
             self.beat_us = cx.mono_us() + if cx.since(self.written_us) < BUSY_US { BUSY_BEAT_US } else { IDLE_WAVE_US };
         }
         if calls_the_absent {

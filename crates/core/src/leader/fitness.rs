@@ -3,6 +3,7 @@
 use super::pace::Pace;
 use super::peers::{Peer, Peers};
 use crate::context::Context;
+use crate::log::roster::Roster;
 use crate::{Micros, NodeId};
 use std::collections::BTreeMap;
 
@@ -26,6 +27,16 @@ pub struct Fitness {
     pub own_ailment: Option<&'static str>,
 }
 
+/// Whether every quorum needs a lossy link of the leader, while the others could form one among themselves.
+fn others_are_better_linked(cx: &Context, roster: &Roster, peers: &Peers) -> bool {
+    let has_quorum = |test: &dyn Fn(NodeId, &Peer) -> bool| {
+        let passes = |node| peers.get(node).is_some_and(|peer| test(node, peer));
+        roster.spare(|_, member| peers.counts(member) && passes(member.id)).is_some()
+    };
+    !has_quorum(&|_, peer| !peer.symptoms.is_lossy() && !peer.is_quiet)
+        && has_quorum(&|node, peer| node != cx.me && !peer.symptoms.has_lossy_links)
+}
+
 impl Fitness {
     /// Starts from what this node saw of its links while it followed.
     pub fn at_takeover(cx: &Context, peers: &Peers) -> Self {
@@ -39,7 +50,7 @@ impl Fitness {
     }
 
     /// Returns whether a node has begun to ail.
-    pub fn tick(&mut self, cx: &mut Context, peers: &Peers, pace: &Pace, unsaved_us: Micros) -> bool {
+    pub fn tick(&mut self, cx: &mut Context, roster: &Roster, peers: &Peers, pace: &Pace, unsaved_us: Micros) -> bool {
         self.ailing.retain(|_, ailed_us| cx.since(*ailed_us) < RECOVERY_US);
         let lags =
             |peer: &Peer| peer.runners.iter().any(|runner| pace.lag_us(cx, runner.wave) > LAG_US + cx.post.slack_us);
@@ -49,6 +60,9 @@ impl Fitness {
         let is_own_fault = cx.post.links.are_lossy();
         if (is_own_fault || (lossy >= 2 && 2 * lossy > up)) && is_lagging() {
             self.own_ailment = Some("most of its links lose much of what is sent");
+        }
+        if lossy >= 2 && others_are_better_linked(cx, roster, peers) && is_lagging() {
+            self.own_ailment = Some("it reaches a majority only over links that lose much of what is sent");
         }
         if peers.get(cx.me).is_some_and(|own| !own.symptoms.is_sluggish()) {
             (self.brisk_us, self.brisk_ticks) = (cx.mono_us(), self.brisk_ticks.saturating_add(1));

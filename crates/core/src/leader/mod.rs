@@ -226,7 +226,8 @@ impl Leader {
     pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros) {
         self.peers.tick(cx, overslept_us + self.start_up_us(cx));
         self.clock.adjust(cx, self.peers.up().filter_map(|(_, peer)| peer.clock_offset_ms).collect());
-        self.peers.has_changed |= self.fitness.tick(cx, &self.peers, &self.pace, self.saver.waiting_us(cx));
+        self.peers.has_changed |=
+            self.fitness.tick(cx, &self.membership.roster, &self.peers, &self.pace, self.saver.waiting_us(cx));
         self.checkpoints.tick(cx);
         self.review_change(cx);
         let oldest_ms = self.time_ms.saturating_sub(cx.settings.history_s * 1000);

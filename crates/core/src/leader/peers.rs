@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 
 /// An idle cluster's beat, a report's delay, and some slack. The round trip comes on top.
 const SILENCE_US: Micros = 550_000;
+/// A report's delay and some slack. The round trip comes on top.
+const ANSWER_US: Micros = 200_000;
 /// A node whose disk is further behind than this is not counted on when a block is cut.
 const PROMPT_US: Micros = 450_000;
 /// Anything longer is taken for a queue, and not for distance.
@@ -29,6 +31,10 @@ pub struct Peer {
     /// When the latest beat was sent that it has answered.
     pub heard_us: Micros,
     echo_us: Micros,
+    /// When a beat was sent that it has yet to answer, and by when it should.
+    owed: Option<(Micros, Micros)>,
+    /// It is late with that answer. Nothing is taken from it yet, but nothing new is staked on it.
+    pub is_quiet: bool,
     /// The least of recent round trips: that of the path, without the queues on it.
     pub round_trip_us: Option<Micros>,
     pub symptoms: Symptoms,
@@ -67,6 +73,17 @@ impl Peers {
         self.has_changed = true;
     }
 
+    /// A beat goes to all that are up.
+    pub fn expect_answers(&mut self, cx: &Context) {
+        for peer in self.by_id.values_mut().filter(|peer| peer.is_up && peer.owed.is_none()) {
+            peer.owed = Some((cx.mono_us(), cx.mono_us() + ANSWER_US + cx.post.slack_us + peer.path_us()));
+        }
+    }
+
+    pub fn expect_answer(&mut self, cx: &Context, id: NodeId, within_us: Micros) {
+        self.get_mut(id).into_iter().for_each(|peer| peer.owed = Some((cx.mono_us(), cx.mono_us() + within_us)));
+    }
+
     pub fn follow_roster(&mut self, cx: &Context, roster: &Roster) {
         self.by_id.retain(|&id, _| roster.member(id).is_some());
         for member in &roster.members {
@@ -103,7 +120,7 @@ impl Peers {
     }
 
     pub fn is_prompt(&self, cx: &Context, member: &Member) -> bool {
-        let keeps_up = |peer: &Peer| cx.since(peer.synced_attempt) < PROMPT_US + peer.path_us();
+        let keeps_up = |peer: &Peer| !peer.is_quiet && cx.since(peer.synced_attempt) < PROMPT_US + peer.path_us();
         self.counts(member) && self.get(member.id).is_some_and(keeps_up)
     }
 
@@ -133,6 +150,9 @@ impl Peers {
                 Some(peer.round_trip_us.map_or(sample_us, |least| sample_us.min(least + least / 64 + 1)));
             peer.clock_offset_ms = (sample_us < ROUND_TRIP_US_MAX).then(|| cx.clock_offset_ms(report.wall_ms));
             (peer.echo_us, peer.heard_us) = (report.echo_us, peer.heard_us.max(report.echo_us));
+        }
+        if peer.owed.take_if(|(sent_us, _)| *sent_us <= report.echo_us).is_some() {
+            peer.is_quiet = false;
         }
         // A node that only ever answers old beats is too slow to be given work.
         let is_new = (is_restarted || !peer.is_up)
@@ -169,6 +189,11 @@ impl Peers {
         let mut silent = vec![];
         for (&id, peer) in &mut self.by_id {
             peer.heard_us = (peer.heard_us + overslept_us).min(cx.mono_us());
+            if let Some((_, due_us)) = peer.owed.as_mut().filter(|_| peer.is_up && !peer.is_quiet) {
+                *due_us += overslept_us;
+                peer.is_quiet = cx.mono_us() > *due_us;
+                self.has_changed |= peer.is_quiet;
+            }
             if peer.is_up && cx.since(peer.heard_us) > SILENCE_US + cx.post.slack_us / 2 + peer.path_us() {
                 silent.push(id);
             }

@@ -9,8 +9,8 @@ use crate::view::View;
 use crate::{Micros, NodeId, Wave};
 use std::collections::VecDeque;
 
-/// What is under way at a time. More would hold up live waves on the leader's links.
-const BYTES_MAX: usize = 512 << 10;
+/// What is under way at a time, to all nodes together. More would hold up live waves on the leader's links.
+const BYTES_MAX: usize = 1 << 20;
 const PATIENCE_US: Micros = 3_000_000;
 
 pub struct Refill {
@@ -61,10 +61,10 @@ impl Refill {
                     if self.labels.is_empty() {
                         return Ok(true);
                     }
-                    let mut bytes = 0;
+                    let (mut bytes, bytes_max) = (0, BYTES_MAX / audience.copies(cx).max(2));
                     let fits = |label: &&Label| {
                         bytes += label.len;
-                        bytes - label.len < BYTES_MAX
+                        bytes - label.len < bytes_max
                     };
                     let next: Vec<Label> =
                         self.labels.iter().map(|(_, label)| label).take_while(fits).cloned().collect();

@@ -60,11 +60,18 @@ impl Seating {
         }
         let up: Vec<&Member> = roster.members.iter().filter(|member| peers.is_up(member.id)).collect();
         let round_trip_us = |member: &Member| peers.get(member.id).and_then(|peer| peer.round_trip_us).unwrap_or(0);
+        // Outputs stand still while a cell has only quiet runners, so it gets another before they are given up.
+        let is_quiet = |node| peers.get(node).is_none_or(|peer| peer.is_quiet || !peer.is_up);
+        let shuns_quiet = self.seats.iter().any(|seats| seats.iter().all(|&node| is_quiet(node)))
+            && 2 * up.iter().filter(|member| is_quiet(member.id)).count() < up.len();
         let host = |member: &'_ Member| {
             (
                 member.id,
                 round_trip_us(member),
-                member.draining || member.role == Role::Leaving || fitness.ails(member.id),
+                member.draining
+                    || member.role == Role::Leaving
+                    || fitness.ails(member.id)
+                    || (shuns_quiet && is_quiet(member.id)),
             )
         };
         let hosts: Vec<Host> = up

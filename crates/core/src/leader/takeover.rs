@@ -31,6 +31,9 @@ use std::sync::Arc;
 /// A node that did not promise may only be slower than the quorum, but it has had its chance already.
 const HEAD_START_US: Micros = 300_000;
 
+/// It is quiet if it takes this much longer to report than the quorum took to promise.
+const STRAGGLING_US: Micros = 30_000;
+
 /// A founder has had no election to measure the cluster by.
 const STARTING_US: Micros = 100_000;
 
@@ -170,7 +173,7 @@ impl Leader {
         let roster = restamp(roster, term, next_wave, tally, &witnesses);
 
         let view = follower.outlook.as_ref().map(|outlook| outlook.view.clone());
-        let mut peers = Peers::default();
+        let (mut peers, election_us) = (Peers::default(), cx.since(tally.since_us));
         for member in &roster.members {
             let was_up = view.as_ref().is_some_and(|view| view.is_up(member.id) && view.leader != member.id);
             let has_promised = tally.promised.contains_key(&member.id);
@@ -181,11 +184,14 @@ impl Leader {
                 has_promised || (was_up && !tally.lost.contains(&member.id)),
                 heard_us,
             );
+            if !has_promised {
+                peers.expect_answer(cx, member.id, election_us + STRAGGLING_US + cx.post.slack_us);
+            }
         }
         let clocks = tally.clocks.clone();
         let programs = follower.programs().cloned().collect();
         let mut leader = Self::new(cx, Estate { roster, peers, checkpoint, blocks, saved, clocks, programs, view })?;
-        leader.election_us = cx.since(tally.since_us);
+        leader.election_us = election_us;
         cx.info(
             "elected",
             format!("round {}, from wave {next_wave}, saved {saved}, checkpoint {checkpoint}", term.round()),

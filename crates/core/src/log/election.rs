@@ -11,7 +11,8 @@ use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-const PROBE_AGAIN_US: Micros = 200_000;
+/// Those who have not answered are asked again after this.
+const ASK_AGAIN_US: Micros = 120_000;
 const PROBING_US: Micros = 1_000_000;
 /// Nobody waits for a candidate while it syncs its own promise, so its disk may take long.
 const SYNCING_US: Micros = 10_000_000;
@@ -21,12 +22,15 @@ pub struct Campaign {
     pub rank: usize,
     probed: BTreeMap<NodeId, Testimony>,
     highest: Term,
-    probed_us: Micros,
+    /// When the others were last asked, or a promise last came.
+    moved_us: Micros,
     pub deadline_us: Micros,
     /// Set once the probe has passed.
     pub term: Option<Term>,
-    /// The request for promises, until this node's own promise is synced.
-    unsent: Option<Message>,
+    /// The last wave that nobody need send.
+    have: Wave,
+    /// The time for the promises. It starts once this node's own is synced.
+    unstarted_us: Option<Micros>,
     /// What the log in the promises so far was found to lack.
     pub lack: Option<String>,
     /// The newest roster that the probe found.
@@ -66,10 +70,11 @@ impl Campaign {
             rank,
             probed: BTreeMap::new(),
             highest: Term::default(),
-            probed_us: 0,
+            moved_us: 0,
             deadline_us: cx.mono_us() + PROBING_US,
             term: None,
-            unsent: None,
+            have: 0,
+            unstarted_us: None,
             lack: None,
             probed_roster: RosterVersion::default(),
             tally: Tally::default(),
@@ -79,7 +84,7 @@ impl Campaign {
     }
 
     fn probe(&mut self, cx: &mut Context, store: &Store) {
-        self.probed_us = cx.mono_us();
+        self.moved_us = cx.mono_us();
         let Some(roster) = store.roster() else { return };
         for member in roster.members.iter().filter(|member| !self.probed.contains_key(&member.id)) {
             cx.send(member.id, Message::Probe { token: self.token, rank: self.rank, roster: roster.version });
@@ -87,8 +92,12 @@ impl Campaign {
     }
 
     pub fn tick(&mut self, cx: &mut Context, store: &Store) {
-        if self.term.is_none() && cx.since(self.probed_us) >= PROBE_AGAIN_US {
-            self.probe(cx, store);
+        // Promises may be large, so none is asked for again while others still come.
+        if cx.since(self.moved_us) >= ASK_AGAIN_US + 2 * cx.post.slack_us && self.unstarted_us.is_none() {
+            match self.term {
+                None => self.probe(cx, store),
+                Some(term) => self.ask_for_promises(cx, store, term),
+            }
         }
     }
 
@@ -115,18 +124,29 @@ impl Campaign {
         let term = self.highest.max(store.promised()).next(cx.rng.random());
         store.promise(term);
         (self.term, self.deadline_us) = (Some(term), cx.mono_us() + SYNCING_US);
-        let have = own.last().map_or(store.checkpoint(), |piece| piece.wave);
-        (self.tally.saved, self.tally.pieces) = (have, own);
+        self.have = own.last().map_or(store.checkpoint(), |piece| piece.wave);
+        (self.tally.saved, self.tally.pieces) = (self.have, own);
         self.probed_roster = store.roster().map(|roster| roster.version).unwrap_or_default();
-        self.unsent = Some(Message::Prepare { term, have, roster: self.probed_roster, within_us });
+        self.unstarted_us = Some(within_us);
     }
 
     /// A candidate that could forget its own term might go on to help a lower one win behind its back.
     pub fn on_synced(&mut self, cx: &mut Context, store: &Store) {
-        let prepare = self.unsent.take_if(|_| Some(store.synced.promised) >= self.term);
-        if let (Some(prepare @ Message::Prepare { within_us, .. }), Some(roster)) = (prepare, store.roster()) {
+        let synced = self.term.filter(|&term| store.synced.promised >= term);
+        if let Some((term, within_us)) = synced.zip(self.unstarted_us) {
             (self.deadline_us, self.tally.since_us) = (cx.mono_us() + within_us, cx.mono_us());
-            roster.members.iter().for_each(|member| cx.send(member.id, prepare.clone()));
+            self.unstarted_us = None;
+            self.ask_for_promises(cx, store, term);
+        }
+    }
+
+    fn ask_for_promises(&mut self, cx: &mut Context, store: &Store, term: Term) {
+        // The longer that promises are given, the longer they may be on their way.
+        let within_us = self.deadline_us.saturating_sub(cx.mono_us());
+        self.moved_us = cx.mono_us() + within_us / 8;
+        let members = store.roster().into_iter().flat_map(|roster| &roster.members);
+        for member in members.filter(|member| !self.tally.promised.contains_key(&member.id)) {
+            cx.send(member.id, Message::Prepare { term, have: self.have, roster: self.probed_roster, within_us });
         }
     }
 
@@ -139,6 +159,7 @@ impl Campaign {
         if let Some(roster) = promise.roster {
             store.adopt(cx, roster, promise.checkpoint);
         }
+        self.moved_us = self.moved_us.max(cx.mono_us());
         let tally = &mut self.tally;
         tally.promised.insert(from, promise.testimony);
         tally.lost.remove(&from);

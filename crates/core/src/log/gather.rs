@@ -9,7 +9,9 @@ use rand::seq::IndexedRandom;
 use std::collections::{BTreeMap, BTreeSet};
 
 const WAVES_MAX: Wave = 512;
-const KEEPER_PATIENCE_US: Micros = 400_000;
+const KEEPER_PATIENCE_US: Micros = 250_000;
+/// All are asked again after this, and then after twice as long. A packet may be lost, or a gap have been filled.
+const AGAIN_US: Micros = 300_000;
 const PATIENCE_US: Micros = 3_000_000;
 
 pub struct Gather {
@@ -22,6 +24,7 @@ pub struct Gather {
     asked: BTreeSet<NodeId>,
     asked_all: bool,
     asked_us: Micros,
+    again_us: Micros,
 }
 
 pub enum Gathered {
@@ -39,7 +42,8 @@ impl Gather {
     pub fn start(cx: &mut Context, view: &View, first: Wave, last: Wave) -> Self {
         let (token, last) = (cx.token(), last.min(first + WAVES_MAX - 1));
         let (piles, awaited, asked) = Default::default();
-        let mut gather = Self { token, first, last, piles, awaited, asked, asked_all: false, asked_us: 0 };
+        let mut gather =
+            Self { token, first, last, piles, awaited, asked, asked_all: false, asked_us: 0, again_us: AGAIN_US };
         let keeper = match view.keepers.contains(&cx.me) {
             true => Some(cx.me),
             false => view.keepers.choose(&mut cx.rng).copied(),
@@ -51,7 +55,11 @@ impl Gather {
     fn ask(&mut self, cx: &mut Context, nodes: impl IntoIterator<Item = NodeId>) {
         (self.awaited, self.asked_us) = (nodes.into_iter().collect(), cx.mono_us());
         self.asked = self.awaited.clone();
-        for &node in &self.awaited {
+        self.send(cx, &self.awaited);
+    }
+
+    fn send(&self, cx: &mut Context, nodes: &BTreeSet<NodeId>) {
+        for &node in nodes {
             cx.send(node, Message::Fetch { token: self.token, first: self.first, last: self.last });
         }
     }
@@ -75,6 +83,10 @@ impl Gather {
         }
         let patience_us = if self.asked_all { PATIENCE_US } else { KEEPER_PATIENCE_US };
         if !self.awaited.is_empty() && cx.since(self.asked_us) < patience_us {
+            if self.asked_all && cx.since(self.asked_us) > self.again_us + 2 * cx.post.slack_us {
+                self.again_us *= 2;
+                self.send(cx, &view.up.iter().copied().collect());
+            }
             return Gathered::Waiting;
         }
         if std::mem::replace(&mut self.asked_all, true) {

@@ -23,6 +23,8 @@ use std::sync::Arc;
 pub const LINKS_MAX: usize = 32;
 /// After these the usual way is tried again.
 const DETOUR_US: Micros = 10_000_000;
+/// A detour that is asked for again after this has failed.
+const DETOUR_TRIAL_US: Micros = 200_000;
 const BYPASS_US: Micros = 2_000_000;
 const SLACK_US_PER_NODE: Micros = 400;
 /// A relay passes messages on no more often than this, which is what combines them.
@@ -49,6 +51,13 @@ pub enum Lane {
 
 type Outbox = BTreeMap<NodeId, Vec<Message>>;
 
+struct Detour {
+    until_us: Micros,
+    /// Which third node is used where only one can be afforded, and since when.
+    turn: usize,
+    turned_us: Micros,
+}
+
 pub struct Post {
     me: NodeId,
     address: Arc<str>,
@@ -59,8 +68,8 @@ pub struct Post {
     outbox: Outbox,
     /// What the node says to itself takes the same path through the code, without the wire.
     pub local: VecDeque<Message>,
-    /// Peers that are reached through a third node, and peers that are reached without a relay, each until when.
-    detours: BTreeMap<NodeId, Micros>,
+    /// Peers that are reached through a third node, and peers that are reached without a relay until some time.
+    detours: BTreeMap<NodeId, Detour>,
     bypasses: BTreeMap<NodeId, Micros>,
     pub groups: Option<Groups>,
     pub links: Links,
@@ -195,9 +204,11 @@ impl Post {
 
     /// Sends frames for this peer through a third node for a while. Returns whether that is new.
     pub fn detour(&mut self, peer: NodeId, now_us: Micros) -> bool {
-        let is_new = self.detours.get(&peer).is_none_or(|&until_us| until_us <= now_us);
-        if is_new {
-            self.detours.insert(peer, now_us + DETOUR_US);
+        let is_new = !self.detours.contains_key(&peer);
+        let detour =
+            self.detours.entry(peer).or_insert(Detour { until_us: now_us + DETOUR_US, turn: 0, turned_us: now_us });
+        if now_us > detour.turned_us + DETOUR_TRIAL_US {
+            (detour.turn, detour.turned_us) = (detour.turn + 1, now_us);
         }
         is_new
     }
@@ -210,7 +221,7 @@ impl Post {
     }
 
     pub fn tick(&mut self, now_us: Micros) {
-        self.detours.retain(|_, until_us| *until_us > now_us);
+        self.detours.retain(|_, detour| detour.until_us > now_us);
         self.bypasses.retain(|_, until_us| *until_us > now_us);
         self.links.tick(now_us);
     }
@@ -223,7 +234,7 @@ impl Post {
     /// Hands what waits for the peers with a detour to third nodes.
     fn divert(&mut self, leader: NodeId) {
         let relays = |node| self.groups.as_ref().and_then(|groups| groups.relays(node)).into_iter().flatten();
-        for &to in self.detours.keys() {
+        for (&to, detour) in &self.detours {
             if !self.outbox.contains_key(&to) {
                 continue;
             }
@@ -231,7 +242,10 @@ impl Post {
             // copy, and one leader could not carry its detours.
             let known = relays(self.me).chain(relays(to)).chain([leader]);
             let fit = known.filter(|&node| node != self.me && !self.links.is_lossy(node));
-            let thirds: BTreeSet<NodeId> = fit.take(if self.slack_us > 0 { 1 } else { usize::MAX }).collect();
+            let thirds: BTreeSet<NodeId> = match self.slack_us {
+                0 => fit.collect(),
+                _ => fit.filter(|&node| node != to).cycle().skip(detour.turn).take(1).collect(),
+            };
             if thirds.iter().all(|&third| third == to) {
                 continue;
             }

@@ -12,6 +12,7 @@ use crate::{Micros, NodeId};
 use bytes::Bytes;
 use std::sync::Arc;
 
+/// It doubles with each try, since the scraps may only be queued, and more would lengthen the queue.
 const RETRY_US: Micros = 300_000;
 
 pub struct Deposit {
@@ -24,18 +25,31 @@ pub struct Deposit {
     /// One for each code that was tried.
     quorums: Vec<Quorum>,
     sent_us: Micros,
+    retries: u32,
 }
 
 impl Deposit {
     pub fn new(cx: &Context, roster: &Arc<Roster>, label: Label, bytes: Bytes, is_awaited: bool) -> Self {
         let (roster, made_us) = (roster.clone(), cx.mono_us());
-        Self { label, roster, is_saved: false, made_us, bytes, is_awaited, quorums: vec![], sent_us: made_us }
+        Self {
+            label,
+            roster,
+            is_saved: false,
+            made_us,
+            bytes,
+            is_awaited,
+            quorums: vec![],
+            sent_us: made_us,
+            retries: 0,
+        }
     }
 
     /// Sends the scraps, at first or when the quorum is late. Any `k` of them are to rebuild the parcel.
     pub fn flush(&mut self, cx: &mut Context, view: &View, k: usize, lane: usize) {
         let is_first = !self.is_sent();
-        if self.is_saved || !(is_first || cx.since(self.sent_us) > RETRY_US + 2 * cx.post.slack_us) {
+        if self.is_saved
+            || !(is_first || cx.since(self.sent_us) > (RETRY_US << self.retries.min(2)) + 2 * cx.post.slack_us)
+        {
             return;
         }
         let code = Code::fitting(self.bytes.len(), k, self.roster.members.len());
@@ -45,6 +59,7 @@ impl Deposit {
         });
         if !is_first {
             cx.debug("parcel_sent_again", String::new());
+            self.retries += 1;
         }
         self.sent_us = cx.mono_us();
         let Self { label: Label { key, keepers, .. }, quorums, .. } = self;

@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 /// A parcel that nobody has asked for in this time is dropped. It is still on the disks.
 const UNWANTED_US: Micros = 3_000_000;
 const KEEPER_PATIENCE_US: Micros = 200_000;
+/// Those who are silent or newly up are asked after this, and again after as long as the search of everyone has lasted.
+const AGAIN_US: Micros = 200_000;
 const PATIENCE_US: Micros = 1_000_000;
 /// How much one errand looks for at a time.
 const SOUGHT_MAX: usize = 64;
@@ -31,6 +33,9 @@ struct Search {
     /// Who has yet to answer in this step, and when it began.
     awaited: BTreeSet<NodeId>,
     asked_us: Micros,
+    /// Who has answered in this step, and how far into it the others are asked again.
+    answered: BTreeSet<NodeId>,
+    again_us: Micros,
     wanted_us: Micros,
     failure: Option<Lost>,
 }
@@ -97,15 +102,28 @@ impl Shelf {
             return *since_us = now_us;
         }
         let new = || {
-            let (label, shards, awaited) = (label.clone(), Shards::default(), BTreeSet::new());
-            Search { label, shards, step: Step::New, awaited, asked_us: 0, wanted_us: 0, failure: None }
+            let (label, (shards, awaited, answered)) = (label.clone(), Default::default());
+            Search {
+                label,
+                shards,
+                step: Step::New,
+                awaited,
+                asked_us: 0,
+                answered,
+                again_us: 0,
+                wanted_us: 0,
+                failure: None,
+            }
         };
         self.searches.entry(label.key).or_insert_with(new).wanted_us = now_us;
     }
 
     pub fn on_fetched(&mut self, from: NodeId, keys: &[Key], scraps: Vec<Scrap>, now_us: Micros) {
         for key in keys {
-            self.searches.get_mut(key).into_iter().for_each(|search| _ = search.awaited.remove(&from));
+            if let Some(search) = self.searches.get_mut(key) {
+                search.awaited.remove(&from);
+                search.answered.insert(from);
+            }
         }
         for Scrap { key, code, index, bytes } in scraps {
             let Some(search) = self.searches.get_mut(&key) else { continue };
@@ -129,8 +147,15 @@ impl Shelf {
                     search.failure = Some(Lost { for_good: all_answered && !view.awaits_absent });
                     &view.up
                 }
+                Step::Everyone if waited_us > search.again_us => {
+                    search.again_us = 2 * waited_us;
+                    search.awaited.extend(view.up.iter().filter(|node| !search.answered.contains(node)));
+                    search.awaited.iter().for_each(|&node| requests.entry(node).or_default().push(key));
+                    continue;
+                }
                 _ => continue,
             };
+            (search.answered, search.again_us) = (BTreeSet::new(), AGAIN_US + 2 * post.slack_us);
             search.awaited = nodes.iter().copied().filter(|&node| view.is_up(node)).collect();
             if search.step == Step::New && search.awaited.is_empty() {
                 (search.step, search.awaited) = (Step::Keepers, view.up.iter().copied().collect());
