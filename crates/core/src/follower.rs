@@ -134,9 +134,10 @@ impl Follower {
         if self.view.as_ref().is_some_and(|view| view.epoch == epoch) { verdict } else { Ok(()) }
     }
 
+    /// All take the way of the reports, which is the one that is known to work for a node that counts as up.
     fn appeal(&self, cx: &mut Context, appeal: Appeal) {
         if let Some((leader, term)) = self.leader {
-            cx.send(leader, Message::ToLeader(term, appeal));
+            cx.post.send_by(Route::FanIn(Lane::Both), leader, Message::ToLeader(term, appeal));
         }
     }
 
@@ -152,7 +153,7 @@ impl Follower {
             self.program_asked = (0, 0);
         } else if cx.mono_us() >= again_us {
             self.program_asked = (cx.mono_us() + (PROGRAM_AGAIN_US << requests.min(3)), requests + 1);
-            cx.send(view.leader, Message::ToLeader(view.term, Appeal::WantProgram));
+            self.appeal(cx, Appeal::WantProgram);
         }
         Some(Outlook { view: view.clone(), program: program?, marks: self.marks })
     }
@@ -171,7 +172,7 @@ impl Follower {
 
     pub fn report(&mut self, cx: &mut Context, store: &Store, runners: Vec<RunnerReport>, is_watching: bool) {
         (self.report_us, self.reported_watching) = (None, is_watching);
-        let Some((leader, term)) = self.leader else { return };
+        let Some((_, term)) = self.leader else { return };
         let gap = store.gap(self.marks.history);
         let report = Report {
             incarnation: cx.incarnation,
@@ -190,6 +191,6 @@ impl Follower {
             gap: gap.filter(|_| store.has_room(cx)),
             dropped_through: store.dropped_through,
         };
-        cx.post.send_by(Route::FanIn(Lane::Both), leader, Message::ToLeader(term, Appeal::Report(report)));
+        self.appeal(cx, Appeal::Report(report));
     }
 }

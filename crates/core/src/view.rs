@@ -32,6 +32,8 @@ pub struct View {
     pub first_checkpoint: Wave,
     /// Whether a member is down that may yet return with history that the others lack.
     pub awaits_absent: bool,
+    /// The cells whose states have not come for several checkpoints in a row. They go to the leader, past any head.
+    pub unheard: Vec<CellId>,
 }
 
 /// One program in one term. Cells' numbers, and frames, mean nothing in another.
@@ -90,6 +92,11 @@ impl Outlook {
 
     /// Gives the leader a cell's state after `wave`, from a runner that started at `base`.
     pub fn hand_in(&self, cx: &mut Context, cell: CellId, wave: Wave, base: Wave, state: CellState) {
+        // A cell's state may be all that goes straight to the leader, and then nothing else shows a broken link.
+        if self.view.unheard.contains(&cell) && self.view.leader != cx.me {
+            cx.debug("state_sent_another_way", format!("cell {cell}"));
+            cx.post.detour(self.view.leader, cx.now.mono_us);
+        }
         self.appeal(cx, Appeal::State { generation: self.program.generation(), cell, wave, base, state });
     }
 

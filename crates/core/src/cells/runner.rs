@@ -188,7 +188,7 @@ impl Runner {
     fn hand_in(&mut self, cx: &mut Context, outlook: &Outlook) {
         let Some((wave, state, _)) = self.unsent.take_if(|(.., due_us)| *due_us <= cx.mono_us()) else { return };
         let Self { id: cell, base, .. } = *self;
-        let shard = cell.checked_rem(outlook.shards() as u32);
+        let shard = cell.checked_rem(outlook.shards() as u32).filter(|_| !outlook.view.unheard.contains(&cell));
         match shard.and_then(|shard| Some((shard, outlook.head(shard)?))) {
             Some((shard, head)) => cx.send(
                 head,

@@ -5,6 +5,7 @@ use super::intake::{self, Answers};
 use super::{Shard, Stamp};
 use crate::admission::Gate;
 use crate::context::Context;
+use crate::leader::{COPIED_BYTES_MAX, COPIES_MAX};
 use crate::log::piece::Code;
 use crate::log::roster::{Incarnation, Roster};
 use crate::plan::CellId;
@@ -143,12 +144,15 @@ impl Heads {
     pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook, roster: &Arc<Roster>) {
         // Heads that close on the same beat share the relays' packets and the disks' syncs.
         let gap_us = self.tempo.gap_us * if take(&mut self.has_beat) { 2 } else { 5 } / 4;
+        // With a bare majority each node gets nearly the whole of a state, and all at once would hold up the beats.
+        let mut room = (outlook.view.up.len() > COPIES_MAX * self.tempo.k)
+            .then(|| COPIED_BYTES_MAX.saturating_sub(self.heads.values().map(Head::state_bytes_under_way).sum()));
         for (&shard, head) in &mut self.heads {
             head.forget_before(Stamp::of(roster, outlook));
             if head.is_waiting() && cx.since(head.closed_us) >= gap_us {
                 head.close(cx, outlook, roster, shard);
             }
-            head.advance(cx, outlook, shard, self.tempo.k);
+            head.advance(cx, outlook, shard, self.tempo.k, &mut room);
             let due_us = head.is_waiting().then_some(head.closed_us + self.tempo.gap_us * 5 / 4);
             self.deadline_us = self.deadline_us.into_iter().chain(due_us).min();
         }
@@ -168,6 +172,10 @@ impl Head {
     fn has_room(&self, cx: &mut Context) -> bool {
         let waited_us = self.parcels.front().map_or(0, |oldest| cx.since(oldest.deposit.made_us));
         Gate::HEAD.admits(cx, self.bytes(), waited_us)
+    }
+
+    fn state_bytes_under_way(&self) -> usize {
+        self.states.values().filter_map(|state| state.deposit.as_ref()).map(Deposit::bytes_under_way).sum()
     }
 
     fn is_waiting(&self) -> bool {
@@ -223,12 +231,12 @@ impl Head {
         }
     }
 
-    fn advance(&mut self, cx: &mut Context, outlook: &Outlook, shard: Shard, k: usize) {
+    fn advance(&mut self, cx: &mut Context, outlook: &Outlook, shard: Shard, k: usize, room: &mut Option<usize>) {
         let mut is_next = true;
         for Parcel { deposit, is_offered, .. } in self.parcels.iter_mut().filter(|parcel| !parcel.is_offered) {
             // Only the oldest is sent again, since the others may just be queued behind it.
             if is_next || !deposit.is_sent() {
-                deposit.flush(cx, &outlook.view, k, shard as usize);
+                deposit.flush(cx, &outlook.view, k, shard as usize, None);
             }
             is_next &= deposit.is_saved || crate::planted!(cx, ParcelOfferedUnsaved);
             if is_next {
@@ -247,7 +255,7 @@ impl Head {
             self.states.iter_mut().filter(|(_, it)| !it.is_reported)
         {
             let Some(deposit) = deposit else { continue };
-            deposit.flush(cx, &outlook.view, k, shard as usize);
+            deposit.flush(cx, &outlook.view, k, shard as usize, room.as_mut());
             if deposit.is_saved {
                 let state = CellState::Away(deposit.label.clone(), deposit.roster.version);
                 outlook.hand_in(cx, cell, self.checkpoint, *base, state);

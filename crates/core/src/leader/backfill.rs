@@ -1,7 +1,7 @@
 //! Gives nodes their pieces of old blocks that they missed or lost. No update depends on this, as a checkpoint has
 //! replaced those blocks. It keeps the history that sinks resume from whole through one lost disk after another.
 
-use super::peers::{Peer, Peers};
+use super::peers::Peers;
 use super::refill::{Failure, Refill};
 use super::saver::Audience;
 use crate::context::Context;
@@ -118,9 +118,9 @@ impl Backfill {
                 Gathered::Waiting => {}
                 Gathered::Missing { all_answered } => {
                     cx.debug("history_missing", format!("wave {}", gather.first));
-                    // A member that is down may hold the wave. It is waited for as long as before an eviction.
-                    let may_return = |(id, peer): (NodeId, &Peer)| !gather.has_asked(id) && !peer.is_gone(cx);
-                    let lost = (all_answered && !audience.peers.all().any(may_return)).then_some(gather.first);
+                    // A member that is down may hold the wave, so it is waited for as long as it is a member.
+                    let is_sure = all_answered && audience.peers.all().all(|(id, _)| gather.has_asked(id));
+                    let lost = is_sure.then_some(gather.first);
                     self.failures += u32::from(lost.is_none());
                     (self.cursor, self.step) = (lost.unwrap_or(gather.last) + 1, Step::Resting);
                     return lost;

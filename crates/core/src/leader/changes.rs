@@ -28,6 +28,8 @@ use wavefront_graph::{Graph, SignalId};
 /// For making the program and getting it to every node.
 const PREPARING_US: Micros = 60_000_000;
 const OFFER_AGAIN_US: Micros = 1_000_000;
+/// After this a node that ails is no more waited for than one that is down.
+const AILING_US: Micros = 5_000_000;
 /// Waves go on under the old program if the states take this much longer than the trial did.
 const HOLD_US: Micros = 700_000;
 const HOLDS_MAX: u32 = 3;
@@ -181,9 +183,11 @@ impl Leader {
     /// Whether the next wave is to be the old program's last.
     pub(super) fn is_change_due(&self, cx: &Context) -> bool {
         let Stage::Offering(next) = &self.changes.stage else { return false };
-        (next.holds == 0 || cx.since(self.changes.since_us) > BREATHER_US)
+        let waited_us = cx.since(self.changes.since_us);
+        let is_passed_over = |node| waited_us > AILING_US + next.trial_us && self.fitness.ails(node);
+        (next.holds == 0 || waited_us > BREATHER_US)
             && self.checkpoints.is_idle()
-            && self.peers.up().all(|(node, _)| next.offers.get(&node) == Some(&None))
+            && self.peers.up().all(|(node, _)| next.offers.get(&node) == Some(&None) || is_passed_over(node))
     }
 
     pub(super) fn hold_waves(&mut self, cx: &mut Context) {

@@ -28,11 +28,13 @@ const BYTES_PER_US_MAX: usize = 16;
 const CHUNK_BYTES_MIN: usize = 32 << 10;
 /// With a bare majority, each node gets nearly the whole block. Past this many copies, one chunk is under way at a
 /// time, of this size for all nodes together. More would hold up the beats behind it.
-const COPIES_MAX: usize = 12;
-const COPIED_BYTES_MAX: usize = 2 << 20;
+pub const COPIES_MAX: usize = 12;
+pub const COPIED_BYTES_MAX: usize = 2 << 20;
 const CHUNKS_MAX: usize = 64;
 /// States may get lost on their way. The wait doubles each time, as a cell may also just be slow.
 const COLLECTING_US: Micros = 1_500_000;
+/// The leader takes this much itself of the states that do not come through the heads.
+const UNHEARD_BYTES_MAX: usize = 16 << 20;
 
 pub struct Checkpoints {
     /// From which runners start. It is saved, unless it is the first of a new program.
@@ -44,10 +46,15 @@ pub struct Checkpoints {
     bytes_since: usize,
     work_since_us: Micros,
     abandoned: u32,
+    /// The cells that were missing when a checkpoint was abandoned, from the second in a row on.
+    pub unheard: Vec<CellId>,
     /// An export waits for a checkpoint of this wave or a later one.
     wanted: Wave,
     /// The last wave with a chunk.
     chunk_wave: Wave,
+    /// The oldest position of a named sink as of a saved wave. And the next, with the wave that must be saved first.
+    pinned: Wave,
+    next_pinned: Option<(Wave, Wave)>,
 }
 
 enum Stage {
@@ -88,8 +95,11 @@ impl Checkpoints {
             bytes_since: 0,
             work_since_us: 0,
             abandoned: 0,
+            unheard: vec![],
             wanted: 0,
             chunk_wave: 0,
+            pinned: 0,
+            next_pinned: None,
         }
     }
 
@@ -165,7 +175,7 @@ impl Checkpoints {
         if missing.is_empty()
             && let Stage::Collecting { draft, ledger, .. } = replace(&mut self.stage, Stage::Idle)
         {
-            self.abandoned = 0;
+            (self.abandoned, self.unheard) = (0, vec![]);
             return Some((draft, ledger));
         }
         None
@@ -248,6 +258,19 @@ impl Checkpoints {
     }
 
     pub fn abandon(&mut self) {
+        if let (Stage::Collecting { missing, .. }, 1..) = (&self.stage, self.abandoned) {
+            let mut bytes = 0;
+            let fits = |&cell: &CellId| {
+                let is_within = bytes < UNHEARD_BYTES_MAX;
+                bytes += self.latest.state(cell).map_or(0, |state| match state {
+                    CellState::Here(bytes) => bytes.len(),
+                    CellState::Away(label, _) => label.len,
+                });
+                is_within
+            };
+            let cells: BTreeSet<CellId> = missing.iter().chain(&self.unheard).copied().collect();
+            self.unheard = cells.into_iter().take_while(fits).collect();
+        }
         (self.stage, self.abandoned, self.work_since_us) = (Stage::Idle, self.abandoned + 1, WORK_US_MAX + 1);
     }
 
@@ -256,10 +279,19 @@ impl Checkpoints {
         self.bookmarks[0].wave
     }
 
+    /// Takes the named sinks' oldest position as of wave `last`. A commit releases nothing while it may yet be lost.
+    pub fn pin(&mut self, named: Option<Wave>, last: Wave, saved: Wave) {
+        let named = named.unwrap_or(Wave::MAX);
+        let settled = self.next_pinned.take_if(|(_, wave)| *wave <= saved);
+        self.pinned = settled.map_or(self.pinned, |(position, _)| position).min(named);
+        let (next, _) = self.next_pinned.get_or_insert((named, last));
+        *next = named.min(*next);
+    }
+
     /// Lets go of history that is older than `time_ms` and that no named sink needs, or that a disk had no room for.
-    pub fn expire(&mut self, time_ms: u64, named: Option<Wave>, dropped_through: Wave) {
+    pub fn expire(&mut self, time_ms: u64, dropped_through: Wave) {
         while let Some(next) = self.bookmarks.get(1) {
-            let is_unwanted = next.time_ms <= time_ms && named.is_none_or(|position| next.wave <= position);
+            let is_unwanted = next.time_ms <= time_ms && next.wave <= self.pinned;
             if !is_unwanted && self.history() >= dropped_through {
                 break;
             }

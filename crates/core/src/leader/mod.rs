@@ -21,6 +21,8 @@ mod takeover;
 mod views;
 mod waves;
 
+pub use checkpoints::{COPIED_BYTES_MAX, COPIES_MAX};
+
 use crate::cells::outlet::{Outlet, Want};
 use crate::checkpoint::Checkpoint;
 use crate::context::Context;
@@ -231,7 +233,8 @@ impl Leader {
         self.checkpoints.tick(cx);
         self.review_change(cx);
         let oldest_ms = self.time_ms.saturating_sub(cx.settings.history_s * 1000);
-        self.checkpoints.expire(oldest_ms, self.ledger.sinks.values().copied().min(), self.dropped_through);
+        self.checkpoints.pin(self.ledger.sinks.values().copied().min(), self.last, self.saver.saved);
+        self.checkpoints.expire(oldest_ms, self.dropped_through);
         self.lineage.forget_before(self.checkpoints.history());
         self.review_membership(cx);
         self.peers.has_changed |= self.seating.is_due(cx);

@@ -55,7 +55,7 @@ impl Refill {
                     if let Some(oldest) = deposits.first() {
                         let is_late = cx.since(oldest.made_us) > PATIENCE_US;
                         let k = usize::from(audience.code(cx, usize::MAX).k).min(audience.roster.k_max());
-                        deposits.iter_mut().for_each(|deposit| deposit.flush(cx, view, k, 0));
+                        deposits.iter_mut().for_each(|deposit| deposit.flush(cx, view, k, 0, None));
                         return if is_late { Err(Failure::PutOff) } else { Ok(false) };
                     }
                     if self.labels.is_empty() {

@@ -63,7 +63,8 @@ impl Leader {
             quarantines: self.ledger.quarantines_in_force(self.saver.saved),
             resync: if self.checkpoints.latest.wave >= disagreement { disagreement } else { 0 },
             first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
-            awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up && !peer.is_gone(cx)),
+            awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up),
+            unheard: self.checkpoints.unheard.clone(),
         };
         if told == Some(&view) {
             return;

@@ -28,6 +28,8 @@ pub struct Watch {
     pub subscribers: Vec<RequestId>,
     /// A read ends with its snapshot.
     is_read: bool,
+    /// The named sink that it was opened for.
+    sink: Option<String>,
     /// The last wave that the subscribers have. `None` before their snapshot.
     position: Option<Wave>,
     /// The oldest wave that will do for the snapshot, once the leader has said.
@@ -46,6 +48,8 @@ enum Phase {
     Live(Vec<Inlet>),
     Locating(Goal),
     Replaying(Box<Lanes>),
+    /// A named sink's history is gone, and it waits to hear whether the sink itself has let go of it.
+    Doubting(Refusal),
 }
 
 /// What a watch needs from the rest of the node.
@@ -72,6 +76,7 @@ impl Watch {
             opener: id,
             subscribers: vec![id],
             is_read,
+            sink: None,
             position: None,
             fresh: None,
             phase,
@@ -91,6 +96,7 @@ impl Watch {
             }
             Wish::Subscribe(Start::Named { sink, at_least }) => {
                 watch.phase = Phase::Naming(at_least.map(|wave| wave.min(Wave::MAX / 2)));
+                watch.sink = Some(sink.clone());
                 watch.ask(around, Question::Fresh { sink: Some(sink) });
             }
         }
@@ -104,6 +110,19 @@ impl Watch {
     fn locate(&mut self, around: &mut Surroundings, goal: Goal) {
         self.phase = Phase::Locating(goal);
         self.ask(around, Question::Locate(goal.wave()));
+    }
+
+    /// A commit that was still under way when the sink subscribed may have released the history that this watch needs.
+    fn refuse(&mut self, around: &mut Surroundings, refusal: Refusal) -> Result<(), Refusal> {
+        match (&refusal, &self.phase) {
+            (Refusal::HistoryGone { .. }, Phase::Doubting(_)) => {}
+            (Refusal::HistoryGone { .. }, _) if self.sink.is_some() => {
+                self.phase = Phase::Doubting(refusal);
+                self.ask(around, Question::Fresh { sink: self.sink.clone() });
+            }
+            _ => return Err(refusal),
+        }
+        Ok(())
     }
 
     fn go_live(&mut self, outlook: &Outlook) {
@@ -154,7 +173,12 @@ impl Watch {
 
     pub fn on_answer(&mut self, around: &mut Surroundings, answer: Answer) -> Result<(), Refusal> {
         match (answer, &self.phase) {
-            (Answer::Refused(refusal), _) => return Err(refusal),
+            (Answer::Refused(refusal), _) => return self.refuse(around, refusal),
+            (Answer::Fresh { position, .. }, Phase::Doubting(_)) if position > self.position => {
+                around.cx.debug("commit_overtook_subscription", String::new());
+                return Err(Refusal::Unavailable("the sink has since committed a later wave".into()));
+            }
+            (Answer::Fresh { .. }, Phase::Doubting(refusal)) => return Err(refusal.clone()),
             (Answer::Fresh { wave, position }, &Phase::Naming(at_least)) => {
                 (self.fresh, self.position) = (Some(wave), position.max(at_least));
                 self.go_live(around.outlook);
@@ -259,7 +283,9 @@ impl Watch {
                 Ok(())
             }
             Phase::Replaying(lanes) if !self.subscribers.is_empty() => {
-                lanes.flush(around.cx, around.outlook)?;
+                if let Err(refusal) = lanes.flush(around.cx, around.outlook) {
+                    return self.refuse(around, refusal);
+                }
                 if let Some(wave) = lanes.seek(around.outlook) {
                     self.ask(around, Question::Locate(wave));
                 }

@@ -4,12 +4,13 @@ use super::{Key, Label, Scrap, VaultMessage};
 use crate::context::Context;
 use crate::log::piece::Code;
 use crate::log::quorum::Quorum;
-use crate::log::roster::{Incarnation, Roster};
+use crate::log::roster::{Incarnation, Member, Roster};
 use crate::post::{Lane, Route};
 use crate::view::View;
 use crate::wire::Message;
 use crate::{Micros, NodeId};
 use bytes::Bytes;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 /// It doubles with each try, since the scraps may only be queued, and more would lengthen the queue.
@@ -25,12 +26,16 @@ pub struct Deposit {
     /// One for each code that was tried.
     quorums: Vec<Quorum>,
     sent_us: Micros,
-    retries: u32,
+    /// The scraps of this try that had no room yet, and the bytes of those that are sent and not answered.
+    unsent: VecDeque<(NodeId, Scrap)>,
+    unanswered: BTreeMap<NodeId, usize>,
+    tries: usize,
 }
 
 impl Deposit {
     pub fn new(cx: &Context, roster: &Arc<Roster>, label: Label, bytes: Bytes, is_awaited: bool) -> Self {
         let (roster, made_us) = (roster.clone(), cx.mono_us());
+        let (quorums, unsent, unanswered) = Default::default();
         Self {
             label,
             roster,
@@ -38,47 +43,78 @@ impl Deposit {
             made_us,
             bytes,
             is_awaited,
-            quorums: vec![],
+            quorums,
             sent_us: made_us,
-            retries: 0,
+            unsent,
+            unanswered,
+            tries: 0,
         }
     }
 
     /// Sends the scraps, at first or when the quorum is late. Any `k` of them are to rebuild the parcel.
-    pub fn flush(&mut self, cx: &mut Context, view: &View, k: usize, lane: usize) {
-        let is_first = !self.is_sent();
-        if self.is_saved
-            || !(is_first || cx.since(self.sent_us) > (RETRY_US << self.retries.min(2)) + 2 * cx.post.slack_us)
-        {
+    /// With a `room`, it sends only while that lasts, and takes their bytes from it.
+    pub fn flush(&mut self, cx: &mut Context, view: &View, k: usize, lane: usize, mut room: Option<&mut usize>) {
+        if self.is_saved {
             return;
         }
-        let code = Code::fitting(self.bytes.len(), k, self.roster.members.len());
+        if !self.is_sent() || cx.since(self.sent_us) > Self::patience_us(cx, self.tries) {
+            self.unanswered.clear();
+            if self.unsent.is_empty() && room.as_deref() != Some(&0) {
+                self.cut(cx, view, k);
+            }
+        }
+        while let Some((to, scrap)) = self.unsent.pop_front_if(|_| room.as_deref() != Some(&0)) {
+            if let Some(room) = room.as_deref_mut() {
+                *room = room.saturating_sub(scrap.bytes.len());
+                self.unanswered.insert(to, scrap.bytes.len());
+            }
+            let (is_keeper, is_first) = (scrap.index.is_none(), self.tries == 1);
+            let route = if is_first && !is_keeper { Route::FanOut(Lane::One(lane)) } else { Route::Direct };
+            // A second try takes the other relay back.
+            let (lane, is_awaited) = (lane + usize::from(!is_first), is_keeper && self.is_awaited);
+            cx.post.send_by(route, to, Message::Vault(VaultMessage::Keep { scrap, is_awaited, lane }));
+            self.sent_us = cx.mono_us();
+        }
+    }
+
+    /// Begins a try, with a scrap for each member that lacks one.
+    fn cut(&mut self, cx: &mut Context, view: &View, k: usize) {
+        let code = Code::fitting(self.bytes.len(), k.min(self.k_in_reach(cx)), self.roster.members.len());
         let position = self.quorums.iter().position(|quorum| quorum.code == code).unwrap_or_else(|| {
             self.quorums.push(Quorum::new(&self.roster, code));
             self.quorums.len() - 1
         });
-        if !is_first {
+        if self.is_sent() {
             cx.debug("parcel_sent_again", String::new());
-            self.retries += 1;
         }
-        self.sent_us = cx.mono_us();
-        let Self { label: Label { key, keepers, .. }, quorums, .. } = self;
+        (self.sent_us, self.tries) = (cx.mono_us(), self.tries + 1);
         for ((index, member), shard) in (0..).zip(&self.roster.members).zip(code.cut(&self.bytes)) {
-            if quorums[position].holds(index.into()) || !view.is_up(member.id) {
-                continue;
+            if !self.quorums[position].holds(index.into()) && view.is_up(member.id) {
+                let is_keeper = self.label.keepers.contains(&member.id);
+                let (index, bytes) = if is_keeper { (None, self.bytes.clone()) } else { (Some(index), shard) };
+                self.unsent.push_back((member.id, Scrap { key: self.label.key, code, index, bytes }));
             }
-            let is_keeper = keepers.contains(&member.id);
-            let (index, bytes) = if is_keeper { (None, self.bytes.clone()) } else { (Some(index), shard) };
-            let (scrap, is_awaited) = (Scrap { key: *key, code, index, bytes }, is_keeper && self.is_awaited);
-            let route = if is_first && !is_keeper { Route::FanOut(Lane::One(lane)) } else { Route::Direct };
-            // A second try takes the other relay back.
-            let lane = lane + usize::from(!is_first);
-            cx.post.send_by(route, member.id, Message::Vault(VaultMessage::Keep { scrap, is_awaited, lane }));
         }
     }
 
+    /// The leader chooses `k` for the nodes that it reaches. This node may reach fewer, as the answers so far show.
+    fn k_in_reach(&self, cx: &Context) -> usize {
+        let has_answered = |position, _: &Member| self.quorums.iter().any(|quorum| quorum.holds(position));
+        let is_telling = cx.since(self.made_us) > Self::patience_us(cx, 2) && self.roster.saves(1, has_answered);
+        if is_telling { self.roster.code_k(has_answered) } else { usize::MAX }
+    }
+
+    fn patience_us(cx: &Context, tries: usize) -> Micros {
+        (RETRY_US << (tries.clamp(1, 3) - 1)) + 2 * cx.post.slack_us
+    }
+
+    /// What it has taken from a room and not yet got an answer for.
+    pub fn bytes_under_way(&self) -> usize {
+        if self.is_saved { 0 } else { self.unanswered.values().sum() }
+    }
+
     pub fn is_sent(&self) -> bool {
-        !self.quorums.is_empty()
+        self.tries > 0
     }
 
     pub fn on_kept(&mut self, cx: &Context, from: NodeId, key: Key, code: Code, incarnation: Incarnation) {
@@ -86,6 +122,7 @@ impl Deposit {
             && !self.is_saved
             && let Some(quorum) = self.quorums.iter_mut().find(|quorum| quorum.code == code)
         {
+            self.unanswered.remove(&from);
             self.is_saved = quorum.count_in(cx, from, incarnation);
         }
     }

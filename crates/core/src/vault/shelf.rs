@@ -50,7 +50,7 @@ enum Step {
 /// Too little of a parcel was found. The search goes on for as long as it is asked for.
 #[derive(Clone, Copy)]
 pub struct Lost {
-    /// Whether every member has answered, or has been silent for long enough to be evicted.
+    /// Whether every member has answered.
     pub for_good: bool,
 }
 

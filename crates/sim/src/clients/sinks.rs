@@ -170,7 +170,7 @@ impl Clients<'_> {
             Response::Reply(Reply::Refused(refusal @ (Refusal::Unavailable(_) | Refusal::Overloaded))) => {
                 let lacks_history =
                     matches!(refusal, Refusal::Unavailable(cause) if cause.contains("nodes that hold wave"));
-                sink.replaying |= lacks_history && desk.health.excuses_wait_for_history();
+                sink.replaying |= lacks_history && desk.health.excuses_wait_for_history(now);
                 sink.logic.handle_refused(now, routes, round);
             }
             Response::Lost => sink.logic.handle_lost(now, routes, round),

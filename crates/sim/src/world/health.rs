@@ -151,10 +151,6 @@ impl Health {
     pub(super) fn reassess(&mut self, now: Micros, running: impl Iterator<Item = bool>, sound: &[usize]) {
         for (node, (standing, running)) in self.nodes.iter_mut().zip(running).enumerate() {
             standing.shaky |= standing.unsound_since.is_some_and(|since| now - since + SECOND >= self.evict_after);
-            // A roster too small to evict a member gives up its history after the same time.
-            if standing.member && standing.unsound_since.is_some_and(|since| now - since >= self.evict_after) {
-                self.history.on_lost(node);
-            }
             (standing.running, standing.sound) = (running, sound.binary_search(&node).is_ok());
             standing.counted &= running;
             standing.left_unsound |= standing.draining && !standing.sound;
@@ -269,10 +265,19 @@ impl Health {
     }
 
     /// Whether a sink may be kept waiting for history that only an absent member can still have.
-    pub fn excuses_wait_for_history(&mut self) -> bool {
-        let is_excused = self.history.is_forfeit && self.count(|node| !node.sound && !node.outside) > 0;
+    pub fn excuses_wait_for_history(&mut self, now: Micros) -> bool {
+        let is_excused =
+            self.history.is_out_of_reach(self.overdue(now)) && self.count(|node| !node.sound && !node.outside) > 0;
         self.history.was_awaited |= is_excused;
         is_excused
+    }
+
+    /// The members that have been faulty for long enough to be evicted, but are still listed.
+    pub(super) fn overdue(&self, now: Micros) -> impl Iterator<Item = usize> {
+        let is_overdue = move |node: &Standing| {
+            node.member && node.unsound_since.is_some_and(|since| now - since >= self.evict_after)
+        };
+        (0..self.nodes.len()).filter(move |&node| is_overdue(&self.nodes[node]))
     }
 
     pub(super) fn longest_wait_for_history(&self) -> Micros {
@@ -294,6 +299,10 @@ impl Health {
 
     pub fn is_listed(&self, node: usize) -> bool {
         self.nodes[node].unlisted.is_none()
+    }
+
+    pub(super) fn is_listed_as_down(&self, node: usize) -> bool {
+        self.nodes[node].down_since.is_some()
     }
 
     pub(super) fn is_outside(&self, node: usize) -> bool {

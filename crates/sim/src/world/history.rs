@@ -30,10 +30,20 @@ impl History {
         self.lost.insert(node);
     }
 
+    /// Whether history may be only with these members. It is still owed, but not before they return.
+    pub fn is_out_of_reach(&self, absent: impl Iterator<Item = usize>) -> bool {
+        self.is_forfeit
+            || self.is_beyond_minority(self.lost.len() + absent.filter(|it| !self.lost.contains(it)).count())
+    }
+
+    fn is_beyond_minority(&self, count: usize) -> bool {
+        count > 0 && 2 * count >= self.staying_min
+    }
+
     pub fn reassess(&mut self, staying: impl Iterator<Item = usize> + Clone) {
         let count = staying.clone().count();
         self.staying_min = self.staying_min.min(count);
-        self.is_forfeit |= !self.lost.is_empty() && 2 * self.lost.len() >= self.staying_min;
+        self.is_forfeit |= self.is_beyond_minority(self.lost.len());
         if staying.into_iter().all(|node| self.whole.contains(&node)) {
             (self.lost, self.staying_min) = (BTreeSet::new(), count);
         }

@@ -54,6 +54,7 @@ impl World<'_> {
         }
         if now.is_multiple_of(OPERATOR_INTERVAL) {
             self.vouch_if_stuck();
+            self.give_up_on_absent_members();
             self.repeat_drains();
         }
         self.with_clients(|clients, desk| clients.check_progress(desk));
@@ -111,6 +112,17 @@ impl World<'_> {
             let unready = sound.into_iter().find(|&node| self.status(node).is_some_and(|status| !status.ready))?;
             Some(format!("n{unready} is still not ready"))
         })
+    }
+
+    /// A roster too small to evict a member waits for the history on it. If it is gone for good, the operator drains it.
+    fn give_up_on_absent_members(&mut self) {
+        if self.health.history.was_awaited && matches!(self.phase, Phase::Calm { .. }) {
+            let is_down = |&node: &usize| self.health.is_listed_as_down(node) && !self.health.is_draining(node);
+            for node in self.health.overdue(self.stage.now).filter(is_down).collect::<Vec<_>>() {
+                self.stage.note("operator_drained", || format!("n{node}"));
+                self.health.set_draining(node, true);
+            }
+        }
     }
 
     /// The request may have been lost, and a drained node that starts again joins again.
