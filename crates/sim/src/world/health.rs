@@ -67,6 +67,8 @@ pub(crate) struct Health {
     evict_after: Micros,
     /// The status of the leader that had saved the most when it was asked.
     pub view: Status,
+    /// When that was last more than before.
+    pub(super) saved_at: Micros,
     majority_since: Option<Micros>,
     excused_until: Micros,
     /// Whether more disks were lost than the promises cover.
@@ -82,6 +84,7 @@ impl Health {
             history: History::default(),
             evict_after: scenario.settings.evict_after_s.saturating_mul(SECOND),
             view: Status::default(),
+            saved_at: 0,
             majority_since: None,
             excused_until: 0,
             doomed: false,
@@ -129,6 +132,9 @@ impl Health {
             if std::mem::take(&mut standing.member) && (!standing.told_to_leave || standing.left_unsound) {
                 self.history.on_lost(node);
             }
+        }
+        if status.saved_wave > self.view.saved_wave {
+            self.saved_at = now;
         }
         self.view = status.clone();
     }

@@ -97,7 +97,9 @@ impl World<'_> {
 
     fn unfinished_business(&mut self) -> Option<String> {
         // Where the leader's side is not the sound one, a node that cannot hear it is still not expected to catch up.
-        let leader = self.health.leader().filter(|_| self.health.owed_since().is_some());
+        // That holds only for a leader at work, which may have a majority of a roster that such nodes have left.
+        let is_at_work = self.health.owed_since().is_some() || self.stage.now - self.health.saved_at < SECOND;
+        let leader = self.health.leader().filter(|_| is_at_work);
         let hears_leader = |node: usize| leader.is_none_or(|leader| !self.network.is_bad(node, leader));
         let sound: Vec<usize> =
             (0..self.machines.len()).filter(|&node| self.health.is_sound(node) && hears_leader(node)).collect();
