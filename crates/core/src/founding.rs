@@ -44,7 +44,10 @@ impl Founding {
 
     pub fn finish(self, cx: &mut Context) -> (Genesis, Roster) {
         let (cluster, version) = (cx.rng.random::<u64>().max(1), (Term::default().next(cx.rng.random()), 0));
-        (self.genesis, Roster { cluster, version, era: 0, members: self.members.into_values().collect() })
+        (
+            self.genesis,
+            Roster { cluster, version, era: 0, positions_since: 0, members: self.members.into_values().collect() },
+        )
     }
 }
 

@@ -3,8 +3,8 @@
 use crate::cells::run::{Ran, Run};
 use crate::checkpoint::Checkpoint;
 use crate::history::study::{Stint, Studied};
-use crate::leader::backfill::{Recode, Recoded};
 use crate::leader::ledger::Ledger;
+use crate::leader::recode::{Recode, Recoded};
 
 use crate::program::PackedProgram;
 use crate::program::change::{Bridge, Prepare};
@@ -59,7 +59,7 @@ pub(crate) enum Outcome {
     /// With the program's epoch.
     Unpacked(u64, Result<Arc<Program>, String>),
     Carried(Result<(Box<Checkpoint>, Bytes), String>),
-    Recoded(Vec<Recoded>),
+    Recoded(Recoded),
 }
 
 impl Job {

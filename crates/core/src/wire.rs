@@ -8,7 +8,7 @@ use crate::log::roster::{Incarnation, Roster, RosterVersion, Testimony};
 use crate::plan::CellId;
 use crate::program::{Code, PackedProgram};
 use crate::symptoms::Symptoms;
-use crate::vault::{Label, VaultMessage};
+use crate::vault::{Label, Scrap, VaultMessage};
 use crate::view::{Course, Marks, View};
 use crate::{Apply, Command, Micros, NodeId, Profile, Receipt, Refusal, Wave};
 use bytes::Bytes;
@@ -108,10 +108,16 @@ pub enum Order {
     View(Arc<View>),
     /// The one in force, or the next.
     Program(PackedProgram),
-    /// A piece to sync. Without an attempt it fills a gap in old history, and is not acknowledged.
+    /// A piece to sync.
     Store {
         piece: Piece,
-        attempt: Option<u64>,
+        attempt: u64,
+    },
+    /// Pieces of old history, with the scraps of all parcels that they name.
+    Refill {
+        pieces: Vec<Piece>,
+        scraps: Vec<Scrap>,
+        attempt: u64,
     },
     /// The state of a cell at the latest checkpoint.
     Seed {

@@ -9,6 +9,7 @@ use crate::view::{Marks, Outlook};
 use crate::{NodeId, Refusal, Wave};
 use std::collections::VecDeque;
 
+const HAUL_WAVES_MAX: Wave = 512;
 /// The parcels of one haul, unless its first block has more.
 const HAUL_BYTES_MAX: usize = 16 << 20;
 
@@ -88,7 +89,7 @@ impl Reel {
     }
 
     fn ask(&mut self, cx: &mut Context, outlook: &Outlook) {
-        let last = self.last.min(outlook.marks.saved);
+        let last = self.last.min(outlook.marks.saved).min(self.read + HAUL_WAVES_MAX);
         if self.gather.is_none() && self.read < last {
             self.gather = Some(Gather::start(cx, &outlook.view, self.read + 1, last));
         }

@@ -1,33 +1,50 @@
-//! Gives nodes their pieces of old blocks that they missed or lost. No update depends on this, as a checkpoint has
-//! replaced those blocks. It keeps the history that sinks resume from whole through one lost disk after another.
+//! Gives nodes their pieces of old blocks and parcels that they missed or lost. No update depends on this, as a
+//! checkpoint has replaced those blocks. It keeps the history that sinks resume from whole through one lost disk after
+//! another.
+//!
+//! A sweep goes through the nodes' gaps a stretch at a time. While one stretch is sent, the next is read.
 
-use super::peers::Peers;
-use super::refill::{Failure, Refill};
-use super::saver::Audience;
+use super::peers::{Peer, Peers};
+use super::recode::{Plan, Rebuilt, Recode, Recoded, Taker};
+use super::refill::Refill;
+use super::saver::{Audience, Saver};
 use crate::context::Context;
 use crate::job::{JobId, Task};
-use crate::log::block::Term;
 use crate::log::gather::{Gather, Gathered};
-use crate::log::piece::{Code, Piece, Pile};
+use crate::log::piece::Piece;
 use crate::log::roster::{Member, Role, Roster, minority};
-use crate::vault::Label;
+use crate::vault::{Errand, Lost};
 use crate::view::View;
 use crate::{Micros, NodeId, Wave};
 
-/// Repair must not crowd out live waves.
-const BYTES_PER_US: usize = 8;
-const STEP_US: Micros = 20_000;
-/// Between two sweeps, so that the nodes' reports show what the last one did.
-const REST_US: Micros = 1_000_000;
-const REST_US_MAX: Micros = 30_000_000;
+/// A stretch has as many waves as are likely to come to this, with their parcels.
+const STRETCH_BYTES: usize = 2 << 20;
+const STRETCH_WAVES_MIN: Wave = 128;
+const STRETCH_WAVES_MAX: Wave = 4096;
+/// The leader's thread handles each byte, and must have time for live waves.
+const BYTES_PER_US: usize = 48;
+/// How long the whole blocks of a slower node may take, once the pieces of others would do. Those are slow to join.
+const WHOLE_US: Micros = 50_000;
+/// A node whose disk is further behind than this gets nothing more to write.
+const BEHIND_US: Micros = 1_000_000;
+/// After a wave that was not found. In this time the history before it expires, if it is lost for good.
+const SKIP_US: Micros = 50_000;
+/// Between two sweeps. It doubles with each that met waves which could not be found.
+const REST_US: Micros = 250_000;
+const DOUBLINGS_MAX: u32 = 4;
 
 #[derive(Default)]
 pub struct Backfill {
     step: Step,
+    refill: Refill,
     /// This sweep has dealt with all waves before this one.
     cursor: Wave,
+    stretch_waves: Wave,
+    /// When the last stretch began, and when the next may.
+    began_us: Micros,
     resume_us: Micros,
-    /// Sweeps in a row that met blocks which could not be found.
+    /// Whether this sweep has met waves that could not be found, and how many sweeps in a row did before.
+    has_failed: bool,
     failures: u32,
 }
 
@@ -36,38 +53,12 @@ enum Step {
     #[default]
     Resting,
     Gathering(Gather),
-    Recoding(JobId, Vec<Option<Code>>),
-    /// The blocks' parcels go first, so that a node that has a block has those too.
-    Refilling(Refill, Vec<(Recoded, Option<Code>)>),
+    Recoding(JobId),
+    Fetching(Vec<Rebuilt>, Errand),
 }
 
-pub struct Recoded {
-    whole: Piece,
-    /// One for each node.
-    pieces: Vec<Piece>,
-    labels: Vec<Label>,
-}
-
-/// A job: rebuilds blocks and cuts them again.
-pub struct Recode {
-    piles: Vec<Pile>,
-    ballot: Term,
-    /// For blocks that were cut for a roster of another size, or for more nodes than are staying.
-    code: Code,
-    k_max: usize,
-}
-
-impl Recode {
-    pub fn run(self) -> Vec<Recoded> {
-        let recode = |pile: &Pile| {
-            let block = pile.rebuild()?;
-            let whole = Piece::whole(&block, self.ballot);
-            let fits = |code: &Code| code.n == self.code.n && usize::from(code.k) <= self.k_max;
-            let pieces = whole.cut(pile.code().filter(fits).unwrap_or(self.code));
-            Some(Recoded { whole, pieces, labels: block.parcels.labels().cloned().collect() })
-        };
-        self.piles.iter().map_while(recode).collect()
-    }
+fn can_take(cx: &Context, peer: &Peer) -> bool {
+    peer.is_up && cx.since(peer.synced_attempt) < BEHIND_US + cx.post.slack_us
 }
 
 impl Backfill {
@@ -90,61 +81,53 @@ impl Backfill {
             lacking += usize::from(lacks);
             filling += usize::from(lacks && peers.is_prompt(cx, member));
         }
-        // What cannot be found with the leaver's help is not worth waiting for.
-        let can_help = leaver.role != Role::Learner && peers.is_up(leaver.id) && self.failures == 0;
+        // What sweep after sweep cannot find with the leaver's help is not worth waiting for.
+        let can_help = leaver.role != Role::Learner && peers.is_up(leaver.id) && self.failures < 2;
         can_help && (lacking > minority(staying) || 4 * filling >= staying)
     }
 
+    /// Only a sweep that is under way needs a finer clock than the ticks.
+    pub fn deadline_us(&self, cx: &Context) -> Micros {
+        let is_paced = matches!(self.step, Step::Resting) && self.cursor > 0 && self.resume_us > cx.mono_us();
+        self.refill.deadline_us().min(if is_paced { self.resume_us } else { Micros::MAX })
+    }
+
     /// Gives a wave that no member has enough of, so that history cannot reach back past it.
-    pub fn poll(
+    pub fn flush(
         &mut self,
         cx: &mut Context,
         audience: Audience,
+        saver: &mut Saver,
         view: &View,
         history: Wave,
-        positions_since: Wave,
     ) -> Option<Wave> {
+        self.refill.flush(cx, audience, saver);
         match &mut self.step {
-            Step::Resting if cx.mono_us() >= self.resume_us => {
-                let cursor = self.cursor.max(history + 1);
-                let gaps =
-                    audience.peers.up().filter_map(|(_, peer)| peer.gap).map(|(first, last)| (first.max(cursor), last));
-                match gaps.filter(|(first, last)| first <= last).min() {
-                    Some((first, last)) => self.step = Step::Gathering(Gather::start(cx, view, first, last)),
-                    None => self.rest(cx),
+            Step::Resting if cx.mono_us() >= self.resume_us && self.refill.is_hungry() => {
+                self.begin(cx, audience.peers, view, history);
+            }
+            Step::Gathering(gather) if gather.is_answered() || cx.since(self.began_us) > WHOLE_US => {
+                match gather.poll(cx, view) {
+                    Gathered::Waiting => {}
+                    Gathered::Missing { all_answered } => {
+                        // A member that is down may hold the wave, so it is waited for as long as it is a member.
+                        let for_good = all_answered && audience.peers.all().all(|(id, _)| gather.has_asked(id));
+                        let (first, last) = (gather.first, gather.last);
+                        return self.skip(cx, first, last, Lost { for_good });
+                    }
+                    Gathered::Blocks(piles) => self.recode(cx, Recode::Rebuild(piles, audience.term)),
                 }
             }
-            Step::Gathering(gather) => match gather.poll(cx, view) {
-                Gathered::Waiting => {}
-                Gathered::Missing { all_answered } => {
-                    cx.debug("history_missing", format!("wave {}", gather.first));
-                    // A member that is down may hold the wave, so it is waited for as long as it is a member.
-                    let is_sure = all_answered && audience.peers.all().all(|(id, _)| gather.has_asked(id));
-                    let lost = is_sure.then_some(gather.first);
-                    self.failures += u32::from(lost.is_none());
-                    (self.cursor, self.step) = (lost.unwrap_or(gather.last) + 1, Step::Resting);
-                    return lost;
+            Step::Fetching(blocks, errand) => match errand.poll_coded(&mut cx.shelf, cx.now.mono_us) {
+                Ok(None) => {}
+                Ok(Some(parcels)) => {
+                    let recode = Recode::Cut(std::mem::take(blocks), parcels, plan(cx, audience));
+                    self.recode(cx, recode);
                 }
-                Gathered::Blocks(piles) => {
-                    let codes = piles.iter().map(Pile::code).collect();
-                    let (code, k_max) = (audience.code(cx, usize::MAX), audience.roster.k_max());
-                    let recode = Recode { piles, ballot: audience.term, code, k_max };
-                    self.step = Step::Recoding(cx.work(Task::Recode(recode)), codes);
-                }
-            },
-            Step::Refilling(refill, blocks) => match refill.poll(cx, audience, view) {
-                Ok(false) => {}
-                Ok(true) => {
-                    let blocks = std::mem::take(blocks);
-                    self.send(cx, audience, positions_since, blocks);
-                }
-                Err(Failure::Lost(wave)) => {
-                    (self.cursor, self.step) = (wave + 1, Step::Resting);
-                    return Some(wave);
-                }
-                Err(Failure::PutOff) => {
-                    let last = blocks.last().map_or(self.cursor, |(block, _)| block.whole.wave);
-                    (self.cursor, self.step, self.failures) = (last + 1, Step::Resting, self.failures + 1);
+                Err(lost) => {
+                    let mut waves = blocks.iter().flat_map(|block| block.labels.iter().map(|_| block.whole.wave));
+                    let wave = waves.nth(errand.found()).unwrap_or(history);
+                    return self.skip(cx, wave, self.cursor - 1, lost);
                 }
             },
             _ => {}
@@ -152,52 +135,72 @@ impl Backfill {
         None
     }
 
-    pub fn refill(&mut self) -> Option<&mut Refill> {
-        if let Step::Refilling(refill, _) = &mut self.step { Some(refill) } else { None }
-    }
-
-    fn rest(&mut self, cx: &Context) {
-        // With a node that keeps missing waves, the next gap is soon there.
-        let rest_us = if self.cursor > 0 && self.failures == 0 { REST_US / 4 } else { REST_US << self.failures.min(5) };
-        self.failures -= u32::from(self.cursor == 0 && self.failures > 0);
-        (self.cursor, self.resume_us) = (0, cx.mono_us() + rest_us.min(REST_US_MAX));
-    }
-
-    pub fn on_recoded(&mut self, job: JobId, blocks: Vec<Recoded>) {
-        if let Step::Recoding(recoding, codes) = &self.step
-            && *recoding == job
-        {
-            let labels =
-                blocks.iter().flat_map(|block| block.labels.iter().map(|label| (block.whole.wave, label.clone())));
-            let refill = Refill::new(labels.collect());
-            self.step = Step::Refilling(refill, blocks.into_iter().zip(codes.iter().copied()).collect());
+    fn begin(&mut self, cx: &mut Context, peers: &Peers, view: &View, history: Wave) {
+        let cursor = self.cursor.max(history + 1);
+        let gaps = peers.all().filter_map(|(_, peer)| peer.gap.filter(|_| can_take(cx, peer)));
+        match gaps.map(|(first, last)| (first.max(cursor), last)).filter(|(first, last)| first <= last).min() {
+            Some((first, last)) => {
+                let last = last.min(first + self.stretch_waves.max(STRETCH_WAVES_MIN) - 1);
+                (self.step, self.began_us) = (Step::Gathering(Gather::start(cx, view, first, last)), cx.mono_us());
+            }
+            // Only then do the nodes' reports show their next gaps.
+            None if self.refill.is_done() => {
+                self.failures = if std::mem::take(&mut self.has_failed) { self.failures + 1 } else { 0 };
+                (self.cursor, self.stretch_waves) = (0, 0);
+                self.resume_us = cx.mono_us() + (REST_US << self.failures.min(DOUBLINGS_MAX));
+            }
+            None => {}
         }
     }
 
-    fn send(
-        &mut self,
-        cx: &mut Context,
-        audience: Audience,
-        positions_since: Wave,
-        blocks: Vec<(Recoded, Option<Code>)>,
-    ) {
-        cx.debug("history_backfilled", format!("{} waves", blocks.len()));
+    /// Goes on after a wave that was not found, or after its stretch if it may yet be.
+    fn skip(&mut self, cx: &mut Context, wave: Wave, last: Wave, Lost { for_good }: Lost) -> Option<Wave> {
+        cx.debug("history_missing", format!("wave {wave}"));
+        (self.has_failed, self.resume_us) = (self.has_failed || !for_good, cx.mono_us() + SKIP_US);
+        (self.cursor, self.step) = (if for_good { wave } else { last } + 1, Step::Resting);
+        for_good.then_some(wave)
+    }
+
+    fn recode(&mut self, cx: &mut Context, recode: Recode) {
+        self.step = Step::Recoding(cx.work(Task::Recode(recode)));
+    }
+
+    pub fn on_recoded(&mut self, cx: &mut Context, job: JobId, recoded: Recoded) {
+        match recoded {
+            _ if !matches!(self.step, Step::Recoding(own) if own == job) => {}
+            Recoded::Rebuilt(blocks) => self.fetch(cx, blocks),
+            Recoded::Cut(waves) => {
+                cx.debug("history_backfilled", format!("{} waves", waves.len()));
+                self.refill.push(waves);
+                self.step = Step::Resting;
+            }
+        }
+    }
+
+    fn fetch(&mut self, cx: &Context, mut blocks: Vec<Rebuilt>) {
         let mut bytes = 0;
-        for (Recoded { whole, pieces, .. }, old_code) in blocks {
-            // Pieces of a new code are of no use beside the old ones, and after a change of positions they may repeat
-            // them. So everyone gets one.
-            let is_new = |code: Code| Some(code) != old_code || whole.wave < positions_since;
-            let is_recut = pieces.first().is_some_and(|piece| piece.code.k > 1 && is_new(piece.code));
-            let lacks = |id| {
-                audience
-                    .peers
-                    .get(id)
-                    .and_then(|peer| peer.gap)
-                    .is_some_and(|(first, last)| (first..=last).contains(&whole.wave))
-            };
-            (bytes, self.cursor) = (bytes + whole.bytes.len(), whole.wave + 1);
-            audience.send(cx, &whole, pieces, None, |_, member| is_recut || lacks(member.id));
-        }
-        (self.step, self.resume_us) = (Step::Resting, cx.mono_us() + STEP_US.max((bytes / BYTES_PER_US) as Micros));
+        blocks.retain(|block| {
+            let fits = bytes < 2 * STRETCH_BYTES;
+            bytes += if fits { block.bytes() } else { 0 };
+            fits
+        });
+        let Some(last) = blocks.last() else {
+            return (self.step, self.resume_us) = (Step::Resting, cx.mono_us() + REST_US);
+        };
+        let fitting = (blocks.len() * STRETCH_BYTES / bytes.max(1)) as Wave;
+        self.stretch_waves = fitting.min(2 * self.stretch_waves.max(STRETCH_WAVES_MIN)).min(STRETCH_WAVES_MAX);
+        (self.cursor, self.resume_us) = (last.whole.wave + 1, self.began_us + (bytes / BYTES_PER_US) as Micros);
+        let errand = Errand::new(blocks.iter().flat_map(|block| block.labels.iter().cloned()).collect());
+        self.step = Step::Fetching(blocks, errand);
     }
+}
+
+fn plan(cx: &Context, audience: Audience) -> Plan {
+    let Audience { roster, peers, keepers, .. } = audience;
+    let takers = (0..).zip(&roster.members).filter_map(|(position, &Member { id, .. })| {
+        let peer = peers.get(id).filter(|peer| can_take(cx, peer))?;
+        Some(Taker { id, position, is_keeper: keepers.contains(&id), gap: peer.gap })
+    });
+    let (code, k_max, positions_since) = (audience.code(cx, usize::MAX), roster.k_max(), roster.positions_since);
+    Plan { takers: takers.collect(), code, k_max, positions_since }
 }

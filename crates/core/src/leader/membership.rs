@@ -19,8 +19,6 @@ pub struct Membership {
     pub settled: Wave,
     /// The first wave under the present sides. They change again only once that is settled.
     sides_since: Wave,
-    /// The first wave from which the members have had their present positions, as far as this leader knows.
-    pub positions_since: Wave,
     /// Nodes that have said hello. They are taken in once they answer a beat, which shows that both ways are open.
     applicants: BTreeMap<NodeId, Hello>,
     hellos: BTreeMap<NodeId, Hello>,
@@ -30,8 +28,7 @@ pub struct Membership {
 impl Membership {
     pub fn new(roster: Roster, first_wave: Wave) -> Self {
         let (roster, applicants, hellos) = (Arc::new(roster), BTreeMap::new(), BTreeMap::new());
-        let (sides_since, positions_since) = (first_wave, first_wave);
-        Self { roster, settled: 0, sides_since, positions_since, applicants, hellos, wants_checkpoint: false }
+        Self { roster, settled: 0, sides_since: first_wave, applicants, hellos, wants_checkpoint: false }
     }
 
     /// Returns whether the node is to be sent a beat.
@@ -78,11 +75,16 @@ impl Membership {
 
     fn replace(&mut self, mut members: Vec<Member>, era: u64, next_wave: Wave) {
         members.sort_by_key(|member| member.id);
-        if !members.iter().map(|member| member.id).eq(self.roster.members.iter().map(|member| member.id)) {
-            self.positions_since = next_wave;
-        }
+        let is_same = members.iter().map(|member| member.id).eq(self.roster.members.iter().map(|member| member.id));
+        let positions_since = if is_same { self.roster.positions_since } else { next_wave };
         let (term, count) = self.roster.version;
-        self.roster = Arc::new(Roster { cluster: self.roster.cluster, version: (term, count + 1), era, members });
+        self.roster = Arc::new(Roster {
+            cluster: self.roster.cluster,
+            version: (term, count + 1),
+            era,
+            positions_since,
+            members,
+        });
     }
 
     /// Makes every change that is now safe. `is_needed` tells whether a draining node still has cells or history to pass on.

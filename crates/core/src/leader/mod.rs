@@ -1,7 +1,7 @@
 //! The node that orders waves. It also decides everything else that needs one mind: the roster, who runs which cell,
 //! and when to take a checkpoint.
 
-pub mod backfill;
+mod backfill;
 mod beats;
 mod changes;
 mod checkpoints;
@@ -14,6 +14,7 @@ mod offers;
 mod pace;
 mod peers;
 mod quarantine;
+pub mod recode;
 mod refill;
 mod saver;
 mod seating;
@@ -29,11 +30,9 @@ use crate::context::Context;
 use crate::ingest::Stamp;
 use crate::job::JobId;
 use crate::log::block::{Block, Lineage, Term};
-use crate::log::piece::{Code, Piece};
-use crate::log::roster::Incarnation;
+use crate::log::piece::Piece;
 use crate::log::roster::Member;
 use crate::post::Lane;
-use crate::vault::Key;
 use crate::view::Course;
 use crate::wire::CellState;
 use crate::wire::{Appeal, Consumer, Hello, Message, Order, Pull, Question, Report, Stream};
@@ -119,7 +118,7 @@ impl Leader {
             .seated_us
             .filter(|_| self.peers.has_changed)
             .map_or(Micros::MAX, |seated_us| seated_us + RESEAT_US);
-        self.wave_due_us(cx).min(self.beat_us).min(reseat_us)
+        self.wave_due_us(cx).min(self.beat_us).min(reseat_us).min(self.backfill.deadline_us(cx))
     }
 
     pub fn on_appeal(&mut self, cx: &mut Context, from: NodeId, appeal: Appeal) {
@@ -216,13 +215,8 @@ impl Leader {
         }
     }
 
-    pub fn on_recoded(&mut self, cx: &mut Context, job: JobId, blocks: Vec<backfill::Recoded>) {
-        self.backfill.on_recoded(job, blocks);
-        self.mend_history(cx);
-    }
-
-    pub fn on_kept(&mut self, cx: &Context, from: NodeId, key: Key, code: Code, incarnation: Incarnation) {
-        self.backfill.refill().into_iter().for_each(|refill| refill.on_kept(cx, from, key, code, incarnation));
+    pub fn on_recoded(&mut self, cx: &mut Context, job: JobId, recoded: recode::Recoded) {
+        self.backfill.on_recoded(cx, job, recoded);
     }
 
     pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros) {
@@ -241,7 +235,6 @@ impl Leader {
         self.publish(cx);
         let (saver, audience) = self.saver_and_audience();
         saver.retry(cx, audience);
-        self.mend_history(cx);
     }
 
     fn mend_history(&mut self, cx: &mut Context) {
@@ -252,8 +245,7 @@ impl Leader {
             keepers: &self.seating.keepers,
         };
         if let Some(view) = &self.told.view {
-            let lost =
-                self.backfill.poll(cx, audience, view, self.checkpoints.history(), self.membership.positions_since);
+            let lost = self.backfill.flush(cx, audience, &mut self.saver, view, self.checkpoints.history());
             self.dropped_through = self.dropped_through.max(lost.unwrap_or(0));
         }
     }
@@ -288,6 +280,7 @@ impl Leader {
             self.beat(cx, false);
         }
         self.shares.flush(cx, Lane::Both);
+        self.mend_history(cx);
         Ok(())
     }
 

@@ -1,82 +1,106 @@
-//! Saves old parcels again, one after another. A node that lacks a block is likely to lack its parcels too.
+//! Sends nodes what a backfill has cut for them, a burst at a time, as fast as their links and disks take it beside
+//! the live waves.
 
-use super::saver::Audience;
+use super::recode::Portions;
+use super::saver::{Audience, Saver};
 use crate::context::Context;
-use crate::log::piece::Code;
-use crate::log::roster::Incarnation;
-use crate::vault::{Deposit, Errand, Key, Label, Lost};
-use crate::view::View;
-use crate::{Micros, NodeId, Wave};
-use std::collections::VecDeque;
+use crate::log::piece::Piece;
+use crate::post::{Lane, Route};
+use crate::vault::Scrap;
+use crate::wire::{Message, Order};
+use crate::{Micros, NodeId};
+use std::collections::{BTreeMap, VecDeque};
 
-/// What is under way at a time, to all nodes together. More would hold up live waves on the leader's links.
-const BYTES_MAX: usize = 1 << 20;
-const PATIENCE_US: Micros = 3_000_000;
+/// A burst's bytes, for all nodes together. They double while it takes less than this much longer than a live block,
+/// and halve if it takes twice that.
+const BURST_BYTES_MIN: usize = 256 << 10;
+const BURST_BYTES_MAX: usize = 2 << 20;
+const DELAY_US: Micros = 25_000;
+const PATIENCE_US: Micros = 500_000;
 
+#[derive(Default)]
 pub struct Refill {
-    /// Each with the wave that names it.
-    labels: VecDeque<(Wave, Label)>,
-    step: Step,
+    queue: VecDeque<Portions>,
+    queued_bytes: usize,
+    burst_bytes: usize,
+    burst: Option<Burst>,
+    resume_us: Micros,
 }
 
-enum Step {
-    /// For the first so many labels.
-    Fetching(usize, Errand),
-    Saving(Vec<Deposit>),
+struct Burst {
+    /// It is also when the burst was sent.
+    attempt: u64,
+    nodes: Vec<NodeId>,
+    is_full: bool,
 }
 
-pub enum Failure {
-    Lost(Wave),
-    PutOff,
+fn weigh(portions: &Portions) -> usize {
+    // Headers count, since a piece may have only a few bytes.
+    let parts = portions.iter().flat_map(|(_, piece, scraps)| scraps.iter().map(|it| &it.bytes).chain([&piece.bytes]));
+    parts.map(|bytes| bytes.len() + 32).sum()
 }
 
 impl Refill {
-    pub fn new(labels: VecDeque<(Wave, Label)>) -> Self {
-        Self { labels, step: Step::Saving(vec![]) }
+    pub fn push(&mut self, waves: Vec<Portions>) {
+        self.queued_bytes += waves.iter().map(weigh).sum::<usize>();
+        self.queue.extend(waves);
     }
 
-    /// Returns whether all are saved.
-    pub fn poll(&mut self, cx: &mut Context, audience: Audience, view: &View) -> Result<bool, Failure> {
-        loop {
-            match &mut self.step {
-                Step::Fetching(count, errand) => {
-                    let contents = match errand.poll(&mut cx.shelf, cx.now.mono_us) {
-                        Ok(None) => return Ok(false),
-                        Ok(Some(contents)) => contents,
-                        Err(Lost { for_good: true }) => return Err(Failure::Lost(self.labels[errand.found()].0)),
-                        Err(_) => return Err(Failure::PutOff),
-                    };
-                    let fetched = self.labels.drain(..*count).zip(contents);
-                    let deposit = |((_, label), content)| Deposit::new(cx, audience.roster, label, content, false);
-                    self.step = Step::Saving(fetched.map(deposit).collect());
-                }
-                Step::Saving(deposits) => {
-                    deposits.retain(|deposit| !deposit.is_saved);
-                    if let Some(oldest) = deposits.first() {
-                        let is_late = cx.since(oldest.made_us) > PATIENCE_US;
-                        let k = usize::from(audience.code(cx, usize::MAX).k).min(audience.roster.k_max());
-                        deposits.iter_mut().for_each(|deposit| deposit.flush(cx, view, k, 0, None));
-                        return if is_late { Err(Failure::PutOff) } else { Ok(false) };
-                    }
-                    if self.labels.is_empty() {
-                        return Ok(true);
-                    }
-                    let (mut bytes, bytes_max) = (0, BYTES_MAX / audience.copies(cx).max(2));
-                    let fits = |label: &&Label| {
-                        bytes += label.len;
-                        bytes - label.len < bytes_max
-                    };
-                    let next: Vec<Label> =
-                        self.labels.iter().map(|(_, label)| label).take_while(fits).cloned().collect();
-                    self.step = Step::Fetching(next.len(), Errand::new(next));
-                }
+    pub fn is_hungry(&self) -> bool {
+        self.queued_bytes < BURST_BYTES_MAX
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.queue.is_empty() && self.burst.is_none()
+    }
+
+    pub fn deadline_us(&self) -> Micros {
+        if self.queue.is_empty() || self.burst.is_some() { Micros::MAX } else { self.resume_us }
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, audience: Audience, saver: &mut Saver) {
+        if let Some(Burst { attempt, is_full, .. }) = self.burst.take_if(|burst| burst.is_over(cx, audience)) {
+            let usual_us = saver.latency_us.max(audience.peers.round_trip_max_us());
+            let delay_us = cx.since(attempt).saturating_sub(usual_us);
+            if delay_us > 2 * DELAY_US {
+                self.burst_bytes /= 2;
+            } else if delay_us < DELAY_US && is_full {
+                self.burst_bytes *= 2;
+            }
+            // Whatever held it up is left to the live waves for as long again.
+            self.resume_us = cx.mono_us() + delay_us;
+        }
+        if cx.mono_us() >= self.deadline_us() {
+            self.send(cx, audience, saver.next_attempt(cx));
+        }
+    }
+
+    fn send(&mut self, cx: &mut Context, audience: Audience, attempt: u64) {
+        self.burst_bytes = self.burst_bytes.clamp(BURST_BYTES_MIN, BURST_BYTES_MAX);
+        let (mut bytes, mut by_node) = (0, BTreeMap::<NodeId, (Vec<Piece>, Vec<Scrap>)>::new());
+        while let Some(portions) = self.queue.pop_front_if(|_| bytes < self.burst_bytes) {
+            bytes += weigh(&portions);
+            for (node, piece, scraps) in portions.into_iter().filter(|(node, ..)| audience.peers.is_up(*node)) {
+                let own = by_node.entry(node).or_default();
+                own.0.push(piece);
+                own.1.extend(scraps);
             }
         }
-    }
-
-    pub fn on_kept(&mut self, cx: &Context, from: NodeId, key: Key, code: Code, incarnation: Incarnation) {
-        if let Step::Saving(deposits) = &mut self.step {
-            deposits.iter_mut().for_each(|deposit| deposit.on_kept(cx, from, key, code, incarnation));
+        self.queued_bytes -= bytes;
+        self.burst =
+            Some(Burst { attempt, nodes: by_node.keys().copied().collect(), is_full: bytes >= self.burst_bytes });
+        for (node, (pieces, scraps)) in by_node {
+            let refill = Message::FromLeader(audience.term, Order::Refill { pieces, scraps, attempt });
+            cx.post.send_by(Route::FanOut(Lane::Both), node, refill);
         }
+    }
+}
+
+impl Burst {
+    /// What was lost on the way stays a gap, for the next sweep.
+    fn is_over(&self, cx: &Context, audience: Audience) -> bool {
+        let peers = self.nodes.iter().filter_map(|&node| audience.peers.get(node));
+        let awaited = peers.filter(|peer| peer.is_up && peer.synced_attempt < self.attempt).count();
+        awaited <= self.nodes.len() / 4 || cx.since(self.attempt) > PATIENCE_US + cx.post.slack_us
     }
 }

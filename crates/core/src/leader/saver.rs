@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::piece::{Code, Piece};
 use crate::log::quorum::Quorum;
-use crate::log::roster::{Member, Roster};
+use crate::log::roster::Roster;
 use crate::post::{Lane, Route};
 use crate::wire::{Message, Order, Report};
 use crate::{Micros, NodeId, Wave};
@@ -70,16 +70,16 @@ impl Audience<'_> {
     }
 
     /// Sends each chosen member that is up its piece, or the whole block if it is a keeper.
-    pub fn send(
+    fn send(
         &self,
         cx: &mut Context,
         whole: &Piece,
         pieces: Vec<Piece>,
-        attempt: Option<u64>,
-        is_chosen: impl Fn(usize, &Member) -> bool,
+        attempt: u64,
+        is_chosen: impl Fn(usize) -> bool,
     ) {
         for (position, (member, piece)) in self.roster.members.iter().zip(pieces).enumerate() {
-            if self.peers.is_up(member.id) && is_chosen(position, member) {
+            if self.peers.is_up(member.id) && is_chosen(position) {
                 let (piece, route) = match self.keepers.contains(&member.id) {
                     true => (Piece { code: piece.code, ..whole.clone() }, Route::Direct),
                     false => (piece, Route::FanOut(Lane::Both)),
@@ -128,7 +128,14 @@ impl Saver {
         self.scatter(cx, audience, self.pending.len() - 1);
     }
 
+    /// A number that no other attempt has. It is about the present time.
+    pub fn next_attempt(&mut self, cx: &Context) -> u64 {
+        self.last_attempt = cx.mono_us().max(self.last_attempt + 1);
+        self.last_attempt
+    }
+
     fn scatter(&mut self, cx: &mut Context, audience: Audience, position: usize) {
+        let id = self.next_attempt(cx);
         let pending = &mut self.pending[position];
         let code = audience.code(cx, pending.whole.bytes.len());
         let is_outdated =
@@ -137,15 +144,13 @@ impl Saver {
             if pending.attempts.len() == ATTEMPTS_MAX {
                 self.waves_by_attempt.remove(&pending.attempts.remove(0).id);
             }
-            self.last_attempt = cx.mono_us().max(self.last_attempt + 1);
-            self.waves_by_attempt.insert(self.last_attempt, pending.whole.wave);
-            pending.attempts.push(Attempt { id: self.last_attempt, quorum: Quorum::new(audience.roster, code) });
+            self.waves_by_attempt.insert(id, pending.whole.wave);
+            pending.attempts.push(Attempt { id, quorum: Quorum::new(audience.roster, code) });
         }
         pending.sent_us = cx.mono_us();
         let attempt = &pending.attempts[pending.attempts.len() - 1];
-        audience.send(cx, &pending.whole, pending.whole.cut(code), Some(attempt.id), |position, _| {
-            !attempt.quorum.holds(position)
-        });
+        audience
+            .send(cx, &pending.whole, pending.whole.cut(code), attempt.id, |position| !attempt.quorum.holds(position));
     }
 
     /// Sends blocks again that are late, or that cannot reach their quorum with the nodes that are left.

@@ -8,7 +8,6 @@ use crate::{Micros, NodeId, Wave};
 use rand::seq::IndexedRandom;
 use std::collections::{BTreeMap, BTreeSet};
 
-const WAVES_MAX: Wave = 512;
 const KEEPER_PATIENCE_US: Micros = 250_000;
 /// All are asked again after this, and then after twice as long. A packet may be lost, or a gap have been filled.
 const AGAIN_US: Micros = 300_000;
@@ -40,7 +39,7 @@ pub enum Gathered {
 impl Gather {
     /// Asks one keeper first: its blocks are whole, and the rest are spared the reading.
     pub fn start(cx: &mut Context, view: &View, first: Wave, last: Wave) -> Self {
-        let (token, last) = (cx.token(), last.min(first + WAVES_MAX - 1));
+        let token = cx.token();
         let (piles, awaited, asked) = Default::default();
         let mut gather =
             Self { token, first, last, piles, awaited, asked, asked_all: false, asked_us: 0, again_us: AGAIN_US };
@@ -62,6 +61,10 @@ impl Gather {
         for &node in nodes {
             cx.send(node, Message::Fetch { token: self.token, first: self.first, last: self.last });
         }
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.awaited.is_empty()
     }
 
     pub fn has_asked(&self, node: NodeId) -> bool {

@@ -2,6 +2,7 @@
 
 use super::block::{Lineage, Term};
 use super::piece::Piece;
+use super::roster::widest_k;
 use crate::vault::Inventory;
 use crate::{DiskRange, Wave};
 use std::collections::BTreeMap;
@@ -48,7 +49,10 @@ pub struct Entry {
 impl Entry {
     pub fn of(piece: &Piece, inventory: &Inventory) -> Self {
         let k = if piece.index.is_none() { 1 } else { piece.code.k.into() };
-        let k = piece.parcels.iter().filter_map(|key| inventory.k(key)).fold(k, usize::max);
+        let k = match &piece.parcels {
+            Some(keys) => keys.iter().filter_map(|key| inventory.k(key)).fold(k, usize::max),
+            None => k.max(widest_k(piece.code.n.into())),
+        };
         Self { origin: piece.origin, wave: piece.wave, k }
     }
 }
@@ -144,6 +148,10 @@ impl Index {
             .filter(|(_, extent)| extent.first <= last && extent.last >= first)
             .collect();
         found.sort_by_key(|(_, extent)| extent.first);
+        // The asker can use nothing without the first. If that is gone, it would be sent all the rest again and again.
+        if found.first().is_some_and(|(_, extent)| extent.first > first) {
+            return vec![];
+        }
         let mut bytes = 0;
         let within_limit = found.into_iter().take_while(|(_, extent)| {
             let is_needed = bytes < bytes_max || extent.first <= first;

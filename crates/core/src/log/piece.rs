@@ -28,8 +28,8 @@ pub struct Piece {
     pub code: Code,
     /// `None` for the whole block, which can stand in for any piece.
     pub index: Option<u16>,
-    /// Those that the block names, by which a node can tell that it missed one.
-    pub parcels: Vec<Key>,
+    /// Those that the block names, by which a node can tell that it missed one. `None` if they are left out.
+    pub parcels: Option<Vec<Key>>,
     pub bytes: Bytes,
 }
 
@@ -38,7 +38,7 @@ impl Piece {
         // A buffer that grew to this size would be copied again, and kept at twice its length.
         let len = postcard::experimental::serialized_size(block).expect("the core's types always serialise");
         let (bytes, code) = (crate::encode_onto(block, Vec::with_capacity(len)).into(), Code { k: 1, n: 1 });
-        let parcels = block.parcels.labels().map(|label| label.key).collect();
+        let parcels = Some(block.parcels.labels().map(|label| label.key).collect());
         Self { wave: block.wave, origin: block.origin, parent: block.parent, ballot, code, index: None, parcels, bytes }
     }
 
@@ -51,7 +51,7 @@ impl Piece {
 
     /// Cuts a whole piece into one piece for each of `code.n` nodes.
     pub fn cut(&self, code: Code) -> Vec<Self> {
-        let parcels = || if code.n <= NAMING_NODES_MAX { self.parcels.clone() } else { vec![] };
+        let parcels = || self.parcels.as_ref().filter(|keys| keys.is_empty() || code.n <= NAMING_NODES_MAX).cloned();
         let piece =
             |(bytes, index)| Self { code, index: (code.k > 1).then_some(index), parcels: parcels(), bytes, ..*self };
         code.cut(&self.bytes).into_iter().zip(0..).map(piece).collect()

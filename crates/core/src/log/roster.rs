@@ -18,6 +18,8 @@ pub struct Roster {
     pub version: RosterVersion,
     /// How often the sides have changed. Each change waits until the one before is settled.
     pub era: u64,
+    /// The first wave from which the members have had their present positions, and so the same piece of each block.
+    pub positions_since: Wave,
     /// In order of id.
     pub members: Vec<Member>,
 }
@@ -83,6 +85,15 @@ pub fn is_outgrown(era: u64, other: u64) -> bool {
 /// How many of `n` nodes may be lost.
 pub fn minority(n: usize) -> usize {
     n.saturating_sub(1) / 2
+}
+
+/// No code for `n` nodes has a larger `k`.
+pub fn widest_k(n: usize) -> usize {
+    k_for(n, n)
+}
+
+fn k_for(n: usize, prompt: usize) -> usize {
+    (prompt.saturating_sub(minority(n)) / 2).max(n - 2 * minority(n))
 }
 
 fn holders_needed(n: usize, k: usize) -> usize {
@@ -167,8 +178,7 @@ impl Roster {
 
     /// A `k` that leaves half of the spare nodes free to be slow.
     pub fn code_k(&self, is_prompt: impl Fn(usize, &Member) -> bool) -> usize {
-        let k = |(n, prompt): (usize, usize)| (prompt.saturating_sub(minority(n)) / 2).max(n - 2 * minority(n));
-        self.sides(is_prompt).map(k).into_iter().min().unwrap_or(1).clamp(1, self.k_max())
+        self.sides(is_prompt).map(|(n, prompt)| k_for(n, prompt)).into_iter().min().unwrap_or(1).clamp(1, self.k_max())
     }
 
     /// How many of the able members can go before too few are left. `None` if too few are left now.
@@ -220,6 +230,7 @@ mod tests {
             cluster: 1,
             version: RosterVersion::default(),
             era: 0,
+            positions_since: 0,
             members: (0..).zip(roles).map(member).collect(),
         }
     }

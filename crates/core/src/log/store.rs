@@ -69,7 +69,6 @@ impl Stored {
             }
             let at = DiskRange { segment, offset: range.start as u64, len: range.len() as u64 };
             self.take_stock(at, &record);
-            self.index.keep(segment, self.locker.note(at, record.scraps.iter().map(|scrap| scrap.key)));
             self.advance_checkpoint(record.checkpoint);
             record.pieces.into_iter().for_each(|piece| self.remember(piece));
         }
@@ -77,9 +76,12 @@ impl Stored {
     }
 
     fn take_stock(&mut self, at: DiskRange, record: &Record) {
-        record.scraps.iter().for_each(|scrap| self.inventory.on_scrap(scrap));
-        record.pieces.iter().for_each(|piece| self.inventory.on_piece(piece.wave, &piece.parcels));
+        self.inventory.on_scraps(&record.scraps, record.checkpoint);
+        for piece in &record.pieces {
+            self.inventory.on_piece(piece.wave, piece.parcels.as_deref().unwrap_or_default());
+        }
         self.index.add(at, record.pieces.iter().map(|piece| Entry::of(piece, &self.inventory)).collect());
+        self.index.keep(at.segment, self.locker.note(at, record.scraps.iter().map(|scrap| scrap.key)));
     }
 
     fn remember(&mut self, piece: Piece) {
@@ -224,17 +226,26 @@ impl Store {
         self.state.tail.range(wave.saturating_add(1)..).flat_map(|(_, pieces)| pieces)
     }
 
-    /// Queues a piece for the disk. The attempt, if any, comes back from [`Self::on_appended`] once it is synced.
-    pub fn accept(&mut self, piece: Piece, attempt: Option<u64>) {
+    /// Queues a piece for the disk. The attempt comes back from [`Self::on_appended`] once it is synced.
+    pub fn accept(&mut self, piece: Piece, attempt: u64) {
         if self.queue_bytes > QUEUE_BYTES_MAX {
             return;
         }
-        self.queued_acks.extend(attempt.map(|attempt| (piece.ballot, attempt)));
+        self.queued_acks.push((piece.ballot, attempt));
         self.queue_bytes += piece.bytes.len();
-        if attempt.is_some() {
-            self.state.remember(piece.clone());
-        }
+        self.state.remember(piece.clone());
         self.queue.push(piece);
+    }
+
+    /// Queues old history. It all goes into one record, so a node that has a block has its parcels too.
+    pub fn accept_refill(&mut self, pieces: Vec<Piece>, scraps: Vec<Scrap>, ack: (Term, u64)) {
+        if self.queue_bytes <= QUEUE_BYTES_MAX {
+            let payloads = pieces.iter().map(|piece| &piece.bytes).chain(scraps.iter().map(|scrap| &scrap.bytes));
+            self.queue_bytes += payloads.map(Bytes::len).sum::<usize>();
+            self.queued_acks.push(ack);
+            self.queue.extend(pieces);
+            self.state.locker.accept_old(scraps);
+        }
     }
 
     /// Queues a scrap for the disk. Its sender hears once it is synced.
@@ -309,7 +320,7 @@ impl Store {
         self.shedding_helps |= self.shed_us.take().is_some_and(|shed_us| cx.since(shed_us) < RELIEF_US);
         (self.offset, self.synced) = (at.offset + at.len, synced);
         self.state.take_stock(at, &record);
-        self.state.index.keep(at.segment, self.state.locker.on_synced(cx, at));
+        self.state.locker.on_synced(cx);
         acks
     }
 

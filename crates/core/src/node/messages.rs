@@ -139,14 +139,11 @@ impl Node {
         match message {
             VaultMessage::Keep { scrap, is_awaited, lane } => {
                 if is_awaited {
-                    cx.shelf.put(scrap.key, scrap.bytes.clone(), cx.now.mono_us);
+                    cx.shelf.put(scrap.key, scrap.bytes.clone(), scrap.code, cx.now.mono_us);
                 }
                 self.store.accept_scrap(from, scrap, lane);
             }
-            VaultMessage::Kept { key, code, incarnation } => {
-                self.heads.on_kept(cx, from, key, code, incarnation);
-                self.leader.iter_mut().for_each(|leader| leader.on_kept(cx, from, key, code, incarnation));
-            }
+            VaultMessage::Kept { key, code, incarnation } => self.heads.on_kept(cx, from, key, code, incarnation),
             VaultMessage::Fetch(keys) => self.store.locker().on_fetch(cx, from, keys),
             VaultMessage::Fetched { keys, scraps } => cx.shelf.on_fetched(from, &keys, scraps, cx.now.mono_us),
         }
@@ -246,10 +243,11 @@ impl Node {
             Order::Program(packed) => self.follower.on_program(cx, packed),
             Order::Store { piece, attempt } => {
                 if crate::planted!(cx, AckBeforeSync) {
-                    self.follower.on_synced(cx, attempt.map(|attempt| (term, attempt)));
+                    self.follower.on_synced(cx, [(term, attempt)]);
                 }
                 self.store.accept(piece, attempt);
             }
+            Order::Refill { pieces, scraps, attempt } => self.store.accept_refill(pieces, scraps, (term, attempt)),
             Order::Seed { generation, cell, wave, time_ms, state } => {
                 if let Some(outlook) = self.follower.current().filter(|own| own.program.generation() == generation) {
                     self.cells.on_seed(cx, outlook, cell, wave, time_ms, state);

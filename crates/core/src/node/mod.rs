@@ -305,7 +305,7 @@ impl Node {
                 Ok(()) => self.adopt_outlook(),
                 Err(reason) => self.cx.output(Output::Halt(Err(reason))),
             },
-            (Outcome::Recoded(blocks), Some(leader), _) => leader.on_recoded(&mut self.cx, done.id, blocks),
+            (Outcome::Recoded(recoded), Some(leader), _) => leader.on_recoded(&mut self.cx, done.id, recoded),
             _ => {}
         }
     }

@@ -62,19 +62,21 @@ impl Locker {
         self.queue.push(scrap);
     }
 
+    /// Nobody waits to hear of these.
+    pub fn accept_old(&mut self, scraps: Vec<Scrap>) {
+        self.queue.extend(scraps);
+    }
+
     pub fn start_append(&mut self) -> Vec<Scrap> {
         self.appending = take(&mut self.queued);
         take(&mut self.queue)
     }
 
-    /// Returns the last wave that may rest on the record.
-    pub fn on_synced(&mut self, cx: &mut Context, at: DiskRange) -> Wave {
-        let synced = take(&mut self.appending);
-        for &Owed { to, key, code, lane } in &synced {
+    pub fn on_synced(&mut self, cx: &mut Context) {
+        for Owed { to, key, code, lane } in take(&mut self.appending) {
             let kept = VaultMessage::Kept { key, code, incarnation: cx.incarnation };
             cx.post.send_by(Route::FanIn(Lane::One(lane)), to, Message::Vault(kept));
         }
-        self.note(at, synced.iter().map(|owed| owed.key))
     }
 
     /// Indexes a record, and returns the last wave that may rest on it.
@@ -122,11 +124,12 @@ impl Locker {
     }
 
     pub fn on_read(&mut self, cx: &mut Context, token: u64, chunks: &[Bytes]) {
-        let Some((asker, keys)) = self.reads.remove(&token) else { return };
+        let Some((asker, mut keys)) = self.reads.remove(&token) else { return };
+        keys.sort_unstable();
         let records = chunks.iter().flat_map(|chunk| record::scan(chunk));
         let scraps =
             records.flat_map(|found| if let Ok(Found::Record(_, record)) = found { record.scraps } else { vec![] });
-        let scraps = scraps.filter(|scrap| keys.contains(&scrap.key)).collect();
+        let scraps = scraps.filter(|scrap| keys.binary_search(&scrap.key).is_ok()).collect();
         cx.send(asker, Message::Vault(VaultMessage::Fetched { keys, scraps }));
     }
 }

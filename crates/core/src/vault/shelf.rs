@@ -1,7 +1,7 @@
 //! The parcels that a node has at hand, and those that it is looking for.
 
 use super::{Key, Label, Scrap, VaultMessage};
-use crate::log::piece::Shards;
+use crate::log::piece::{Code, Shards};
 use crate::post::Post;
 use crate::view::View;
 use crate::wire::Message;
@@ -16,14 +16,21 @@ const KEEPER_PATIENCE_US: Micros = 200_000;
 const AGAIN_US: Micros = 200_000;
 const PATIENCE_US: Micros = 1_000_000;
 /// How much one errand looks for at a time.
-const SOUGHT_MAX: usize = 64;
+const SOUGHT_MAX: usize = 4096;
 const SOUGHT_BYTES_MAX: usize = 8 << 20;
 
 #[derive(Default)]
 pub struct Shelf {
-    /// Each with when it came.
-    parcels: BTreeMap<Key, (Bytes, Micros)>,
+    parcels: BTreeMap<Key, Parcel>,
     searches: BTreeMap<Key, Search>,
+    /// Whether a search may have a step to take. There can be too many to look at in each flush.
+    has_news: bool,
+}
+
+struct Parcel {
+    content: Bytes,
+    code: Code,
+    wanted_us: Micros,
 }
 
 struct Search {
@@ -58,7 +65,7 @@ pub struct Lost {
 #[derive(Default)]
 pub struct Errand {
     labels: Vec<Label>,
-    contents: Vec<Bytes>,
+    contents: Vec<(Bytes, Code)>,
 }
 
 impl Errand {
@@ -73,18 +80,27 @@ impl Errand {
 
     /// Gives their contents in the labels' order, once all are here.
     pub fn poll(&mut self, shelf: &mut Shelf, now_us: Micros) -> Result<Option<Vec<Bytes>>, Lost> {
-        while let Some((content, _)) = self.labels.get(self.contents.len()).and_then(|it| shelf.parcels.remove(&it.key))
-        {
-            self.contents.push(content);
+        let found = self.poll_coded(shelf, now_us)?;
+        Ok(found.map(|found| found.into_iter().map(|(content, _)| content).collect()))
+    }
+
+    /// Gives each with the code that it was found in.
+    pub fn poll_coded(&mut self, shelf: &mut Shelf, now_us: Micros) -> Result<Option<Vec<(Bytes, Code)>>, Lost> {
+        while let Some(parcel) = self.labels.get(self.contents.len()).and_then(|it| shelf.parcels.remove(&it.key)) {
+            self.contents.push((parcel.content, parcel.code));
         }
         let missing = &self.labels[self.contents.len()..];
         let Some(next) = missing.first() else { return Ok(Some(std::mem::take(self).contents)) };
-        let mut bytes = 0;
-        for label in missing.iter().take(SOUGHT_MAX) {
-            shelf.seek(label, now_us);
-            bytes += label.len;
-            if bytes > SOUGHT_BYTES_MAX {
-                break;
+        // Another errand may have taken it.
+        let search = shelf.searches.get(&next.key).filter(|search| now_us - search.wanted_us < UNWANTED_US / 8);
+        if search.is_none() {
+            let mut bytes = 0;
+            for label in missing.iter().take(SOUGHT_MAX) {
+                shelf.seek(label, now_us);
+                bytes += label.len;
+                if bytes > SOUGHT_BYTES_MAX {
+                    break;
+                }
             }
         }
         shelf.searches.get(&next.key).and_then(|search| search.failure).map_or(Ok(None), Err)
@@ -92,15 +108,16 @@ impl Errand {
 }
 
 impl Shelf {
-    pub fn put(&mut self, key: Key, content: Bytes, now_us: Micros) {
+    pub fn put(&mut self, key: Key, content: Bytes, code: Code, now_us: Micros) {
         self.searches.remove(&key);
-        self.parcels.insert(key, (content, now_us));
+        self.parcels.insert(key, Parcel { content, code, wanted_us: now_us });
     }
 
     fn seek(&mut self, label: &Label, now_us: Micros) {
-        if let Some((_, since_us)) = self.parcels.get_mut(&label.key) {
-            return *since_us = now_us;
+        if let Some(parcel) = self.parcels.get_mut(&label.key) {
+            return parcel.wanted_us = now_us;
         }
+        self.has_news = true;
         let new = || {
             let (label, (shards, awaited, answered)) = (label.clone(), Default::default());
             Search {
@@ -119,6 +136,7 @@ impl Shelf {
     }
 
     pub fn on_fetched(&mut self, from: NodeId, keys: &[Key], scraps: Vec<Scrap>, now_us: Micros) {
+        self.has_news = true;
         for key in keys {
             if let Some(search) = self.searches.get_mut(key) {
                 search.awaited.remove(&from);
@@ -130,13 +148,16 @@ impl Shelf {
             search.shards.add(code, index, bytes);
             if let Some(content) = search.shards.join().filter(|padded| padded.len() >= search.label.len) {
                 let content = content.slice(..search.label.len);
-                self.put(key, content, now_us);
+                self.put(key, content, code, now_us);
             }
         }
     }
 
     /// Asks the keepers first: their copies are whole, and the rest are spared the reading.
     pub fn flush(&mut self, post: &mut Post, view: &View, now_us: Micros) {
+        if !std::mem::take(&mut self.has_news) {
+            return;
+        }
         let mut requests = BTreeMap::<NodeId, Vec<Key>>::new();
         for (&key, search) in &mut self.searches {
             let (waited_us, all_answered) = (now_us - search.asked_us, search.awaited.is_empty());
@@ -168,11 +189,12 @@ impl Shelf {
     }
 
     pub fn tick(&mut self, now_us: Micros) {
-        self.parcels.retain(|_, (_, since_us)| now_us - *since_us < UNWANTED_US);
+        self.has_news = true;
+        self.parcels.retain(|_, parcel| now_us - parcel.wanted_us < UNWANTED_US);
         self.searches.retain(|_, search| now_us - search.wanted_us < UNWANTED_US);
     }
 
     pub fn bytes(&self) -> usize {
-        self.parcels.values().map(|(content, _)| content.len()).sum()
+        self.parcels.values().map(|parcel| parcel.content.len()).sum()
     }
 }
