@@ -9,6 +9,7 @@ mod bugs;
 mod cells;
 mod checkpoint;
 mod context;
+mod encoding;
 mod follower;
 mod founding;
 #[cfg(any(test, fuzzing))]
@@ -43,15 +44,7 @@ pub use program::batch::{BATCH_UPDATES_MAX, Batch, Batches, WRITER_NAME_BYTES_MA
 pub use program::{Genesis, Program};
 
 use bugs::planted;
-
-fn encode(value: &impl serde::Serialize) -> Vec<u8> {
-    encode_onto(value, Vec::with_capacity(256))
-}
-
-fn encode_onto(value: &impl serde::Serialize, mut bytes: Vec<u8>) -> Vec<u8> {
-    postcard::to_io(value, &mut bytes).expect("the core's types always serialise");
-    bytes
-}
+use encoding::{encode, encode_onto};
 
 #[cfg(test)]
 fn seeded_cases() -> proptest::test_runner::Config {

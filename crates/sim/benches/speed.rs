@@ -19,7 +19,10 @@ fn drawn() {
     let started = Instant::now();
     let sweep = Simulation::new(Kinds::standard()).sweep(0..100, 1, |_| ControlFlow::Continue(())).expect("they run");
     let each_ms = started.elapsed().as_secs_f64() * 1e3 / sweep.seeds as f64;
-    println!("drawn: {} seeds, {} events, trace {:016x}; {each_ms:.1} ms a seed", sweep.seeds, sweep.events, sweep.trace_hash);
+    println!(
+        "drawn: {} seeds, {} events, trace {:016x}; {each_ms:.1} ms a seed",
+        sweep.seeds, sweep.events, sweep.trace_hash
+    );
 }
 
 fn main() {

@@ -49,11 +49,7 @@ impl Want {
         record.slice(match self {
             Self::Part(index) => record.part(*index),
             Self::Signals { set, has_sources } => {
-                let mut bytes = vec![];
-                let wanted =
-                    codec::changes(record.changes(*has_sources)).filter(|(signal, _)| set.contains(signal.index()));
-                wanted.for_each(|(signal, value)| codec::put_change(&mut bytes, signal, &value));
-                bytes.into()
+                codec::select(record.changes(*has_sources), |signal| set.contains(signal.index())).into()
             }
         })
     }

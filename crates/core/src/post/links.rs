@@ -2,16 +2,16 @@
 
 use crate::symptoms::Losses;
 use crate::{Micros, NodeId};
-use std::collections::BTreeMap;
+use rustc_hash::FxHashMap;
 
 /// A link that has brought nothing new for this long is judged afresh. Its peer may have restarted.
 const STALE_US: Micros = 1_500_000;
 
 #[derive(Default)]
 pub struct Links {
-    sent: BTreeMap<NodeId, u64>,
+    sent: FxHashMap<NodeId, u64>,
     /// Each with when its latest packet came.
-    heard: BTreeMap<NodeId, (Losses, Micros)>,
+    heard: FxHashMap<NodeId, (Losses, Micros)>,
 }
 
 impl Links {

@@ -67,6 +67,24 @@ pub fn changes(bytes: &[u8]) -> impl Iterator<Item = (SignalId, Value)> {
     std::iter::from_fn(move || reader.value().map(|(label, value)| (SignalId(label as u32), value)))
 }
 
+/// Copies the changes of the wanted signals as they are, and neighbours together.
+pub fn select(changes: &[u8], is_wanted: impl Fn(SignalId) -> bool) -> Vec<u8> {
+    let (mut reader, mut selected) = (Reader(changes), vec![]);
+    let (mut start, mut end) = (0, 0);
+    while let Some((label, _)) = reader.value() {
+        let next = changes.len() - reader.0.len();
+        if !is_wanted(SignalId(label as u32)) {
+            if start < end {
+                selected.extend_from_slice(&changes[start..end]);
+            }
+            start = next;
+        }
+        end = next;
+    }
+    selected.extend_from_slice(&changes[start..end]);
+    selected
+}
+
 /// Each method gives `None` at the end of the bytes.
 pub struct Reader<'a>(pub &'a [u8]);
 
@@ -137,6 +155,9 @@ mod tests {
         fn changes_come_back_as_written(written in prop::collection::vec((any::<u32>().prop_map(SignalId), any_value()), 0..20)) {
             let mut bytes = vec![];
             written.iter().for_each(|(signal, value)| put_change(&mut bytes, *signal, value));
+            let is_even = |signal: SignalId| signal.0.is_multiple_of(2);
+            let even: Vec<_> = written.iter().filter(|(signal, _)| is_even(*signal)).cloned().collect();
+            prop_assert_eq!(changes(&select(&bytes, is_even)).collect::<Vec<_>>(), even);
             prop_assert_eq!(changes(&bytes).collect::<Vec<_>>(), written);
         }
 

@@ -95,7 +95,11 @@ impl Disk {
     pub fn read(&self, range: &DiskRange) -> Bytes {
         let rest = self.segments.get(&range.segment).and_then(|content| content.get(range.offset as usize..));
         // Files are written ahead with zeros, and those may have completed a torn record when the node started.
-        let padded = |rest: &[u8]| rest.iter().copied().chain(std::iter::repeat(0)).take(range.len as usize).collect();
+        let padded = |rest: &[u8]| {
+            let mut bytes = rest[..rest.len().min(range.len as usize)].to_vec();
+            bytes.resize(range.len as usize, 0);
+            bytes.into()
+        };
         rest.map(padded).unwrap_or_default()
     }
 
