@@ -113,6 +113,15 @@ impl Watch {
     }
 
     /// A commit that was still under way when the sink subscribed may have released the history that this watch needs.
+    /// Whether it waits for a checkpoint before this wave. If not, a refusal is for a lane that it can do without.
+    fn seeks_before(&self, oldest: Wave) -> bool {
+        match self.phase {
+            Phase::Locating(Goal::FramesAfter(wave)) => wave < oldest,
+            Phase::Locating(Goal::SnapshotAt(wave)) => wave <= oldest,
+            _ => false,
+        }
+    }
+
     fn refuse(&mut self, around: &mut Surroundings, refusal: Refusal) -> Result<(), Refusal> {
         match (&refusal, &self.phase) {
             (Refusal::HistoryGone { .. }, Phase::Doubting(_)) => {}
@@ -173,6 +182,7 @@ impl Watch {
 
     pub fn on_answer(&mut self, around: &mut Surroundings, answer: Answer) -> Result<(), Refusal> {
         match (answer, &self.phase) {
+            (Answer::Refused(Refusal::HistoryGone { oldest }), _) if !self.seeks_before(oldest) => {}
             (Answer::Refused(refusal), _) => return self.refuse(around, refusal),
             (Answer::Fresh { position, .. }, Phase::Doubting(_)) if position > self.position => {
                 around.cx.debug("commit_overtook_subscription", String::new());
