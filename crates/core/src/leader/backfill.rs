@@ -169,9 +169,9 @@ impl Backfill {
         match recoded {
             _ if !matches!(self.step, Step::Recoding(own) if own == job) => {}
             Recoded::Rebuilt(blocks) => self.fetch(cx, blocks),
-            Recoded::Cut(waves) => {
-                cx.debug("history_backfilled", format!("{} waves", waves.len()));
-                self.refill.push(waves);
+            Recoded::Cut(portions) => {
+                cx.debug("history_backfilled", format!("{} pieces before wave {}", portions.len(), self.cursor));
+                self.refill.push(portions);
                 self.step = Step::Resting;
             }
         }

@@ -15,7 +15,7 @@ pub enum Recode {
 
 pub enum Recoded {
     Rebuilt(Vec<Rebuilt>),
-    Cut(Vec<Portions>),
+    Cut(Vec<Portion>),
 }
 
 pub struct Rebuilt {
@@ -24,8 +24,12 @@ pub struct Rebuilt {
     pub labels: Vec<Label>,
 }
 
-/// What the nodes get of one wave.
-pub type Portions = Vec<(NodeId, Piece, Vec<Scrap>)>;
+/// What one node gets of one wave.
+pub struct Portion {
+    pub node: NodeId,
+    pub piece: Piece,
+    pub scraps: Vec<Scrap>,
+}
 
 pub struct Plan {
     pub takers: Vec<Taker>,
@@ -57,7 +61,7 @@ impl Recode {
                 let mut parcels = &parcels[..];
                 let cut =
                     |block: &Rebuilt| plan.cut(block, parcels.split_off(..block.labels.len()).unwrap_or_default());
-                Recoded::Cut(blocks.iter().map(cut).collect())
+                Recoded::Cut(blocks.iter().flat_map(cut).collect())
             }
         }
     }
@@ -70,7 +74,7 @@ impl Rebuilt {
 }
 
 impl Plan {
-    fn cut(&self, Rebuilt { whole, labels }: &Rebuilt, parcels: &[(Bytes, Code)]) -> Portions {
+    fn cut(&self, Rebuilt { whole, labels }: &Rebuilt, parcels: &[(Bytes, Code)]) -> Vec<Portion> {
         let lacks = |taker: &Taker| taker.gap.is_some_and(|(first, last)| (first..=last).contains(&whole.wave));
         let lacking = self.takers.iter().filter(|taker| lacks(taker)).count();
         if lacking == 0 {
@@ -98,7 +102,8 @@ impl Plan {
                 Scrap { key: label.key, code, index, bytes }
             });
             let (code, index, bytes) = part(taker.is_keeper, &whole.bytes, &block);
-            (taker.id, Piece { code, index, bytes, parcels: whole.parcels.clone(), ..*whole }, scraps.collect())
+            let piece = Piece { code, index, bytes, parcels: whole.parcels.clone(), ..*whole };
+            Portion { node: taker.id, piece, scraps: scraps.collect() }
         };
         self.takers.iter().filter(|taker| is_for_all || lacks(taker)).map(portion).collect()
     }

@@ -1,7 +1,7 @@
 //! Sends nodes what a backfill has cut for them, a burst at a time, as fast as their links and disks take it beside
 //! the live waves.
 
-use super::recode::Portions;
+use super::recode::Portion;
 use super::saver::{Audience, Saver};
 use crate::context::Context;
 use crate::log::piece::Piece;
@@ -20,7 +20,7 @@ const PATIENCE_US: Micros = 500_000;
 
 #[derive(Default)]
 pub struct Refill {
-    queue: VecDeque<Portions>,
+    queue: VecDeque<Portion>,
     queued_bytes: usize,
     burst_bytes: usize,
     burst: Option<Burst>,
@@ -34,16 +34,15 @@ struct Burst {
     is_full: bool,
 }
 
-fn weigh(portions: &Portions) -> usize {
+fn weigh(Portion { piece, scraps, .. }: &Portion) -> usize {
     // Headers count, since a piece may have only a few bytes.
-    let parts = portions.iter().flat_map(|(_, piece, scraps)| scraps.iter().map(|it| &it.bytes).chain([&piece.bytes]));
-    parts.map(|bytes| bytes.len() + 32).sum()
+    scraps.iter().map(|scrap| &scrap.bytes).chain([&piece.bytes]).map(|bytes| bytes.len() + 32).sum()
 }
 
 impl Refill {
-    pub fn push(&mut self, waves: Vec<Portions>) {
-        self.queued_bytes += waves.iter().map(weigh).sum::<usize>();
-        self.queue.extend(waves);
+    pub fn push(&mut self, portions: Vec<Portion>) {
+        self.queued_bytes += portions.iter().map(weigh).sum::<usize>();
+        self.queue.extend(portions);
     }
 
     pub fn is_hungry(&self) -> bool {
@@ -59,8 +58,11 @@ impl Refill {
     }
 
     pub fn flush(&mut self, cx: &mut Context, audience: Audience, saver: &mut Saver) {
+        if self.is_done() {
+            return;
+        }
+        let usual_us = saver.latency_us.max(audience.peers.round_trip_max_us());
         if let Some(Burst { attempt, is_full, .. }) = self.burst.take_if(|burst| burst.is_over(cx, audience)) {
-            let usual_us = saver.latency_us.max(audience.peers.round_trip_max_us());
             let delay_us = cx.since(attempt).saturating_sub(usual_us);
             if delay_us > 2 * DELAY_US {
                 self.burst_bytes /= 2;
@@ -71,19 +73,22 @@ impl Refill {
             self.resume_us = cx.mono_us() + delay_us;
         }
         if cx.mono_us() >= self.deadline_us() {
-            self.send(cx, audience, saver.next_attempt(cx));
+            match saver.waiting_us(cx) > 2 * usual_us + DELAY_US {
+                true => self.resume_us = cx.mono_us() + DELAY_US,
+                false => self.send(cx, audience, saver.next_attempt(cx)),
+            }
         }
     }
 
     fn send(&mut self, cx: &mut Context, audience: Audience, attempt: u64) {
         self.burst_bytes = self.burst_bytes.clamp(BURST_BYTES_MIN, BURST_BYTES_MAX);
         let (mut bytes, mut by_node) = (0, BTreeMap::<NodeId, (Vec<Piece>, Vec<Scrap>)>::new());
-        while let Some(portions) = self.queue.pop_front_if(|_| bytes < self.burst_bytes) {
-            bytes += weigh(&portions);
-            for (node, piece, scraps) in portions.into_iter().filter(|(node, ..)| audience.peers.is_up(*node)) {
-                let own = by_node.entry(node).or_default();
-                own.0.push(piece);
-                own.1.extend(scraps);
+        while let Some(portion) = self.queue.pop_front_if(|_| bytes < self.burst_bytes) {
+            bytes += weigh(&portion);
+            if audience.peers.is_up(portion.node) {
+                let (pieces, scraps) = by_node.entry(portion.node).or_default();
+                pieces.push(portion.piece);
+                scraps.extend(portion.scraps);
             }
         }
         self.queued_bytes -= bytes;
@@ -91,7 +96,7 @@ impl Refill {
             Some(Burst { attempt, nodes: by_node.keys().copied().collect(), is_full: bytes >= self.burst_bytes });
         for (node, (pieces, scraps)) in by_node {
             let refill = Message::FromLeader(audience.term, Order::Refill { pieces, scraps, attempt });
-            cx.post.send_by(Route::FanOut(Lane::Both), node, refill);
+            cx.post.send_by(Route::FanOut(Lane::One(attempt as usize)), node, refill);
         }
     }
 }
