@@ -28,9 +28,9 @@ pub struct Tallied {
 
 impl Tallied {
     #[inline]
-    pub fn add(&mut self, update: &Value) {
+    pub fn add(&mut self, int: i64) {
         self.count += 1;
-        self.sum += i128::from(as_int(update));
+        self.sum += i128::from(int);
     }
 }
 
@@ -137,7 +137,7 @@ impl Live {
 }
 
 #[inline]
-fn as_int(value: &Value) -> i64 {
+pub(crate) fn as_int(value: &Value) -> i64 {
     match value {
         Value::Int(int) => *int,
         Value::Bool(flag) => i64::from(*flag),

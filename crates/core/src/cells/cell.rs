@@ -127,7 +127,13 @@ impl Cell {
                 self.engine.quarantine(reactor, cause);
                 continue;
             };
-            for update in batch::updates(run.updates) {
+            let mut updates = batch::updates(run.updates);
+            let mut ahead = updates.clone();
+            self.engine.warm(std::iter::from_fn(|| Some(slots[ahead.next_int()?.0])));
+            while let Some((place, key, int, at_ms)) = updates.next_int() {
+                self.engine.write_int(slots[place], key, int, at_ms);
+            }
+            for update in updates {
                 self.engine.write(slots[update.place], update.key, update.value, update.at_ms);
             }
         }

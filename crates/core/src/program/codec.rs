@@ -86,6 +86,7 @@ pub fn select(changes: &[u8], is_wanted: impl Fn(SignalId) -> bool) -> Vec<u8> {
 }
 
 /// Each method gives `None` at the end of the bytes.
+#[derive(Clone)]
 pub struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {

@@ -14,7 +14,7 @@ mod source;
 
 use crate::author::reactor::Moment;
 use crate::graph::tables::Lists;
-use crate::live::{Board, SlotNames, Tallied, Wires};
+use crate::live::{Board, SlotNames, Tallied, Wires, as_int};
 use crate::runner::{Call, Outcome, Runner};
 use crate::{Graph, Reading, SignalId, Value, limits};
 use indexmap::IndexSet;
@@ -102,27 +102,52 @@ impl Engine {
 
     /// Adds an update to the next wave. The slot is a source's, and the value has passed [`Graph::admit`].
     #[inline(always)]
-    pub fn write(&mut self, Slot(slot): Slot, key: u64, value: Value, at_ms: Option<u64>) {
+    pub fn write(&mut self, slot: Slot, key: u64, value: Value, at_ms: Option<u64>) {
+        match value {
+            Value::Int(int) => self.write_int(slot, key, int, at_ms),
+            value if self.count(slot.0, as_int(&value)).is_watched => {
+                self.write_reading(slot.0, Reading { value, key, at_ms })
+            }
+            _ => {}
+        }
+    }
+
+    /// [`write`](Self::write) without a [`Value`], whose trip through memory would stall each cache miss on the last.
+    #[inline(always)]
+    pub fn write_int(&mut self, Slot(slot): Slot, key: u64, int: i64, at_ms: Option<u64>) {
+        let inlet = self.count(slot, int);
+        if !inlet.is_watched {
+            return;
+        }
+        let source = &mut self.sources[slot as usize];
+        if inlet.is_logged || !source.can_merge_now(at_ms, self.believed_ms) {
+            self.write_reading(slot, Reading { value: Value::Int(int), key, at_ms });
+        } else if at_ms.is_none_or(|at_ms| source.takes(key, at_ms, self.dates.of(slot as usize))) {
+            source.merge_int(key, int);
+        }
+    }
+
+    /// Fetches what writing to these sources will touch. So short a loop keeps many cache misses under way at once.
+    #[inline]
+    pub fn warm(&self, slots: impl Iterator<Item = Slot>) {
+        let watched = slots.filter(|&Slot(slot)| self.inlets[slot as usize].is_watched);
+        std::hint::black_box(watched.fold(0, |any, Slot(slot)| any | self.sources[slot as usize].update_count));
+    }
+
+    #[inline(always)]
+    fn count(&mut self, slot: u32, int: i64) -> Inlet {
         let inlet = self.inlets[slot as usize];
         if let Some(tally) = self.board.tallies.get_mut(inlet.tally as usize) {
             if tally.count == 0 {
                 self.tallied.push(inlet.tally);
             }
-            tally.add(&value);
+            tally.add(int);
         }
         if inlet.is_watched {
-            let source = &mut self.sources[slot as usize];
             self.written.insert(slot);
-            source.update_count += 1;
-            match value {
-                Value::Int(int) if !inlet.is_logged && source.can_merge_now(at_ms, self.believed_ms) => {
-                    if at_ms.is_none_or(|at_ms| source.takes(key, at_ms, self.dates.of(slot as usize))) {
-                        source.merge_int(key, int);
-                    }
-                }
-                value => self.write_reading(slot, Reading { value, key, at_ms }),
-            }
+            self.sources[slot as usize].update_count += 1;
         }
+        inlet
     }
 
     #[inline(never)]

@@ -83,6 +83,7 @@ fn put_words(out: &mut Vec<u8>, columns: [Column; 4], rows: impl Iterator<Item =
     }
 }
 
+#[derive(Clone)]
 pub struct Updates<'a> {
     reader: Reader<'a>,
     /// 0 for updates that are written one by one.
@@ -106,26 +107,36 @@ pub fn updates(bytes: &[u8]) -> Updates<'_> {
     read_header().unwrap_or(Updates { reader: Reader(&[]), width: 0, columns: Default::default() })
 }
 
+impl Updates<'_> {
+    /// The place, key, value and `at_ms` of the next update, if this run is in words.
+    #[inline(always)]
+    pub fn next_int(&mut self) -> Option<(usize, u64, i64, Option<u64>)> {
+        let rest = &mut self.reader.0;
+        let word = match rest.first_chunk() {
+            _ if self.width == 0 => return None,
+            Some(bytes) => u64::from_le_bytes(*bytes),
+            None => rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        };
+        rest.split_off(..self.width)?;
+        let [place, key, value, at] =
+            self.columns.map(|Column { base, shift, bits }| base.wrapping_add_unsigned(word >> shift & !(!0 << bits)));
+        Some((place as usize, key as u64, value, (at as u64).checked_sub(1)))
+    }
+}
+
 impl Iterator for Updates<'_> {
     type Item = PackedUpdate;
 
     #[inline(always)]
     fn next(&mut self) -> Option<PackedUpdate> {
-        let reader = &mut self.reader;
-        if self.width == 0 {
-            let ((label, value), key) = (reader.value()?, reader.varint()?);
-            let at_ms = if label & 1 == 1 { Some(reader.varint()?) } else { None };
-            return Some(PackedUpdate { place: (label >> 1) as usize, key, value, at_ms });
+        if self.width > 0 {
+            let (place, key, value, at_ms) = self.next_int()?;
+            return Some(PackedUpdate { place, key, value: Value::Int(value), at_ms });
         }
-        let word = match reader.0.first_chunk() {
-            Some(bytes) => u64::from_le_bytes(*bytes),
-            None => reader.0.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
-        };
-        reader.0.split_off(..self.width)?;
-        let [place, key, value, at] =
-            self.columns.map(|Column { base, shift, bits }| base.wrapping_add_unsigned(word >> shift & !(!0 << bits)));
-        let at_ms = (at as u64).checked_sub(1);
-        Some(PackedUpdate { place: place as usize, key: key as u64, value: Value::Int(value), at_ms })
+        let reader = &mut self.reader;
+        let ((label, value), key) = (reader.value()?, reader.varint()?);
+        let at_ms = if label & 1 == 1 { Some(reader.varint()?) } else { None };
+        Some(PackedUpdate { place: (label >> 1) as usize, key, value, at_ms })
     }
 }
 
