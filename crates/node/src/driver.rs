@@ -133,6 +133,7 @@ impl Driver {
                 }
             }
             Message::Status(asker) => drop(asker.send(self.node.status(now))),
+            Message::Written(loan) => self.peers.on_written(*loan, now.mono_us),
             Message::Resolved { peer, addresses } => self.peers.on_resolved(peer, addresses, now.mono_us),
         }
     }

@@ -1,5 +1,6 @@
 //! How other threads reach the node's thread: in batches, with a system call only when it sleeps.
 
+use crate::peers::Loan;
 use crate::requests::Recipient;
 use mio::Waker;
 use parking_lot::Mutex;
@@ -16,6 +17,7 @@ pub enum Message {
     Request { id: RequestId, request: Request, recipient: Recipient },
     Cancel(RequestId),
     Status(oneshot::Sender<Status>),
+    Written(Box<Loan>),
     Resolved { peer: NodeId, addresses: io::Result<Vec<SocketAddr>> },
 }
 

@@ -54,6 +54,11 @@ impl Connection {
         Ok(Self { stream, session, inbox, remote, peer, greeted: None, is_dialled, is_open: false, is_closing: false })
     }
 
+    /// Has the events come again that were passed over while this was lent.
+    pub fn repeat_events(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.reregister(&mut self.stream, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
     /// Called when the socket first becomes writable. A failed dial shows here.
     pub fn open(&mut self, hello: &[u8]) -> io::Result<()> {
         // A new socket's buffer always has room for a hello.

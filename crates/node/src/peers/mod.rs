@@ -12,6 +12,7 @@ mod secure;
 mod tests;
 mod wire;
 
+pub use bulk::Loan;
 pub use delay::LinkDelay;
 
 use crate::access::LatestTls;
@@ -54,6 +55,8 @@ pub struct Peers {
     registry: Registry,
     mailbox: Arc<Mailbox>,
     tls: Option<LatestTls>,
+    /// How often they have changed.
+    certificates: u64,
     peers: FxHashMap<NodeId, Peer>,
     connections: FxHashMap<Token, Connection>,
     strangers: BTreeSet<Token>,
@@ -63,6 +66,7 @@ pub struct Peers {
     timers: BTreeSet<(Micros, Timer)>,
     arrivals: Arrivals,
     scratch: Box<[u8]>,
+    writers: bulk::Writers,
 }
 
 #[derive(Default)]
@@ -71,6 +75,8 @@ struct Peer {
     outbox: Outbox,
     /// Packets are written to the first.
     connections: Vec<Token>,
+    /// Whether the first connection is on another thread, with what was queued before.
+    is_lent: bool,
     /// Whether a back-off or a name look-up has to end before the next dial.
     is_waiting: bool,
     /// Since the peer's last hello.
@@ -104,6 +110,7 @@ impl Peers {
             registry: registry.try_clone()?,
             mailbox,
             tls,
+            certificates: 0,
             peers: FxHashMap::default(),
             connections: FxHashMap::default(),
             strangers: BTreeSet::new(),
@@ -113,6 +120,7 @@ impl Peers {
             timers: BTreeSet::new(),
             arrivals: Arrivals::new(own, delay),
             scratch: vec![0; SCRATCH_BYTES].into(),
+            writers: bulk::Writers::default(),
         })
     }
 
@@ -167,6 +175,7 @@ impl Peers {
     fn follow_certificates(&mut self, now: Micros) {
         let Some(latest) = self.tls.as_mut().filter(|latest| matches!(latest.has_changed(), Ok(true))) else { return };
         let tls = latest.borrow_and_update().clone();
+        self.certificates += 1;
         let judge = |(&token, connection): (_, &mut Connection)| Some((token, connection.check(&tls).err()?));
         for (token, cause) in self.connections.iter_mut().filter_map(judge).collect::<Vec<_>>() {
             self.close(token, &cause, now);
@@ -187,13 +196,16 @@ impl Peers {
 
     /// Writes what was queued, with one system call for each peer.
     pub fn send(&mut self, now: Micros) {
-        let mut loads = Vec::new();
+        let mut loans = Vec::new();
         for id in take(&mut self.writable) {
-            let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.outbox.is_empty()) else { continue };
+            let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.outbox.is_empty() && !peer.is_lent) else {
+                continue;
+            };
             match peer.connections.first().map(|&token| (token, self.connections.entry(token))) {
                 Some((token, Entry::Occupied(connection))) if peer.outbox.bytes() >= bulk::BYTES_MIN => {
                     let (connection, outbox) = (connection.remove(), take(&mut peer.outbox));
-                    loads.push(bulk::Load { peer: id, token, connection, outbox });
+                    loans.push(Loan { peer: id, token, connection, outbox, certificates: self.certificates });
+                    peer.is_lent = true;
                 }
                 Some((token, Entry::Occupied(mut connection))) => {
                     connection.get_mut().write(&mut peer.outbox);
@@ -203,11 +215,34 @@ impl Peers {
                 _ => self.resolve(id, now),
             }
         }
-        bulk::write(&mut loads);
-        for bulk::Load { peer, token, connection, outbox } in loads {
-            self.readable.extend(connection.is_closing.then_some(token));
-            self.connections.insert(token, connection);
-            self.peers.entry(peer).or_default().outbox = outbox;
+        for loan in self.writers.write(loans, &self.mailbox) {
+            self.on_written(loan, now);
+        }
+    }
+
+    pub fn on_written(
+        &mut self,
+        Loan { peer: id, token, mut connection, mut outbox, certificates }: Loan,
+        now: Micros,
+    ) {
+        let peer = self.peers.entry(id).or_default();
+        let was_replaced = peer.connections.first() != Some(&token);
+        if was_replaced {
+            outbox.rewind();
+            self.writable.push(id);
+        }
+        outbox.append(take(&mut peer.outbox));
+        (peer.outbox, peer.is_lent) = (outbox, false);
+        if was_replaced {
+            return;
+        }
+        let changed = self.tls.as_ref().filter(|_| certificates != self.certificates);
+        let is_trusted = changed.map_or(Ok(()), |tls| connection.check(&tls.borrow()));
+        let outcome = is_trusted.and_then(|()| connection.repeat_events(&self.registry, token));
+        self.readable.extend(connection.is_closing.then_some(token));
+        self.connections.insert(token, connection);
+        if let Err(error) = outcome {
+            self.close(token, &error, now);
         }
     }
 

@@ -44,8 +44,11 @@ impl End {
         events.iter().for_each(|event| self.peers.on_event(event, now));
         self.reader.mailbox.take(&mut messages);
         for message in messages {
-            let Message::Resolved { peer, addresses } = message else { panic!("not a look-up") };
-            self.peers.on_resolved(peer, addresses, now);
+            match message {
+                Message::Resolved { peer, addresses } => self.peers.on_resolved(peer, addresses, now),
+                Message::Written(loan) => self.peers.on_written(*loan, now),
+                _ => panic!("not the transport's"),
+            }
         }
         self.peers.receive(now, &mut inputs);
         self.peers.send(now);

@@ -78,6 +78,11 @@ impl Outbox {
         true
     }
 
+    /// Takes over packets of which nothing is written, as far as there is room.
+    pub fn append(&mut self, later: Self) {
+        later.packets.into_iter().for_each(|packet| _ = self.push(packet.body));
+    }
+
     /// Starts the first packet again, for another connection.
     pub fn rewind(&mut self) {
         self.written = 0;
