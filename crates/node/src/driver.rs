@@ -79,6 +79,8 @@ impl Driver {
         let mut events = Events::with_capacity(1024);
         let (mut messages, mut inputs, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
         let mut node_deadline = 0;
+        #[cfg(feature = "mimalloc")]
+        let mut hoard = crate::hoard::Hoard::new(self.clock.mono_us());
         loop {
             let deadline = if inputs.is_empty() { node_deadline } else { 0 };
             self.wait(&mut events, deadline.min(self.peers.deadline()).min(self.workers.deadline()))?;
@@ -89,6 +91,8 @@ impl Driver {
                 self.peers.on_event(event, now.mono_us);
             }
             self.peers.receive(now.mono_us, &mut inputs);
+            #[cfg(feature = "mimalloc")]
+            hoard.observe(&inputs, now.mono_us);
             self.workers.watch(now.mono_us, &mut inputs)?;
             for message in messages.drain(..) {
                 self.on_message(message, now, &mut inputs);

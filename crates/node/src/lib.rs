@@ -13,6 +13,8 @@ mod disk;
 mod driver;
 mod grpc;
 mod handle;
+#[cfg(feature = "mimalloc")]
+mod hoard;
 mod http;
 mod mailbox;
 mod metrics;

@@ -1,0 +1,78 @@
+//! Keeps freed memory while much data passes through, and gives it back afterwards.
+//!
+//! Left alone, the allocator returns its free pages every second, and a busy leader spends a fifth of its time on
+//! getting them again.
+
+#![allow(unsafe_code)]
+
+use crate::process::named;
+use std::ffi::c_long;
+use wavefront_core::{Input, Micros};
+
+const PERIOD_US: Micros = 250_000;
+/// Received within one period.
+const BUSY_BYTES: usize = 4 << 20;
+const CALM_US: Micros = 3_000_000;
+/// mimalloc's `mi_option_purge_delay`, which its Rust bindings do not name, and values for it.
+const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+const USUAL_DELAY_MS: c_long = 1_000;
+const BUSY_DELAY_MS: c_long = 3_600_000;
+
+pub struct Hoard {
+    period_end_us: Micros,
+    bytes: usize,
+    /// While there is a hoard: when it is given back.
+    release_us: Option<Micros>,
+}
+
+impl Hoard {
+    /// Reading the graph and the log has left one already.
+    pub fn new(now_us: Micros) -> Self {
+        Self { period_end_us: 0, bytes: 0, release_us: Some(now_us + CALM_US) }
+    }
+
+    pub fn observe(&mut self, inputs: &[Input], now_us: Micros) {
+        let size = |input: &Input| if let Input::Packet { bytes, .. } = input { bytes.len() } else { 0 };
+        self.on_received(inputs.iter().map(size).sum(), now_us);
+    }
+
+    fn on_received(&mut self, bytes: usize, now_us: Micros) {
+        if now_us >= self.period_end_us {
+            (self.period_end_us, self.bytes) = (now_us + PERIOD_US, 0);
+        }
+        self.bytes += bytes;
+        if self.bytes >= BUSY_BYTES {
+            (self.bytes, self.release_us) = (0, Some(now_us + CALM_US));
+            set_purge_delay(BUSY_DELAY_MS);
+        } else if self.release_us.take_if(|release_us| *release_us <= now_us).is_some() {
+            set_purge_delay(USUAL_DELAY_MS);
+            // SAFETY: it takes no pointer, and any thread may call it.
+            let _ = named("give-back").spawn(|| unsafe { libmimalloc_sys::mi_collect(true) });
+        }
+    }
+}
+
+fn set_purge_delay(delay_ms: c_long) {
+    // SAFETY: it stores one word, and a thread that reads the old value purges a little sooner or later.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, delay_ms) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_delay_is_the_allocators_own_except_while_busy() {
+        // SAFETY: it reads one word.
+        let delay_ms = || unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY) };
+        let mut hoard = Hoard::new(0);
+        hoard.on_received(BUSY_BYTES - 1, 1);
+        hoard.on_received(BUSY_BYTES - 1, 1 + PERIOD_US);
+        assert_eq!(delay_ms(), USUAL_DELAY_MS);
+        hoard.on_received(1, 2 + PERIOD_US);
+        hoard.on_received(1, CALM_US);
+        assert_eq!(delay_ms(), BUSY_DELAY_MS);
+        hoard.on_received(1, 2 * CALM_US);
+        assert_eq!(delay_ms(), USUAL_DELAY_MS);
+    }
+}
