@@ -49,6 +49,9 @@ pub struct Settings {
     /// How many shards take in the writes, from the founding or the next change of the graph. With 0 the leader does.
     /// By default it follows the size of the graph and of the cluster.
     pub ingest_shards: Option<usize>,
+    /// A block with this many bytes of batches is cut into pieces for the keepers too. That halves what five nodes
+    /// write, and makes the next leader collect the pieces.
+    pub bulky_block_bytes: usize,
     /// How far back a sink can resume.
     pub history_s: u64,
     /// The most that a node keeps on disk for that.
@@ -78,6 +81,7 @@ impl Default for Settings {
             patient_from_nodes: 200,
             queue_bytes: 1 << 20,
             ingest_shards: None,
+            bulky_block_bytes: 256 << 10,
             history_s: 600,
             history_disk_bytes: 8 << 30,
             history_memory_bytes: 16 << 20,

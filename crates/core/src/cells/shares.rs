@@ -21,12 +21,12 @@ pub fn deal(program: &Program, shards: usize, block: &Block, quarantines: &[Quar
     let extras: Vec<_> = notices.chain(labels).collect();
     let runs =
         extras.iter().map(|(cell, bytes)| (&cell[..], &bytes[..])).chain(runs(program, batch::entries(&block.batches)));
-    Record { checkpoint: block.checkpoint, ..sort(program.cells.len() + shards, block.time_ms, runs.collect()) }
+    Record { checkpoint: block.checkpoint, ..sort(program.cells.len() + shards, block.time_ms, runs) }
 }
 
 /// What an intake has let in.
 pub fn deal_batches(program: &Program, time_ms: u64, entries: Vec<batch::Entry>) -> Record {
-    sort(program.cells.len(), time_ms, runs(program, entries.into_iter()).collect())
+    sort(program.cells.len(), time_ms, runs(program, entries.into_iter()))
 }
 
 /// Reads an intake's part.
@@ -46,27 +46,23 @@ fn runs<'a>(
     runs.map(|run| (&program.routes[run.route as usize].cells[..], run.whole))
 }
 
-fn sort(parts: usize, time_ms: u64, runs: Vec<(&[CellId], &[u8])>) -> Record {
-    let checkpoint = false;
-    if runs.is_empty() {
-        return Record { time_ms, checkpoint, bytes: Default::default(), ends: [].into() };
-    }
-
-    // Each cell's size becomes its start, and then its end as the runs are copied in.
-    let mut cursors = vec![0u32; parts];
-    for (cells, run) in &runs {
-        cells.iter().for_each(|&cell| cursors[cell as usize] += run.len() as u32);
-    }
-    let total = cursors.iter_mut().fold(0, |start, size| start + std::mem::replace(size, start));
-    let mut bytes = vec![0; total as usize];
+fn sort<'a>(parts: usize, time_ms: u64, runs: impl Iterator<Item = (&'a [CellId], &'a [u8])>) -> Record {
+    let mut by_cell: Vec<Vec<&[u8]>> = vec![vec![]; parts];
+    let mut total = 0;
     for (cells, run) in runs {
-        for &cell in cells {
-            let cursor = &mut cursors[cell as usize];
-            bytes[*cursor as usize..][..run.len()].copy_from_slice(run);
-            *cursor += run.len() as u32;
-        }
+        cells.iter().for_each(|&cell| by_cell[cell as usize].push(run));
+        total += cells.len() * run.len();
     }
-    Record { time_ms, checkpoint, bytes: bytes.into(), ends: cursors.into() }
+    if total == 0 {
+        return Record { time_ms, checkpoint: false, bytes: Default::default(), ends: [].into() };
+    }
+    let mut bytes = Vec::with_capacity(total);
+    let append = |runs: Vec<&[u8]>| {
+        runs.into_iter().for_each(|run| bytes.extend_from_slice(run));
+        bytes.len() as u32
+    };
+    let ends = by_cell.into_iter().map(append).collect();
+    Record { time_ms, checkpoint: false, bytes: bytes.into(), ends }
 }
 
 /// A quarantine travels as a run on a route that does not exist, so every runner meets it in the same wave.

@@ -25,6 +25,8 @@ const IDLE_US_MAX: Micros = 60_000_000;
 // These bound what checkpoints cost.
 const SPACING_US_MIN: Micros = 400_000;
 const BYTES_PER_US_MAX: usize = 16;
+/// Beside a log this many times its size, a checkpoint costs little, and it frees the memory that the log takes.
+const LOG_TO_SIZE_MAX: usize = 4;
 const CHUNK_BYTES_MIN: usize = 32 << 10;
 /// With a bare majority, each node gets nearly the whole block. Past this many copies, one chunk is under way at a
 /// time, of this size for all nodes together. More would hold up the beats behind it.
@@ -123,7 +125,8 @@ impl Checkpoints {
 
     pub fn is_due(&self, cx: &Context, wave: Wave) -> bool {
         let (since_us, size) = (cx.since(self.started.1), self.latest.bytes());
-        let is_affordable = since_us > SPACING_US_MIN.max((size / BYTES_PER_US_MAX) as Micros);
+        let is_affordable = since_us > SPACING_US_MIN.max((size / BYTES_PER_US_MAX) as Micros)
+            || self.bytes_since > LOG_TO_SIZE_MAX * size.max(8 * BYTES_MIN);
         let is_long = self.work_since_us > WORK_US_MAX
             || wave - self.started.0 > WAVES_MAX
             || self.bytes_since > size.max(BYTES_MIN)
@@ -197,15 +200,22 @@ impl Checkpoints {
         }
     }
 
-    /// The chunk for this wave. The further apart waves are, the more each takes.
-    pub fn next_chunk(&mut self, wave: Wave, saved: Wave, gap_us: Micros, copies: usize) -> Option<Chunk> {
+    /// The chunk for this wave. The further apart waves are, and the more is in them, the more each takes.
+    pub fn next_chunk(
+        &mut self,
+        wave: Wave,
+        saved: Wave,
+        gap_us: Micros,
+        batch_bytes: usize,
+        copies: usize,
+    ) -> Option<Chunk> {
         if let Stage::Switching(bytes) = &self.stage {
             let chunk = Chunk { checkpoint: self.latest.wave, is_last: true, is_change: true, bytes: bytes.clone() };
             self.stage = Stage::Switched;
             return Some(chunk);
         }
         let Stage::Writing { draft, rest, chunk_bytes } = &mut self.stage else { return None };
-        let mut len = (*chunk_bytes).max(gap_us as usize * BYTES_PER_US_MAX / 2).min(rest.len());
+        let mut len = (*chunk_bytes).max(gap_us as usize * BYTES_PER_US_MAX / 2).max(batch_bytes / 2).min(rest.len());
         if copies > COPIES_MAX {
             if saved < self.chunk_wave {
                 return None;

@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::piece::{Code, Piece};
 use crate::log::quorum::Quorum;
-use crate::log::roster::Roster;
+use crate::log::roster::{Member, Roster};
 use crate::post::{Lane, Route};
 use crate::wire::{Message, Order, Report};
 use crate::{Micros, NodeId, Wave};
@@ -62,6 +62,18 @@ impl Audience<'_> {
             1
         };
         Code::fitting(bytes, k, self.roster.members.len())
+    }
+
+    /// For a bulky block nobody is a keeper, and it is halved at least, if one more node may then still be slow.
+    fn for_block(self, cx: &Context, whole: &Piece) -> (Self, Code) {
+        if whole.batches().len() < cx.settings.bulky_block_bytes {
+            return (self, self.code(cx, whole.bytes.len()));
+        }
+        let is_prompt = |_, member: &Member| self.peers.is_prompt(cx, member);
+        let least = self.roster.spare(is_prompt).unwrap_or(0).min(2).min(self.roster.k_max());
+        let code =
+            Code::fitting(whole.bytes.len(), self.roster.code_k(is_prompt).max(least), self.roster.members.len());
+        (Self { keepers: &[], ..self }, code)
     }
 
     /// How many times its size the pieces of a large block come to.
@@ -137,7 +149,7 @@ impl Saver {
     fn scatter(&mut self, cx: &mut Context, audience: Audience, position: usize) {
         let id = self.next_attempt(cx);
         let pending = &mut self.pending[position];
-        let code = audience.code(cx, pending.whole.bytes.len());
+        let (audience, code) = audience.for_block(cx, &pending.whole);
         let is_outdated =
             |Attempt { quorum, .. }: &Attempt| quorum.code != code || quorum.roster.version != audience.roster.version;
         if pending.attempts.last().is_none_or(is_outdated) {

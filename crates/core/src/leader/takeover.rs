@@ -270,7 +270,7 @@ impl Leader {
             backlog,
         };
         leader.publish(cx);
-        blocks.into_iter().for_each(|block| leader.append(cx, block));
+        blocks.into_iter().for_each(|block| leader.append(cx, block.clone(), &[block.batches]));
         Ok(leader)
     }
 }

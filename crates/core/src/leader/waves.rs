@@ -10,6 +10,7 @@ use crate::log::piece::Piece;
 use crate::program::batch;
 use crate::wire::{Answer, Order, Question};
 use crate::{Command, Micros, NodeId, Receipt, Refusal, Wave};
+use bytes::Bytes;
 use std::collections::VecDeque;
 
 /// Questions past this are dropped, and their nodes ask again.
@@ -47,8 +48,17 @@ impl Desk {
 struct Draft {
     /// For the next batch.
     receipt: Receipt,
-    batches: Vec<u8>,
+    batches: Vec<Bytes>,
+    bytes: usize,
     edicts: Vec<Edict>,
+}
+
+impl Draft {
+    /// Adds a stretch of entries.
+    fn take(&mut self, entries: Bytes) {
+        self.bytes += entries.len();
+        self.batches.extend((!entries.is_empty()).then_some(entries));
+    }
 }
 
 impl Leader {
@@ -71,11 +81,8 @@ impl Leader {
 
     pub(super) fn close_wave(&mut self, cx: &mut Context) {
         let receipt = Receipt { wave: self.last + 1, time_ms: self.clock.next_ms(cx), index: 0 };
-        let mut draft =
-            Draft { receipt, batches: Vec::with_capacity(self.desk.bytes.min(WAVE_BYTES_MAX)), edicts: vec![] };
-        while let Some((from, ticket, question)) =
-            self.desk.asked.pop_front_if(|_| draft.batches.len() < WAVE_BYTES_MAX)
-        {
+        let mut draft = Draft { receipt, batches: vec![], bytes: 0, edicts: vec![] };
+        while let Some((from, ticket, question)) = self.desk.asked.pop_front_if(|_| draft.bytes < WAVE_BYTES_MAX) {
             let answers = self.answer(cx, &mut draft, question);
             self.desk.answer_after(receipt.wave, from, ticket, answers);
         }
@@ -87,7 +94,7 @@ impl Leader {
             self.decree(&mut draft, Edict::Quarantine(verdict));
         }
         let offered = self.offers.take(receipt.wave, self.stamp());
-        let bytes = draft.batches.len() + offered.iter().map(|(_, label)| label.len).sum::<usize>();
+        let bytes = draft.bytes + offered.iter().map(|(_, label)| label.len).sum::<usize>();
         if bytes > 0 {
             self.written_us = cx.mono_us();
         }
@@ -110,9 +117,9 @@ impl Leader {
             saved: self.saver.saved,
             time_ms,
             checkpoint: is_wanted && self.checkpoints.is_idle(),
-            batches: draft.batches.into(),
+            batches: Bytes::new(),
             edicts: draft.edicts,
-            chunk: self.checkpoints.next_chunk(wave, self.saver.saved, self.pace.gap_us, copies),
+            chunk: self.checkpoints.next_chunk(wave, self.saver.saved, self.pace.gap_us, draft.bytes, copies),
             parcels: Parcels { batches: offered, states: self.checkpoints.labels(wave), contents: vec![] },
         };
         if block.checkpoint {
@@ -121,14 +128,13 @@ impl Leader {
         self.pace.on_closed(cx, wave);
         self.publish_roster(cx);
         self.beat(cx, true);
-        self.append(cx, block);
+        self.append(cx, block, &draft.batches);
     }
 
     /// Starts saving a block and, unless told to wait for that, running it.
-    pub(super) fn append(&mut self, cx: &mut Context, mut block: Block) {
+    pub(super) fn append(&mut self, cx: &mut Context, mut block: Block, batches: &[Bytes]) {
         if block.wave > self.saver.saved {
-            let whole = Piece::whole(&block, self.term);
-            debug_assert_eq!(block.batches, whole.batches());
+            let whole = Piece::with_batches(&block, batches, self.term);
             block.batches = whole.batches();
             let (saver, audience) = self.saver_and_audience();
             saver.push(cx, audience, whole);
@@ -153,7 +159,7 @@ impl Leader {
         let answer = match question {
             Question::Writes { epoch, entries } => {
                 self.desk.bytes -= entries.len();
-                return batch::entries(&entries).map(|entry| self.admit(cx, draft, epoch, &entry)).collect();
+                return self.admit_all(cx, draft, epoch, &entries);
             }
             Question::Command(command) => self
                 .command(draft, command)
@@ -178,23 +184,32 @@ impl Leader {
         vec![answer]
     }
 
-    fn admit(&mut self, cx: &Context, draft: &mut Draft, epoch: u64, entry: &batch::Entry) -> Answer {
+    fn admit_all(&mut self, cx: &Context, draft: &mut Draft, epoch: u64, entries: &Bytes) -> Vec<Answer> {
         // Its gateway has yet to hear of the shards, which alone know the writers now.
         if self.shards() > 0 {
-            return Answer::Refused(Refusal::Unavailable("the graph has changed".into()));
+            let refusal = |_| Answer::Refused(Refusal::Unavailable("the graph has changed".into()));
+            return batch::entries(entries).map(refusal).collect();
         }
         if epoch != self.program.epoch() {
-            return self.admit_stranger(cx, draft, epoch, entry);
+            return batch::entries(entries).map(|entry| self.admit_stranger(cx, draft, epoch, &entry)).collect();
         }
-        let receipt = match self.ledger.admit(entry, draft.receipt, self.pace.has_room) {
-            Verdict::Refused(refusal) => return Answer::Refused(refusal),
-            Verdict::Repeat(receipt) if !crate::planted!(cx, RetryAppliedTwice) => return Answer::Saved(receipt),
-            Verdict::Repeat(receipt) => receipt,
-            Verdict::New => draft.receipt,
-        };
-        draft.batches.extend_from_slice(entry.whole);
-        draft.receipt.index += 1;
-        Answer::Saved(receipt)
+        let (mut answers, mut admitted) = (vec![], 0..0);
+        for entry in batch::entries(entries) {
+            let (receipt, is_admitted) = match self.ledger.admit(&entry, draft.receipt, self.pace.has_room) {
+                Verdict::Refused(refusal) => (Err(refusal), false),
+                Verdict::Repeat(receipt) => (Ok(receipt), crate::planted!(cx, RetryAppliedTwice)),
+                Verdict::New => (Ok(draft.receipt), true),
+            };
+            answers.push(receipt.map_or_else(Answer::Refused, Answer::Saved));
+            let end = admitted.end + entry.whole.len();
+            if is_admitted {
+                (admitted.end, draft.receipt.index) = (end, draft.receipt.index + 1);
+            } else {
+                draft.take(entries.slice(std::mem::replace(&mut admitted, end..end)));
+            }
+        }
+        draft.take(entries.slice(admitted));
+        answers
     }
 
     /// A batch that was not packed for this program. Even if it no longer fits, it may have been saved when it did.
@@ -202,10 +217,7 @@ impl Leader {
     fn admit_stranger(&mut self, cx: &Context, draft: &mut Draft, epoch: u64, entry: &batch::Entry) -> Answer {
         let bridge = self.changes.bridge.as_ref().filter(|bridge| bridge.old.epoch() == epoch);
         let refusal = match bridge.map(|bridge| bridge.translate(entry)) {
-            Some(Ok(batch)) => {
-                let entry = batch::entries(&batch.entry).next().expect("a batch is one entry");
-                return self.admit(cx, draft, batch.epoch, &entry);
-            }
+            Some(Ok(batch)) => return self.admit_all(cx, draft, batch.epoch, &batch.entry.into()).swap_remove(0),
             Some(Err(cause)) => Refusal::Invalid(cause),
             None => batch::stranger_refusal(epoch, self.program.epoch()),
         };

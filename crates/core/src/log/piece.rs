@@ -2,13 +2,17 @@
 
 use super::block::{Block, Term};
 use crate::Wave;
+use crate::program::codec::put_varint;
 use crate::vault::Key;
 use bytes::Bytes;
+use reed_solomon_simd::ReedSolomonEncoder;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// In a larger cluster so many hold each parcel that a few who missed it do not matter.
 const NAMING_NODES_MAX: u16 = 32;
+/// Of all pieces together, what is coded at a time.
+const STRIPES_BYTES: usize = 128 << 10;
 
 /// Any `k` of `n` pieces rebuild a block. With `k` = 1 every piece is the whole block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,19 +37,33 @@ pub struct Piece {
     pub bytes: Bytes,
 }
 
+/// The fields of a [`Block`] before its batches.
+type Head = (Wave, Term, Term, Wave, u64, bool);
+
 impl Piece {
     pub fn whole(block: &Block, ballot: Term) -> Self {
-        // A buffer that grew to this size would be copied again, and kept at twice its length.
-        let len = postcard::experimental::serialized_size(block).expect("the core's types always serialise");
-        let (bytes, code) = (crate::encode_onto(block, Vec::with_capacity(len)).into(), Code { k: 1, n: 1 });
+        Self::with_batches(block, std::slice::from_ref(&block.batches), ballot)
+    }
+
+    /// The whole of a block that has these parts, joined, for its batches. They are copied once.
+    pub fn with_batches(block: &Block, parts: &[Bytes], ballot: Term) -> Self {
+        let bare = crate::encode(&Block { batches: Bytes::new(), ..block.clone() });
+        let ((_, _), tail) = postcard::take_from_bytes::<(Head, &[u8])>(&bare).expect("a block starts like this");
+        let (head, len) = (&bare[..bare.len() - tail.len() - 1], parts.iter().map(Bytes::len).sum::<usize>());
+        let mut bytes = Vec::with_capacity(bare.len() + len + 8);
+        bytes.extend_from_slice(head);
+        put_varint(&mut bytes, len as u64);
+        parts.iter().for_each(|part| bytes.extend_from_slice(part));
+        bytes.extend_from_slice(tail);
+        let (bytes, code) = (bytes.into(), Code { k: 1, n: 1 });
         let parcels = Some(block.parcels.labels().map(|label| label.key).collect());
         Self { wave: block.wave, origin: block.origin, parent: block.parent, ballot, code, index: None, parcels, bytes }
     }
 
     /// The batches in a whole piece, without a copy.
     pub fn batches(&self) -> Bytes {
-        type Start<'a> = (Wave, Term, Term, Wave, u64, bool, &'a [u8]);
-        let ((.., batches), _) = postcard::take_from_bytes::<Start>(&self.bytes).expect("a block starts like this");
+        let ((_, batches), _) =
+            postcard::take_from_bytes::<(Head, &[u8])>(&self.bytes).expect("a block starts like this");
         self.bytes.slice_ref(batches)
     }
 
@@ -73,17 +91,34 @@ impl Code {
             return vec![bytes.clone(); n];
         }
         let shard_len = bytes.len().div_ceil(k).next_multiple_of(2);
-        let mut padded = Vec::with_capacity(shard_len * k);
-        padded.extend_from_slice(bytes);
-        padded.resize(shard_len * k, 0);
-        let parity = match n - k {
-            0 => vec![],
-            count => reed_solomon_simd::encode(k, count, padded.chunks(shard_len)).expect("a roster fits the code"),
+        let data = |index: usize| {
+            let shard = bytes.slice(bytes.len().min(index * shard_len)..bytes.len().min((index + 1) * shard_len));
+            match shard_len - shard.len() {
+                0 => shard,
+                short => [&shard[..], &vec![0; short]].concat().into(),
+            }
         };
-        let padded = Bytes::from(padded);
-        let data = (0..k).map(|index| padded.slice(index * shard_len..(index + 1) * shard_len));
-        data.chain(parity.into_iter().map(Bytes::from)).collect()
+        let mut shards: Vec<Bytes> = (0..k).map(data).collect();
+        if n > k {
+            shards.extend(parity(&shards, n - k).expect("a roster fits the code").into_iter().map(Bytes::from));
+        }
+        shards
     }
+}
+
+/// The code treats each 64 bytes by themselves, so stripes that stay in the cache give the same as one pass.
+fn parity(data: &[Bytes], count: usize) -> Result<Vec<Vec<u8>>, reed_solomon_simd::Error> {
+    let (len, stripe_len) = (data[0].len(), (STRIPES_BYTES / (data.len() + count)).max(1024).next_multiple_of(64));
+    let mut shards: Vec<Vec<u8>> = (0..count).map(|_| Vec::with_capacity(len)).collect();
+    let mut encoder = ReedSolomonEncoder::new(data.len(), count, stripe_len.min(len))?;
+    for start in (0..len).step_by(stripe_len) {
+        let stripe = start..len.min(start + stripe_len);
+        encoder.reset(data.len(), count, stripe.len())?;
+        data.iter().try_for_each(|shard| encoder.add_original_shard(&shard[stripe.clone()]))?;
+        let encoded = encoder.encode()?;
+        shards.iter_mut().zip(encoded.recovery_iter()).for_each(|(shard, part)| shard.extend_from_slice(part));
+    }
+    Ok(shards)
 }
 
 /// The pieces found so far of one block.
@@ -157,23 +192,24 @@ mod tests {
     use proptest::prelude::*;
 
     proptest! {
-        #![proptest_config(crate::seeded_cases())]
+            #![proptest_config(crate::seeded_cases())]
 
-        #[test]
-        fn any_k_pieces_rebuild_a_block_and_fewer_do_not(
-            batches in any::<Vec<u8>>(),
-            order in (2..40usize).prop_flat_map(|n| Just((0..n).collect::<Vec<_>>()).prop_shuffle()),
-            k in any::<prop::sample::Index>(),
-        ) {
-            let block = Block { batches: batches.clone().into(), ..crate::log::recovery::tests::block(1, 1, 0) };
-            let k = 1 + k.index(order.len());
-            let pieces = Piece::whole(&block, block.origin).cut(Code { k: k as u16, n: order.len() as u16 });
-            let mut pile = Pile::default();
-            for &index in &order[..k] {
-                prop_assert!(pile.rebuild().is_none());
-                pile.add(pieces[index].clone());
+            #[test]
+            fn any_k_pieces_rebuild_a_block_and_fewer_do_not(
+                (seed, len) in (any::<u8>(), prop_oneof![4 => 0..200usize, 1 => 0..400_000usize]),
+                order in (2..40usize).prop_flat_map(|n| Just((0..n).collect::<Vec<_>>()).prop_shuffle()),
+                k in any::<prop::sample::Index>(),
+            ) {
+                let batches: Vec<u8> = (0..len).map(|at| (at % 251 + at / 4093) as u8 ^ seed).collect();
+    let block = Block { batches: batches.clone().into(), ..crate::log::recovery::tests::block(1, 1, 0) };
+                let k = 1 + k.index(order.len());
+                let pieces = Piece::whole(&block, block.origin).cut(Code { k: k as u16, n: order.len() as u16 });
+                let mut pile = Pile::default();
+                for &index in &order[..k] {
+                    prop_assert!(pile.rebuild().is_none());
+                    pile.add(pieces[index].clone());
+                }
+                prop_assert_eq!(pile.rebuild().unwrap().batches, batches);
             }
-            prop_assert_eq!(pile.rebuild().unwrap().batches, batches);
         }
-    }
 }

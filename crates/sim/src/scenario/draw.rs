@@ -177,6 +177,9 @@ impl Draw {
         if self.percent(20) {
             settings.queue_bytes = self.pick(&[0, 256, 2 << 10]);
         }
+        if self.percent(15) {
+            settings.bulky_block_bytes = self.pick(&[1, 200]);
+        }
     }
 
     /// Changes of the graph set off faults, which a draw by the clock would hardly ever place within their few milliseconds.
