@@ -48,6 +48,11 @@ reactor!(Unordered { seen: HashMap<i64, ()> } |this, input| {
     *this.seen.keys().next().unwrap()
 });
 
+reactor!(Distinct { seen: HashMap<i64, ()> } |this, input| {
+    this.seen.insert(input.value()?, ());
+    this.seen.len() as i64
+});
+
 reactor!(Punctual {} | _this, _input | SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64);
 
 fn simulation<R: Reactor>(scenario: &str) -> Simulation {
@@ -107,6 +112,11 @@ fn state_that_is_not_saved_is_named() {
 #[test]
 fn hash_order_is_named() {
     assert_is_named::<Unordered>("hash map");
+}
+
+#[test]
+fn hash_order_that_shows_only_in_the_saved_state_is_named() {
+    assert_is_named::<Distinct>("hash map");
 }
 
 #[test]

@@ -234,8 +234,7 @@ fn a_cluster_grown_from_one_node_to_nine_spreads_its_reactors() {
         command.arg("node").arg("--dir").arg(cluster.dir.path().join(format!("joiner{index}")));
         command.args(["--name", &format!("n{index}"), "--cluster", flag("--cluster"), "--join", flag("--listen")]);
         command.args(["--zone", &format!("zone-{}", index % 3)]);
-        let free = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-        let [peer, http] = free.map(|listener| listener.local_addr().unwrap().to_string());
+        let [peer, http] = common::free_addresses();
         Running::start(command.args(["--listen", &peer, "--http", &http]).stderr(Stdio::null()))
     };
     let _joiners: Vec<Running> = (1..9).map(join).collect();

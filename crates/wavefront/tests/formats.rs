@@ -5,13 +5,11 @@ mod common;
 use common::shell::Running;
 use common::{Http, WAVEFRONT, eventually};
 use serde_json::{Value, json};
-use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::Mutex;
 use tempfile::TempDir;
 
 const CENTURY_S: u64 = 100 * 365 * 86_400;
@@ -49,16 +47,9 @@ fn batch(seq: u64) -> Value {
     updates.into()
 }
 
-/// Never the same twice, since tests run side by side.
-fn free_address() -> String {
-    static GIVEN: Mutex<BTreeSet<SocketAddr>> = Mutex::new(BTreeSet::new());
-    let mut drawn = std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap());
-    drawn.find(|&address| GIVEN.lock().unwrap().insert(address)).unwrap().to_string()
-}
-
 /// A cluster of one node. It never dials its advertised address, which only keeps its identity the same on any port.
 fn node(dir: &Path) -> (Command, Http, String) {
-    let (http, peers) = (free_address(), free_address());
+    let [peers, http] = common::free_addresses();
     let mut node = Command::new(WAVEFRONT);
     node.args([
         "node",
@@ -186,10 +177,7 @@ fn a_peer_of_an_unknown_wire_version_is_refused() {
     let ((mut command, node, peers), log) = (node(dir.path()), tempfile::NamedTempFile::new().unwrap());
     let _running = Running::start(command.stderr(Stdio::from(log.reopen().unwrap())));
     node.values("count");
-    let (hello, mut peer) = (
-        b"wavefront\x4d127.0.0.1:7403",
-        TcpStream::connect(peers).unwrap_or_else(|error| panic!("{error}: {:?}", fs::read_to_string(log.path()))),
-    );
+    let (hello, mut peer) = (b"wavefront\x4d127.0.0.1:7403", TcpStream::connect(peers).unwrap());
     peer.write_all(&[&(hello.len() as u32).to_le_bytes()[..], hello].concat()).unwrap();
     eventually("the refusal", || fs::read_to_string(log.path()).unwrap().contains("wire version 77").then_some(()));
     assert_eq!(node.values("count"), json!({"count": 24}));

@@ -6,7 +6,7 @@ use common::shell::{Running, Shell};
 use common::{Cluster, WAVEFRONT, diamond, eventually, run, write_graph};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use ureq::http::Request;
@@ -105,8 +105,7 @@ impl Closed {
 
     /// Starts a node that tries to join. Returns it with its log.
     fn joiner(&self, name: &str, keys: Option<&Path>) -> (Running, PathBuf) {
-        let ports = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let [listen, http] = ports.map(|port| port.local_addr().unwrap().to_string());
+        let [listen, http] = common::free_addresses();
         let (dir, log) = (self.cluster.dir.path().join(name), self.cluster.dir.path().join(format!("{name}.log")));
         let mut command = Command::new(WAVEFRONT);
         command.args(["node", "--name", name, "--cluster", self.flag("--cluster"), "--join", self.flag("--listen")]);

@@ -148,8 +148,11 @@ impl Auditor<'_> {
                 fresh = carried.fresh;
             }
             for (reactor, (_, cause)) in ledger.quarantines.iter().filter(|(_, (from, _))| *from == wave) {
-                self.graph.find(reactor).into_iter().for_each(|reactor| oracle.quarantine(reactor, cause));
-                shadows.forget(reactor);
+                let Some(reactor) = self.graph.find(reactor) else { continue };
+                oracle.quarantine(reactor, cause);
+                shadows
+                    .on_quarantine(reactor, wave)
+                    .map_err(|message| violation(Promise::Deterministic, at, message))?;
             }
             let batches = take_while(&mut places, |place| place.wave == wave);
             let updates =

@@ -19,7 +19,7 @@ pub(super) struct Shadows<'a> {
     copies: Vec<Copies>,
 }
 
-const OTHER_OUTPUTS: &str = "look for a clock, entropy, a static, or iteration over a hash map";
+const OTHER_OUTPUTS: &str = "look for a clock, entropy, a static, or a hash map";
 
 impl<'a> Shadows<'a> {
     pub fn new(graph: &'a Graph) -> Self {
@@ -41,9 +41,13 @@ impl<'a> Shadows<'a> {
         self.copies.iter().map(|copies| copies.reactor)
     }
 
-    /// A quarantined reactor's code no longer runs.
-    pub fn forget(&mut self, reactor: &str) {
-        self.copies.retain(|copies| self.graph.name(copies.reactor) != reactor);
+    /// A real hang would have stopped the simulator, so any other reactor is there because its twins differed.
+    pub fn on_quarantine(&self, reactor: SignalId, wave: u64) -> Result<(), String> {
+        if self.graph.kind(reactor) == HANGS {
+            return Ok(());
+        }
+        let name = describe(self.graph, reactor);
+        Err(format!("{name} was quarantined in wave {wave}, as two copies saved different states: {OTHER_OUTPUTS}"))
     }
 
     pub fn start(&mut self, oracle: &Oracle) -> Result<(), String> {
@@ -90,6 +94,12 @@ impl<'a> Shadows<'a> {
                     "{name} gives {:?} in wave {wave} after its state was saved and restored, but {expected:?} without \
                      that: see that serde skips no field that matters, and that it does not iterate over a hash map",
                     restored.value()
+                ));
+            }
+            if plain.save() != restored.save() {
+                return Err(format!(
+                    "{name} saves two different states after the same inputs in wave {wave}, for which a cluster \
+                     would quarantine it: {OTHER_OUTPUTS}"
                 ));
             }
         }

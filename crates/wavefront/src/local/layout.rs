@@ -1,16 +1,13 @@
 //! What stays the same when a local cluster is restarted: its name, its graph and its ports.
 
-use super::Machine;
+use super::{Machine, Ports};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use std::hash::{BuildHasher, RandomState};
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::path::Path;
 
 const FILE: &str = "layout.json";
 const LOOPBACK: &str = "127.0.0.1";
-const LOWEST_PORT: u16 = 10_000;
-const DEFAULT_FIRST_EPHEMERAL_PORT: u16 = 32_768;
 
 #[derive(Serialize, Deserialize)]
 pub struct Layout {
@@ -19,9 +16,8 @@ pub struct Layout {
     host: String,
     /// Each node's client port, which is even. Its peer port is the next.
     ports: Vec<u16>,
-    /// Other launchers pass over a port whose UDP twin is bound, so a dead node's ports stay free for its return.
     #[serde(skip)]
-    reservations: Vec<UdpSocket>,
+    reservations: Vec<Ports>,
 }
 
 impl Layout {
@@ -57,7 +53,7 @@ impl Layout {
             ports[0]
         );
         // A port that is taken is reported by its node.
-        layout.reservations = layout.ports.iter().filter_map(|&port| reserve(port)).collect();
+        layout.reservations = layout.ports.iter().filter_map(|&port| Ports::reserve(port)).collect();
         Ok(layout)
     }
 
@@ -66,16 +62,9 @@ impl Layout {
         Ok(Self { cluster, graph_digest, host, ports, reservations: Vec::new() })
     }
 
-    /// Takes ports below the ephemeral range, where no outgoing connection can get in a restarting node's way.
     fn draw(nodes: usize, graph_digest: Option<u64>) -> Result<Self> {
         let random = RandomState::new().hash_one(std::process::id());
-        let mut candidates: Vec<u16> = (LOWEST_PORT..first_ephemeral_port() - 1).step_by(2).collect();
-        let start = random as usize % candidates.len();
-        candidates.rotate_left(start);
-
-        let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-        let claim = |port| Some((port, reserve(port)?)).filter(|_| is_free(port) && is_free(port + 1));
-        let (ports, reservations): (Vec<_>, _) = candidates.into_iter().filter_map(claim).take(nodes).unzip();
+        let (ports, reservations): (Vec<_>, _) = Ports::draw().take(nodes).map(|it| (it.first, it)).unzip();
         if ports.len() < nodes {
             bail!("found free ports for only {} nodes: stop other clusters, or raise the open-file limit", ports.len());
         }
@@ -91,26 +80,16 @@ impl Layout {
     }
 }
 
-fn reserve(port: u16) -> Option<UdpSocket> {
-    UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()
-}
-
-fn first_ephemeral_port() -> u16 {
-    let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
-    let first = range.split_whitespace().next().and_then(|port| port.parse().ok());
-    // Where nearly all ports are ephemeral, there is no safe choice.
-    first.filter(|&first| first >= LOWEST_PORT + 2_000).unwrap_or(DEFAULT_FIRST_EPHEMERAL_PORT)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::local::ports::first_ephemeral_port;
 
     #[test]
     fn a_layout_keeps_its_ports_from_others_and_across_restarts() {
         let dir = tempfile::tempdir().unwrap();
         let layout = Layout::claim(dir.path(), 20, Some(1), false, None).unwrap();
-        assert!(layout.ports.iter().all(|&port| reserve(port).is_none() && port + 1 < first_ephemeral_port()));
+        assert!(layout.ports.iter().all(|&port| Ports::reserve(port).is_none() && port + 1 < first_ephemeral_port()));
         let ports = layout.ports.clone();
         drop(layout);
         assert_eq!(Layout::claim(dir.path(), 20, Some(1), true, None).unwrap().ports, ports);

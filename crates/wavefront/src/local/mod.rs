@@ -2,6 +2,7 @@
 
 mod layout;
 mod machine;
+mod ports;
 mod process;
 
 use crate::keys::{DEFAULT_DAYS, KeysFolder};
@@ -19,6 +20,7 @@ use wavefront_client::Credentials;
 use wavefront_node::access::AUTHORITIES_FILE;
 
 pub use machine::{Machine, Protection};
+pub use ports::Ports;
 pub use wavefront_node::LinkDelay;
 
 const ZONES: usize = 3;

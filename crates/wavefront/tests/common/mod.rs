@@ -8,11 +8,12 @@ use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Lines};
 use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use ureq::http::Request;
 use ureq::{Agent, BodyReader};
-use wavefront::local::{Launch, LocalCluster};
+use wavefront::local::{Launch, LocalCluster, Ports};
 
 pub const WAVEFRONT: &str = env!("CARGO_BIN_EXE_wavefront");
 /// Only ends a test that hangs. No test depends on speed.
@@ -33,6 +34,15 @@ pub fn write_graph(dir: &Path, graph: &Value) -> PathBuf {
     let path = dir.join("graph.json");
     std::fs::write(&path, graph.to_string()).unwrap();
     path
+}
+
+/// A node's addresses for peers and for clients, which nobody else is given while the tests run.
+pub fn free_addresses() -> [String; 2] {
+    static GIVEN: Mutex<Vec<Ports>> = Mutex::new(vec![]);
+    let ports = Ports::draw().next().unwrap();
+    let addresses = [ports.peer(), ports.http()];
+    GIVEN.lock().unwrap().push(ports);
+    addresses
 }
 
 pub struct Cluster {
