@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::view::View;
 use crate::wire::Message;
 use crate::{Micros, NodeId, Wave};
-use rand::seq::IndexedRandom;
+use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
 
 const KEEPER_PATIENCE_US: Micros = 250_000;
@@ -45,7 +45,7 @@ impl Gather {
             Self { token, first, last, piles, awaited, asked, asked_all: false, asked_us: 0, again_us: AGAIN_US };
         let keeper = match view.keepers.contains(&cx.me) {
             true => Some(cx.me),
-            false => view.keepers.choose(&mut cx.rng).copied(),
+            false => view.keepers.iter().copied().filter(|&keeper| keeper != view.leader).choose(&mut cx.rng),
         };
         gather.ask(cx, keeper);
         gather
@@ -92,11 +92,19 @@ impl Gather {
             }
             return Gathered::Waiting;
         }
+        // A spared leader is asked once the others have too little.
+        if self.asked_all && cx.since(self.asked_us) < patience_us && self.asked.insert(view.leader) {
+            self.awaited.insert(view.leader);
+            self.send(cx, &self.awaited);
+            return Gathered::Waiting;
+        }
         if std::mem::replace(&mut self.asked_all, true) {
             return Gathered::Missing { all_answered: self.awaited.is_empty() };
         }
         cx.debug("gathered_from_all", format!("wave {}", self.first));
-        self.ask(cx, view.up.iter().copied());
+        // Its beats would queue behind the blocks, and where there are pieces, the others seldom need it.
+        let spared = Some(view.leader).filter(|&leader| leader != cx.me && view.up.len() > view.keepers.len());
+        self.ask(cx, view.up.iter().copied().filter(|&node| Some(node) != spared));
         Gathered::Waiting
     }
 }
