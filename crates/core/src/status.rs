@@ -23,6 +23,9 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, outlook: Option<&Outl
             outlook.is_some() && (member.id != cx.me || (member.incarnation == cx.incarnation && disk.is_sound));
         is_current && member.standing == Standing::Voter && matches!(member.role, Role::Full | Role::Leaving)
     };
+    // An eviction is not called off when its node returns, and the roster that follows has no use for that vote.
+    let votes =
+        |member: &Member| is_voter(member) && is_up(member.id) && (member.role == Role::Full || member.draining);
     // Whoever replaces disks takes the next once this node is a replica, so by then it must have its history back.
     let is_refilling = |member: &Member| member.id == cx.me && disk.first_gap.is_some_and(|wave| wave < member.since);
     let mut cells = BTreeMap::<NodeId, (Vec<u32>, usize)>::new();
@@ -42,8 +45,8 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, outlook: Option<&Outl
             http: member.profile.http.clone(),
             zone: member.profile.zone.clone(),
             up: is_up(member.id),
-            votes: is_voter(member) && is_up(member.id),
-            replica: is_voter(member) && is_up(member.id) && !is_refilling(member),
+            votes: votes(member),
+            replica: votes(member) && !is_refilling(member),
             keeper: outlook.is_some_and(|outlook| outlook.view.keepers.contains(&member.id)),
             draining: member.draining,
             reactors,

@@ -144,3 +144,46 @@ impl Line {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::program::codec::{put_bytes, put_varint};
+    use crate::{Config, Now, Output, Profile, Reply};
+
+    /// What a client hears when its batch has gone to this many heads in turn, and the last refuses it.
+    fn refusal_after(heads: u64, refusal: Refusal) -> Refusal {
+        let profile = Profile { name: "n0".into(), address: "n0".into(), http: String::new(), zone: String::new() };
+        let config = Config { cluster: String::new(), profile, join: vec![], seed: 0, settings: Default::default() };
+        let cx = &mut Context::new(&config, wavefront_graph::Kinds::standard(), Now { mono_us: 0, wall_ms: 0 });
+        let mut entry = vec![];
+        put_bytes(&mut entry, b"writer");
+        put_varint(&mut entry, 1);
+        entry.extend([0; 8]);
+        put_bytes(&mut entry, &[]);
+
+        let mut gateway = crate::gateway::Gateway::default();
+        gateway.shards.resize(cx, 1);
+        gateway.write(cx, (7, None), 0, entry);
+        let (line, stamp) = (&mut gateway.shards.lines[0], Stamp { roster: Default::default(), generation: 0 });
+        line.close(cx);
+        let mut last_ticket = 0;
+        for head in 0..heads {
+            line.queue.flush(cx, (NodeId(head), stamp), |_, ticket, _| last_ticket = ticket);
+        }
+        gateway.on_answers(cx, last_ticket, vec![Answer::Refused(refusal)]);
+        match cx.outputs.pop() {
+            Some(Output::Reply { id: 7, reply: Reply::Refused(refusal) }) => refusal,
+            _ => panic!("the client was not refused"),
+        }
+    }
+
+    #[test]
+    fn a_batch_that_was_sent_twice_is_not_told_that_it_saved_nothing() {
+        for refusal in [Refusal::Overloaded, Refusal::SequenceGap { expected: 3 }, Refusal::Invalid("no".into())] {
+            assert_eq!(refusal_after(1, refusal.clone()), refusal);
+            assert!(matches!(refusal_after(2, refusal), Refusal::Unavailable(_)));
+        }
+        assert_eq!(refusal_after(2, Refusal::SequenceReused), Refusal::SequenceReused);
+    }
+}
