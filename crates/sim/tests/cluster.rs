@@ -76,6 +76,7 @@ cases! {
     destroyed_in_election: ["disk_lost_on_campaign", "disk_lost_on_elected"],
     destroyed_in_roster_change: ["disk_lost_on_roster_changed"],
     drain_and_join: ["fault_join", "node_drained"],
+    drained_far_down_with_shards: ["node_drained", "history_backfilled", "replay"],
     grown_from_one_node: ["graph_recut"],
     history_under_faults: ["wave_explained", "last_change_explained", "archive_paged", "gathered_from_all"],
     hostile_reactors: ["reactor_hung"],

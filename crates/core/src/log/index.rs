@@ -225,6 +225,17 @@ mod tests {
         assert_eq!(index.gap(1, 2), Some((2, 2)));
     }
 
+    #[test]
+    fn parcels_that_a_piece_does_not_name_count_as_coded_for_many() {
+        use crate::log::{piece::Code, recovery::tests::block};
+        let whole = Piece::whole(&block(1, 1, 0), Term::default());
+        let k = |parcels| {
+            let piece = Piece { parcels: Some(parcels), ..whole.clone() }.cut(Code { k: 2, n: 40 }).swap_remove(0);
+            Entry::of(&piece, &Inventory::default()).k
+        };
+        assert_eq!((k(vec![]), k(vec![crate::vault::Key { until: 9, id: 1 }])), (2, 10));
+    }
+
     proptest! {
         #![proptest_config(crate::seeded_cases())]
 

@@ -278,6 +278,12 @@ impl Health {
         is_excused
     }
 
+    /// Whether nodes may have to wait for their history until a faulty member returns.
+    pub(super) fn may_lack_history(&self) -> bool {
+        let mut absent = (0..self.nodes.len()).filter(|&node| !self.nodes[node].sound && !self.nodes[node].outside);
+        self.history.is_out_of_reach(absent.clone()) && absent.next().is_some()
+    }
+
     /// The members that have been faulty for long enough to be evicted, but are still listed.
     pub(super) fn overdue(&self, now: Micros) -> impl Iterator<Item = usize> {
         let is_overdue = move |node: &Standing| {

@@ -111,8 +111,15 @@ impl World<'_> {
             }
         }
         self.with_clients(|clients, desk| clients.unfinished_business(desk)).or_else(|| {
-            let unready = sound.into_iter().find(|&node| self.status(node).is_some_and(|status| !status.ready))?;
-            Some(format!("n{unready} is still not ready"))
+            sound.into_iter().find_map(|node| {
+                let status = self.status(node)?;
+                let is_replica = status.nodes.iter().any(|entry| entry.replica && entry.name == status.name);
+                match (status.ready, is_replica || self.health.may_lack_history()) {
+                    (false, _) => Some(format!("n{node} is still not ready")),
+                    (_, false) => Some(format!("n{node} still lacks its history, {:?}", status.missing_history)),
+                    _ => None,
+                }
+            })
         })
     }
 
