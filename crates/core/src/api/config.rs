@@ -87,7 +87,7 @@ impl Default for Settings {
             history_memory_bytes: 16 << 20,
             segment_bytes: 16 << 20,
             evict_after_s: 120,
-            reactor_timeout_ms: 3_000,
+            reactor_timeout_ms: 1_000,
             #[cfg(feature = "planted-bugs")]
             bug: None,
         }

@@ -74,6 +74,18 @@ impl Guard {
     }
 }
 
+/// How long a thread has been on a processor. One that has ended gives 0.
+pub fn processor_time_us(thread: &JoinHandle<()>) -> u64 {
+    let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    // SAFETY: a thread that is neither joined nor detached has a valid id, and both calls write only to these locals.
+    unsafe {
+        if libc::pthread_getcpuclockid(thread.as_pthread_t() as libc::pthread_t, &mut clock) == 0 {
+            libc::clock_gettime(clock, &mut time);
+        }
+    }
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000
+}
+
 fn sleep_signal() -> c_int {
     libc::SIGRTMIN() + 1
 }

@@ -21,7 +21,9 @@ use wavefront_graph::SignalId;
 
 /// Address space, of which only the part in use takes memory.
 const STACK_BYTES: usize = 32 << 20;
-const WATCH_EVERY_US: Micros = 250_000;
+const WATCH_EVERY_US: Micros = 100_000;
+/// A reactor that gets only a share of a processor has up to this many times as long.
+const STARVED_FACTOR: Micros = 4;
 
 /// A [`Job`], or a stand-in for one in tests.
 pub trait Work: Send + 'static {
@@ -85,6 +87,8 @@ struct Worker<P> {
     /// The job and reactor call seen at the last look, and for how long they have been seen.
     seen: Option<(u64, SignalId, Wave)>,
     seen_for_us: Micros,
+    /// The thread's time on a processor at the last look.
+    ran_us: Micros,
 }
 
 /// What a worker shares with the watchdog.
@@ -121,7 +125,7 @@ impl<W: Work> Workers<W> {
         let desk = Arc::new(Desk { job: Mutex::new(None), guard: Guard::new(self.mailbox.clone(), STACK_BYTES) });
         let (own_desk, queue, mailbox) = (desk.clone(), self.queue.clone(), self.mailbox.clone());
         match spawn_vital(named("reactors").stack_size(STACK_BYTES), move || work(&own_desk, &queue, &mailbox)) {
-            Ok(thread) => self.workers.push(Worker { thread, desk, seen: None, seen_for_us: 0 }),
+            Ok(thread) => self.workers.push(Worker { thread, desk, seen: None, seen_for_us: 0, ran_us: 0 }),
             Err(error) if self.workers.is_empty() => return Err(error),
             Err(error) => {
                 tracing::warn!(%error, workers = self.workers.len(), "cannot start another thread for reactors");
@@ -166,7 +170,9 @@ impl<P: Probe> Worker<P> {
         let (serial, probe) = job.as_ref()?;
         let (reactor, wave) = probe.running()?;
         let call = Some((*serial, reactor, wave));
-        self.seen_for_us = if self.seen == call { self.seen_for_us + elapsed_us } else { 0 };
+        let before_us = std::mem::replace(&mut self.ran_us, guard::processor_time_us(&self.thread));
+        let charged_us = charged_us(elapsed_us, self.ran_us.saturating_sub(before_us));
+        self.seen_for_us = if self.seen == call { self.seen_for_us + charged_us } else { 0 };
         self.seen = call;
         let cause = match crash {
             Some(cause) => cause.to_string(),
@@ -178,6 +184,11 @@ impl<P: Probe> Worker<P> {
         };
         job.take().map(|(_, probe)| probe.stuck(reactor, wave, cause))
     }
+}
+
+/// Waiting for a busy processor is not the reactor's fault. One that did not run at all waits for something else.
+fn charged_us(elapsed_us: Micros, ran_us: Micros) -> Micros {
+    if ran_us == 0 { elapsed_us } else { ran_us.clamp(elapsed_us / STARVED_FACTOR, elapsed_us) }
 }
 
 fn work<W: Work>(desk: &Desk<W::Probe>, queue: &Mutex<Queue<W>>, mailbox: &Mailbox) {

@@ -86,6 +86,18 @@ fn a_crash_costs_one_thread_and_not_the_process() {
 }
 
 #[test]
+fn time_spent_waiting_for_a_processor_counts_a_quarter() {
+    assert_eq!([0, 1, 60, 500].map(|ran_us| charged_us(100, ran_us)), [100, 25, 60, 100]);
+}
+
+#[test]
+fn a_reactor_that_blocks_is_stopped() {
+    let mut workers = Workers::new(Reader::new().mailbox.clone(), 2, 8 * WATCH_EVERY_US);
+    workers.submit(call(|| thread::sleep(Duration::MAX)), 0).unwrap();
+    assert!(watch_until_stuck(&mut workers, WATCH_EVERY_US).0.contains("more than 800 ms"));
+}
+
+#[test]
 fn an_endless_reactor_is_stopped_and_a_paused_process_is_not_blamed() {
     static SPINS: AtomicU64 = AtomicU64::new(0);
     let reader = Reader::new();
@@ -93,7 +105,7 @@ fn an_endless_reactor_is_stopped_and_a_paused_process_is_not_blamed() {
     workers.submit(call(|| while SPINS.fetch_add(1, SeqCst) < u64::MAX {}), 0).unwrap();
     let an_hour_us = 3_600_000_000;
     let (cause, looks) = watch_until_stuck(&mut workers, an_hour_us);
-    assert!(cause.contains("more than 2000 ms") && looks > 8, "{cause} after {looks} looks");
+    assert!(cause.contains("more than 800 ms") && looks > 8, "{cause} after {looks} looks");
     let has_stopped = || {
         let before = SPINS.load(SeqCst);
         thread::sleep(Duration::from_millis(100));

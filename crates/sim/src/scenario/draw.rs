@@ -164,7 +164,7 @@ impl Draw {
             history_memory_bytes: self.pick(&[default.history_memory_bytes, 64 << 10, 4 << 10]),
             segment_bytes: self.pick(&[default.segment_bytes, 64 << 10, 4 << 10]),
             evict_after_s: self.pick(&[default.evict_after_s, default.evict_after_s, 3, 8]),
-            reactor_timeout_ms: self.pick(&[default.reactor_timeout_ms, 1_000]),
+            reactor_timeout_ms: self.pick(&[3_000, default.reactor_timeout_ms]),
             ..default
         }
     }
