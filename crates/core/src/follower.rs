@@ -53,8 +53,7 @@ impl Follower {
         if self.leader.replace((leader, term)) != Some((leader, term)) {
             (self.echo, self.synced_attempts, self.program_asked) = ((0, cx.mono_us()), vec![], (0, 0));
             self.symptoms.on_new_leader();
-            // The relays may have failed with the last leader.
-            cx.post.bypass(leader, cx.now.mono_us);
+            cx.post.start_afresh(leader, cx.now.mono_us);
             self.report_us = Some(cx.mono_us());
         }
     }

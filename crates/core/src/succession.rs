@@ -44,6 +44,7 @@ pub struct Succession {
     round_trip_us: Micros,
     /// When the last beat was sent, by its leader's clock, and when it reached this machine.
     beat_times_us: (Micros, Micros),
+    beat_serial: u64,
     /// When this node last ran, and when it last woke from a standstill.
     ran_us: Micros,
     woke_us: Micros,
@@ -81,6 +82,7 @@ impl Voter<'_> {
             |member: &Member| member.standing == Standing::Voter && member.incarnation == self.cx.incarnation;
         let is_fit = keepers.first() != Some(&me)
             && self.store.has_room(self.cx)
+            && !self.follower.symptoms.is_sluggish()
             && roster.member(me).is_some_and(|member| !member.draining && is_voter(member));
         match is_fit {
             true => successors.clone().position(|&keeper| keeper == me).unwrap_or(by_roster),
@@ -124,12 +126,16 @@ impl Succession {
     }
 
     /// Far down the ranks, several share a turn, or a large cluster would wait for seconds.
-    fn schedule(&mut self, voter: &mut Voter, wait_us: Micros) {
+    fn turn_us(&self, voter: &mut Voter) -> Micros {
         let rank = voter.rank() as u64;
         let turns = if rank < 2 { rank } else { u64::from(rank.ilog2()) + 1 };
         let turn_us = TURN_US + self.round_trip_us / 2 + voter.cx.post.slack_us;
         let jitter_us = voter.cx.rng.random_range(0..=turn_us * turns.min(2) / 2);
-        self.bid_us = voter.cx.mono_us() + wait_us + turns * turn_us + jitter_us;
+        turns * turn_us + jitter_us
+    }
+
+    fn schedule(&mut self, voter: &mut Voter, wait_us: Micros) {
+        self.bid_us = voter.cx.mono_us() + wait_us + self.turn_us(voter);
     }
 
     /// A rival may be deaf or dead, so it gets no more time than it needs.
@@ -157,13 +163,14 @@ impl Succession {
 
     pub fn on_beat(&mut self, cx: &Context, leader: NodeId, beat: Beat) {
         let arrived_us = self.arrival_us(cx, leader, &beat);
-        if self.has_leader {
+        // Beats that were lost say nothing about how late they can be.
+        if self.has_leader && beat.serial <= self.beat_serial + 1 {
             self.lateness_us = self.lateness_us.max(arrived_us.saturating_sub(self.beat_due_us)).min(PATIENCE_US);
         }
         (self.beat_times_us, self.beat_due_us) = ((beat.sent_us, arrived_us), arrived_us + beat.next_us);
         let until_us = self.beat_due_us + PATIENCE_US + cx.post.slack_us + self.lateness_us;
         self.bound = Some((leader, until_us.max(cx.mono_us() + WAKING_US + cx.post.slack_us)));
-        (self.has_leader, self.round_trip_us) = (true, beat.round_trip_us);
+        (self.has_leader, self.round_trip_us, self.beat_serial) = (true, beat.round_trip_us, beat.serial);
         (self.bids, self.late_bids, self.was_promised_late) = (0, 0, false);
         (self.campaign, self.owed, self.obstacle) = (None, None, None);
         self.yielded.clear();
@@ -217,7 +224,9 @@ impl Succession {
         if !self.campaign.as_ref().is_some_and(is_ahead) && from != cx.me && self.yielded.insert(from) {
             self.campaign = None;
             if self.yielded.len() <= 2 || self.bid_us < cx.mono_us() {
-                self.schedule(voter, self.yield_us(voter.cx));
+                // Its own turn has run meanwhile, so a part of that is enough to keep the order.
+                let after_us = self.yield_us(voter.cx) + self.turn_us(voter) / 3;
+                self.bid_us = self.bid_us.max(voter.cx.mono_us() + after_us);
             }
         }
     }

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 /// One long stall does not make a node sluggish, and one outage does not make its link lossy.
 const LATENESS_US_MAX: Micros = 80_000;
 const MISSED_MAX: u64 = 2;
-const SLUGGISH_US: Micros = 25_000;
+pub const SLUGGISH_US: Micros = 25_000;
+const CRAWLING_RATIO: Micros = 25;
 const LOSSY_PERMILLE: u32 = 150;
 
 /// A running mean of how many of a numbered series went missing.
@@ -67,6 +68,10 @@ impl Symptoms {
 
     pub fn is_sluggish(&self) -> bool {
         self.lateness_us > SLUGGISH_US
+    }
+
+    pub fn crawls_beside(&self, other: &Self) -> bool {
+        self.lateness_us > SLUGGISH_US.max(CRAWLING_RATIO * other.lateness_us)
     }
 }
 

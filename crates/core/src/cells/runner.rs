@@ -23,6 +23,8 @@ use wavefront_graph::SignalId;
 /// A job's first frame waits for its last, so a backlog is run in stretches of about this length.
 const JOB_US_MAX: Micros = 4_000;
 const JOB_WAVES_MAX: usize = 512;
+/// A job counts for no more than eight times the usual and this. One pause must not slow the waves down for seconds.
+const JOB_US_LEAP: Micros = 20_000;
 const STATE_BYTES_PER_US: usize = 2;
 const WAIT_US_MIN: Micros = 25_000;
 const WAIT_US_MAX: Micros = 3_000_000;
@@ -168,7 +170,9 @@ impl Runner {
             }
         };
         if let State::Busy { since_us, is_typical: true, .. } = self.state {
-            let blend = |mean: Micros, total: Micros| (3 * mean + total / records.len() as Micros) / 4;
+            let blend = |mean: Micros, total: Micros| {
+                (3 * mean + (total / records.len() as Micros).min(8 * mean + JOB_US_LEAP)) / 4
+            };
             self.work_us = blend(self.work_us, took_us);
             self.turnaround_us = blend(self.turnaround_us, cx.since(since_us));
         }
@@ -250,7 +254,9 @@ impl Runner {
             }
         }
         // One machine can take a twin and the other's relay with it. Only shares are too large to send twice.
-        self.outlet.flush(cx, outlook.shard(self.id).map_or(Lane::Both, |_| Lane::One(self.seat)));
+        let has_twin = outlook.view.seats.get(self.id as usize).is_some_and(|seats| seats.len() > 1);
+        let is_bulk = has_twin && outlook.shard(self.id).is_some();
+        self.outlet.flush(cx, if is_bulk { Lane::One(self.seat) } else { Lane::Both });
         self.fetch(cx);
         self.dispatch(cx, outlook);
         self.fetch(cx);

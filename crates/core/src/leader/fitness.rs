@@ -3,13 +3,14 @@
 use super::pace::Pace;
 use super::peers::{Peer, Peers};
 use crate::context::Context;
-use crate::log::roster::Roster;
+use crate::log::roster::{Member, Roster, Standing};
+use crate::symptoms::{SLUGGISH_US, Symptoms};
 use crate::{Micros, NodeId};
 use std::collections::BTreeMap;
 
 /// Symptoms do not matter until a runner, or saving, is this far behind.
 const LAG_US: Micros = 300_000;
-/// A leader resigns once it has been sluggish for this long.
+/// A leader resigns once it has crawled for this long.
 const CRAWLING_US: Micros = 700_000;
 /// Unless it never kept up for this many ticks: then it is overloaded, and so would its heir be.
 const PROVEN_TICKS: u32 = 30;
@@ -20,7 +21,7 @@ const RECOVERY_US: Micros = 5_000_000;
 pub struct Fitness {
     /// When each last ailed.
     ailing: BTreeMap<NodeId, Micros>,
-    /// When the leader itself was last not sluggish, and in how many ticks.
+    /// When the leader itself last did not crawl, and in how many ticks.
     brisk_us: Micros,
     brisk_ticks: u32,
     /// Why the leader should make way, if it should.
@@ -37,6 +38,13 @@ fn others_are_better_linked(cx: &Context, roster: &Roster, peers: &Peers) -> boo
         && has_quorum(&|node, peer| node != cx.me && !peer.symptoms.has_lossy_links)
 }
 
+/// On a starved machine the leader is the worst off, since it has the most to do. So would its heir be.
+fn crawls(cx: &Context, peers: &Peers) -> bool {
+    let Some(own) = peers.get(cx.me).map(|own| own.symptoms) else { return false };
+    let brisk = peers.up().filter(|(_, peer)| own.crawls_beside(&peer.symptoms)).count();
+    2 * brisk > peers.up().count()
+}
+
 impl Fitness {
     /// Starts from what this node saw of its links while it followed.
     pub fn at_takeover(cx: &Context, peers: &Peers) -> Self {
@@ -45,8 +53,22 @@ impl Fitness {
         Self { ailing: ailing.collect(), ..Self::default() }
     }
 
+    /// A node that was sluggish before it led is not so because it leads.
+    pub fn recall(&mut self, cx: &Context, before: Symptoms) {
+        if before.is_sluggish() {
+            (self.brisk_us, self.brisk_ticks) = (cx.mono_us(), PROVEN_TICKS);
+        }
+    }
+
     pub fn ails(&self, node: NodeId) -> bool {
         self.ailing.contains_key(&node)
+    }
+
+    /// The mean of a node that ticks rarely rises slowly, so a crawl is timed from its first late tick.
+    pub fn time_tick(&mut self, cx: &Context, peers: &Peers, overslept_us: Micros) {
+        if overslept_us < SLUGGISH_US && !crawls(cx, peers) {
+            (self.brisk_us, self.brisk_ticks) = (cx.mono_us(), self.brisk_ticks.saturating_add(1));
+        }
     }
 
     /// Returns whether a node has begun to ail.
@@ -64,9 +86,6 @@ impl Fitness {
         if lossy >= 2 && others_are_better_linked(cx, roster, peers) && is_lagging() {
             self.own_ailment = Some("it reaches a majority only over links that lose much of what is sent");
         }
-        if peers.get(cx.me).is_some_and(|own| !own.symptoms.is_sluggish()) {
-            (self.brisk_us, self.brisk_ticks) = (cx.mono_us(), self.brisk_ticks.saturating_add(1));
-        }
 
         let is_unwell = |&(node, peer): &(NodeId, &Peer)| {
             peer.symptoms.is_lossy() || peer.symptoms.is_sluggish() || cx.post.links.is_lossy(node)
@@ -76,7 +95,16 @@ impl Fitness {
         if is_own_fault || 2 * unwell().count() > up {
             return false;
         }
-        if up > 2 && self.brisk_ticks > PROVEN_TICKS && cx.since(self.brisk_us) > CRAWLING_US && is_lagging() {
+        let has_heirs = || {
+            let is_heir = |member: &Member| member.id != cx.me && member.standing == Standing::Voter;
+            roster.spare(|_, member| is_heir(member) && peers.counts(member)).is_some()
+        };
+        if self.brisk_ticks >= PROVEN_TICKS
+            && cx.since(self.brisk_us) > CRAWLING_US
+            && crawls(cx, peers)
+            && is_lagging()
+            && has_heirs()
+        {
             self.own_ailment = Some("it runs far slower than the others");
         }
         let before = self.ailing.len();

@@ -42,8 +42,6 @@ use saver::{Audience, Saver};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// A node that lacks the roster or the view this long after they were sent gets them again.
-const TELL_AGAIN_US: Micros = 250_000;
 /// Nodes that fail together are dealt with together.
 const RESEAT_US: Micros = 5_000;
 
@@ -171,13 +169,8 @@ impl Leader {
         let is_new = self.peers.on_report(cx, from, report);
         if let Some(peer) = self.peers.get_mut(from) {
             peer.synced_attempt = peer.synced_attempt.max(attempt.unwrap_or(0));
-            let is_overdue =
-                cx.since(peer.told_us) > TELL_AGAIN_US + 2 * cx.post.slack_us + peer.round_trip_us.unwrap_or(0);
-            let lacks_view = self.told.view.as_ref().is_some_and(|told| view < told.version);
-            if is_new || is_overdue {
-                self.tell(cx, &[from], roster < self.told.roster, lacks_view && !is_new);
-            }
         }
+        self.tell_again(cx, from, (roster, view), is_new);
         if self.saver.saved > before {
             self.on_saved(cx, before);
         }
@@ -222,6 +215,7 @@ impl Leader {
     pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros) {
         self.peers.tick(cx, overslept_us + self.start_up_us(cx));
         self.clock.adjust(cx, self.peers.up().filter_map(|(_, peer)| peer.clock_offset_ms).collect());
+        self.fitness.time_tick(cx, &self.peers, overslept_us);
         self.peers.has_changed |=
             self.fitness.tick(cx, &self.membership.roster, &self.peers, &self.pace, self.saver.waiting_us(cx));
         self.checkpoints.tick(cx);

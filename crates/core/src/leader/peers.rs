@@ -12,6 +12,8 @@ use std::collections::BTreeMap;
 const SILENCE_US: Micros = 550_000;
 /// A report's delay and some slack. The round trip comes on top.
 const ANSWER_US: Micros = 200_000;
+/// A quiet node that has not been heard since before the election is down after this.
+const UNHEARD_US: Micros = 50_000;
 /// A node whose disk is further behind than this is not counted on when a block is cut.
 const PROMPT_US: Micros = 450_000;
 /// Anything longer is taken for a queue, and not for distance.
@@ -30,19 +32,22 @@ pub struct Peer {
     pub is_up: bool,
     /// When the latest beat was sent that it has answered.
     pub heard_us: Micros,
-    echo_us: Micros,
+    pub echo_us: Micros,
     /// When a beat was sent that it has yet to answer, and by when it should.
     owed: Option<(Micros, Micros)>,
     /// It is late with that answer. Nothing is taken from it yet, but nothing new is staked on it.
     pub is_quiet: bool,
+    /// It has neither promised nor reported in this term.
+    is_unheard: bool,
     /// The least of recent round trips: that of the path, without the queues on it.
     pub round_trip_us: Option<Micros>,
     pub symptoms: Symptoms,
     pub clock_offset_ms: Option<i64>,
     /// The latest attempt that it has synced. Attempts are numbered by the time at which they were made.
     pub synced_attempt: u64,
-    /// When it was last sent the roster and the view.
-    pub told_us: Micros,
+    /// When it was last sent the roster, and the view.
+    pub roster_told_us: Micros,
+    pub view_told_us: Micros,
     pub ticket: u64,
     pub is_watching: bool,
     pub generation: Option<u32>,
@@ -80,8 +85,16 @@ impl Peers {
         }
     }
 
-    pub fn expect_answer(&mut self, cx: &Context, id: NodeId, within_us: Micros) {
-        self.get_mut(id).into_iter().for_each(|peer| peer.owed = Some((cx.mono_us(), cx.mono_us() + within_us)));
+    pub fn await_promise(&mut self, cx: &Context, id: NodeId, within_us: Micros) {
+        if let Some(peer) = self.get_mut(id) {
+            (peer.owed, peer.is_unheard) = (Some((cx.mono_us(), cx.mono_us() + within_us)), true);
+        }
+    }
+
+    pub fn on_late_promise(&mut self, cx: &Context, id: NodeId) {
+        if let Some(peer) = self.get_mut(id).filter(|peer| peer.is_up && peer.is_unheard) {
+            (peer.owed, peer.is_unheard, peer.is_quiet, peer.heard_us) = (None, false, false, cx.mono_us());
+        }
     }
 
     pub fn follow_roster(&mut self, cx: &Context, roster: &Roster) {
@@ -119,9 +132,13 @@ impl Peers {
         self.get(member.id).is_some_and(|peer| peer.is_up && member.counts(peer.incarnation))
     }
 
+    pub fn answers(&self, member: &Member) -> bool {
+        self.counts(member) && self.get(member.id).is_some_and(|peer| !peer.is_quiet)
+    }
+
     pub fn is_prompt(&self, cx: &Context, member: &Member) -> bool {
-        let keeps_up = |peer: &Peer| !peer.is_quiet && cx.since(peer.synced_attempt) < PROMPT_US + peer.path_us();
-        self.counts(member) && self.get(member.id).is_some_and(keeps_up)
+        let keeps_up = |peer: &Peer| cx.since(peer.synced_attempt) < PROMPT_US + peer.path_us();
+        self.answers(member) && self.get(member.id).is_some_and(keeps_up)
     }
 
     pub fn runner(&self, id: NodeId, cell: CellId) -> Option<&RunnerReport> {
@@ -152,7 +169,7 @@ impl Peers {
             (peer.echo_us, peer.heard_us) = (report.echo_us, peer.heard_us.max(report.echo_us));
         }
         if peer.owed.take_if(|(sent_us, _)| *sent_us <= report.echo_us).is_some() {
-            peer.is_quiet = false;
+            (peer.is_quiet, peer.is_unheard) = (false, false);
         }
         // A node that only ever answers old beats is too slow to be given work.
         let is_new = (is_restarted || !peer.is_up)
@@ -194,7 +211,11 @@ impl Peers {
                 peer.is_quiet = cx.mono_us() > *due_us;
                 self.has_changed |= peer.is_quiet;
             }
-            if peer.is_up && cx.since(peer.heard_us) > SILENCE_US + cx.post.slack_us / 2 + peer.path_us() {
+            let is_absent = peer.is_unheard
+                && peer.is_quiet
+                && peer.owed.is_some_and(|(_, due_us)| cx.since(due_us) > UNHEARD_US + cx.post.slack_us);
+            if peer.is_up && (is_absent || cx.since(peer.heard_us) > SILENCE_US + cx.post.slack_us / 2 + peer.path_us())
+            {
                 silent.push(id);
             }
         }

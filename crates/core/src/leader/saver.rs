@@ -1,6 +1,7 @@
 //! Sends each block's pieces out and counts who has synced them.
 
 use super::peers::Peers;
+use super::views::OVERTAKING_US;
 use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::piece::{Code, Piece};
@@ -16,6 +17,8 @@ const UNSAVED_BLOCKS_MAX: usize = 512;
 const UNSAVED_BYTES_MAX: usize = 64 << 20;
 const RETRY_US_MIN: Micros = 200_000;
 const RETRY_US_MAX: Micros = 1_000_000;
+/// How often a block is sent again without waiting, because it cannot reach its quorum.
+const EARLY_RETRIES: u32 = 6;
 /// Earlier attempts stay open, or a disk slower than the retries would never save anything.
 const ATTEMPTS_MAX: usize = 4;
 
@@ -174,12 +177,15 @@ impl Saver {
             };
             let patience_us = ((4 * self.latency_us).clamp(RETRY_US_MIN, RETRY_US_MAX / 2) << pending.retries.min(4))
                 .min(RETRY_US_MAX);
+            // A node that has synced a later block has missed this one.
+            let later_us = pending.sent_us + OVERTAKING_US + 2 * cx.post.slack_us;
             let is_doomed = || {
+                let is_on_its_way = |id| audience.peers.get(id).is_some_and(|peer| peer.synced_attempt <= later_us);
                 !quorum.roster.saves(quorum.code.k.into(), |position, member| {
-                    quorum.holds(position) || audience.peers.counts(member)
-                })
+                    quorum.holds(position) || (audience.peers.answers(member) && is_on_its_way(member.id))
+                }) && audience.roster.spare(|_, member| audience.peers.answers(member)).is_some()
             };
-            if cx.since(pending.sent_us) > patience_us || (pending.retries < 2 && is_doomed()) {
+            if cx.since(pending.sent_us) > patience_us || (pending.retries < EARLY_RETRIES && is_doomed()) {
                 // The relays may be what failed.
                 for (_, member) in
                     quorum.roster.members.iter().enumerate().filter(|&(position, _)| !quorum.holds(position))

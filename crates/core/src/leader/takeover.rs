@@ -31,7 +31,7 @@ use std::sync::Arc;
 /// A node that did not promise may only be slower than the quorum, but it has had its chance already.
 const HEAD_START_US: Micros = 300_000;
 
-/// It is quiet if it takes this much longer to report than the quorum took to promise.
+/// It is quiet once it has taken twice as long as the quorum, and this.
 const STRAGGLING_US: Micros = 30_000;
 
 /// A founder has had no election to measure the cluster by.
@@ -185,13 +185,14 @@ impl Leader {
                 heard_us,
             );
             if !has_promised {
-                peers.expect_answer(cx, member.id, election_us + STRAGGLING_US + cx.post.slack_us);
+                peers.await_promise(cx, member.id, election_us + STRAGGLING_US + cx.post.slack_us);
             }
         }
         let clocks = tally.clocks.clone();
         let programs = follower.programs().cloned().collect();
         let mut leader = Self::new(cx, Estate { roster, peers, checkpoint, blocks, saved, clocks, programs, view })?;
         leader.election_us = election_us;
+        leader.fitness.recall(cx, follower.symptoms);
         cx.info(
             "elected",
             format!("round {}, from wave {next_wave}, saved {saved}, checkpoint {checkpoint}", term.round()),
@@ -200,6 +201,10 @@ impl Leader {
             cx.debug("elected_by_restarted_nodes", String::new());
         }
         Ok(leader)
+    }
+
+    pub fn on_late_promise(&mut self, cx: &Context, from: NodeId) {
+        self.peers.on_late_promise(cx, from);
     }
 
     fn new(cx: &mut Context, estate: Estate) -> Result<Self, String> {
@@ -232,8 +237,7 @@ impl Leader {
         let fitness = Fitness::at_takeover(cx, &peers);
         seats.iter_mut().for_each(|seats| seats.retain(|&node| !fitness.ails(node)));
         cx.post.learn_roster(&roster);
-        // The relays may have failed with the last leader.
-        roster.members.iter().for_each(|member| cx.post.bypass(member.id, cx.now.mono_us));
+        roster.members.iter().for_each(|member| cx.post.start_afresh(member.id, cx.now.mono_us));
         let backlog = Backlog::new(cx, &blocks, saved, roster.members.len());
         let mut leader = Self {
             term,

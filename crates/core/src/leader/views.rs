@@ -8,6 +8,11 @@ use crate::wire::{Consumer, Message, Order};
 use crate::{Micros, NodeId};
 use std::sync::Arc;
 
+/// A node that lacks the roster or the view this long after they were sent gets them again.
+const TELL_AGAIN_US: Micros = 250_000;
+/// Or as soon as it has answered something that was sent this much later. Only relays let one pass the other.
+pub const OVERTAKING_US: Micros = 60_000;
+
 /// What the nodes were last sent.
 #[derive(Default)]
 pub struct Told {
@@ -84,14 +89,32 @@ impl Leader {
         self.tell(cx, &nodes, roster, view);
     }
 
-    pub(super) fn tell(&mut self, cx: &mut Context, nodes: &[NodeId], roster: bool, view: bool) {
+    fn tell(&mut self, cx: &mut Context, nodes: &[NodeId], roster: bool, view: bool) {
         let checkpoint = self.checkpoints.saved();
         let roster = roster.then(|| Order::Roster { roster: self.membership.roster.clone(), checkpoint });
         for order in roster.into_iter().chain(self.told.view.clone().filter(|_| view).map(Order::View)) {
-            cx.post.broadcast(nodes.iter().copied(), &Message::FromLeader(self.term, order));
             for &node in nodes {
-                self.peers.get_mut(node).into_iter().for_each(|peer| peer.told_us = cx.mono_us());
+                match (self.peers.get_mut(node), &order) {
+                    (Some(peer), Order::Roster { .. }) => peer.roster_told_us = cx.mono_us(),
+                    (Some(peer), _) => peer.view_told_us = cx.mono_us(),
+                    _ => {}
+                }
             }
+            cx.post.broadcast(nodes.iter().copied(), &Message::FromLeader(self.term, order));
         }
+    }
+
+    /// Makes up for a roster or a view that a report shows to be missing. A node that is newly up gets the next view.
+    pub(super) fn tell_again(&mut self, cx: &mut Context, node: NodeId, has: (RosterVersion, u64), is_new: bool) {
+        let Some(peer) = self.peers.get(node) else { return };
+        let slack_us = 2 * cx.post.slack_us;
+        let is_lost = |told_us: Micros, answered_us: Micros| {
+            answered_us > told_us + OVERTAKING_US + slack_us
+                || cx.since(told_us) > TELL_AGAIN_US + slack_us + peer.round_trip_us.unwrap_or(0)
+        };
+        let roster = has.0 < self.told.roster && (is_new || is_lost(peer.roster_told_us, peer.synced_attempt));
+        let lacks_view = self.told.view.as_ref().is_some_and(|told| has.1 < told.version);
+        let view = lacks_view && !is_new && is_lost(peer.view_told_us, peer.echo_us);
+        self.tell(cx, &[node], roster, view);
     }
 }

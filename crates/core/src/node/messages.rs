@@ -211,7 +211,9 @@ impl Node {
     }
 
     fn on_promise(&mut self, from: NodeId, promise: Promise) {
-        if let Some(leader) = self.vote(|succession, voter| succession.on_promise(voter, from, promise)) {
+        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == promise.term) {
+            leader.on_late_promise(&self.cx, from);
+        } else if let Some(leader) = self.vote(|succession, voter| succession.on_promise(voter, from, promise)) {
             self.lead(leader);
         }
     }

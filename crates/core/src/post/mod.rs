@@ -52,10 +52,9 @@ pub enum Lane {
 type Outbox = BTreeMap<NodeId, Vec<Message>>;
 
 struct Detour {
-    until_us: Micros,
-    /// Which third node is used where only one can be afforded, and since when.
-    turn: usize,
-    turned_us: Micros,
+    since_us: Micros,
+    /// It was asked for again, so the first third node may be out of reach too.
+    has_failed: bool,
 }
 
 pub struct Post {
@@ -205,11 +204,8 @@ impl Post {
     /// Sends frames for this peer through a third node for a while. Returns whether that is new.
     pub fn detour(&mut self, peer: NodeId, now_us: Micros) -> bool {
         let is_new = !self.detours.contains_key(&peer);
-        let detour =
-            self.detours.entry(peer).or_insert(Detour { until_us: now_us + DETOUR_US, turn: 0, turned_us: now_us });
-        if now_us > detour.turned_us + DETOUR_TRIAL_US {
-            (detour.turn, detour.turned_us) = (detour.turn + 1, now_us);
-        }
+        let detour = self.detours.entry(peer).or_insert(Detour { since_us: now_us, has_failed: false });
+        detour.has_failed |= now_us > detour.since_us + DETOUR_TRIAL_US + 2 * self.slack_us;
         is_new
     }
 
@@ -220,8 +216,15 @@ impl Post {
         }
     }
 
+    /// A term begins with the direct way between its leader and the others. Relays and third nodes may have failed with
+    /// the last leader.
+    pub fn start_afresh(&mut self, peer: NodeId, now_us: Micros) {
+        self.detours.remove(&peer);
+        self.bypass(peer, now_us);
+    }
+
     pub fn tick(&mut self, now_us: Micros) {
-        self.detours.retain(|_, detour| detour.until_us > now_us);
+        self.detours.retain(|_, detour| detour.since_us + DETOUR_US > now_us);
         self.bypasses.retain(|_, until_us| *until_us > now_us);
         self.links.tick(now_us);
     }
@@ -238,14 +241,14 @@ impl Post {
             if !self.outbox.contains_key(&to) {
                 continue;
             }
-            // With relays, either end may be up and yet not reach the leader. A large cluster can afford only one
-            // copy, and one leader could not carry its detours.
+            // With relays, either end may be up and yet not reach the leader. A large cluster tries one copy of
+            // its frames first, as one leader could not carry all detours.
             let known = relays(self.me).chain(relays(to)).chain([leader]);
             let fit = known.filter(|&node| node != self.me && !self.links.is_lossy(node));
-            let thirds: BTreeSet<NodeId> = match self.slack_us {
-                0 => fit.collect(),
-                _ => fit.filter(|&node| node != to).cycle().skip(detour.turn).take(1).collect(),
-            };
+            let has_pull = |all: &Vec<Message>| all.iter().any(|message| matches!(message, Message::Pull(..)));
+            let is_thrifty = self.slack_us > 0 && !detour.has_failed && !self.outbox.get(&to).is_some_and(has_pull);
+            let thirds: BTreeSet<NodeId> =
+                if is_thrifty { fit.filter(|&node| node != to).take(1).collect() } else { fit.collect() };
             if thirds.iter().all(|&third| third == to) {
                 continue;
             }
