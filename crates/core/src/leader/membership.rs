@@ -190,7 +190,7 @@ impl Draft<'_> {
                 && member.standing == Standing::Voter
                 && !member.draining
                 && peers.counts(member)
-                && peers.get(member.id).is_some_and(|peer| !peer.is_damaged)
+                && peers.get(member.id).is_some_and(|peer| peer.has_synced && !peer.is_damaged)
         };
         let leaves = |member: &Member| member.role == Role::Full && (is_drained(member) || is_gone(member));
         let is_joining = self.members.iter().any(joins);
