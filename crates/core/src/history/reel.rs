@@ -110,9 +110,9 @@ impl Haul {
     /// This is slow enough to belong in a job.
     pub fn blocks(self) -> Result<Vec<Block>, String> {
         let rebuild =
-            |(wave, pile): (Wave, Pile)| pile.rebuild().ok_or_else(|| format!("wave {wave} cannot be rebuilt"));
+            |(wave, block): (Wave, Option<Block>)| block.ok_or_else(|| format!("wave {wave} cannot be rebuilt"));
         match self {
-            Self::Piles { first, piles } => (first..).zip(piles).map(rebuild).collect(),
+            Self::Piles { first, piles } => (first..).zip(Pile::rebuild_all(&piles)).map(rebuild).collect(),
             Self::Filled(blocks) => Ok(blocks),
         }
     }

@@ -1,6 +1,6 @@
 //! The slow steps of a backfill, as jobs: old blocks are rebuilt, and then cut again with their parcels.
 
-use crate::log::block::Term;
+use crate::log::block::{Block, Term};
 use crate::log::piece::{Code, Piece, Pile};
 use crate::vault::{Label, Scrap};
 use crate::{NodeId, Wave};
@@ -50,12 +50,12 @@ impl Recode {
     pub fn run(self) -> Recoded {
         match self {
             Self::Rebuild(piles, ballot) => {
-                let rebuild = |pile: &Pile| {
-                    let (block, code) = pile.rebuild().zip(pile.code())?;
+                let rebuild = |(block, pile): (Option<Block>, &Pile)| {
+                    let (block, code) = block.zip(pile.code())?;
                     let labels = block.parcels.labels().cloned().collect();
                     Some(Rebuilt { whole: Piece { code, ..Piece::whole(&block, ballot) }, labels })
                 };
-                Recoded::Rebuilt(piles.iter().map_while(rebuild).collect())
+                Recoded::Rebuilt(Pile::rebuild_all(&piles).zip(&piles).map_while(rebuild).collect())
             }
             Self::Cut(blocks, parcels, plan) => {
                 let mut parcels = &parcels[..];

@@ -9,4 +9,5 @@ pub mod quorum;
 pub mod record;
 pub mod recovery;
 pub mod roster;
+pub mod shards;
 pub mod store;

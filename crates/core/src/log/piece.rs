@@ -1,13 +1,13 @@
 //! Blocks cut into pieces, and pieces put together again.
 
 use super::block::{Block, Term};
+use super::shards::{self, Shards};
 use crate::Wave;
 use crate::program::codec::put_varint;
 use crate::vault::Key;
 use bytes::Bytes;
 use reed_solomon_simd::ReedSolomonEncoder;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 
 /// In a larger cluster so many hold each parcel that a few who missed it do not matter.
 const NAMING_NODES_MAX: u16 = 32;
@@ -138,51 +138,14 @@ impl Pile {
         self.shards.code()
     }
 
-    /// A block's encoding ends by itself, so the padding needs no length.
     pub fn rebuild(&self) -> Option<Block> {
-        postcard::from_bytes(&self.shards.join()?).ok()
-    }
-}
-
-/// What is at hand of some bytes that were cut.
-#[derive(Default)]
-pub struct Shards {
-    /// Those of different codes never mix.
-    by_code: BTreeMap<Code, BTreeMap<u16, Bytes>>,
-    whole: Option<(Code, Bytes)>,
-}
-
-impl Shards {
-    pub fn add(&mut self, code: Code, index: Option<u16>, bytes: Bytes) {
-        match index.filter(|_| code.k > 1) {
-            None => (self.whole, self.by_code) = (Some((code, bytes)), BTreeMap::new()),
-            Some(_) if self.code().is_some() => {}
-            Some(index) => _ = self.by_code.entry(code).or_default().insert(index, bytes),
-        }
+        Self::rebuild_all(std::slice::from_ref(self)).next()?
     }
 
-    /// The code in which they can be joined, if there are enough.
-    pub fn code(&self) -> Option<Code> {
-        let enough = self.by_code.iter().find(|(code, shards)| shards.len() >= usize::from(code.k));
-        self.whole.as_ref().map(|(code, _)| code).or(enough.map(|(code, _)| code)).copied()
-    }
-
-    pub fn join(&self) -> Option<Bytes> {
-        if let Some((_, bytes)) = &self.whole {
-            return Some(bytes.clone());
-        }
-        let code = self.code()?;
-        let (k, shards) = (usize::from(code.k), &self.by_code[&code]);
-        let mut restored = BTreeMap::new();
-        if shards.range(..code.k).count() < k {
-            let data = shards.range(..code.k).map(|(&index, bytes)| (usize::from(index), bytes));
-            let parity = shards.range(code.k..).map(|(&index, bytes)| (usize::from(index) - k, bytes));
-            restored.extend(reed_solomon_simd::decode(k, usize::from(code.n).checked_sub(k)?, data, parity).ok()?);
-        }
-        let shard = |index: u16| {
-            shards.get(&index).map(|bytes| &bytes[..]).or(restored.get(&index.into()).map(|bytes| &bytes[..]))
-        };
-        Some((0..code.k).map(shard).collect::<Option<Vec<_>>>()?.concat().into())
+    /// A block's encoding ends by itself, so the padding needs no length.
+    pub fn rebuild_all(piles: &[Self]) -> impl Iterator<Item = Option<Block>> {
+        let joined = shards::join(&piles.iter().map(|pile| &pile.shards).collect::<Vec<_>>());
+        joined.into_iter().map(|bytes| postcard::from_bytes(&bytes?).ok())
     }
 }
 
@@ -192,24 +155,24 @@ mod tests {
     use proptest::prelude::*;
 
     proptest! {
-            #![proptest_config(crate::seeded_cases())]
+        #![proptest_config(crate::seeded_cases())]
 
-            #[test]
-            fn any_k_pieces_rebuild_a_block_and_fewer_do_not(
-                (seed, len) in (any::<u8>(), prop_oneof![4 => 0..200usize, 1 => 0..400_000usize]),
-                order in (2..40usize).prop_flat_map(|n| Just((0..n).collect::<Vec<_>>()).prop_shuffle()),
-                k in any::<prop::sample::Index>(),
-            ) {
-                let batches: Vec<u8> = (0..len).map(|at| (at % 251 + at / 4093) as u8 ^ seed).collect();
-    let block = Block { batches: batches.clone().into(), ..crate::log::recovery::tests::block(1, 1, 0) };
-                let k = 1 + k.index(order.len());
-                let pieces = Piece::whole(&block, block.origin).cut(Code { k: k as u16, n: order.len() as u16 });
-                let mut pile = Pile::default();
-                for &index in &order[..k] {
-                    prop_assert!(pile.rebuild().is_none());
-                    pile.add(pieces[index].clone());
-                }
-                prop_assert_eq!(pile.rebuild().unwrap().batches, batches);
+        #[test]
+        fn any_k_pieces_rebuild_a_block_and_fewer_do_not(
+            (seed, len) in (any::<u8>(), prop_oneof![4 => 0..200usize, 1 => 0..400_000usize]),
+            order in (2..40usize).prop_flat_map(|n| Just((0..n).collect::<Vec<_>>()).prop_shuffle()),
+            k in any::<prop::sample::Index>(),
+        ) {
+            let batches: Vec<u8> = (0..len).map(|at| (at % 251 + at / 4093) as u8 ^ seed).collect();
+            let block = Block { batches: batches.clone().into(), ..crate::log::recovery::tests::block(1, 1, 0) };
+            let k = 1 + k.index(order.len());
+            let pieces = Piece::whole(&block, block.origin).cut(Code { k: k as u16, n: order.len() as u16 });
+            let mut pile = Pile::default();
+            for &index in &order[..k] {
+                prop_assert!(pile.rebuild().is_none());
+                pile.add(pieces[index].clone());
             }
+            prop_assert_eq!(pile.rebuild().unwrap().batches, batches);
         }
+    }
 }

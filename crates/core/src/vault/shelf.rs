@@ -1,7 +1,8 @@
 //! The parcels that a node has at hand, and those that it is looking for.
 
 use super::{Key, Label, Scrap, VaultMessage};
-use crate::log::piece::{Code, Shards};
+use crate::log::piece::Code;
+use crate::log::shards::{self, Shards};
 use crate::post::Post;
 use crate::view::View;
 use crate::wire::Message;
@@ -143,12 +144,17 @@ impl Shelf {
                 search.answered.insert(from);
             }
         }
+        let mut found = BTreeMap::new();
         for Scrap { key, code, index, bytes } in scraps {
-            let Some(search) = self.searches.get_mut(&key) else { continue };
-            search.shards.add(code, index, bytes);
-            if let Some(content) = search.shards.join().filter(|padded| padded.len() >= search.label.len) {
-                let content = content.slice(..search.label.len);
-                self.put(key, content, code, now_us);
+            if let Some(search) = self.searches.get_mut(&key) {
+                search.shards.add(code, index, bytes);
+                found.extend(search.shards.code().map(|code| (key, (code, search.label.len))));
+            }
+        }
+        let joined = shards::join(&found.keys().map(|key| &self.searches[key].shards).collect::<Vec<_>>());
+        for ((key, (code, len)), padded) in found.into_iter().zip(joined) {
+            if let Some(padded) = padded.filter(|padded| padded.len() >= len) {
+                self.put(key, padded.slice(..len), code, now_us);
             }
         }
     }
