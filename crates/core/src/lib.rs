@@ -9,7 +9,6 @@ mod bugs;
 mod cells;
 mod checkpoint;
 mod context;
-mod encoding;
 mod follower;
 mod founding;
 #[cfg(any(test, fuzzing))]
@@ -44,7 +43,15 @@ pub use program::batch::{BATCH_UPDATES_MAX, Batch, Batches, WRITER_NAME_BYTES_MA
 pub use program::{Genesis, Program};
 
 use bugs::planted;
-use encoding::{encode, encode_onto};
+
+fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    encode_onto(value, Vec::with_capacity(256))
+}
+
+fn encode_onto(value: &impl serde::Serialize, mut bytes: Vec<u8>) -> Vec<u8> {
+    wavefront_graph::append(&mut bytes, value).expect("the core's types always serialise");
+    bytes
+}
 
 #[cfg(test)]
 fn seeded_cases() -> proptest::test_runner::Config {

@@ -4,7 +4,7 @@ use postcard::ser_flavors::Flavor;
 use serde::{Serialize, Serializer};
 
 #[inline]
-pub(crate) fn append(out: &mut Vec<u8>, item: &impl Serialize) -> postcard::Result<()> {
+pub fn append(out: &mut Vec<u8>, item: &impl Serialize) -> postcard::Result<()> {
     postcard::serialize_with_flavor(item, Appender(out))
 }
 

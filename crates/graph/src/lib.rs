@@ -43,6 +43,8 @@ mod spec;
 pub mod standard;
 mod value;
 
+#[doc(hidden)]
+pub use append::append;
 pub use author::builder::{Feeds, GraphBuilder, Signal, WiresTo};
 pub use author::data::{Custom, Data, ValueType};
 pub use author::harness::Harness;

@@ -1,36 +1,28 @@
 //! A running node as its servers see it, whatever protocol they speak.
 
 use crate::mailbox::{Mailbox, Message};
-use crate::requests::{Feed, Item, Recipient};
-use bytes::Bytes;
+use crate::requests::Recipient;
 use parking_lot::RwLock;
-use std::ops::Deref;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::sync::oneshot;
 use wavefront_core::history::{Finding, Inquiry};
 use wavefront_core::{
     Apply, BATCH_UPDATES_MAX, Batch, Batches, Command, Frame, Program, Receipt, Refusal, Reply, Request, RequestId,
-    Selection, Start, Status, WRITER_NAME_BYTES_MAX, Wave,
+    Selection, Status, WRITER_NAME_BYTES_MAX, Wave,
 };
-use wavefront_graph::{SignalId, Value};
 
 const PATTERNS_MAX: usize = 4096;
-/// A sink that has caught up rests this long for each sink of the node. Its frames then share a write, and however many
-/// sinks there are, they cost the node at most 40,000 writes a second. Timers ignore rests under a millisecond.
-const REST_PER_SINK: Duration = Duration::from_micros(25);
-const REST_MIN: Duration = Duration::from_millis(1);
 
 /// Sends requests to the node. Each is sent when its method is called, so one thread's requests keep their order.
 #[derive(Clone)]
 pub struct Handle {
     mailbox: Arc<Mailbox>,
     program: Arc<RwLock<Option<Arc<Program>>>>,
-    sinks: Arc<AtomicU32>,
+    /// How many subscriptions are open.
+    pub(crate) sinks: Arc<AtomicU32>,
 }
 
 impl Handle {
@@ -106,16 +98,6 @@ impl Handle {
         self.ask(Request::Command(command), |reply| matches!(reply, Reply::Done).then_some(()))
     }
 
-    /// Without `every_wave`, an empty frame comes only as the first, or after a second without any frame.
-    pub fn subscribe(&self, signals: Selection, start: Start, every_wave: bool) -> Subscription {
-        let (items, receiver) = mpsc::unbounded_channel();
-        let unread_bytes = Arc::<AtomicUsize>::default();
-        let feed = Feed { items, unread_bytes: unread_bytes.clone(), every_wave, last_time_ms: None };
-        let ticket = self.send(Request::Subscribe { signals: signals.clone(), start }, Recipient::Stream(feed));
-        self.sinks.fetch_add(1, Relaxed);
-        Subscription { woke_at: None, handle: self.clone(), signals, every_wave, ticket, items: receiver, unread_bytes }
-    }
-
     pub async fn status(&self) -> Result<Status, Refusal> {
         let (asker, status) = oneshot::channel();
         self.mailbox.send(Message::Status(asker));
@@ -127,7 +109,7 @@ impl Handle {
         Answer { ticket: self.send(request, Recipient::Once(asker)), reply, expected }
     }
 
-    fn send(&self, request: Request, recipient: Recipient) -> Ticket {
+    pub(crate) fn send(&self, request: Request, recipient: Recipient) -> Ticket {
         Ticket { id: self.mailbox.send_request(request, recipient), mailbox: self.mailbox.clone() }
     }
 }
@@ -137,7 +119,7 @@ fn halted() -> Refusal {
 }
 
 /// Cancels its request when dropped.
-struct Ticket {
+pub(crate) struct Ticket {
     mailbox: Arc<Mailbox>,
     /// `None` once the request has ended, or if the mailbox had no room for it.
     id: Option<RequestId>,
@@ -145,7 +127,7 @@ struct Ticket {
 
 impl Ticket {
     /// Why no reply came.
-    fn unanswered(&mut self) -> Refusal {
+    pub fn unanswered(&mut self) -> Refusal {
         if self.id.take().is_some() { halted() } else { Refusal::Overloaded }
     }
 }
@@ -175,76 +157,5 @@ impl<T> Future for Answer<T> {
             Reply::Refused(refusal) => Err(refusal),
             reply => Ok((self.expected)(reply).expect("the node answers each request in kind")),
         })
-    }
-}
-
-/// A stream of frames. While its reader is too far behind, the node does no work for it.
-pub struct Subscription {
-    handle: Handle,
-    signals: Selection,
-    every_wave: bool,
-    ticket: Ticket,
-    items: mpsc::UnboundedReceiver<Item>,
-    unread_bytes: Arc<AtomicUsize>,
-    /// When the present run of frames began.
-    woke_at: Option<Instant>,
-}
-
-impl Drop for Subscription {
-    fn drop(&mut self) {
-        self.handle.sinks.fetch_sub(1, Relaxed);
-    }
-}
-
-impl Subscription {
-    /// The next frame, or the refusal that ends the stream. Dropping this future loses nothing.
-    pub async fn next(&mut self) -> Result<Arc<SharedFrame>, Refusal> {
-        if let Some(woke_at) = self.woke_at.filter(|_| self.items.is_empty()) {
-            let rest = REST_PER_SINK * self.handle.sinks.load(Relaxed);
-            self.woke_at = None;
-            if rest >= REST_MIN {
-                // The timer rounds up.
-                tokio::time::sleep_until(woke_at + rest - REST_MIN / 2).await;
-            }
-        }
-        loop {
-            match self.items.recv().await.ok_or_else(|| self.ticket.unanswered())? {
-                Item::Frame(frame) => {
-                    self.unread_bytes.fetch_sub(frame.weight_bytes(), Relaxed);
-                    self.woke_at.get_or_insert_with(Instant::now);
-                    return Ok(frame);
-                }
-                Item::Lagged(wave) => {
-                    *self = self.handle.subscribe(self.signals.clone(), Start::After(wave), self.every_wave);
-                }
-                Item::Refused(refusal) => return Err(refusal),
-            }
-        }
-    }
-}
-
-/// A frame with its encodings, each made once for all sinks that get it.
-pub struct SharedFrame {
-    frame: Arc<Frame>,
-    pub(crate) server_sent_event: OnceLock<Bytes>,
-    pub(crate) protobuf: OnceLock<Bytes>,
-}
-
-impl SharedFrame {
-    pub(crate) fn new(frame: Arc<Frame>) -> Arc<Self> {
-        Arc::new(Self { frame, server_sent_event: OnceLock::new(), protobuf: OnceLock::new() })
-    }
-
-    /// Roughly the memory that holding this frame costs.
-    pub(crate) fn weight_bytes(&self) -> usize {
-        size_of::<Self>() + size_of::<Frame>() + self.values.len() * size_of::<(SignalId, Value)>()
-    }
-}
-
-impl Deref for SharedFrame {
-    type Target = Frame;
-
-    fn deref(&self) -> &Frame {
-        &self.frame
     }
 }

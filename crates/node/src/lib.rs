@@ -23,11 +23,14 @@ mod peers;
 mod process;
 mod requests;
 mod selecting;
+mod serving;
 mod start;
+mod subscription;
 mod workers;
 
-pub use handle::{Answer, Handle, SharedFrame, Subscription};
+pub use handle::{Answer, Handle};
 pub use http::{ChangeReport, ErrorBody, NodeReport};
 pub use peers::LinkDelay;
 pub use process::{raise_open_file_limit, resident_bytes};
 pub use start::{Error, Options, run};
+pub use subscription::{SharedFrame, Subscription};

@@ -1,7 +1,7 @@
 //! Turns a client's patterns into signals, whichever protocol brought them and whichever graph they are of.
 
 use crate::Handle;
-use crate::http::{FEW_SIGNALS_MAX, aside_if, in_time};
+use crate::serving::{FEW_SIGNALS_MAX, aside_if, in_time};
 use std::ops::Range;
 use std::sync::Arc;
 use wavefront_core::{Frame, Program, Refusal, Selection, Start, Wave};

@@ -11,6 +11,7 @@ pub mod keys;
 pub mod local;
 mod log;
 mod operator;
+mod runtime;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/clients.md")]

@@ -69,8 +69,7 @@ impl Remote {
 
     /// The JSON of a good answer.
     pub fn answer<T: DeserializeOwned>(&self, response: Result<Response<Body>, ureq::Error>) -> Result<T> {
-        let body = self.body(response)?;
-        self.parse(body)
+        self.parse(self.body(response)?)
     }
 
     /// The body of a good answer. A refusal becomes an error with the node's message.
@@ -82,8 +81,11 @@ impl Remote {
         Ok(body)
     }
 
-    fn parse<T: DeserializeOwned>(&self, mut body: Body) -> Result<T> {
-        let text = body.read_to_vec().with_context(|| format!("the answer from {} broke off", self.http))?;
+    fn parse<T: DeserializeOwned>(&self, body: Body) -> Result<T> {
+        let text = body
+            .into_with_config()
+            .read_to_vec()
+            .with_context(|| format!("the answer from {} broke off", self.http))?;
         serde_json::from_slice(&text).with_context(|| format!("{} does not answer like a Wavefront node", self.http))
     }
 

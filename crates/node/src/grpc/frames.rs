@@ -1,7 +1,7 @@
 //! `Resolve`, `Read` and `Subscribe`.
 
 use super::status;
-use crate::http::{FEW_SIGNALS_MAX, aside_if, check_sink_name};
+use crate::serving::{FEW_SIGNALS_MAX, aside_if};
 use crate::{Handle, Subscription, selecting};
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
@@ -43,8 +43,12 @@ pub async fn read(handle: &Handle, request: proto::ReadRequest) -> Result<proto:
     Ok(proto::ReadResponse { signals, frame: Some(pack(&frame)) })
 }
 
-pub fn subscribe(handle: Handle, request: SubscribeRequest) -> BoxStream<'static, Result<SubscribeResponse, Status>> {
-    let responses = open(handle, request).try_flatten_stream().map_err(status).boxed();
+pub fn subscribe(
+    handle: Handle,
+    start: Start,
+    request: SubscribeRequest,
+) -> BoxStream<'static, Result<SubscribeResponse, Status>> {
+    let responses = open(handle, start, request).try_flatten_stream().map_err(status).boxed();
     stream::unfold((responses, false), async |(mut responses, has_frame)| {
         let response = match has_frame {
             true => responses.next().await?,
@@ -60,13 +64,9 @@ pub fn subscribe(handle: Handle, request: SubscribeRequest) -> BoxStream<'static
 
 async fn open(
     handle: Handle,
-    SubscribeRequest { patterns, after, sink, every_wave, known_graph }: SubscribeRequest,
+    start: Start,
+    SubscribeRequest { patterns, every_wave, known_graph, .. }: SubscribeRequest,
 ) -> Result<impl Stream<Item = Result<SubscribeResponse, Refusal>>, Refusal> {
-    let start = match (sink, after) {
-        (Some(sink), at_least) => Start::Named { sink: check_sink_name(sink)?, at_least },
-        (None, Some(wave)) => Start::After(wave),
-        (None, None) => Start::Snapshot,
-    };
     let selection = selecting::for_sink(&handle, patterns, &start).await?;
     let subscription = handle.subscribe(selection.clone(), start, true);
     let is_known = known_graph == Some(selection.program.graph_id());

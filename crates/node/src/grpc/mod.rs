@@ -8,7 +8,9 @@ mod write;
 
 use crate::Handle;
 use crate::access::{Caller, Denial, Role};
-use crate::http::{Routes, aside_if, check_sink_name, in_time};
+use crate::http::Routes;
+use crate::serving::{abridged, aside_if, in_time};
+use crate::subscription::{self, sink_name};
 use axum::routing::post_service;
 use futures_util::stream::BoxStream;
 use intake::Intake;
@@ -19,9 +21,6 @@ use tonic::{Code, Request, Response, Status, Streaming};
 use wavefront_core::{Command, Refusal};
 use wavefront_proto::wavefront_server::{Wavefront, WavefrontServer};
 use wavefront_proto::{self as proto, RefusalCode};
-
-/// Messages quote the request, which may be huge.
-const MESSAGE_BYTES_MAX: usize = 2048;
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -69,8 +68,8 @@ impl Wavefront for Service {
     async fn subscribe(&self, request: Request<proto::SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let (caller, mut request) = open(request);
         caller.check_read(request.patterns.iter().map(String::as_str))?;
-        request.sink = request.sink.map(|sink| caller.own_name(sink));
-        Ok(Response::new(frames::subscribe(self.handle.clone(), request)))
+        let start = subscription::start(&caller, request.sink.take(), request.after).map_err(status)?;
+        Ok(Response::new(frames::subscribe(self.handle.clone(), start, request)))
     }
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::ReadResponse> {
@@ -81,12 +80,12 @@ impl Wavefront for Service {
 
     async fn commit_sink(&self, request: Request<proto::CommitSinkRequest>) -> Reply<proto::Done> {
         let (caller, proto::CommitSinkRequest { sink, wave }) = open(request);
-        self.command(Command::CommitSink { sink: check_sink_name(caller.own_name(sink)).map_err(status)?, wave }).await
+        self.command(Command::CommitSink { sink: sink_name(&caller, sink).map_err(status)?, wave }).await
     }
 
     async fn drop_sink(&self, request: Request<proto::DropSinkRequest>) -> Reply<proto::Done> {
         let (caller, proto::DropSinkRequest { sink }) = open(request);
-        self.command(Command::DropSink { sink: check_sink_name(caller.own_name(sink)).map_err(status)? }).await
+        self.command(Command::DropSink { sink: sink_name(&caller, sink).map_err(status)? }).await
     }
 
     async fn list_nodes(&self, _: Request<proto::ListNodesRequest>) -> Reply<proto::Nodes> {
@@ -121,7 +120,7 @@ impl From<Denial> for Status {
     fn from(denial: Denial) -> Self {
         match denial {
             Denial::Unauthenticated(cause) => Self::unauthenticated(cause),
-            Denial::Forbidden(cause) => Self::permission_denied(&cause[..cause.floor_char_boundary(MESSAGE_BYTES_MAX)]),
+            Denial::Forbidden(cause) => Self::permission_denied(abridged(cause)),
         }
     }
 }
@@ -136,9 +135,7 @@ fn pack_refusal(refusal: &Refusal) -> proto::Refusal {
         Refusal::Invalid(_) => (RefusalCode::Invalid, 0),
         Refusal::Unavailable(_) => (RefusalCode::Unavailable, 0),
     };
-    let mut message = refusal.to_string();
-    message.truncate(message.floor_char_boundary(MESSAGE_BYTES_MAX));
-    proto::Refusal { code: code.into(), message, expected }
+    proto::Refusal { code: code.into(), message: abridged(refusal.to_string()), expected }
 }
 
 fn status(refusal: Refusal) -> Status {

@@ -3,8 +3,8 @@
 use super::status;
 use crate::Handle;
 use crate::access::{Denial, Grant};
-use crate::http::aside_if;
 use crate::selecting::select;
+use crate::serving::aside_if;
 use tonic::Status;
 use wavefront_core::{Refusal, Selection};
 use wavefront_graph::pattern_matches;

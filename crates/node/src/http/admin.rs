@@ -1,7 +1,9 @@
 //! The status, named sinks' positions, and the operator's commands.
 
-use super::{ApiResult, in_time, json_response, parse_body, read_body, to_json};
+use super::{ApiResult, json_response, parse_body, read_body, to_json};
 use crate::access::Caller;
+use crate::serving::in_time;
+use crate::subscription::sink_name;
 use crate::{Handle, process};
 use axum::Extension;
 use axum::body::Body;
@@ -9,8 +11,6 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use serde::{Deserialize, Serialize};
 use wavefront_core::{Command, Refusal, Status, Wave};
-
-const SINK_NAME_BYTES_MAX: usize = 256;
 
 /// The answer to `GET /v1/status`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ pub async fn commit_sink(
     body: Body,
 ) -> ApiResult {
     let CommitJson { wave } = parse_body(&read_body(body).await?)?;
-    let sink = check_sink_name(caller.own_name(name?.0))?;
+    let sink = sink_name(&caller, name?.0)?;
     done(in_time(handle.command(Command::CommitSink { sink, wave })).await)
 }
 
@@ -56,7 +56,7 @@ pub async fn drop_sink(
     Extension(caller): Extension<Caller>,
     name: Result<Path<String>, PathRejection>,
 ) -> ApiResult {
-    done(in_time(handle.command(Command::DropSink { sink: check_sink_name(caller.own_name(name?.0))? })).await)
+    done(in_time(handle.command(Command::DropSink { sink: sink_name(&caller, name?.0)? })).await)
 }
 
 pub async fn drain(State(handle): State<Handle>, body: Body) -> ApiResult {
@@ -67,14 +67,6 @@ pub async fn drain(State(handle): State<Handle>, body: Body) -> ApiResult {
 
 pub async fn recover(State(handle): State<Handle>) -> ApiResult {
     done(in_time(handle.command(Command::Vouch)).await)
-}
-
-pub fn check_sink_name(name: String) -> Result<String, Refusal> {
-    if name.is_empty() || name.len() > SINK_NAME_BYTES_MAX {
-        let cause = format!("a sink's name must have 1 to {SINK_NAME_BYTES_MAX} bytes, not {}", name.len());
-        return Err(Refusal::Invalid(cause));
-    }
-    Ok(name)
 }
 
 fn done(outcome: Result<(), Refusal>) -> ApiResult {

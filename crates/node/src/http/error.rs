@@ -2,15 +2,13 @@
 
 use super::{json_response, to_json};
 use crate::access::Denial;
+use crate::serving::abridged;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::header::WWW_AUTHENTICATE;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use wavefront_core::{Refusal, Wave};
-
-/// Messages quote the request, which may be huge.
-const MESSAGE_BYTES_MAX: usize = 2048;
 
 /// The body of an HTTP answer that is not 200.
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,8 +31,7 @@ pub struct ApiError {
 
 impl ApiError {
     pub fn new(status: StatusCode, code: &str, message: impl Into<String>) -> Self {
-        let mut message: String = message.into();
-        message.truncate(message.floor_char_boundary(MESSAGE_BYTES_MAX));
+        let message = abridged(message.into());
         Self { status, body: ErrorBody { error: code.into(), message, expected: None, oldest: None } }
     }
 

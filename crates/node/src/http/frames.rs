@@ -1,8 +1,8 @@
 //! `GET /v1/read` and `GET /v1/subscribe`.
 
-use super::admin::check_sink_name;
-use super::{ApiError, ApiResult, aside_if, json_response, to_json};
+use super::{ApiError, ApiResult, json_response, to_json};
 use crate::access::Caller;
+use crate::serving::{FEW_SIGNALS_MAX, aside_if};
 use crate::{Handle, SharedFrame};
 use axum::Extension;
 use axum::body::Body;
@@ -16,12 +16,10 @@ use serde::{Deserialize, Serialize, Serializer};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
-use wavefront_core::{Frame, Start, Wave};
+use wavefront_core::{Frame, Wave};
 
 /// How long the answer's head waits for the first frame, so that a refusal can still have its own status.
 const FIRST_FRAME_PATIENCE: Duration = Duration::from_secs(5);
-/// Matching or printing more signals than this takes long enough to delay other connections.
-pub const FEW_SIGNALS_MAX: usize = 5_000;
 const KEEP_ALIVE: Bytes = Bytes::from_static(b":\n\n");
 
 #[derive(Deserialize)]
@@ -59,11 +57,7 @@ pub async fn subscribe(
     query: Result<Query<SubscribeQuery>, QueryRejection>,
 ) -> ApiResult {
     let Query(SubscribeQuery { signals, after, empty, sink }) = query?;
-    let start = match (sink, last_event_id(&headers)?.or(after)) {
-        (Some(sink), at_least) => Start::Named { sink: check_sink_name(caller.own_name(sink))?, at_least },
-        (None, Some(wave)) => Start::After(wave),
-        (None, None) => Start::Snapshot,
-    };
+    let start = crate::subscription::start(&caller, sink, last_event_id(&headers)?.or(after))?;
     caller.check_read(signals.split(','))?;
     let selection = crate::selecting::for_sink(&handle, split(&signals), &start).await?;
     let mut subscription = handle.subscribe(selection, start, empty);

@@ -1,7 +1,8 @@
 //! `GET /v1/graph` and `POST /v1/graph`. `docs/changes.md` describes them.
 
-use super::{ApiError, ApiResult, aside_if, json_response, parse_body, read_admins_body, to_json};
+use super::{ApiError, ApiResult, json_response, parse_body, read_admins_body, to_json};
 use crate::Handle;
+use crate::serving::aside_if;
 use axum::body::Body;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};

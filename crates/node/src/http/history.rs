@@ -1,7 +1,8 @@
 //! `GET /v1/explain`, `/v1/export` and `/v1/backup`.
 
-use super::{ApiResult, aside_if, in_time, json_response, to_json};
+use super::{ApiResult, json_response, to_json};
 use crate::Handle;
+use crate::serving::{aside_if, in_time};
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};

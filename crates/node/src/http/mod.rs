@@ -13,9 +13,8 @@ mod routes;
 mod server;
 mod write;
 
-pub use admin::{NodeReport, check_sink_name};
+pub use admin::NodeReport;
 pub use error::{ErrorBody, status_and_code};
-pub use frames::FEW_SIGNALS_MAX;
 pub use gate::Gate;
 pub use graph::ChangeReport;
 pub use routes::Routes;
@@ -31,10 +30,6 @@ use axum::routing::{delete, get, post};
 use body::{read_admins_body, read_body};
 use error::ApiError;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
-use wavefront_core::Refusal;
-
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 
 type ApiResult = Result<Response, ApiError>;
 
@@ -77,17 +72,4 @@ fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
     // Checking the text once spares the parser a check of every string.
     let text = str::from_utf8(body).map_err(|error| ApiError::malformed(format!("the body is not UTF-8: {error}")))?;
     serde_json::from_str(text).map_err(|error| ApiError::malformed(format!("the body is not as expected: {error}")))
-}
-
-pub async fn in_time<T>(answer: impl Future<Output = Result<T, Refusal>>) -> Result<T, Refusal> {
-    let late = |_| Refusal::Unavailable(format!("the cluster gave no answer in {} s", ANSWER_TIMEOUT.as_secs()));
-    tokio::time::timeout(ANSWER_TIMEOUT, answer).await.map_err(late)?
-}
-
-/// Does long work on another thread, where it does not hold up this thread's other connections.
-pub async fn aside_if<T: Send + 'static>(is_long: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
-    if !is_long {
-        return work();
-    }
-    tokio::task::spawn_blocking(work).await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }

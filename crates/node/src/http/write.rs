@@ -1,10 +1,11 @@
 //! `POST /v1/write`.
 
-use super::{ApiError, ApiResult, aside_if, in_time, json_response, parse_body, read_body, to_json};
+use super::{ApiError, ApiResult, json_response, parse_body, read_body, to_json};
 use crate::Handle;
 use crate::access::{Caller, Grant};
 use crate::metrics::METERS;
 use crate::naming::{self, Packed};
+use crate::serving::{aside_if, in_time};
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;

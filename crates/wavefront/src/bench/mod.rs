@@ -19,6 +19,7 @@ mod usage;
 mod verify;
 
 use crate::operator::Remote;
+use crate::runtime::runtime;
 use anyhow::{Context, Result, ensure};
 pub use churn::Churn;
 pub use fault::Fault;
@@ -35,7 +36,6 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 use tally::Tally;
-use tokio::runtime::Runtime;
 use usage::Usage;
 use verify::Verifier;
 use wavefront_client::Client;
@@ -275,11 +275,6 @@ impl Ending {
 /// Passes a thread's panic on.
 fn join<T>(outcome: std::thread::Result<T>) -> T {
     outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-}
-
-/// A runtime for one thread, so that no wake-up crosses threads.
-pub fn runtime() -> Result<Runtime> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build().context("cannot start a runtime")
 }
 
 async fn connect(entry: &Remote, addresses: &[String], spread: bool) -> Result<Client> {

@@ -1,7 +1,8 @@
 //! The measured sink and any further subscribers.
 
 use super::http::{HttpSink, Session};
-use super::{Plan, STALL_MAX, connect, join, runtime};
+use super::{Plan, STALL_MAX, connect, join};
+use crate::runtime::runtime;
 use anyhow::{Context, Result, bail};
 use futures_util::future::try_join_all;
 use std::ops::Range;

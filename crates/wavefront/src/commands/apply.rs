@@ -65,8 +65,7 @@ fn send(nodes: &[Remote], request: &Value) -> Result<ChangeReport> {
         let response = node.post("graph").send(&request);
         if response.as_ref().is_ok_and(|response| !response.status().is_server_error()) || started.elapsed() > RETRY_FOR
         {
-            let text = node.body(response)?.into_with_config().read_to_vec()?;
-            return serde_json::from_slice(&text).context("the node's answer is no plan");
+            return node.answer(response);
         }
         std::thread::sleep(RETRY_PAUSE);
     }

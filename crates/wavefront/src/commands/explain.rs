@@ -42,17 +42,14 @@ pub fn run(Args { signal, wave, archive, all, json, target }: Args, app: &App) -
         None => {
             let (node, _) = target.find()?;
             let request = node.get("explain").query("signal", &signal);
-            let body = node.body(request.query_pairs(wave.map(|wave| ("wave", wave.to_string()))).call())?;
-            serde_json::from_reader(io::BufReader::new(body.into_reader()))?
+            node.answer(request.query_pairs(wave.map(|wave| ("wave", wave.to_string()))).call())?
         }
     };
     let text = match json {
         true => serde_json::to_string(&explanation)? + "\n",
         false => tree(&explanation, wave.is_none(), if all { usize::MAX } else { SHOWN_MAX })?,
     };
-    // A reader that leaves early is no failure.
-    let _ = io::stdout().write_all(text.as_bytes());
-    Ok(ExitCode::SUCCESS)
+    super::print::finish(io::stdout().write_all(text.as_bytes()))
 }
 
 fn tree(explanation: &Explanation, is_searched: bool, shown_max: usize) -> Result<String> {

@@ -29,11 +29,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     } else {
         print(&mut out, &report.status, args.all)
     };
-    match printed {
-        // A reader such as `head` may leave early.
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(if report.status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE }),
-    }
+    super::print::finish(printed)?;
+    Ok(if report.status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn print(out: &mut impl Write, status: &Status, has_all: bool) -> io::Result<()> {

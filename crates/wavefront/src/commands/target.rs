@@ -31,7 +31,7 @@ impl Target {
         let nodes = self.nodes()?;
         let options = nodes.first().map(Remote::client_options).unwrap_or_default();
         let connecting = Client::connect_with(nodes.iter().map(|node| &node.http), options);
-        crate::bench::runtime()?.block_on(async { work(connecting.await?).await })
+        crate::runtime::runtime()?.block_on(async { work(connecting.await?).await })
     }
 
     pub fn nodes(&self) -> Result<Vec<Remote>> {

@@ -1,5 +1,6 @@
 //! What stays the same when a local cluster is restarted: its name, its graph and its ports.
 
+use super::files::{read_json, write_json};
 use super::{Machine, Ports};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -33,10 +34,10 @@ impl Layout {
         let given = machine.map(|machine| Self::given(machine, nodes, graph_digest)).transpose()?;
         if !has_data {
             let layout = given.map_or_else(|| Self::draw(nodes, graph_digest), Ok)?;
-            super::write_json(&path, &layout)?;
+            write_json(&path, &layout)?;
             return Ok(layout);
         }
-        let mut layout: Self = super::read_json(&path).context("the folder has nodes' data that `up` cannot place")?;
+        let mut layout: Self = read_json(&path).context("the folder has nodes' data that `up` cannot place")?;
         let (dir, had) = (dir.display(), layout.ports.len());
         ensure!(
             had == nodes,

@@ -1,5 +1,7 @@
 //! A cluster of processes on this machine, for `up`, the demo and tests.
 
+mod files;
+mod launch;
 mod layout;
 mod machine;
 mod ports;
@@ -8,97 +10,23 @@ mod process;
 use crate::keys::{DEFAULT_DAYS, KeysFolder};
 use crate::operator::Remote;
 use anyhow::{Context, Result, bail, ensure};
+use files::write_json;
 use layout::Layout;
 pub(crate) use process::Process;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use wavefront_client::Credentials;
 use wavefront_node::access::AUTHORITIES_FILE;
 
+pub use files::{ClusterFile, NodeEntry};
+pub use launch::Launch;
 pub use machine::{Machine, Protection};
 pub use ports::Ports;
 pub use wavefront_node::LinkDelay;
 
-const ZONES: usize = 3;
-const JOIN_ADDRESSES: usize = 5;
 const READY_TIMEOUT: Duration = Duration::from_secs(600);
 const READY_POLL: Duration = Duration::from_millis(20);
-
-/// What to start.
-pub struct Launch {
-    /// A program whose `main` is an [`App`](crate::App).
-    pub program: PathBuf,
-    pub dir: PathBuf,
-    pub nodes: usize,
-    /// `None` for the program's own graph.
-    pub graph: Option<PathBuf>,
-    /// A backup to found the cluster on, instead of a graph.
-    pub restore: Option<PathBuf>,
-    /// If given, a restart with another digest is refused.
-    pub graph_digest: Option<u64>,
-    pub link_delay: Option<LinkDelay>,
-    /// Each is `key=value`.
-    pub settings: Vec<String>,
-    /// Uses TLS and tokens, with keys that are made in the folder's `keys` on the first start.
-    pub tls: bool,
-    /// Makes these nodes a part of a cluster on several machines.
-    pub machine: Option<Machine>,
-}
-
-impl Launch {
-    pub fn new(program: impl Into<PathBuf>, dir: impl Into<PathBuf>, nodes: usize) -> Self {
-        let (program, dir) = (program.into(), dir.into());
-        Self {
-            program,
-            dir,
-            nodes,
-            graph: None,
-            restore: None,
-            graph_digest: None,
-            link_delay: None,
-            settings: Vec::new(),
-            tls: false,
-            machine: None,
-        }
-    }
-}
-
-/// `cluster.json`, which exists while the cluster runs.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ClusterFile {
-    pub nodes: Vec<NodeEntry>,
-    /// With TLS: the certificate for clients to trust.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub ca: Option<PathBuf>,
-    /// With keys of the cluster's own making: the file with an admin's token.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub token_file: Option<PathBuf>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NodeEntry {
-    pub name: String,
-    pub pid: u32,
-    pub http: String,
-    pub dir: PathBuf,
-    /// Starts this node again, whatever is in `dir`. It never founds a cluster.
-    pub command: Vec<String>,
-}
-
-impl ClusterFile {
-    pub fn path(dir: &Path) -> PathBuf {
-        dir.join("cluster.json")
-    }
-
-    pub fn load(dir: &Path) -> Result<Self> {
-        read_json(&Self::path(dir))
-            .with_context(|| format!("no cluster runs in {}: start one with `up`", dir.display()))
-    }
-}
 
 /// Dropping it stops its nodes, and leaves their data.
 pub struct LocalCluster {
@@ -106,7 +34,6 @@ pub struct LocalCluster {
     file: ClusterFile,
     processes: Vec<Option<Process>>,
     layout: Layout,
-    protection: Protection,
     ready_timeout: Duration,
     _lock: File,
 }
@@ -142,18 +69,15 @@ impl LocalCluster {
         let file = ClusterFile { nodes: Vec::new(), ca: ca.map(std::path::absolute).transpose()?, token_file };
         // Other machines come when they come.
         let ready_timeout = if machine.is_some() { Duration::MAX } else { READY_TIMEOUT };
-        let mut cluster = Self { dir, file, processes: Vec::new(), layout, protection, ready_timeout, _lock: lock };
+        let mut cluster = Self { dir, file, processes: Vec::new(), layout, ready_timeout, _lock: lock };
         // Data on any other node means that the cluster exists, even if the founder's own folder is empty.
         let may_found = with_data.is_empty() || (with_data == [0] && launch.graph_digest.is_some());
         let founders = machine.map_or(Some(launch.nodes), |machine| machine.found);
         for index in 0..launch.nodes {
-            let entry = cluster.entry(&launch, index)?;
+            let entry = launch.entry(&cluster.dir, &cluster.layout, &protection, index)?;
             let mut command = entry.command.clone();
             if let Some(founders) = founders.filter(|_| index == 0 && may_found) {
-                command.extend(["--found".into(), format!("--nodes={founders}")]);
-                command.extend(launch.graph.as_deref().map(text).transpose()?.map(|path| format!("--graph={path}")));
-                command
-                    .extend(launch.restore.as_deref().map(text).transpose()?.map(|path| format!("--restore={path}")));
+                command.extend(launch.founding_flags(founders)?);
             }
             cluster.file.nodes.push(entry);
             cluster.processes.push(None);
@@ -225,45 +149,6 @@ impl LocalCluster {
         Ok(())
     }
 
-    fn entry(&self, launch: &Launch, index: usize) -> Result<NodeEntry> {
-        let (http, peer, dir) = (self.layout.http(index), self.layout.peer(index), self.dir.join(format!("n{index}")));
-        let machine = launch.machine.as_ref();
-        let (name, zone) = match machine {
-            Some(Machine { host, .. }) => (format!("{host}-n{index}"), host.clone()),
-            None => (format!("n{index}"), format!("zone-{}", index % ZONES)),
-        };
-        let mut command = vec![text(&launch.program)?, "node".into()];
-        let mut flag = |name: &str, value: &str| command.extend([format!("--{name}"), value.into()]);
-        flag("cluster", &self.layout.cluster);
-        flag("name", &name);
-        flag("zone", &zone);
-        flag("dir", &text(&dir)?);
-        if machine.is_some_and(|machine| machine.listens_everywhere) {
-            flag("listen", &everywhere(&peer));
-            flag("http", &everywhere(&http));
-            flag("advertise", &peer);
-        } else {
-            flag("listen", &peer);
-            flag("http", &http);
-        }
-        let others = (0..launch.nodes).filter(|&other| other != index).take(JOIN_ADDRESSES);
-        let elsewhere = machine.into_iter().flat_map(|machine| machine.join.iter().cloned());
-        let join: Vec<_> = elsewhere.chain(others.map(|other| self.layout.peer(other))).collect();
-        if !join.is_empty() {
-            flag("join", &join.join(","));
-        }
-        if let Some(delay) = launch.link_delay {
-            flag("link-delay-ms", &delay.to_string());
-        }
-        launch.settings.iter().for_each(|setting| flag("set", setting));
-        match &self.protection {
-            Protection::Loopback => {}
-            Protection::TrustedNetwork => command.push("--trusted-network".into()),
-            Protection::Keys(keys) => command.extend(["--tls".into(), text(keys)?]),
-        }
-        Ok(NodeEntry { name, pid: 0, http, dir, command })
-    }
-
     fn spawn(&mut self, index: usize, command: &[String]) -> Result<()> {
         let node = &mut self.file.nodes[index];
         let process = Process::spawn(command, &self.dir.join("logs").join(format!("{}.log", node.name)))?;
@@ -279,12 +164,6 @@ impl Drop for LocalCluster {
         // All at once, so that the last ones do not start to replace the first.
         self.processes.iter_mut().flatten().for_each(Process::kill);
     }
-}
-
-/// The same port on all addresses.
-fn everywhere(address: &str) -> String {
-    let (host, port) = address.rsplit_once(':').expect("a layout's addresses have ports");
-    format!("{}:{port}", if host.starts_with('[') { "[::]" } else { "0.0.0.0" })
 }
 
 /// Returns the folder's absolute path.
@@ -305,26 +184,4 @@ fn nodes_with_data(dir: &Path) -> Result<Vec<usize>> {
         nodes.extend(index.filter(|_| fs::read_dir(entry.path()).is_ok_and(|mut files| files.next().is_some())));
     }
     Ok(nodes)
-}
-
-fn text(path: &Path) -> Result<String> {
-    let absolute = std::path::absolute(path)?;
-    Ok(absolute.to_str().with_context(|| format!("{} is not UTF-8", path.display()))?.into())
-}
-
-fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let read = || -> Result<T> { Ok(serde_json::from_slice(&fs::read(path)?)?) };
-    read().with_context(|| format!("cannot read {}", path.display()))
-}
-
-/// A reader sees the whole file or none of it.
-fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let write = || -> Result<()> {
-        let draft = path.with_extension("draft");
-        let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec_pretty(value)?)?;
-        file.sync_all()?;
-        Ok(fs::rename(draft, path)?)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -4,8 +4,9 @@ pub mod assets;
 pub mod overview;
 pub mod signals;
 
-use super::{ApiError, FEW_SIGNALS_MAX, aside_if, in_time};
+use super::ApiError;
 use crate::Handle;
+use crate::serving::{FEW_SIGNALS_MAX, aside_if, in_time};
 use std::sync::Arc;
 use wavefront_core::{Frame, Program, Refusal, Selection};
 use wavefront_graph::SignalId;

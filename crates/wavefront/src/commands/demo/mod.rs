@@ -4,8 +4,8 @@ mod board;
 mod caretaker;
 
 use crate::App;
-use crate::bench::runtime;
 use crate::local::{Launch, LocalCluster};
+use crate::runtime::runtime;
 use anyhow::{Context, Result, ensure};
 use board::Board;
 use caretaker::{Caretaker, has_keyboard, keyboard};
