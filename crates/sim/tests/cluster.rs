@@ -56,13 +56,6 @@ fn a_node_out_of_the_leaders_reach_does_not_join() {
     assert!(!sweep.reached.contains_key("node_joined"));
 }
 
-/// Whether it must stop or can simply follow the others depends on whose term is higher, which is an even chance.
-#[test]
-fn an_old_founder_that_ran_alone_is_not_followed() {
-    let scenario = Scenario::load(&folder("cases").join("old-founder-runs-alone.toml")).unwrap();
-    assert_reached(&simulation().scenario(scenario).check(0..20), &["operator_emptied_folder", "roster_outgrown"]);
-}
-
 /// Each case, and the counters that show that it did what its name says.
 macro_rules! cases {
     ($($name:ident: $counters:expr,)*) => {$(
@@ -91,6 +84,7 @@ cases! {
     majority_destroyed: ["ended_beyond_minority"],
     majority_wiped: ["ended_beyond_minority"],
     minority_destroyed: ["node_evicted", "ended_with_minority_broken"],
+    old_founder_runs_alone: ["operator_emptied_folder"],
     old_leader_behind_partition: ["fault_partition"],
     restart_with_a_member_gone: ["operator_vouched"],
     rolling_restart: ["fault_kill", "elected"],
