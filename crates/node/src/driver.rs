@@ -87,6 +87,10 @@ impl Driver {
 
             let now = self.clock.now();
             self.mailbox.take(&mut messages);
+            // First, so that a connection that comes back is read before it is lent again.
+            for message in messages.drain(..) {
+                self.on_message(message, now, &mut inputs);
+            }
             for event in events.iter().filter(|event| event.token() != WAKE) {
                 self.peers.on_event(event, now.mono_us);
             }
@@ -94,9 +98,6 @@ impl Driver {
             #[cfg(feature = "mimalloc")]
             hoard.observe(&inputs, now.mono_us);
             self.workers.watch(now.mono_us, &mut inputs)?;
-            for message in messages.drain(..) {
-                self.on_message(message, now, &mut inputs);
-            }
 
             if !inputs.is_empty() || node_deadline <= now.mono_us {
                 inputs.iter().for_each(|input| self.tap.on_input(input, now.mono_us));

@@ -239,7 +239,7 @@ impl Peers {
         let changed = self.tls.as_ref().filter(|_| certificates != self.certificates);
         let is_trusted = changed.map_or(Ok(()), |tls| connection.check(&tls.borrow()));
         let outcome = is_trusted.and_then(|()| connection.repeat_events(&self.registry, token));
-        self.readable.extend(connection.is_closing.then_some(token));
+        self.readable.extend((!self.readable.contains(&token)).then_some(token));
         self.connections.insert(token, connection);
         if let Err(error) = outcome {
             self.close(token, &error, now);

@@ -37,12 +37,7 @@ impl End {
         self.peers.send(self.clock.mono_us());
     }
 
-    fn turn(&mut self) {
-        let (mut events, mut inputs, mut messages) = (mio::Events::with_capacity(64), vec![], vec![]);
-        self.reader.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
-        let now = self.clock.mono_us();
-        events.iter().for_each(|event| self.peers.on_event(event, now));
-        self.reader.mailbox.take(&mut messages);
+    fn on_messages(&mut self, messages: Vec<Message>, now: Micros) {
         for message in messages {
             match message {
                 Message::Resolved { peer, addresses } => self.peers.on_resolved(peer, addresses, now),
@@ -50,6 +45,15 @@ impl End {
                 _ => panic!("not the transport's"),
             }
         }
+    }
+
+    fn turn(&mut self) {
+        let (mut events, mut inputs, mut messages) = (mio::Events::with_capacity(64), vec![], vec![]);
+        self.reader.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+        let now = self.clock.mono_us();
+        events.iter().for_each(|event| self.peers.on_event(event, now));
+        self.reader.mailbox.take(&mut messages);
+        self.on_messages(messages, now);
         self.peers.receive(now, &mut inputs);
         self.peers.send(now);
         for input in inputs {
@@ -80,6 +84,27 @@ fn so_does_one_with_tls() {
     let (authority, identity) = self_signed(NODE_NAME);
     let (_sender, tls) = tokio::sync::watch::channel(Arc::new(Tls::new(&authority, &identity).unwrap()));
     exchange(End::with(Some(tls.clone())), End::with(Some(tls)));
+}
+
+#[test]
+fn a_connection_that_is_lent_in_every_turn_is_still_read() {
+    let (mut a, mut b, mut c) = (End::new(), End::new(), End::new());
+    let addresses = [b.address.clone(), c.address.clone()];
+    addresses.iter().for_each(|address| a.send(address, "first"));
+    until([&mut a, &mut b, &mut c], |[_, others @ ..]| others.iter().all(|end| end.packets.len() == 1));
+    b.send(&a.address, "answer");
+    let (large, mut inputs) = (Bytes::from(vec![0; bulk::BYTES_MIN]), vec![]);
+    // No event ever reaches `a`, as if each had come while the connection was away.
+    until([&mut b, &mut c], |_| {
+        let mut messages = vec![];
+        a.reader.mailbox.take(&mut messages);
+        a.on_messages(messages, 0);
+        a.peers.receive(0, &mut inputs);
+        addresses.iter().for_each(|to| a.peers.queue(NodeId::of(to), to.clone(), vec![large.clone()]));
+        a.peers.send(0);
+        !inputs.is_empty()
+    });
+    assert!(matches!(&inputs[0], Input::Packet { bytes, .. } if bytes == "answer"));
 }
 
 #[test]
