@@ -22,13 +22,14 @@ pub struct JobId(pub u64);
 
 pub struct Job {
     id: JobId,
-    task: Task,
+    /// Boxed, like the outcome, which keeps every input and output of the node small.
+    task: Box<Task>,
     progress: Arc<Progress>,
 }
 
 pub struct Done {
     pub(crate) id: JobId,
-    pub(crate) outcome: Outcome,
+    pub(crate) outcome: Box<Outcome>,
     work_ns: u64,
     /// How long [`Job::run`] took. The driver sets it.
     pub took_us: Micros,
@@ -64,7 +65,7 @@ pub(crate) enum Outcome {
 
 impl Job {
     pub(crate) fn new(id: JobId, task: Task) -> Self {
-        Self { id, task, progress: Arc::default() }
+        Self { id, task: Box::new(task), progress: Arc::default() }
     }
 
     pub fn id(&self) -> JobId {
@@ -77,7 +78,7 @@ impl Job {
 
     pub fn run(self) -> Done {
         let mut work_ns = OVERHEAD_NS;
-        let outcome = match self.task {
+        let outcome = match *self.task {
             Task::Run(run) => Outcome::Ran(run.run(&self.progress, &mut work_ns)),
             Task::Study(stint) => Outcome::Studied(stint.run(&self.progress, &mut work_ns)),
             Task::Pack(mut checkpoint, ledger) => {
@@ -100,7 +101,7 @@ impl Job {
             }
             Task::Recode(recode) => Outcome::Recoded(recode.run()),
         };
-        Done { id: self.id, outcome, work_ns, took_us: 0 }
+        Done { id: self.id, outcome: Box::new(outcome), work_ns, took_us: 0 }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Takes clients' writes and commands to whoever leads, or to their shards, and brings the answers back. Repeats are
 //! dropped there, so asking again is always safe.
 
+mod line;
 mod queue;
 mod shards;
 
@@ -11,18 +12,13 @@ use crate::log::roster::Roster;
 use crate::view::Outlook;
 use crate::wire::{Answer, Appeal, Message, Question};
 use crate::{NodeId, Receipt, Refusal, Reply, RequestId};
-use queue::{Pending, Queue};
+use line::Line;
+use queue::Pending;
 use shards::Shards;
-use std::mem::take;
-
-/// Batches that arrive together travel as one question, up to this size.
-const QUESTION_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Gateway {
-    /// Batches of one epoch that are not yet a question.
-    open: (u64, Vec<u8>, Vec<Client>),
-    leader: Queue<Term>,
+    leader: Line<Client, Term>,
     shards: Shards,
     pub bytes: usize,
     /// Answers for the node's watches.
@@ -37,6 +33,18 @@ pub enum Asker {
     /// For each batch, its request and its place in that.
     Batches(Vec<(RequestId, usize)>),
     Watch(u64),
+}
+
+impl From<Vec<Client>> for Asker {
+    fn from(clients: Vec<Client>) -> Self {
+        Self::Clients(clients)
+    }
+}
+
+impl From<Vec<(RequestId, usize)>> for Asker {
+    fn from(places: Vec<(RequestId, usize)>) -> Self {
+        Self::Batches(places)
+    }
 }
 
 fn outcome(answer: Answer) -> Result<Receipt, Refusal> {
@@ -64,7 +72,7 @@ fn reply(cx: &mut Context, (id, count): Client, mut answers: impl Iterator<Item 
 
 impl Gateway {
     pub fn write(&mut self, cx: &mut Context, client: Client, epoch: u64, entries: Vec<u8>) {
-        let waited_us = if self.shards.is_empty() { self.leader.waiting_us(cx) } else { 0 };
+        let waited_us = if self.shards.is_empty() { self.leader.queue.waiting_us(cx) } else { 0 };
         if !Gate::GATEWAY.admits(cx, self.bytes, waited_us) {
             return cx.reply(client.0, Reply::Refused(Refusal::Overloaded));
         }
@@ -72,26 +80,11 @@ impl Gateway {
             return self.bytes += self.shards.write(cx, client, epoch, &entries);
         }
         self.bytes += entries.len();
-        if self.open.0 != epoch || self.open.1.len() > QUESTION_BYTES_MAX {
-            self.close(cx);
-        }
-        self.open.0 = epoch;
-        match self.open.1.is_empty() {
-            true => self.open.1 = entries,
-            false => self.open.1.extend_from_slice(&entries),
-        }
-        self.open.2.push(client);
-    }
-
-    fn close(&mut self, cx: &Context) {
-        if !self.open.2.is_empty() {
-            let (epoch, entries, ids) = take(&mut self.open);
-            self.ask(cx, Asker::Clients(ids), Question::Writes { epoch, entries: entries.into() });
-        }
+        self.leader.add(cx, client, epoch, entries.into());
     }
 
     pub fn ask(&mut self, cx: &Context, asker: Asker, question: Question) {
-        self.leader.push(cx, asker, question);
+        self.leader.queue.push(cx, asker, question);
     }
 
     pub fn on_outlook(&mut self, cx: &mut Context, outlook: &Outlook) {
@@ -100,13 +93,13 @@ impl Gateway {
     }
 
     pub fn on_answers(&mut self, cx: &mut Context, ticket: u64, answers: Vec<Answer>) {
-        if let Some(pending) = self.leader.remove(ticket).or_else(|| self.shards.remove(ticket)) {
+        if let Some(pending) = self.leader.queue.remove(ticket).or_else(|| self.shards.remove(ticket)) {
             self.settle(cx, pending, answers);
         }
     }
 
     pub fn on_working(&mut self, ticket: u64) {
-        self.leader.on_working(ticket);
+        self.leader.queue.on_working(ticket);
     }
 
     fn settle(&mut self, cx: &mut Context, pending: Pending, answers: impl IntoIterator<Item = Answer>) {
@@ -128,20 +121,20 @@ impl Gateway {
     }
 
     pub fn on_leader_lost(&mut self) {
-        self.leader.ask_again();
+        self.leader.queue.ask_again();
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        let mut late = self.leader.tick(cx);
+        let mut late = self.leader.queue.tick(cx);
         late.extend(self.shards.tick(cx));
         self.give_up(cx, late, "no leader with a majority has answered this node");
     }
 
     pub fn flush(&mut self, cx: &mut Context, leader: Option<(NodeId, Term)>, cluster: Option<(&Outlook, &Roster)>) {
-        self.close(cx);
+        self.leader.close(cx);
         self.shards.flush(cx, cluster);
         let Some((leader, term)) = leader else { return };
-        self.leader.flush(cx, term, |cx, ticket, pending| {
+        self.leader.queue.flush(cx, term, |cx, ticket, pending| {
             let question = pending.question.clone();
             cx.send(leader, Message::ToLeader(term, Appeal::Ask { incarnation: cx.incarnation, ticket, question }));
         });

@@ -1,7 +1,8 @@
 //! Sends each batch to the head of its writer's shard, and puts a request's answers together again.
 
-use super::queue::{Pending, Queue};
-use super::{Asker, Client, QUESTION_BYTES_MAX};
+use super::Client;
+use super::line::Line;
+use super::queue::Pending;
 use crate::admission::Gate;
 use crate::context::Context;
 use crate::ingest::{self, Stamp};
@@ -12,22 +13,13 @@ use crate::view::Outlook;
 use crate::wire::{Answer, Message, Question, ToHead};
 use crate::{NodeId, Refusal, RequestId};
 use rustc_hash::FxHashMap;
-use std::mem::take;
 
 #[derive(Default)]
 pub struct Shards {
-    lines: Vec<Line>,
+    lines: Vec<Line<(RequestId, usize), (NodeId, Stamp)>>,
+    /// For each line, the batches since its queue was last seen to move.
+    bytes_behind: Vec<usize>,
     requests: FxHashMap<RequestId, Request>,
-}
-
-/// The way to one shard.
-#[derive(Default)]
-struct Line {
-    /// Batches of one epoch that are not yet a question.
-    open: (u64, Vec<u8>, Vec<(RequestId, usize)>),
-    queue: Queue<(NodeId, Stamp)>,
-    /// Batches since the queue was last seen to move.
-    bytes_behind: usize,
 }
 
 struct Request {
@@ -47,6 +39,7 @@ impl Shards {
             return vec![];
         }
         self.lines.iter_mut().for_each(|line| line.close(cx));
+        self.bytes_behind = vec![0; count];
         let old = std::mem::replace(&mut self.lines, (0..count).map(|_| Line::default()).collect());
         old.into_iter().flat_map(|line| line.queue.abandon()).collect()
     }
@@ -56,20 +49,15 @@ impl Shards {
         let (mut answers, mut missing, mut bytes) = (vec![], 0, 0);
         for entry in batch::entries(entries) {
             let shard = ingest::shard_of(entry.writer, self.lines.len());
-            let line = &mut self.lines[shard];
+            let (line, bytes_behind) = (&mut self.lines[shard], &mut self.bytes_behind[shard]);
             let waited_us = line.queue.waiting_us(cx);
             let is_queued = Gate::LINE.is_queued(cx, waited_us);
-            line.bytes_behind = if is_queued { line.bytes_behind + entry.whole.len() } else { 0 };
+            *bytes_behind = if is_queued { *bytes_behind + entry.whole.len() } else { 0 };
             answers.push(Answer::Refused(Refusal::Overloaded));
-            if !Gate::LINE.admits(cx, line.bytes_behind, waited_us) {
+            if !Gate::LINE.admits(cx, *bytes_behind, waited_us) {
                 continue;
             }
-            if line.open.0 != epoch || line.open.1.len() > QUESTION_BYTES_MAX {
-                line.close(cx);
-            }
-            line.open.0 = epoch;
-            line.open.1.extend_from_slice(entry.whole);
-            line.open.2.push((client.0, answers.len() - 1));
+            line.add(cx, (client.0, answers.len() - 1), epoch, entry.whole.into());
             (missing, bytes) = (missing + 1, bytes + entry.whole.len());
         }
         match missing {
@@ -132,15 +120,6 @@ impl Shards {
                 let ask = ToHead::Ask { incarnations, stamp, ticket, epoch, entries };
                 cx.post.send_by(Route::FanIn(Lane::Both), head, Message::ToHead(shard, ask));
             });
-        }
-    }
-}
-
-impl Line {
-    fn close(&mut self, cx: &Context) {
-        if !self.open.2.is_empty() {
-            let (epoch, entries, places) = take(&mut self.open);
-            self.queue.push(cx, Asker::Batches(places), Question::Writes { epoch, entries: entries.into() });
         }
     }
 }

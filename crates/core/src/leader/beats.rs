@@ -2,6 +2,7 @@
 
 use super::Leader;
 use super::pace::IDLE_WAVE_US;
+use super::saver::audience;
 use crate::Micros;
 use crate::context::Context;
 use crate::view::Marks;
@@ -29,7 +30,7 @@ impl Leader {
         Tempo {
             gap_us: self.pace.gap_us,
             has_room: self.pace.has_room,
-            k: self.audience().code(cx, usize::MAX).k.into(),
+            k: audience!(self).code(cx, usize::MAX).k.into(),
         }
     }
 

@@ -38,7 +38,7 @@ use crate::wire::CellState;
 use crate::wire::{Appeal, Consumer, Hello, Message, Order, Pull, Question, Report, Stream};
 use crate::{Micros, NodeId, Program, Wave};
 use bytes::Bytes;
-use saver::{Audience, Saver};
+use saver::{Saver, audience};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -227,19 +227,12 @@ impl Leader {
         self.review_membership(cx);
         self.peers.has_changed |= self.seating.is_due(cx);
         self.publish(cx);
-        let (saver, audience) = self.saver_and_audience();
-        saver.retry(cx, audience);
+        self.saver.retry(cx, audience!(self));
     }
 
     fn mend_history(&mut self, cx: &mut Context) {
-        let audience = Audience {
-            term: self.term,
-            roster: &self.membership.roster,
-            peers: &self.peers,
-            keepers: &self.seating.keepers,
-        };
         if let Some(view) = &self.told.view {
-            let lost = self.backfill.flush(cx, audience, &mut self.saver, view, self.checkpoints.history());
+            let lost = self.backfill.flush(cx, audience!(self), &mut self.saver, view, self.checkpoints.history());
             self.dropped_through = self.dropped_through.max(lost.unwrap_or(0));
         }
     }
@@ -248,8 +241,7 @@ impl Leader {
     pub fn flush(&mut self, cx: &mut Context) -> Result<(), &'static str> {
         if self.peers.has_changed && self.told.seated_us.is_none_or(|seated_us| cx.since(seated_us) >= RESEAT_US) {
             self.publish(cx);
-            let (saver, audience) = self.saver_and_audience();
-            saver.retry(cx, audience);
+            self.saver.retry(cx, audience!(self));
         }
         if let Some(reason) = self.told.reason_to_resign {
             return Err(reason);
@@ -295,19 +287,5 @@ impl Leader {
 
     fn order(&self, cx: &mut Context, to: NodeId, order: Order) {
         cx.send(to, Message::FromLeader(self.term, order));
-    }
-
-    fn audience(&self) -> Audience<'_> {
-        Audience {
-            term: self.term,
-            roster: &self.membership.roster,
-            peers: &self.peers,
-            keepers: &self.seating.keepers,
-        }
-    }
-
-    fn saver_and_audience(&mut self) -> (&mut Saver, Audience<'_>) {
-        let Self { term, membership, peers, seating, saver, .. } = self;
-        (saver, Audience { term: *term, roster: &membership.roster, peers, keepers: &seating.keepers })
     }
 }

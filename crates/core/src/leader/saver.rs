@@ -57,6 +57,19 @@ pub struct Audience<'a> {
     pub keepers: &'a [NodeId],
 }
 
+/// A leader's audience. Unlike a method, this leaves its other fields free to be changed.
+macro_rules! audience {
+    ($leader:expr) => {
+        $crate::leader::saver::Audience {
+            term: $leader.term,
+            roster: &$leader.membership.roster,
+            peers: &$leader.peers,
+            keepers: &$leader.seating.keepers,
+        }
+    };
+}
+pub(super) use audience;
+
 impl Audience<'_> {
     pub fn code(&self, cx: &Context, bytes: usize) -> Code {
         let k = if self.peers.up().nth(self.keepers.len()).is_some() {

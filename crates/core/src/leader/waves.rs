@@ -2,6 +2,7 @@
 
 use super::ledger::{SINKS_MAX, Verdict};
 use super::pace::IDLE_WAVE_US;
+use super::saver::audience;
 use super::{Leader, quarantine};
 use crate::cells::shares;
 use crate::context::Context;
@@ -109,7 +110,7 @@ impl Leader {
             || self.membership.wants_checkpoint
             || is_mending
             || self.checkpoints.is_due(cx, wave);
-        let copies = if self.checkpoints.has_chunks() { self.audience().copies(cx) } else { 1 };
+        let copies = if self.checkpoints.has_chunks() { audience!(self).copies(cx) } else { 1 };
         let block = Block {
             wave,
             origin: self.term,
@@ -136,8 +137,7 @@ impl Leader {
         if block.wave > self.saver.saved {
             let whole = Piece::with_batches(&block, batches, self.term);
             block.batches = whole.batches();
-            let (saver, audience) = self.saver_and_audience();
-            saver.push(cx, audience, whole);
+            self.saver.push(cx, audience!(self), whole);
         }
         (self.last, self.time_ms, self.block_bytes) =
             (block.wave, block.time_ms, self.block_bytes + block.batches.len());

@@ -1,23 +1,25 @@
 //! A node's share of the log: its promise, the roster and its pieces. Nothing is confirmed before it is synced.
 
+mod reads;
+mod stored;
+
+pub use stored::Stored;
+
 use super::block::{Lineage, Term};
-use super::index::{Entry, Index};
 use super::piece::Piece;
-use super::record::{self, Found, Record};
+use super::record::Record;
 use super::roster::{Roster, RosterVersion, Standing, Testimony};
 use crate::context::Context;
-use crate::vault::{Inventory, Locker, Scrap};
-use crate::wire::Message;
+use crate::vault::{Locker, Scrap};
 use crate::{DiskOp, DiskRange, Micros, NodeId, Output, StartError, Wave};
 use bytes::Bytes;
+use reads::Reading;
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
 
 /// Pieces that wait for the disk. Past this they are dropped, and the node counts as slow.
 const QUEUE_BYTES_MAX: usize = 128 << 20;
-const READ_BYTES_MAX: u64 = 2 << 20;
-const READS_MAX: usize = 64;
 /// Gaps this close to the first count as one with it, since each repair takes several round trips.
 const REPAIR_RUN_WAVES: Wave = 128;
 const RETRY_AFTER_FAILURE_US: Micros = 100_000;
@@ -29,79 +31,6 @@ const SHED_AFTER_US: Micros = 15_000_000;
 const RELIEF_US: Micros = 1_000_000;
 /// An append that takes longer than this is not waited for by a candidate.
 const STUCK_US: Micros = 500_000;
-
-/// What a node found on its disk.
-#[derive(Default)]
-pub struct Stored {
-    promised: Term,
-    checkpoint: Wave,
-    /// The disk has lost something, and the node has not been a voter since.
-    damaged: bool,
-    /// Unreadable bytes may have held waves up to this one.
-    damage_through: Wave,
-    identity: Option<(String, Arc<Roster>)>,
-    /// The pieces after the checkpoint, which an election may need.
-    tail: BTreeMap<Wave, Vec<Piece>>,
-    tail_bytes: usize,
-    index: Index,
-    locker: Locker,
-    inventory: Inventory,
-    /// The segment that the next record goes to.
-    segment: u64,
-}
-
-impl Stored {
-    /// Call this for each segment, in rising order.
-    pub fn load(&mut self, segment: u64, bytes: Bytes) -> Result<(), StartError> {
-        self.segment = segment + 1;
-        self.index.add(DiskRange { segment, offset: 0, len: 0 }, vec![]);
-        for found in record::scan(&bytes) {
-            let Found::Record(range, record) = found? else {
-                self.damage_through = Wave::MAX;
-                continue;
-            };
-            (self.promised, self.damaged) = (self.promised.max(record.promised), record.damaged);
-            self.identity = record.identity.clone().or(self.identity.take());
-            if let Some(piece) = record.pieces.last().filter(|piece| piece.wave > record.checkpoint)
-                && self.damage_through == Wave::MAX
-            {
-                self.damage_through = piece.wave;
-            }
-            let at = DiskRange { segment, offset: range.start as u64, len: range.len() as u64 };
-            self.take_stock(at, &record);
-            self.advance_checkpoint(record.checkpoint);
-            record.pieces.into_iter().for_each(|piece| self.remember(piece));
-        }
-        Ok(())
-    }
-
-    fn take_stock(&mut self, at: DiskRange, record: &Record) {
-        self.inventory.on_scraps(&record.scraps, record.checkpoint);
-        for piece in &record.pieces {
-            self.inventory.on_piece(piece.wave, piece.parcels.as_deref().unwrap_or_default());
-        }
-        self.index.add(at, record.pieces.iter().map(|piece| Entry::of(piece, &self.inventory)).collect());
-        self.index.keep(at.segment, self.locker.note(at, record.scraps.iter().map(|scrap| scrap.key)));
-    }
-
-    fn remember(&mut self, piece: Piece) {
-        if piece.wave > self.checkpoint {
-            let pieces = self.tail.entry(piece.wave).or_default();
-            let key = |piece: &Piece| (piece.origin, piece.ballot, piece.code, piece.index);
-            if pieces.iter().all(|held| key(held) != key(&piece)) {
-                self.tail_bytes += piece.bytes.len();
-                pieces.push(piece);
-            }
-        }
-    }
-
-    fn advance_checkpoint(&mut self, wave: Wave) {
-        self.checkpoint = self.checkpoint.max(wave);
-        while let Some(entry) = self.tail.first_entry().filter(|entry| *entry.key() <= wave) {
-            self.tail_bytes -= entry.remove().iter().map(|piece| piece.bytes.len()).sum::<usize>();
-        }
-    }
-}
 
 /// What the disk is known to hold.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -119,14 +48,6 @@ struct Appending {
     record: Record,
     acks: Vec<(Term, u64)>,
     synced: Synced,
-}
-
-struct Reading {
-    asker: NodeId,
-    token: u64,
-    first: Wave,
-    last: Wave,
-    ranges: Vec<DiskRange>,
 }
 
 pub struct Store {
@@ -382,35 +303,6 @@ impl Store {
 
     pub fn has_room(&self, cx: &Context) -> bool {
         !self.failed_within(cx, SPARING_US)
-    }
-
-    pub fn on_fetch(&mut self, cx: &mut Context, asker: NodeId, token: u64, first: Wave, last: Wave) {
-        if self.reads.len() < READS_MAX {
-            let (read, ranges) = (cx.token(), self.state.index.locate(first, last, READ_BYTES_MAX));
-            self.reads.insert(read, Reading { asker, token, first, last, ranges: ranges.clone() });
-            match ranges.is_empty() {
-                true => self.on_read(cx, read, &[]),
-                false => cx.output(Output::Disk(DiskOp::Read { token: read, ranges })),
-            }
-        }
-    }
-
-    pub fn on_read(&mut self, cx: &mut Context, read: u64, chunks: &[Bytes]) {
-        let Some(Reading { asker, token, first, last, ranges }) = self.reads.remove(&read) else { return };
-        let mut pieces = vec![];
-        for (at, chunk) in ranges.into_iter().zip(chunks) {
-            let mut intact = 0;
-            for found in record::scan(chunk) {
-                let Ok(Found::Record(range, record)) = found else { continue };
-                intact += range.len() as u64;
-                pieces.extend(record.pieces.into_iter().filter(|piece| (first..=last).contains(&piece.wave)));
-            }
-            // What has rotted becomes a gap, which the leader fills.
-            if intact < at.len && self.state.index.mark_damaged(at) {
-                cx.warn("history_rotted", format!("segment {} is damaged after byte {}", at.segment, at.offset));
-            }
-        }
-        cx.send(asker, Message::Fetched { token, pieces });
     }
 
     pub fn usage(&self) -> crate::Usage {

@@ -2,15 +2,12 @@
 
 use super::Node;
 use crate::log::block::Term;
-use crate::log::roster::{Roster, is_outgrown};
 use crate::post::Packet;
-use crate::program::check_code;
 use crate::succession::Succession;
 use crate::vault::VaultMessage;
-use crate::wire::{Consumer, Hello, Message, Order, Producer, Promise, Pull, Stream, Way};
-use crate::{NodeId, Output, Wave};
+use crate::wire::{Consumer, Message, Order, Producer, Promise, Pull, Stream, Way};
+use crate::{NodeId, Output};
 use bytes::Bytes;
-use std::sync::Arc;
 
 impl Node {
     pub(super) fn on_packet(&mut self, bytes: &Bytes) {
@@ -146,52 +143,6 @@ impl Node {
             VaultMessage::Kept { key, code, incarnation } => self.heads.on_kept(cx, from, key, code, incarnation),
             VaultMessage::Fetch(keys) => self.store.locker().on_fetch(cx, from, keys),
             VaultMessage::Fetched { keys, scraps } => cx.shelf.on_fetched(from, &keys, scraps, cx.now.mono_us),
-        }
-    }
-
-    fn on_hello(&mut self, hello: Hello) {
-        let (node, leader) = (self.cx.post.learn(&hello.profile.address), self.heard_leader());
-        // The cluster exists already: this node was its founder, and has lost its disk.
-        self.founding.take_if(|_| hello.has_roster);
-        let founded = self.founding.as_ref().map(|founding| &founding.genesis.program);
-        let program = founded.or(self.leader.as_ref().map(|leader| leader.program()));
-        let program = program.or(self.follower.current().map(|outlook| &outlook.program));
-        let fits = program.map_or(Ok(()), |program| check_code(&program.graph().code_ids(), &hello.code));
-        let verdict = match (&mut self.founding, &mut self.leader, leader) {
-            (None, None, None) => Ok(()),
-            _ if fits.is_err() => fits,
-            (Some(founding), ..) => founding.on_hello(hello),
-            (_, Some(leader), _) => leader.on_hello(&mut self.cx, hello),
-            (.., Some(leader)) => {
-                let roster = self.store.roster().zip(self.follower.outlook.as_ref());
-                let verdict = roster
-                    .map_or(Ok(()), |(roster, outlook)| roster.admits(&hello.profile, |id| outlook.view.is_up(id)));
-                if verdict.is_ok() && !hello.is_forwarded {
-                    self.cx.send(leader, Message::Hello(Hello { is_forwarded: true, ..hello }));
-                }
-                verdict
-            }
-        };
-        if let Err(reason) = verdict {
-            self.cx.send(node, Message::Reject(reason));
-        }
-    }
-
-    fn on_outgrown(&mut self, roster: Arc<Roster>, checkpoint: Wave) {
-        let Some(own) = self.store.roster().filter(|own| is_outgrown(own.era, roster.era)) else { return };
-        // The other roster rests on a checkpoint that is later than all that was rightly saved under this one.
-        let has_led = self.follower.leader.is_some_and(|(leader, _)| leader == self.cx.me);
-        let saved = self.store.checkpoint().max(if has_led { self.follower.marks.saved } else { 0 });
-        if own.version > roster.version || saved > checkpoint {
-            let reason = "the data folder is an old copy from when the cluster had other members, and has run by itself \
-                          since: what it acknowledged is not in the cluster's log; empty the folder, and join again";
-            return self.cx.output(Output::Halt(Err(reason.into())));
-        }
-        // A node that was drained keeps the roster that says so, or it would join again.
-        if roster.member(self.cx.me).is_some() || own.member(self.cx.me).is_none_or(|me| !me.draining) {
-            self.cx.debug("roster_outgrown", String::new());
-            self.step_down("the cluster has other members by now");
-            self.store.adopt(&mut self.cx, roster, checkpoint);
         }
     }
 

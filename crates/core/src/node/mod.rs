@@ -1,6 +1,8 @@
 //! The node: its parts, and the order in which they act.
 
+mod joining;
 mod messages;
+mod readiness;
 
 use crate::cells::Cells;
 use crate::context::Context;
@@ -17,18 +19,14 @@ use crate::log::store::Store;
 use crate::post::Groups;
 use crate::sinks::{Sinks, Surroundings, Wish};
 use crate::succession::{Succession, Voter};
-use crate::wire::{Hello, Message, Order, Question, Stuck};
+use crate::wire::{Message, Order, Question, Stuck};
 use crate::*;
-use rand::seq::IndexedRandom;
 use wavefront_graph::Kinds;
 
 /// How often time-outs are looked at. Only closing a wave and electing a leader need a finer clock.
 const TICK_US: Micros = 50_000;
-const HELLO_US: Micros = 300_000;
 /// By then followers have given up on a leader without being told.
 const RESIGNING_US: Micros = 700_000;
-/// A node that has seen no wave saved for this long sends its clients elsewhere.
-const CUT_OFF_US: Micros = 2_000_000;
 
 /// One member of a cluster.
 ///
@@ -234,29 +232,6 @@ impl Node {
         }
     }
 
-    /// Asks to be taken in, until a leader's roster describes this node as it is.
-    fn greet(&mut self) {
-        let roster = self.store.roster();
-        let is_listed =
-            roster.and_then(|roster| roster.member(self.cx.me)).is_some_and(|me| me.profile == self.cx.profile);
-        if (is_listed && self.succession.has_leader) || self.cx.mono_us() < self.hello_us {
-            return;
-        }
-        self.hello_us = self.cx.mono_us() + HELLO_US;
-        let members = roster.into_iter().flat_map(|roster| roster.members.choose_multiple(&mut self.cx.rng, 2));
-        let contacts: Vec<NodeId> = members.map(|member| member.id).chain(self.join.iter().copied()).collect();
-        for node in contacts.into_iter().filter(|&node| node != self.cx.me).collect::<Vec<_>>() {
-            self.cx.send(node, Message::Hello(self.hello()));
-        }
-    }
-
-    fn hello(&self) -> Hello {
-        let me = self.store.roster().and_then(|roster| roster.member(self.cx.me));
-        let is_leaving = me.is_some_and(|me| me.draining);
-        let (profile, incarnation, code) = (self.cx.profile.clone(), self.cx.incarnation, self.cx.kinds.code_ids());
-        Hello { profile, incarnation, code, has_roster: self.store.roster().is_some(), is_leaving, is_forwarded: false }
-    }
-
     fn on_request(&mut self, id: RequestId, request: Request) {
         if matches!(request, Request::Command(Command::Vouch)) {
             self.cx.warn("vouched", "an operator has vouched for this node's disk".into());
@@ -288,7 +263,7 @@ impl Node {
     }
 
     fn on_done(&mut self, done: Done) {
-        match (done.outcome, &mut self.leader, &self.follower.outlook) {
+        match (*done.outcome, &mut self.leader, &self.follower.outlook) {
             (Outcome::Ran(ran), _, Some(outlook)) => {
                 for (wave, key, answers) in self.cells.on_ran(&mut self.cx, outlook, done.id, ran, done.took_us) {
                     self.heads.on_answered(wave, key, answers);
@@ -377,55 +352,5 @@ impl Node {
 
     fn heard_leader(&self) -> Option<NodeId> {
         self.follower.leader.filter(|_| self.succession.has_leader).map(|(node, _)| node)
-    }
-
-    fn is_flowing(&self, now: Now) -> bool {
-        self.follower.marks.saved > 0 && now.mono_us.saturating_sub(self.follower.saved_us) < CUT_OFF_US
-    }
-
-    /// Clients may wait through an election, but not on a node that has long been out of touch.
-    fn cut_off(&self) -> Option<Refusal> {
-        let is_useful = self.follower.outlook.is_some() && self.is_flowing(self.cx.now);
-        (!is_useful).then(|| Refusal::Unavailable("this node is not in touch with a leader and a majority".into()))
-    }
-
-    fn waiting_for(&self, now: Now) -> Option<String> {
-        Some(if let Some(founding) = &self.founding {
-            format!("{} more nodes to join before the cluster is founded", founding.missing())
-        } else if self.store.roster().is_none() {
-            "an answer from a leader, through the addresses to join".into()
-        } else if !self.succession.has_leader {
-            self.succession.obstacle.clone().unwrap_or_else(|| "a leader to be elected".into())
-        } else if self.follower.current().is_none() {
-            "the graph, from the leader".into()
-        } else if !self.is_flowing(now) {
-            "enough nodes to save a wave".into()
-        } else {
-            return None;
-        })
-    }
-
-    pub fn status(&self, now: Now) -> Status {
-        let outlook = self.follower.current().filter(|_| self.succession.has_leader);
-        let missing_history = self.store.gap(self.follower.marks.history);
-        let disk = status::Disk { is_sound: self.store.synced.is_sound, first_gap: missing_history.map(|gap| gap.0) };
-        let cluster =
-            self.store.roster().map(|roster| status::describe(&self.cx, roster, disk, outlook)).unwrap_or_default();
-        let (waiting_for, marks, mut usage) = (self.waiting_for(now), self.follower.marks, self.store.usage());
-        self.cells.add_usage(&mut usage);
-        usage.queued_bytes +=
-            self.gateway.bytes + self.heads.bytes() + self.cx.shelf.bytes() + self.sinks.queued_bytes();
-        usage.log_bytes += self.leader.as_ref().map_or(0, |leader| leader.bytes());
-        Status {
-            name: self.cx.profile.name.clone(),
-            ready: waiting_for.is_none(),
-            waiting_for,
-            saved_wave: marks.saved,
-            checkpoint_wave: marks.checkpoint,
-            history_wave: marks.history,
-            missing_history,
-            usage,
-            ..cluster
-        }
     }
 }

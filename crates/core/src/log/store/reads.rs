@@ -1,0 +1,50 @@
+//! Serves old pieces from the disk to whoever gathers them.
+
+use super::Store;
+use crate::context::Context;
+use crate::log::record::{self, Found};
+use crate::wire::Message;
+use crate::{DiskOp, DiskRange, NodeId, Output, Wave};
+use bytes::Bytes;
+
+const READ_BYTES_MAX: u64 = 2 << 20;
+const READS_MAX: usize = 64;
+
+pub(super) struct Reading {
+    asker: NodeId,
+    token: u64,
+    first: Wave,
+    last: Wave,
+    ranges: Vec<DiskRange>,
+}
+
+impl Store {
+    pub fn on_fetch(&mut self, cx: &mut Context, asker: NodeId, token: u64, first: Wave, last: Wave) {
+        if self.reads.len() < READS_MAX {
+            let (read, ranges) = (cx.token(), self.state.index.locate(first, last, READ_BYTES_MAX));
+            self.reads.insert(read, Reading { asker, token, first, last, ranges: ranges.clone() });
+            match ranges.is_empty() {
+                true => self.on_read(cx, read, &[]),
+                false => cx.output(Output::Disk(DiskOp::Read { token: read, ranges })),
+            }
+        }
+    }
+
+    pub fn on_read(&mut self, cx: &mut Context, read: u64, chunks: &[Bytes]) {
+        let Some(Reading { asker, token, first, last, ranges }) = self.reads.remove(&read) else { return };
+        let mut pieces = vec![];
+        for (at, chunk) in ranges.into_iter().zip(chunks) {
+            let mut intact = 0;
+            for found in record::scan(chunk) {
+                let Ok(Found::Record(range, record)) = found else { continue };
+                intact += range.len() as u64;
+                pieces.extend(record.pieces.into_iter().filter(|piece| (first..=last).contains(&piece.wave)));
+            }
+            // What has rotted becomes a gap, which the leader fills.
+            if intact < at.len && self.state.index.mark_damaged(at) {
+                cx.warn("history_rotted", format!("segment {} is damaged after byte {}", at.segment, at.offset));
+            }
+        }
+        cx.send(asker, Message::Fetched { token, pieces });
+    }
+}

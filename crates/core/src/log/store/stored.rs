@@ -1,0 +1,85 @@
+//! What is on a node's disk, as far as it is kept in memory. It is rebuilt from the segments at each start.
+
+use crate::log::block::Term;
+use crate::log::index::{Entry, Index};
+use crate::log::piece::Piece;
+use crate::log::record::{self, Found, Record};
+use crate::log::roster::Roster;
+use crate::vault::{Inventory, Locker};
+use crate::{DiskRange, StartError, Wave};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// What a node found on its disk.
+#[derive(Default)]
+pub struct Stored {
+    pub(super) promised: Term,
+    pub(super) checkpoint: Wave,
+    /// The disk has lost something, and the node has not been a voter since.
+    pub(super) damaged: bool,
+    /// Unreadable bytes may have held waves up to this one.
+    pub(super) damage_through: Wave,
+    pub(super) identity: Option<(String, Arc<Roster>)>,
+    /// The pieces after the checkpoint, which an election may need.
+    pub(super) tail: BTreeMap<Wave, Vec<Piece>>,
+    pub(super) tail_bytes: usize,
+    pub(super) index: Index,
+    pub(super) locker: Locker,
+    pub(super) inventory: Inventory,
+    /// The segment that the next record goes to.
+    pub(super) segment: u64,
+}
+
+impl Stored {
+    /// Call this for each segment, in rising order.
+    pub fn load(&mut self, segment: u64, bytes: Bytes) -> Result<(), StartError> {
+        self.segment = segment + 1;
+        self.index.add(DiskRange { segment, offset: 0, len: 0 }, vec![]);
+        for found in record::scan(&bytes) {
+            let Found::Record(range, record) = found? else {
+                self.damage_through = Wave::MAX;
+                continue;
+            };
+            (self.promised, self.damaged) = (self.promised.max(record.promised), record.damaged);
+            self.identity = record.identity.clone().or(self.identity.take());
+            if let Some(piece) = record.pieces.last().filter(|piece| piece.wave > record.checkpoint)
+                && self.damage_through == Wave::MAX
+            {
+                self.damage_through = piece.wave;
+            }
+            let at = DiskRange { segment, offset: range.start as u64, len: range.len() as u64 };
+            self.take_stock(at, &record);
+            self.advance_checkpoint(record.checkpoint);
+            record.pieces.into_iter().for_each(|piece| self.remember(piece));
+        }
+        Ok(())
+    }
+
+    pub(super) fn take_stock(&mut self, at: DiskRange, record: &Record) {
+        self.inventory.on_scraps(&record.scraps, record.checkpoint);
+        for piece in &record.pieces {
+            self.inventory.on_piece(piece.wave, piece.parcels.as_deref().unwrap_or_default());
+        }
+        self.index.add(at, record.pieces.iter().map(|piece| Entry::of(piece, &self.inventory)).collect());
+        self.index.keep(at.segment, self.locker.note(at, record.scraps.iter().map(|scrap| scrap.key)));
+    }
+
+    pub(super) fn remember(&mut self, piece: Piece) {
+        if piece.wave > self.checkpoint {
+            let pieces = self.tail.entry(piece.wave).or_default();
+            let key = |piece: &Piece| (piece.origin, piece.ballot, piece.code, piece.index);
+            if pieces.iter().all(|held| key(held) != key(&piece)) {
+                self.tail_bytes += piece.bytes.len();
+                pieces.push(piece);
+            }
+        }
+    }
+
+    pub(super) fn advance_checkpoint(&mut self, wave: Wave) {
+        self.checkpoint = self.checkpoint.max(wave);
+        while let Some(entry) = self.tail.first_entry().filter(|entry| *entry.key() <= wave) {
+            self.tail_bytes -= entry.remove().iter().map(|piece| piece.bytes.len()).sum::<usize>();
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Whether the node can serve clients, and what it tells of itself.
+
+use super::Node;
+use crate::{Micros, Now, Refusal, Status, status};
+
+/// A node that has seen no wave saved for this long sends its clients elsewhere.
+const CUT_OFF_US: Micros = 2_000_000;
+
+impl Node {
+    fn is_flowing(&self, now: Now) -> bool {
+        self.follower.marks.saved > 0 && now.mono_us.saturating_sub(self.follower.saved_us) < CUT_OFF_US
+    }
+
+    /// Clients may wait through an election, but not on a node that has long been out of touch.
+    pub(super) fn cut_off(&self) -> Option<Refusal> {
+        let is_useful = self.follower.outlook.is_some() && self.is_flowing(self.cx.now);
+        (!is_useful).then(|| Refusal::Unavailable("this node is not in touch with a leader and a majority".into()))
+    }
+
+    fn waiting_for(&self, now: Now) -> Option<String> {
+        Some(if let Some(founding) = &self.founding {
+            format!("{} more nodes to join before the cluster is founded", founding.missing())
+        } else if self.store.roster().is_none() {
+            "an answer from a leader, through the addresses to join".into()
+        } else if !self.succession.has_leader {
+            self.succession.obstacle.clone().unwrap_or_else(|| "a leader to be elected".into())
+        } else if self.follower.current().is_none() {
+            "the graph, from the leader".into()
+        } else if !self.is_flowing(now) {
+            "enough nodes to save a wave".into()
+        } else {
+            return None;
+        })
+    }
+
+    pub fn status(&self, now: Now) -> Status {
+        let outlook = self.follower.current().filter(|_| self.succession.has_leader);
+        let missing_history = self.store.gap(self.follower.marks.history);
+        let disk = status::Disk { is_sound: self.store.synced.is_sound, first_gap: missing_history.map(|gap| gap.0) };
+        let cluster =
+            self.store.roster().map(|roster| status::describe(&self.cx, roster, disk, outlook)).unwrap_or_default();
+        let (waiting_for, marks, mut usage) = (self.waiting_for(now), self.follower.marks, self.store.usage());
+        self.cells.add_usage(&mut usage);
+        usage.queued_bytes +=
+            self.gateway.bytes + self.heads.bytes() + self.cx.shelf.bytes() + self.sinks.queued_bytes();
+        usage.log_bytes += self.leader.as_ref().map_or(0, |leader| leader.bytes());
+        Status {
+            name: self.cx.profile.name.clone(),
+            ready: waiting_for.is_none(),
+            waiting_for,
+            saved_wave: marks.saved,
+            checkpoint_wave: marks.checkpoint,
+            history_wave: marks.history,
+            missing_history,
+            usage,
+            ..cluster
+        }
+    }
+}
