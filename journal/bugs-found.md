@@ -22,7 +22,11 @@ with the code that had the bug. The six holes in the first design of the log are
 | Leavers went while the disks of those that stayed were full. One more lost disk took the history. | They wait for a majority of those that stay, also at the end of the joint roster. | `drained-while-the-stayers-are-full` |
 | A node held pieces of an abandoned branch, took them for history, and never asked for the real ones. | The index knows each piece's origin. | `pieces-of-an-abandoned-branch` |
 | A node had its piece of a block but had missed a parcel that the block names, so nothing was repaired. | Up to 32 nodes, pieces name their parcels. | `missed-parcel` |
-| History was lost for good, but one member was down, so sinks were told to try again for ever. A roster of three never evicts. | It is given up once that member has been silent for `evict_after_s`. | `history-on-an-absent-member` |
+| History was lost for good, but one member was down, so sinks were told to try again for ever. A roster of three never evicts. | At first it was given up once that member had been silent for `evict_after_s`. That was wrong, as the next row shows. | `history-on-an-absent-member` |
+| That member came back with the history, which had been given up. | It is waited for as long as it is a member. An operator drains one that is gone. | `history-on-a-member-long-absent` |
+| A named sink subscribed while its last commit was under way. The commit released the history that was being replayed to it (seed 1096189). | The node asks for the position again, and answers 503 if it has moved. | `commit-overtakes-a-subscription` |
+| The leader released history for a commit that was not yet saved, and might be lost with it. Found by reading. | Only saved commits release any. | |
+| Above 32 nodes, a piece does not name its parcels, so a far drain could miss those that were coded for more nodes than their block. Found by reading; no scenario has shown it. | Such a piece counts as coded for the most nodes possible. | `cases/drained-far-down-with-shards` |
 | A node had whole blocks but only scraps of their parcels. It lacked nothing, so the others were drained, and the parcels were lost. | Up to 32 nodes, a piece counts as needing as many nodes as its parcels do. | `parcels-coded-for-nodes-that-left` |
 
 ## Stalls
@@ -49,13 +53,18 @@ with the code that had the bug. The six holes in the first design of the log are
 | A node that reached the leader only through relays sent its detours to the leader, and so did its peers. | Up to 200 nodes, detours also take both ends' relays. | `detour-through-an-unreachable-leader`, `detour-back-through-the-leader` |
 | A detour through a relay that was gone swallowed the probes of an election for 10 s. | A node without a leader takes no detours. | `detour-through-a-dead-relay` |
 | With 31 of 61 nodes left, each got the whole of each checkpoint. Beats queued behind that, the leader resigned, and the next had the same blocks to send, for ever. | With so many copies, one small chunk is under way at a time. The time for inherited blocks doubles with each term that left some. | `checkpoint-with-a-bare-majority` |
+| The same with ingest shards: a head sent every node the whole of each state at once (seed 1031197). | 2 MB are under way at a time. | `states-with-a-bare-majority` |
+| A cell's only runner could not reach the head that saves its state. Nothing else used that link, so no detour was taken, no checkpoint ended, and no restarted node counted again (seed 1047192). | After two such checkpoints the state goes to the leader. | `state-cannot-reach-its-head` |
+| A head coded its parcels for the nodes that the leader reached, and reached too few itself. | It codes them for those that have answered. | `head-cut-off-from-a-minority` |
+| A node that reached the leader only through relays sent its word on a new graph directly, and the change waited for it (seed 1029407). | It goes the way of the reports. After 5 s an ailing node is not waited for. | `change-beside-a-relayed-node` |
+| A node returned while it was being evicted and called itself a replica, though the new side had no use for its vote. Two more failures then stalled the cluster (seed 1708). | It does not until it has joined again. | `returned-while-being-evicted` |
+| A new leader took learners that had not reported for sound, and let them into the quorums. Their disks still had the mark of being empty. | It waits for their reports. | `joiner-that-was-never-heard` |
+| While one wave was missing, every node answered each search for it with the 2 MB that followed. That starved the beats on 100 Mbit/s links. | A node that lacks the first wave sends nothing. The leader is asked last. | |
 
 ## Still open
 The 2 s promise is missed by a fraction of a second, rarely, when faults pile up:
 - With `runners = 1`, a lossy node may win an election before anyone has seen enough of its packets. `lossy-minority-on-long-links` fails in about one seed of a thousand.
 - A leader that is first cut off from some nodes and then crawls (seed 119920), or a bare majority behind relays on long links (seed 47757).
-
-If a paused node returns while it is being evicted, and other nodes fail just then, the joint roster may wait for an operator while the simulator counts a majority (seed 1708).
 
 ## Where the simulator was wrong
 - A slow node's backlog kept its stretched length after the fault had ended, so a node counted as good while it stood still for seconds.
@@ -68,7 +77,9 @@ If a paused node returns while it is being evicted, and other nodes fail just th
   of the nodes had lost a disk or been drained, at any times in the run. It now counts from the last moment at which every node said that it lacked nothing.
 - It showed a starting node the zeros after a torn record, which completed that record, and later read the file without them (`torn-record-completed-by-zeros`).
 - It counted nodes that had yet to join among the right clocks (`wrong-clock-beside-newcomers`).
-- It owed history after one of three nodes had lost its disk and another had been silent for `evict_after_s`. Such a node now counts as lost, as an evicted one does.
+- For a while it excused lost history once a majority had been faulty for `evict_after_s`. That hid a bug, and it no longer does.
+- It demanded that nodes catch up which the leader could not reach and had evicted, because it still counted them into the roster and so saw no majority (seed 1071774).
+- It ended a run once every node voted, so a refill that never ended passed.
 
 ## Wrong guesses
 - The runs in which a node stayed "not a replica" beside stalled disks looked like unfair scenarios. They were the probe bug.
@@ -76,12 +87,9 @@ If a paused node returns while it is being evicted, and other nodes fail just th
   over a second to be sure. Counting missed beats at the node has no false alarm over TCP.
 
 ## Open after 100,000 new seeds
-Seeds 1000000..1100000 at `a98a9e6`: 14 failed, none on a value or a lost update. None has been diagnosed.
+Seeds 1000000..1100000 at `a98a9e6`: 14 failed, none on a value or a lost update. These are the ones not described above.
 
 | Check | Seeds |
 |---|---|
 | a wave was more than 2 s late | 1009238, 1013894, 1025131, 1035146, 1066292, 1077916, 1094553, 1096645 |
 | no write was acknowledged for 5 s | 1089547 |
-| a node was no replica 60 s after the last fault | 1031197, 1047192, 1071774 |
-| a change of the graph was not in force by then | 1029407 |
-| a named sink's history was gone | 1096189 |
