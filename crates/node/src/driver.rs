@@ -33,6 +33,8 @@ pub struct Driver {
     workers: Workers<wavefront_core::Job>,
     requests: Requests,
     tap: Tap,
+    #[cfg(feature = "mimalloc")]
+    hoard: crate::hoard::Hoard,
     halt: Option<Result<(), String>>,
 }
 
@@ -51,6 +53,8 @@ impl Driver {
         let reactor_timeout_us = config.settings.reactor_timeout_ms.saturating_mul(1_000);
         Ok(Self {
             node,
+            #[cfg(feature = "mimalloc")]
+            hoard: crate::hoard::Hoard::new(config.settings.huge_pages, clock.mono_us()),
             clock,
             alarm: Alarm::new(poll.registry(), WAKE)?,
             handle: Handle::new(mailbox.clone()),
@@ -79,8 +83,7 @@ impl Driver {
         let mut events = Events::with_capacity(1024);
         let (mut messages, mut inputs, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
         let mut node_deadline = 0;
-        #[cfg(feature = "mimalloc")]
-        let mut hoard = crate::hoard::Hoard::new(self.clock.mono_us());
+
         loop {
             let deadline = if inputs.is_empty() { node_deadline } else { 0 };
             self.wait(&mut events, deadline.min(self.peers.deadline()).min(self.workers.deadline()))?;
@@ -96,7 +99,7 @@ impl Driver {
             }
             self.peers.receive(now.mono_us, &mut inputs);
             #[cfg(feature = "mimalloc")]
-            hoard.observe(&inputs, now.mono_us);
+            self.hoard.observe(&inputs, now.mono_us);
             self.workers.watch(now.mono_us, &mut inputs)?;
 
             if !inputs.is_empty() || node_deadline <= now.mono_us {

@@ -1,12 +1,12 @@
 //! Keeps freed memory while much data passes through, and gives it back afterwards.
 //!
 //! Left alone, the allocator returns its free pages every second, and a busy leader spends a fifth of its time on
-//! getting them again.
+//! getting them again. Huge pages are for those times too, since they would double the size of a quiet node.
 
 #![allow(unsafe_code)]
 
 use crate::process::named;
-use std::ffi::c_long;
+use std::ffi::{c_int, c_long};
 use wavefront_core::{Input, Micros};
 
 const PERIOD_US: Micros = 250_000;
@@ -18,7 +18,11 @@ const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 const USUAL_DELAY_MS: c_long = 1_000;
 const BUSY_DELAY_MS: c_long = 3_600_000;
 
+/// The allocator puts its arenas side by side, far from all else. This much on either side of one takes them in.
+const HEAP_REACH: usize = 16 << 30;
+
 pub struct Hoard {
+    huge_pages: bool,
     period_end_us: Micros,
     bytes: usize,
     /// While there is a hoard: when it is given back.
@@ -27,8 +31,8 @@ pub struct Hoard {
 
 impl Hoard {
     /// Reading the graph and the log has left one already.
-    pub fn new(now_us: Micros) -> Self {
-        Self { period_end_us: 0, bytes: 0, release_us: Some(now_us + CALM_US) }
+    pub fn new(huge_pages: bool, now_us: Micros) -> Self {
+        Self { huge_pages, period_end_us: 0, bytes: 0, release_us: Some(now_us + CALM_US) }
     }
 
     pub fn observe(&mut self, inputs: &[Input], now_us: Micros) {
@@ -44,11 +48,23 @@ impl Hoard {
         if self.bytes >= BUSY_BYTES {
             (self.bytes, self.release_us) = (0, Some(now_us + CALM_US));
             set_purge_delay(BUSY_DELAY_MS);
+            self.advise_heap(libc::MADV_HUGEPAGE);
         } else if self.release_us.take_if(|release_us| *release_us <= now_us).is_some() {
             set_purge_delay(USUAL_DELAY_MS);
+            self.advise_heap(libc::MADV_NOHUGEPAGE);
             // SAFETY: it takes no pointer, and any thread may call it.
             let _ = named("give-back").spawn(|| unsafe { libmimalloc_sys::mi_collect(true) });
         }
+    }
+
+    fn advise_heap(&self, advice: c_int) {
+        if !self.huge_pages {
+            return;
+        }
+        let inside = std::hint::black_box(Box::new(0u8));
+        let start = std::ptr::from_ref(&*inside).addr().saturating_sub(HEAP_REACH) / HEAP_REACH * HEAP_REACH;
+        // SAFETY: this advice changes no contents. The kernel takes it for what is mapped, and then reports the gaps.
+        unsafe { libc::madvise(std::ptr::without_provenance_mut(start), 3 * HEAP_REACH, advice) };
     }
 }
 
@@ -65,7 +81,7 @@ mod tests {
     fn the_delay_is_the_allocators_own_except_while_busy() {
         // SAFETY: it reads one word.
         let delay_ms = || unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY) };
-        let mut hoard = Hoard::new(0);
+        let mut hoard = Hoard::new(true, 0);
         hoard.on_received(BUSY_BYTES - 1, 1);
         hoard.on_received(BUSY_BYTES - 1, 1 + PERIOD_US);
         assert_eq!(delay_ms(), USUAL_DELAY_MS);

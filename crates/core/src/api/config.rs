@@ -52,6 +52,8 @@ pub struct Settings {
     /// A block with this many bytes of batches is cut into pieces for the keepers too. That halves what five nodes
     /// write, and makes the next leader collect the pieces.
     pub bulky_block_bytes: usize,
+    /// Whether a busy node asks for huge pages. They are slow to get where a hypervisor takes free memory back.
+    pub huge_pages: bool,
     /// How far back a sink can resume.
     pub history_s: u64,
     /// The most that a node keeps on disk for that.
@@ -82,6 +84,7 @@ impl Default for Settings {
             queue_bytes: 1 << 20,
             ingest_shards: None,
             bulky_block_bytes: 256 << 10,
+            huge_pages: false,
             history_s: 600,
             history_disk_bytes: 8 << 30,
             history_memory_bytes: 16 << 20,
