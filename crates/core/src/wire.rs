@@ -92,10 +92,18 @@ pub struct Envelope {
     pub to: Vec<NodeId>,
     /// Tells the two copies of one that goes through both relays.
     pub serial: Option<u64>,
-    /// Whether it goes towards a busy node or comes from one. `None` on a detour, which is not held up.
-    pub is_inward: Option<bool>,
+    /// `None` on a detour, which is not held up.
+    pub hold: Option<Hold>,
     #[serde(deserialize_with = "crate::post::nested")]
     pub messages: Vec<Message>,
+}
+
+/// A relay combines messages of one kind: from a busy node, towards one, or batches for a head.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Hold {
+    Outward,
+    Inward,
+    Batches,
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]

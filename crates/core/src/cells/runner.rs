@@ -253,10 +253,14 @@ impl Runner {
                 self.outlet.on_pull(cx, node, stream, Want::signals(&outlook.program, &signals), wave, &pull);
             }
         }
-        // One machine can take a twin and the other's relay with it. Only shares are too large to send twice.
         let has_twin = outlook.view.seats.get(self.id as usize).is_some_and(|seats| seats.len() > 1);
-        let is_bulk = has_twin && outlook.shard(self.id).is_some();
-        self.outlet.flush(cx, if is_bulk { Lane::One(self.seat) } else { Lane::Both });
+        let lane = match outlook.shard(self.id) {
+            // Shares are too large to send twice.
+            Some(_) if has_twin => Lane::One(self.seat),
+            None if has_twin && !cx.settings.paired_lanes => Lane::Sparing(self.seat),
+            _ => Lane::Both,
+        };
+        self.outlet.flush(cx, lane);
         self.fetch(cx);
         self.dispatch(cx, outlook);
         self.fetch(cx);

@@ -14,9 +14,12 @@ use crate::wire::{Answer, Message, Question, ToHead};
 use crate::{NodeId, Refusal, RequestId};
 use rustc_hash::FxHashMap;
 
+/// What a question rests on: the head, the stamp, and the relay if it takes only one.
+type Way = (NodeId, Stamp, Option<NodeId>);
+
 #[derive(Default)]
 pub struct Shards {
-    lines: Vec<Line<(RequestId, usize), (NodeId, Stamp)>>,
+    lines: Vec<Line<(RequestId, usize), Way>>,
     /// For each line, the batches since its queue was last seen to move.
     bytes_behind: Vec<usize>,
     requests: FxHashMap<RequestId, Request>,
@@ -107,8 +110,8 @@ impl Shards {
             line.close(cx);
             let Some((outlook, roster)) = cluster else { continue };
             let Some(head) = outlook.head(shard) else { continue };
-            let stamp = Stamp::of(roster, outlook);
-            line.queue.flush(cx, (head, stamp), |cx, ticket, pending| {
+            let (stamp, lane) = (Stamp::of(roster, outlook), Lane::Sparing(shard as usize));
+            line.queue.flush(cx, (head, stamp, cx.post.sole_relay(lane)), |cx, ticket, pending| {
                 let (Some(member), Question::Writes { epoch, entries }) = (roster.member(head), &pending.question)
                 else {
                     return;
@@ -118,7 +121,7 @@ impl Shards {
                 }
                 let (incarnations, epoch, entries) = ((member.incarnation, cx.incarnation), *epoch, entries.clone());
                 let ask = ToHead::Ask { incarnations, stamp, ticket, epoch, entries };
-                cx.post.send_by(Route::FanIn(Lane::Both), head, Message::ToHead(shard, ask));
+                cx.post.send_by(Route::FanIn(lane), head, Message::ToHead(shard, ask));
             });
         }
     }

@@ -36,10 +36,11 @@ impl Seating {
             upstream: part.upstream.clone(),
             reactors: part.reactors,
             cost_ns: part.estimate_ns,
+            is_intake: false,
         };
         // An intake counts as the costliest of cells, which keeps it apart from other intakes.
         let cost_ns = program.cells.iter().map(|part| part.estimate_ns).max().unwrap_or(1);
-        let intakes = (0..shards).map(|_| CellShape { upstream: vec![], reactors: 0, cost_ns });
+        let intakes = (0..shards).map(|_| CellShape { cost_ns, is_intake: true, ..CellShape::default() });
         let shapes: Vec<CellShape> = program.cells.iter().map(shape).chain(intakes).collect();
         Self { seats, keepers, shapes, rebalanced_us: cx.mono_us() }
     }

@@ -6,13 +6,14 @@ mod links;
 mod nesting;
 mod packet;
 
+use groups::Group;
 pub use groups::Groups;
 pub use nesting::nested;
 pub use packet::{Packet, describe_packet};
 
 use crate::log::roster::{Roster, is_outgrown};
 use crate::recent::Recent;
-use crate::wire::{Envelope, Message};
+use crate::wire::{Envelope, Hold, Message};
 use crate::{Config, Micros, NodeId, Output};
 use links::Links;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -29,6 +30,9 @@ const BYPASS_US: Micros = 2_000_000;
 const SLACK_US_PER_NODE: Micros = 400;
 /// A relay passes messages on no more often than this, which is what combines them.
 const HOLD_US: Micros = 8_000;
+/// Batches come all the time and from every group, so a head would get more packets the larger the cluster. They are
+/// held longer by this part of the slack, which is about a third of a wave.
+const BATCHES_HOLD_PART: Micros = 20;
 /// A serial further off than this is from a new run of its sender.
 const SERIALS_RECENT: u64 = 1 << 24;
 
@@ -46,6 +50,8 @@ pub enum Route {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
     One(usize),
+    /// One if the group is in one zone. Otherwise both, as one lost zone could take a twin and the other's relay.
+    Sparing(usize),
     Both,
 }
 
@@ -78,8 +84,8 @@ pub struct Post {
     /// The last envelope that this node sent on both lanes, and those that it got from each peer.
     serial: u64,
     serials: BTreeMap<NodeId, Recent>,
-    /// What this node relays, away from the busy nodes and towards them, and when each was last passed on.
-    held: [(Outbox, Micros); 2],
+    /// What this node relays, and when more of the kind may be passed on.
+    held: BTreeMap<Hold, (Outbox, Micros)>,
 }
 
 impl Post {
@@ -141,52 +147,62 @@ impl Post {
     }
 
     pub fn send_by(&mut self, route: Route, to: NodeId, message: Message) {
-        match self.relays(route, to) {
-            Some(relays) => self.entrust(relays, route, vec![to], message),
+        match self.group(route, to) {
+            Some(group) => self.entrust(group, route, vec![to], message),
             None => self.send(to, message),
         }
     }
 
     /// Sends one message to many nodes, and only once to each relay.
     pub fn broadcast(&mut self, nodes: impl IntoIterator<Item = NodeId>, message: &Message) {
-        let (route, mut by_relays) = (Route::FanOut(Lane::Both), BTreeMap::<_, Vec<_>>::new());
+        let (route, mut by_group) = (Route::FanOut(Lane::Both), BTreeMap::<_, Vec<_>>::new());
         for node in nodes {
-            match self.relays(route, node) {
-                Some(relays) => by_relays.entry(relays).or_default().push(node),
+            match self.group(route, node) {
+                Some(group) => by_group.entry(group).or_default().push(node),
                 None => self.send(node, message.clone()),
             }
         }
-        by_relays.into_iter().for_each(|(relays, to)| self.entrust(relays, route, to, message.clone()));
+        by_group.into_iter().for_each(|(group, to)| self.entrust(group, route, to, message.clone()));
     }
 
-    fn relays(&self, route: Route, to: NodeId) -> Option<[NodeId; 2]> {
+    fn group(&self, route: Route, to: NodeId) -> Option<Group> {
         let groups = self.groups.as_ref()?;
         match route {
             _ if to == self.me || self.bypasses.contains_key(&to) || self.detours.contains_key(&to) => None,
             Route::Direct => None,
-            Route::FanOut(_) => groups.relays(to),
-            Route::FanIn(_) => groups.relays(self.me),
+            Route::FanOut(_) => groups.group(to),
+            Route::FanIn(_) => groups.group(self.me),
         }
     }
 
-    fn entrust(&mut self, relays: [NodeId; 2], route: Route, to: Vec<NodeId>, message: Message) {
-        let mut envelope =
-            Envelope { to, serial: None, is_inward: Some(matches!(route, Route::FanIn(_))), messages: vec![message] };
-        if let Route::FanOut(Lane::One(lane)) | Route::FanIn(Lane::One(lane)) = route {
-            return self.send(relays[lane % 2], Message::Relay(envelope));
+    /// The relay with which all that this node has lately sent in on that lane would be lost.
+    pub fn sole_relay(&self, lane: Lane) -> Option<NodeId> {
+        self.groups.as_ref()?.group(self.me)?.sole_relay(lane)
+    }
+
+    fn entrust(&mut self, group: Group, route: Route, to: Vec<NodeId>, message: Message) {
+        let (lane, hold) = match (route, &message) {
+            (Route::FanIn(lane), Message::ToHead(..)) => (lane, Hold::Batches),
+            (Route::FanIn(lane), _) => (lane, Hold::Inward),
+            (Route::FanOut(lane), _) => (lane, Hold::Outward),
+            (Route::Direct, _) => unreachable!("it has no group"),
+        };
+        let mut envelope = Envelope { to, serial: None, hold: Some(hold), messages: vec![message] };
+        if let Some(relay) = group.sole_relay(lane) {
+            return self.send(relay, Message::Relay(envelope));
         }
         self.serial += 1;
         envelope.serial = Some(self.serial);
-        self.send(relays[0], Message::Relay(envelope.clone()));
-        self.send(relays[1], Message::Relay(envelope));
+        self.send(group.relays[0], Message::Relay(envelope.clone()));
+        self.send(group.relays[1], Message::Relay(envelope));
     }
 
     /// Passes on what another node has entrusted to this one.
-    pub fn relay(&mut self, from: NodeId, Envelope { to, serial, is_inward, messages }: Envelope) {
+    pub fn relay(&mut self, from: NodeId, Envelope { to, serial, hold, messages }: Envelope) {
         let copies = std::iter::repeat_n(Message::Relayed { from, serial, messages }, to.len());
         for (to, message) in to.into_iter().zip(copies) {
-            match is_inward.filter(|_| to != self.me) {
-                Some(is_inward) => self.held[usize::from(is_inward)].0.entry(to).or_default().push(message),
+            match hold.filter(|_| to != self.me) {
+                Some(hold) => self.held.entry(hold).or_default().0.entry(to).or_default().push(message),
                 None => self.send(to, message),
             }
         }
@@ -230,8 +246,8 @@ impl Post {
     }
 
     pub fn deadline_us(&self) -> Micros {
-        let waiting = self.held.iter().filter(|(held, _)| !held.is_empty());
-        waiting.map(|(_, passed_us)| passed_us + HOLD_US).min().unwrap_or(Micros::MAX)
+        let waiting = self.held.values().filter(|(held, _)| !held.is_empty());
+        waiting.map(|&(_, due_us)| due_us).min().unwrap_or(Micros::MAX)
     }
 
     /// Hands what waits for the peers with a detour to third nodes.
@@ -258,7 +274,7 @@ impl Post {
                 self.outbox.get_mut(&to).map_or(vec![], |all| all.extract_if(.., is_own).collect());
             if !messages.is_empty() {
                 self.serial += 1;
-                let envelope = Envelope { to: vec![to], serial: Some(self.serial), is_inward: None, messages };
+                let envelope = Envelope { to: vec![to], serial: Some(self.serial), hold: None, messages };
                 for &third in &thirds {
                     self.outbox.entry(third).or_default().push(Message::Relay(envelope.clone()));
                 }
@@ -267,10 +283,10 @@ impl Post {
     }
 
     pub fn flush(&mut self, now_us: Micros, leader: Option<NodeId>, outputs: &mut Vec<Output>) {
-        for (held, passed_us) in &mut self.held {
-            if !held.is_empty() && now_us >= *passed_us + HOLD_US {
+        for (&hold, (held, due_us)) in &mut self.held {
+            if !held.is_empty() && now_us >= *due_us {
                 take(held).into_iter().for_each(|(to, messages)| self.outbox.entry(to).or_default().extend(messages));
-                *passed_us = now_us;
+                *due_us = now_us + HOLD_US + if hold == Hold::Batches { self.slack_us / BATCHES_HOLD_PART } else { 0 };
             }
         }
         // Without a leader, nobody knows which relays are up, and an election must not depend on them.

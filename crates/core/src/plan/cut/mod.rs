@@ -35,7 +35,7 @@ impl Cut {
 
     /// Each cell's shape, with its estimated cost and its upstream cells in rising order.
     pub fn shapes(&self, graph: &Graph) -> Vec<CellShape> {
-        let shape = |cost_ns| CellShape { upstream: Vec::new(), reactors: 0, cost_ns };
+        let shape = |cost_ns| CellShape { cost_ns, ..CellShape::default() };
         let mut shapes: Vec<_> = estimate_ns(graph, self).into_iter().map(shape).collect();
         for reactor in reactors(graph) {
             let cell = self.cell_of[reactor.index()];

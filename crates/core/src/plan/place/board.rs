@@ -11,6 +11,12 @@ const HAND_OFF_NS: u64 = 20_000;
 const LINK_NS: u64 = 5_000;
 /// The leader's own work, besides its links, as a part of the average node's load.
 const LEADER_PART: u64 = 16;
+/// What a zone's network carries for a head, for its twin and for the leader, in multiples of one shard's batches.
+const HEAD_TRAFFIC: u64 = 7;
+const TWIN_TRAFFIC: u64 = 2;
+const LEADER_TRAFFIC: u64 = 4;
+/// With shards, nodes this close count as equally near. Else every hub would go to the leader's machine.
+const NEAR_US: u64 = 10_000;
 /// Keeps sums of measured costs in range.
 const COST_NS_MAX: u64 = 1 << 40;
 
@@ -48,6 +54,7 @@ pub(super) struct Board<'a> {
     hosts: Vec<Slot>,
     /// Zones with a node that is not draining.
     open_zones: usize,
+    leader: Option<usize>,
     reactors_max: u64,
 }
 
@@ -56,7 +63,10 @@ impl<'a> Board<'a> {
         let mut hosts: Vec<&Host> = hosts.iter().collect();
         hosts.sort_unstable_by_key(|host| host.id);
         hosts.dedup_by_key(|host| host.id);
-        let (slots, open_zones) = slots(&hosts);
+        let (mut slots, open_zones) = slots(&hosts);
+        if shapes.iter().any(|shape| shape.is_intake) {
+            slots.iter_mut().for_each(|slot| slot.round_trip_us -= slot.round_trip_us % NEAR_US);
+        }
         let open = slots.iter().filter(|slot| !slot.draining).count();
         let lanes = runners.max(1).min(open);
 
@@ -74,8 +84,9 @@ impl<'a> Board<'a> {
         let reactors_max = CROWD_REACTORS.max(2 * mean(shapes.iter().map(|shape| u64::from(shape.reactors)).sum()));
         let leader_ns = mean(rows.iter().map(|row| row.weight).sum()) / LEADER_PART + slots.len() as u64 * LINK_NS;
 
-        let mut board = Self { shapes, rows, hosts: slots, open_zones, reactors_max };
-        if let Some(leader) = hosts.iter().position(|host| host.is_leader) {
+        let leader = hosts.iter().position(|host| host.is_leader);
+        let mut board = Self { shapes, rows, hosts: slots, open_zones, leader, reactors_max };
+        if let Some(leader) = leader {
             board.hosts[leader].load = leader_ns;
         }
         for cell in 0..shapes.len() {
@@ -117,6 +128,10 @@ impl<'a> Board<'a> {
         self.rows[cell].weight
     }
 
+    pub fn is_intake(&self, cell: usize) -> bool {
+        self.shapes[cell].is_intake
+    }
+
     pub fn load(&self, host: usize) -> u64 {
         self.hosts[host].load
     }
@@ -135,9 +150,9 @@ impl<'a> Board<'a> {
         lanes.filter(|&(cell, lane)| self.rows[cell].lanes[lane].is_none()).collect()
     }
 
-    /// The seats of cells at rest, as (cell, lane, host).
+    /// The seats of cells at rest, as (cell, lane, host). An intake stays, since a new head makes its writers wait.
     pub fn movable_seats(&self) -> impl Iterator<Item = (usize, usize, usize)> {
-        let rows = self.rows.iter().enumerate().filter(|(_, row)| row.at_rest());
+        let rows = self.rows.iter().enumerate().filter(|&(cell, row)| row.at_rest() && !self.is_intake(cell));
         rows.flat_map(|(cell, row)| row.seated().map(move |(lane, runner)| (cell, lane, runner.host)))
     }
 
@@ -168,6 +183,7 @@ impl<'a> Board<'a> {
     }
 
     /// The node that should get a new seat for this lane: by zone, then by load, then by distance from the leader.
+    /// An intake goes first of all to a zone whose network has little to carry.
     pub fn best_host(&self, cell: usize, lane: usize, suits: impl Fn(usize) -> bool) -> Option<usize> {
         let row = &self.rows[cell];
         let mut feeds = vec![false; self.hosts.len()];
@@ -177,6 +193,7 @@ impl<'a> Board<'a> {
             }
         }
         let lagging_zone = self.lagging_zone(row.weight);
+        let traffic = self.shapes[cell].is_intake.then(|| self.traffic_by_zone(cell));
         let free = (0..self.hosts.len()).filter(|&host| !self.hosts[host].draining && suits(host) && !row.uses(host));
         free.min_by_key(|&host| {
             let slot = &self.hosts[host];
@@ -185,8 +202,23 @@ impl<'a> Board<'a> {
             let extra_hop = if feeds[host] { 0 } else { row.weight / 16 };
             let other_zone = if lagging_zone == Some(slot.zone) { 0 } else { row.weight / 2 };
             let load = slot.load + other_lane + extra_hop + other_zone;
-            (self.clashes(cell, lane, host), self.would_crowd(cell, host), load, slot.round_trip_us)
+            let traffic = traffic.as_ref().map(|zones| zones[slot.zone]);
+            (self.clashes(cell, lane, host), self.would_crowd(cell, host), traffic, load, slot.round_trip_us)
         })
+    }
+
+    /// What the leader and the other intakes put on each open zone, for a thousand of its nodes.
+    fn traffic_by_zone(&self, except: usize) -> Vec<u64> {
+        // The last is for the zones that are draining.
+        let mut zones = vec![(0, 0); self.open_zones + 1];
+        self.hosts.iter().for_each(|slot| zones[slot.zone].1 += 1);
+        let intakes = (0..self.cells()).filter(|&cell| cell != except && self.shapes[cell].is_intake);
+        let seats = intakes.flat_map(|cell| self.rows[cell].seated());
+        let senders = seats.map(|(lane, runner)| (runner.host, if lane == 0 { HEAD_TRAFFIC } else { TWIN_TRAFFIC }));
+        for (host, traffic) in senders.chain(self.leader.map(|host| (host, LEADER_TRAFFIC))) {
+            zones[self.hosts[host].zone].0 += traffic;
+        }
+        zones.into_iter().map(|(traffic, nodes)| 1000 * traffic / nodes.max(1)).collect()
     }
 
     /// The zone that holds half of the least loaded nodes, if there is one. Unless it gets a seat of the next cell, its

@@ -22,12 +22,14 @@ const GAIN_PERCENT: u64 = 85;
 const GAIN_NS_MIN: u64 = 50_000;
 
 /// What placement knows of a cell.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CellShape {
     pub upstream: Vec<CellId>,
     pub reactors: u32,
     /// Work per wave: an estimate at first, and measured later.
     pub cost_ns: u64,
+    /// An ingest shard's, whose runners send far more bytes than any other.
+    pub is_intake: bool,
 }
 
 /// A node that is up.
@@ -82,10 +84,13 @@ pub fn place(
     board.into_nodes()
 }
 
-/// Fills every empty lane, the heaviest cells first.
+/// Fills every empty lane, the intakes and then the heaviest cells first.
 fn fill(board: &mut Board) {
     let mut empty = board.empty_lanes();
-    empty.sort_by_key(|&(cell, _)| Reverse(board.weight(cell)));
+    // Heads, and then their twins, choose their zones while those still have idle nodes.
+    empty.sort_by_key(|&(cell, lane)| {
+        (if board.is_intake(cell) { lane } else { usize::MAX }, Reverse(board.weight(cell)))
+    });
     for &(cell, lane) in &empty {
         board.seat(cell, lane);
     }

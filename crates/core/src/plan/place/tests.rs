@@ -17,7 +17,7 @@ fn host(id: u64, zones: usize) -> Host<'static> {
 }
 
 fn independent(costs_ns: impl IntoIterator<Item = u64>) -> Vec<CellShape> {
-    costs_ns.into_iter().map(|cost_ns| CellShape { upstream: Vec::new(), reactors: 10, cost_ns }).collect()
+    costs_ns.into_iter().map(|cost_ns| CellShape { reactors: 10, cost_ns, ..CellShape::default() }).collect()
 }
 
 impl Cluster {
@@ -176,5 +176,19 @@ proptest! {
             let used = ZONES.iter().filter(|&&zone| seats.iter().any(|seat| cluster.host(seat.node).zone == zone));
             prop_assert_eq!(used.count(), open_zones.min(seats.len()));
         }
+    }
+}
+
+#[test]
+fn heads_get_a_zone_each_away_from_the_leader() {
+    let zones: Vec<String> = (0..54).map(|zone| zone.to_string()).collect();
+    let hosts: Vec<Host> = (0..1000).map(|id| Host { zone: &zones[id as usize % 54], ..host(id, 1) }).collect();
+    let intake = CellShape { cost_ns: 1000, is_intake: true, ..CellShape::default() };
+    let cells = [independent([1000; 700]), vec![intake; 32]].concat();
+    let seats = place(&cells, &hosts, &[], 2, false);
+    let in_zone = |lane: usize, zone| seats[700..].iter().filter(|seats| seats[lane].0 % 54 == zone).count();
+    assert_eq!(in_zone(0, 0), 0);
+    for zone in 0..54 {
+        assert!(matches!((in_zone(0, zone), in_zone(1, zone)), (1, 0) | (0, 0..=2)), "zone {zone}");
     }
 }
