@@ -16,6 +16,9 @@ const SPARE_AFTER_US: Micros = 200_000;
 const UNANSWERED_US: Micros = 250_000;
 /// Frames that were on their way when a gap was reported do not report it again.
 const GAP_US: Micros = 100_000;
+/// In a large cluster a new producer may wait this long for its program or its state. Its silence is then no reason to
+/// go around the relays, which all of its consumers would do at once.
+const STARTING_SLACKS: Micros = 32;
 /// Two gaps this close together show that the way is bad.
 const GAPS_US: Micros = 600_000;
 
@@ -40,6 +43,8 @@ struct Feed {
     state: FeedState,
     since_us: Micros,
     pulled_us: Micros,
+    /// When it was first pulled, until it answers.
+    starting_us: Option<Micros>,
     way: Way,
     is_probe: bool,
     /// When frames were last missed, and the way that was tried then.
@@ -85,6 +90,7 @@ impl Inlet {
                     state,
                     since_us: 0,
                     pulled_us: 0,
+                    starting_us: None,
                     way: Way::Usual,
                     is_probe: false,
                     gap: None,
@@ -161,6 +167,7 @@ impl Inlet {
         if is_gap {
             feed.on_gap(cx);
         }
+        feed.starting_us = None;
         self.is_due |= state == FeedState::Due;
         if state == FeedState::Gone {
             self.call_spares();
@@ -213,6 +220,9 @@ impl Inlet {
         }
         (self.is_due, self.is_crowded) = (false, is_crowded);
         for feed in self.feeds.iter_mut().filter(|feed| feed.state == FeedState::Due) {
+            if feed.pulled_us == 0 {
+                feed.starting_us = Some(cx.mono_us());
+            }
             (feed.state, feed.since_us, feed.pulled_us) = (FeedState::Pulled, cx.mono_us(), cx.mono_us());
             let route = match (self.is_from_hub, is_crowded) {
                 (true, _) => Route::FanIn(Lane::Both),
@@ -243,6 +253,9 @@ impl Feed {
     }
 
     fn try_another_way(&mut self, cx: &mut Context, may_be_relayed: bool) {
+        if self.starting_us.is_some_and(|since_us| cx.since(since_us) < STARTING_SLACKS * cx.post.slack_us) {
+            return;
+        }
         if self.way == Way::Usual && may_be_relayed && cx.post.groups.is_some() {
             self.way = Way::PastRelays;
             cx.post.bypass(self.node, cx.now.mono_us);
