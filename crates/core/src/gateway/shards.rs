@@ -151,7 +151,7 @@ mod tests {
         line.close(cx);
         let mut last_ticket = 0;
         for head in 0..heads {
-            line.queue.flush(cx, (NodeId(head), stamp), |_, ticket, _| last_ticket = ticket);
+            line.queue.flush(cx, (NodeId(head), stamp, None), |_, ticket, _| last_ticket = ticket);
         }
         gateway.on_answers(cx, last_ticket, vec![Answer::Refused(refusal)]);
         match cx.outputs.pop() {

@@ -46,7 +46,7 @@ impl Groups {
         members.sort_unstable();
         let size = members.len().isqrt().max(2);
         let (mut zones, small): (Vec<_>, Vec<_>) =
-            members.chunk_by(|one, next| one.0 == next.0).partition(|zone| zone.len() > (size / SMALLEST_PART).max(2));
+            members.chunk_by(|one, next| one.0 == next.0).partition(|zone| zone.len() >= (size / SMALLEST_PART).max(3));
         let pooled = small.concat();
         zones.push(&pooled);
         let mut groups = Self::default();
