@@ -275,7 +275,8 @@ impl Health {
         let is_excused =
             self.history.is_out_of_reach(self.overdue(now)) && self.count(|node| !node.sound && !node.outside) > 0;
         self.history.was_awaited |= is_excused;
-        is_excused
+        let absent = (0..self.nodes.len()).filter(|&node| self.nodes[node].member && !self.nodes[node].sound);
+        is_excused || (absent.clone().next().is_some() && self.history.lacks_replicas(absent))
     }
 
     /// Whether nodes may have to wait for their history until a faulty member returns.
