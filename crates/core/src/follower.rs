@@ -165,6 +165,11 @@ impl Follower {
         }
     }
 
+    /// A leader that has restarted answers a report by resigning.
+    pub fn report_now(&mut self, cx: &Context) {
+        self.report_us = Some(cx.mono_us());
+    }
+
     pub fn is_report_due(&self, cx: &Context, is_watching: bool) -> bool {
         self.report_us.is_some_and(|due_us| due_us <= cx.mono_us()) || (is_watching && !self.reported_watching)
     }

@@ -25,6 +25,7 @@ mod post;
 mod program;
 mod recent;
 mod sinks;
+mod soundings;
 mod status;
 mod succession;
 mod symptoms;

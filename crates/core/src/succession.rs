@@ -8,6 +8,7 @@ use crate::log::election::{Campaign, may_lead};
 use crate::log::piece::Piece;
 use crate::log::roster::{Mandate, Member, RosterVersion, Standing};
 use crate::log::store::Store;
+use crate::soundings::Soundings;
 use crate::wire::{Beat, Message, Probed, Promise};
 use crate::{Micros, NodeId, Wave};
 use rand::Rng;
@@ -15,6 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// How late a beat may be. Recent lateness adds to it, up to the same again.
 const PATIENCE_US: Micros = 320_000;
+/// A leader whose beat is this late is asked whether it still leads.
+const MISSED_US: Micros = 60_000;
 /// A node that starts gives the others this long to find it, even if its disk says that there are none.
 pub const LISTEN_US: Micros = 600_000;
 /// The time between two candidates' turns, before the network's share.
@@ -31,6 +34,10 @@ const WAKING_US: Micros = 80_000;
 const PREPARING_US: Micros = 600_000;
 /// How long after the last beat a candidate on a lossy link gets no answer.
 const WARY_US: Micros = 1_500_000;
+/// Nodes of later rank do not probe while a rival does, or all of a large cluster would.
+const EAGER_RANKS: usize = 24;
+/// What made a leader give up may last, so it comes last for this long.
+const RETIRED_US: Micros = 5_000_000;
 const DOUBLINGS_MAX: u32 = 4;
 
 #[derive(Default)]
@@ -42,16 +49,21 @@ pub struct Succession {
     beat_due_us: Micros,
     lateness_us: Micros,
     round_trip_us: Micros,
-    /// When the last beat was sent, by its leader's clock, and when it reached this machine.
-    beat_times_us: (Micros, Micros),
-    beat_serial: u64,
+    /// With its sender, and when it reached this machine.
+    last_beat: Option<(NodeId, Beat, Micros)>,
+    /// Whether the leader itself sent that one so late that others may have given it up.
+    was_leader_late: bool,
+    /// When this node last stopped leading.
+    led_us: Option<Micros>,
     /// When this node last ran, and when it last woke from a standstill.
     ran_us: Micros,
     woke_us: Micros,
     /// Probes that came while this node was bound: when, and what they asked.
-    deferred: BTreeMap<NodeId, (Micros, u64, RosterVersion)>,
+    deferred: BTreeMap<NodeId, (Micros, u64, usize, RosterVersion)>,
     /// Each rival is yielded to once, since it may be unable to win.
     yielded: BTreeSet<NodeId>,
+    /// Until then it asks for no promises, since a rival of better rank may be about to.
+    held_until_us: Micros,
     /// A promise that is sent once it is synced: to whom, for which term, and what the candidate has.
     owed: Option<(NodeId, Term, Wave, RosterVersion)>,
     /// Bids since there was last a leader, and how many in a row got a promise too late.
@@ -60,6 +72,7 @@ pub struct Succession {
     was_promised_late: bool,
     bid_us: Micros,
     campaign: Option<Campaign>,
+    soundings: Soundings,
     /// Why the last bid failed.
     pub obstacle: Option<String>,
 }
@@ -72,15 +85,16 @@ pub struct Voter<'a> {
 }
 
 impl Voter<'_> {
-    /// Keepers come first, as they hold the log already. The last leader and those who are not fit come last.
-    fn rank(&self) -> usize {
+    /// Keepers come first, as they hold the log already. Recent leaders and those who are not fit come last.
+    fn rank(&self, has_led: bool) -> usize {
         let (me, Some(roster)) = (self.cx.me, self.store.roster()) else { return 0 };
         let keepers = self.follower.outlook.as_ref().map_or(&[][..], |outlook| &outlook.view.keepers);
         let successors = keepers.iter().skip(1);
         let by_roster = successors.len() + roster.position(me).unwrap_or(0);
         let is_voter =
             |member: &Member| member.standing == Standing::Voter && member.incarnation == self.cx.incarnation;
-        let is_fit = keepers.first() != Some(&me)
+        let is_fit = !has_led
+            && keepers.first() != Some(&me)
             && self.store.has_room(self.cx)
             && !self.follower.symptoms.is_sluggish()
             && roster.member(me).is_some_and(|member| !member.draining && is_voter(member));
@@ -114,7 +128,12 @@ impl Succession {
     }
 
     pub fn deadline_us(&self) -> Micros {
+        self.step_us().min(self.soundings.due_us.unwrap_or(Micros::MAX))
+    }
+
+    fn step_us(&self) -> Micros {
         match (&self.campaign, self.bound) {
+            (Some(campaign), _) if campaign.is_ready => campaign.deadline_us.min(self.held_until_us),
             (Some(campaign), _) => campaign.deadline_us,
             (None, Some((_, until_us))) => until_us,
             (None, None) => self.bid_us,
@@ -125,11 +144,19 @@ impl Succession {
         self.bound.is_some_and(|(bound, _)| bound == node)
     }
 
+    pub fn is_beat_late(&self, cx: &Context) -> bool {
+        self.has_leader && cx.since(self.beat_due_us) > MISSED_US + 2 * cx.post.slack_us
+    }
+
+    fn rank(&self, voter: &Voter) -> usize {
+        voter.rank(self.led_us.is_some_and(|led_us| voter.cx.since(led_us) < RETIRED_US))
+    }
+
     /// Far down the ranks, several share a turn, or a large cluster would wait for seconds.
     fn turn_us(&self, voter: &mut Voter) -> Micros {
-        let rank = voter.rank() as u64;
+        let rank = self.rank(voter) as u64;
         let turns = if rank < 2 { rank } else { u64::from(rank.ilog2()) + 1 };
-        let turn_us = TURN_US + self.round_trip_us / 2 + voter.cx.post.slack_us;
+        let turn_us = TURN_US + self.round_trip_us / 3 + voter.cx.post.slack_us;
         let jitter_us = voter.cx.rng.random_range(0..=turn_us * turns.min(2) / 2);
         turns * turn_us + jitter_us
     }
@@ -151,26 +178,35 @@ impl Succession {
         self.ran_us = cx.mono_us();
     }
 
-    /// A beat that has waited through a standstill of this node does not show that the leader lives now.
-    fn arrival_us(&mut self, cx: &Context, leader: NodeId, beat: &Beat) -> Micros {
-        self.note_running(cx);
-        let (sent_us, arrived_us) = self.beat_times_us;
-        match self.has_leader && self.is_bound_to(leader) && cx.since(self.woke_us) < WAKING_US {
-            true => (arrived_us + beat.sent_us.saturating_sub(sent_us)).min(cx.mono_us()),
-            false => cx.mono_us(),
-        }
-    }
-
     pub fn on_beat(&mut self, cx: &Context, leader: NodeId, beat: Beat) {
-        let arrived_us = self.arrival_us(cx, leader, &beat);
-        // Beats that were lost say nothing about how late they can be.
-        if self.has_leader && beat.serial <= self.beat_serial + 1 {
-            self.lateness_us = self.lateness_us.max(arrived_us.saturating_sub(self.beat_due_us)).min(PATIENCE_US);
+        self.note_running(cx);
+        let mut arrived_us = cx.mono_us();
+        if let Some((_, last, last_us)) =
+            self.last_beat.filter(|&(from, last, _)| from == leader && last.serial <= beat.serial)
+        {
+            let (gap_us, is_next) = (beat.sent_us.saturating_sub(last.sent_us), beat.serial <= last.serial + 1);
+            // A beat that has waited through a standstill of this node does not show that the leader lives now.
+            if self.has_leader && cx.since(self.woke_us) < WAKING_US {
+                arrived_us = arrived_us.min(last_us + gap_us);
+            }
+            // Beats that were lost say nothing about how late they can be.
+            if self.has_leader && is_next {
+                self.lateness_us = self.lateness_us.max(arrived_us.saturating_sub(self.beat_due_us)).min(PATIENCE_US);
+            }
+            // A leader that was given up for its own lateness must first be on time, or one that crawls would stay.
+            if gap_us > 0 {
+                self.was_leader_late = is_next && gap_us > last.next_us + PATIENCE_US + cx.post.slack_us;
+            }
+            if !self.has_leader && leader != cx.me && self.was_leader_late {
+                return self.last_beat = Some((leader, beat, arrived_us));
+            }
+        } else {
+            self.was_leader_late = false;
         }
-        (self.beat_times_us, self.beat_due_us) = ((beat.sent_us, arrived_us), arrived_us + beat.next_us);
+        (self.last_beat, self.beat_due_us) = (Some((leader, beat, arrived_us)), arrived_us + beat.next_us);
         let until_us = self.beat_due_us + PATIENCE_US + cx.post.slack_us + self.lateness_us;
         self.bound = Some((leader, until_us.max(cx.mono_us() + WAKING_US + cx.post.slack_us)));
-        (self.has_leader, self.round_trip_us, self.beat_serial) = (true, beat.round_trip_us, beat.serial);
+        (self.has_leader, self.round_trip_us) = (true, beat.round_trip_us);
         (self.bids, self.late_bids, self.was_promised_late) = (0, 0, false);
         (self.campaign, self.owed, self.obstacle) = (None, None, None);
         self.yielded.clear();
@@ -186,14 +222,14 @@ impl Succession {
     }
 
     pub fn release(&mut self, voter: &mut Voter) {
-        // A leader that has given up may be the cause, so it waits for those too who missed its farewell. So does a
-        // node that would be no better.
+        // A leader that has given up may be the cause, so it waits for those too who missed its farewell.
         let has_led = self.has_leader && self.is_bound_to(voter.cx.me);
         (self.bound, self.has_leader) = (None, false);
-        self.schedule(voter, if has_led || voter.cx.post.links.are_lossy() { 2 * PATIENCE_US } else { 0 });
-        for (candidate, (since_us, token, roster)) in std::mem::take(&mut self.deferred) {
+        self.led_us = has_led.then(|| voter.cx.mono_us()).or(self.led_us);
+        self.schedule(voter, if has_led { 2 * PATIENCE_US } else { 0 });
+        for (candidate, (since_us, token, rank, roster)) in std::mem::take(&mut self.deferred) {
             if voter.cx.since(since_us) < YIELD_US_MAX {
-                self.on_probe(voter, candidate, token, 0, roster);
+                self.on_probe(voter, candidate, token, rank, roster);
             }
         }
     }
@@ -209,10 +245,10 @@ impl Succession {
             return;
         }
         // Over a lossy link, the leader's resignation may well have been missed, and a candidate's bid gets stuck.
-        let is_doubtful = (self.has_leader && voter.follower.symptoms.is_lossy())
+        let is_doubtful = (self.has_leader && (self.was_leader_late || voter.follower.symptoms.is_lossy()))
             || self.bound.is_some_and(|(bound, _)| links.is_lossy(bound));
         if self.bound.is_some_and(|(bound, _)| bound != from) && !is_doubtful {
-            self.deferred.insert(from, (voter.cx.mono_us(), token, roster));
+            self.deferred.insert(from, (voter.cx.mono_us(), token, rank, roster));
             return;
         }
         let Voter { cx, store, .. } = voter;
@@ -220,20 +256,37 @@ impl Succession {
         let roster = store.roster().filter(|own| own.version > roster).cloned();
         cx.send(from, Message::Probed(Probed { token, testimony, promised, checkpoint, roster }));
 
-        let is_ahead = |own: &Campaign| own.term.is_some() || (own.rank, cx.me) <= (rank, from);
-        if !self.campaign.as_ref().is_some_and(is_ahead) && from != cx.me && self.yielded.insert(from) {
-            self.campaign = None;
-            if self.yielded.len() <= 2 || self.bid_us < cx.mono_us() {
-                // Its own turn has run meanwhile, so a part of that is enough to keep the order.
-                let after_us = self.yield_us(voter.cx) + self.turn_us(voter) / 3;
-                self.bid_us = self.bid_us.max(voter.cx.mono_us() + after_us);
-            }
+        if from != cx.me && self.yielded.insert(from) {
+            self.yield_to(voter, (rank, from));
+        }
+    }
+
+    /// The first in rank go on probing, which disturbs nobody. So they lose little if the rival is deaf.
+    fn yield_to(&mut self, voter: &mut Voter, rival: (usize, NodeId)) {
+        let rank = self.campaign.as_ref().map_or(self.rank(voter), |own| own.rank);
+        let (is_behind, until_us) = (rival < (rank, voter.cx.me), voter.cx.mono_us() + self.yield_us(voter.cx));
+        if self.campaign.as_ref().is_some_and(|own| own.term.is_some() || !is_behind) {
+            return;
+        }
+        if is_behind && rank < EAGER_RANKS {
+            return self.held_until_us = until_us;
+        }
+        self.campaign = None;
+        if self.yielded.len() <= 2 || self.bid_us < voter.cx.mono_us() {
+            // Its own turn has run meanwhile, so a part of that is enough to keep the order.
+            self.bid_us = self.bid_us.max(until_us + self.turn_us(voter) / 3);
         }
     }
 
     pub fn on_probed(&mut self, voter: &mut Voter, from: NodeId, probed: Probed) {
-        let Some(campaign) = &mut self.campaign else { return };
-        if campaign.on_probed(voter.cx, voter.store, from, probed) {
+        if let Some(campaign) = &mut self.campaign {
+            campaign.on_probed(voter.cx, voter.store, from, probed);
+        }
+    }
+
+    fn prepare(&mut self, voter: &mut Voter) {
+        let Some(campaign) = self.campaign.as_mut().filter(|campaign| campaign.is_ready) else { return };
+        if voter.cx.mono_us() >= self.held_until_us {
             let own = voter.saved_blocks();
             self.late_bids = if std::mem::take(&mut self.was_promised_late) { self.late_bids + 1 } else { 0 };
             campaign.prepare(
@@ -323,7 +376,17 @@ impl Succession {
 
     pub fn flush(&mut self, voter: &mut Voter) {
         self.note_running(voter.cx);
-        if self.deadline_us() > voter.cx.mono_us() {
+        let (symptoms, is_recent) = (voter.follower.symptoms, voter.cx.since(self.beat_due_us) < WARY_US);
+        let sees_loss = symptoms.misses_beats() || (!self.has_leader && voter.cx.post.links.is_any_lossy());
+        let is_in_doubt = sees_loss && !symptoms.is_sluggish() && is_recent;
+        self.soundings.flush(voter.cx, voter.store.roster().map(|roster| &**roster), is_in_doubt);
+        // A node on lossy links would soon resign, so it lets the others go first, unless its links recover.
+        if !self.has_leader && voter.cx.since(self.beat_due_us) < WARY_US / 2 && voter.cx.post.links.are_lossy() {
+            let again_us = voter.cx.mono_us() + MISSED_US;
+            (self.bid_us, self.held_until_us) = (self.bid_us.max(again_us), self.held_until_us.max(again_us));
+        }
+        self.prepare(voter);
+        if self.step_us() > voter.cx.mono_us() {
             return;
         }
         if let Some(campaign) = self.campaign.take() {
@@ -340,7 +403,7 @@ impl Succession {
         } else if voter.store.roster().is_some_and(|roster| may_lead(roster, voter.cx.me))
             && !voter.store.is_stuck(voter.cx)
         {
-            let rank = voter.rank();
+            let rank = self.rank(voter);
             (self.campaign, self.bids) = (Some(Campaign::start(voter.cx, voter.store, rank)), self.bids + 1);
         } else {
             self.schedule(voter, YIELD_US_MAX);

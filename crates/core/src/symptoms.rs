@@ -8,6 +8,8 @@ const LATENESS_US_MAX: Micros = 80_000;
 const MISSED_MAX: u64 = 2;
 pub const SLUGGISH_US: Micros = 25_000;
 const CRAWLING_RATIO: Micros = 25;
+/// Two missed beats are more than this, and one is less.
+const DOUBTFUL_PERMILLE: u32 = 100;
 const LOSSY_PERMILLE: u32 = 150;
 
 /// A running mean of how many of a numbered series went missing.
@@ -64,6 +66,10 @@ impl Symptoms {
 
     pub fn is_lossy(&self) -> bool {
         self.beats.is_lossy() || self.has_lossy_links
+    }
+
+    pub fn misses_beats(&self) -> bool {
+        self.beats.permille > DOUBTFUL_PERMILLE
     }
 
     pub fn is_sluggish(&self) -> bool {

@@ -85,6 +85,8 @@ pub enum Message {
         #[serde(deserialize_with = "crate::post::nested")]
         messages: Vec<Message>,
     },
+    /// Says nothing. The number of its packet shows whether others were lost.
+    Sounding,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::ingest::intake::Answers;
 use crate::job::JobId;
 use crate::plan::CellId;
+use crate::post::{Lane, Route};
 use crate::vault::Key;
 use crate::view::Outlook;
 use crate::wire::CellState;
@@ -23,9 +24,6 @@ use run::Ran;
 use runner::Runner;
 use std::collections::{BTreeMap, VecDeque};
 
-/// Seeds do not take relays. A node that waits this long for one reports directly too, so that a leader that it
-/// reaches only through relays finds it silent and gives its cells to others.
-const SEED_LATE_US: Micros = 150_000;
 const SEED_AGAIN_US: Micros = 500_000;
 /// Pulls can outrun the view or the seed that lets this node answer them. The consumer repeats one that is dropped.
 const PARKED_MAX: usize = 4096;
@@ -66,7 +64,9 @@ impl Cells {
 
     fn ask_for_seed(&mut self, cx: &mut Context, outlook: &Outlook, cell: CellId) {
         self.seeding.insert(cell, cx.mono_us());
-        outlook.appeal(cx, Appeal::WantSeed(cell));
+        // Both ways through the relays, since a node may be up by those alone.
+        let appeal = Message::ToLeader(outlook.view.term, Appeal::WantSeed(cell));
+        cx.post.send_by(Route::FanIn(Lane::Both), outlook.view.leader, appeal);
     }
 
     pub fn on_seed(
@@ -148,9 +148,6 @@ impl Cells {
 
     pub fn tick(&mut self, cx: &mut Context, outlook: &Outlook) {
         self.parked.retain(|(since_us, ..)| cx.since(*since_us) < PARKED_US);
-        if self.seeding.values().any(|&asked_us| cx.since(asked_us) > SEED_LATE_US + 2 * cx.post.slack_us) {
-            cx.post.bypass(outlook.view.leader, cx.now.mono_us);
-        }
         let late = self.seeding.iter().filter(|(_, asked_us)| cx.since(**asked_us) > SEED_AGAIN_US);
         let mut unseeded: Vec<CellId> = late.map(|(&cell, _)| cell).collect();
         let history_bytes = cx.settings.history_memory_bytes / self.runners.len().max(1);

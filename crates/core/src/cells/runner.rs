@@ -28,6 +28,8 @@ const JOB_US_LEAP: Micros = 20_000;
 const STATE_BYTES_PER_US: usize = 2;
 const WAIT_US_MIN: Micros = 25_000;
 const WAIT_US_MAX: Micros = 3_000_000;
+/// A fetch from the keepers and then from everyone takes less.
+const ASTRAY_US: Micros = 500_000;
 const SNAPSHOTS_MAX: usize = 4096;
 /// A runner that gave up tries again after this, in case the cause was its machine.
 const STUCK_US: Micros = 10_000_000;
@@ -40,6 +42,8 @@ pub struct Runner {
     pub taken: Wave,
     time_ms: u64,
     state: State,
+    /// When it last began to fetch something.
+    sought_us: Micros,
     /// A state for a checkpoint, with its wave and when it is due to leave.
     unsent: Option<(Wave, Bytes, Micros)>,
     /// The log's first, then one for each cell upstream and for each intake.
@@ -87,6 +91,7 @@ impl Runner {
                 CellState::Here(state) => State::Idle(Body::Saved(state)),
                 CellState::Away(label, _) => State::Seeding(Errand::new(vec![label])),
             },
+            sought_us: cx.mono_us(),
             unsent: None,
             inlets: vec![],
             outlet: Outlet::new(base, is_hub(outlook, Producer::Cell(id))),
@@ -212,6 +217,7 @@ impl Runner {
             let is_quarantined = is_quarantined(&outlook.view.quarantines, outlook.program.graph().name(stuck.reactor));
             is_quarantined || outlook.marks.checkpoint >= stuck.wave
         };
+        let is_astray = cx.since(self.sought_us) > ASTRAY_US + 2 * cx.post.slack_us;
         match &self.state {
             State::Stopped { stuck, since_us } => {
                 (stuck.as_ref().is_some_and(is_freed) || cx.since(*since_us) > STUCK_US).then_some("runner_retried")
@@ -219,6 +225,9 @@ impl Runner {
             // What it looks for may have been deleted.
             State::Seeding(_) if self.base < outlook.marks.history => Some("runner_left_behind"),
             State::Loading(run, _) if run.first <= outlook.marks.history => Some("runner_left_behind"),
+            // Or it may be out of reach, while a later checkpoint has no need of it.
+            State::Seeding(_) if is_astray && self.base < outlook.marks.checkpoint => Some("runner_left_behind"),
+            State::Loading(run, _) if is_astray && run.first <= outlook.marks.checkpoint => Some("runner_left_behind"),
             _ if self.base < outlook.view.resync => Some("runner_resynced"),
             _ => self.inlets.iter().any(Inlet::is_gone).then_some("runner_left_behind"),
         }
@@ -293,7 +302,7 @@ impl Runner {
             Some(_) => {
                 let errand =
                     Errand::new(run.waves.iter().flat_map(|(share, _)| shares::labels(&share.bytes)).collect());
-                self.state = State::Loading(run, errand);
+                (self.state, self.sought_us) = (State::Loading(run, errand), cx.mono_us());
             }
         }
     }

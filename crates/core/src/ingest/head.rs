@@ -25,6 +25,8 @@ use std::sync::Arc;
 const HORIZON_WAVES: Wave = 512;
 /// By then its gateways have asked again, or given up.
 const EXPIRY_US: Micros = 3_000_000;
+/// A parcel that was offered and has no wave after this may show that only relays reach the leader.
+const UNPLACED_US: Micros = 700_000;
 /// Cells' states must not crowd out batches.
 const STATE_BYTES_PER_US: usize = 3;
 
@@ -244,6 +246,13 @@ impl Head {
                 outlook.appeal(cx, Appeal::Offer(Offer { shard, label, stamp, incarnation: cx.incarnation }));
                 *is_offered = true;
             }
+        }
+        let is_unplaced = |parcel: &Parcel| {
+            let is_old = cx.since(parcel.deposit.made_us) > UNPLACED_US + 2 * cx.post.slack_us;
+            is_old && parcel.is_offered && parcel.outcome.is_none()
+        };
+        if outlook.view.leader != cx.me && self.parcels.front().is_some_and(is_unplaced) {
+            cx.post.detour(outlook.view.leader, cx.now.mono_us);
         }
         let is_final =
             |parcel: &mut Parcel| parcel.outcome.as_ref().is_some_and(|(wave, _)| *wave <= outlook.marks.saved);

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 /// Symptoms do not matter until a runner, or saving, is this far behind.
 const LAG_US: Micros = 300_000;
 /// A leader resigns once it has crawled for this long.
-const CRAWLING_US: Micros = 700_000;
+const CRAWLING_US: Micros = 500_000;
 /// Unless it never kept up for this many ticks: then it is overloaded, and so would its heir be.
 const PROVEN_TICKS: u32 = 30;
 /// A node gets cells again once it has been well for this long.
@@ -24,6 +24,8 @@ pub struct Fitness {
     /// When the leader itself last did not crawl, and in how many ticks.
     brisk_us: Micros,
     brisk_ticks: u32,
+    /// Its own, which a report would bring only a tick later.
+    symptoms: Symptoms,
     /// Why the leader should make way, if it should.
     pub own_ailment: Option<&'static str>,
 }
@@ -39,8 +41,7 @@ fn others_are_better_linked(cx: &Context, roster: &Roster, peers: &Peers) -> boo
 }
 
 /// On a starved machine the leader is the worst off, since it has the most to do. So would its heir be.
-fn crawls(cx: &Context, peers: &Peers) -> bool {
-    let Some(own) = peers.get(cx.me).map(|own| own.symptoms) else { return false };
+fn crawls(own: Symptoms, peers: &Peers) -> bool {
     let brisk = peers.up().filter(|(_, peer)| own.crawls_beside(&peer.symptoms)).count();
     2 * brisk > peers.up().count()
 }
@@ -55,6 +56,7 @@ impl Fitness {
 
     /// A node that was sluggish before it led is not so because it leads.
     pub fn recall(&mut self, cx: &Context, before: Symptoms) {
+        self.symptoms = before;
         if before.is_sluggish() {
             (self.brisk_us, self.brisk_ticks) = (cx.mono_us(), PROVEN_TICKS);
         }
@@ -66,7 +68,8 @@ impl Fitness {
 
     /// The mean of a node that ticks rarely rises slowly, so a crawl is timed from its first late tick.
     pub fn time_tick(&mut self, cx: &Context, peers: &Peers, overslept_us: Micros) {
-        if overslept_us < SLUGGISH_US && !crawls(cx, peers) {
+        self.symptoms.on_tick(overslept_us);
+        if overslept_us < SLUGGISH_US && !crawls(self.symptoms, peers) {
             (self.brisk_us, self.brisk_ticks) = (cx.mono_us(), self.brisk_ticks.saturating_add(1));
         }
     }
@@ -101,7 +104,7 @@ impl Fitness {
         };
         if self.brisk_ticks >= PROVEN_TICKS
             && cx.since(self.brisk_us) > CRAWLING_US
-            && crawls(cx, peers)
+            && crawls(self.symptoms, peers)
             && is_lagging()
             && has_heirs()
         {

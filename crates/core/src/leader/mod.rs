@@ -32,7 +32,7 @@ use crate::job::JobId;
 use crate::log::block::{Block, Lineage, Term};
 use crate::log::piece::Piece;
 use crate::log::roster::Member;
-use crate::post::Lane;
+use crate::post::{Lane, Route};
 use crate::view::Course;
 use crate::wire::CellState;
 use crate::wire::{Appeal, Consumer, Hello, Message, Order, Pull, Question, Report, Stream};
@@ -127,7 +127,8 @@ impl Leader {
             Appeal::WantSeed(cell) => {
                 if let Some(state) = latest.state(cell) {
                     let (generation, wave, time_ms) = (self.program.generation(), latest.wave, latest.time_ms);
-                    self.order(cx, from, Order::Seed { generation, cell, wave, time_ms, state });
+                    let seed = Message::FromLeader(self.term, Order::Seed { generation, cell, wave, time_ms, state });
+                    cx.post.send_by(Route::FanOut(Lane::Both), from, seed);
                 }
             }
             Appeal::Offer(offer) => self.offers.push(from, offer, self.stamp()),

@@ -25,7 +25,9 @@ pub struct Campaign {
     /// When the others were last asked, or a promise last came.
     moved_us: Micros,
     pub deadline_us: Micros,
-    /// Set once the probe has passed.
+    /// The probe has passed, and it is time to [`Self::prepare`].
+    pub is_ready: bool,
+    /// Set by that.
     pub term: Option<Term>,
     /// The last wave that nobody need send.
     have: Wave,
@@ -72,6 +74,7 @@ impl Campaign {
             highest: Term::default(),
             moved_us: 0,
             deadline_us: cx.mono_us() + PROBING_US,
+            is_ready: false,
             term: None,
             have: 0,
             unstarted_us: None,
@@ -105,10 +108,9 @@ impl Campaign {
         self.tally.lost.insert(node);
     }
 
-    /// Whether it is time to [`Self::prepare`].
-    pub fn on_probed(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, probed: Probed) -> bool {
+    pub fn on_probed(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, probed: Probed) {
         if probed.token != self.token || self.term.is_some() {
-            return false;
+            return;
         }
         if let Some(roster) = probed.roster {
             store.adopt(cx, roster, probed.checkpoint);
@@ -116,14 +118,15 @@ impl Campaign {
         self.highest = self.highest.max(probed.promised);
         self.probed.insert(from, probed.testimony);
         let roster = store.roster().filter(|roster| may_lead(roster, cx.me));
-        roster.is_some_and(|roster| roster.mandate(|id| self.probed.get(&id).copied()) != Mandate::None)
+        self.is_ready =
+            roster.is_some_and(|roster| roster.mandate(|id| self.probed.get(&id).copied()) != Mandate::None);
     }
 
     /// Asks for promises. `own` are whole, saved blocks from the checkpoint on, which nobody need send.
     pub fn prepare(&mut self, cx: &mut Context, store: &mut Store, own: Vec<Piece>, within_us: Micros) {
         let term = self.highest.max(store.promised()).next(cx.rng.random());
         store.promise(term);
-        (self.term, self.deadline_us) = (Some(term), cx.mono_us() + SYNCING_US);
+        (self.is_ready, self.term, self.deadline_us) = (false, Some(term), cx.mono_us() + SYNCING_US);
         self.have = own.last().map_or(store.checkpoint(), |piece| piece.wave);
         (self.tally.saved, self.tally.pieces) = (self.have, own);
         self.probed_roster = store.roster().map(|roster| roster.version).unwrap_or_default();

@@ -84,11 +84,15 @@ impl Gather {
         if count > 0 {
             return Gathered::Blocks(std::mem::take(&mut self.piles).into_values().take(count).collect());
         }
+        for gone in self.awaited.extract_if(.., |&node| !view.is_up(node)) {
+            self.asked.remove(&gone);
+        }
         let patience_us = if self.asked_all { PATIENCE_US } else { KEEPER_PATIENCE_US };
         if !self.awaited.is_empty() && cx.since(self.asked_us) < patience_us {
             if self.asked_all && cx.since(self.asked_us) > self.again_us + 2 * cx.post.slack_us {
                 self.again_us *= 2;
-                self.send(cx, &view.up.iter().copied().collect());
+                // While most have yet to answer, the disks are busy.
+                self.send(cx, if 2 * self.awaited.len() > self.asked.len() { &self.awaited } else { &self.asked });
             }
             return Gathered::Waiting;
         }

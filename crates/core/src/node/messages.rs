@@ -56,7 +56,7 @@ impl Node {
                 cx.output(Output::Halt(Err(reason)));
             }
             Message::Farewell { incarnation } if incarnation == cx.incarnation => cx.output(Output::Halt(Ok(()))),
-            Message::Reject(_) | Message::Farewell { .. } => {}
+            Message::Reject(_) | Message::Farewell { .. } | Message::Sounding => {}
             Message::Outgrown { roster, checkpoint } => self.on_outgrown(roster, checkpoint),
 
             Message::Probe { token, rank, roster } => {
@@ -80,6 +80,9 @@ impl Node {
             Message::ToLeader(term, appeal) => {
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
                     leader.on_appeal(cx, from, appeal);
+                } else {
+                    // It has restarted, or its resignation was lost.
+                    cx.send(from, Message::FromLeader(term, Order::Resign));
                 }
             }
 

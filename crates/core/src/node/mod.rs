@@ -204,6 +204,9 @@ impl Node {
         self.follower.symptoms.on_tick(overslept_us);
         self.follower.symptoms.has_lossy_links = self.cx.post.links.are_lossy();
         self.vote(Succession::tick);
+        if self.succession.is_beat_late(&self.cx) {
+            self.follower.report_now(&self.cx);
+        }
         self.store.trim(&mut self.cx, self.follower.marks.history);
         self.gateway.tick(&mut self.cx);
         self.cx.shelf.tick(self.cx.now.mono_us);

@@ -36,6 +36,10 @@ impl Links {
         self.heard.get(&peer).is_some_and(|(losses, _)| losses.is_lossy())
     }
 
+    pub fn is_any_lossy(&self) -> bool {
+        self.heard.values().any(|(losses, _)| losses.is_lossy())
+    }
+
     pub fn is_to_blame(&self, peer: NodeId) -> bool {
         self.is_lossy(peer) && !self.are_lossy()
     }
