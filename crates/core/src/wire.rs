@@ -156,6 +156,8 @@ pub enum Appeal {
     Fit(u64, Result<(), String>),
     WantSeed(CellId),
     Offer(Offer),
+    /// The head on this node reaches too few nodes to save a parcel.
+    Stranded,
     /// `base` is the checkpoint from which the runner started.
     State {
         generation: u32,

@@ -62,6 +62,15 @@ impl Fitness {
         }
     }
 
+    /// Returns whether the node has begun to ail. Unless the leader's own blocks are prompt, it is not to blame.
+    pub fn on_stranded(&mut self, cx: &mut Context, node: NodeId, unsaved_us: Micros) -> bool {
+        let is_new = unsaved_us < LAG_US && self.ailing.insert(node, cx.mono_us()).is_none();
+        if is_new {
+            cx.debug("head_stranded", String::new());
+        }
+        is_new
+    }
+
     pub fn ails(&self, node: NodeId) -> bool {
         self.ailing.contains_key(&node)
     }

@@ -132,6 +132,7 @@ impl Leader {
                 }
             }
             Appeal::Offer(offer) => self.offers.push(from, offer, self.stamp()),
+            Appeal::Stranded => self.peers.has_changed |= self.fitness.on_stranded(cx, from, self.saver.waiting_us(cx)),
             Appeal::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
             Appeal::State { generation, .. } if generation != self.program.generation() => {}
             Appeal::State { cell, wave, base, state, .. } => {

@@ -7,7 +7,7 @@ use crate::log::quorum::Quorum;
 use crate::log::roster::{Incarnation, Member, Roster};
 use crate::post::{Lane, Route};
 use crate::view::View;
-use crate::wire::Message;
+use crate::wire::{Appeal, Message};
 use crate::{Micros, NodeId};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
@@ -30,6 +30,8 @@ pub struct Deposit {
     unsent: VecDeque<(NodeId, Scrap)>,
     unanswered: BTreeMap<NodeId, usize>,
     tries: usize,
+    /// Whether anyone has answered since the last try began.
+    has_news: bool,
 }
 
 impl Deposit {
@@ -48,6 +50,7 @@ impl Deposit {
             unsent,
             unanswered,
             tries: 0,
+            has_news: false,
         }
     }
 
@@ -87,7 +90,11 @@ impl Deposit {
         if self.is_sent() {
             cx.debug("parcel_sent_again", String::new());
         }
-        (self.sent_us, self.tries) = (cx.mono_us(), self.tries + 1);
+        // Answers that are only slow keep coming.
+        if self.tries >= 2 && !self.has_news && !self.roster.saves(1, |position, _| self.has_answered(position)) {
+            cx.send(view.leader, Message::ToLeader(view.term, Appeal::Stranded));
+        }
+        (self.sent_us, self.tries, self.has_news) = (cx.mono_us(), self.tries + 1, false);
         for ((index, member), shard) in (0..).zip(&self.roster.members).zip(code.cut(&self.bytes)) {
             if !self.quorums[position].holds(index.into()) && view.is_up(member.id) {
                 let is_keeper = self.label.keepers.contains(&member.id);
@@ -99,9 +106,13 @@ impl Deposit {
 
     /// The leader chooses `k` for the nodes that it reaches. This node may reach fewer, as the answers so far show.
     fn k_in_reach(&self, cx: &Context) -> usize {
-        let has_answered = |position, _: &Member| self.quorums.iter().any(|quorum| quorum.holds(position));
+        let has_answered = |position, _: &Member| self.has_answered(position);
         let is_telling = cx.since(self.made_us) > Self::patience_us(cx, 2) && self.roster.saves(1, has_answered);
         if is_telling { self.roster.code_k(has_answered) } else { usize::MAX }
+    }
+
+    fn has_answered(&self, position: usize) -> bool {
+        self.quorums.iter().any(|quorum| quorum.holds(position))
     }
 
     fn patience_us(cx: &Context, tries: usize) -> Micros {
@@ -123,6 +134,7 @@ impl Deposit {
             && let Some(quorum) = self.quorums.iter_mut().find(|quorum| quorum.code == code)
         {
             self.unanswered.remove(&from);
+            self.has_news = true;
             self.is_saved = quorum.count_in(cx, from, incarnation);
         }
     }
