@@ -28,6 +28,7 @@ with the code that had the bug. The six holes in the first design of the log are
 | The leader released history for a commit that was not yet saved, and might be lost with it. Found by reading. | Only saved commits release any. | |
 | Above 32 nodes, a piece does not name its parcels, so a far drain could miss those that were coded for more nodes than their block. Found by reading; no scenario has shown it. | Such a piece counts as coded for the most nodes possible. | `cases/drained-far-down-with-shards` |
 | A node had whole blocks but only scraps of their parcels. It lacked nothing, so the others were drained, and the parcels were lost. | Up to 32 nodes, a piece counts as needing as many nodes as its parcels do. | `parcels-coded-for-nodes-that-left` |
+| A replay asked where a later stretch begins, and history had moved on. The refusal came when the sink was live again, and told it that its history was gone. | A refusal counts only while the watch waits for that very checkpoint. | `late-refusal-for-a-replay` |
 
 ## Stalls
 

@@ -36,9 +36,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args, app: &App) -> Result<ExitCode> {
-    // A reader that leaves early changes no verdict, so errors in printing are dropped.
     let mut out = BufWriter::new(io::stdout().lock());
     let mut on_difference = |signal: &str, difference: &Difference| {
+        // An output that fails here fails again at the end.
         let _ = match (args.each, args.json) {
             (false, _) => Ok(()),
             (true, false) => writeln!(out, "wave {}: {signal} {}", difference.wave, contrast(difference)),
@@ -57,10 +57,11 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
             .and_then(|archive| archive.replay(app.kinds(), what_if))
             .context("cannot use the cluster's archive")?,
     };
-    let _ = match args.json {
+    let printed = match args.json {
         true => writeln!(out, "{}", serde_json::to_string(&verdict)?),
         false => report(&mut out, &verdict),
     };
+    super::print::finish(printed.and_then(|()| out.flush()))?;
     Ok(if verdict.mismatches.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
