@@ -57,6 +57,8 @@ with the code that had the bug. The six holes in the first design of the log are
 | The same with ingest shards: a head sent every node the whole of each state at once (seed 1031197). | 2 MB are under way at a time. | `states-with-a-bare-majority` |
 | A cell's only runner could not reach the head that saves its state. Nothing else used that link, so no detour was taken, no checkpoint ended, and no restarted node counted again (seed 1047192). | After two such checkpoints the state goes to the leader. | `state-cannot-reach-its-head` |
 | A head coded its parcels for the nodes that the leader reached, and reached too few itself. | It codes them for those that have answered. | `head-cut-off-from-a-minority` |
+| A head that reached no majority still answered the leader, so it kept its seat. | It says so, and the leader moves the shard. | `head-without-a-majority` |
+| A parcel that was offered just before the roster changed never got a wave. For 3 s its age passed for a queue, and the head refused writes. | Only parcels of the present roster count, and overtaken ones are dropped. | `parcel-of-an-earlier-roster` |
 | A node that reached the leader only through relays sent its word on a new graph directly, and the change waited for it (seed 1029407). | It goes the way of the reports. After 5 s an ailing node is not waited for. | `change-beside-a-relayed-node` |
 | A node returned while it was being evicted and called itself a replica, though the new side had no use for its vote. Two more failures then stalled the cluster (seed 1708). | It does not until it has joined again. | `returned-while-being-evicted` |
 | A new leader took learners that had not reported for sound, and let them into the quorums. Their disks still had the mark of being empty. | It waits for their reports. | `joiner-that-was-never-heard` |

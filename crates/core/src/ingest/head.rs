@@ -7,7 +7,7 @@ use crate::admission::Gate;
 use crate::context::Context;
 use crate::leader::{COPIED_BYTES_MAX, COPIES_MAX};
 use crate::log::piece::Code;
-use crate::log::roster::{Incarnation, Roster};
+use crate::log::roster::{Incarnation, Roster, RosterVersion};
 use crate::plan::CellId;
 use crate::post::{Lane, Route};
 use crate::program::batch;
@@ -47,6 +47,7 @@ struct Head {
     closed_us: Micros,
     /// In the order in which they were made, which a writer's batches must keep.
     parcels: VecDeque<Parcel>,
+    roster: RosterVersion,
     /// The checkpoint that cells are sending their states for, and each cell's first.
     checkpoint: Wave,
     states: BTreeMap<CellId, State>,
@@ -172,8 +173,13 @@ impl Head {
     }
 
     fn has_room(&self, cx: &mut Context) -> bool {
-        let waited_us = self.parcels.front().map_or(0, |oldest| cx.since(oldest.deposit.made_us));
+        let waited_us = self.oldest().map_or(0, |oldest| cx.since(oldest.deposit.made_us));
         Gate::HEAD.admits(cx, self.bytes(), waited_us)
+    }
+
+    /// One that was offered under an earlier roster may never get a wave, so its age shows no queue.
+    fn oldest(&self) -> Option<&Parcel> {
+        self.parcels.iter().find(|parcel| parcel.deposit.roster.version == self.roster)
     }
 
     fn state_bytes_under_way(&self) -> usize {
@@ -203,6 +209,7 @@ impl Head {
 
     /// The leader takes only parcels that were saved under its present roster, and gateways ask again for each.
     fn forget_before(&mut self, stamp @ Stamp { roster, .. }: Stamp) {
+        self.roster = roster;
         self.open.retain(|asked| asked.stamp >= stamp);
         self.parcels.retain(|parcel| parcel.deposit.roster.version == roster || parcel.is_offered);
         for state in self.states.values_mut().filter(|state| !state.is_reported) {
@@ -251,13 +258,15 @@ impl Head {
             let is_old = cx.since(parcel.deposit.made_us) > UNPLACED_US + 2 * cx.post.slack_us;
             is_old && parcel.is_offered && parcel.outcome.is_none()
         };
-        if outlook.view.leader != cx.me && self.parcels.front().is_some_and(is_unplaced) {
+        if outlook.view.leader != cx.me && self.oldest().is_some_and(is_unplaced) {
             cx.post.detour(outlook.view.leader, cx.now.mono_us);
         }
         let is_final =
             |parcel: &mut Parcel| parcel.outcome.as_ref().is_some_and(|(wave, _)| *wave <= outlook.marks.saved);
         while let Some(position) = self.parcels.iter_mut().position(is_final) {
-            let Some(Parcel { askers, outcome: Some((_, answers)), .. }) = self.parcels.remove(position) else { break };
+            // Those that it has overtaken were lost on their way, and the leader would no longer take them.
+            let last = self.parcels.drain(..=position).next_back();
+            let Some(Parcel { askers, outcome: Some((_, answers)), .. }) = last else { break };
             askers.into_iter().zip(answers).for_each(|(asker, answers)| answer(cx, asker, answers));
         }
         for (&cell, State { base, deposit, is_reported, .. }) in
