@@ -57,6 +57,10 @@ impl Symptoms {
     }
 
     pub fn on_beat(&mut self, serial: u64) {
+        // Those before the first were not sent to this node.
+        if self.beats.serial == 0 {
+            self.beats = Losses::after(serial);
+        }
         self.beats.on_serial(serial);
     }
 

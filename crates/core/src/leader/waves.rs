@@ -8,8 +8,9 @@ use crate::cells::shares;
 use crate::context::Context;
 use crate::log::block::{Block, Edict, Parcels, Quarantine};
 use crate::log::piece::Piece;
+use crate::post::{Lane, Route};
 use crate::program::batch;
-use crate::wire::{Answer, Order, Question};
+use crate::wire::{Answer, Message, Order, Question};
 use crate::{Command, Micros, NodeId, Receipt, Refusal, Wave};
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -251,7 +252,10 @@ impl Leader {
     pub(super) fn on_saved(&mut self, cx: &mut Context, before: Wave) {
         let saved = self.saver.saved;
         while let Some((_, node, ticket, answers)) = self.desk.held.pop_front_if(|(wave, ..)| *wave <= saved) {
-            self.order(cx, node, Order::Answers { ticket, answers });
+            // A sink may wait for this on a node that hears the leader only through relays.
+            let is_for_sink = matches!(answers[..], [Answer::Located(_) | Answer::Fresh { .. }]);
+            let route = if is_for_sink { Route::FanOut(Lane::Both) } else { Route::Direct };
+            cx.post.send_by(route, node, Message::FromLeader(self.term, Order::Answers { ticket, answers }));
         }
         if self.checkpoints.on_saved(cx, saved) {
             let checkpoint = self.checkpoints.latest.wave;
