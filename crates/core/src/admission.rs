@@ -3,27 +3,28 @@
 
 use crate::Micros;
 use crate::context::Context;
+use crate::timeout::Timeout;
 
 const BYTES_MAX: usize = 32 << 20;
 
 /// A place where writes wait.
 pub struct Gate {
     /// What has waited longer than this is in a queue.
-    patience_us: Micros,
+    patience: Timeout,
     /// A queue here may hold the setting `queue_bytes`, divided by this.
     divisor: usize,
     event: &'static str,
 }
 
 impl Gate {
-    pub const GATEWAY: Self = Self { patience_us: 300_000, divisor: 1, event: "refused_at_gateway" };
+    pub const GATEWAY: Self = Self { patience: Timeout::urgent(300_000), divisor: 1, event: "refused_at_gateway" };
     /// A gateway's way to one shard, which may have stopped answering.
-    pub const LINE: Self = Self { patience_us: 600_000, divisor: 32, event: "refused_for_shard" };
+    pub const LINE: Self = Self { patience: Timeout::urgent(600_000), divisor: 32, event: "refused_for_shard" };
     /// Each byte that a head takes is sent some twenty times.
-    pub const HEAD: Self = Self { patience_us: 300_000, divisor: 4, event: "refused_at_head" };
+    pub const HEAD: Self = Self { patience: Timeout::urgent(300_000), divisor: 4, event: "refused_at_head" };
 
     pub fn is_queued(&self, cx: &Context, waited_us: Micros) -> bool {
-        waited_us > self.patience_us + cx.post.slack_us / 2
+        waited_us > cx.allow(self.patience)
     }
 
     /// Whether there is room beside these bytes, of which the oldest have waited that long.

@@ -3,6 +3,7 @@
 use crate::job::{Job, JobId, Task};
 use crate::log::roster::Incarnation;
 use crate::post::Post;
+use crate::timeout::Timeout;
 use crate::vault::Shelf;
 use crate::wire::Message;
 use crate::{Config, Event, Level, Micros, NodeId, Now, Output, Profile, Reply, RequestId, Settings};
@@ -49,6 +50,15 @@ impl Context {
 
     pub fn since(&self, then_us: Micros) -> Micros {
         self.now.mono_us.saturating_sub(then_us)
+    }
+
+    /// How long that is in a cluster of this size.
+    pub fn allow(&self, timeout: Timeout) -> Micros {
+        self.post.slack.allow(timeout)
+    }
+
+    pub fn is_past(&self, then_us: Micros, timeout: Timeout) -> bool {
+        self.since(then_us) > self.allow(timeout)
     }
 
     /// What to add to this node's steady clock to get that wall clock.

@@ -9,19 +9,20 @@ use crate::log::piece::Piece;
 use crate::log::roster::{Mandate, Member, RosterVersion, Standing};
 use crate::log::store::Store;
 use crate::soundings::Soundings;
+use crate::timeout::Timeout;
 use crate::wire::{Beat, Message, Probed, Promise};
 use crate::{Micros, NodeId, Wave};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How late a beat may be. Recent lateness adds to it, up to the same again.
-const PATIENCE_US: Micros = 320_000;
+const PATIENCE: Timeout = Timeout::one_way(320_000);
 /// A leader whose beat is this late is asked whether it still leads.
-const MISSED_US: Micros = 60_000;
+const MISSED: Timeout = Timeout::round_trip(60_000);
 /// A node that starts gives the others this long to find it, even if its disk says that there are none.
 pub const LISTEN_US: Micros = 600_000;
 /// The time between two candidates' turns, before the network's share.
-const TURN_US: Micros = 15_000;
+const TURN: Timeout = Timeout::one_way(15_000);
 /// The time that a rival gets to sync its promise, before the network's share. It doubles with each bid that fails.
 const YIELD_US: Micros = 80_000;
 /// The most that a rival gets, and how long a probe waits for an answer.
@@ -29,9 +30,9 @@ const YIELD_US_MAX: Micros = 400_000;
 /// A node that was not run for this long has stood still, and what it reads next may be as old.
 const STANDSTILL_US: Micros = 150_000;
 /// How long it takes to read what has queued up meanwhile.
-const WAKING_US: Micros = 80_000;
+const WAKING: Timeout = Timeout::one_way(80_000);
 /// How long a candidate may take over its promises. It doubles while they come late, for the sake of long logs.
-const PREPARING_US: Micros = 600_000;
+const PREPARING: Timeout = Timeout::round_trip(600_000);
 /// How long after the last beat a candidate on a lossy link gets no answer.
 const WARY_US: Micros = 1_500_000;
 /// Nodes of later rank do not probe while a rival does, or all of a large cluster would.
@@ -145,7 +146,7 @@ impl Succession {
     }
 
     pub fn is_beat_late(&self, cx: &Context) -> bool {
-        self.has_leader && cx.since(self.beat_due_us) > MISSED_US + 2 * cx.post.slack_us
+        self.has_leader && cx.is_past(self.beat_due_us, MISSED)
     }
 
     fn rank(&self, voter: &Voter) -> usize {
@@ -156,7 +157,7 @@ impl Succession {
     fn turn_us(&self, voter: &mut Voter) -> Micros {
         let rank = self.rank(voter) as u64;
         let turns = if rank < 2 { rank } else { u64::from(rank.ilog2()) + 1 };
-        let turn_us = TURN_US + self.round_trip_us / 3 + voter.cx.post.slack_us;
+        let turn_us = voter.cx.allow(TURN) + self.round_trip_us / 3;
         let jitter_us = voter.cx.rng.random_range(0..=turn_us * turns.min(2) / 2);
         turns * turn_us + jitter_us
     }
@@ -168,7 +169,7 @@ impl Succession {
     /// A rival may be deaf or dead, so it gets no more time than it needs.
     fn yield_us(&self, cx: &Context) -> Micros {
         let needed_us = if self.beat_due_us > 0 { YIELD_US + self.round_trip_us * 3 / 2 } else { YIELD_US_MAX };
-        (needed_us << self.bids.min(DOUBLINGS_MAX)).min(YIELD_US_MAX) + 2 * cx.post.slack_us
+        cx.allow(Timeout::round_trip((needed_us << self.bids.min(DOUBLINGS_MAX)).min(YIELD_US_MAX)))
     }
 
     fn note_running(&mut self, cx: &Context) {
@@ -186,16 +187,17 @@ impl Succession {
         {
             let (gap_us, is_next) = (beat.sent_us.saturating_sub(last.sent_us), beat.serial <= last.serial + 1);
             // A beat that has waited through a standstill of this node does not show that the leader lives now.
-            if self.has_leader && cx.since(self.woke_us) < WAKING_US {
+            if self.has_leader && cx.since(self.woke_us) < WAKING.base_us {
                 arrived_us = arrived_us.min(last_us + gap_us);
             }
             // Beats that were lost say nothing about how late they can be.
             if self.has_leader && is_next {
-                self.lateness_us = self.lateness_us.max(arrived_us.saturating_sub(self.beat_due_us)).min(PATIENCE_US);
+                self.lateness_us =
+                    self.lateness_us.max(arrived_us.saturating_sub(self.beat_due_us)).min(PATIENCE.base_us);
             }
             // A leader that was given up for its own lateness must first be on time, or one that crawls would stay.
             if gap_us > 0 {
-                self.was_leader_late = is_next && gap_us > last.next_us + PATIENCE_US + cx.post.slack_us;
+                self.was_leader_late = is_next && gap_us > last.next_us + cx.allow(PATIENCE);
             }
             if !self.has_leader && leader != cx.me && self.was_leader_late {
                 return self.last_beat = Some((leader, beat, arrived_us));
@@ -204,8 +206,8 @@ impl Succession {
             self.was_leader_late = false;
         }
         (self.last_beat, self.beat_due_us) = (Some((leader, beat, arrived_us)), arrived_us + beat.next_us);
-        let until_us = self.beat_due_us + PATIENCE_US + cx.post.slack_us + self.lateness_us;
-        self.bound = Some((leader, until_us.max(cx.mono_us() + WAKING_US + cx.post.slack_us)));
+        let until_us = self.beat_due_us + cx.allow(PATIENCE) + self.lateness_us;
+        self.bound = Some((leader, until_us.max(cx.mono_us() + cx.allow(WAKING))));
         (self.has_leader, self.round_trip_us) = (true, beat.round_trip_us);
         (self.bids, self.late_bids, self.was_promised_late) = (0, 0, false);
         (self.campaign, self.owed, self.obstacle) = (None, None, None);
@@ -226,7 +228,7 @@ impl Succession {
         let has_led = self.has_leader && self.is_bound_to(voter.cx.me);
         (self.bound, self.has_leader) = (None, false);
         self.led_us = has_led.then(|| voter.cx.mono_us()).or(self.led_us);
-        self.schedule(voter, if has_led { 2 * PATIENCE_US } else { 0 });
+        self.schedule(voter, if has_led { 2 * PATIENCE.base_us } else { 0 });
         for (candidate, (since_us, token, rank, roster)) in std::mem::take(&mut self.deferred) {
             if voter.cx.since(since_us) < YIELD_US_MAX {
                 self.on_probe(voter, candidate, token, rank, roster);
@@ -293,7 +295,7 @@ impl Succession {
                 voter.cx,
                 voter.store,
                 own,
-                (PREPARING_US + 2 * voter.cx.post.slack_us) << self.late_bids.min(DOUBLINGS_MAX),
+                voter.cx.allow(PREPARING) << self.late_bids.min(DOUBLINGS_MAX),
             );
         }
     }
@@ -382,7 +384,7 @@ impl Succession {
         self.soundings.flush(voter.cx, voter.store.roster().map(|roster| &**roster), is_in_doubt);
         // A node on lossy links would soon resign, so it lets the others go first, unless its links recover.
         if !self.has_leader && voter.cx.since(self.beat_due_us) < WARY_US / 2 && voter.cx.post.links.are_lossy() {
-            let again_us = voter.cx.mono_us() + MISSED_US;
+            let again_us = voter.cx.mono_us() + MISSED.base_us;
             (self.bid_us, self.held_until_us) = (self.bid_us.max(again_us), self.held_until_us.max(again_us));
         }
         self.prepare(voter);

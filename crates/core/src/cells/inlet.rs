@@ -2,6 +2,7 @@
 
 use crate::context::Context;
 use crate::post::{LINKS_MAX, Lane, Route};
+use crate::timeout::Timeout;
 use crate::wire::{Flow, Message, Pull, Slice, Stream, Way};
 use crate::{Micros, NodeId, Wave};
 use std::collections::VecDeque;
@@ -11,14 +12,14 @@ use wavefront_graph::SignalId;
 const QUEUE_BYTES_MAX: usize = 64 << 20;
 const QUEUE_WAVES_MAX: usize = 16_384;
 /// Even an idle cluster makes a wave more often than this.
-const SILENCE_US: Micros = 450_000;
+const SILENCE: Timeout = Timeout::one_way(450_000);
 const SPARE_AFTER_US: Micros = 200_000;
-const UNANSWERED_US: Micros = 250_000;
+const UNANSWERED: Timeout = Timeout::round_trip(250_000);
 /// Frames that were on their way when a gap was reported do not report it again.
 const GAP_US: Micros = 100_000;
 /// In a large cluster a new producer may wait this long for its program or its state. Its silence is then no reason to
 /// go around the relays, which all of its consumers would do at once.
-const STARTING_SLACKS: Micros = 32;
+const STARTING: Timeout = Timeout::with_slack_percent(0, 3200);
 /// Two gaps this close together show that the way is bad.
 const GAPS_US: Micros = 600_000;
 
@@ -190,18 +191,18 @@ impl Inlet {
     pub fn tick(&mut self, cx: &mut Context, is_owed: bool) {
         let mut is_starving = false;
         let has_spare = self.feeds.iter().any(|feed| feed.state == FeedState::Spare);
-        let silence_us = if is_owed && has_spare { SPARE_AFTER_US } else { SILENCE_US + cx.post.slack_us };
+        let silence_us = if is_owed && has_spare { SPARE_AFTER_US } else { cx.allow(SILENCE) };
         for feed in &mut self.feeds {
             match feed.state {
                 FeedState::Flowing | FeedState::Gone if cx.since(feed.since_us) > silence_us => {}
-                FeedState::Pulled if cx.since(feed.since_us) > UNANSWERED_US + 2 * cx.post.slack_us => {
+                FeedState::Pulled if cx.is_past(feed.since_us, UNANSWERED) => {
                     feed.try_another_way(cx, self.is_from_hub || self.is_crowded)
                 }
                 _ => continue,
             }
-            (feed.state, feed.is_probe) = (FeedState::Due, cx.post.slack_us > 0);
+            (feed.state, feed.is_probe) = (FeedState::Due, cx.post.slack.is_large_cluster());
             (self.is_due, is_starving) =
-                (true, is_starving || is_owed || cx.post.slack_us == 0 || feed.way != Way::Usual);
+                (true, is_starving || is_owed || !cx.post.slack.is_large_cluster() || feed.way != Way::Usual);
         }
         if is_starving {
             self.call_spares();
@@ -253,7 +254,7 @@ impl Feed {
     }
 
     fn try_another_way(&mut self, cx: &mut Context, may_be_relayed: bool) {
-        if self.starting_us.is_some_and(|since_us| cx.since(since_us) < STARTING_SLACKS * cx.post.slack_us) {
+        if self.starting_us.is_some_and(|since_us| cx.since(since_us) < cx.allow(STARTING)) {
             return;
         }
         if self.way == Way::Usual && may_be_relayed && cx.post.groups.is_some() {

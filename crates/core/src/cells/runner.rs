@@ -11,6 +11,7 @@ use crate::log::block::is_quarantined;
 use crate::plan::CellId;
 use crate::post::{LINKS_MAX, Lane};
 use crate::program::codec;
+use crate::timeout::Timeout;
 use crate::vault::{Errand, Key};
 use crate::view::Outlook;
 use crate::wire::{CellState, ToHead};
@@ -29,7 +30,7 @@ const STATE_BYTES_PER_US: usize = 2;
 const WAIT_US_MIN: Micros = 25_000;
 const WAIT_US_MAX: Micros = 3_000_000;
 /// A fetch from the keepers and then from everyone takes less.
-const ASTRAY_US: Micros = 500_000;
+const ASTRAY: Timeout = Timeout::round_trip(500_000);
 const SNAPSHOTS_MAX: usize = 4096;
 /// A runner that gave up tries again after this, in case the cause was its machine.
 const STUCK_US: Micros = 10_000_000;
@@ -217,7 +218,7 @@ impl Runner {
             let is_quarantined = is_quarantined(&outlook.view.quarantines, outlook.program.graph().name(stuck.reactor));
             is_quarantined || outlook.marks.checkpoint >= stuck.wave
         };
-        let is_astray = cx.since(self.sought_us) > ASTRAY_US + 2 * cx.post.slack_us;
+        let is_astray = cx.is_past(self.sought_us, ASTRAY);
         match &self.state {
             State::Stopped { stuck, since_us } => {
                 (stuck.as_ref().is_some_and(is_freed) || cx.since(*since_us) > STUCK_US).then_some("runner_retried")

@@ -3,11 +3,12 @@
 use super::Asker;
 use crate::Micros;
 use crate::context::Context;
+use crate::timeout::Timeout;
 use crate::wire::Question;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 
-const ASK_AGAIN_US: Micros = 1_000_000;
+const ASK_AGAIN: Timeout = Timeout::one_way(1_000_000);
 const GIVE_UP_US: Micros = 3_000_000;
 
 /// `T` tells one holder of the place from the next.
@@ -64,12 +65,12 @@ impl<T: Copy + PartialEq> Queue<T> {
 
     /// Gives the questions that have waited too long.
     pub fn tick(&mut self, cx: &mut Context) -> Vec<Pending> {
-        if self.sent.values().next().is_some_and(|oldest| cx.since(oldest.sent_us) > ASK_AGAIN_US + cx.post.slack_us) {
+        if self.sent.values().next().is_some_and(|oldest| cx.is_past(oldest.sent_us, ASK_AGAIN)) {
             cx.debug("asked_again", String::new());
             self.ask_again();
         }
         let now_us = cx.mono_us();
-        let overdue = self.working.extract_if(.., |_, pending| pending.sent_us + ASK_AGAIN_US < now_us);
+        let overdue = self.working.extract_if(.., |_, pending| pending.sent_us + ASK_AGAIN.base_us < now_us);
         self.unsent.extend(overdue.map(|(_, pending)| Pending { since_us: now_us, ..pending }));
         std::iter::from_fn(|| self.unsent.pop_front_if(|pending| pending.since_us + GIVE_UP_US < now_us)).collect()
     }

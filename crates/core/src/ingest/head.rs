@@ -12,6 +12,7 @@ use crate::plan::CellId;
 use crate::post::{Lane, Route};
 use crate::program::batch;
 use crate::recent::Recent;
+use crate::timeout::Timeout;
 use crate::vault::{Deposit, Key, Label};
 use crate::view::Outlook;
 use crate::wire::{Answer, Appeal, CellState, Message, Offer, Tempo, ToHead};
@@ -26,7 +27,7 @@ const HORIZON_WAVES: Wave = 512;
 /// By then its gateways have asked again, or given up.
 const EXPIRY_US: Micros = 3_000_000;
 /// A parcel that was offered and has no wave after this may show that only relays reach the leader.
-const UNPLACED_US: Micros = 700_000;
+const UNPLACED: Timeout = Timeout::round_trip(700_000);
 /// Cells' states must not crowd out batches.
 const STATE_BYTES_PER_US: usize = 3;
 
@@ -255,7 +256,7 @@ impl Head {
             }
         }
         let is_unplaced = |parcel: &Parcel| {
-            let is_old = cx.since(parcel.deposit.made_us) > UNPLACED_US + 2 * cx.post.slack_us;
+            let is_old = cx.is_past(parcel.deposit.made_us, UNPLACED);
             is_old && parcel.is_offered && parcel.outcome.is_none()
         };
         if outlook.view.leader != cx.me && self.oldest().is_some_and(is_unplaced) {

@@ -13,6 +13,7 @@ use crate::job::{JobId, Task};
 use crate::log::gather::{Gather, Gathered};
 use crate::log::piece::Piece;
 use crate::log::roster::{Member, Role, Roster, minority};
+use crate::timeout::Timeout;
 use crate::vault::{Errand, Lost};
 use crate::view::View;
 use crate::{Micros, NodeId, Wave};
@@ -26,7 +27,7 @@ const BYTES_PER_US: usize = 48;
 /// How long the whole blocks of a slower node may take, once the pieces of others would do. Those are slow to join.
 const WHOLE_US: Micros = 50_000;
 /// A node whose disk is further behind than this gets nothing more to write.
-const BEHIND_US: Micros = 1_000_000;
+const BEHIND: Timeout = Timeout::one_way(1_000_000);
 /// After a wave that was not found. In this time the history before it expires, if it is lost for good.
 const SKIP_US: Micros = 50_000;
 /// Between two sweeps. It doubles with each that met waves which could not be found.
@@ -58,7 +59,7 @@ enum Step {
 }
 
 fn can_take(cx: &Context, peer: &Peer) -> bool {
-    peer.is_up && cx.since(peer.synced_attempt) < BEHIND_US + cx.post.slack_us
+    peer.is_up && cx.since(peer.synced_attempt) < cx.allow(BEHIND)
 }
 
 impl Backfill {

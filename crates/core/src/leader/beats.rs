@@ -5,6 +5,7 @@ use super::pace::IDLE_WAVE_US;
 use super::saver::audience;
 use crate::Micros;
 use crate::context::Context;
+use crate::timeout::Timeout;
 use crate::view::Marks;
 use crate::wire::{Beat, Message, Order, Tempo};
 
@@ -12,15 +13,15 @@ use crate::wire::{Beat, Message, Order, Tempo};
 const BUSY_BEAT_US: Micros = 50_000;
 const BUSY_US: Micros = 500_000;
 /// A node that has not answered a beat for this long is called without relays.
-const QUIET_US: Micros = 300_000;
-const START_UP_SLACKS: Micros = 16;
+const QUIET: Timeout = Timeout::urgent(300_000);
+const START_UP: Timeout = Timeout::with_slack_percent(0, 1600);
 
 impl Leader {
     /// How late it may be while a large cluster gets its first block and its program, or the last leaders' blocks are
     /// sent again. Those fill the leader's links.
     pub(super) fn start_up_us(&self, cx: &Context) -> Micros {
         let is_starting = self.saver.saved == 0 || self.handouts.is_busy(cx);
-        self.backlog.grace_us(cx, self.saver.saved) + if is_starting { START_UP_SLACKS * cx.post.slack_us } else { 0 }
+        self.backlog.grace_us(cx, self.saver.saved) + if is_starting { cx.allow(START_UP) } else { 0 }
     }
 
     fn tempo(&self, cx: &Context) -> Tempo {
@@ -70,8 +71,7 @@ impl Leader {
             if !(calls_the_absent || (peer.is_up && (to_all || peer.is_watching))) {
                 continue;
             }
-            if peer.is_up && cx.since(peer.heard_us) < QUIET_US + cx.post.slack_us / 2 + peer.round_trip_us.unwrap_or(0)
-            {
+            if peer.is_up && cx.since(peer.heard_us) < cx.allow(QUIET) + peer.round_trip_us.unwrap_or(0) {
                 heard.push(node);
             } else {
                 cx.post.bypass(node, cx.now.mono_us);

@@ -8,6 +8,7 @@ use crate::job::{JobId, Task};
 use crate::log::block::{Block, Chunk, Lineage};
 use crate::log::roster::RosterVersion;
 use crate::plan::CellId;
+use crate::timeout::Timeout;
 use crate::vault::Label;
 use crate::wire::CellState;
 use crate::{Micros, Wave};
@@ -34,7 +35,7 @@ pub const COPIES_MAX: usize = 12;
 pub const COPIED_BYTES_MAX: usize = 2 << 20;
 const CHUNKS_MAX: usize = 64;
 /// States may get lost on their way. The wait doubles each time, as a cell may also just be slow.
-const COLLECTING_US: Micros = 1_500_000;
+const COLLECTING: Timeout = Timeout::with_slack_percent(1_500_000, 800);
 /// The leader takes this much itself of the states that do not come through the heads.
 const UNHEARD_BYTES_MAX: usize = 16 << 20;
 
@@ -259,8 +260,7 @@ impl Checkpoints {
     pub fn tick(&mut self, cx: &mut Context) {
         if matches!(self.stage, Stage::Collecting { .. })
             && cx.since(self.started.1)
-                > (COLLECTING_US + 8 * cx.post.slack_us + (self.latest.bytes() / BYTES_PER_US_MAX) as Micros)
-                    << self.abandoned.min(4)
+                > (cx.allow(COLLECTING) + (self.latest.bytes() / BYTES_PER_US_MAX) as Micros) << self.abandoned.min(4)
         {
             cx.debug("checkpoint_abandoned", format!("wave {}", self.started.0));
             self.abandon();

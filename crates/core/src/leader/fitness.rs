@@ -5,11 +5,12 @@ use super::peers::{Peer, Peers};
 use crate::context::Context;
 use crate::log::roster::{Member, Roster, Standing};
 use crate::symptoms::{SLUGGISH_US, Symptoms};
+use crate::timeout::Timeout;
 use crate::{Micros, NodeId};
 use std::collections::BTreeMap;
 
 /// Symptoms do not matter until a runner, or saving, is this far behind.
-const LAG_US: Micros = 300_000;
+const LAG: Timeout = Timeout::one_way(300_000);
 /// A leader resigns once it has crawled for this long.
 const CRAWLING_US: Micros = 500_000;
 /// Unless it never kept up for this many ticks: then it is overloaded, and so would its heir be.
@@ -64,7 +65,7 @@ impl Fitness {
 
     /// Returns whether the node has begun to ail. Unless the leader's own blocks are prompt, it is not to blame.
     pub fn on_stranded(&mut self, cx: &mut Context, node: NodeId, unsaved_us: Micros) -> bool {
-        let is_new = unsaved_us < LAG_US && self.ailing.insert(node, cx.mono_us()).is_none();
+        let is_new = unsaved_us < LAG.base_us && self.ailing.insert(node, cx.mono_us()).is_none();
         if is_new {
             cx.debug("head_stranded", String::new());
         }
@@ -86,11 +87,10 @@ impl Fitness {
     /// Returns whether a node has begun to ail.
     pub fn tick(&mut self, cx: &mut Context, roster: &Roster, peers: &Peers, pace: &Pace, unsaved_us: Micros) -> bool {
         self.ailing.retain(|_, ailed_us| cx.since(*ailed_us) < RECOVERY_US);
-        let lags =
-            |peer: &Peer| peer.runners.iter().any(|runner| pace.lag_us(cx, runner.wave) > LAG_US + cx.post.slack_us);
+        let lags = |peer: &Peer| peer.runners.iter().any(|runner| pace.lag_us(cx, runner.wave) > cx.allow(LAG));
         let lossy = peers.all().filter(|(_, peer)| peer.symptoms.is_lossy() && cx.since(peer.heard_us) < RECOVERY_US);
         let (lossy, up) = (lossy.count(), peers.up().count());
-        let is_lagging = || unsaved_us > LAG_US || peers.up().any(|(_, peer)| lags(peer));
+        let is_lagging = || unsaved_us > LAG.base_us || peers.up().any(|(_, peer)| lags(peer));
         let is_own_fault = cx.post.links.are_lossy();
         if (is_own_fault || (lossy >= 2 && 2 * lossy > up)) && is_lagging() {
             self.own_ailment = Some("most of its links lose much of what is sent");

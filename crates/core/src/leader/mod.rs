@@ -33,6 +33,7 @@ use crate::log::block::{Block, Lineage, Term};
 use crate::log::piece::Piece;
 use crate::log::roster::Member;
 use crate::post::{Lane, Route};
+use crate::timeout::Timeout;
 use crate::view::Course;
 use crate::wire::CellState;
 use crate::wire::{Appeal, Consumer, Hello, Message, Order, Pull, Question, Report, Stream};
@@ -46,7 +47,7 @@ use std::sync::Arc;
 const RESEAT_US: Micros = 5_000;
 
 /// A leader that cannot save a block for this long may itself be the cause, and lets another try.
-const STALL_US: Micros = 900_000;
+const STALL: Timeout = Timeout::round_trip(900_000);
 
 pub struct Leader {
     pub term: Term,
@@ -249,10 +250,8 @@ impl Leader {
             return Err(reason);
         }
         // Over long paths, a block that must be sent again takes several round trips.
-        let overdue_us = self
-            .saver
-            .waiting_us(cx)
-            .saturating_sub(STALL_US + 2 * (self.election_us + cx.post.slack_us) + self.start_up_us(cx));
+        let overdue_us =
+            self.saver.waiting_us(cx).saturating_sub(cx.allow(STALL) + 2 * self.election_us + self.start_up_us(cx));
         if overdue_us > 0 && overdue_us > 6 * self.peers.round_trip_max_us() && self.membership.roster.members.len() > 1
         {
             return Err("it has saved nothing for too long");

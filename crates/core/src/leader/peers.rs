@@ -4,16 +4,19 @@ use crate::context::Context;
 use crate::log::roster::{Incarnation, Member, Roster, RosterVersion};
 use crate::plan::CellId;
 use crate::symptoms::Symptoms;
+use crate::timeout::Timeout;
 use crate::wire::{Report, RunnerReport};
 use crate::{Micros, NodeId, Wave};
 use std::collections::BTreeMap;
 
 /// An idle cluster's beat, a report's delay, and some slack. The round trip comes on top.
-const SILENCE_US: Micros = 550_000;
+const SILENCE: Timeout = Timeout::urgent(550_000);
+/// A node is up again once it answers a beat this young.
+const RECENT: Timeout = Timeout::urgent(275_000);
 /// A report's delay and some slack. The round trip comes on top.
-const ANSWER_US: Micros = 200_000;
+const ANSWER: Timeout = Timeout::one_way(200_000);
 /// A quiet node that has not been heard since before the election is down after this.
-const UNHEARD_US: Micros = 50_000;
+const UNHEARD: Timeout = Timeout::one_way(50_000);
 /// A node whose disk is further behind than this is not counted on when a block is cut.
 const PROMPT_US: Micros = 450_000;
 /// Anything longer is taken for a queue, and not for distance.
@@ -81,7 +84,7 @@ impl Peers {
     /// A beat goes to all that are up.
     pub fn expect_answers(&mut self, cx: &Context) {
         for peer in self.by_id.values_mut().filter(|peer| peer.is_up && peer.owed.is_none()) {
-            peer.owed = Some((cx.mono_us(), cx.mono_us() + ANSWER_US + cx.post.slack_us + peer.path_us()));
+            peer.owed = Some((cx.mono_us(), cx.mono_us() + cx.allow(ANSWER) + peer.path_us()));
         }
     }
 
@@ -172,8 +175,7 @@ impl Peers {
             (peer.is_quiet, peer.is_unheard) = (false, false);
         }
         // A node that only ever answers old beats is too slow to be given work.
-        let is_new = (is_restarted || !peer.is_up)
-            && cx.since(report.echo_us) < (SILENCE_US + cx.post.slack_us) / 2 + peer.path_us();
+        let is_new = (is_restarted || !peer.is_up) && cx.since(report.echo_us) < cx.allow(RECENT) + peer.path_us();
         peer.is_up |= is_new;
         (peer.is_watching, peer.runners, peer.gap) = (report.is_watching, report.runners, report.gap);
         (peer.generation, peer.symptoms) = (report.generation, report.symptoms);
@@ -211,11 +213,9 @@ impl Peers {
                 peer.is_quiet = cx.mono_us() > *due_us;
                 self.has_changed |= peer.is_quiet;
             }
-            let is_absent = peer.is_unheard
-                && peer.is_quiet
-                && peer.owed.is_some_and(|(_, due_us)| cx.since(due_us) > UNHEARD_US + cx.post.slack_us);
-            if peer.is_up && (is_absent || cx.since(peer.heard_us) > SILENCE_US + cx.post.slack_us / 2 + peer.path_us())
-            {
+            let is_absent =
+                peer.is_unheard && peer.is_quiet && peer.owed.is_some_and(|(_, due_us)| cx.is_past(due_us, UNHEARD));
+            if peer.is_up && (is_absent || cx.since(peer.heard_us) > cx.allow(SILENCE) + peer.path_us()) {
                 silent.push(id);
             }
         }

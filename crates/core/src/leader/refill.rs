@@ -6,6 +6,7 @@ use super::saver::{Audience, Saver};
 use crate::context::Context;
 use crate::log::piece::Piece;
 use crate::post::{Lane, Route};
+use crate::timeout::Timeout;
 use crate::vault::Scrap;
 use crate::wire::{Message, Order};
 use crate::{Micros, NodeId};
@@ -16,7 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 const BURST_BYTES_MIN: usize = 256 << 10;
 const BURST_BYTES_MAX: usize = 2 << 20;
 const DELAY_US: Micros = 25_000;
-const PATIENCE_US: Micros = 500_000;
+const PATIENCE: Timeout = Timeout::one_way(500_000);
 
 #[derive(Default)]
 pub struct Refill {
@@ -106,6 +107,6 @@ impl Burst {
     fn is_over(&self, cx: &Context, audience: Audience) -> bool {
         let peers = self.nodes.iter().filter_map(|&node| audience.peers.get(node));
         let awaited = peers.filter(|peer| peer.is_up && peer.synced_attempt < self.attempt).count();
-        awaited <= self.nodes.len() / 4 || cx.since(self.attempt) > PATIENCE_US + cx.post.slack_us
+        awaited <= self.nodes.len() / 4 || cx.is_past(self.attempt, PATIENCE)
     }
 }

@@ -1,7 +1,7 @@
 //! Sends each block's pieces out and counts who has synced them.
 
 use super::peers::Peers;
-use super::views::OVERTAKING_US;
+use super::views::OVERTAKING;
 use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::piece::{Code, Piece};
@@ -191,7 +191,7 @@ impl Saver {
             let patience_us = ((4 * self.latency_us).clamp(RETRY_US_MIN, RETRY_US_MAX / 2) << pending.retries.min(4))
                 .min(RETRY_US_MAX);
             // A node that has synced a later block has missed this one.
-            let later_us = pending.sent_us + OVERTAKING_US + 2 * cx.post.slack_us;
+            let later_us = pending.sent_us + cx.allow(OVERTAKING);
             let is_doomed = || {
                 let is_on_its_way = |id| audience.peers.get(id).is_some_and(|peer| peer.synced_attempt <= later_us);
                 !quorum.roster.saves(quorum.code.k.into(), |position, member| {

@@ -22,6 +22,7 @@ use crate::log::election::{Campaign, Clocks, Tally};
 use crate::log::recovery::recover;
 use crate::log::roster::{Mandate, Roster, Standing};
 use crate::log::store::Store;
+use crate::timeout::Timeout;
 use crate::view::View;
 use crate::{Genesis, Micros, NodeId, Program, Wave};
 use bytes::Bytes;
@@ -32,7 +33,7 @@ use std::sync::Arc;
 const HEAD_START_US: Micros = 300_000;
 
 /// It is quiet once it has taken twice as long as the quorum, and this.
-const STRAGGLING_US: Micros = 30_000;
+const STRAGGLING: Timeout = Timeout::one_way(30_000);
 
 /// A founder has had no election to measure the cluster by.
 const STARTING_US: Micros = 100_000;
@@ -185,7 +186,7 @@ impl Leader {
                 heard_us,
             );
             if !has_promised {
-                peers.await_promise(cx, member.id, election_us + STRAGGLING_US + cx.post.slack_us);
+                peers.await_promise(cx, member.id, election_us + cx.allow(STRAGGLING));
             }
         }
         let clocks = tally.clocks.clone();

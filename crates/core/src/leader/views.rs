@@ -3,15 +3,16 @@
 use super::{Leader, quarantine};
 use crate::context::Context;
 use crate::log::roster::{Member, Role, RosterVersion};
+use crate::timeout::Timeout;
 use crate::view::View;
 use crate::wire::{Consumer, Message, Order};
 use crate::{Micros, NodeId};
 use std::sync::Arc;
 
 /// A node that lacks the roster or the view this long after they were sent gets them again.
-const TELL_AGAIN_US: Micros = 250_000;
+const TELL_AGAIN: Timeout = Timeout::round_trip(250_000);
 /// Or as soon as it has answered something that was sent this much later. Only relays let one pass the other.
-pub const OVERTAKING_US: Micros = 60_000;
+pub const OVERTAKING: Timeout = Timeout::round_trip(60_000);
 
 /// What the nodes were last sent.
 #[derive(Default)]
@@ -107,10 +108,9 @@ impl Leader {
     /// Makes up for a roster or a view that a report shows to be missing. A node that is newly up gets the next view.
     pub(super) fn tell_again(&mut self, cx: &mut Context, node: NodeId, has: (RosterVersion, u64), is_new: bool) {
         let Some(peer) = self.peers.get(node) else { return };
-        let slack_us = 2 * cx.post.slack_us;
         let is_lost = |told_us: Micros, answered_us: Micros| {
-            answered_us > told_us + OVERTAKING_US + slack_us
-                || cx.since(told_us) > TELL_AGAIN_US + slack_us + peer.round_trip_us.unwrap_or(0)
+            answered_us > told_us + cx.allow(OVERTAKING)
+                || cx.since(told_us) > cx.allow(TELL_AGAIN) + peer.round_trip_us.unwrap_or(0)
         };
         let roster = has.0 < self.told.roster && (is_new || is_lost(peer.roster_told_us, peer.synced_attempt));
         let lacks_view = self.told.view.as_ref().is_some_and(|told| has.1 < told.version);

@@ -5,6 +5,7 @@ use super::piece::Piece;
 use super::roster::{Mandate, Role, Roster, RosterVersion, Testimony};
 use super::store::Store;
 use crate::context::Context;
+use crate::timeout::Timeout;
 use crate::wire::{Message, Probed, Promise};
 use crate::{Micros, NodeId, Wave};
 use rand::Rng;
@@ -12,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Those who have not answered are asked again after this.
-const ASK_AGAIN_US: Micros = 120_000;
+const ASK_AGAIN: Timeout = Timeout::round_trip(120_000);
 const PROBING_US: Micros = 1_000_000;
 /// Nobody waits for a candidate while it syncs its own promise, so its disk may take long.
 const SYNCING_US: Micros = 10_000_000;
@@ -96,7 +97,7 @@ impl Campaign {
 
     pub fn tick(&mut self, cx: &mut Context, store: &Store) {
         // Promises may be large, so none is asked for again while others still come.
-        if cx.since(self.moved_us) >= ASK_AGAIN_US + 2 * cx.post.slack_us && self.unstarted_us.is_none() {
+        if cx.since(self.moved_us) >= cx.allow(ASK_AGAIN) && self.unstarted_us.is_none() {
             match self.term {
                 None => self.probe(cx, store),
                 Some(term) => self.ask_for_promises(cx, store, term),

@@ -2,6 +2,7 @@
 
 use super::piece::{Piece, Pile};
 use crate::context::Context;
+use crate::timeout::Timeout;
 use crate::view::View;
 use crate::wire::Message;
 use crate::{Micros, NodeId, Wave};
@@ -10,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const KEEPER_PATIENCE_US: Micros = 250_000;
 /// All are asked again after this, and then after twice as long. A packet may be lost, or a gap have been filled.
-const AGAIN_US: Micros = 300_000;
+const AGAIN: Timeout = Timeout::round_trip(300_000);
 const PATIENCE_US: Micros = 3_000_000;
 
 pub struct Gather {
@@ -23,7 +24,7 @@ pub struct Gather {
     asked: BTreeSet<NodeId>,
     asked_all: bool,
     asked_us: Micros,
-    again_us: Micros,
+    again: Timeout,
 }
 
 pub enum Gathered {
@@ -42,7 +43,7 @@ impl Gather {
         let token = cx.token();
         let (piles, awaited, asked) = Default::default();
         let mut gather =
-            Self { token, first, last, piles, awaited, asked, asked_all: false, asked_us: 0, again_us: AGAIN_US };
+            Self { token, first, last, piles, awaited, asked, asked_all: false, asked_us: 0, again: AGAIN };
         let keeper = match view.keepers.contains(&cx.me) {
             true => Some(cx.me),
             false => view.keepers.iter().copied().filter(|&keeper| keeper != view.leader).choose(&mut cx.rng),
@@ -89,8 +90,8 @@ impl Gather {
         }
         let patience_us = if self.asked_all { PATIENCE_US } else { KEEPER_PATIENCE_US };
         if !self.awaited.is_empty() && cx.since(self.asked_us) < patience_us {
-            if self.asked_all && cx.since(self.asked_us) > self.again_us + 2 * cx.post.slack_us {
-                self.again_us *= 2;
+            if self.asked_all && cx.is_past(self.asked_us, self.again) {
+                self.again = self.again.doubled(1);
                 // While most have yet to answer, the disks are busy.
                 self.send(cx, if 2 * self.awaited.len() > self.asked.len() { &self.awaited } else { &self.asked });
             }

@@ -13,6 +13,7 @@ pub use packet::{Packet, describe_packet};
 
 use crate::log::roster::{Roster, is_outgrown};
 use crate::recent::Recent;
+use crate::timeout::{Slack, Timeout};
 use crate::wire::{Envelope, Hold, Message};
 use crate::{Config, Micros, NodeId, Output};
 use links::Links;
@@ -25,14 +26,13 @@ pub const LINKS_MAX: usize = 32;
 /// After these the usual way is tried again.
 const DETOUR_US: Micros = 10_000_000;
 /// A detour that is asked for again after this has failed.
-const DETOUR_TRIAL_US: Micros = 200_000;
+const DETOUR_TRIAL: Timeout = Timeout::round_trip(200_000);
 const BYPASS_US: Micros = 2_000_000;
-const SLACK_US_PER_NODE: Micros = 400;
 /// A relay passes messages on no more often than this, which is what combines them.
 const HOLD_US: Micros = 8_000;
 /// Batches come all the time and from every group, so a head would get more packets the larger the cluster. They are
 /// held longer by this part of the slack, which is about a third of a wave.
-const BATCHES_HOLD_PART: Micros = 20;
+const BATCHES_HOLD: Timeout = Timeout::with_slack_percent(HOLD_US, 5);
 /// A serial further off than this is from a new run of its sender.
 const SERIALS_RECENT: u64 = 1 << 24;
 
@@ -78,8 +78,7 @@ pub struct Post {
     bypasses: BTreeMap<NodeId, Micros>,
     pub groups: Option<Groups>,
     pub links: Links,
-    /// What every time-out allows for the size of the cluster. A false alarm sets all of its nodes to work.
-    pub slack_us: Micros,
+    pub slack: Slack,
     patient_from_nodes: usize,
     /// The last envelope that this node sent on both lanes, and those that it got from each peer.
     serial: u64,
@@ -107,7 +106,7 @@ impl Post {
             bypasses,
             groups,
             links: Links::default(),
-            slack_us: 0,
+            slack: Slack::default(),
             patient_from_nodes: config.settings.patient_from_nodes,
             serial,
             serials,
@@ -122,7 +121,7 @@ impl Post {
     }
 
     pub fn learn_roster(&mut self, roster: &Roster) {
-        self.slack_us = roster.members.len().saturating_sub(self.patient_from_nodes) as Micros * SLACK_US_PER_NODE;
+        self.slack = Slack::new(roster.members.len(), self.patient_from_nodes);
         (self.cluster, self.era) = (roster.cluster, roster.era);
         self.directory.extend(roster.members.iter().map(|member| (member.id, member.profile.address.clone())));
     }
@@ -221,7 +220,7 @@ impl Post {
     pub fn detour(&mut self, peer: NodeId, now_us: Micros) -> bool {
         let is_new = !self.detours.contains_key(&peer);
         let detour = self.detours.entry(peer).or_insert(Detour { since_us: now_us, has_failed: false });
-        detour.has_failed |= now_us > detour.since_us + DETOUR_TRIAL_US + 2 * self.slack_us;
+        detour.has_failed |= now_us > detour.since_us + self.slack.allow(DETOUR_TRIAL);
         is_new
     }
 
@@ -262,7 +261,8 @@ impl Post {
             let known = relays(self.me).chain(relays(to)).chain([leader]);
             let fit = known.filter(|&node| node != self.me && !self.links.is_lossy(node));
             let has_pull = |all: &Vec<Message>| all.iter().any(|message| matches!(message, Message::Pull(..)));
-            let is_thrifty = self.slack_us > 0 && !detour.has_failed && !self.outbox.get(&to).is_some_and(has_pull);
+            let is_thrifty =
+                self.slack.is_large_cluster() && !detour.has_failed && !self.outbox.get(&to).is_some_and(has_pull);
             let thirds: BTreeSet<NodeId> =
                 if is_thrifty { fit.filter(|&node| node != to).take(1).collect() } else { fit.collect() };
             if thirds.iter().all(|&third| third == to) {
@@ -286,7 +286,7 @@ impl Post {
         for (&hold, (held, due_us)) in &mut self.held {
             if !held.is_empty() && now_us >= *due_us {
                 take(held).into_iter().for_each(|(to, messages)| self.outbox.entry(to).or_default().extend(messages));
-                *due_us = now_us + HOLD_US + if hold == Hold::Batches { self.slack_us / BATCHES_HOLD_PART } else { 0 };
+                *due_us = now_us + if hold == Hold::Batches { self.slack.allow(BATCHES_HOLD) } else { HOLD_US };
             }
         }
         // Without a leader, nobody knows which relays are up, and an election must not depend on them.

@@ -6,6 +6,7 @@ use crate::log::piece::Code;
 use crate::log::quorum::Quorum;
 use crate::log::roster::{Incarnation, Member, Roster};
 use crate::post::{Lane, Route};
+use crate::timeout::Timeout;
 use crate::view::View;
 use crate::wire::{Appeal, Message};
 use crate::{Micros, NodeId};
@@ -14,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 /// It doubles with each try, since the scraps may only be queued, and more would lengthen the queue.
-const RETRY_US: Micros = 300_000;
+const RETRY: Timeout = Timeout::round_trip(300_000);
 
 pub struct Deposit {
     pub label: Label,
@@ -116,7 +117,7 @@ impl Deposit {
     }
 
     fn patience_us(cx: &Context, tries: usize) -> Micros {
-        (RETRY_US << (tries.clamp(1, 3) - 1)) + 2 * cx.post.slack_us
+        cx.allow(RETRY.doubled(tries.clamp(1, 3) - 1))
     }
 
     /// What it has taken from a room and not yet got an answer for.

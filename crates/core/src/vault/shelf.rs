@@ -4,6 +4,7 @@ use super::{Key, Label, Scrap, VaultMessage};
 use crate::log::piece::Code;
 use crate::log::shards::{self, Shards};
 use crate::post::Post;
+use crate::timeout::Timeout;
 use crate::view::View;
 use crate::wire::Message;
 use crate::{Micros, NodeId};
@@ -14,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 const UNWANTED_US: Micros = 3_000_000;
 const KEEPER_PATIENCE_US: Micros = 200_000;
 /// Those who are silent or newly up are asked after this, and again after as long as the search of everyone has lasted.
-const AGAIN_US: Micros = 200_000;
+const AGAIN: Timeout = Timeout::round_trip(200_000);
 const PATIENCE_US: Micros = 1_000_000;
 /// How much one errand looks for at a time.
 const SOUGHT_MAX: usize = 4096;
@@ -182,7 +183,7 @@ impl Shelf {
                 }
                 _ => continue,
             };
-            (search.answered, search.again_us) = (BTreeSet::new(), AGAIN_US + 2 * post.slack_us);
+            (search.answered, search.again_us) = (BTreeSet::new(), post.slack.allow(AGAIN));
             search.awaited = nodes.iter().copied().filter(|&node| view.is_up(node)).collect();
             if search.step == Step::New && search.awaited.is_empty() {
                 (search.step, search.awaited) = (Step::Keepers, view.up.iter().copied().collect());
