@@ -172,6 +172,28 @@ pub enum Appeal {
         ticket: u64,
         question: Question,
     },
+    StatePart(StatePart),
+    /// Comes in place of [`Appeal::State`] from twins that take turns at saving.
+    Trails {
+        generation: u32,
+        cell: CellId,
+        wave: Wave,
+        base: Wave,
+        trails: Bytes,
+    },
+}
+
+/// Some of a cell's large state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatePart {
+    pub generation: u32,
+    pub cell: CellId,
+    pub wave: Wave,
+    /// Tells this copy of the state from any other that the node sends.
+    pub token: u64,
+    pub start: usize,
+    pub total: usize,
+    pub bytes: Bytes,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -54,6 +54,8 @@ pub struct Settings {
     pub bulky_block_bytes: usize,
     /// Whether a busy node asks for huge pages. They are slow to get where a hypervisor takes free memory back.
     pub huge_pages: bool,
+    /// Of a cell with this much state, only one runner saves it for each checkpoint, while the other goes on.
+    pub large_state_bytes: usize,
     /// How far back a sink can resume.
     pub history_s: u64,
     /// The most that a node keeps on disk for that.
@@ -85,6 +87,7 @@ impl Default for Settings {
             ingest_shards: None,
             bulky_block_bytes: 256 << 10,
             huge_pages: false,
+            large_state_bytes: 512 << 10,
             history_s: 600,
             history_disk_bytes: 8 << 30,
             history_memory_bytes: 16 << 20,

@@ -83,6 +83,12 @@ impl Cell {
         pack_engine(&self.engine)
     }
 
+    /// Like a saved state, with nothing in it but each reactor's trail.
+    pub fn trails(&self) -> Bytes {
+        let bare = |(reactor, trail)| (reactor, SignalState { value: Value::Bool(false), state: vec![], trail });
+        pack_with_fresh(&self.engine.trails().map(bare).collect::<Vec<_>>(), &[])
+    }
+
     /// Runs one wave. `frames` has one from each cell upstream, and then a share from each ingest shard.
     pub fn step(
         &mut self,

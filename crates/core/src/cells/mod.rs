@@ -2,6 +2,7 @@
 //! latest checkpoint and let it pull the waves since.
 
 pub mod cell;
+mod handover;
 pub mod inlet;
 pub mod outlet;
 pub mod record;

@@ -1,6 +1,7 @@
 //! A job: some waves in a row for one cell.
 
 use super::cell::Cell;
+use super::handover::Saved;
 use super::record::Record;
 use super::shares;
 use crate::ingest::intake::{Answers, Intake};
@@ -19,6 +20,8 @@ pub struct Run {
     pub first: Wave,
     /// For each wave, the share from the log, and the frames or else the parcels that the share names.
     pub waves: Vec<(Slice, Vec<Bytes>)>,
+    /// If the twins take turns at saving the state: this one's seat, and how many there are.
+    pub turns: Option<(usize, usize)>,
 }
 
 pub enum Body {
@@ -31,13 +34,13 @@ pub struct Ran {
     pub body: Body,
     pub records: Vec<Record>,
     /// The cell's state after each wave that asked for a checkpoint.
-    pub states: Vec<(Wave, Bytes)>,
+    pub states: Vec<(Wave, Saved)>,
     pub answers: Vec<(Wave, Key, Answers)>,
 }
 
 impl Run {
     pub fn run(self, progress: &Progress, work_ns: &mut u64) -> Result<Ran, String> {
-        let Self { program, id, body, first, waves } = self;
+        let Self { program, id, body, first, waves, turns } = self;
         let body = match (body, id.checked_sub(program.cells.len() as CellId)) {
             (Body::Saved(state), None) => Body::Reactors(Box::new(Cell::restore(&program, id, &state)?)),
             (Body::Saved(state), Some(shard)) => Body::Intake(Box::new(Intake::restore(shard, &state)?)),
@@ -48,7 +51,7 @@ impl Run {
             match &mut ran.body {
                 Body::Reactors(cell) => {
                     ran.records.push(cell.step(wave, share, frames, progress, work_ns));
-                    ran.states.extend(share.checkpoint.then(|| (wave, cell.save())));
+                    ran.states.extend(share.checkpoint.then(|| (wave, save(cell, wave, turns))));
                 }
                 Body::Intake(intake) => {
                     let mut admitted = vec![];
@@ -58,11 +61,16 @@ impl Run {
                     ran.records.push(shares::deal_batches(&program, share.time_ms, admitted));
                     let labels = shares::labels(&share.bytes);
                     ran.answers.extend(labels.zip(answers).map(|(label, answers)| (wave, label.key, answers)));
-                    ran.states.extend(share.checkpoint.then(|| (wave, intake.save())));
+                    ran.states.extend(share.checkpoint.then(|| (wave, Saved::Whole(intake.save()))));
                 }
                 Body::Saved(_) => unreachable!("it was restored above"),
             }
         }
         Ok(ran)
     }
+}
+
+fn save(cell: &Cell, wave: Wave, turns: Option<(usize, usize)>) -> Saved {
+    let Some((seat, seats)) = turns else { return Saved::Whole(cell.save()) };
+    Saved::Shared { trails: cell.trails(), state: (wave as usize % seats == seat).then(|| cell.save()) }
 }

@@ -1,5 +1,6 @@
 //! One live copy of a cell. It starts from a checkpoint, and runs a wave once it holds a frame from every producer.
 
+use super::handover::Handover;
 use super::inlet::Inlet;
 use super::outlet::{Outlet, Want};
 use super::run::{Body, Ran, Run};
@@ -14,7 +15,7 @@ use crate::program::codec;
 use crate::timeout::Timeout;
 use crate::vault::{Errand, Key};
 use crate::view::Outlook;
-use crate::wire::{CellState, ToHead};
+use crate::wire::CellState;
 use crate::wire::{Consumer, Flow, Message, Producer, Pull, RunnerReport, Slice, Stream, Stuck};
 use crate::{Micros, NodeId, Wave};
 use bytes::Bytes;
@@ -26,9 +27,6 @@ const JOB_US_MAX: Micros = 4_000;
 const JOB_WAVES_MAX: usize = 512;
 /// A job counts for no more than eight times the usual and this. One pause must not slow the waves down for seconds.
 const JOB_US_LEAP: Micros = 20_000;
-const STATE_BYTES_PER_US: usize = 2;
-const WAIT_US_MIN: Micros = 25_000;
-const WAIT_US_MAX: Micros = 3_000_000;
 /// A fetch from the keepers and then from everyone takes less.
 const ASTRAY: Timeout = Timeout::round_trip(500_000);
 const SNAPSHOTS_MAX: usize = 4096;
@@ -45,8 +43,7 @@ pub struct Runner {
     state: State,
     /// When it last began to fetch something.
     sought_us: Micros,
-    /// A state for a checkpoint, with its wave and when it is due to leave.
-    unsent: Option<(Wave, Bytes, Micros)>,
+    handover: Handover,
     /// The log's first, then one for each cell upstream and for each intake.
     inlets: Vec<Inlet>,
     pub outlet: Outlet,
@@ -88,12 +85,13 @@ impl Runner {
             base,
             taken: base,
             time_ms,
+            handover: Handover::new(id, base, &state),
             state: match state {
                 CellState::Here(state) => State::Idle(Body::Saved(state)),
                 CellState::Away(label, _) => State::Seeding(Errand::new(vec![label])),
             },
             sought_us: cx.mono_us(),
-            unsent: None,
+
             inlets: vec![],
             outlet: Outlet::new(base, is_hub(outlook, Producer::Cell(id))),
             snapshots: vec![],
@@ -185,27 +183,9 @@ impl Runner {
         self.state = State::Idle(body);
         self.time_ms = records.last().map_or(self.time_ms, |record| record.time_ms);
         records.into_iter().for_each(|record| self.outlet.push(record));
-        for (wave, state) in states {
-            // A head takes its cells' states in turn, so that they do not hold up its batches.
-            let turn = (self.id as usize).checked_div(outlook.shards()).filter(|_| outlook.shard(self.id).is_none());
-            let wait_us = ((turn.unwrap_or(0) * state.len() / STATE_BYTES_PER_US) as Micros) % WAIT_US_MAX;
-            self.unsent = Some((wave, state, cx.mono_us() + if wait_us < WAIT_US_MIN { 0 } else { wait_us }));
-            self.hand_in(cx, outlook);
-        }
+        self.handover.send(cx, outlook, true);
+        states.into_iter().for_each(|(wave, saved)| self.handover.push(cx, outlook, wave, saved));
         answers
-    }
-
-    fn hand_in(&mut self, cx: &mut Context, outlook: &Outlook) {
-        let Some((wave, state, _)) = self.unsent.take_if(|(.., due_us)| *due_us <= cx.mono_us()) else { return };
-        let Self { id: cell, base, .. } = *self;
-        let shard = cell.checked_rem(outlook.shards() as u32).filter(|_| !outlook.view.unheard.contains(&cell));
-        match shard.and_then(|shard| Some((shard, outlook.head(shard)?))) {
-            Some((shard, head)) => cx.send(
-                head,
-                Message::ToHead(shard, ToHead::State { course: outlook.view.course(), cell, wave, base, state }),
-            ),
-            None => outlook.hand_in(cx, cell, wave, base, CellState::Here(state)),
-        }
     }
 
     pub fn stop(&mut self, cx: &Context, stuck: Option<Stuck>) {
@@ -235,7 +215,7 @@ impl Runner {
     }
 
     pub fn tick(&mut self, cx: &mut Context, outlook: &Outlook, history_bytes: usize) {
-        self.hand_in(cx, outlook);
+        self.handover.send(cx, outlook, false);
         // Intakes wait for nothing but the log, so one that is waves behind most others has failed.
         let is_intake = |inlet: &Inlet| inlet.stream.producer >= Producer::Cell(outlook.intake(0));
         let mut reached: Vec<_> = self.inlets.iter().filter(|inlet| is_intake(inlet)).map(Inlet::received).collect();
@@ -296,7 +276,9 @@ impl Runner {
         let mut frames = || upstream.iter_mut().filter_map(|inlet| Some(inlet.pop()?.bytes)).collect();
         let waves: Vec<(Slice, Vec<Bytes>)> = (0..count).filter_map(|_| Some((log.pop()?, frames()))).collect();
         let State::Idle(body) = self.take_state() else { unreachable!("it was idle above") };
-        let run = Run { program: outlook.program.clone(), id: self.id, body, first: self.taken + 1, waves };
+        let seats = outlook.view.seats[self.id as usize].len();
+        let turns = self.handover.is_shared(cx, outlook).then_some((self.seat, seats));
+        let run = Run { program: outlook.program.clone(), id: self.id, body, first: self.taken + 1, waves, turns };
         self.taken += count as Wave;
         match outlook.shard(self.id) {
             None => self.start(cx, run),

@@ -32,13 +32,15 @@ use crate::job::JobId;
 use crate::log::block::{Block, Lineage, Term};
 use crate::log::piece::Piece;
 use crate::log::roster::Member;
+use crate::plan::CellId;
 use crate::post::{Lane, Route};
 use crate::timeout::Timeout;
 use crate::view::Course;
-use crate::wire::CellState;
 use crate::wire::{Appeal, Consumer, Hello, Message, Order, Pull, Question, Report, Stream};
+use crate::wire::{CellState, StatePart};
 use crate::{Micros, NodeId, Program, Wave};
 use bytes::Bytes;
+use quarantine::Evidence;
 use saver::{Saver, audience};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -135,15 +137,22 @@ impl Leader {
             Appeal::Offer(offer) => self.offers.push(from, offer, self.stamp()),
             Appeal::Stranded => self.peers.has_changed |= self.fitness.on_stranded(cx, from, self.saver.waiting_us(cx)),
             Appeal::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
-            Appeal::State { generation, .. } if generation != self.program.generation() => {}
+            Appeal::State { generation, .. }
+            | Appeal::Trails { generation, .. }
+            | Appeal::StatePart(StatePart { generation, .. })
+                if generation != self.program.generation() => {}
             Appeal::State { cell, wave, base, state, .. } => {
-                if let CellState::Here(state) = &state
-                    && base >= quarantine::last_disagreement(&self.ledger.quarantines)
-                {
-                    self.inspector.on_state(cx, &self.program, cell, wave, state);
+                if let CellState::Here(state) = &state {
+                    self.inspect(cx, (cell, Evidence::State), wave, base, state);
                 }
-                if let Some((draft, ledger)) = self.checkpoints.on_state(cell, wave, state) {
-                    self.on_collected(cx, draft, ledger);
+                self.on_state(cx, cell, wave, state);
+            }
+            Appeal::Trails { cell, wave, base, trails, .. } => {
+                self.inspect(cx, (cell, Evidence::Trails), wave, base, &trails)
+            }
+            Appeal::StatePart(part) => {
+                if let Some(state) = self.checkpoints.on_part(from, &part) {
+                    self.on_state(cx, part.cell, part.wave, CellState::Here(state));
                 }
             }
             Appeal::Ask { incarnation, ticket, question } => {
@@ -157,6 +166,18 @@ impl Leader {
                     }
                 }
             }
+        }
+    }
+
+    fn inspect(&mut self, cx: &Context, subject: (CellId, Evidence), wave: Wave, base: Wave, state: &Bytes) {
+        if base >= quarantine::last_disagreement(&self.ledger.quarantines) {
+            self.inspector.on_state(cx, &self.program, subject, wave, state);
+        }
+    }
+
+    fn on_state(&mut self, cx: &mut Context, cell: CellId, wave: Wave, state: CellState) {
+        if let Some((draft, ledger)) = self.checkpoints.on_state(cell, wave, state) {
+            self.on_collected(cx, draft, ledger);
         }
     }
 

@@ -13,10 +13,17 @@ use wavefront_graph::SignalId;
 /// A reactor that is not deterministic makes all downstream of it differ too. This leaves time to hear of the first.
 const BLAME_AFTER_US: Micros = 300_000;
 
+/// Only like is compared with like.
+#[derive(Clone, Copy)]
+pub enum Evidence {
+    State,
+    Trails,
+}
+
 #[derive(Default)]
 pub struct Inspector {
-    /// For each cell, the first state that came for the latest checkpoint.
-    states: Vec<Option<(Wave, Bytes)>>,
+    /// For each cell, the first evidence of each kind that came for the latest checkpoint.
+    states: Vec<[Option<(Wave, Bytes)>; 2]>,
     /// For each cell, the last wave that any runner has finished.
     furthest: Vec<Wave>,
     suspect: Option<(SignalId, Micros)>,
@@ -34,11 +41,18 @@ pub fn last_disagreement(quarantines: &[Quarantine]) -> Wave {
 
 impl Inspector {
     pub fn new(program: &Program) -> Self {
-        Self { states: vec![None; program.cells.len()], furthest: vec![0; program.cells.len()], suspect: None }
+        Self { states: vec![[None, None]; program.cells.len()], furthest: vec![0; program.cells.len()], suspect: None }
     }
 
-    pub fn on_state(&mut self, cx: &Context, program: &Program, cell: CellId, wave: Wave, state: &Bytes) {
-        let Some(slot) = self.states.get_mut(cell as usize) else { return };
+    pub fn on_state(
+        &mut self,
+        cx: &Context,
+        program: &Program,
+        (cell, evidence): (CellId, Evidence),
+        wave: Wave,
+        state: &Bytes,
+    ) {
+        let Some(slot) = self.states.get_mut(cell as usize).map(|kinds| &mut kinds[evidence as usize]) else { return };
         let first = match slot {
             Some((seen, first)) if *seen == wave => first,
             Some((seen, _)) if *seen > wave => return,

@@ -59,6 +59,7 @@ fn payloads(messages: &mut [Message], visit: &mut impl FnMut(&mut Bytes)) {
         match message {
             Message::FromLeader(_, Order::Store { piece, .. }) => visit(&mut piece.bytes),
             Message::ToLeader(_, Appeal::Ask { question: Question::Writes { entries, .. }, .. }) => visit(entries),
+            Message::ToLeader(_, Appeal::StatePart(part)) => visit(&mut part.bytes),
             Message::Flow(_, Flow::Frames { frames, .. }) => {
                 frames.iter_mut().for_each(|frame| visit(&mut frame.bytes))
             }

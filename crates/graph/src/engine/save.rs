@@ -40,6 +40,11 @@ impl Engine {
         out
     }
 
+    /// The [`trail`](SignalState::trail) of each owned reactor, rising.
+    pub fn trails(&self) -> impl Iterator<Item = (SignalId, u32)> {
+        self.reactors.iter().map(|owned| (owned.id, owned.trail))
+    }
+
     fn each_saved(&self, mut each: impl FnMut(SignalId, SignalState<&Value, &[u8]>)) {
         let (mut reactors, mut state) = (self.reactors.iter().peekable(), Vec::new());
         for (slot, &id) in self.ids.iter().enumerate() {

@@ -180,6 +180,9 @@ impl Draw {
         if self.percent(15) {
             settings.bulky_block_bytes = self.pick(&[1, 200]);
         }
+        if self.percent(20) {
+            settings.large_state_bytes = self.pick(&[64, 512]);
+        }
     }
 
     /// Changes of the graph set off faults, which a draw by the clock would hardly ever place within their few milliseconds.
