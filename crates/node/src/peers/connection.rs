@@ -16,7 +16,9 @@ use wavefront_core::{Micros, NodeId};
 /// Unacknowledged data ends a connection after this long. Left alone, TCP doubles its pauses, and would find a healed
 /// partition only minutes later.
 const BLACK_HOLE_AFTER: Duration = Duration::from_secs(2);
-const PROBE_IDLE_AFTER: Duration = Duration::from_secs(60);
+const PROBE_IDLE_AFTER_S: u64 = 60;
+/// One lost probe ends a connection, so those that a large cluster dialled at once must not all be probed at once.
+const PROBE_SPREAD_S: u64 = 170;
 /// Reads of one connection in one turn, so that a flood from one peer starves no other.
 const READS_PER_TURN_MAX: usize = 16;
 
@@ -48,7 +50,9 @@ impl Connection {
         let socket = SockRef::from(&stream);
         socket.set_tcp_nodelay(true)?;
         socket.set_tcp_user_timeout(Some(BLACK_HOLE_AFTER))?;
-        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_IDLE_AFTER).with_interval(BLACK_HOLE_AFTER))?;
+        let idle =
+            Duration::from_secs(PROBE_IDLE_AFTER_S + (token.0 as u64 + u64::from(remote.port())) % PROBE_SPREAD_S);
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(idle).with_interval(BLACK_HOLE_AFTER))?;
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         let (peer, is_dialled, inbox) = (dialled, dialled.is_some(), Inbox::default());
         Ok(Self { stream, session, inbox, remote, peer, greeted: None, is_dialled, is_open: false, is_closing: false })
