@@ -29,6 +29,8 @@ const YIELD_US: Micros = 80_000;
 const YIELD_US_MAX: Micros = 400_000;
 /// A node that was not run for this long has stood still, and what it reads next may be as old.
 const STANDSTILL_US: Micros = 150_000;
+/// Standstills closer together than this are no pause, but a lack of processor time that the leader may share.
+const STARVED_US: Micros = 3_000_000;
 /// How long it takes to read what has queued up meanwhile.
 const WAKING: Timeout = Timeout::one_way(80_000);
 /// How long a candidate may take over its promises. It doubles while they come late, for the sake of long logs.
@@ -59,6 +61,8 @@ pub struct Succession {
     /// When this node last ran, and when it last woke from a standstill.
     ran_us: Micros,
     woke_us: Micros,
+    /// Until when its machine counts as starved: it has stood still twice in a short time.
+    starved_until_us: Micros,
     /// Probes that came while this node was bound: when, and what they asked.
     deferred: BTreeMap<NodeId, (Micros, u64, usize, RosterVersion)>,
     /// Each rival is yielded to once, since it may be unable to win.
@@ -174,6 +178,9 @@ impl Succession {
 
     fn note_running(&mut self, cx: &Context) {
         if cx.since(self.ran_us) > STANDSTILL_US {
+            if self.woke_us > 0 && cx.since(self.woke_us) < STARVED_US {
+                self.starved_until_us = cx.mono_us() + STARVED_US;
+            }
             self.woke_us = cx.mono_us();
         }
         self.ran_us = cx.mono_us();
@@ -187,7 +194,8 @@ impl Succession {
         {
             let (gap_us, is_next) = (beat.sent_us.saturating_sub(last.sent_us), beat.serial <= last.serial + 1);
             // A beat that has waited through a standstill of this node does not show that the leader lives now.
-            if self.has_leader && cx.since(self.woke_us) < WAKING.base_us {
+            let is_starved = cx.mono_us() < self.starved_until_us;
+            if self.has_leader && !is_starved && cx.since(self.woke_us) < WAKING.base_us {
                 arrived_us = arrived_us.min(last_us + gap_us);
             }
             // Beats that were lost say nothing about how late they can be.
@@ -197,7 +205,8 @@ impl Succession {
             }
             // A leader that was given up for its own lateness must first be on time, or one that crawls would stay.
             if gap_us > 0 {
-                self.was_leader_late = is_next && gap_us > last.next_us + cx.allow(PATIENCE);
+                let has_watched = !is_starved && self.woke_us < last_us;
+                self.was_leader_late = has_watched && is_next && gap_us > last.next_us + cx.allow(PATIENCE);
             }
             if !self.has_leader && leader != cx.me && self.was_leader_late {
                 return self.last_beat = Some((leader, beat, arrived_us));

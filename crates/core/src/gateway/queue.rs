@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 
 const ASK_AGAIN: Timeout = Timeout::one_way(1_000_000);
+/// Where only sinks wait. Their questions cost little, and they have 2 s in all.
+const SINKS_ASK_AGAIN: Timeout = Timeout::round_trip(400_000);
 const GIVE_UP_US: Micros = 3_000_000;
 
 /// `T` tells one holder of the place from the next.
@@ -65,7 +67,9 @@ impl<T: Copy + PartialEq> Queue<T> {
 
     /// Gives the questions that have waited too long.
     pub fn tick(&mut self, cx: &mut Context) -> Vec<Pending> {
-        if self.sent.values().next().is_some_and(|oldest| cx.is_past(oldest.sent_us, ASK_AGAIN)) {
+        let is_light = self.sent.values().all(|pending| matches!(pending.asker, Asker::Watch(_)));
+        let patience = if is_light { SINKS_ASK_AGAIN } else { ASK_AGAIN };
+        if self.sent.values().next().is_some_and(|oldest| cx.is_past(oldest.sent_us, patience)) {
             cx.debug("asked_again", String::new());
             self.ask_again();
         }
