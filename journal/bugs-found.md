@@ -26,6 +26,7 @@ with the code that had the bug. The six holes in the first design of the log are
 | That member came back with the history, which had been given up. | It is waited for as long as it is a member. An operator drains one that is gone. | `history-on-a-member-long-absent` |
 | A named sink subscribed while its last commit was under way. The commit released the history that was being replayed to it (seed 1096189). | The node asks for the position again, and answers 503 if it has moved. | `commit-overtakes-a-subscription` |
 | The leader released history for a commit that was not yet saved, and might be lost with it. Found by reading. | Only saved commits release any. | |
+| A cluster was drained to three while one of those was down. History stayed in two pieces of which it took both, and one wipe lost it. | The code must allow for one of those that stay lacking it. | `drained-to-three-with-one-down` |
 | Above 32 nodes, a piece does not name its parcels, so a far drain could miss those that were coded for more nodes than their block. Found by reading; no scenario has shown it. | Such a piece counts as coded for the most nodes possible. | `cases/drained-far-down-with-shards` |
 | A node had whole blocks but only scraps of their parcels. It lacked nothing, so the others were drained, and the parcels were lost. | Up to 32 nodes, a piece counts as needing as many nodes as its parcels do. | `parcels-coded-for-nodes-that-left` |
 | A replay asked where a later stretch begins, and history had moved on. The refusal came when the sink was live again, and told it that its history was gone. | A refusal counts only while the watch waits for that very checkpoint. | `late-refusal-for-a-replay` |
@@ -62,6 +63,8 @@ with the code that had the bug. The six holes in the first design of the log are
 | A node that reached the leader only through relays sent its word on a new graph directly, and the change waited for it (seed 1029407). | It goes the way of the reports. After 5 s an ailing node is not waited for. | `change-beside-a-relayed-node` |
 | A node returned while it was being evicted and called itself a replica, though the new side had no use for its vote. Two more failures then stalled the cluster (seed 1708). | It does not until it has joined again. | `returned-while-being-evicted` |
 | A new leader took learners that had not reported for sound, and let them into the quorums. Their disks still had the mark of being empty. | It waits for their reports. | `joiner-that-was-never-heard` |
+| A newcomer called itself a replica while only two disks had the roster that ended its joining. Those two were wiped, which was no minority of the four members before it. | It waits until a wave is saved under that roster. | `replica-before-its-joining-was-saved` |
+| While an evicted node was away, all the members that it knew were replaced. | The roster keeps the last 16 evicted addresses, and the leader calls them. | `evicted-and-all-others-replaced` |
 | While one wave was missing, every node answered each search for it with the 2 MB that followed. That starved the beats on 100 Mbit/s links. | A node that lacks the first wave sends nothing. The leader is asked last. | |
 
 ## Still open

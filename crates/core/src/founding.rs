@@ -46,7 +46,14 @@ impl Founding {
         let (cluster, version) = (cx.rng.random::<u64>().max(1), (Term::default().next(cx.rng.random()), 0));
         (
             self.genesis,
-            Roster { cluster, version, era: 0, positions_since: 0, members: self.members.into_values().collect() },
+            Roster {
+                cluster,
+                version,
+                era: 0,
+                positions_since: 0,
+                evicted: vec![],
+                members: self.members.into_values().collect(),
+            },
         )
     }
 }

@@ -21,7 +21,11 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, outlook: Option<&Outl
     let is_voter = |member: &Member| {
         let is_current =
             outlook.is_some() && (member.id != cx.me || (member.incarnation == cx.incarnation && disk.is_sound));
-        is_current && member.standing == Standing::Voter && matches!(member.role, Role::Full | Role::Leaving)
+        let has_joined = outlook.is_some_and(|outlook| outlook.marks.saved >= member.joined);
+        is_current
+            && has_joined
+            && member.standing == Standing::Voter
+            && matches!(member.role, Role::Full | Role::Leaving)
     };
     // An eviction is not called off when its node returns, and the roster that follows has no use for that vote.
     let votes =

@@ -5,13 +5,16 @@ use super::peers::Peers;
 use crate::context::Context;
 use crate::log::roster::{Incarnation, MEMBERS_MAX, Member, Role, Roster, Standing};
 use crate::wire::{Hello, Message};
-use crate::{NodeId, Wave};
+use crate::{Micros, NodeId, Wave};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// Fewer could not survive the loss of even one node.
 const EVICT_TO_MIN: usize = 3;
+/// How many evicted nodes are called, and how often.
+const EVICTED_MAX: usize = 16;
+const CALL_US: Micros = 15_000_000;
 
 pub struct Membership {
     pub roster: Arc<Roster>,
@@ -23,12 +26,13 @@ pub struct Membership {
     applicants: BTreeMap<NodeId, Hello>,
     hellos: BTreeMap<NodeId, Hello>,
     pub wants_checkpoint: bool,
+    call_us: Micros,
 }
 
 impl Membership {
     pub fn new(roster: Roster, first_wave: Wave) -> Self {
         let (roster, applicants, hellos) = (Arc::new(roster), BTreeMap::new(), BTreeMap::new());
-        Self { roster, settled: 0, sides_since: first_wave, applicants, hellos, wants_checkpoint: false }
+        Self { roster, settled: 0, sides_since: first_wave, applicants, hellos, wants_checkpoint: false, call_us: 0 }
     }
 
     /// Returns whether the node is to be sent a beat.
@@ -55,6 +59,18 @@ impl Membership {
         self.hellos.extend(self.applicants.remove_entry(&from).filter(|(_, hello)| hello.incarnation == incarnation));
     }
 
+    /// An evicted node that returns may know none of the present members. Any packet from a later era makes it ask for
+    /// the roster.
+    fn call_evicted(&mut self, cx: &mut Context) {
+        if cx.mono_us() >= self.call_us {
+            self.call_us = cx.mono_us() + CALL_US;
+            for address in &self.roster.evicted {
+                let node = cx.post.learn(address);
+                cx.send(node, Message::Outranked(Default::default()));
+            }
+        }
+    }
+
     /// Of two nodes with one name, the one that is down is meant.
     pub fn drain(&mut self, peers: &Peers, name: &str, next_wave: Wave) -> Result<(), String> {
         let mut members = self.roster.members.clone();
@@ -68,15 +84,20 @@ impl Membership {
         }
         if !std::mem::replace(&mut member.draining, true) {
             member.since = next_wave;
-            self.replace(members, self.roster.era, next_wave);
+            self.replace(members, &[], self.roster.era, next_wave);
         }
         Ok(())
     }
 
-    fn replace(&mut self, mut members: Vec<Member>, era: u64, next_wave: Wave) {
+    fn replace(&mut self, mut members: Vec<Member>, removed: &[Member], era: u64, next_wave: Wave) {
         members.sort_by_key(|member| member.id);
         let is_same = members.iter().map(|member| member.id).eq(self.roster.members.iter().map(|member| member.id));
         let positions_since = if is_same { self.roster.positions_since } else { next_wave };
+        let newly_evicted = removed.iter().filter(|member| !member.draining && member.role != Role::Learner);
+        let mut evicted = self.roster.evicted.clone();
+        evicted.extend(newly_evicted.map(|member| member.profile.address.clone()));
+        evicted.retain(|address| members.iter().all(|member| member.profile.address != *address));
+        evicted.drain(..evicted.len().saturating_sub(EVICTED_MAX));
         let (term, count) = self.roster.version;
         self.roster = Arc::new(Roster {
             cluster: self.roster.cluster,
@@ -84,11 +105,13 @@ impl Membership {
             era,
             positions_since,
             members,
+            evicted,
         });
     }
 
     /// Makes every change that is now safe. `is_needed` tells whether a draining node still has cells or history to pass on.
     pub fn review(&mut self, cx: &mut Context, peers: &Peers, next_wave: Wave, is_needed: impl Fn(&Member) -> bool) {
+        self.call_evicted(cx);
         let mut era = self.roster.era;
         let mut draft = Draft { members: Cow::Borrowed(&self.roster.members), next_wave, is_waiting: false };
         draft.greet(cx, std::mem::take(&mut self.hellos));
@@ -114,7 +137,7 @@ impl Membership {
         }
         self.wants_checkpoint = draft.is_waiting;
         if let Cow::Owned(members) = draft.members {
-            self.replace(members, era, next_wave);
+            self.replace(members, &removed, era, next_wave);
         }
         for member in removed {
             cx.info(if member.draining { "node_left" } else { "node_evicted" }, member.profile.name);
@@ -171,7 +194,7 @@ impl Draft<'_> {
 
     fn admit_joiners(&mut self) {
         for member in self.members.to_mut().iter_mut().filter(|member| member.role == Role::Joining) {
-            member.role = Role::Full;
+            (member.role, member.joined) = (Role::Full, self.next_wave);
         }
     }
 
@@ -197,7 +220,7 @@ impl Draft<'_> {
         if !is_joining && !self.members.iter().any(leaves) {
             return None;
         }
-        let mut joint = Roster { members: self.members.to_vec(), ..*roster };
+        let mut joint = Roster { members: self.members.to_vec(), evicted: vec![], ..*roster };
         let mut full = joint.members.iter().filter(|member| member.role == Role::Full).count();
         for member in &mut joint.members {
             if is_joining && joins(member) {

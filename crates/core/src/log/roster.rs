@@ -3,6 +3,7 @@
 use super::block::Term;
 use crate::{NodeId, Profile, Wave};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 pub const MEMBERS_MAX: usize = 4096;
 
@@ -22,6 +23,8 @@ pub struct Roster {
     pub positions_since: Wave,
     /// In order of id.
     pub members: Vec<Member>,
+    /// The addresses of the last members that were evicted, the latest last.
+    pub evicted: Vec<Arc<str>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +36,8 @@ pub struct Member {
     pub role: Role,
     /// The first wave after the latest change of this entry. A saved checkpoint from here on completes the change.
     pub since: Wave,
+    /// The first wave after its joining ended. Until that is saved, an election may still go by the members before it.
+    pub joined: Wave,
     pub draining: bool,
 }
 
@@ -103,7 +108,16 @@ fn holders_needed(n: usize, k: usize) -> usize {
 impl Member {
     pub fn newcomer(profile: Profile, incarnation: Incarnation, since: Wave) -> Self {
         let id = NodeId::of(&profile.address);
-        Self { id, profile, incarnation, standing: Standing::Returning, role: Role::Learner, since, draining: false }
+        Self {
+            id,
+            profile,
+            incarnation,
+            standing: Standing::Returning,
+            role: Role::Learner,
+            since,
+            joined: 0,
+            draining: false,
+        }
     }
 
     pub fn name_is_taken(&self) -> String {
@@ -170,10 +184,10 @@ impl Roster {
         self.sides(|_, _| true).iter().map(|&(n, _)| holders_needed(n, k)).max().unwrap_or(k)
     }
 
-    /// The largest `k` with which a block outlives any minority of the members that are staying.
+    /// The largest `k` with which a block outlives any minority of the members that are staying, though one lacks it.
     pub fn k_max(&self) -> usize {
         let staying = self.members.iter().filter(|member| member.is_staying()).count();
-        (staying - minority(staying)).max(1)
+        (staying - minority(staying)).saturating_sub(1).max(1)
     }
 
     /// A `k` that leaves half of the spare nodes free to be slow.
@@ -224,6 +238,7 @@ mod tests {
             standing: Standing::Voter,
             role,
             since: 0,
+            joined: 0,
             draining: false,
         };
         Roster {
@@ -231,6 +246,7 @@ mod tests {
             version: RosterVersion::default(),
             era: 0,
             positions_since: 0,
+            evicted: vec![],
             members: (0..).zip(roles).map(member).collect(),
         }
     }
