@@ -30,6 +30,7 @@ CASES = {
     "plain": Case(5),
     "tls": Case(3, tls=True),
     "large": Case(9, ("--set", "ingest_shards=2", "--set", "relay_from_nodes=1", "--link-delay-ms", "1..50")),
+    "bulky": Case(5, ("--set", "bulky_block_bytes=200", "--set", "large_state_bytes=64"), tls=True),
     "evicting": Case(
         5, ("--set", "evict_after_s=2", "--set", "segment_bytes=200000", "--set", "history_memory_bytes=50000")
     ),
@@ -101,7 +102,7 @@ def main() -> int:
     add = parser.add_argument
     add("--program", type=Path, required=True, help="the build of checks/program")
     add("--seed", type=int, default=1, help="fixes the traffic and the faults' order and draws, not the timing")
-    add("--case", choices=CASES, nargs="+", default=["plain", "tls", "large"], help="these run side by side")
+    add("--case", choices=CASES, nargs="+", default=["plain", "tls", "large", "bulky"], help="run side by side")
     add("--faults", choices=faults.FAULTS, nargs="+", help="in place of the case's own")
     add("--forge", action="store_true", help="also show that forgeries of the record are found")
     add("--safety-only", action="store_true", help="print the timings, but do not fail on them")

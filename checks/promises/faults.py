@@ -88,6 +88,19 @@ def _pause(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
         node.signal(signal.SIGCONT)
 
 
+def _strand(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
+    """The others freeze, and these go on alone and then lose their disks. Whatever they acknowledged alone is lost."""
+    others = [node for node in cluster.nodes if node not in nodes]
+    for node in others:
+        node.signal(signal.SIGSTOP)
+    time.sleep(rng.uniform(0.2, 3))
+    kill(nodes + others)
+    for node in nodes:
+        _empty(node, rng)
+    for node in cluster.nodes:
+        node.start()
+
+
 def _flurry(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
     """Short pauses and crashes, each before the cluster is over the last. The disks stay intact."""
     for _ in range(20):
@@ -151,6 +164,7 @@ FAULTS = {
     "pause-everyone": Fault(_everyone, _pause, may_stall=True),
     "kill-majority": Fault(_majority, _crash(_intact, outage_s=2), may_stall=True),
     "kill-everyone": Fault(_everyone, _crash(_empty, _old, _flipped, outage_s=1), may_stall=True),
+    "strand-minority": Fault(_minority, _strand, may_stall=True),
     "flurry": Fault(_everyone, _flurry, may_stall=True),
     "hang-reactor": Fault(_any, _hang, may_stall=True),
 }

@@ -13,6 +13,7 @@ from .record import Json, Update
 from .session import Session
 
 IN_FLIGHT = 64
+RECEIPTS_KEPT = 64
 
 
 def request(writer: str, seq: int, updates: list[Update]) -> Json:
@@ -37,16 +38,30 @@ def write(session: Session, writer: str, seq: int, updates: list[Update]) -> Jso
     return _send(session, request(writer, seq, updates))
 
 
+def _repeat_old(session: Session, batch: Json) -> None:
+    status, answer = session.insist("/v1/write", batch, "writer")
+    if status == 200:
+        _settled(session, batch["writer"], batch["seq"], answer)
+    else:
+        what = f"{batch['writer']}, a late repeat of seq {batch['seq']}"
+        session.record.expect("exactly-once", what, answer.get("error"), "already_saved")
+
+
 def over_http(session: Session, name: str) -> None:
-    """Sends each batch to any node. Now and then it repeats, reuses or skips a `seq`."""
+    """Sends each batch to any node. Now and then it repeats, reuses or skips a `seq`, or spoils a batch's end."""
     rng, seq = session.rng(name), 0
-    recent: deque[Json] = deque(maxlen=64)
+    sent: list[Json] = []
     while not session.stopping.wait(rng.uniform(0, 0.05)):
         seq, updates = seq + 1, workload.batch(rng, 20)
         write(session, name, seq, updates)
-        recent.append(request(name, seq, updates))
+        sent.append(request(name, seq, updates))
         if rng.random() < 0.1:
+            recent = sent[-RECEIPTS_KEPT:]
             _send(session, rng.choice([recent[0], rng.choice(recent)]))
+            _repeat_old(session, rng.choice(sent))
+            spoilt = [*updates, (rng.choice(["in/nowhere", "grid/load"]), 0, 1)]
+            status, _ = session.insist("/v1/write", request(name, seq + 1, spoilt), "writer")
+            session.record.expect("exactly-once", f"{name}, a batch that ends in {spoilt[-1]}", status, 400)
             wrong_seq, refusal = rng.choice([(seq, "sequence_reused"), (seq + 1_000_000, "sequence_gap")])
             _, answer = session.insist("/v1/write", request(name, wrong_seq, [("in/tx/0", 9, 9)]), "writer")
             session.record.expect("exactly-once", f"{name}, seq {wrong_seq} after {seq}", answer.get("error"), refusal)
