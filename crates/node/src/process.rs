@@ -6,12 +6,17 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread::{Builder, JoinHandle};
 
-/// Lifts the soft limit, which is often only 1,024, to the hard one.
+/// The kernel's table of open files starts with room for this many, at 8 bytes each.
+const FILES_EXPECTED: usize = 8192;
+
+/// Lifts the soft limit, which is often only 1,024, to the hard one, and makes room for connections.
 pub fn raise_open_file_limit() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+    // Once there are threads, each doubling of the table stops whoever opens a file for some 20 ms.
+    let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), FILES_EXPECTED.min(open_file_limit()) as i32 - 1);
 }
 
 pub fn open_file_limit() -> usize {
