@@ -286,6 +286,9 @@ impl Leader {
             self.changes.size = (size, cx.mono_us() + STEADY_US);
         }
         let is_misfit = size >= 2 * self.changes.cut_for || 2 * size <= self.changes.cut_for;
+        let is_stuck = |node, cell| self.peers.runner(node, cell).is_some_and(|runner| runner.stuck.is_some());
+        let is_hung = self.changes.is_holding()
+            && (0..).zip(&self.seating.seats).any(|(cell, seats)| seats.iter().all(|&node| is_stuck(node, cell)));
         match &mut self.changes.stage {
             Stage::Idle if is_misfit && cx.mono_us() >= self.changes.size.1 => {
                 self.changes.size.1 = cx.mono_us() + RECUT_AGAIN_US;
@@ -301,6 +304,8 @@ impl Leader {
                 offers.extend(owed.iter().map(|&node| (node, Some(cx.mono_us()))));
                 self.handouts.owe(&bridge.packed, owed);
             }
+            // Only a new wave can quarantine the reactor.
+            Stage::Holding(..) if is_hung => self.give_up_hold(cx),
             Stage::Holding(next, _) if waited_us > HOLD_US + next.trial_us + 2 * self.peers.round_trip_max_us() => {
                 self.give_up_hold(cx);
             }
