@@ -14,7 +14,7 @@ pub use packet::{Packet, describe_packet};
 use crate::log::roster::{Roster, is_outgrown};
 use crate::recent::Recent;
 use crate::timeout::{Slack, Timeout};
-use crate::wire::{Envelope, Hold, Message};
+use crate::wire::{Envelope, Hold, Message, Order};
 use crate::{Config, Micros, NodeId, Output};
 use links::Links;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -269,7 +269,16 @@ impl Post {
                 continue;
             }
             // What is relayed already goes on as it is, or it could go round in circles.
-            let is_own = |message: &mut Message| !matches!(message, Message::Relay(_) | Message::Relayed { .. });
+            // So do old blocks: several copies would fill the links, and so bring about more detours.
+            let is_own = |message: &mut Message| {
+                !matches!(
+                    message,
+                    Message::Relay(_)
+                        | Message::Relayed { .. }
+                        | Message::Fetched { .. }
+                        | Message::FromLeader(_, Order::Refill { .. })
+                )
+            };
             let messages: Vec<Message> =
                 self.outbox.get_mut(&to).map_or(vec![], |all| all.extract_if(.., is_own).collect());
             if !messages.is_empty() {
