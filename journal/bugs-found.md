@@ -67,10 +67,38 @@ with the code that had the bug. The six holes in the first design of the log are
 | While an evicted node was away, all the members that it knew were replaced. | The roster keeps the last 16 evicted addresses, and the leader calls them. | `evicted-and-all-others-replaced` |
 | While one wave was missing, every node answered each search for it with the 2 MB that followed. That starved the beats on 100 Mbit/s links. | A node that lacks the first wave sends nothing. The leader is asked last. | |
 
+## More than 2 s late
+
+Of seeds 1000000..1100000, nine missed a limit on time. Waiting for more was too slow, so we looked at each seed's longest
+wait, with faults crowded into 9 s. Best of all was a scan of *single* faults: each kind on a minority of the keepers, with
+one runner and links of 1 to 50 ms, 100 seeds each. Up to 32 of the 100 failed where drawn seeds showed one in 10,000.
+
+| What happened | Fix | Scenario |
+|---|---|---|
+| A job that lasted through a pause was taken for the cell's cost, and waves came a second apart (1009238). | A job counts for at most eight times the usual. | `pause-in-a-job` |
+| A replay waited 3 s for a lost answer, or for a node that was mute or down (1013894, 1025131, and by its log 1077916). | Requests are repeated, and nodes that are down are not waited for. | `lost-request-for-history`, `history-from-a-muted-node` |
+| A runner sought an old parcel that was out of reach, though a later checkpoint was saved (1094553). | It starts from that. | `runner-seeks-an-old-parcel` |
+| Everyone yielded 400 ms to each candidate that was deaf, crawled or had a full disk (1096645, 119920). | They yield what a bid takes, and the first in rank probe meanwhile. | `keepers-with-full-disks`, `crawling-rival`, `deaf-keepers` |
+| Every quorum needed a lossy link of the leader, but those were not most of its links (1066292). | It resigns if the others are better linked. | `majority-over-lossy-links` |
+| With a bare majority, each node got the whole of a refill at once, and again after 300 ms (47757, 1089547). | Less is under way, and retries back off. | `refill-with-a-bare-majority` |
+| Two leaders and six more nodes died within 2 s, and each loss cost its time-outs (1035146). | Cells leave quiet nodes before those are down. A restarted leader says so. Beats that waited through a pause bind for less. | |
+| Lossy keepers led in turn, since none had heard enough packets to know that it was lossy. | Nodes that miss beats sound their links. | `lossy-keepers-in-turn` |
+| Each late beat of a crawling leader bound the others again. One that was slow before it led never resigned. | It must first be on time. It recalls its symptoms. | `crawling-keepers`, `slow-before-it-led` |
+| A node that reached the leader only through relays got no seeds, and as a head placed no parcels. | Seeds take the relays, and late offers a detour. | `seed-through-relays`, `head-behind-relays` |
+| A large cluster's one third node was the peer itself, or as far out of reach. | Pulls take all third nodes, and frames do once one has failed. | `detour-through-the-peer-itself` |
+| A new leader reached a node through a third that was gone. The node missed the roster, and each new view put off its repeat. | A term drops those detours. Rosters and views have timers of their own. | `detour-from-before-the-election` |
+| Old blocks took each third node of a detour. That filled the links, which brought more detours and cost the leader its office (2213618, 1.65 s). | They take no detours. | |
+| A reactor that hung stalled outputs for 3 s. | 1 s, in which waiting for a processor counts a quarter. | |
+
+Wrong guesses:
+- Taking the third nodes in turn made detours worse: the probe went through the good one, and the pull through the next.
+- Making a node that waits for a seed report directly helped only where its own packets were lost, not the leader's.
+- A higher bar for "far slower than the others" made `crawling-leader` fail. The ratio to the others is what tells a starved machine.
+- Distrusting a leader's late beat gave every start of 150 nodes on one core a needless election. A node that stands still itself now judges nobody.
+
 ## Still open
-The 2 s promise is missed by a fraction of a second, rarely, when faults pile up:
-- With `runners = 1`, a lossy node may win an election before anyone has seen enough of its packets. `lossy-minority-on-long-links` fails in about one seed of a thousand.
-- A leader that is first cut off from some nodes and then crawls (seed 119920), or a bare majority behind relays on long links (seed 47757).
+Each loss of a leader, or of a cell's only runner, costs 0.5 to 1.3 s on links of 1 to 50 ms. Three within 2 s can miss the promise.
+With `runners = 1` on such links, so can a minority that includes the leader and crawls or loses packets, in about one run of a hundred.
 
 ## Where the simulator was wrong
 - A slow node's backlog kept its stretched length after the fault had ended, so a node counted as good while it stood still for seconds.
@@ -85,6 +113,7 @@ The 2 s promise is missed by a fraction of a second, rarely, when faults pile up
 - It counted nodes that had yet to join among the right clocks (`wrong-clock-beside-newcomers`).
 - For a while it excused lost history once a majority had been faulty for `evict_after_s`. That hid a bug, and it no longer does.
 - It demanded that nodes catch up which the leader could not reach and had evicted, because it still counted them into the roster and so saw no majority (seed 1071774).
+- It owed an old wave within 2 s when one node had lost its disk, one had missed the wave, and the third was cut off. The first voted, but was no `replica` yet.
 - It ended a run once every node voted, so a refill that never ended passed.
 
 ## Wrong guesses
@@ -93,9 +122,4 @@ The 2 s promise is missed by a fraction of a second, rarely, when faults pile up
   over a second to be sure. Counting missed beats at the node has no false alarm over TCP.
 
 ## Open after 100,000 new seeds
-Seeds 1000000..1100000 at `a98a9e6`: 14 failed, none on a value or a lost update. These are the ones not described above.
-
-| Check | Seeds |
-|---|---|
-| a wave was more than 2 s late | 1009238, 1013894, 1025131, 1035146, 1066292, 1077916, 1094553, 1096645 |
-| no write was acknowledged for 5 s | 1089547 |
+Seeds 1000000..1100000 at `a98a9e6`: 14 failed, none on a value or a lost update. All are described above.
