@@ -88,17 +88,17 @@ def _pause(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
         node.signal(signal.SIGCONT)
 
 
-def _strand(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
-    """The others freeze, and these go on alone and then lose their disks. Whatever they acknowledged alone is lost."""
-    others = [node for node in cluster.nodes if node not in nodes]
-    for node in others:
-        node.signal(signal.SIGSTOP)
-    time.sleep(rng.uniform(0.2, 3))
-    kill(nodes + others)
-    for node in nodes:
-        _empty(node, rng)
-    for node in cluster.nodes:
-        node.start()
+def _strand(helpers: int, longest_s: float) -> Harm:
+    """All others but `helpers` freeze, and these go on and then lose their disks. That finds a quorum too small."""
+
+    def harm(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
+        others = [node for node in cluster.nodes if node not in nodes]
+        for node in rng.sample(others, len(others) - helpers):
+            node.signal(signal.SIGSTOP)
+        time.sleep(rng.uniform(0.2, longest_s))
+        _crash(_empty, outage_s=0)(cluster, nodes + others, rng)
+
+    return harm
 
 
 def _flurry(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
@@ -164,7 +164,8 @@ FAULTS = {
     "pause-everyone": Fault(_everyone, _pause, may_stall=True),
     "kill-majority": Fault(_majority, _crash(_intact, outage_s=2), may_stall=True),
     "kill-everyone": Fault(_everyone, _crash(_empty, _old, _flipped, outage_s=1), may_stall=True),
-    "strand-minority": Fault(_minority, _strand, may_stall=True),
+    "strand-minority": Fault(_minority, _strand(helpers=0, longest_s=3), may_stall=True),
+    "strand-majority": Fault(_minority, _strand(helpers=1, longest_s=0.5), may_stall=True),
     "flurry": Fault(_everyone, _flurry, may_stall=True),
     "hang-reactor": Fault(_any, _hang, may_stall=True),
 }
