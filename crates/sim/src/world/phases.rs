@@ -125,7 +125,7 @@ impl World<'_> {
 
     /// A roster too small to evict a member waits for the history on it. If it is gone for good, the operator drains it.
     fn give_up_on_absent_members(&mut self) {
-        if self.health.history.was_awaited && matches!(self.phase, Phase::Calm { .. }) {
+        if self.health.history.was_awaited && self.health.members() <= 3 && matches!(self.phase, Phase::Calm { .. }) {
             let is_down = |&node: &usize| self.health.is_listed_as_down(node);
             for node in self.health.overdue(self.stage.now).filter(is_down).collect::<Vec<_>>() {
                 self.stage.note("operator_drained", || format!("n{node}"));
