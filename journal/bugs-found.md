@@ -98,7 +98,8 @@ Wrong guesses:
 
 ## Still open
 Each loss of a leader, or of a cell's only runner, costs 0.5 to 1.3 s on links of 1 to 50 ms. Three within 2 s can miss the promise.
-With `runners = 1` on such links, so can a minority that includes the leader and crawls or loses packets, in about one run of a hundred.
+With `runners = 1` on such links, a minority that includes the leader and crawls or loses packets comes to 1.9 s in about one run of a hundred.
+So does a leader that begins to crawl within half a second of its election, since it cannot tell that from overload.
 
 ## Where the simulator was wrong
 - A slow node's backlog kept its stretched length after the fault had ended, so a node counted as good while it stood still for seconds.

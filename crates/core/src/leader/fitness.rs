@@ -14,7 +14,7 @@ const LAG: Timeout = Timeout::one_way(300_000);
 /// A leader resigns once it has crawled for this long.
 const CRAWLING_US: Micros = 500_000;
 /// Unless it never kept up for this many ticks: then it is overloaded, and so would its heir be.
-const PROVEN_TICKS: u32 = 30;
+const PROVEN_TICKS: u32 = 10;
 /// A node gets cells again once it has been well for this long.
 const RECOVERY_US: Micros = 5_000_000;
 
