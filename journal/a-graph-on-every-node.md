@@ -34,6 +34,14 @@ Building the table afterwards, by a counting sort, made decoding more than three
 
 The cut for 1,000 nodes takes 0.44 s, the first placement 39 ms, and the cut with every cell's first state 3.0 s.
 
+## Holding only a part
+Of a node's memory at this size, the graph is 88 MB. By count, the program adds 116 MB: 64 for each source's route, place and hash, and about 18 each for the cut,
+the cells' signals and the routes' sources. Only nodes that take writes need the 64, so I tried making that table a page at a time, as with names.
+On 40 nodes of one overloaded machine the median node went from 335 to 276 MB. But p99 in the first seconds of writes was 0.7 to 1.5 s against 0.2 to 0.4 (one run each, so partly noise),
+and a node that takes writes for all sources saves nothing. It moves work to the moment at which writers fail over to a node, to save 18% of something that was never the limit. Not adopted.
+
+The rest cannot go while any node takes any name and serves any pattern. That needs the directory of the first option above.
+
 ## Limits
 - A page stays unpacked. The founder, and a node that plans a change of the graph, unpack all of them.
 - TOML is parsed whole, so a graph of this size needs JSON.

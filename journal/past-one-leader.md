@@ -39,7 +39,7 @@ Rate against latency for batches in the log and for references is in [batches-or
   came at about 25 MB/s a process there, so everything was late; gateways, heads and runners each sent their bytes again, and nothing was
   acknowledged for a minute. Now a head or a gateway refuses once its oldest bytes have waited, only the oldest parcel is sent again,
   and a silent stream is probed before it is resent. At 57 million a second, well past the limit, it then served 55.5 million with 429s.
-  The cold start straight into the storm was not run again; later runs began with 10 s of calm.
+  A later cold start straight into the storm had no refusal, and p99 494 ms.
 - *The first checkpoint is small.* 4.6 million untouched signals took over 64 MB, more than a peer's queue, and the cluster was never
   founded. The first states now hold only imports.
 

@@ -39,6 +39,14 @@ gets a seat first.
 - A draining node's live seat was dropped when its successor had caught up but its twin had not, which left one live
   runner where there had been two. The handover now waits for both.
 
+## Heads
+A head sends six or seven times what its shard takes in. Placed by load alone, 32 heads fell on 54 machines by chance, and the busiest machine sent three times the median.
+Intakes are now seated first, each in the zone with the least such traffic for its size, and rebalancing leaves them alone. With shards, round trips under 10 ms count as equal,
+so that hubs are not drawn to the leader's machine. On the same five machines, 100 nodes at 12 M/s sent 51 to 254 MB/s each before, and 60 to 138 after.
+
+Nearly every machine now has a head, so losing a machine usually means losing one. At 1,000 nodes that gave p99 784 ms and a longest wait of 2.39 s.
+The new runner takes the empty first lane, and so is the head before it has the shard's state.
+
 ## Limits
 - Zones come before load. If one zone has a single node and the other has all the rest, that node runs every cell.
 - Only distances to the leader are known, so the hub is not chosen for its distance to the other nodes.

@@ -39,3 +39,26 @@ and its hub keeps 149 links. The crossover lies somewhere between 100 and 300, a
 - **One relay for a cell's frames, since the twin uses the other.** Among 714 cells, a lost machine takes one cell's runner and its twin's
   relay often enough. Sinks then stalled for a second, and p99 over the run was 877 ms with a longest wait of 2.4 s. With frames on both relays it
   was 446 ms and 1.06 s, at the price of some 40 ms on the median.
+
+## Groups by zone
+Groups were 31 neighbours in the order of zones, and machines had 19 nodes, so most groups straddled machines. I counted what crosses between zones in the
+simulator, with a temporary probe: 1,000 nodes in 50 zones, 100 times Halvard, one second of the storm. The first row matches what real machines had shown, but for the generators' own traffic.
+
+| | bytes for each update | busiest zone, and the median, MB/s | packets/s, all zones |
+|---|---|---|---|
+| groups across zones, heads placed by chance | 92 | 143, 56 | 1,573,000 |
+| groups within a zone, one relay for batches and frames, [heads spread](placement.md#heads) | 48 | 40, 33 | 574,000 |
+| and no detours for a producer that is starting | 43 | 37, 30 | 305,000 |
+
+On real machines it came to about 60 bytes, with the generators' traffic, and the highest rate at 1,000 nodes rose from 42 M/s on 54 machines to 51 M/s on 38.
+A group within one zone also answers the failure above: a lost machine takes only the relays of its own dead.
+
+- *I expected the rate for each node to even out across the sizes.* It did not: 47% became 42%, as the small cluster gained more. Bytes were no longer the limit at 1,000 nodes.
+  I would next try shorter waves there, and fewer messages for each parcel: every node still syncs and acknowledges 32 scraps a wave.
+- **More shards** (14 for 9, on 300 nodes) made p99 at 33 M/s 459 ms instead of 524, and both failed at about 40. Not adopted.
+- **The start left detours behind.** Consumers pulled from producers that had no program yet, took the silence for a broken link, and for 10 s sent a third of the shares
+  by third nodes, uncombined. A feed that has never answered now gets 32 slacks before it is gone around.
+- **Keep-alive probes came in bursts.** After elections during a start, a machine held 10,000 connections, and probed them within seconds of each other every minute. The tunnel dropped some,
+  and one machine lost 4,700 connections in ten seconds. The probes are now spread over three minutes; I did not count the losses again.
+- **Still open:** 5,000 to 11,000 connections a machine remain after a start and two runs, so many nodes still go around the relays at some point. In four of the five starts whose logs I read,
+  the founder also took hundreds of nodes for dead for a few seconds, or lost its place.
