@@ -275,8 +275,11 @@ impl Health {
         let is_excused =
             self.history.is_out_of_reach(self.overdue(now)) && self.count(|node| !node.sound && !node.outside) > 0;
         self.history.was_awaited |= is_excused;
-        let absent = (0..self.nodes.len()).filter(|&node| self.nodes[node].member && !self.nodes[node].sound);
-        is_excused || (absent.clone().next().is_some() && self.history.lacks_replicas(absent))
+        let is_replica = |&(node, standing): &(usize, &Standing)| {
+            standing.member && standing.sound && !self.history.is_refilling(node)
+        };
+        let replicas = self.nodes.iter().enumerate().filter(is_replica).count();
+        is_excused || (self.count(|node| node.member && !node.sound) > 0 && 2 * replicas <= self.members())
     }
 
     /// Whether nodes may have to wait for their history until a faulty member returns.

@@ -36,10 +36,9 @@ impl History {
             || self.is_beyond_minority(self.lost.len() + absent.filter(|it| !self.lost.contains(it)).count())
     }
 
-    /// Whether no majority is left without these members and those that lost their disks and are no `replica` yet.
-    pub fn lacks_replicas(&self, absent: impl Iterator<Item = usize>) -> bool {
-        let lacking: BTreeSet<usize> = self.lost.difference(&self.whole).copied().chain(absent).collect();
-        self.is_beyond_minority(lacking.len())
+    /// Whether the node has lost its disk and is no `replica` yet.
+    pub fn is_refilling(&self, node: usize) -> bool {
+        self.lost.contains(&node) && !self.whole.contains(&node)
     }
 
     fn is_beyond_minority(&self, count: usize) -> bool {
