@@ -77,7 +77,12 @@ impl<'a> Board<'a> {
         let row = |(cell, shape): (usize, &CellShape)| {
             let links_ns = (links[cell] * lanes).min(2 * slots.len()) as u64 * LINK_NS;
             let weight = shape.cost_ns.min(COST_NS_MAX) + HAND_OFF_NS + links_ns;
-            Row::new(current.get(cell).map_or(&[], Vec::as_slice), &slots, lanes, weight)
+            let mut row = Row::new(current.get(cell).map_or(&[], Vec::as_slice), &slots, lanes, weight);
+            // A lost head's twin succeeds it. A new runner could answer no writer until it had caught up.
+            if shape.is_intake {
+                row.lanes.sort_by_key(Option::is_none);
+            }
+            row
         };
         let rows: Vec<Row> = shapes.iter().enumerate().map(row).collect();
         let mean = |total: u64| total * lanes as u64 / open.max(1) as u64;

@@ -192,3 +192,12 @@ fn heads_get_a_zone_each_away_from_the_leader() {
         assert!(matches!((in_zone(0, zone), in_zone(1, zone)), (1, 0) | (0, 0..=2)), "zone {zone}");
     }
 }
+
+#[test]
+fn a_lost_head_is_succeeded_by_its_twin() {
+    let mut cluster = Cluster::new(vec![CellShape { is_intake: true, ..CellShape::default() }], 5, 3, 2);
+    let [head, twin] = cluster.seats[0][..] else { panic!("it has two runners") };
+    cluster.hosts.retain(|host| host.id != head.node);
+    cluster.step(false);
+    assert_eq!(cluster.seats[0][0], twin);
+}
