@@ -45,7 +45,8 @@ Intakes are now seated first, each in the zone with the least such traffic for i
 so that hubs are not drawn to the leader's machine. On the same five machines, 100 nodes at 12 M/s sent 51 to 254 MB/s each before, and 60 to 138 after.
 
 Nearly every machine now has a head, so losing a machine usually means losing one. At 1,000 nodes that gave p99 784 ms and a longest wait of 2.39 s.
-The new runner takes the empty first lane, and so is the head before it has the shard's state.
+The new runner took the empty first lane, and so was the head before it had the shard's state. Now the twin moves up, and the next run gave 257 ms and 1.14 s.
+That it was a head that died is inferred, in the second run from the machine's traffic.
 
 ## Limits
 - Zones come before load. If one zone has a single node and the other has all the rest, that node runs every cell.
