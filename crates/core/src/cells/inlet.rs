@@ -118,6 +118,11 @@ impl Inlet {
         Some(self.received? + 1 - self.queue.len() as Wave)
     }
 
+    /// The wave time between the oldest and the newest frame that wait here.
+    pub fn span_ms(&self) -> u64 {
+        self.queue.back().zip(self.queue.front()).map_or(0, |(last, first)| last.time_ms.saturating_sub(first.time_ms))
+    }
+
     pub fn pop(&mut self) -> Option<Slice> {
         self.queue.pop_front().inspect(|frame| self.bytes -= frame.bytes.len())
     }
@@ -180,7 +185,7 @@ impl Inlet {
         self.queue.push_back(frame);
     }
 
-    fn call_spares(&mut self) {
+    pub fn call_spares(&mut self) {
         for feed in self.feeds.iter_mut().filter(|feed| feed.state == FeedState::Spare) {
             (feed.state, self.is_due) = (FeedState::Due, true);
         }

@@ -29,6 +29,7 @@ const JOB_WAVES_MAX: usize = 512;
 const JOB_US_LEAP: Micros = 20_000;
 /// A fetch from the keepers and then from everyone takes less.
 const ASTRAY: Timeout = Timeout::round_trip(500_000);
+const HELD_UP_MS: u64 = 450;
 const SNAPSHOTS_MAX: usize = 4096;
 /// A runner that gave up tries again after this, in case the cause was its machine.
 const STUCK_US: Micros = 10_000_000;
@@ -221,7 +222,12 @@ impl Runner {
         let mut reached: Vec<_> = self.inlets.iter().filter(|inlet| is_intake(inlet)).map(Inlet::received).collect();
         reached.sort_unstable();
         let usual = reached.get(reached.len() / 2).copied().flatten();
+        // A lane that crawls is never silent. In a large cluster, twice the shares would only add to an overload.
+        let is_held_up = self.inlets[0].span_ms() > HELD_UP_MS && !cx.post.slack.is_large_cluster();
         for inlet in &mut self.inlets {
+            if is_held_up && inlet.len() == 0 {
+                inlet.call_spares();
+            }
             let is_owed = is_intake(inlet) && inlet.received().map(|wave| wave + 1) < usual;
             inlet.tick(cx, is_owed);
         }

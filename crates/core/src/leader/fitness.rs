@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 
 /// Symptoms do not matter until a runner, or saving, is this far behind.
 const LAG: Timeout = Timeout::one_way(300_000);
+const HEAD_LAG: Timeout = Timeout::round_trip(1_000_000);
 /// A leader resigns once it has crawled for this long.
 const CRAWLING_US: Micros = 500_000;
 /// Unless it never kept up for this many ticks: then it is overloaded, and so would its heir be.
@@ -70,6 +71,33 @@ impl Fitness {
             cx.debug("head_stranded", String::new());
         }
         is_new
+    }
+
+    /// A head that cannot keep up answers no writer, however current its twin is. Returns whether one has begun to ail.
+    pub fn watch_heads(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        pace: &Pace,
+        seats: &[Vec<NodeId>],
+        first_intake: usize,
+    ) -> bool {
+        let mut has_grown = false;
+        for (cell, seats) in (0..).zip(seats).skip(first_intake) {
+            let lag_us = |node: NodeId| peers.runner(node, cell).map(|runner| pace.lag_us(cx, runner.wave));
+            let [head, twins @ ..] = &seats[..] else { continue };
+            let is_busy = peers.runner(*head, cell).is_some_and(|runner| runner.backlog > 0);
+            let is_current = |&twin: &NodeId| lag_us(twin).is_some_and(|lag_us| lag_us < cx.allow(LAG));
+            if is_busy
+                && lag_us(*head) > Some(cx.allow(HEAD_LAG))
+                && twins.iter().any(is_current)
+                && self.ailing.insert(*head, cx.mono_us()).is_none()
+            {
+                cx.debug("head_outrun", String::new());
+                has_grown = true;
+            }
+        }
+        has_grown
     }
 
     pub fn ails(&self, node: NodeId) -> bool {

@@ -242,6 +242,8 @@ impl Leader {
         self.fitness.time_tick(cx, &self.peers, overslept_us);
         self.peers.has_changed |=
             self.fitness.tick(cx, &self.membership.roster, &self.peers, &self.pace, self.saver.waiting_us(cx));
+        self.peers.has_changed |=
+            self.fitness.watch_heads(cx, &self.peers, &self.pace, &self.seating.seats, self.program.cells.len());
         self.checkpoints.tick(cx);
         self.review_change(cx);
         let oldest_ms = self.time_ms.saturating_sub(cx.settings.history_s * 1000);

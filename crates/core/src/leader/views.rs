@@ -44,8 +44,13 @@ impl Leader {
             self.told.seated_us = Some(cx.mono_us());
         }
         let is_drained = |me: &Member| me.draining && me.since <= self.membership.settled;
-        let has_heir =
-            roster.members.iter().any(|heir| heir.role == Role::Full && !heir.draining && self.peers.counts(heir));
+        // One that crawls would lose the election to another node that is draining, and so on for ever.
+        let is_well =
+            |node| !self.fitness.ails(node) && self.peers.get(node).is_some_and(|peer| !peer.symptoms.is_sluggish());
+        let has_heir = roster
+            .members
+            .iter()
+            .any(|heir| heir.role == Role::Full && !heir.draining && self.peers.counts(heir) && is_well(heir.id));
         if roster.spare(|_, member| self.peers.counts(member)).is_none() {
             self.told.reason_to_resign = Some("too few nodes that count are in reach");
         } else if let Some(ailment) = self.fitness.own_ailment {
