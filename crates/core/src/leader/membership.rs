@@ -79,7 +79,7 @@ impl Membership {
         let named =
             members.iter_mut().filter(|member| member.profile.name == name).min_by_key(|member| peers.is_up(member.id));
         let member = named.ok_or_else(|| format!("no node is called {name:?}: the status lists their names"))?;
-        if is_last {
+        if is_last && !member.draining {
             return Err(format!("{name} is the last node that is staying: add another before you drain it"));
         }
         if !std::mem::replace(&mut member.draining, true) {
