@@ -103,8 +103,11 @@ impl World<'_> {
         let hears_leader = |node: usize| leader.is_none_or(|leader| !self.network.is_bad(node, leader));
         let sound: Vec<usize> =
             (0..self.machines.len()).filter(|&node| self.health.is_sound(node) && hears_leader(node)).collect();
+        // A drain hands over to the nodes that stay. If all of those are broken, it must wait.
+        let has_heir = (0..self.machines.len())
+            .any(|node| self.health.is_sound(node) && !self.health.is_draining(node) && !self.health.is_outside(node));
         for &node in &sound {
-            if self.health.is_draining(node) {
+            if self.health.is_draining(node) && has_heir {
                 return Some(format!("n{node} is still not drained"));
             } else if !self.health.is_counted(node) {
                 return Some(format!("n{node} is still not a replica"));
