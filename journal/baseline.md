@@ -22,15 +22,27 @@ over HTTP: p99 was 48, 47 and 40 ms then, and 50, 54 and 55 ms now. That is no g
 it fell behind in the last two, and runs this short probably measure the opening of connections.
 
 A longer comparison with the tag was made at `1a86785`, on a workload that nobody had seen: `generate mesh --scale 2 --load 2 --seed 77`, 12 s of
-storm from the outside checker over HTTP, on 5 nodes, alternately. The checker kept up. **It is a loss.**
+storm from the outside checker over HTTP, on 5 nodes, alternately. The checker kept up. **It looked like a loss.**
 
 | | `baseline` | `1a86785` |
 |---|---|---|
 | p50, ms | 3.0, 3.2, 3.4 | 4.5, 3.6, 3.6 |
 | p99, ms | 13.6, 16.8, 15.6 | 27.0, 28.1, 22.9 |
 
-It was not profiled. The longer gap between waves would explain the median, but not the tail. One difference in method: each of the newer
-build's runs came straight after two other benchmarks on the same disk.
+Each of the newer build's runs had come straight after two other benchmarks on the same disk. We repeated it at `f8b8857` on a fresh machine, alternately, and added
+a second unseen workload: `generate windows --scale 3 --load 0.7 --seed 4242`.
+
+| | `baseline` | `f8b8857` |
+|---|---|---|
+| mesh: p50, ms | 2.9, 3.2, 3.2, 3.0 | 3.2, 3.4, 3.3, 3.3 |
+| p99, ms | 18, 14, 26, 15 | 22, 17, 23, 17 |
+| windows: p50, ms | 2.3, 2.4, 2.5, 2.4 | 2.7, 2.8, 2.7, 2.7 |
+| p99, ms | 18, 20, 21, 20 | 12, 14, 13, 12 |
+| CPU seconds for both, the checker's too | 255, 282, 281, 271 | 214, 222, 218, 216 |
+
+So most of the loss was the method. The median is 0.3 ms slower, which is the longer gap between waves, and buys a fifth of the CPU. Part of the tail is the opening of
+connections: the kernel stops a threaded process whenever its table of open files doubles. Nodes and `bench` now size that table at their start. The longest wait that
+`bench --http` saw went from 14 and 42 ms to 9 and 5. The checker's figures hardly moved, and it has a table of its own.
 
 ## Attempts
 | Attempt | Result |
@@ -49,4 +61,4 @@ The overload case also found a fault in the writer. Some batches waited 4 s afte
 and the leader a wave later, so the refusal of an earlier batch came second and was taken for stale. The writer then waited out its
 patience. Now each batch remembers the round of its latest attempt.
 
-Not tried: on five nodes every node has the whole block, so it could deal its own shares, which are about a quarter of what the leader sends.
+The work goes on in [sixty million](sixty-million.md), which overturns the last three rows, and in [large states](large-states.md).
