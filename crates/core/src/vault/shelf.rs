@@ -172,7 +172,9 @@ impl Shelf {
                 Step::New => &search.label.keepers,
                 Step::Keepers if all_answered || waited_us > KEEPER_PATIENCE_US => &view.up,
                 Step::Everyone if waited_us > PATIENCE_US => {
-                    search.failure = Some(Lost { for_good: all_answered && !view.awaits_absent });
+                    // One that has only just come up was never awaited.
+                    let none_is_left = !view.awaits_absent && view.up.iter().all(|node| search.answered.contains(node));
+                    search.failure = Some(Lost { for_good: none_is_left });
                     &view.up
                 }
                 Step::Everyone if waited_us > search.again_us => {
