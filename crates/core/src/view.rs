@@ -23,6 +23,8 @@ pub struct View {
     pub up: Vec<NodeId>,
     /// The nodes that get whole blocks, in the order in which they would succeed the leader.
     pub keepers: Vec<NodeId>,
+    /// Nodes that are up, but were found to ail while they relayed.
+    pub unfit_relays: Vec<NodeId>,
     /// The runners of each cell: the program's cells, and then the intake of each ingest shard.
     pub seats: Vec<Vec<NodeId>>,
     pub quarantines: Vec<Quarantine>,

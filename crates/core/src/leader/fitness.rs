@@ -100,6 +100,10 @@ impl Fitness {
         has_grown
     }
 
+    pub fn ailing(&self) -> impl Iterator<Item = NodeId> {
+        self.ailing.keys().copied()
+    }
+
     pub fn ails(&self, node: NodeId) -> bool {
         self.ailing.contains_key(&node)
     }

@@ -61,6 +61,11 @@ impl Leader {
 
         let told = self.told.view.as_deref();
         let disagreement = quarantine::last_disagreement(&self.ledger.quarantines);
+        let is_relay = |node| {
+            cx.post.groups.as_ref().and_then(|groups| groups.relays(node)).is_some_and(|relays| relays.contains(&node))
+        };
+        let was_unfit = |node| told.is_some_and(|told| told.unfit_relays.contains(&node));
+        let unfit_relays = self.fitness.ailing().filter(|&node| is_relay(node) || was_unfit(node)).collect();
         let mut view = View {
             term: self.term,
             version: told.map_or(0, |view| view.version),
@@ -70,6 +75,7 @@ impl Leader {
             lineage: self.lineage.clone(),
             up: self.peers.up().map(|(node, _)| node).collect(),
             keepers: self.seating.keepers.clone(),
+            unfit_relays,
             seats: self.seating.seats.clone(),
             quarantines: self.ledger.quarantines_in_force(self.saver.saved),
             resync: if self.checkpoints.latest.wave >= disagreement { disagreement } else { 0 },

@@ -39,7 +39,9 @@ impl Groups {
         let view = &outlook.view;
         let heads: Vec<NodeId> = (0..outlook.shards()).filter_map(|shard| outlook.head(shard as u32)).collect();
         let members = roster.members.iter().map(|member| (&*member.profile.zone, member.id)).collect();
-        Self::of(members, |id| view.is_up(id) && id != view.leader && !heads.contains(&id))
+        Self::of(members, |id| {
+            view.is_up(id) && id != view.leader && !heads.contains(&id) && !view.unfit_relays.contains(&id)
+        })
     }
 
     fn of(mut members: Vec<(&str, NodeId)>, can_relay: impl Fn(NodeId) -> bool) -> Self {
