@@ -19,6 +19,8 @@ SURVEY_EVERY_S = 5.0
 # Old history has to be computed again, which may take this long.
 PATIENCE_S_MAX = 60.0
 PROBE_PATIENCE_S_MAX = 4.0
+# A few silent nodes in a row are more likely stopped than slow.
+PROBES_PER_DOUBLING = 4
 RETRY_PAUSE_S = (0.001, 0.04)
 OVERLOAD_PAUSE_S = (0.005, 0.2)
 
@@ -67,11 +69,13 @@ class Cluster:
         """
         failures = failures or Failures()
         while True:
-            node, is_probing = self.routes.choose()
+            node, is_blamed = self.routes.choose()
+            is_probing = is_blamed or failures.silences > 0
             try:
                 # Only a node that shows signs of life earns a longer wait, or a stopped one would hold us for long.
                 if is_probing:
-                    self._probe(node, self._patience_s(failures.silent_probes, PROBE_PATIENCE_S_MAX))
+                    doublings = failures.silent_probes // PROBES_PER_DOUBLING
+                    self._probe(node, self._patience_s(doublings, PROBE_PATIENCE_S_MAX))
                     is_probing = False
                 self.survey_if_due(node)
                 outcome = attempt(node, self._patience_s(failures.silences, PATIENCE_S_MAX))
