@@ -274,12 +274,15 @@ impl Health {
     pub fn excuses_wait_for_history(&mut self, now: Micros) -> bool {
         let is_excused =
             self.history.is_out_of_reach(self.overdue(now)) && self.count(|node| !node.sound && !node.outside) > 0;
-        self.history.was_awaited |= is_excused;
+
         let is_replica = |&(node, standing): &(usize, &Standing)| {
             standing.member && standing.sound && !self.history.is_refilling(node)
         };
         let replicas = self.nodes.iter().enumerate().filter(is_replica).count();
-        is_excused || (self.count(|node| node.member && !node.sound) > 0 && 2 * replicas <= self.members())
+        let is_excused =
+            is_excused || (self.count(|node| node.member && !node.sound) > 0 && 2 * replicas <= self.members());
+        self.history.was_awaited |= is_excused;
+        is_excused
     }
 
     /// Whether nodes may have to wait for their history until a faulty member returns.
