@@ -10,12 +10,10 @@ const SEEDS: u64 = 1_000;
 /// A bug that loses or garbles data must be caught doing that, not by some delay or loss of history that it causes on the way.
 fn betrays(bug: Bug, violation: &Violation) -> bool {
     let loses_history = violation.message.contains("offers history only");
-    let cannot_refill = violation.message.contains("is still not a replica");
-    let stops_writes = violation.message.contains("no write was acknowledged");
     match bug {
         Bug::NoRepair => violation.promise == Promise::Timely,
         // The log then names a parcel that no disk has, which stops the intake or leaves a hole in the history.
-        Bug::ParcelOfferedUnsaved if loses_history || cannot_refill || stops_writes => true,
+        Bug::ParcelOfferedUnsaved if loses_history || violation.message.contains("no write was acknowledged") => true,
         _ if loses_history => false,
         _ => matches!(violation.promise, Promise::ExactlyOnce | Promise::GlitchFree | Promise::InOrder),
     }
