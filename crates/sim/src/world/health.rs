@@ -281,7 +281,7 @@ impl Health {
         let replicas = self.nodes.iter().enumerate().filter(is_replica).count();
         let is_excused =
             is_excused || (self.count(|node| node.member && !node.sound) > 0 && 2 * replicas <= self.members());
-        self.history.was_awaited |= is_excused;
+        self.history.awaited_at = is_excused.then_some(now).or(self.history.awaited_at);
         is_excused
     }
 
@@ -299,8 +299,8 @@ impl Health {
         (0..self.nodes.len()).filter(move |&node| is_overdue(&self.nodes[node]))
     }
 
-    pub(super) fn longest_wait_for_history(&self) -> Micros {
-        if self.history.was_awaited { self.evict_after } else { 0 }
+    pub(super) fn longest_wait_for_history(&self, since: Micros) -> Micros {
+        if self.history.was_awaited_since(since) { self.evict_after } else { 0 }
     }
 
     pub fn set_draining(&mut self, node: usize, draining: bool) {

@@ -4,6 +4,7 @@
 //! disks, counted from the last moment at which every member said that it lacked nothing.
 
 use std::collections::BTreeSet;
+use wavefront_core::Micros;
 
 #[derive(Default)]
 pub(super) struct History {
@@ -13,8 +14,8 @@ pub(super) struct History {
     lost: BTreeSet<usize>,
     staying_min: usize,
     pub is_forfeit: bool,
-    /// Whether a sink has since had to wait for an absent member.
-    pub was_awaited: bool,
+    /// When a sink last had to wait for an absent member.
+    pub awaited_at: Option<Micros>,
 }
 
 impl History {
@@ -23,6 +24,10 @@ impl History {
             true => self.whole.insert(node),
             false => self.whole.remove(&node),
         };
+    }
+
+    pub fn was_awaited_since(&self, since: Micros) -> bool {
+        self.awaited_at >= Some(since)
     }
 
     pub fn on_lost(&mut self, node: usize) {

@@ -83,7 +83,9 @@ impl World<'_> {
             self.end_faults(|_| true);
             self.phase = Phase::Calm { since: self.stage.now };
         } else if let Some(open) = self.unfinished_business() {
-            if waited > RECOVERY_TIME_MAX + self.health.longest_wait_for_history() {
+            if waited
+                > RECOVERY_TIME_MAX + self.health.longest_wait_for_history(self.stage.now.saturating_sub(60 * SECOND))
+            {
                 let message = format!("{} s after the last fault, {open}; {}", seconds(waited), self.health.describe());
                 self.stage.violate(Promise::Recovers, message);
             }
@@ -128,7 +130,8 @@ impl World<'_> {
 
     /// A roster too small to evict a member waits for the history on it. If it is gone for good, the operator drains it.
     fn give_up_on_absent_members(&mut self) {
-        if self.health.history.was_awaited && self.health.members() <= 3 && matches!(self.phase, Phase::Calm { .. }) {
+        let is_awaited = self.health.history.was_awaited_since(self.stage.now.saturating_sub(5 * SECOND));
+        if is_awaited && self.health.members() <= 3 && matches!(self.phase, Phase::Calm { .. }) {
             let is_down = |&node: &usize| self.health.is_listed_as_down(node);
             for node in self.health.overdue(self.stage.now).filter(is_down).collect::<Vec<_>>() {
                 self.stage.note("operator_drained", || format!("n{node}"));
