@@ -122,5 +122,18 @@ So does a leader that begins to crawl within half a second of its election, sinc
 - We first told lossy nodes by how often the leader waited for their reports. That also described a busy machine, and took
   over a second to be sure. Counting missed beats at the node has no false alarm over TCP.
 
-## Open after 100,000 new seeds
-Seeds 1000000..1100000 at `a98a9e6`: 14 failed, none on a value or a lost update. All are described above.
+## Sweeps of 100,000 new seeds
+| Commit | Seeds from | Failed |
+|---|---|---|
+| `a98a9e6` | 1000000 | 14, all described above |
+| `63b6d40` | 5000000 | 2, the first two below |
+| just before `6373776` | 5100000 | none |
+| `6373776` | 6000000 | 1, the last below |
+
+- **A search gave up as its holder came back** (5072618). Everyone whom it had asked had answered, and nobody was absent any more, so the history counted as lost. It now needs an answer from every member.
+- **Both relays of a group crawled** (5016355), and stayed relays because they were up. A bare majority needs every group. Our first two guesses were to have late answers, and then later parcels, go
+  straight. Of the shrunk scenario's seeds, 5 of 600 failed before, 5 of 600 after the first, and 6 of 1,500 after the second. With ailing relays replaced, none of 1,500 fails.
+- **A head on a slow node** fell ever further behind a fixed tick (8100425). Its timers were prompt and its twin kept up, so nothing looked wrong. A lane that crawled was never silent either, so no spare was called.
+- **Draining leaders resigned in turn** to the one staying node, which crawled (2409860). Repeats of drains under way were also refused, once that node had been evicted. The simulator no longer expects a
+  drain to end while every staying node is broken.
+- **The simulator was wrong about 6009772.** One wave was only on a node that was cut off for good, and the run ended before the simulated operator would have drained that node.
