@@ -129,6 +129,7 @@ So does a leader that begins to crawl within half a second of its election, sinc
 | `63b6d40` | 5000000 | 2, the first two below |
 | just before `6373776` | 5100000 | none |
 | `6373776` | 6000000 | 1, the last below |
+| `7306ccb`, with that check mended | 6000000 | none |
 
 - **A search gave up as its holder came back** (5072618). Everyone whom it had asked had answered, and nobody was absent any more, so the history counted as lost. It now needs an answer from every member.
 - **Both relays of a group crawled** (5016355), and stayed relays because they were up. A bare majority needs every group. Our first two guesses were to have late answers, and then later parcels, go
