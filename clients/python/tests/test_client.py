@@ -42,6 +42,13 @@ def test_an_error_is_not_taken_for_a_value(client):
         bool(frame.values["total"])
 
 
+def test_a_writer_with_a_lifetime_writes_only_within_it(client):
+    client.writer_for(3600).write({"in/a": 1})
+    with pytest.raises(Invalid, match="name has ended"):
+        client.writer_for(-3600).write({"in/a": 1})
+    assert client.read("total").values == {"total": 1}
+
+
 def test_mistakes_are_named_and_leave_the_writer_as_it_was(client):
     writer = client.writer()
     for updates, cause in [

@@ -46,6 +46,7 @@ fn mistakes_are_named_and_write_nothing() {
         ("write ratio NaN", "\"NaN\" is not a value"),
         ("write in/* 1", "is a pattern"),
         ("write in/a 1 --writer w --seq 2", "next seq is 1"),
+        ("write in/a 1 --writer w@until-1000 --seq 1", "name has ended"),
         ("read nothing*", "matches no signal"),
         ("watch nothing*", "matches no signal"),
     ] {

@@ -3,6 +3,7 @@
 import json
 import os
 import secrets
+import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, Self
@@ -51,6 +52,14 @@ class Client:
         counts once.
         """
         return Writer(self._cluster, secrets.token_hex(8) if name is None else name, next_seq)
+
+    def writer_for(self, seconds: float) -> Writer:
+        """A writer for a program that runs often.
+
+        The cluster forgets its name after this long, and then refuses its batches, saved or not. So choose far longer
+        than any outage that the program waits out.
+        """
+        return self.writer(f"{secrets.token_hex(8)}@until-{int((time.time() + seconds) * 1000)}")
 
     def sink(self, *patterns: str, after: int | None = None, name: str | None = None, every_wave: bool = False) -> Sink:
         """A sink for the signals that match. It subscribes when its first frame is asked for.

@@ -8,7 +8,7 @@ use super::{Credentials, Error, Frame, Sink, Source, Writer};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use wavefront_graph::{Data, Graph, Kinds};
 use wavefront_proto::{DropSinkRequest, GetGraphRequest, Numbers, ReadRequest, ResolveRequest};
 
@@ -72,9 +72,16 @@ impl Client {
         sources.map(|signal| Source::new(found.graph, signal)).collect()
     }
 
-    /// A writer under a new, random name.
+    /// A writer under a new, random name, which the cluster keeps for ever.
     pub fn writer(&self) -> Writer {
         self.named_writer(&format!("{:016x}", random()), 1)
+    }
+
+    /// A writer for a program that runs often. The cluster forgets its name after `lifetime`, and then refuses its
+    /// batches, saved or not, so the lifetime must be far longer than any outage that the program waits out.
+    pub fn writer_for(&self, lifetime: Duration) -> Writer {
+        let end = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_add(lifetime);
+        self.named_writer(&format!("{:016x}@until-{}", random(), end.as_millis()), 1)
     }
 
     /// A writer whose next batch is `next_seq`. A program that keeps this number with its input can send its last

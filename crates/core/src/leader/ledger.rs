@@ -13,9 +13,12 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const RECEIPTS_MAX: usize = 64;
 const WRITERS_MAX: usize = 1_000_000;
+/// Each new writer looks at this many others, so about one in this many is kept past its end.
+const SWEEP_DRAWS: u64 = 8;
 pub const SINKS_MAX: usize = 10_000;
 
 /// A clone shares the writers' receipts, so a checkpoint takes one without holding up the wave.
@@ -50,6 +53,13 @@ impl Ledger {
     /// Gives the batch this receipt if it is its writer's next and there is room.
     pub fn admit(&mut self, entry: &Entry, receipt: Receipt, has_room: bool) -> Verdict {
         let known = self.writers.get_index_of(entry.writer);
+        if known.is_none() && has_ended(entry.writer, receipt.time_ms) {
+            return Verdict::Refused(Refusal::Invalid(format!(
+                "this writer's name has ended, as the cluster's time is {} ms: nothing is saved under it any more, \
+                 and what was is no longer known",
+                receipt.time_ms
+            )));
+        }
         let seq = known.map_or(0, |position| self.writers[position].seq);
         if entry.seq == 0 || entry.seq > seq + 1 {
             // Behind a batch that was turned away, a gap is no fault of the writer's.
@@ -70,7 +80,7 @@ impl Ledger {
         if !has_room {
             return Verdict::Refused(Refusal::Overloaded);
         }
-        if known.is_none() && self.writers.len() >= WRITERS_MAX {
+        if known.is_none() && !self.make_room(entry.writer, receipt.time_ms) {
             let cause = format!("the cluster knows {WRITERS_MAX} writers, which is the limit: reuse a writer's name");
             return Verdict::Refused(Refusal::Invalid(cause));
         }
@@ -83,6 +93,19 @@ impl Ledger {
         writer.seq = entry.seq;
         writer.receipts.push_back(Kept { receipt, digest: entry.digest });
         Verdict::New
+    }
+
+    /// Forgets some writers that have ended, and tells whether there is room. If it forgets one there is, so only a
+    /// batch that goes into the log changes the ledger.
+    fn make_room(&mut self, newcomer: &[u8], time_ms: u64) -> bool {
+        for draw in 0..SWEEP_DRAWS {
+            let place = xxh3_64_with_seed(newcomer, draw).checked_rem(self.writers.len() as u64).unwrap_or(0) as usize;
+            let is_over = |(name, _): (&Bytes, _)| has_ended(name, time_ms);
+            if self.writers.get_index(place).is_some_and(is_over) {
+                self.writers.swap_remove_index(place);
+            }
+        }
+        self.writers.len() < WRITERS_MAX
     }
 
     /// Answers a batch that cannot be let in. It may have been saved when it could.
@@ -149,6 +172,13 @@ impl Ledger {
     }
 }
 
+/// Whether the name ends in `@until-` and a Unix time in milliseconds that has passed. Wave time never falls, so such a
+/// writer can be forgotten: a late copy of one of its batches is refused, not applied again.
+fn has_ended(writer: &[u8], time_ms: u64) -> bool {
+    let end_ms = || str::from_utf8(writer).ok()?.rsplit_once("@until-")?.1.parse::<u64>().ok();
+    end_ms().is_some_and(|end_ms| end_ms < time_ms)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -172,5 +202,27 @@ mod tests {
         assert_eq!(admit(&mut ledger, 70, 1), Err(Refusal::SequenceReused));
         assert_eq!(admit(&mut ledger, 72, 72), Err(Refusal::SequenceGap { expected: 71 }));
         assert_eq!(admit(&mut ledger, 71, 71), Ok(0));
+    }
+
+    fn first_batch(ledger: &mut Ledger, writer: &str, time_ms: u64) -> Verdict {
+        let entry = Entry { writer: writer.as_bytes(), seq: 1, digest: 0, runs: &[], whole: &[] };
+        ledger.admit(&entry, Receipt { wave: time_ms, time_ms, index: 0 }, true)
+    }
+
+    #[test]
+    fn writers_that_have_ended_are_forgotten_and_never_apply_again() {
+        let (mut ledger, name) = (Ledger::default(), |born_ms: u64| format!("cron@until-{}", born_ms + 1000));
+        assert!(matches!(first_batch(&mut ledger, "gateway", 0), Verdict::New));
+        (0..20_000).for_each(|now_ms| assert!(matches!(first_batch(&mut ledger, &name(now_ms), now_ms), Verdict::New)));
+        assert!(ledger.writers.len() < 1300, "{}", ledger.writers.len());
+
+        assert!(matches!(first_batch(&mut ledger, "gateway", 20_000), Verdict::Repeat(_)));
+        for born_ms in 0..20_000 {
+            match first_batch(&mut ledger, &name(born_ms), 20_000) {
+                Verdict::Repeat(receipt) => assert_eq!(receipt.time_ms, born_ms),
+                Verdict::Refused(Refusal::Invalid(_)) => assert!(born_ms < 19_000),
+                _ => panic!("the writer of {born_ms} ms got another verdict"),
+            }
+        }
     }
 }

@@ -10,6 +10,9 @@ use std::time::Duration;
 use wavefront_client::{Batch, Client, Receipt};
 use wavefront_graph::{Update, Value};
 
+/// How long after it has given up a write can be repeated under the name that it made up.
+const REPEATABLE_FOR: Duration = Duration::from_secs(24 * 3600);
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Sources, each followed by its value as JSON; all land in one wave
@@ -21,7 +24,7 @@ pub struct Args {
     /// When the reading was taken, such as 2027-01-05T14:30:00+01:00
     #[arg(long, value_name = "TIME")]
     at: Option<Timestamp>,
-    /// With --seq, makes the command safe to repeat [default: a new name]
+    /// With --seq, makes the command safe to repeat [default: a new name, good for a day]
     #[arg(long, value_name = "NAME", requires = "seq")]
     writer: Option<String>,
     /// The number of this batch among the writer's, from 1
@@ -54,14 +57,18 @@ pub fn run(Args { updates, key, at, writer, seq, timeout_s, json, target }: Args
         };
         let batch = Batch::of_updates(graph, pairs.iter().map(update).collect::<Result<Vec<_>>>()?.into_iter());
 
-        let mut writer = writer.zip(seq).map_or_else(|| client.writer(), |(name, seq)| client.named_writer(&name, seq));
+        let timeout = Duration::from_secs(timeout_s);
+        let mut writer = match writer.zip(seq) {
+            Some((name, seq)) => client.named_writer(&name, seq),
+            None => client.writer_for(timeout.saturating_add(REPEATABLE_FOR)),
+        };
         let undecided = format!(
             "no answer in {timeout_s} s, so the write may or may not be saved: \
              repeat it with --writer {} --seq {}, and it counts once",
             shlex::try_quote(writer.name())?,
             writer.next_seq()
         );
-        let saved = tokio::time::timeout(Duration::from_secs(timeout_s), writer.write(batch)).await;
+        let saved = tokio::time::timeout(timeout, writer.write(batch)).await;
         let Receipt { wave, time_ms, index } = saved.ok().context(undecided)??;
         print::finish(match json {
             true => writeln!(io::stdout(), r#"{{"wave":{wave},"time_ms":{time_ms},"index":{index}}}"#),
