@@ -206,8 +206,51 @@ fn a_renamed_file_is_known() {
     site.assert_counted(100);
     site.shell.ok("import copy.csv --name a");
     site.assert_counted(150);
-    site.shell.ok("import copy.csv --name again");
+    site.shell.fails("import copy.csv --name again", "with the same rows");
+    site.assert_counted(150);
+    site.shell.ok("import copy.csv --name again --all-new");
     assert_eq!(site.values()["readings"], 300);
+}
+
+/// Ten meters' readings of these quarters of an hour, counted from a midnight, meter by meter.
+fn export(quarters: std::ops::Range<u64>) -> String {
+    let row = |key, quarter| format!("tx/17,{key},{},{}\n", 10 * quarter + key, 1_609_459_200_000 + quarter * 900_000);
+    let rows = (1..=10).flat_map(|key| quarters.clone().map(move |quarter| row(key, quarter)));
+    "source,key,value,at_ms\n".to_owned() + &rows.collect::<String>()
+}
+
+#[test]
+fn exports_that_overlap_count_once() {
+    let site = Site::start(1);
+    site.save("a.csv", export(30..330)).ok("import a.csv");
+    // Its last hour and a quarter, its first two hours, a midnight within it, and more than all of it.
+    for quarters in [325..400, 0..38, 180..200, 0..400] {
+        site.save("b.csv", export(quarters)).fails("import b.csv", "--except");
+    }
+    assert_eq!(site.values()["readings"], 3000);
+
+    let revised = export(0..400).replace(",3,1003,", ",3,7,");
+    site.save("b.csv", revised).fails("import b.csv --except a.csv", "its line 672 has 1003 where line 902");
+    site.save("b.csv", numbered(1..=2)).fails("import b.csv --except a.csv", "line 2 of the new file has no time");
+    assert!(site.save("b.csv", export(0..400)).ok("import b.csv --except a.csv").starts_with("imported 1000 of 1000"));
+    assert!(site.shell.ok("import b.csv --except a.csv").starts_with("imported 0 of 1000"));
+    site.assert_counted(4000);
+
+    // Files that only touch are not taken for one another, and neither is one that grows.
+    for (file, quarters) in [("c.csv", 400..402), ("d.csv", 402..410), ("d.csv", 402..410)] {
+        site.save(file, export(quarters)).ok(&format!("import {file}"));
+    }
+    site.save("d.csv", export(402..410) + &export(410..500)).ok("import d.csv");
+    site.assert_counted(5000);
+}
+
+#[test]
+fn a_reading_that_stands_twice_in_a_file_is_refused_unless_it_is_meant() {
+    let site = Site::start(1);
+    site.save("a.csv", export(0..2) + &export(1..3)).fails("import a.csv", "line 23 has the same source, key, time");
+    site.assert_counted(0);
+    site.shell.ok("import a.csv --all-new");
+    assert_eq!(site.values()["readings"], 40);
 }
 
 #[test]

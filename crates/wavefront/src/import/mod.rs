@@ -1,8 +1,10 @@
 //! Files of readings: [`read`] turns one into updates, and [`Import`] saves each of them once.
 
 mod header;
+mod marks;
 mod numbers;
 mod once;
+mod repeats;
 mod sheet;
 mod times;
 

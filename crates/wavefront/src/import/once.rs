@@ -8,7 +8,8 @@
 //! therefore finds the shorter batch by halving its own.
 
 use super::Sheet;
-use anyhow::{Result, bail, ensure};
+use super::marks::Marks;
+use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream};
 use std::pin::pin;
 use wavefront_client::logic::BATCHES_IN_FLIGHT_MAX;
@@ -23,11 +24,11 @@ const BATCHES_PER_WRITER: u64 = BATCHES_IN_FLIGHT_MAX as u64;
 pub struct Import<'a> {
     pub client: &'a Client,
     pub graph: u64,
-    pub sheet: &'a Sheet,
+    pub sheet: &'a Sheet<'a>,
     /// Runs with the same name continue one another.
     pub name: &'a str,
-    /// The user has said which import this is, so its likeness to another is no reason to stop.
-    pub is_name_given: bool,
+    /// The user has said so, and the rows' likeness to those of another import is no reason to stop.
+    pub is_all_new: bool,
 }
 
 /// Counts of rows.
@@ -42,17 +43,25 @@ pub struct Tally {
 impl Import<'_> {
     /// Calls `progress` with the number of rows that are saved.
     pub async fn run(&self, mut progress: impl FnMut(usize)) -> Result<Tally> {
-        let mut tally = Tally::default();
+        let (mut tally, marks) = (Tally::default(), Marks::of(self));
         for part in 0.. {
             let writer = self.writer(&part.to_string());
-            let first_new_seq = self.client.next_seq(&writer).await?;
+            let mut first_new_seq = self.client.next_seq(&writer).await?;
             for seq in 1..=BATCHES_PER_WRITER {
                 let start = tally.new + tally.earlier;
                 if start == self.sheet.updates.len() {
+                    marks.leave_on_readings().await?;
                     return Ok(tally);
                 }
                 if seq >= first_new_seq && tally.new == 0 {
-                    self.leave_marks().await?;
+                    let likeness = if self.is_all_new { None } else { marks.likeness(start).await? };
+                    // The marks may be those of another run of this very import, which has gone ahead meanwhile.
+                    first_new_seq = self.client.next_seq(&writer).await?;
+                    match likeness {
+                        Some(likeness) if seq >= first_new_seq => bail!("{likeness}"),
+                        Some(_) => {}
+                        None => marks.leave_on_file().await?,
+                    }
                 }
                 let (rows, wave) = self.save(&writer, seq, seq < first_new_seq, start).await?;
                 if seq < first_new_seq {
@@ -66,7 +75,8 @@ impl Import<'_> {
         unreachable!("the rows end before the numbers do")
     }
 
-    fn writer(&self, part: &str) -> String {
+    /// The name of a writer that only this import uses.
+    pub(super) fn writer(&self, part: &str) -> String {
         format!("import/{:032x}/{part}", xxh3_128(self.name.to_lowercase().as_bytes()))
     }
 
@@ -103,30 +113,5 @@ impl Import<'_> {
             lines[start + left - 1],
             self.name
         )
-    }
-
-    /// Keeps a renamed file from counting again. A mark is a writer with one empty batch: each import leaves one that
-    /// all can see, and before it one of its own, by which it knows that the other is not a stranger's.
-    async fn leave_marks(&self) -> Result<()> {
-        let marks = [
-            (format!("all-{:016x}", self.sheet.all_rows_hash), "with the same rows"),
-            (format!("first-{:016x}", self.sheet.first_row_hash), "that begins with the same row"),
-        ];
-        for (mark, likeness) in marks.iter().filter(|_| !self.is_name_given) {
-            let is_taken = self.client.next_seq(&format!("import/{mark}")).await? > 1;
-            ensure!(
-                !is_taken || self.client.next_seq(&self.writer(mark)).await? > 1,
-                "a file {likeness} was imported under another name, so nothing was imported now.\n\
-                 To go on with that import, give that file's name, without its extension, as --name.\n\
-                 If all rows are new, add --name {:?}.",
-                self.name
-            );
-        }
-        for (mark, _) in marks {
-            for writer in [self.writer(&mark), format!("import/{mark}")] {
-                self.client.named_writer(&writer, 1).write(Batch::new()).await?;
-            }
-        }
-        Ok(())
     }
 }

@@ -11,7 +11,6 @@ use jiff::tz::{TimeZone, TimeZoneDatabase};
 use std::collections::HashMap;
 use wavefront_client::SignalInfo;
 use wavefront_graph::{Update, Value};
-use xxhash_rust::xxh3::xxh3_64;
 
 /// The whole file is checked, and held in memory, before any of it is sent.
 pub const FILE_BYTES_MAX: u64 = 512 << 20;
@@ -37,18 +36,16 @@ pub struct Spelling {
     ignore: Vec<String>,
 }
 
-#[derive(Default)]
-pub struct Sheet {
+pub struct Sheet<'a> {
     pub updates: Vec<Update>,
     /// The line of each update.
     pub lines: Vec<u32>,
-    /// Hashes of what the rows mean, however they are spelled: of the first, and of all in any order.
-    pub first_row_hash: u64,
-    pub all_rows_hash: u64,
     pub columns_left_out: Vec<String>,
+    /// Rising.
+    signals: &'a [SignalInfo],
 }
 
-pub fn read(bytes: &[u8], spelling: &Spelling, signals: &[SignalInfo]) -> Result<Sheet> {
+pub fn read<'a>(bytes: &[u8], spelling: &Spelling, signals: &'a [SignalInfo]) -> Result<Sheet<'a>> {
     let is_workbook = bytes.starts_with(b"PK\x03\x04") || bytes.starts_with(b"\xd0\xcf\x11\xe0");
     ensure!(!is_workbook, "this is a workbook or an archive: save the sheet as CSV");
     let (text, encoding, is_garbled) = spelling.encoding.decode(bytes);
@@ -59,7 +56,7 @@ pub fn read(bytes: &[u8], spelling: &Spelling, signals: &[SignalInfo]) -> Result
     );
     let header = Header::find(&text, &spelling.ignore)?;
     let mut reader = RowReader::new(&text, &header, spelling, signals);
-    let mut sheet = Sheet { columns_left_out: header.unknown(), ..Sheet::default() };
+    let mut sheet = Sheet { updates: vec![], lines: vec![], columns_left_out: header.unknown(), signals };
     let (mut problems, mut problem_count) = (Vec::new(), 0);
     let mut lines = Lines { text: text.as_bytes(), at: 0, line: 1 };
     for (place, row) in rows(&text, header.separator).into_records().enumerate() {
@@ -70,7 +67,10 @@ pub fn read(bytes: &[u8], spelling: &Spelling, signals: &[SignalInfo]) -> Result
             continue;
         }
         match reader.update(&row) {
-            Ok((name, update)) => sheet.push(line, name, update),
+            Ok(update) => {
+                sheet.updates.push(update);
+                sheet.lines.push(line);
+            }
             Err(problem) => {
                 problem_count += 1;
                 problems.extend((problem_count <= PROBLEMS_SHOWN_MAX).then(|| format!("\n  line {line}: {problem}")));
@@ -82,15 +82,9 @@ pub fn read(bytes: &[u8], spelling: &Spelling, signals: &[SignalInfo]) -> Result
     Ok(sheet)
 }
 
-impl Sheet {
-    fn push(&mut self, line: u32, source: &str, update: Update) {
-        let hash = xxh3_64(format!("{source}\0{}\0{}\0{:?}", update.key, update.value, update.at_ms).as_bytes());
-        if self.updates.is_empty() {
-            self.first_row_hash = hash;
-        }
-        self.all_rows_hash = self.all_rows_hash.wrapping_add(hash);
-        self.updates.push(update);
-        self.lines.push(line);
+impl Sheet<'_> {
+    pub fn source_of(&self, update: &Update) -> &str {
+        &self.signals[self.signals.partition_point(|signal| signal.id < update.source)].name
     }
 }
 
@@ -149,7 +143,7 @@ impl<'a> RowReader<'a> {
         self.signal(row).is_none() || self.header.cell(row, Column::Value).trim().is_empty()
     }
 
-    fn update(&mut self, row: &StringRecord) -> Result<(&'a str, Update)> {
+    fn update(&mut self, row: &StringRecord) -> Result<Update> {
         let header = self.header;
         header.check(row)?;
         let name = || excerpt(header.cell(row, Column::Source));
@@ -166,7 +160,7 @@ impl<'a> RowReader<'a> {
         let key = parsed(header.cell(row, Column::Key), "key", |text| numbers.whole(text))?.unwrap_or(0);
         let at_ms = parsed(header.cell(row, Column::AtMs), "at_ms", |text| numbers.whole(text))?;
         let time = parsed(header.cell(row, Column::Time), "time", |text| self.times.unix_ms(text))?;
-        Ok((&signal.name, Update { source: signal.id, key, value, at_ms: at_ms.or(time) }))
+        Ok(Update { source: signal.id, key, value, at_ms: at_ms.or(time) })
     }
 }
 
