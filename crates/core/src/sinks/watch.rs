@@ -112,7 +112,6 @@ impl Watch {
         self.ask(around, Question::Locate(goal.wave()));
     }
 
-    /// A commit that was still under way when the sink subscribed may have released the history that this watch needs.
     /// Whether it waits for a checkpoint before this wave. If not, a refusal is for a lane that it can do without.
     fn seeks_before(&self, oldest: Wave) -> bool {
         match self.phase {
@@ -122,6 +121,7 @@ impl Watch {
         }
     }
 
+    /// A commit that was still under way when the sink subscribed may have released the history that this watch needs.
     fn refuse(&mut self, around: &mut Surroundings, refusal: Refusal) -> Result<(), Refusal> {
         match (&refusal, &self.phase) {
             (Refusal::HistoryGone { .. }, Phase::Doubting(_)) => {}
@@ -169,7 +169,7 @@ impl Watch {
 
     /// The wave at which it stands, if it follows the present and could serve other subscribers too.
     pub fn live_position(&self) -> Option<Wave> {
-        self.position.filter(|_| matches!(self.phase, Phase::Live(_)))
+        self.position.filter(|_| !self.is_read && matches!(self.phase, Phase::Live(_)))
     }
 
     pub fn is_replaying(&self) -> bool {
@@ -332,5 +332,46 @@ impl Watch {
             Phase::Replaying(lanes) => lanes.queued_bytes(),
             _ => 0,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::Sinks;
+    use super::*;
+    use crate::{Config, Genesis, Now, Output, Profile};
+    use wavefront_graph::{Graph, GraphSpec, Kinds};
+
+    /// A read of a recent wave turns to the present once it has its frame, and lasts until the next flush.
+    #[test]
+    fn a_subscription_outlives_a_finished_read_of_the_same_wave() {
+        let profile = Profile { name: "n0".into(), address: "n0".into(), http: String::new(), zone: String::new() };
+        let config = Config { cluster: String::new(), profile, join: vec![], seed: 0, settings: Default::default() };
+        let cx = &mut Context::new(&config, Kinds::standard(), Now::default());
+        let graph = Graph::new(&GraphSpec::from_json(r#"{"sources": [{"name": "a"}]}"#).unwrap(), &cx.kinds).unwrap();
+        let selection = Selection::new(Genesis::new(graph, 1).unwrap().program().clone(), &["a"]).unwrap();
+        let mut sinks = Sinks::default();
+        for (token, is_read, subscribers) in [(1, true, vec![]), (2, false, vec![2])] {
+            let watch = Watch {
+                token,
+                selection: selection.clone(),
+                opener: token,
+                subscribers,
+                is_read,
+                sink: None,
+                position: Some(7),
+                fresh: None,
+                since: 0,
+                until: None,
+                phase: Phase::Live(vec![]),
+                moved_us: 0,
+            };
+            sinks.watches.insert(token, watch);
+        }
+        sinks.tick(cx);
+        for wave in [8, 9] {
+            sinks.watches.values_mut().for_each(|watch| watch.emit(cx, selection.frame(wave, 0, false, vec![], 0)));
+        }
+        assert_eq!(cx.outputs.iter().filter(|output| matches!(output, Output::Reply { id: 2, .. })).count(), 2);
     }
 }
