@@ -116,7 +116,7 @@ impl Feed {
     fn send(&mut self, frame: &Arc<SharedFrame>, buffer_bytes_max: usize) -> bool {
         self.last_time_ms = Some(frame.time_ms);
         // The new frame is not counted yet, so one huge snapshot does not make a sink slow.
-        let has_room = self.unread_bytes.fetch_add(frame.weight_bytes(), Relaxed) < buffer_bytes_max;
+        let has_room = self.unread_bytes.fetch_add(frame.weight_bytes, Relaxed) < buffer_bytes_max;
         let _ = self.items.send(Item::Frame(frame.clone()));
         if !has_room {
             let _ = self.items.send(Item::Lagged(frame.wave));
@@ -179,6 +179,18 @@ mod tests {
         assert!(last < 100 && waves == (1..=last).collect::<Vec<_>>());
         assert!(matches!(inputs[..], [Input::Cancel(1)]));
         assert_eq!(requests.subscriptions, 0);
+    }
+
+    #[test]
+    fn long_values_count_towards_what_a_sink_may_leave_unread() {
+        let (mut requests, Reply::Frame(empty)) = (Requests::default(), frame(0, 0)) else { unreachable!() };
+        let mut sink = subscribe(&mut requests, 1, true);
+        let values = vec![(SignalId(0), Value::Json("1".repeat(SINK_BUFFER_BYTES_MAX / 10).into()))];
+        for wave in 1..=100 {
+            requests.queue(1, Reply::Frame(Arc::new(Frame { wave, values: values.clone(), ..Frame::clone(&empty) })));
+        }
+        requests.deliver(&mut vec![]);
+        assert_eq!(waves(&mut sink).1, Some(11));
     }
 
     #[test]

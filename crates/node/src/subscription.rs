@@ -11,7 +11,6 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use wavefront_core::{Frame, Refusal, Request, Selection, Start, Wave};
-use wavefront_graph::{SignalId, Value};
 
 const SINK_NAME_BYTES_MAX: usize = 256;
 /// A sink that has caught up rests this long for each sink of the node. Its frames then share a write, and however many
@@ -81,7 +80,7 @@ impl Subscription {
         loop {
             match self.items.recv().await.ok_or_else(|| self.ticket.unanswered())? {
                 Item::Frame(frame) => {
-                    self.unread_bytes.fetch_sub(frame.weight_bytes(), Relaxed);
+                    self.unread_bytes.fetch_sub(frame.weight_bytes, Relaxed);
                     self.woke_at.get_or_insert_with(Instant::now);
                     return Ok(frame);
                 }
@@ -97,18 +96,16 @@ impl Subscription {
 /// A frame with its encodings, each made once for all sinks that get it.
 pub struct SharedFrame {
     frame: Arc<Frame>,
+    /// The frame's own, taken once for all its sinks.
+    pub(crate) weight_bytes: usize,
     pub(crate) server_sent_event: OnceLock<Bytes>,
     pub(crate) protobuf: OnceLock<Bytes>,
 }
 
 impl SharedFrame {
     pub(crate) fn new(frame: Arc<Frame>) -> Arc<Self> {
-        Arc::new(Self { frame, server_sent_event: OnceLock::new(), protobuf: OnceLock::new() })
-    }
-
-    /// Roughly the memory that holding this frame costs.
-    pub(crate) fn weight_bytes(&self) -> usize {
-        size_of::<Self>() + size_of::<Frame>() + self.values.len() * size_of::<(SignalId, Value)>()
+        let weight_bytes = size_of::<Self>() + frame.weight_bytes();
+        Arc::new(Self { frame, weight_bytes, server_sent_event: OnceLock::new(), protobuf: OnceLock::new() })
     }
 }
 

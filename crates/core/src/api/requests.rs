@@ -116,6 +116,15 @@ impl Frame {
     pub fn is_empty(&self) -> bool {
         self.values.is_empty() && self.removed.is_empty()
     }
+
+    /// Roughly the memory that holding it costs.
+    pub fn weight_bytes(&self) -> usize {
+        let text_bytes = |(_, value): &(SignalId, Value)| match value {
+            Value::Json(text) | Value::Error(text) => text.len(),
+            _ => 0,
+        };
+        size_of::<Self>() + size_of_val(&self.values[..]) + self.values.iter().map(text_bytes).sum::<usize>()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

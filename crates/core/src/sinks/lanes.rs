@@ -8,7 +8,6 @@ use crate::job::JobId;
 use crate::view::Outlook;
 use crate::{Frame, Refusal, Selection, Wave};
 use std::collections::VecDeque;
-use wavefront_graph::{SignalId, Value};
 
 const LANES_MAX: usize = 4;
 /// Each stretch pays for restoring a checkpoint.
@@ -90,7 +89,7 @@ impl Lanes {
         lane.study.resume(subject);
         for frame in frames.into_iter().take_while(|frame| frame.wave <= end) {
             lane.reached = frame.wave;
-            lane.waiting_bytes += size_of::<Frame>() + frame.values.len() * size_of::<(SignalId, Value)>();
+            lane.waiting_bytes += frame.weight_bytes();
             lane.waiting.push(frame);
         }
         let mut due = vec![];
