@@ -105,6 +105,9 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
         let graph = app.load_graph(args.graph.as_deref())?;
         graph_digest = Some(xxhash_rust::xxh3::xxh3_64(&graph.encode()));
     }
+    if args.graph.is_none() && app.own_graph().is_some() && LocalCluster::is_in(&args.dir) {
+        eprintln!("the cluster goes on with the graph in its data; `apply` puts this program's graph in force");
+    }
     if machine.is_some() {
         eprintln!("waiting for the whole cluster; the nodes' logs are in {}", args.dir.join("logs").display());
     }

@@ -18,7 +18,7 @@ pub struct Launch {
     pub graph: Option<PathBuf>,
     /// A backup to found the cluster on, instead of a graph.
     pub restore: Option<PathBuf>,
-    /// If given, a restart with another digest is refused.
+    /// If given, a restart with a graph file of another digest is refused.
     pub graph_digest: Option<u64>,
     pub link_delay: Option<LinkDelay>,
     /// Each is `key=value`.

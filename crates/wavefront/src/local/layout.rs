@@ -45,7 +45,8 @@ impl Layout {
         );
         ensure!(
             layout.graph_digest.zip(graph_digest).is_none_or(|(old, new)| old == new),
-            "{dir} holds a cluster with another graph: restart it with that graph, or use another folder"
+            "{dir} holds a cluster that was founded on another graph: restart it without --graph, and then change it with \
+             `apply`, or use another folder"
         );
         let Self { cluster, host, ports, .. } = &layout;
         ensure!(

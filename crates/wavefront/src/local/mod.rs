@@ -52,7 +52,9 @@ impl LocalCluster {
             "{} holds a cluster already: restore into an empty folder, or restart it without --restore",
             dir.display()
         );
-        let layout = Layout::claim(&dir, launch.nodes, launch.graph_digest, !with_data.is_empty(), machine)?;
+        // A program's own graph cannot be left off its command line, and changes with the program.
+        let graph_digest = launch.graph_digest.filter(|_| with_data.is_empty() || launch.graph.is_some());
+        let layout = Layout::claim(&dir, launch.nodes, graph_digest, !with_data.is_empty(), machine)?;
 
         let (protection, token_file) = match machine {
             _ if launch.tls => {
