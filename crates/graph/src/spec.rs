@@ -192,7 +192,10 @@ impl Text {
                 .map_err(|error| (error.message().to_owned(), error.span().map(|span| self.line_at(span.start))))
         } else {
             // The message ends in the line and column.
-            serde_json::from_str(self.body()).map_err(|error| (error.to_string(), None))
+            serde_json::from_str(self.body()).map_err(|error| {
+                let hint = "; it is read as JSON, which has no comments, and a TOML file's name must end in .toml";
+                (format!("{error}{}", if error.is_syntax() && self.file.is_some() { hint } else { "" }), None)
+            })
         };
         match parsed {
             Ok(spec) => Ok(GraphSpec { origin: Origin(Some(Arc::new(self))), ..spec }),

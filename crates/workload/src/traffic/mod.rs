@@ -77,7 +77,7 @@ impl Traffic {
         let text = std::fs::read_to_string(path)
             .map_err(|error| TrafficError(format!("cannot read {}: {error}", path.display())))?;
         serde_json::from_str(text.trim_start_matches('\u{feff}'))
-            .map_err(|error| TrafficError(format!("{}: {error}", path.display())))
+            .map_err(|error| TrafficError(format!("{} is not traffic in JSON: {error}", path.display())))
     }
 
     /// The same traffic with every rate multiplied.
