@@ -30,6 +30,35 @@ took 34 s. Under a `seq` that is taken nothing can be saved, so all sizes now go
 ## What it costs
 
 A rerun sends the whole file. An import uses five writer names, two more for each append, and one more for each 64
-batches. Files that overlap in part are not noticed: that would take a record of each row.
+batches.
 
 Writing a sample again in 118 ways found no misreading. It did show that refusing every unknown column was too strict.
+
+## Files that overlap
+
+Exports by date often share a day, and that day was billed twice. `--name` also switched the checks off, so whoever named every
+import had none. Only `--all-new` does that now. Of these ways to find the shared rows, the last two are built.
+
+| Option | |
+|---|---|
+| Have the engine drop a reading that is no newer than its meter's last | It would lose late readings, and cost every update a look-up |
+| Keep each meter's imported spans of time in the cluster | Exact, but a new kind of state in the log, checkpoints and backups |
+| A mark for every row | A month of one feeder would use up the million names |
+| Mark a sample of the readings, and refuse on a hit | Two names a day. It misses short overlaps and files of other meters |
+| `--except FILE` | Exact, but the user must know that the files overlap, which is what the refusal tells them |
+
+The sample is the two meters with the lowest hashes, so that two files choose the same without knowing of each other. Marks are not
+shared between token holders, since one holder could then block another's import.
+
+## Names that end
+
+`write` made up a name for each run, so a script that ran every second would have locked out all new writers after twelve days.
+
+| Option | |
+|---|---|
+| Forget writers that have long been idle | A gateway that comes back from a long outage would apply its first batch again |
+| Let a writer give its name back | A late copy of its first batch would apply again, and a killed script gives nothing back |
+| Put the end in the name | Chosen. Once the name is forgotten, it still says that its batches must be refused. No format changes |
+
+Each new writer looks at eight others, drawn by its name, and removes those that have ended. That needs no index and no pause, and
+every copy of the ledger does the same. Marks cannot end, since a later import must be able to work out their names.

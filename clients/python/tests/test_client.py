@@ -5,6 +5,7 @@ import math
 import re
 import socket
 import subprocess
+import tomllib
 
 import pytest
 from conftest import GRAPH, ROOT, eventually
@@ -149,6 +150,6 @@ def test_bad_addresses_are_named():
 
 def test_the_manuals_example_runs(start, capsys):
     example = re.search(r"```python\n(.*?)```", (ROOT / "docs/python.md").read_text(), re.DOTALL)[1]
-    example = example.replace("127.0.0.1:7400", start(1).nodes[0]["http"])
-    exec(example.replace("tx/17", "in/b").replace("grid/load", "total").replace("grid/*", "t*"), {})
+    graph = tomllib.loads((ROOT / "examples/grid.toml").read_text())
+    exec(example.replace("127.0.0.1:7400", start(1, graph=graph).nodes[0]["http"]), {})
     assert capsys.readouterr().out.split() == ["812", "1262"]
