@@ -103,6 +103,17 @@ fn an_update_that_the_benchmark_did_not_send_fails_the_check() {
     assert!(problem.contains(&format!("wave {} is wrong: ", receipt["wave"])), "{problem}");
 }
 
+#[test]
+fn a_second_benchmark_at_the_same_time_is_named_as_the_likely_cause() {
+    let bench = Bench::new("halvard", 1);
+    let first = bench.command(&["--seconds", "6", "--rate-factor", "5"]).stdout(Stdio::piped()).spawn().unwrap();
+    let node = bench.cluster.node(0);
+    common::eventually("the first batch", || (node.values("grid/readings")["grid/readings"] != 0).then_some(()));
+    assert!(bench.command(&["--no-verify", "--rate-factor", "20"]).output().unwrap().status.success());
+    let problem = report(&first.wait_with_output().unwrap())["problem"].to_string();
+    assert!(problem.contains("is wrong: ") && problem.contains("has no receipt for"), "{problem}");
+}
+
 fn demo(scratch: &TempDir, seconds: &str) -> Command {
     let mut demo = Command::new(WAVEFRONT);
     demo.args(["demo", "--seconds", seconds]).env("TMPDIR", scratch.path()).stdout(Stdio::piped());

@@ -23,6 +23,8 @@ pub struct Judge<'a> {
     position: Heard,
     verifier: Option<Verifier<'a>>,
     problem: Option<String>,
+    /// The first wave whose indexes show a batch for which no writer here has a receipt.
+    intruded: Option<u64>,
     tally: Tally<'a>,
 }
 
@@ -37,8 +39,8 @@ impl<'a> Judge<'a> {
         let position = measured.recv().context("the sink has no snapshot")?;
         let others = others.into_iter().filter_map(|frames| Some((frames.recv().ok()?.wave, frames))).collect();
         let lanes = lanes.into_iter().map(|lane| (0, lane)).collect();
-        let waves = BTreeMap::new();
-        let mut judge = Self { plan, lanes, waves, measured, others, position, verifier, problem: None, tally };
+        let (waves, problem, intruded) = Default::default();
+        let mut judge = Self { plan, lanes, waves, measured, others, position, verifier, problem, intruded, tally };
         judge.verify(|verifier| verifier.check_snapshot(&position));
         Ok(judge)
     }
@@ -75,7 +77,14 @@ impl<'a> Judge<'a> {
         }
         let is_whole = pages.iter().flat_map(Frame::by_number).map(|(id, _)| *id).eq(self.plan.graph.ids());
         self.verify(|_| is_whole.then_some(()).context("the final reads leave signals out"));
-        Ok((self.tally, self.problem))
+        let problem = self.problem.map(|problem| match self.intruded {
+            Some(wave) => format!(
+                "{problem}. But wave {wave} holds a batch that this benchmark has no receipt for: \
+                 if something else was writing to the cluster, stop it and start a fresh one"
+            ),
+            None => problem,
+        });
+        Ok((self.tally, problem))
     }
 
     fn advance(&mut self, complete: u64) -> Result<()> {
@@ -91,6 +100,7 @@ impl<'a> Judge<'a> {
                 });
                 batches.append(&mut more);
             }
+            self.intruded = self.intruded.or_else(|| skips_an_index(&batches).then_some(frame.wave));
             self.tally.count(&frame, &batches);
             self.verify(|verifier| verifier.check_wave(&before, &frame, &mut batches));
             self.compare_others(&frame, &batches);
@@ -121,4 +131,14 @@ impl<'a> Judge<'a> {
             (self.verifier, self.problem) = (None, Some(format!("{error:#}")));
         }
     }
+}
+
+/// Each ingest shard counts a wave's batches from 0, with its own number in the top byte.
+fn skips_an_index(batches: &[Landed]) -> bool {
+    let mut counts = [0; 256];
+    for Landed { index, .. } in batches {
+        let count = &mut counts[(index >> 24) as usize];
+        *count = (*count).max((index & 0xFF_FFFF) as usize + 1);
+    }
+    counts.iter().sum::<usize>() > batches.len()
 }
