@@ -180,3 +180,18 @@ fn a_refusal_that_a_later_one_overtook_is_not_waited_out() {
     writer.handle_answer(2 * MS, &mut routes, tickets[0], Answer::Overloaded);
     assert_eq!(sent(&mut writer, 20 * MS, &mut routes).first().map(|ticket| ticket.seq), Some(1));
 }
+
+#[test]
+fn spread_writers_keep_to_many_given_nodes_and_otherwise_use_the_whole_list() {
+    let homes = |given: usize, seed| {
+        let mut routes = Routes::new(given, seed);
+        (given..1000).for_each(|_| _ = routes.add_node());
+        routes.set_spread(true);
+        (0..100).map(|writer| routes.for_writer(writer)).collect::<std::collections::BTreeSet<_>>()
+    };
+    for seed in [0, 7, 999, u64::MAX] {
+        let (near, far) = (homes(26, seed), Vec::from_iter(homes(3, seed)));
+        assert!(near.len() == 8 && near.iter().all(|&node| node < 26));
+        assert!(far.len() == 8 && far.windows(2).all(|pair| pair[1] - pair[0] == 125));
+    }
+}

@@ -30,6 +30,8 @@ struct Health {
 #[derive(Clone, Debug)]
 pub struct Routes {
     nodes: Vec<Health>,
+    /// How many of them, from the first on, the client began with. It has learnt of the others.
+    given: usize,
     seed: u64,
     leader: Option<NodeIndex>,
     spread: bool,
@@ -42,8 +44,8 @@ impl Routes {
     /// Routes over `nodes` nodes, at least one. Clients with different seeds choose different nodes.
     pub fn new(nodes: usize, seed: u64) -> Self {
         assert!(nodes > 0, "a client needs a node");
-        let nodes = vec![Health::default(); nodes];
-        Self { nodes, seed, leader: None, spread: false, version: 0, slowest_us: 0, slowest_at: 0 }
+        let (given, nodes) = (nodes, vec![Health::default(); nodes]);
+        Self { nodes, given, seed, leader: None, spread: false, version: 0, slowest_us: 0, slowest_at: 0 }
     }
 
     pub fn add_node(&mut self) -> NodeIndex {
@@ -106,9 +108,12 @@ impl Routes {
         if !self.spread {
             return self.choose(0, true);
         }
-        let count = self.nodes.len() as u64;
-        let way = key % count.min(WRITE_NODES_MAX);
-        let home = ((self.seed % count + way) % count) as NodeIndex;
+        // Whoever names so many nodes has chosen them, as for being near. Fewer only lead to the cluster.
+        let count = if self.given as u64 >= WRITE_NODES_MAX { self.given } else { self.nodes.len() } as u64;
+        let ways = count.min(WRITE_NODES_MAX);
+        let way = key % ways;
+        // Neighbours in the list tend to share a machine.
+        let home = ((self.seed % count + way * count / ways) % count) as NodeIndex;
         if self.is_blamed(home) { self.choose(way, false) } else { home }
     }
 
