@@ -210,6 +210,8 @@ fn a_renamed_file_is_known() {
     site.assert_counted(150);
     site.shell.ok("import copy.csv --name again --all-new");
     assert_eq!(site.values()["readings"], 300);
+    site.save("c.csv", numbered([1, 1].into_iter())).ok("import c.csv --name tuesday");
+    assert_eq!(site.values()["readings"], 302);
 }
 
 /// Ten meters' readings of these quarters of an hour, counted from a midnight, meter by meter.

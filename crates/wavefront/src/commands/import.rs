@@ -57,8 +57,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             return super::print::finish(print_updates(&sheet));
         }
         let stem = file.file_stem().unwrap_or_default().to_string_lossy();
-        let name = name.as_deref().unwrap_or(&stem);
-        let import = Import { client: &client, graph, sheet: &sheet, name, is_all_new: all_new };
+        let (is_name_given, name) = (name.is_some(), name.as_deref().unwrap_or(&stem));
+        let import = Import { client: &client, graph, sheet: &sheet, name, is_name_given, is_all_new: all_new };
         let tally = import.run(progress(sheet.updates.len())?).await.with_context(|| file.display().to_string())?;
 
         let mut summary = format!("imported {} of {} rows", tally.new, sheet.updates.len());

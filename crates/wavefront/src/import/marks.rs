@@ -57,7 +57,9 @@ impl<'a> Marks<'a> {
 
     /// Why the rows from `start` on seem to be imported already, and what to do about it.
     pub async fn likeness(&self, start: usize) -> Result<Option<String>> {
-        for (mark, likeness) in &self.on_file {
+        // Files without times often begin alike, so that alone does not outweigh the user's word.
+        let is_first_row_telling = !self.import.is_name_given || self.import.sheet.updates[0].at_ms.is_some();
+        for (mark, likeness) in self.on_file.iter().take(1 + usize::from(is_first_row_telling)) {
             if self.is_left(&format!("import/{mark}")).await? && !self.is_left(&self.import.writer(mark)).await? {
                 return Ok(Some(format!(
                     "a file {likeness} was imported under another name, so nothing was imported now.\n\

@@ -27,6 +27,8 @@ pub struct Import<'a> {
     pub sheet: &'a Sheet<'a>,
     /// Runs with the same name continue one another.
     pub name: &'a str,
+    /// The user chose it, and so has said that this is an import of its own.
+    pub is_name_given: bool,
     /// The user has said so, and the rows' likeness to those of another import is no reason to stop.
     pub is_all_new: bool,
 }
