@@ -34,6 +34,7 @@ mod author;
 mod engine;
 mod error;
 mod exact;
+mod folded;
 mod graph;
 mod instance;
 mod kinds;
@@ -55,7 +56,11 @@ pub use author::view::{InputView, InputsView, Reading};
 pub use engine::{Engine, SignalState, Slot};
 pub use error::GraphError;
 pub use exact::{ExactSum, FloatSum, IntSum, Number};
+#[doc(hidden)]
+pub use folded::{Folded, IdRuns};
 pub use graph::change::ChangePlan;
+#[doc(hidden)]
+pub use graph::codec::FoldedGraph;
 pub use graph::pattern::pattern_matches;
 pub use graph::{Graph, limits};
 pub use instance::{Instance, Seen};

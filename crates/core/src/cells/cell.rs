@@ -3,7 +3,7 @@
 use super::record::Record;
 use crate::job::Progress;
 use crate::plan::CellId;
-use crate::program::{batch, codec};
+use crate::program::{Contents, batch, codec};
 use crate::wire::Slice;
 use crate::{Program, Wave};
 use bytes::Bytes;
@@ -51,19 +51,19 @@ impl Cell {
     pub fn restore(program: &Arc<Program>, id: CellId, state: &[u8]) -> Result<Self, String> {
         let (states, fresh) = unpack_with_fresh(state)?;
         let (part, mut states) = (&program.cells[id as usize], FxHashMap::from_iter(states));
-        let engine = Engine::new(program.graph().clone(), &part.owned, &mut |signal| states.remove(&signal));
+        let Contents { owned, routes, readers } = part.contents.read();
+        let owned = owned.to_vec();
+        let engine = Engine::new(program.graph().clone(), &owned, &mut |signal| states.remove(&signal));
         let engine = engine.map_err(|error| error.to_string())?;
         let slots = |route: u32| {
-            let sources = program.routes[route as usize].sources.iter();
+            let sources = program.routes[route as usize].sources().iter();
             sources.map(|&source| engine.slot(source).expect("a cell holds the sources routed to it")).collect()
         };
-        let routes = part.routes.iter().map(|&route| (route.into(), slots(route))).collect();
-        let readers = |reactor| -> Box<[usize]> {
-            program.cells_reached(reactor).iter().filter_map(|cell| part.downstream.binary_search(cell).ok()).collect()
-        };
-        let reactors = part.owned.iter().filter(|&&signal| !program.graph().is_source(signal));
-        let exports =
-            reactors.map(|&reactor| (reactor, readers(reactor))).filter(|(_, parts)| !parts.is_empty()).collect();
+        let routes = routes.into_iter().map(|route| (route.into(), slots(route))).collect();
+        let part_for = |cell| part.downstream.binary_search(cell).expect("a reader's cell is downstream");
+        let reactors = owned.iter().filter(|&&signal| !program.graph().is_source(signal));
+        let exported = reactors.zip(&readers).filter(|(_, cells)| !cells.is_empty());
+        let exports = exported.map(|(&reactor, cells)| (reactor, cells.iter().map(part_for).collect())).collect();
         Ok(Self {
             program: program.clone(),
             upstream: part.upstream.len(),

@@ -92,9 +92,11 @@ impl Evaluator {
     pub fn listen_to(&mut self, program: &Program) -> Result<(), String> {
         let (own, theirs) = (self.engine.graph(), program.graph());
         let slot = |&source: &SignalId| {
+            if Arc::ptr_eq(own, theirs) {
+                return Ok(self.engine.slot(source));
+            }
             let name = theirs.name(source);
-            let namesake = if Arc::ptr_eq(own, theirs) { Some(source) } else { own.find(name) };
-            let Some(namesake) = namesake.filter(|&namesake| own.is_source(namesake)) else { return Ok(None) };
+            let Some(namesake) = own.find(name).filter(|&namesake| own.is_source(namesake)) else { return Ok(None) };
             let (written, wanted) = (theirs.value_type(source).name(), own.value_type(namesake).name());
             if written != wanted {
                 return Err(format!(
@@ -103,7 +105,7 @@ impl Evaluator {
             }
             Ok(self.engine.slot(namesake))
         };
-        let feeds = program.routes.iter().map(|route| route.sources.iter().map(slot).collect());
+        let feeds = program.routes.iter().map(|route| route.sources().iter().map(slot).collect());
         self.feeds = feeds.collect::<Result<_, String>>()?;
         self.feeds.iter_mut().filter(|slots| slots.iter().all(Option::is_none)).for_each(Vec::clear);
         Ok(())

@@ -147,7 +147,7 @@ impl Leader {
         }
         match bridge {
             Err(cause) => self.refuse_change(cx, Refusal::Invalid(cause)),
-            Ok(bridge) if self.changes.apply.is_none() && bridge.new.cut == bridge.old.cut => {
+            Ok(bridge) if self.changes.apply.is_none() && bridge.new.has_the_cut_of(&bridge.old) => {
                 (self.changes.cut_for, self.changes.stage) = (bridge.new.nodes, Stage::Idle);
             }
             Ok(bridge) => {

@@ -9,8 +9,9 @@ mod run;
 
 pub use run::{PackedUpdate, updates};
 
+use super::Program;
 use super::codec::{Reader, put_bytes, put_varint};
-use super::{Program, Routing};
+use super::layout::Routing;
 use wavefront_graph::{Update, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -78,7 +79,7 @@ impl Program {
     /// A batch that is packed anew keeps the digest that it had.
     pub(super) fn batch_with_digest(&self, writer: &[u8], seq: u64, kept: Option<u64>, updates: &[Update]) -> Batch {
         let mut routed: Vec<(&Routing, &Update)> =
-            updates.iter().map(|update| (&self.sources[update.source.index()], update)).collect();
+            updates.iter().map(|update| (self.index.routing(&self.graph, update.source), update)).collect();
         let digest = kept.unwrap_or_else(|| digest(routed.iter().map(|&(source, update)| (source.name_hash, update))));
         // A stable sort keeps each source's updates in order, which is all that a reactor can see.
         routed.sort_by_key(|(source, _)| source.route);

@@ -54,7 +54,7 @@ impl Prepare {
             None => (old.graph.clone(), ChangePlan::default()),
         };
         let (epoch, cut) = ((u64::from(old.generation()) + 1) << 32 | u64::from(entropy), plan::cut(&graph, nodes));
-        let bridge = Bridge::new(old, Arc::new(Program::new(epoch, graph, cut, nodes, plan.removed)), &plan.migrated);
+        let bridge = Bridge::new(old, Arc::new(Program::new(epoch, graph, &cut, nodes, plan.removed)), &plan.migrated);
         cells.map(|cells| bridge.carry(&cells, progress, work_ns)).transpose()?;
         Ok(Arc::new(bridge))
     }
@@ -139,9 +139,9 @@ impl Bridge {
     }
 
     fn new_cell(&self, id: usize, known: &[SignalState]) -> Bytes {
-        let (graph, owned) = (&self.new.graph, &self.new.cells[id].owned);
+        let (graph, owned) = (&self.new.graph, self.new.cells[id].owned());
         let mut held: Vec<SignalId> = owned.iter().flat_map(|&signal| graph.inputs(signal)).copied().collect();
-        held.extend(owned);
+        held.extend(&owned);
         held.sort_unstable();
         held.dedup();
         let state_of = |signal: SignalId| match &known[signal.index()] {
@@ -157,7 +157,7 @@ impl Bridge {
         let (old, new, mut updates) = (&self.old.graph, &self.new.graph, vec![]);
         for run in batch::runs(entry.runs) {
             for update in batch::updates(run.updates) {
-                let before = self.old.routes[run.route as usize].sources[update.place];
+                let before = self.old.routes[run.route as usize].sources()[update.place];
                 let source = self.heirs[before.index()].map_or_else(|| new.source(old.name(before)), Ok);
                 let source = source.map_err(|error| error.to_string())?;
                 let value = new.admit(source, update.value).map_err(|error| error.to_string())?;

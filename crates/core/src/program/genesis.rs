@@ -1,6 +1,6 @@
 //! The state from which a new cluster starts.
 
-use super::Program;
+use super::{Part, Program};
 use crate::cells::cell;
 use crate::history::restore::Past;
 use crate::plan;
@@ -34,25 +34,27 @@ impl Genesis {
         saved: impl Fn(SignalId) -> Option<SignalState>,
     ) -> Result<Self, GraphError> {
         let cut = plan::cut(&graph, nodes);
-        let program = Arc::new(Program::new(0, Arc::new(graph), cut, nodes, vec![]));
+        let program = Program::new(0, Arc::new(graph), &cut, nodes, vec![]);
         // Cells come in topological order, so each finds the first values of its imports here.
         let (graph, mut known) = (&program.graph, FxHashMap::default());
         let mut cells = Vec::with_capacity(program.cells.len());
-        for part in &program.cells {
+        for owned in program.cells.iter().map(Part::owned) {
             let (mut imports, mut is_restored) = (vec![], false);
-            let engine = Engine::new(graph.clone(), &part.owned, &mut |signal| {
+            let engine = Engine::new(graph.clone(), &owned, &mut |signal| {
                 let import =
                     || known.get(&signal).cloned().inspect(|state: &SignalState| imports.push((signal, state.clone())));
                 saved(signal).inspect(|_| is_restored = true).or_else(import)
             })?;
             // What starts afresh does so again on each runner. That keeps the first block of a large graph small.
             cells.push(if is_restored { cell::pack_engine(&engine) } else { cell::pack_with_fresh(&imports, &[]) });
-            let reactors = part.owned.iter().filter(|&&signal| !graph.is_source(signal));
+            let reactors = owned.iter().filter(|&&signal| !graph.is_source(signal));
             known.extend(reactors.map(|&reactor| {
                 let value = engine.value(reactor).expect("a cell has its own reactors' values").clone();
                 (reactor, SignalState { value, state: vec![], trail: 0 })
             }));
         }
+        // Cutting has opened all of it, and the founder is to hold no more than any other node.
+        let program = program.pack().unpack(graph.kinds()).expect("it was packed with these kinds");
         Ok(Self { nodes, program, cells, past: None })
     }
 }

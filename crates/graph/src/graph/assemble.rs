@@ -1,12 +1,13 @@
 //! Checks signals one by one and packs them into a graph. Specs and encoded graphs both come through here.
 
-use super::packed::{InputLists, Names};
-use super::partition::{Classes, Partition};
-use super::tables::Lists;
-use super::{Graph, Setup, SourceSetup, limits, order};
+use super::directory::{Directory, Register};
+use super::packed::put_inputs;
+use super::section::{FoldedSection, SECTION_LEN, Sheet, add_run};
+use super::{Graph, Setup, Signals, SourceSetup, limits, order};
 use crate::error::excerpt;
 use crate::kinds::Kind;
-use crate::{Data, Error, GraphError, Kinds, Merge, ReactorSpec, Result, SignalId, SourceSpec, Value, ValueType};
+use crate::{Error, GraphError, Kinds, Merge, ReactorSpec, Result, SignalId, SourceSpec, Value, ValueType};
+use bytes::Bytes;
 use std::borrow::Borrow;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
@@ -35,9 +36,9 @@ pub(crate) fn from_entries(
     assembly.index_names()?;
     let mut listing = order::Listing::new();
     for reactor in reactors {
-        listing.push(reactor?.borrow(), &assembly.graph.names)?;
+        listing.push(reactor?.borrow(), &assembly.register)?;
     }
-    listing.sort(assembly.graph.len(), |listed, inputs| {
+    listing.sort(assembly.register.len(), |listed, inputs| {
         assembly.reactor(&listed.name, &listed.kind, &listed.params, inputs)
     })?;
     assembly.finish()
@@ -46,11 +47,16 @@ pub(crate) fn from_entries(
 /// Takes all sources, then the reactors, each after its inputs.
 pub(super) struct Assembly<'a> {
     kinds: &'a Kinds,
-    graph: Graph,
+    register: Register,
+    sources: usize,
+    source_setups: Vec<SourceSetup>,
+    setups: Vec<Setup>,
     /// By the kind's address and the params.
-    setups: BTreeMap<usize, BTreeMap<Arc<str>, u32>>,
-    /// A signal's root is twice its setup, plus one for a reactor. Its labels are its readers.
-    partition: Partition,
+    known_setups: BTreeMap<usize, BTreeMap<Arc<str>, u32>>,
+    sections: Vec<FoldedSection>,
+    /// These two are of the section that is not yet full.
+    runs: Vec<(u32, u32)>,
+    inputs: Vec<u8>,
     /// Each signal's place in `types`.
     type_of: Vec<u16>,
     types: Vec<ValueType>,
@@ -64,24 +70,17 @@ impl<'a> Assembly<'a> {
             let limit = limits::SIGNALS_MAX;
             return Err(GraphError::new(format!("the graph has {signals} signals, over the limit of {limit}")));
         }
-        let graph = Graph {
-            kinds: kinds.clone(),
-            names: Names::with_capacity(signals),
-            source_count: 0,
-            class_of: Vec::new(),
-            setup_of: Vec::new(),
-            source_setups: Vec::new(),
-            setups: Vec::new(),
-            inputs: InputLists::new(),
-            readers: Lists::new(),
-        };
-        let (partition, type_of) = (Partition::with_capacity(signals), Vec::with_capacity(signals));
         Ok(Self {
             kinds,
-            graph,
-            setups: BTreeMap::new(),
-            partition,
-            type_of,
+            register: Register::with_capacity(signals),
+            sources: 0,
+            source_setups: Vec::new(),
+            setups: Vec::new(),
+            known_setups: BTreeMap::new(),
+            sections: Vec::new(),
+            runs: Vec::new(),
+            inputs: Vec::new(),
+            type_of: Vec::with_capacity(signals),
             types: Vec::new(),
             name_bytes: 0,
             edges: 0,
@@ -89,26 +88,14 @@ impl<'a> Assembly<'a> {
     }
 
     pub fn source_setup(&mut self, type_name: &str, merge: Merge, initial: Option<Value>) -> Result<u32> {
-        let value_type = self.kinds.find_type(type_name)?;
-        if merge != Merge::Last && value_type != i64::TYPE && value_type != f64::TYPE {
-            return Err(Error::new(format!(
-                "only int and float can be summed, so type {type_name} needs merge \"last\""
-            )));
-        }
-        let initial = match initial {
-            Some(value) => {
-                super::admit(value_type, value).map_err(|problem| Error::new(format!("initial: {problem}")))?
-            }
-            None => value_type.default_value()?,
-        };
-        self.graph.source_setups.push(SourceSetup { value_type, merge, initial });
-        Ok(self.graph.source_setups.len() as u32 - 1)
+        self.source_setups.push(SourceSetup::new(self.kinds, type_name, merge, initial)?);
+        Ok(self.source_setups.len() as u32 - 1)
     }
 
     pub fn source(&mut self, name: &str, setup: u32) -> Result<(), GraphError> {
-        let value_type = self.graph.source_setups[setup as usize].value_type;
-        self.signal(name, 2 * setup, value_type).map_err(|problem| GraphError::about("source", name, problem))?;
-        self.graph.source_count += 1;
+        let value_type = self.source_setups[setup as usize].value_type;
+        self.signal(name, setup, value_type).map_err(|problem| GraphError::about("source", name, problem))?;
+        self.sources += 1;
         Ok(())
     }
 
@@ -117,29 +104,36 @@ impl<'a> Assembly<'a> {
     }
 
     fn try_reactor(&mut self, name: &str, kind: &str, params: &str, inputs: &[SignalId]) -> Result<()> {
-        let (id, setup) = (self.graph.len() as u32, self.choose_form(kind, params, inputs)?);
+        let setup = self.choose_form(kind, params, inputs)?;
         self.edges += inputs.len();
         if self.edges > limits::EDGES_MAX {
             return Err(Error::new(format!("all inputs together pass the limit of {}", limits::EDGES_MAX)));
         }
-        self.signal(name, 2 * setup + 1, self.graph.setups[setup as usize].kind.output)?;
-        self.graph.inputs.push(inputs);
-        inputs.iter().for_each(|input| self.partition.label_once(input.index(), id));
-        Ok(())
+        put_inputs(&mut self.inputs, inputs);
+        self.signal(name, setup, self.setups[setup as usize].kind.output)
     }
 
-    fn signal(&mut self, name: &str, root: u32, value_type: ValueType) -> Result<()> {
+    fn signal(&mut self, name: &str, setup: u32, value_type: ValueType) -> Result<()> {
         check_name(name)?;
         self.name_bytes += name.len();
         if self.name_bytes > limits::NAMES_BYTES_MAX {
             return Err(Error::new(format!("all names together pass the limit of {} bytes", limits::NAMES_BYTES_MAX)));
         }
-        self.graph.names.push(name);
+        self.register.push(name);
         let place = self.types.iter().position(|&known| known == value_type).unwrap_or(self.types.len());
         self.types.extend((place == self.types.len()).then_some(value_type));
         self.type_of.push(place as u16);
-        self.partition.push(root);
+        add_run(&mut self.runs, (setup, 1));
+        if self.register.len().is_multiple_of(SECTION_LEN) {
+            self.close_section();
+        }
         Ok(())
+    }
+
+    fn close_section(&mut self) {
+        let names = self.register.names.packed_range(self.sections.len() * SECTION_LEN..self.register.len());
+        let (runs, inputs) = (std::mem::take(&mut self.runs), std::mem::take(&mut self.inputs).into());
+        self.sections.push(FoldedSection::new(&Sheet { runs, names: Bytes::copy_from_slice(names), inputs }));
     }
 
     /// If no form fits, the complaint is about params where the types of some form fit, and else about types.
@@ -151,7 +145,7 @@ impl<'a> Assembly<'a> {
                 continue;
             }
             match self.tune(form, params) {
-                Ok(setup) => return self.graph.setups[setup as usize].recipe.check(inputs.len()).map(|()| setup),
+                Ok(setup) => return self.setups[setup as usize].recipe.check(inputs.len()).map(|()| setup),
                 Err(error) => _ = bad_params.get_or_insert(error),
             }
         }
@@ -164,7 +158,8 @@ impl<'a> Assembly<'a> {
             let (place, found) = (self.type_of[input.index()], self.types[self.type_of[input.index()] as usize]);
             let pair = Some((std::ptr::from_ref(port), place));
             if std::mem::replace(&mut checked, pair) != pair && !found.feeds(port.value_type) {
-                let (input, found, wanted) = (excerpt(self.graph.name(input)), found.name(), port.value_type.name());
+                let (input, found, wanted) =
+                    (excerpt(self.register.get(input.index())), found.name(), port.value_type.name());
                 return Err(Error::new(format!(
                     "input {input:?} is of type {found}, but {} takes {wanted}",
                     form.name
@@ -175,34 +170,32 @@ impl<'a> Assembly<'a> {
     }
 
     fn tune(&mut self, kind: &Arc<Kind>, params: &str) -> Result<u32> {
-        let known = self.setups.entry(Arc::as_ptr(kind).addr()).or_default();
+        let known = self.known_setups.entry(Arc::as_ptr(kind).addr()).or_default();
         if let Some(&setup) = known.get(params) {
             return Ok(setup);
         }
-        let mut setup = Setup::new(kind.clone(), params, (kind.tune)(&serde_json::from_str(params)?)?);
-        setup.migrations = self.kinds.migrations_to(kind);
-        let place = self.graph.setups.len() as u32;
+        let (setup, place) = (Setup::tuned(self.kinds, kind, params)?, self.setups.len() as u32);
         known.insert(setup.params.clone(), place);
-        self.graph.setups.push(setup);
+        self.setups.push(setup);
         Ok(place)
     }
 
     fn index_names(&mut self) -> Result<(), GraphError> {
-        self.graph.names.index().map_err(|repeat| {
-            let id = SignalId(repeat as u32);
-            GraphError::about(self.graph.role(id), self.graph.name(id), order::DUPLICATE)
+        self.register.index().map_err(|repeat| {
+            let role = if repeat.index() < self.sources { "source" } else { "reactor" };
+            GraphError::about(role, self.register.get(repeat.index()), order::DUPLICATE)
         })
     }
 
     pub fn finish(mut self) -> Result<Graph, GraphError> {
         self.index_names()?;
-        let mut graph = self.graph;
-        let Classes { class_of, roots, labels } = self.partition.finish();
-        (graph.class_of, graph.readers) = (class_of, labels.map(SignalId));
-        graph.setup_of = roots.iter().map(|root| root / 2).collect();
-        graph.names.shrink_to_fit();
-        graph.inputs.shrink_to_fit();
-        Ok(graph)
+        if !self.runs.is_empty() {
+            self.close_section();
+        }
+        let Self { kinds, register, sources, source_setups, setups, sections, .. } = self;
+        let directory = Directory::new(register.names.packed(), &register.hashes);
+        let signals = Signals { len: register.len(), sources, sections, directory };
+        Ok(Graph { kinds: kinds.clone(), source_setups, setups, signals, readers: Default::default() })
     }
 }
 

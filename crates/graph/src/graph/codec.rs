@@ -1,8 +1,10 @@
-//! The form in which a graph is saved and sent between nodes.
+//! The two forms in which a graph travels: encoded, which anyone may send, and folded, which nodes trust.
 
 use super::assemble::Assembly;
 use super::packed::{NameReader, read_inputs};
-use crate::{Graph, GraphError, Kinds, Merge, Value};
+use super::section::{FoldedSection, add_run, each_setup};
+use super::{Setup, Signals, SourceSetup};
+use crate::{Error, Graph, GraphError, Kinds, Merge, Value};
 use serde::{Deserialize, Serialize};
 
 const FORMAT: u8 = 1;
@@ -23,24 +25,76 @@ struct Encoded<'a> {
     inputs: &'a [u8],
 }
 
-impl Graph {
+/// A graph that was checked, ready for use without a look at each signal. It must travel under a checksum.
+#[derive(Serialize, Deserialize)]
+pub struct FoldedGraph {
+    source_setups: Vec<(String, Merge, Value)>,
+    /// Each with its kind's name and hash, and its params.
+    setups: Vec<(String, u32, String)>,
+    signals: Signals,
+}
+
+impl FoldedGraph {
+    /// The kinds must have the graph's [code](Graph::code_ids). For any others, decode its encoding.
+    pub fn open(self, kinds: &Kinds) -> Result<Graph, GraphError> {
+        let source_setup =
+            |(type_name, merge, initial): (String, _, _)| SourceSetup::new(kinds, &type_name, merge, Some(initial));
+        let setup = |(name, hash, params): (String, u32, String)| {
+            let form = kinds.forms(&name)?.iter().find(|form| form.hash() == hash);
+            Setup::tuned(kinds, form.ok_or_else(|| Error::new(format!("{name} has other types")))?, &params)
+        };
+        let refusal = |problem| GraphError::new(format!("the graph does not suit this program: {problem}"));
+        Ok(Graph {
+            kinds: kinds.clone(),
+            source_setups: self
+                .source_setups
+                .into_iter()
+                .map(source_setup)
+                .collect::<Result<_, _>>()
+                .map_err(refusal)?,
+            setups: self.setups.into_iter().map(setup).collect::<Result<_, _>>().map_err(refusal)?,
+            signals: self.signals,
+            readers: Default::default(),
+        })
+    }
+
     pub fn encode(&self) -> Vec<u8> {
-        let setup = |class: &u32| self.setup_of[*class as usize];
-        let runs = self.class_of.chunk_by(|a, b| setup(a) == setup(b));
+        let (mut runs, mut names, mut inputs) = (Vec::new(), Vec::new(), Vec::new());
+        for sheet in self.signals.sections.iter().map(FoldedSection::read) {
+            sheet.runs.into_iter().for_each(|run| add_run(&mut runs, run));
+            names.extend_from_slice(&sheet.names);
+            inputs.extend_from_slice(&sheet.inputs);
+        }
         let encoded = Encoded {
             format: FORMAT,
-            sources: self.source_count,
+            sources: self.signals.sources,
             source_setups: self
                 .source_setups
                 .iter()
-                .map(|s| (s.value_type.name(), s.merge, s.initial.clone()))
+                .map(|(name, merge, initial)| (&**name, *merge, initial.clone()))
                 .collect(),
-            setups: self.setups.iter().map(|setup| (setup.kind.name.as_str(), &*setup.params)).collect(),
-            runs: runs.map(|run| (setup(&run[0]), run.len() as u32)).collect(),
-            names: self.names.packed(),
-            inputs: self.inputs.packed(),
+            setups: self.setups.iter().map(|(kind, _, params)| (&**kind, &**params)).collect(),
+            runs,
+            names: &names,
+            inputs: &inputs,
         };
         postcard::to_stdvec(&encoded).expect("text and numbers encode")
+    }
+}
+
+impl Graph {
+    #[doc(hidden)]
+    pub fn fold(&self) -> FoldedGraph {
+        let source_setup = |it: &SourceSetup| (it.value_type.name().to_owned(), it.merge, it.initial.clone());
+        FoldedGraph {
+            source_setups: self.source_setups.iter().map(source_setup).collect(),
+            setups: self.setups.iter().map(|it| (it.kind.name.clone(), it.kind_hash, it.params.to_string())).collect(),
+            signals: self.signals.clone(),
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        self.fold().encode()
     }
 
     /// Checks the graph again, against this program's kinds. Signals keep their ids.
@@ -57,8 +111,7 @@ impl Graph {
             assembly.source_setup(type_name, merge, Some(initial)).map_err(refusal)?;
         }
         let (mut names, mut inputs) = (NameReader::new(encoded.names), Vec::new());
-        let setups = encoded.runs.iter().flat_map(|&(setup, len)| std::iter::repeat_n(setup, len as usize));
-        for (setup, id) in setups.zip(0..) {
+        for (setup, id) in each_setup(&encoded.runs).zip(0..) {
             let name = names.next().ok_or_else(damaged)?;
             if (id as usize) < encoded.sources {
                 assembly.source(name, Some(setup).filter(|&setup| setup < source_setups).ok_or_else(damaged)?)?;

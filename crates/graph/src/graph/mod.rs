@@ -1,23 +1,31 @@
-//! A checked graph, in a compact form that every node holds.
+//! A checked graph. It stays compressed, and opens section by section as its signals are used.
 
 pub(crate) mod assemble;
 pub mod change;
-mod codec;
+pub mod codec;
+mod directory;
 pub mod limits;
 mod order;
 mod packed;
 pub(crate) mod partition;
 pub mod pattern;
+mod section;
 mod select;
+mod setup;
 pub(crate) mod tables;
 
-use crate::error::excerpt;
-use crate::kinds::Kind;
-use crate::runner::{Migration, Recipe};
+pub(crate) use setup::{Setup, SourceSetup};
+
 use crate::{GraphError, GraphSpec, Kinds, Merge, ReactorSpec, SignalId, SourceSpec, Value, ValueType};
-use packed::{InputLists, NameReader, Names};
+use directory::Directory;
+use packed::{NameReader, read_inputs};
+use partition::{Classes, Partition};
+use section::{FoldedSection, SECTION_LEN, Section};
+use serde::{Deserialize, Serialize};
+use setup::admit;
 use std::fmt;
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::OnceLock;
 use tables::Lists;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -26,47 +34,25 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 /// Sources keep the order of the spec. So do reactors, except that each comes after its inputs.
 pub struct Graph {
     kinds: Kinds,
-    names: Names,
-    source_count: usize,
-    /// See [`Graph::class`].
-    class_of: Vec<u32>,
-    /// For each class, its place in `source_setups` or `setups`.
-    setup_of: Vec<u32>,
     source_setups: Vec<SourceSetup>,
     setups: Vec<Setup>,
-    inputs: InputLists,
-    /// By class.
-    readers: Lists<SignalId>,
+    signals: Signals,
+    readers: OnceLock<Readers>,
 }
 
-#[derive(PartialEq)]
-pub(crate) struct SourceSetup {
-    pub value_type: ValueType,
-    pub merge: Merge,
-    pub initial: Value,
+/// All that does not depend on the program's code.
+#[derive(Clone, Serialize, Deserialize)]
+struct Signals {
+    len: usize,
+    sources: usize,
+    sections: Vec<FoldedSection>,
+    directory: Directory,
 }
 
-/// A kind with its params.
-#[derive(Clone)]
-pub(crate) struct Setup {
-    pub kind: Arc<Kind>,
-    /// Of the kind's name and types: saved state fits only a kind with the same.
-    pub kind_hash: u32,
-    /// JSON.
-    pub params: Arc<str>,
-    pub recipe: Arc<dyn Recipe>,
-    /// From the other kinds with these hashes.
-    pub migrations: Vec<(u32, Migration)>,
-}
-
-impl Setup {
-    pub fn new(kind: Arc<Kind>, params: &str, recipe: Arc<dyn Recipe>) -> Self {
-        Self { kind_hash: kind.hash(), kind, params: params.into(), recipe, migrations: Vec::new() }
-    }
-
-    pub fn migration_from(&self, shape: u64) -> Option<&Migration> {
-        self.migrations.iter().find(|(from, _)| u64::from(*from) == shape).map(|(_, migration)| migration)
-    }
+struct Readers {
+    /// See [`Graph::class`].
+    class_of: Vec<u32>,
+    by_class: Lists<SignalId>,
 }
 
 impl Graph {
@@ -78,7 +64,7 @@ impl Graph {
 
     /// The number of signals.
     pub fn len(&self) -> usize {
-        self.names.len()
+        self.signals.len
     }
 
     pub fn is_empty(&self) -> bool {
@@ -96,53 +82,79 @@ impl Graph {
     }
 
     pub fn source_count(&self) -> usize {
-        self.source_count
+        self.signals.sources
     }
 
     #[inline]
     pub fn is_source(&self, id: SignalId) -> bool {
-        id.index() < self.source_count
+        id.index() < self.signals.sources
     }
 
     /// Unpacks the names around it for good. To look at all of them, use [`Graph::each_name`].
     #[inline]
     pub fn name(&self, id: SignalId) -> &str {
-        self.names.get(id.index())
+        let (section, place) = self.locate(id);
+        section.names.get(place)
     }
 
     /// Visits all signals, rising.
-    pub fn each_name(&self, mut each: impl FnMut(SignalId, &str)) {
-        let mut names = NameReader::new(self.names.packed());
-        self.ids().for_each(|id| each(id, names.next().expect("every signal has a name")));
+    pub fn each_name(&self, each: impl FnMut(SignalId, &str)) {
+        self.each_name_in(0..self.len(), each);
+    }
+
+    /// Visits the signals with these numbers, rising.
+    pub fn each_name_in(&self, numbers: Range<usize>, mut each: impl FnMut(SignalId, &str)) {
+        for section in numbers.start / SECTION_LEN..numbers.end.div_ceil(SECTION_LEN) {
+            let sheet = self.signals.sections[section].read();
+            let mut names = NameReader::new(&sheet.names);
+            for number in (section * SECTION_LEN..numbers.end).take(SECTION_LEN) {
+                let name = names.next().expect("every signal has a name");
+                if number >= numbers.start {
+                    each(SignalId(number as u32), name);
+                }
+            }
+        }
     }
 
     #[inline]
     pub fn find(&self, name: &str) -> Option<SignalId> {
-        self.names.find(name).map(SignalId)
+        self.signals.directory.find(name, |id| self.name(id))
     }
 
     /// In the order listed, repeats included. A source has none. Like [`Graph::name`], it unpacks a page for good.
     #[inline]
     pub fn inputs(&self, id: SignalId) -> &[SignalId] {
-        id.index().checked_sub(self.source_count).map_or(&[], |reactor| self.inputs.get(reactor))
+        if self.is_source(id) {
+            return &[];
+        }
+        let (section, place) = self.locate(id);
+        section.inputs.get(section.reactor(place))
     }
 
     #[inline]
     pub fn input_count(&self, id: SignalId) -> usize {
-        id.index().checked_sub(self.source_count).map_or(0, |reactor| self.inputs.count(reactor))
+        if self.is_source(id) {
+            return 0;
+        }
+        let (section, place) = self.locate(id);
+        section.inputs.count(section.reactor(place))
     }
 
-    /// Signals of one class have the same setup and the same readers, so what follows from those can be held once.
-    /// Classes are numbered in the order of their first signals, and none has both sources and reactors.
+    /// Signals of one class have the same readers, so what follows from those can be held once.
     #[inline]
     pub fn class(&self, id: SignalId) -> usize {
-        self.class_of[id.index()] as usize
+        self.all_readers().class_of[id.index()] as usize
     }
 
-    /// The reactors that read this signal, rising, each once.
+    /// The reactors that read this signal, rising, each once. The first call finds and keeps those of all signals.
     #[inline]
     pub fn readers(&self, id: SignalId) -> &[SignalId] {
-        self.readers.get(self.class(id))
+        self.all_readers().by_class.get(self.class(id))
+    }
+
+    /// How many signals are in the sections that have been opened.
+    pub fn open_len(&self) -> usize {
+        (SECTION_LEN * self.signals.sections.iter().filter(|section| section.is_open()).count()).min(self.len())
     }
 
     /// A reactor's kind, or `source`.
@@ -240,12 +252,39 @@ impl Graph {
 
     #[inline]
     pub(crate) fn source_setup(&self, source: SignalId) -> &SourceSetup {
-        &self.source_setups[self.setup_of[self.class_of[..self.source_count][source.index()] as usize] as usize]
+        assert!(self.is_source(source), "signal {} is not a source", source.0);
+        let (section, place) = self.locate(source);
+        &self.source_setups[section.setup_of[place] as usize]
     }
 
+    #[inline]
     pub(crate) fn setup(&self, reactor: SignalId) -> &Setup {
         assert!(!self.is_source(reactor), "{} is a source, not a reactor", self.name(reactor));
-        &self.setups[self.setup_of[self.class(reactor)] as usize]
+        let (section, place) = self.locate(reactor);
+        &self.setups[section.setup_of[place] as usize]
+    }
+
+    #[inline]
+    fn locate(&self, id: SignalId) -> (&Section, usize) {
+        (self.signals.sections[id.index() / SECTION_LEN].open(Section::unfold), id.index() % SECTION_LEN)
+    }
+
+    #[inline]
+    fn all_readers(&self) -> &Readers {
+        self.readers.get_or_init(|| {
+            let (mut partition, mut inputs) = (Partition::with_capacity(self.len()), Vec::new());
+            self.ids().for_each(|_| partition.push(0));
+            let mut reactor = self.source_count() as u32;
+            for sheet in self.signals.sections.iter().skip(self.source_count() / SECTION_LEN).map(FoldedSection::read) {
+                let mut bytes = &sheet.inputs[..];
+                while read_inputs(&mut bytes, reactor, &mut inputs).is_some() {
+                    inputs.drain(..).for_each(|input| partition.label_once(input.index(), reactor));
+                    reactor += 1;
+                }
+            }
+            let Classes { class_of, labels, .. } = partition.finish();
+            Readers { class_of, by_class: labels.map(SignalId) }
+        })
     }
 
     /// A hash of a reactor's kind, params and inputs, which means the same in another graph.
@@ -265,18 +304,8 @@ impl Graph {
     }
 }
 
-fn admit(value_type: ValueType, value: Value) -> Result<Value, String> {
-    if matches!(&value, Value::Json(text) if text.len() > limits::VALUE_BYTES_MAX) {
-        return Err(format!("the value is over the limit of {} bytes", limits::VALUE_BYTES_MAX));
-    }
-    value_type.admit(value.clone()).map_err(|error| {
-        let (value, error) = (excerpt(&value.to_string()), excerpt(&error.to_string()));
-        format!("{value} is not of type {}: {error}", value_type.name())
-    })
-}
-
 impl fmt::Debug for Graph {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "Graph({} sources, {} reactors)", self.source_count, self.len() - self.source_count)
+        write!(out, "Graph({} sources, {} reactors)", self.source_count(), self.len() - self.source_count())
     }
 }

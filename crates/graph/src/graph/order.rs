@@ -1,6 +1,6 @@
 //! Resolves reactors' inputs and puts each reactor after them, or finds the cycle that prevents it.
 
-use super::packed::Names;
+use super::directory::Register;
 use super::tables::Lists;
 use crate::error::excerpt;
 use crate::{GraphError, ReactorSpec, SignalId};
@@ -37,7 +37,7 @@ impl Listing {
         Self { reactors: Vec::new(), inputs: Lists::new(), mentioned: IndexMap::default() }
     }
 
-    pub fn push(&mut self, reactor: &ReactorSpec, sources: &Names) -> Result<(), GraphError> {
+    pub fn push(&mut self, reactor: &ReactorSpec, sources: &Register) -> Result<(), GraphError> {
         let ReactorSpec { name, kind, inputs, params } = reactor;
         let twin = self.mentioned.insert(name.clone(), Some(self.reactors.len() as u32)).flatten();
         if twin.is_some() || sources.find(name).is_some() {

@@ -9,3 +9,4 @@ mod files;
 mod parts;
 mod readings;
 mod rig;
+mod sections;

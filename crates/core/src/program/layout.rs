@@ -1,0 +1,181 @@
+//! The tables that follow from a graph and its cut. Whoever makes a program works them out once, and folds all that
+//! have an entry for each signal.
+
+use crate::plan::{CellId, Cut};
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use wavefront_graph::{Folded, Graph, IdRuns, SignalId};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// How many signals' entries are folded together.
+const PAGE_LEN: usize = 1 << 14;
+
+/// Where each signal is.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Index {
+    pub graph_id: u64,
+    /// A hash of the cut.
+    pub cut_id: u64,
+    /// By signal.
+    homes: Vec<Folded<Vec<CellId>, Vec<CellId>>>,
+    /// By source.
+    routings: Vec<Folded<Vec<Stretch>, Vec<Routing>>>,
+}
+
+/// One cell's part of the graph.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub reactors: u32,
+    /// What a wave may cost, before it is measured.
+    pub estimate_ns: u64,
+    /// Both in rising order.
+    pub upstream: Vec<CellId>,
+    pub downstream: Vec<CellId>,
+    pub contents: Folded<Contents>,
+}
+
+/// What only a cell's runners need.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Contents {
+    pub owned: IdRuns,
+    /// Those that end here.
+    pub routes: Vec<u32>,
+    /// For each owned reactor, the other cells that read it.
+    pub readers: Vec<Vec<CellId>>,
+}
+
+/// All sources that are read by the same cells.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Route {
+    pub cells: Vec<CellId>,
+    sources: Folded<IdRuns, Vec<SignalId>>,
+}
+
+pub(super) struct Routing {
+    pub route: u32,
+    pub place: u32,
+    pub name_hash: u64,
+}
+
+/// Consecutive sources on one route.
+#[derive(Serialize, Deserialize)]
+struct Stretch {
+    route: u32,
+    first_place: u32,
+    len: u32,
+}
+
+#[derive(Clone, Default)]
+struct Draft {
+    owned: Vec<SignalId>,
+    routes: Vec<u32>,
+    readers: Vec<Vec<CellId>>,
+    upstream: BTreeSet<CellId>,
+    downstream: BTreeSet<CellId>,
+}
+
+pub(super) fn lay_out(graph: &Graph, cut: &Cut) -> (Vec<Part>, Vec<Route>, Index) {
+    let mut drafts = vec![Draft::default(); cut.cells as usize];
+    for (signal, &home) in graph.ids().zip(&cut.cell_of) {
+        drafts[home as usize].owned.push(signal);
+        if !graph.is_source(signal) {
+            let mut readers = cells_reached(graph, cut, signal);
+            readers.retain(|&cell| cell != home);
+            readers.iter().for_each(|&cell| _ = drafts[cell as usize].upstream.insert(home));
+            drafts[home as usize].downstream.extend(&readers);
+            drafts[home as usize].readers.push(readers);
+        }
+    }
+    let (routes, stretches) = find_routes(graph, cut);
+    for (route, index) in routes.iter().zip(0..) {
+        route.cells.iter().for_each(|&cell| drafts[cell as usize].routes.push(index));
+    }
+    let index = Index {
+        graph_id: super::graph_id(&graph.encode()),
+        cut_id: xxh3_64(&crate::encode(cut)),
+        homes: cut.cell_of.chunks(PAGE_LEN).map(|page| Folded::new(&page.to_vec())).collect(),
+        routings: stretches.iter().map(Folded::new).collect(),
+    };
+    (drafts.into_iter().zip(crate::plan::estimate_ns(graph, cut)).map(Part::of).collect(), routes, index)
+}
+
+impl Index {
+    pub fn home(&self, signal: SignalId) -> CellId {
+        self.homes[signal.index() / PAGE_LEN].open(|homes| homes)[signal.index() % PAGE_LEN]
+    }
+
+    #[inline]
+    pub fn routing(&self, graph: &Graph, source: SignalId) -> &Routing {
+        let page = source.index() / PAGE_LEN;
+        &self.routings[page].open(|stretches| unfold_routings(graph, page, &stretches))[source.index() % PAGE_LEN]
+    }
+}
+
+impl Part {
+    fn of((Draft { owned, routes, readers, upstream, downstream }, estimate_ns): (Draft, u64)) -> Self {
+        Self {
+            reactors: readers.len() as u32,
+            estimate_ns,
+            upstream: upstream.into_iter().collect(),
+            downstream: downstream.into_iter().collect(),
+            contents: Folded::new(&Contents { owned: IdRuns::new(&owned), routes, readers }),
+        }
+    }
+
+    /// Rising.
+    pub fn owned(&self) -> Vec<SignalId> {
+        self.contents.read().owned.to_vec()
+    }
+}
+
+impl Route {
+    /// By their place.
+    pub fn sources(&self) -> &[SignalId] {
+        self.sources.open(|sources| sources.to_vec())
+    }
+}
+
+/// Also gives the stretches of each page of sources.
+fn find_routes(graph: &Graph, cut: &Cut) -> (Vec<Route>, Vec<Vec<Stretch>>) {
+    let mut routes = IndexMap::<Vec<CellId>, Vec<SignalId>, FxBuildHasher>::default();
+    let sources: Vec<SignalId> = graph.ids().take(graph.source_count()).collect();
+    let likeness = |source: SignalId| (graph.class(source), cut.cell_of[source.index()]);
+    let stretches_of = |page: &[SignalId]| {
+        let mut stretches = Vec::<Stretch>::new();
+        for alike in page.chunk_by(|&one, &next| likeness(one) == likeness(next)) {
+            let entry = routes.entry(cells_reached(graph, cut, alike[0]));
+            let (route, members, len) = (entry.index() as u32, entry.or_default(), alike.len() as u32);
+            match stretches.last_mut() {
+                Some(last) if last.route == route => last.len += len,
+                _ => stretches.push(Stretch { route, first_place: members.len() as u32, len }),
+            }
+            members.extend(alike);
+        }
+        stretches
+    };
+    let stretches = sources.chunks(PAGE_LEN).map(stretches_of).collect();
+    let route = |(cells, sources): (_, Vec<_>)| Route { cells, sources: Folded::new(&IdRuns::new(&sources)) };
+    (routes.into_iter().map(route).collect(), stretches)
+}
+
+fn unfold_routings(graph: &Graph, page: usize, stretches: &[Stretch]) -> Vec<Routing> {
+    let mut places = stretches.iter().flat_map(|it| (0..it.len).map(move |step| (it.route, it.first_place + step)));
+    let sources = page * PAGE_LEN..graph.source_count().min((page + 1) * PAGE_LEN);
+    let mut routings = Vec::with_capacity(sources.len());
+    graph.each_name_in(sources, |_, name| {
+        let (route, place) = places.next().expect("every source has a route");
+        routings.push(Routing { route, place, name_hash: xxh3_64(name.as_bytes()) });
+    });
+    routings
+}
+
+/// The signal's own cell and those that read it, in rising order.
+fn cells_reached(graph: &Graph, cut: &Cut, signal: SignalId) -> Vec<CellId> {
+    let mut cells: Vec<CellId> =
+        graph.readers(signal).iter().chain([&signal]).map(|id| cut.cell_of[id.index()]).collect();
+    cells.sort_unstable();
+    cells.dedup();
+    cells
+}

@@ -1,0 +1,88 @@
+//! A program as it is stored and sent.
+
+use super::Program;
+use crate::plan::Cut;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::io::Read;
+use std::sync::Arc;
+use wavefront_graph::{FoldedGraph, Graph, Kinds};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Begins the bytes, before their checksum. Without it they are of the first form: a zstd frame of the graph and its cut.
+const FOLDED: &[u8] = b"fold";
+/// Far more than the largest graph takes, so that damaged bytes cannot take all memory.
+const UNPACKED_BYTES_MAX: u64 = 2 << 30;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PackedProgram {
+    pub epoch: u64,
+    code: Code,
+    compressed: Bytes,
+}
+
+/// Kinds and value types, each with a hash of its code. Sorted.
+pub type Code = Vec<(String, u64)>;
+
+impl Program {
+    pub(crate) fn pack(&self) -> PackedProgram {
+        let plain =
+            crate::encode(&(self.graph.fold(), self.nodes, &self.removed, &self.cells, &self.routes, &self.index));
+        let frame = zstd::bulk::compress(&plain, 0).expect("there is memory for it");
+        let compressed = [FOLDED, &xxh3_64(&frame).to_le_bytes(), &frame].concat().into();
+        PackedProgram { epoch: self.epoch, code: self.graph.code_ids(), compressed }
+    }
+}
+
+impl PackedProgram {
+    pub fn bytes(&self) -> usize {
+        self.compressed.len()
+    }
+
+    /// Opens none of the program's tables.
+    pub fn unpack(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
+        check_code(&self.code, &kinds.code_ids())?;
+        self.unpack_for_any_code(kinds)
+    }
+
+    pub fn unpack_for_any_code(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
+        let Some(checked) = self.compressed.strip_prefix(FOLDED) else { return self.unpack_first_form(kinds) };
+        let frame = checked.split_first_chunk().filter(|(sum, frame)| xxh3_64(frame).to_le_bytes() == **sum);
+        let plain = decompress(frame.ok_or_else(damaged)?.1)?;
+        let (graph, nodes, removed, cells, routes, index): (FoldedGraph, _, _, _, _, _) =
+            postcard::from_bytes(&plain).map_err(|_| damaged())?;
+        let graph = match check_code(&self.code, &kinds.code_ids()) {
+            Ok(()) => graph.open(kinds),
+            Err(_) => Graph::decode(&graph.encode(), kinds),
+        };
+        let graph = Arc::new(graph.map_err(|error| error.to_string())?);
+        Ok(Arc::new(Program { epoch: self.epoch, graph, nodes, removed, cells, routes, index }))
+    }
+
+    fn unpack_first_form(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
+        let plain = decompress(&self.compressed)?;
+        let (graph, cut, nodes, removed): (&[u8], Cut, _, _) = postcard::from_bytes(&plain).map_err(|_| damaged())?;
+        let graph = Graph::decode(graph, kinds).map_err(|error| error.to_string())?;
+        if !cut.fits(&graph) {
+            return Err(damaged());
+        }
+        Ok(Arc::new(Program::new(self.epoch, Arc::new(graph), &cut, nodes, removed)))
+    }
+}
+
+/// A node may have more code than the graph uses, which is how new code reaches a cluster.
+pub(crate) fn check_code(needed: &Code, own: &Code) -> Result<(), String> {
+    let Some((name, _)) = needed.iter().find(|&code| own.binary_search(code).is_err()) else { return Ok(()) };
+    let fault = if own.iter().any(|(other, _)| other == name) { "has another version of" } else { "lacks" };
+    Err(format!("the node's reactor code {fault} the graph's {name}: start it with a program that has the same"))
+}
+
+fn decompress(frame: &[u8]) -> Result<Vec<u8>, String> {
+    let mut plain = vec![];
+    let read = zstd::Decoder::new(frame).and_then(|decoder| decoder.take(UNPACKED_BYTES_MAX).read_to_end(&mut plain));
+    read.map(|_| plain).map_err(|_| damaged())
+}
+
+fn damaged() -> String {
+    "the saved graph is damaged".to_owned()
+}

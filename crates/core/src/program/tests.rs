@@ -1,0 +1,78 @@
+use super::{Genesis, PackedProgram, batch};
+use crate::cells::cell::Cell;
+use crate::plan;
+use wavefront_graph::{Graph, GraphSpec, Kinds, SignalId, Update, Value};
+use wavefront_workload::{Shape, Size};
+
+fn generated(shape: Shape, scale: f64) -> Graph {
+    Graph::new(&shape.generate(Size { scale, ..Size::default() }).graph, &Kinds::standard()).unwrap()
+}
+
+fn update(source: SignalId) -> Update {
+    Update { source, key: 0, value: Value::Int(source.0.into()), at_ms: None }
+}
+
+#[test]
+fn a_runner_opens_only_the_sections_around_its_cell() {
+    let Genesis { program, cells, .. } = Genesis::new(generated(Shape::Halvard, 10.0), 100).unwrap();
+    assert_eq!(program.graph.open_len(), 0);
+    let opened_for = |id: usize| {
+        let program = program.pack().unpack(&Kinds::standard()).unwrap();
+        Cell::restore(&program, id as u32, &cells[id]).unwrap();
+        program.graph.open_len()
+    };
+    let mut opened: Vec<usize> = (0..cells.len()).map(opened_for).collect();
+    opened.sort_unstable();
+    assert!(opened[opened.len() / 2] < program.graph.len() / 4, "{opened:?}");
+}
+
+#[test]
+fn every_source_is_routed_to_its_home_and_its_readers() {
+    for shape in [Shape::Halvard, Shape::Scrambled] {
+        let graph = generated(shape, 1.0);
+        let (cut, program) = (plan::cut(&graph, 30), Genesis::new(generated(shape, 1.0), 30).unwrap().program);
+        assert!(graph.ids().all(|signal| program.cell_of(signal) == cut.cell_of[signal.index()]));
+        let updates: Vec<Update> = graph.ids().take(graph.source_count()).map(update).collect();
+        let (batch, mut routed) = (program.batch("writer", 1, &updates), 0);
+        let entry = batch::entries(&batch.entry).next().unwrap();
+        for run in batch::runs(entry.runs) {
+            let route = &program.routes[run.route as usize];
+            for packed in batch::updates(run.updates) {
+                let source = route.sources()[packed.place];
+                let mut cells: Vec<_> =
+                    graph.readers(source).iter().chain([&source]).map(|&id| program.cell_of(id)).collect();
+                cells.sort_unstable();
+                cells.dedup();
+                assert_eq!((packed.value, &route.cells), (update(source).value, &cells));
+                routed += 1;
+            }
+        }
+        let named: Vec<_> = updates.iter().map(|update| (graph.name(update.source), update.clone())).collect();
+        let by_name = program.misfit("writer", 1, &named);
+        assert_eq!((routed, entry.digest), (updates.len(), batch::entries(&by_name.entry).next().unwrap().digest));
+    }
+}
+
+fn stored_graph() -> Graph {
+    let sources: Vec<_> = (0..300).map(|n| format!("in/{n}")).collect();
+    let spec = serde_json::json!({
+        "sources": Vec::from_iter(sources.iter().map(|name| serde_json::json!({"name": name}))),
+        "reactors": [{"name": "all", "kind": "sum", "inputs": sources},
+                     {"name": "twice", "kind": "linear", "inputs": ["all"], "params": {"weights": [2]}}],
+    });
+    Graph::new(&GraphSpec::from_json(&spec.to_string()).unwrap(), &Kinds::standard()).unwrap()
+}
+
+/// Data folders hold this form, so the file must never be written anew.
+#[test]
+fn a_stored_program_opens() {
+    let (graph, stored) = (stored_graph(), include_bytes!("../../tests/data/folded-program"));
+    let program = postcard::from_bytes::<PackedProgram>(stored).unwrap().unpack(graph.kinds()).unwrap();
+    assert_eq!(program.graph.to_spec(), graph.to_spec());
+    let made = Genesis::new(stored_graph(), 1).unwrap();
+    let cell = Cell::restore(&program, 0, &made.cells[0]).unwrap();
+    assert_eq!(cell.value(program.graph.find("twice").unwrap()), Some(&Value::Int(0)));
+    let updates = [update(program.graph.source("in/299").unwrap())];
+    assert_eq!(program.batch("writer", 1, &updates).entry, made.program.batch("writer", 1, &updates).entry);
+    assert_eq!((program.graph_id(), program.cell_of(updates[0].source)), (made.program.graph_id(), 0));
+}

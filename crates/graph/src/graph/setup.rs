@@ -1,0 +1,69 @@
+//! What signals that are set up alike share.
+
+use super::limits;
+use crate::error::excerpt;
+use crate::kinds::Kind;
+use crate::runner::{Migration, Recipe};
+use crate::{Data, Error, Kinds, Merge, Result, Value, ValueType};
+use std::sync::Arc;
+
+#[derive(PartialEq)]
+pub(crate) struct SourceSetup {
+    pub value_type: ValueType,
+    pub merge: Merge,
+    pub initial: Value,
+}
+
+impl SourceSetup {
+    pub fn new(kinds: &Kinds, type_name: &str, merge: Merge, initial: Option<Value>) -> Result<Self> {
+        let value_type = kinds.find_type(type_name)?;
+        if merge != Merge::Last && value_type != i64::TYPE && value_type != f64::TYPE {
+            return Err(Error::new(format!(
+                "only int and float can be summed, so type {type_name} needs merge \"last\""
+            )));
+        }
+        let initial = match initial {
+            Some(value) => admit(value_type, value).map_err(|problem| Error::new(format!("initial: {problem}")))?,
+            None => value_type.default_value()?,
+        };
+        Ok(Self { value_type, merge, initial })
+    }
+}
+
+/// A kind with its params.
+#[derive(Clone)]
+pub(crate) struct Setup {
+    pub kind: Arc<Kind>,
+    /// Of the kind's name and types: saved state fits only a kind with the same.
+    pub kind_hash: u32,
+    /// JSON.
+    pub params: Arc<str>,
+    pub recipe: Arc<dyn Recipe>,
+    /// From the other kinds with these hashes.
+    pub migrations: Vec<(u32, Migration)>,
+}
+
+impl Setup {
+    pub fn new(kind: Arc<Kind>, params: &str, recipe: Arc<dyn Recipe>) -> Self {
+        Self { kind_hash: kind.hash(), kind, params: params.into(), recipe, migrations: Vec::new() }
+    }
+
+    pub fn tuned(kinds: &Kinds, kind: &Arc<Kind>, params: &str) -> Result<Self> {
+        let recipe = (kind.tune)(&serde_json::from_str(params)?)?;
+        Ok(Self { migrations: kinds.migrations_to(kind), ..Self::new(kind.clone(), params, recipe) })
+    }
+
+    pub fn migration_from(&self, shape: u64) -> Option<&Migration> {
+        self.migrations.iter().find(|(from, _)| u64::from(*from) == shape).map(|(_, migration)| migration)
+    }
+}
+
+pub(super) fn admit(value_type: ValueType, value: Value) -> Result<Value, String> {
+    if matches!(&value, Value::Json(text) if text.len() > limits::VALUE_BYTES_MAX) {
+        return Err(format!("the value is over the limit of {} bytes", limits::VALUE_BYTES_MAX));
+    }
+    value_type.admit(value.clone()).map_err(|error| {
+        let (value, error) = (excerpt(&value.to_string()), excerpt(&error.to_string()));
+        format!("{value} is not of type {}: {error}", value_type.name())
+    })
+}
