@@ -6,7 +6,7 @@ use crate::leader::Leader;
 use crate::log::block::Term;
 use crate::log::election::{Campaign, may_lead};
 use crate::log::piece::Piece;
-use crate::log::roster::{Mandate, Member, RosterVersion, Standing};
+use crate::log::roster::{Mandate, RosterVersion, Standing};
 use crate::log::store::Store;
 use crate::soundings::Soundings;
 use crate::timeout::Timeout;
@@ -39,6 +39,8 @@ const PREPARING: Timeout = Timeout::round_trip(600_000);
 const WARY_US: Micros = 1_500_000;
 /// Nodes of later rank do not probe while a rival does, or all of a large cluster would.
 const EAGER_RANKS: usize = 24;
+/// The turn of each restarted node of later rank. It may be long before all are back, and a bid dials every member.
+const RESTARTED_TURN_US: Micros = 250_000;
 /// What made a leader give up may last, so it comes last for this long.
 const RETIRED_US: Micros = 5_000_000;
 const DOUBLINGS_MAX: u32 = 4;
@@ -90,19 +92,24 @@ pub struct Voter<'a> {
 }
 
 impl Voter<'_> {
+    /// Whether this run of the node has its vote. While a majority does, no other node is needed as a candidate.
+    fn has_vote(&self) -> bool {
+        let me = self.store.roster().and_then(|roster| roster.member(self.cx.me));
+        me.is_some_and(|me| me.standing == Standing::Voter && me.incarnation == self.cx.incarnation)
+    }
+
     /// Keepers come first, as they hold the log already. Recent leaders and those who are not fit come last.
     fn rank(&self, has_led: bool) -> usize {
         let (me, Some(roster)) = (self.cx.me, self.store.roster()) else { return 0 };
         let keepers = self.follower.outlook.as_ref().map_or(&[][..], |outlook| &outlook.view.keepers);
         let successors = keepers.iter().skip(1);
         let by_roster = successors.len() + roster.position(me).unwrap_or(0);
-        let is_voter =
-            |member: &Member| member.standing == Standing::Voter && member.incarnation == self.cx.incarnation;
         let is_fit = !has_led
             && keepers.first() != Some(&me)
             && self.store.has_room(self.cx)
             && !self.follower.symptoms.is_sluggish()
-            && roster.member(me).is_some_and(|member| !member.draining && is_voter(member));
+            && self.has_vote()
+            && roster.member(me).is_some_and(|member| !member.draining);
         match is_fit {
             true => successors.clone().position(|&keeper| keeper == me).unwrap_or(by_roster),
             false => by_roster + roster.members.len().min(8),
@@ -149,6 +156,11 @@ impl Succession {
         self.bound.is_some_and(|(bound, _)| bound == node)
     }
 
+    /// A node that has bid since there was last a leader.
+    pub fn candidate(&self) -> Option<NodeId> {
+        self.yielded.first().copied()
+    }
+
     pub fn is_beat_late(&self, cx: &Context) -> bool {
         self.has_leader && cx.is_past(self.beat_due_us, MISSED)
     }
@@ -163,7 +175,8 @@ impl Succession {
         let turns = if rank < 2 { rank } else { u64::from(rank.ilog2()) + 1 };
         let turn_us = voter.cx.allow(TURN) + self.round_trip_us / 3;
         let jitter_us = voter.cx.rng.random_range(0..=turn_us * turns.min(2) / 2);
-        turns * turn_us + jitter_us
+        let late_turns = if voter.has_vote() { 0 } else { rank.saturating_sub(EAGER_RANKS as u64) };
+        turns * turn_us + jitter_us + late_turns * RESTARTED_TURN_US
     }
 
     fn schedule(&mut self, voter: &mut Voter, wait_us: Micros) {
@@ -300,12 +313,8 @@ impl Succession {
         if voter.cx.mono_us() >= self.held_until_us {
             let own = voter.saved_blocks();
             self.late_bids = if std::mem::take(&mut self.was_promised_late) { self.late_bids + 1 } else { 0 };
-            campaign.prepare(
-                voter.cx,
-                voter.store,
-                own,
-                voter.cx.allow(PREPARING) << self.late_bids.min(DOUBLINGS_MAX),
-            );
+            let doublings = self.late_bids.max(campaign.rounds_failed_among_all(voter.store)).min(DOUBLINGS_MAX);
+            campaign.prepare(voter.cx, voter.store, own, voter.cx.allow(PREPARING) << doublings);
         }
     }
 

@@ -56,6 +56,20 @@ fn a_node_out_of_the_leaders_reach_does_not_join() {
     assert!(!sweep.reached.contains_key("node_joined"));
 }
 
+/// The last node is back at 6.6 s, and a sync takes up to 450 ms.
+#[test]
+fn a_restart_on_slow_disks_takes_few_rounds() {
+    let scenario = Scenario::load(&folder("cases").join("restart-on-slow-disks.toml")).unwrap();
+    let simulation = simulation().scenario(scenario);
+    for seed in 0..4 {
+        let report = simulation.run(seed, Default::default()).unwrap();
+        assert_eq!(report.violations, []);
+        assert_eq!(report.counters.get("elected_by_restarted_nodes"), 1);
+        assert!(report.counters.get("campaign") < 2 * report.nodes as u64, "{:?}", report.counters);
+        assert!(report.simulated_s < 15.0, "seed {seed} took until {} s", report.simulated_s);
+    }
+}
+
 /// Each case, and the counters that show that it did what its name says.
 macro_rules! cases {
     ($($name:ident: $counters:expr,)*) => {$(

@@ -123,6 +123,17 @@ impl Campaign {
             roster.is_some_and(|roster| roster.mandate(|id| self.probed.get(&id).copied()) != Mandate::None);
     }
 
+    /// If this bid needs a promise from everyone, how many rounds have had no winner. The slowest disk then sets the pace,
+    /// and a candidate cannot learn it from its own bids, as each round has another in front.
+    pub fn rounds_failed_among_all(&self, store: &Store) -> u32 {
+        let needs_all = |roster: &&Arc<Roster>| {
+            roster.members.iter().all(|member| self.probed.contains_key(&member.id))
+                && roster.mandate(|id| self.probed.get(&id).copied()) == Mandate::Suspects
+        };
+        let last_led = store.roster().filter(needs_all).map(|roster| roster.version.0);
+        last_led.map_or(0, |term| self.highest.round().saturating_sub(term.round()) as u32)
+    }
+
     /// Asks for promises. `own` are whole, saved blocks from the checkpoint on, which nobody need send.
     pub fn prepare(&mut self, cx: &mut Context, store: &mut Store, own: Vec<Piece>, within_us: Micros) {
         let term = self.highest.max(store.promised()).next(cx.rng.random());

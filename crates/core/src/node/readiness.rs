@@ -23,7 +23,12 @@ impl Node {
         } else if self.store.roster().is_none() {
             "an answer from a leader, through the addresses to join".into()
         } else if !self.succession.has_leader {
-            self.succession.obstacle.clone().unwrap_or_else(|| "a leader to be elected".into())
+            let candidate = self.succession.candidate().and_then(|node| self.store.roster()?.member(node));
+            match (&self.succession.obstacle, candidate) {
+                (Some(obstacle), _) => obstacle.clone(),
+                (None, Some(it)) => format!("a leader to be elected; the status of {} may say more", it.profile.name),
+                (None, None) => "a leader to be elected".into(),
+            }
         } else if self.follower.current().is_none() {
             "the graph, from the leader".into()
         } else if !self.is_flowing(now) {
