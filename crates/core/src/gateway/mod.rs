@@ -13,7 +13,7 @@ use crate::view::Outlook;
 use crate::wire::{Answer, Appeal, Message, Question};
 use crate::{NodeId, Receipt, Refusal, Reply, RequestId};
 use line::Line;
-use queue::Pending;
+use queue::{Copies, Pending};
 use shards::Shards;
 
 #[derive(Default)]
@@ -55,6 +55,11 @@ fn outcome(answer: Answer) -> Result<Receipt, Refusal> {
     }
 }
 
+/// A refusal does not, as a later copy may be taken. Nor may a command's asker go on while a copy is under way.
+fn holds_for_later_copies(answer: &Answer) -> bool {
+    matches!(answer, Answer::Saved(_) | Answer::Fresh { .. } | Answer::Located(_))
+}
+
 /// Answers a client with its own of these.
 fn reply(cx: &mut Context, (id, count): Client, mut answers: impl Iterator<Item = Answer>) {
     let reply = match count {
@@ -93,7 +98,11 @@ impl Gateway {
     }
 
     pub fn on_answers(&mut self, cx: &mut Context, ticket: u64, answers: Vec<Answer>) {
-        if let Some(pending) = self.leader.queue.remove(ticket).or_else(|| self.shards.remove(ticket)) {
+        let mut remove =
+            |copies| self.leader.queue.remove(ticket, copies).or_else(|| self.shards.remove(ticket, copies));
+        // Where saving takes longer than a question waits, only earlier copies are ever answered.
+        let stands = || answers.iter().all(holds_for_later_copies);
+        if let Some(pending) = remove(Copies::Latest).or_else(|| stands().then(|| remove(Copies::Earlier))?) {
             self.settle(cx, pending, answers);
         }
     }
@@ -106,11 +115,11 @@ impl Gateway {
         if let Question::Writes { entries, .. } = &pending.question {
             self.bytes -= entries.len();
         }
-        let mut answers = answers.into_iter();
+        let (mut answers, times_sent) = (answers.into_iter(), pending.times_sent());
         match pending.asker {
             Asker::Watch(watch) => self.for_watches.extend(answers.next().map(|answer| (watch, answer))),
             Asker::Clients(clients) => clients.into_iter().for_each(|client| reply(cx, client, &mut answers)),
-            Asker::Batches(places) => self.shards.settle(cx, places.into_iter().zip(answers), pending.times_sent),
+            Asker::Batches(places) => self.shards.settle(cx, places.into_iter().zip(answers), times_sent),
         }
     }
 

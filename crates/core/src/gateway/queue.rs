@@ -26,9 +26,23 @@ pub struct Queue<T> {
 pub struct Pending {
     pub question: Question,
     pub asker: Asker,
-    pub times_sent: u32,
+    /// One for each time that it was sent.
+    tickets: Vec<u64>,
     since_us: Micros,
     sent_us: Micros,
+}
+
+/// Which of a question's tickets are looked at.
+#[derive(Clone, Copy)]
+pub enum Copies {
+    Latest,
+    Earlier,
+}
+
+impl Pending {
+    pub fn times_sent(&self) -> usize {
+        self.tickets.len()
+    }
 }
 
 impl<T> Default for Queue<T> {
@@ -39,7 +53,7 @@ impl<T> Default for Queue<T> {
 
 impl<T: Copy + PartialEq> Queue<T> {
     pub fn push(&mut self, cx: &Context, asker: Asker, question: Question) {
-        self.unsent.push_back(Pending { question, asker, times_sent: 0, since_us: cx.mono_us(), sent_us: 0 });
+        self.unsent.push_back(Pending { question, asker, tickets: vec![], since_us: cx.mono_us(), sent_us: 0 });
     }
 
     /// How long the oldest question that was sent has waited.
@@ -47,8 +61,14 @@ impl<T: Copy + PartialEq> Queue<T> {
         self.sent.values().next().map_or(0, |oldest| cx.since(oldest.since_us))
     }
 
-    pub fn remove(&mut self, ticket: u64) -> Option<Pending> {
-        self.sent.remove(&ticket).or_else(|| self.working.remove(&ticket))
+    pub fn remove(&mut self, ticket: u64, copies: Copies) -> Option<Pending> {
+        match copies {
+            Copies::Latest => self.sent.remove(&ticket).or_else(|| self.working.remove(&ticket)),
+            Copies::Earlier => {
+                let mut resent = self.sent.extract_if(ticket.., |_, pending| pending.tickets.contains(&ticket));
+                resent.next().map(|(_, pending)| pending)
+            }
+        }
     }
 
     pub fn on_working(&mut self, ticket: u64) {
@@ -83,10 +103,11 @@ impl<T: Copy + PartialEq> Queue<T> {
         if self.asked.replace(holder) != Some(holder) {
             self.ask_again();
         }
-        for pending in self.unsent.drain(..) {
+        for mut pending in self.unsent.drain(..) {
             let ticket = cx.token();
             send(cx, ticket, &pending);
-            self.sent.insert(ticket, Pending { times_sent: pending.times_sent + 1, sent_us: cx.mono_us(), ..pending });
+            pending.tickets.push(ticket);
+            self.sent.insert(ticket, Pending { sent_us: cx.mono_us(), ..pending });
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::Client;
 use super::line::Line;
-use super::queue::Pending;
+use super::queue::{Copies, Pending};
 use crate::admission::Gate;
 use crate::context::Context;
 use crate::ingest::{self, Stamp};
@@ -70,15 +70,15 @@ impl Shards {
         bytes
     }
 
-    pub fn remove(&mut self, ticket: u64) -> Option<Pending> {
-        self.lines.iter_mut().find_map(|line| line.queue.remove(ticket))
+    pub fn remove(&mut self, ticket: u64, copies: Copies) -> Option<Pending> {
+        self.lines.iter_mut().find_map(|line| line.queue.remove(ticket, copies))
     }
 
     pub fn settle(
         &mut self,
         cx: &mut Context,
         answers: impl Iterator<Item = ((RequestId, usize), Answer)>,
-        times_sent: u32,
+        times_sent: usize,
     ) {
         for ((id, place), mut answer) in answers {
             // These say that the request saved nothing, but an earlier copy may still be on its way into the log.
@@ -116,7 +116,7 @@ impl Shards {
                 else {
                     return;
                 };
-                if pending.times_sent > 0 {
+                if pending.times_sent() > 0 {
                     cx.post.bypass(head, cx.now.mono_us);
                 }
                 let (incarnations, epoch, entries) = ((member.incarnation, cx.incarnation), *epoch, entries.clone());
