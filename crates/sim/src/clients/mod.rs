@@ -203,8 +203,13 @@ impl<'a> Clients<'a> {
         if !self.read_everything(desk) {
             return Some("no node has answered a read of all signals".into());
         }
+        self.sink_behind(false)
+    }
+
+    /// One that has yet to reach the final read's wave, among those that had to wait for history or among the others.
+    pub fn sink_behind(&self, has_waited: bool) -> Option<String> {
         let goal = self.final_read.wave();
-        let sink = self.sinks.iter().find(|sink| sink.logic.position() < goal)?;
+        let sink = self.sinks.iter().find(|sink| sink.has_waited() == has_waited && sink.logic.position() < goal)?;
         Some(format!("the sink c{} is at wave {:?}, not yet at {goal:?}", sink.client, sink.logic.position()))
     }
 }

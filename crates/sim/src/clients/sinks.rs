@@ -25,6 +25,16 @@ enum Habit {
     Named,
 }
 
+/// How a sink stands with history that only an absent member can have.
+#[derive(Clone, Copy, PartialEq)]
+enum Wait {
+    None,
+    /// It was refused for that reason, and the reason still holds. It is owed nothing.
+    Excused,
+    /// It has yet to catch up, and is owed each frame within 2 s of the last.
+    Over,
+}
+
 pub(super) struct Sink {
     pub client: usize,
     pub logic: SinkLogic,
@@ -36,6 +46,7 @@ pub(super) struct Sink {
     /// Since when the sink has been with good nodes only, and has not been replaying by its own choice.
     healthy_since: Micros,
     replaying: bool,
+    wait: Wait,
     /// The highest position that the cluster has confirmed, and the highest that it was sent.
     pub committed: Option<Wave>,
     offered: Option<Wave>,
@@ -66,6 +77,10 @@ impl Expected {
 }
 
 impl Sink {
+    pub fn has_waited(&self) -> bool {
+        self.wait != Wait::None
+    }
+
     fn name(&self) -> String {
         format!("c{}", self.client)
     }
@@ -103,6 +118,7 @@ impl Clients<'_> {
                 expected: Expected::after(0),
                 healthy_since: desk.stage.now,
                 replaying: false,
+                wait: Wait::None,
                 committed: None,
                 offered: None,
                 pins_history: false,
@@ -125,7 +141,7 @@ impl Clients<'_> {
         let (now, sink) = (desk.stage.now, &mut self.sinks[index]);
         let client = sink.client;
         if let Some(&Purpose::Stream { round, .. }) = self.calls.get(&sink.call).map(|call| &call.purpose)
-            && sink.replaying
+            && (sink.replaying || sink.has_waited())
             && desk.health.good_since(sink.node).is_some()
         {
             // A working driver shows signs of life while old history is computed again.
@@ -154,7 +170,11 @@ impl Clients<'_> {
             Response::Reply(Reply::Frame(frame)) if sink.expected.admits(&frame) => {
                 sink.expected = Expected::after(frame.wave);
                 if sink.logic.handle_frame(now, routes, round, frame.wave) {
-                    sink.replaying &= frame.wave < desk.ledger.heard;
+                    let is_behind = frame.wave < desk.ledger.heard;
+                    sink.replaying &= is_behind;
+                    if sink.has_waited() {
+                        (sink.wait, sink.healthy_since) = (if is_behind { Wait::Over } else { Wait::None }, now);
+                    }
                     desk.ledger.on_frame(desk.stage, client, node, sink.signals.clone(), frame);
                 }
             }
@@ -170,7 +190,11 @@ impl Clients<'_> {
             Response::Reply(Reply::Refused(refusal @ (Refusal::Unavailable(_) | Refusal::Overloaded))) => {
                 let lacks_history =
                     matches!(refusal, Refusal::Unavailable(cause) if cause.contains("nodes that hold wave"));
-                sink.replaying |= lacks_history && desk.health.excuses_wait_for_history(now);
+                if lacks_history && desk.health.excuses_wait_for_history(now) {
+                    sink.wait = Wait::Excused;
+                    desk.health.on_history_awaited(now);
+                    desk.stage.counters.add("sink_awaited_history");
+                }
                 sink.logic.handle_refused(now, routes, round);
             }
             Response::Lost => sink.logic.handle_lost(now, routes, round),
@@ -188,7 +212,7 @@ impl Clients<'_> {
         let sink = &mut self.sinks[index];
         sink.logic = SinkLogic::new(self.random.random(), after);
         sink.replaying = after.is_some() || sink.habit == Habit::Named;
-        sink.healthy_since = desk.stage.now;
+        (sink.wait, sink.healthy_since) = (Wait::None, desk.stage.now);
     }
 
     pub fn on_chore(&mut self, desk: &mut Desk, index: usize) {
@@ -228,8 +252,12 @@ impl Clients<'_> {
 
     pub(super) fn check_sink_lag(&mut self, desk: &mut Desk, index: usize) {
         let (now, sink) = (desk.stage.now, &mut self.sinks[index]);
-        let node_good_since = desk.health.good_since(sink.node).filter(|_| !sink.replaying);
+        let node_good_since =
+            desk.health.good_since(sink.node).filter(|_| !sink.replaying && sink.wait != Wait::Excused);
         sink.healthy_since = sink.healthy_since.max(node_good_since.unwrap_or(now));
+        if sink.wait == Wait::Excused && !desk.health.excuses_wait_for_history(now) {
+            sink.wait = Wait::Over;
+        }
         let Some(owed_since) = desk.health.owed_since() else { return };
         let Some((wave, acknowledged_at)) = desk.ledger.first_receipt_after(sink.logic.position()) else { return };
         let lag = now.saturating_sub(acknowledged_at.max(owed_since).max(sink.healthy_since));

@@ -271,18 +271,17 @@ impl Health {
     }
 
     /// Whether a sink may be kept waiting for history that only an absent member can still have.
-    pub fn excuses_wait_for_history(&mut self, now: Micros) -> bool {
-        let is_excused =
-            self.history.is_out_of_reach(self.overdue(now)) && self.count(|node| !node.sound && !node.outside) > 0;
-
+    pub fn excuses_wait_for_history(&self, now: Micros) -> bool {
         let is_replica = |&(node, standing): &(usize, &Standing)| {
             standing.member && standing.sound && !self.history.is_refilling(node)
         };
         let replicas = self.nodes.iter().enumerate().filter(is_replica).count();
-        let is_excused =
-            is_excused || (self.count(|node| node.member && !node.sound) > 0 && 2 * replicas <= self.members());
-        self.history.awaited_at = is_excused.then_some(now).or(self.history.awaited_at);
-        is_excused
+        (self.history.is_out_of_reach(self.overdue(now)) && self.count(|node| !node.sound && !node.outside) > 0)
+            || (self.count(|node| node.member && !node.sound) > 0 && 2 * replicas <= self.members())
+    }
+
+    pub fn on_history_awaited(&mut self, now: Micros) {
+        self.history.awaited_at = Some(now);
     }
 
     /// Whether nodes may have to wait for their history until a faulty member returns.
@@ -299,8 +298,9 @@ impl Health {
         (0..self.nodes.len()).filter(move |&node| is_overdue(&self.nodes[node]))
     }
 
-    pub(super) fn longest_wait_for_history(&self, since: Micros) -> Micros {
-        if self.history.was_awaited_since(since) { self.evict_after } else { 0 }
+    /// Until when it was right to wait for history. Once the absent are evicted or drained, it no longer is.
+    pub(super) fn history_excused_until(&self, calm_since: Micros) -> Micros {
+        self.history.awaited_at.unwrap_or(0).clamp(calm_since, calm_since.saturating_add(self.evict_after))
     }
 
     pub fn set_draining(&mut self, node: usize, draining: bool) {

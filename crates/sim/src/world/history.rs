@@ -26,10 +26,6 @@ impl History {
         };
     }
 
-    pub fn was_awaited_since(&self, since: Micros) -> bool {
-        self.awaited_at >= Some(since)
-    }
-
     pub fn on_lost(&mut self, node: usize) {
         self.whole.remove(&node);
         self.lost.insert(node);

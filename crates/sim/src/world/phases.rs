@@ -18,6 +18,8 @@ const RECOVERY_TIME_MAX: Micros = 60 * SECOND;
 const DOOMED_WATCH: Micros = 5 * SECOND;
 /// How often the operator looks whether the cluster waits for a node that will not come back.
 const OPERATOR_INTERVAL: Micros = 4 * SECOND;
+/// A sink that waits for history is refused at least this often.
+const AWAITING_GAP_MAX: Micros = 5 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
@@ -83,12 +85,9 @@ impl World<'_> {
             self.end_faults(|_| true);
             self.phase = Phase::Calm { since: self.stage.now };
         } else if let Some(open) = self.unfinished_business() {
-            if waited
-                > RECOVERY_TIME_MAX + self.health.longest_wait_for_history(self.stage.now.saturating_sub(60 * SECOND))
-            {
-                let message = format!("{} s after the last fault, {open}; {}", seconds(waited), self.health.describe());
-                self.stage.violate(Promise::Recovers, message);
-            }
+            self.demand_recovery(since, since, &open);
+        } else if let Some(open) = self.unfinished_history() {
+            self.demand_recovery(since, self.health.history_excused_until(since), &open);
         } else {
             if !self.faults.active.is_empty() || self.machines.iter().any(|machine| machine.retired && machine.dark) {
                 self.stage.counters.add("ended_with_minority_broken");
@@ -97,14 +96,26 @@ impl World<'_> {
         }
     }
 
-    fn unfinished_business(&mut self) -> Option<String> {
+    fn demand_recovery(&mut self, calm_since: Micros, owed_since: Micros, open: &str) {
+        if self.stage.now - owed_since > RECOVERY_TIME_MAX {
+            let waited = seconds(self.stage.now - calm_since);
+            let message = format!("{waited} s after the last fault, {open}; {}", self.health.describe());
+            self.stage.violate(Promise::Recovers, message);
+        }
+    }
+
+    fn nodes_that_must_recover(&self) -> Vec<usize> {
         // Where the leader's side is not the sound one, a node that cannot hear it is still not expected to catch up.
         // That holds only for a leader at work, which may have a majority of a roster that such nodes have left.
         let is_at_work = self.health.owed_since().is_some() || self.stage.now - self.health.saved_at < SECOND;
         let leader = self.health.leader().filter(|_| is_at_work);
         let hears_leader = |node: usize| leader.is_none_or(|leader| !self.network.is_bad(node, leader));
-        let sound: Vec<usize> =
-            (0..self.machines.len()).filter(|&node| self.health.is_sound(node) && hears_leader(node)).collect();
+        (0..self.machines.len()).filter(|&node| self.health.is_sound(node) && hears_leader(node)).collect()
+    }
+
+    /// What is still open, of all that no wait for history can hold up.
+    fn unfinished_business(&mut self) -> Option<String> {
+        let sound = self.nodes_that_must_recover();
         // A drain hands over to the nodes that stay. If all of those are broken, it must wait.
         let has_heir = (0..self.machines.len())
             .any(|node| self.health.is_sound(node) && !self.health.is_draining(node) && !self.health.is_outside(node));
@@ -116,21 +127,25 @@ impl World<'_> {
             }
         }
         self.with_clients(|clients, desk| clients.unfinished_business(desk)).or_else(|| {
-            sound.into_iter().find_map(|node| {
+            let unready = sound.into_iter().find(|&node| self.status(node).is_some_and(|status| !status.ready))?;
+            Some(format!("n{unready} is still not ready"))
+        })
+    }
+
+    fn unfinished_history(&mut self) -> Option<String> {
+        self.with_clients(|clients, _| clients.sink_behind(true)).or_else(|| {
+            let nodes = if self.health.may_lack_history() { vec![] } else { self.nodes_that_must_recover() };
+            nodes.into_iter().find_map(|node| {
                 let status = self.status(node)?;
                 let is_replica = status.nodes.iter().any(|entry| entry.replica && entry.name == status.name);
-                match (status.ready, is_replica || self.health.may_lack_history()) {
-                    (false, _) => Some(format!("n{node} is still not ready")),
-                    (_, false) => Some(format!("n{node} still lacks its history, {:?}", status.missing_history)),
-                    _ => None,
-                }
+                (!is_replica).then(|| format!("n{node} still lacks its history, {:?}", status.missing_history))
             })
         })
     }
 
     /// A roster too small to evict a member waits for the history on it. If it is gone for good, the operator drains it.
     fn give_up_on_absent_members(&mut self) {
-        let is_awaited = self.health.history.was_awaited_since(self.stage.now.saturating_sub(5 * SECOND));
+        let is_awaited = self.health.history.awaited_at.is_some_and(|at| self.stage.now - at <= AWAITING_GAP_MAX);
         if is_awaited && self.health.members() <= 3 && matches!(self.phase, Phase::Calm { .. }) {
             let is_down = |&node: &usize| self.health.is_listed_as_down(node);
             for node in self.health.overdue(self.stage.now).filter(is_down).collect::<Vec<_>>() {
