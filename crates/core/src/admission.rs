@@ -5,7 +5,8 @@ use crate::Micros;
 use crate::context::Context;
 use crate::timeout::Timeout;
 
-const BYTES_MAX: usize = 32 << 20;
+/// The leader must have room for this much from each of a few gateways.
+const BYTES_MAX: usize = 16 << 20;
 
 /// A place where writes wait.
 pub struct Gate {

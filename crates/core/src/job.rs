@@ -3,9 +3,9 @@
 use crate::cells::run::{Ran, Run};
 use crate::checkpoint::Checkpoint;
 use crate::history::study::{Stint, Studied};
+use crate::leader::assembly::{Assemble, Assembled};
 use crate::leader::ledger::Ledger;
 use crate::leader::recode::{Recode, Recoded};
-
 use crate::program::PackedProgram;
 use crate::program::change::{Bridge, Prepare};
 use crate::{Micros, Program, Wave};
@@ -43,6 +43,7 @@ pub struct Progress {
 
 pub(crate) enum Task {
     Run(Run),
+    Assemble(Assemble),
     Study(Stint),
     Pack(Box<Checkpoint>, Ledger),
     Recode(Recode),
@@ -54,6 +55,7 @@ pub(crate) enum Task {
 
 pub(crate) enum Outcome {
     Ran(Result<Ran, String>),
+    Assembled(Box<Assembled>),
     Studied(Studied),
     Packed(Box<Checkpoint>, Bytes),
     Prepared(Result<Arc<Bridge>, String>),
@@ -72,6 +74,11 @@ impl Job {
         self.id
     }
 
+    /// Whether it is brief, runs no reactor, and holds up every write. Then it should not wait behind other jobs.
+    pub fn is_urgent(&self) -> bool {
+        matches!(*self.task, Task::Assemble(_))
+    }
+
     pub fn progress(&self) -> Arc<Progress> {
         self.progress.clone()
     }
@@ -80,6 +87,10 @@ impl Job {
         let mut work_ns = OVERHEAD_NS;
         let outcome = match *self.task {
             Task::Run(run) => Outcome::Ran(run.run(&self.progress, &mut work_ns)),
+            Task::Assemble(assemble) => {
+                work_ns += assemble.bytes() as u64;
+                Outcome::Assembled(assemble.run())
+            }
             Task::Study(stint) => Outcome::Studied(stint.run(&self.progress, &mut work_ns)),
             Task::Pack(mut checkpoint, ledger) => {
                 let bytes = pack(&mut checkpoint, &ledger, &mut work_ns);

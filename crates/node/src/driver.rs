@@ -31,6 +31,8 @@ pub struct Driver {
     peers: Peers,
     disk: Disk,
     workers: Workers<wavefront_core::Job>,
+    /// These need no watchdog.
+    urgent_workers: Workers<wavefront_core::Job>,
     requests: Requests,
     tap: Tap,
     #[cfg(feature = "mimalloc")]
@@ -61,6 +63,7 @@ impl Driver {
             peers: Peers::new(&config.profile.address, listener, poll.registry(), mailbox.clone(), tls, link_delay)?,
             disk: Disk::new(folder, mailbox.clone())?,
             workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us),
+            urgent_workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us),
             requests: Requests::default(),
             tap: Tap::default(),
             halt: None,
@@ -154,6 +157,7 @@ impl Driver {
             match output {
                 Output::Send { to, address, parts } => self.peers.queue(to, address, parts),
                 Output::Disk(operation) => self.disk.submit(operation)?,
+                Output::Work(job) if job.is_urgent() => self.urgent_workers.submit(job, now)?,
                 Output::Work(job) => self.workers.submit(job, now)?,
                 Output::Reply { id, reply } => self.requests.queue(id, reply),
                 Output::Program(program) => self.handle.set_program(program),

@@ -1,6 +1,7 @@
 //! The node that orders waves. It also decides everything else that needs one mind: the roster, who runs which cell,
 //! and when to take a checkpoint.
 
+pub mod assembly;
 mod backfill;
 mod beats;
 mod changes;
@@ -63,6 +64,7 @@ pub struct Leader {
     block_bytes: usize,
     shares: Outlet,
     desk: waves::Desk,
+    assembly: assembly::Assembly,
     offers: offers::Offers,
     handouts: handouts::Handouts,
     ledger: ledger::Ledger,
@@ -110,7 +112,7 @@ impl Leader {
     }
 
     pub fn bytes(&self) -> usize {
-        self.block_bytes + self.shares.bytes() + self.saver.bytes() + self.desk.bytes
+        self.block_bytes + self.shares.bytes() + self.saver.bytes() + self.assembly.bytes + self.desk.bytes
     }
 
     pub fn deadline_us(&self, cx: &Context) -> Micros {

@@ -1,12 +1,13 @@
 //! Sends each block's pieces out and counts who has synced them.
 
+use super::assembly::Assembly;
 use super::peers::Peers;
 use super::views::OVERTAKING;
 use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::piece::{Code, Piece};
 use crate::log::quorum::Quorum;
-use crate::log::roster::{Member, Roster};
+use crate::log::roster::Roster;
 use crate::post::{Lane, Route};
 use crate::wire::{Message, Order, Report};
 use crate::{Micros, NodeId, Wave};
@@ -35,6 +36,8 @@ pub struct Saver {
 
 struct Pending {
     whole: Piece,
+    /// In the latest code, so that sending it again costs the leader little.
+    pieces: Vec<Piece>,
     attempts: Vec<Attempt>,
     made_us: Micros,
     sent_us: Micros,
@@ -81,15 +84,14 @@ impl Audience<'_> {
     }
 
     /// For a bulky block nobody is a keeper, and it is halved at least, if one more node may then still be slow.
-    fn for_block(self, cx: &Context, whole: &Piece) -> (Self, Code) {
-        if whole.batches().len() < cx.settings.bulky_block_bytes {
-            return (self, self.code(cx, whole.bytes.len()));
+    pub fn for_block(self, cx: &Context, batch_bytes: usize, bytes: usize) -> (Self, Code) {
+        if batch_bytes < cx.settings.bulky_block_bytes {
+            return (self, self.code(cx, bytes));
         }
-        let is_prompt = |_, member: &Member| self.peers.is_prompt(cx, member);
-        let least = self.roster.spare(is_prompt).unwrap_or(0).min(2).min(self.roster.k_max());
-        let code =
-            Code::fitting(whole.bytes.len(), self.roster.code_k(is_prompt).max(least), self.roster.members.len());
-        (Self { keepers: &[], ..self }, code)
+        let (audience, spare) =
+            (Self { keepers: &[], ..self }, self.roster.spare(|_, it| self.peers.is_prompt(cx, it)));
+        let k = usize::from(audience.code(cx, bytes).k).max(spare.unwrap_or(0).min(2).min(self.roster.k_max()));
+        (audience, Code::fitting(bytes, k, self.roster.members.len()))
     }
 
     /// How many times its size the pieces of a large block come to.
@@ -98,19 +100,12 @@ impl Audience<'_> {
     }
 
     /// Sends each chosen member that is up its piece, or the whole block if it is a keeper.
-    fn send(
-        &self,
-        cx: &mut Context,
-        whole: &Piece,
-        pieces: Vec<Piece>,
-        attempt: u64,
-        is_chosen: impl Fn(usize) -> bool,
-    ) {
+    fn send(&self, cx: &mut Context, whole: &Piece, pieces: &[Piece], attempt: u64, is_chosen: impl Fn(usize) -> bool) {
         for (position, (member, piece)) in self.roster.members.iter().zip(pieces).enumerate() {
             if self.peers.is_up(member.id) && is_chosen(position) {
                 let (piece, route) = match self.keepers.contains(&member.id) {
                     true => (Piece { code: piece.code, ..whole.clone() }, Route::Direct),
-                    false => (piece, Route::FanOut(Lane::Both)),
+                    false => (piece.clone(), Route::FanOut(Lane::Both)),
                 };
                 cx.post.send_by(route, member.id, Message::FromLeader(self.term, Order::Store { piece, attempt }));
             }
@@ -135,18 +130,20 @@ impl Saver {
         self.pending.front().map_or(0, |oldest| cx.since(oldest.made_us))
     }
 
-    pub fn is_full(&self) -> bool {
-        self.pending.len() >= UNSAVED_BLOCKS_MAX || self.bytes >= UNSAVED_BYTES_MAX
+    /// With the blocks that are on their way here.
+    pub fn is_full(&self, assembly: &Assembly) -> bool {
+        self.pending.len() + assembly.len() >= UNSAVED_BLOCKS_MAX || self.bytes + assembly.bytes >= UNSAVED_BYTES_MAX
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    pub fn push(&mut self, cx: &mut Context, audience: Audience, whole: Piece) {
+    pub fn push(&mut self, cx: &mut Context, audience: Audience, whole: Piece, pieces: Vec<Piece>) {
         self.bytes += whole.bytes.len();
         self.pending.push_back(Pending {
             whole,
+            pieces,
             attempts: vec![],
             made_us: cx.mono_us(),
             sent_us: 0,
@@ -165,7 +162,10 @@ impl Saver {
     fn scatter(&mut self, cx: &mut Context, audience: Audience, position: usize) {
         let id = self.next_attempt(cx);
         let pending = &mut self.pending[position];
-        let (audience, code) = audience.for_block(cx, &pending.whole);
+        let (audience, code) = audience.for_block(cx, pending.whole.batches().len(), pending.whole.bytes.len());
+        if pending.pieces[0].code != code {
+            pending.pieces = pending.whole.cut(code);
+        }
         let is_outdated =
             |Attempt { quorum, .. }: &Attempt| quorum.code != code || quorum.roster.version != audience.roster.version;
         if pending.attempts.last().is_none_or(is_outdated) {
@@ -177,8 +177,7 @@ impl Saver {
         }
         pending.sent_us = cx.mono_us();
         let attempt = &pending.attempts[pending.attempts.len() - 1];
-        audience
-            .send(cx, &pending.whole, pending.whole.cut(code), attempt.id, |position| !attempt.quorum.holds(position));
+        audience.send(cx, &pending.whole, &pending.pieces, attempt.id, |position| !attempt.quorum.holds(position));
     }
 
     /// Sends blocks again that are late, or that cannot reach their quorum with the nodes that are left.

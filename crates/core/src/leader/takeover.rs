@@ -249,6 +249,7 @@ impl Leader {
             block_bytes: 0,
             shares: Outlet::new(checkpoint, true),
             desk: Default::default(),
+            assembly: Default::default(),
             offers: Default::default(),
             handouts: Default::default(),
             ledger,
@@ -275,7 +276,7 @@ impl Leader {
             backlog,
         };
         leader.publish(cx);
-        blocks.into_iter().for_each(|block| leader.append(cx, block.clone(), &[block.batches]));
+        blocks.into_iter().for_each(|block| leader.append(cx, block.clone(), vec![block.batches]));
         Ok(leader)
     }
 }

@@ -1,13 +1,15 @@
 //! Makes waves out of what the nodes ask, and answers once they are saved.
 
+use super::assembly::{Assemble, Assembled};
 use super::ledger::{SINKS_MAX, Verdict};
 use super::pace::IDLE_WAVE_US;
 use super::saver::audience;
 use super::{Leader, quarantine};
+use crate::cells::record::Record;
 use crate::cells::shares;
 use crate::context::Context;
+use crate::job::JobId;
 use crate::log::block::{Block, Edict, Parcels, Quarantine};
-use crate::log::piece::Piece;
 use crate::post::{Lane, Route};
 use crate::program::batch;
 use crate::wire::{Answer, Message, Order, Question};
@@ -18,8 +20,10 @@ use std::collections::VecDeque;
 /// Questions past this are dropped, and their nodes ask again.
 const ASKED_BYTES_MAX: usize = 128 << 20;
 const ASKED_MAX: usize = 1 << 18;
-/// Batches past this wait for the next wave.
-const WAVE_BYTES_MAX: usize = 16 << 20;
+/// Batches past a limit in this range wait for the next wave. Large waves make a checkpoint slow, and with it a failover,
+/// so only waves that are far apart get the most.
+const WAVE_BYTES: (usize, usize) = (4 << 20, 16 << 20);
+const WAVE_BYTES_PER_US: usize = 128;
 /// Shares outlive the checkpoint by this much, for the sake of a twin that is a little slow.
 const SHARES_GRACE_MS: u64 = 1000;
 const SHARES_GRACE_BYTES: usize = 64 << 20;
@@ -74,7 +78,7 @@ impl Leader {
         let has_business = is_asked || self.checkpoints.has_chunks() || wants_checkpoint || self.is_change_due(cx);
         let gap_us = self.pace.gap_us;
         match cx.settings.fixed_tick_us {
-            _ if self.saver.is_full() || self.changes.is_holding() => Micros::MAX,
+            _ if self.saver.is_full(&self.assembly) || self.changes.is_holding() => Micros::MAX,
             Some(tick_us) => closed_us + tick_us.clamp(1, IDLE_WAVE_US),
             None if has_business => closed_us + gap_us,
             None => closed_us + IDLE_WAVE_US.max(gap_us),
@@ -84,7 +88,8 @@ impl Leader {
     pub(super) fn close_wave(&mut self, cx: &mut Context) {
         let receipt = Receipt { wave: self.last + 1, time_ms: self.clock.next_ms(cx), index: 0 };
         let mut draft = Draft { receipt, batches: vec![], bytes: 0, edicts: vec![] };
-        while let Some((from, ticket, question)) = self.desk.asked.pop_front_if(|_| draft.bytes < WAVE_BYTES_MAX) {
+        let bytes_max = (self.pace.gap_us as usize * WAVE_BYTES_PER_US).clamp(WAVE_BYTES.0, WAVE_BYTES.1);
+        while let Some((from, ticket, question)) = self.desk.asked.pop_front_if(|_| draft.bytes < bytes_max) {
             let answers = self.answer(cx, &mut draft, question);
             self.desk.answer_after(receipt.wave, from, ticket, answers);
         }
@@ -130,29 +135,52 @@ impl Leader {
         self.pace.on_closed(cx, wave);
         self.publish_roster(cx);
         self.beat(cx, true);
-        self.append(cx, block, &draft.batches);
+        self.append(cx, block, draft.batches);
     }
 
-    /// Starts saving a block and, unless told to wait for that, running it.
-    pub(super) fn append(&mut self, cx: &mut Context, mut block: Block, batches: &[Bytes]) {
-        if block.wave > self.saver.saved {
-            let whole = Piece::with_batches(&block, batches, self.term);
-            block.batches = whole.batches();
-            self.saver.push(cx, audience!(self), whole);
+    /// Has a block assembled, and then saved and run.
+    pub(super) fn append(&mut self, cx: &mut Context, block: Block, batches: Vec<Bytes>) {
+        (self.last, self.time_ms) = (block.wave, block.time_ms);
+        let mut assemble =
+            Assemble { block, batches, saving: None, program: self.program.clone(), shards: self.shards() };
+        if self.last > self.saver.saved {
+            let (_, code) = audience!(self).for_block(cx, assemble.bytes(), assemble.block_bytes());
+            assemble.saving = Some((self.term, code));
         }
-        (self.last, self.time_ms, self.block_bytes) =
-            (block.wave, block.time_ms, self.block_bytes + block.batches.len());
-        self.blocks.push_back(Block { chunk: None, ..block });
-        self.deal(cx);
+        self.assembly.push(cx, assemble);
+        self.take_assembled(cx);
     }
 
-    fn deal(&mut self, cx: &Context) {
+    pub fn on_assembled(&mut self, cx: &mut Context, job: JobId, assembled: Box<Assembled>) {
+        self.assembly.on_done(job, assembled);
+        self.take_assembled(cx);
+    }
+
+    /// Starts saving blocks and, unless told to wait for that, running them.
+    fn take_assembled(&mut self, cx: &mut Context) {
+        while let Some(Assembled { block, pieces, shares }) = self.assembly.pop() {
+            if let Some((whole, pieces)) = pieces {
+                self.saver.push(cx, audience!(self), whole, pieces);
+            }
+            self.block_bytes += block.batches.len();
+            let ready = (block.wave, shares);
+            self.blocks.push_back(Block { chunk: None, ..block });
+            self.deal(cx, Some(ready));
+        }
+    }
+
+    fn deal(&mut self, cx: &Context, mut ready: Option<(Wave, Record)>) {
         let quarantines = self.ledger.quarantines_in_force(self.saver.saved);
-        let undealt = self.blocks.len() - (self.last - self.shares.last()) as usize;
+        ready.take_if(|(wave, _)| quarantines.iter().any(|quarantine| quarantine.from == *wave));
+        let undealt = self.blocks.partition_point(|block| block.wave <= self.shares.last());
         for block in
             self.blocks.range(undealt..).take_while(|block| cx.settings.speculate || block.wave <= self.saver.saved)
         {
-            self.shares.push(shares::deal(&self.program, self.checkpoints.latest.intakes.len(), block, &quarantines));
+            let shares = match ready.take_if(|(wave, _)| *wave == block.wave) {
+                Some((_, shares)) => shares,
+                None => shares::deal(&self.program, self.checkpoints.latest.intakes.len(), block, &quarantines),
+            };
+            self.shares.push(shares);
         }
     }
 
@@ -271,7 +299,7 @@ impl Leader {
         if self.ledger.quarantines.iter().any(reaches_back) {
             self.shares.restart(self.checkpoints.latest.wave);
         }
-        self.deal(cx);
+        self.deal(cx, None);
         self.shares.trim(
             self.checkpoints.latest.wave,
             SHARES_GRACE_BYTES,

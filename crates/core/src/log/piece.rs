@@ -145,8 +145,15 @@ impl Pile {
     /// A block's encoding ends by itself, so the padding needs no length.
     pub fn rebuild_all(piles: &[Self]) -> impl Iterator<Item = Option<Block>> {
         let joined = shards::join(&piles.iter().map(|pile| &pile.shards).collect::<Vec<_>>());
-        joined.into_iter().map(|bytes| postcard::from_bytes(&bytes?).ok())
+        joined.into_iter().map(|bytes| decode(&bytes?))
     }
+}
+
+/// Without a copy of the batches.
+fn decode(bytes: &Bytes) -> Option<Block> {
+    let ((head, batches), tail) = postcard::take_from_bytes::<(Head, &[u8])>(bytes).ok()?;
+    let bare = postcard::from_bytes(&[&crate::encode(&head), &[0][..], tail].concat()).ok()?;
+    Some(Block { batches: bytes.slice_ref(batches), ..bare })
 }
 
 #[cfg(test)]

@@ -273,6 +273,7 @@ impl Node {
                 }
             }
             (Outcome::Studied(studied), ..) => self.on_studied(done.id, studied),
+            (Outcome::Assembled(block), Some(leader), _) => leader.on_assembled(&mut self.cx, done.id, block),
             (Outcome::Packed(checkpoint, bytes), Some(leader), _) => leader.on_packed(done.id, checkpoint, bytes),
             (Outcome::Prepared(bridge), Some(leader), _) => {
                 bridge.iter().for_each(|bridge| self.follower.learn(bridge.new.clone()));

@@ -53,7 +53,7 @@ impl<'a> Packet<'a> {
     }
 }
 
-/// Visits the payloads that every wave has, and that grow with the load.
+/// Visits the payloads that grow with the load.
 fn payloads(messages: &mut [Message], visit: &mut impl FnMut(&mut Bytes)) {
     for message in messages {
         match message {
@@ -65,6 +65,7 @@ fn payloads(messages: &mut [Message], visit: &mut impl FnMut(&mut Bytes)) {
             }
             Message::ToHead(_, ToHead::Ask { entries, .. }) => visit(entries),
             Message::Vault(VaultMessage::Keep { scrap, .. }) => visit(&mut scrap.bytes),
+            Message::Promise(promise) => promise.pieces.iter_mut().for_each(|piece| visit(&mut piece.bytes)),
             Message::Relay(envelope) => payloads(&mut envelope.messages, visit),
             Message::Relayed { messages, .. } => payloads(messages, visit),
             _ => {}

@@ -1,0 +1,104 @@
+//! Makes a closed wave's bytes: the whole block, its pieces and the cells' shares. That is five copies of its batches,
+//! so for a bulky wave a job does it, while the leader takes in the next and stays on time with its beats.
+
+use crate::Program;
+use crate::cells::record::Record;
+use crate::cells::shares;
+use crate::context::Context;
+use crate::job::{JobId, Task};
+use crate::log::block::{Block, Term};
+use crate::log::piece::{Code, Piece};
+use bytes::Bytes;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// About what an empty block takes, and a parcel's label.
+const HEAD_BYTES: usize = 32;
+
+pub struct Assemble {
+    pub block: Block,
+    /// Joined, these are the block's batches. It has only one part if it is saved already.
+    pub batches: Vec<Bytes>,
+    /// If it is yet to be saved: by which leader, and in which code.
+    pub saving: Option<(Term, Code)>,
+    pub program: Arc<Program>,
+    pub shards: usize,
+}
+
+pub struct Assembled {
+    pub block: Block,
+    /// The whole, and its pieces.
+    pub pieces: Option<(Piece, Vec<Piece>)>,
+    /// As they are unless a quarantine starts in this wave.
+    pub shares: Record,
+}
+
+impl Assemble {
+    pub fn bytes(&self) -> usize {
+        self.batches.iter().map(Bytes::len).sum()
+    }
+
+    /// Near enough to choose a code by.
+    pub fn block_bytes(&self) -> usize {
+        let Block { chunk, parcels, .. } = &self.block;
+        HEAD_BYTES
+            + self.bytes()
+            + chunk.as_ref().map_or(0, |it| it.bytes.len())
+            + HEAD_BYTES * parcels.labels().count()
+    }
+
+    pub fn run(self) -> Box<Assembled> {
+        let Self { mut block, batches, saving, program, shards } = self;
+        let pieces = saving.map(|(ballot, code)| {
+            let whole = Piece::with_batches(&block, &batches, ballot);
+            block.batches = whole.batches();
+            let pieces = whole.cut(code);
+            (whole, pieces)
+        });
+        Box::new(Assembled { shares: shares::deal(&program, shards, &block, &[]), block, pieces })
+    }
+}
+
+/// Blocks leave in the order in which they came.
+#[derive(Default)]
+pub struct Assembly {
+    line: VecDeque<(usize, Stage)>,
+    pub bytes: usize,
+}
+
+enum Stage {
+    Working(JobId),
+    Done(Box<Assembled>),
+}
+
+impl Assembly {
+    pub fn len(&self) -> usize {
+        self.line.len()
+    }
+
+    pub fn push(&mut self, cx: &mut Context, assemble: Assemble) {
+        let bytes = assemble.bytes();
+        let stage = match bytes < cx.settings.bulky_block_bytes {
+            true => Stage::Done(assemble.run()),
+            false => Stage::Working(cx.work(Task::Assemble(assemble))),
+        };
+        self.bytes += bytes;
+        self.line.push_back((bytes, stage));
+    }
+
+    pub fn on_done(&mut self, job: JobId, assembled: Box<Assembled>) {
+        let is_its = |stage: &&mut Stage| matches!(stage, Stage::Working(working) if *working == job);
+        if let Some(stage) = self.line.iter_mut().map(|(_, stage)| stage).find(is_its) {
+            *stage = Stage::Done(assembled);
+        }
+    }
+
+    pub fn pop(&mut self) -> Option<Assembled> {
+        let (bytes, Stage::Done(assembled)) = self.line.pop_front_if(|(_, stage)| matches!(stage, Stage::Done(_)))?
+        else {
+            return None;
+        };
+        self.bytes -= bytes;
+        Some(*assembled)
+    }
+}
