@@ -30,3 +30,7 @@ pub use wavefront_sim as sim;
 #[cfg(feature = "mimalloc")]
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn random() -> u64 {
+    getrandom::u64().expect("the system has a source of randomness")
+}

@@ -31,7 +31,6 @@ use parts::{Brief, Part};
 use receipts::Receipts;
 use report::{Findings, Report};
 use sinks::Sinks;
-use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
@@ -286,11 +285,7 @@ fn micros_since(start: Instant, at: Instant) -> u64 {
     at.saturating_duration_since(start).as_micros() as u64
 }
 
-fn random() -> u64 {
-    RandomState::new().hash_one(())
-}
-
 /// Keeps writers apart from those of other threads and earlier runs. It is short, since names are saved with batches.
 fn writer_prefix() -> String {
-    format!("{:08x}", random() as u32)
+    format!("{:08x}", crate::random() as u32)
 }

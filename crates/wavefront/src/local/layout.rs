@@ -4,7 +4,6 @@ use super::files::{read_json, write_json};
 use super::{Machine, Ports};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 
 const FILE: &str = "layout.json";
@@ -65,7 +64,7 @@ impl Layout {
     }
 
     fn draw(nodes: usize, graph_digest: Option<u64>) -> Result<Self> {
-        let random = RandomState::new().hash_one(std::process::id());
+        let random = crate::random();
         let (ports, reservations): (Vec<_>, _) = Ports::draw().take(nodes).map(|it| (it.first, it)).unzip();
         if ports.len() < nodes {
             bail!("found free ports for only {} nodes: stop other clusters, or raise the open-file limit", ports.len());

@@ -1,6 +1,5 @@
 //! Loopback ports that stay free for a node, also before it starts and while it is down.
 
-use std::hash::{BuildHasher, RandomState};
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 
 const LOWEST_PORT: u16 = 10_000;
@@ -18,7 +17,7 @@ impl Ports {
     /// Free ones from below the ephemeral range, where no outgoing connection can get in the node's way.
     pub fn draw() -> impl Iterator<Item = Self> {
         let mut candidates: Vec<u16> = (LOWEST_PORT..first_ephemeral_port() - 1).step_by(2).collect();
-        let start = RandomState::new().hash_one(std::process::id()) as usize % candidates.len();
+        let start = crate::random() as usize % candidates.len();
         candidates.rotate_left(start);
         let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
         candidates.into_iter().filter_map(Self::reserve).filter(move |it| is_free(it.first) && is_free(it.first + 1))

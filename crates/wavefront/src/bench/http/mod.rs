@@ -6,7 +6,7 @@ mod writers;
 pub use sink::HttpSink;
 pub use writers::HttpWriters;
 
-use super::{Plan, micros_since, random};
+use super::{Plan, micros_since};
 use anyhow::Result;
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Bytes, Incoming};
@@ -32,7 +32,7 @@ pub struct Session {
 
 impl Session {
     pub fn new(plan: Arc<Plan>, spread: bool) -> Arc<Self> {
-        let mut routes = Routes::new(plan.load.addresses.len(), random());
+        let mut routes = Routes::new(plan.load.addresses.len(), crate::random());
         routes.set_leader(plan.leader);
         routes.set_spread(spread);
         let mut connector = HttpConnector::new();
