@@ -6,7 +6,7 @@
 //! use wavefront_client::{Batch, Client};
 //!
 //! let client = Client::connect(["127.0.0.1:7400"]).await?;
-//! let meter = client.source::<i64>("tx/0/17").await?;
+//! let meter = client.source::<i64>("tx/17").await?;
 //! let receipt = client.writer().write(Batch::new().with(&meter, 812)).await?;
 //!
 //! let mut sink = client.sink(["grid/*"]);

@@ -41,6 +41,7 @@ const GENTLE_BYTES_PER_US: usize = 32;
 const COLLECTING: Timeout = Timeout::with_slack_percent(1_500_000, 800);
 /// The leader takes this much itself of the states that do not come through the heads.
 const UNHEARD_BYTES_MAX: usize = 16 << 20;
+const WARNING_GAP_US: Micros = 600_000_000;
 
 pub struct Checkpoints {
     /// From which runners start. It is saved, unless it is the first of a new program.
@@ -61,6 +62,7 @@ pub struct Checkpoints {
     /// The oldest position of a named sink as of a saved wave. And the next, with the wave that must be saved first.
     pinned: Wave,
     next_pinned: Option<(Wave, Wave)>,
+    next_warning_us: Micros,
 }
 
 enum Stage {
@@ -108,6 +110,7 @@ impl Checkpoints {
             chunk_wave: 0,
             pinned: 0,
             next_pinned: None,
+            next_warning_us: 0,
         }
     }
 
@@ -151,6 +154,10 @@ impl Checkpoints {
         roster: RosterVersion,
     ) {
         cx.debug("checkpoint_started", format!("wave {}", block.wave));
+        if let Some(warning) = ledger.crowding().filter(|_| cx.mono_us() >= self.next_warning_us) {
+            cx.warn("writers_crowded", warning);
+            self.next_warning_us = cx.mono_us() + WARNING_GAP_US;
+        }
         let draft = Box::new(Checkpoint {
             wave: block.wave,
             time_ms: block.time_ms,

@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const RECEIPTS_MAX: usize = 64;
 const WRITERS_MAX: usize = 1_000_000;
+const WRITERS_CROWDED: usize = WRITERS_MAX / 2;
 /// Each new writer looks at this many others, so about one in this many is kept past its end.
 const SWEEP_DRAWS: u64 = 8;
 pub const SINKS_MAX: usize = 10_000;
@@ -98,6 +99,7 @@ impl Ledger {
     /// Forgets some writers that have ended, and tells whether there is room. If it forgets one there is, so only a
     /// batch that goes into the log changes the ledger.
     fn make_room(&mut self, newcomer: &[u8], time_ms: u64) -> bool {
+        let before = self.writers.len();
         for draw in 0..SWEEP_DRAWS {
             let place = xxh3_64_with_seed(newcomer, draw).checked_rem(self.writers.len() as u64).unwrap_or(0) as usize;
             let is_over = |(name, _): (&Bytes, _)| has_ended(name, time_ms);
@@ -105,7 +107,14 @@ impl Ledger {
                 self.writers.swap_remove_index(place);
             }
         }
-        self.writers.len() < WRITERS_MAX
+        self.writers.len() < WRITERS_MAX.max(before)
+    }
+
+    /// A warning, once few names are left.
+    pub fn crowding(&self) -> Option<String> {
+        let known = self.writers.len();
+        (known >= WRITERS_CROWDED)
+            .then(|| format!("{known} writers' names are taken, of {WRITERS_MAX}: reuse names, or give them an end"))
     }
 
     /// Answers a batch that cannot be let in. It may have been saved when it could.
@@ -209,12 +218,34 @@ mod tests {
         ledger.admit(&entry, Receipt { wave: time_ms, time_ms, index: 0 }, true)
     }
 
+    fn knowing(names: impl Iterator<Item = String>) -> Ledger {
+        let writer = Arc::<Writer>::default();
+        Ledger { writers: names.map(|name| (name.into(), writer.clone())).collect(), ..Ledger::default() }
+    }
+
+    /// Shards that were merged can bring more names than the limit.
+    #[test]
+    fn a_refused_batch_leaves_an_overfull_ledger_as_it_was() {
+        let mut ledger = knowing((0..WRITERS_MAX + 100).map(|n| format!("{n}@until-{}", n % 16)));
+        assert!(ledger.crowding().is_some_and(|warning| warning.contains("1000100")));
+        let mut refused = 0;
+        for newcomer in 0..50 {
+            let before = ledger.writers.len();
+            if let Verdict::Refused(_) = first_batch(&mut ledger, &format!("new-{newcomer}"), 1) {
+                assert_eq!(ledger.writers.len(), before);
+                refused += 1;
+            }
+        }
+        assert!((1..50).contains(&refused), "{refused}");
+    }
+
     #[test]
     fn writers_that_have_ended_are_forgotten_and_never_apply_again() {
         let (mut ledger, name) = (Ledger::default(), |born_ms: u64| format!("cron@until-{}", born_ms + 1000));
         assert!(matches!(first_batch(&mut ledger, "gateway", 0), Verdict::New));
         (0..20_000).for_each(|now_ms| assert!(matches!(first_batch(&mut ledger, &name(now_ms), now_ms), Verdict::New)));
         assert!(ledger.writers.len() < 1300, "{}", ledger.writers.len());
+        assert_eq!(ledger.crowding(), None);
 
         assert!(matches!(first_batch(&mut ledger, "gateway", 20_000), Verdict::Repeat(_)));
         for born_ms in 0..20_000 {
