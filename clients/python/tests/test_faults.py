@@ -6,7 +6,7 @@ from concurrent.futures import Future
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
-from conftest import eventually
+from conftest import PATIENCE_S, eventually
 
 from wavefront import AlreadySaved, Invalid, Unsettled
 from wavefront._transport import Failure
@@ -66,6 +66,29 @@ def test_every_write_counts_once_and_no_frame_is_missed(start):
     totals = zip(sorted(saved), itertools.accumulate(value for _, value in sorted(saved)), strict=True)
     expected = {wave: {"total": total} for (wave, _), total in totals}
     assert [(frame.wave, frame.values) for frame in frames] == list(expected.items())
+
+
+def test_a_sink_waits_for_none_of_a_run_of_paused_nodes(start, monkeypatch):
+    """A client that sat out one of their questions would never get on."""
+    monkeypatch.setattr("wavefront._cluster.PROBE_PATIENCE_S", 3600)
+    cluster = start(9)
+    client = cluster.connect()
+    sink = client.sink("total")
+    next(sink)
+    addresses, paused = [node["http"] for node in cluster.nodes], [sink._stream.node]
+    while len(paused) < 4:
+        paused.append(client._cluster.routes.choose_besides(paused))
+    subscribed, subscribe = [], sink._subscribe
+    monkeypatch.setattr(sink, "_subscribe", lambda node, wait_s: subscribed.append(node) or subscribe(node, wait_s))
+    for node in paused:
+        cluster.signal(addresses.index(node), SIGSTOP)
+
+    running = next(node for node, address in enumerate(addresses) if address not in paused)
+    write = in_thread(lambda: cluster.connect(running).writer().write({"in/a": 1}))
+    frame = sink.next(timeout=PATIENCE_S)
+    assert (frame.wave, frame.values) == (write.result().wave, {"total": 1})
+    assert subscribed
+    assert not set(subscribed) & set(paused)
 
 
 def test_a_write_waits_out_the_loss_of_a_majority(start):

@@ -161,6 +161,20 @@ fn a_sink_resumes_elsewhere_after_silence_and_never_goes_back() {
 }
 
 #[test]
+fn a_sink_leaves_a_second_mute_node_as_soon_as_another_is_found() {
+    let (mut sink, mut routes) = (SinkLogic::new(0, Some(3)), Routes::new(3, 1));
+    let first = sink.poll_subscribe(0, &mut routes).unwrap();
+    assert!(!sink.has_met_silence());
+    let second = sink.poll_subscribe(351 * MS, &mut routes).unwrap();
+    assert!(sink.has_met_silence() && sink.handle_found(500 * MS, &routes, second.node).is_none());
+    let ready = 3 - first.node - second.node;
+    let third = sink.handle_found(500 * MS, &routes, ready).unwrap();
+    assert_eq!((third.node, third.after), (ready, Some(3)));
+    assert!(!sink.handle_frame(510 * MS, &mut routes, second.round, 4));
+    assert!(sink.handle_frame(510 * MS, &mut routes, third.round, 4) && !sink.has_met_silence());
+}
+
+#[test]
 fn a_sink_waits_for_a_node_that_is_working_on_old_history() {
     let (mut sink, mut routes) = (SinkLogic::new(0, Some(3)), Routes::new(3, 1));
     let round = sink.poll_subscribe(0, &mut routes).unwrap().round;

@@ -3,9 +3,10 @@
 mod common;
 
 use common::{Cluster, PATIENCE, run};
+use futures_util::future::try_join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use std::time::Duration;
-use wavefront::client::{Batch, Client, Error, Options};
+use wavefront::client::{Batch, Client, Error, Options, Sink};
 use wavefront_proto::wavefront_client::WavefrontClient;
 use wavefront_proto::{self as proto, RefusalCode};
 
@@ -164,7 +165,7 @@ fn lose_the_leader_under_a_writer_and_a_sink(signal: Signal) {
                     kill_process(victim, signal).unwrap();
                 }
             }
-            futures_util::future::try_join_all(pending).await.unwrap()
+            try_join_all(pending).await.unwrap()
         };
         let listen = async {
             let mut totals: Vec<(u64, usize)> = Vec::new();
@@ -191,6 +192,32 @@ fn a_killed_node_costs_its_clients_no_batch_and_no_frame() {
 #[test]
 fn a_stopped_node_costs_its_clients_no_batch_and_no_frame() {
     lose_the_leader_under_a_writer_and_a_sink(Signal::STOP);
+}
+
+/// With this many sinks, some would try all four stopped nodes in a row, and wait twice as long for each.
+#[test]
+fn sinks_get_past_a_run_of_stopped_nodes() {
+    let cluster = Cluster::start(9);
+    let leader = cluster.leader();
+    run(async {
+        let client = connect(&cluster).await;
+        let a = client.source::<i64>("in/a").await.unwrap();
+        let mut sinks = Vec::new();
+        for _ in 0..100 {
+            sinks.push(connect(&cluster).await.sink(["total"]));
+        }
+        try_join_all(sinks.iter_mut().map(Sink::next)).await.unwrap();
+        for node in (leader..leader + 4).map(|node| &cluster.nodes()[node % 9]) {
+            kill_process(Pid::from_raw(node.pid as i32).unwrap(), Signal::STOP).unwrap();
+        }
+        let mut writer = client.writer();
+        let (receipt, frames) =
+            tokio::join!(writer.write(Batch::new().with(&a, 7)), try_join_all(sinks.iter_mut().map(Sink::next)));
+        let wave = receipt.unwrap().wave;
+        for frame in frames.unwrap() {
+            assert_eq!((frame.wave, frame.snapshot, frame.get::<i64>("total").unwrap().unwrap()), (wave, false, 7));
+        }
+    });
 }
 
 #[test]

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 
 from ._errors import Denied, Invalid, Unreachable
 from ._routes import Routes
+from ._search import Search
 from ._transport import Failure, Request, Transport
 
 T = TypeVar("T")
@@ -18,9 +19,7 @@ STATUS = Request("GET", "/v1/status")
 SURVEY_EVERY_S = 5.0
 # Old history has to be computed again, which may take this long.
 PATIENCE_S_MAX = 60.0
-PROBE_PATIENCE_S_MAX = 4.0
-# A few silent nodes in a row are more likely stopped than slow.
-PROBES_PER_DOUBLING = 4
+PROBE_PATIENCE_S = 4.0
 RETRY_PAUSE_S = (0.001, 0.04)
 OVERLOAD_PAUSE_S = (0.005, 0.2)
 
@@ -35,13 +34,15 @@ class Failures:
 
     total: int = 0
     silences: int = 0
-    silent_probes: int = 0
+    # Whether some node has been silent. The next may be stopped too, so it must first show that it is ready.
+    is_wary: bool = False
+    search: Search | None = None
 
     def count(self, failure: Failure, was_probe: bool) -> float:
         """Returns the seconds to pause: twice as many each time, less up to a half so that clients drift apart."""
         self.total += 1
         self.silences += failure.is_silence and not was_probe
-        self.silent_probes += failure.is_silence and was_probe
+        self.is_wary |= failure.is_silence
         first_s, most_s = OVERLOAD_PAUSE_S if failure.is_overload else RETRY_PAUSE_S
         return min(first_s * 2.0 ** min(self.total - 1, 20), most_s) * random.uniform(0.5, 1)
 
@@ -70,15 +71,17 @@ class Cluster:
         failures = failures or Failures()
         while True:
             node, is_blamed = self.routes.choose()
-            is_probing = is_blamed or failures.silences > 0
+            # Only a node that shows signs of life earns a longer wait, or a stopped one would hold us for long.
+            is_probing = is_blamed or failures.is_wary or failures.search is not None
             try:
-                # Only a node that shows signs of life earns a longer wait, or a stopped one would hold us for long.
                 if is_probing:
-                    doublings = failures.silent_probes // PROBES_PER_DOUBLING
-                    self._probe(node, self._patience_s(doublings, PROBE_PATIENCE_S_MAX))
-                    is_probing = False
+                    node, error = self._next_answer(failures, deadline)
+                    if error:
+                        raise error
+                    is_probing, failures.search = False, None
                 self.survey_if_due(node)
-                outcome = attempt(node, self._patience_s(failures.silences, PATIENCE_S_MAX))
+                patience_s = self.routes.patience_s(time.monotonic()) * 2.0 ** min(failures.silences, 10)
+                outcome = attempt(node, min(patience_s, PATIENCE_S_MAX))
             except Failure as failure:
                 self.blame(node, failure)
                 time.sleep(failures.count(failure, is_probing))
@@ -101,8 +104,12 @@ class Cluster:
             with suppress(Failure, Denied):
                 self._probe(node, self.routes.patience_s(now))
 
-    def _patience_s(self, silences: int, most_s: float) -> float:
-        return min(self.routes.patience_s(time.monotonic()) * 2.0 ** min(silences, 10), most_s)
+    def _next_answer(self, failures: Failures, deadline: float) -> tuple[str, Exception | None]:
+        failures.search = failures.search or Search(self.routes, lambda node: self._probe(node, PROBE_PATIENCE_S))
+        while not (answer := failures.search.step()):
+            if time.monotonic() >= deadline:
+                raise Unreachable("no node served the request in time; those that were asked last are silent")
+        return answer
 
     def _probe(self, node: str, patience_s: float) -> None:
         """Learns the members and the leader, and fails unless the node is ready."""

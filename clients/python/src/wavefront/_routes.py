@@ -2,7 +2,7 @@
 
 import random
 import threading
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 
 # Long enough to sit out a hiccup. An idle cluster makes a wave every 250 ms.
 PATIENCE_S_MIN = 0.35
@@ -27,11 +27,18 @@ class Routes:
         self._slowest_s = self._slowest_at = 0.0
 
     def choose(self) -> tuple[str, bool]:
-        """The node to use, and whether it is blamed. Going straight to the leader saves a hop."""
+        """The node to use, and whether it is blamed."""
         with self._lock:
-            blame = self._blame
-            node = min(blame, key=lambda node: (blame[node], node != self._leader, hash((self._seed, node))))
-            return node, blame[node] > 0
+            node = min(self._blame, key=self._rank)
+            return node, self._blame[node] > 0
+
+    def choose_besides(self, others: Container[str]) -> str | None:
+        with self._lock:
+            return min((node for node in self._blame if node not in others), key=self._rank, default=None)
+
+    def _rank(self, node: str) -> tuple[float, bool, int]:
+        """Going straight to the leader saves a hop."""
+        return self._blame[node], node != self._leader, hash((self._seed, node))
 
     def learn(self, now: float, is_up: Mapping[str, bool], leader: str | None) -> None:
         with self._lock:

@@ -115,6 +115,7 @@ class Sink:
             return self._stream.read(max(self._cluster.routes.patience_s(time.monotonic()), SILENCE_S_MIN))
         except Failure as failure:
             self._cluster.blame(self._stream.node, failure)
+            self._failures.is_wary = failure.is_silence
             self.close()
             return None
 

@@ -66,12 +66,27 @@ impl SinkLogic {
             routes.handle_silence(now, node);
             self.silences += 1;
         }
-        let node = routes.for_sink(self.key);
+        Some(self.open(now, routes, routes.for_sink(self.key)))
+    }
+
+    /// Whether a node has fallen silent since the last frame. The next may be stopped too, so a driver should look for
+    /// one that answers while the new subscription shows no sign of life.
+    pub fn has_met_silence(&self) -> bool {
+        self.silences > 0
+    }
+
+    /// That search has found this node ready. Gives the subscription that takes the place of the mute one.
+    pub fn handle_found(&mut self, now: Micros, routes: &Routes, found: NodeIndex) -> Option<Subscription> {
+        let State::Open { node, has_frame: false, .. } = self.state else { return None };
+        (node != found).then(|| self.open(now, routes, found))
+    }
+
+    fn open(&mut self, now: Micros, routes: &Routes, node: NodeIndex) -> Subscription {
         self.round = self.round.wrapping_add(1);
         // The first frame takes a round trip to the leader and one to each runner.
         let silent_at = now + (self.patience_us(now, routes) << self.silences.min(3));
         self.state = State::Open { node, opened_at: now, silent_at, has_frame: false };
-        Some(Subscription { round: self.round, node, after: self.position })
+        Subscription { round: self.round, node, after: self.position }
     }
 
     fn patience_us(&self, now: Micros, routes: &Routes) -> Micros {

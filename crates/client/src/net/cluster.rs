@@ -10,7 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout, timeout_at};
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Response, Status};
@@ -30,6 +30,8 @@ const CALL_PAUSE: Duration = Duration::from_millis(20);
 const SURVEY_EVERY: Duration = Duration::from_secs(1);
 /// Blamed nodes that one survey asks whether they are well again.
 const PROBES_MAX: usize = 8;
+/// A search for a ready node asks another this often, without waiting for the earlier ones.
+const SEARCH_STEP: Duration = Duration::from_millis(50);
 /// How long writers stay spread out after a node last called itself crowded.
 const SPREAD_US: Micros = 60_000_000;
 
@@ -197,6 +199,26 @@ impl Cluster {
                 return Err(Error::Unreachable(format!("{}: {cause}", self.lock().nodes[node].address)));
             }
             sleep(CALL_PAUSE).await;
+        }
+    }
+
+    /// Asks ever more nodes until one says that it is ready.
+    pub async fn find_ready(&self) -> NodeIndex {
+        let (mut open, mut steps, mut turn) =
+            (FuturesUnordered::new(), interval(SEARCH_STEP), random() as u32 as usize);
+        steps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                Some(ready) = open.next() => if let Some(node) = ready {
+                    return node;
+                },
+                _ = steps.tick() => {
+                    let state = &mut *self.lock();
+                    turn = (turn + 1) % state.nodes.len();
+                    let answer = timeout(SURVEY_EVERY, list_nodes(state.shared(turn)));
+                    open.push(answer.map(move |answer| matches!(answer, Ok(Ok(_))).then_some(turn)));
+                }
+            }
         }
     }
 

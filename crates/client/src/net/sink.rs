@@ -4,18 +4,21 @@ use super::cluster::{Cluster, Stub};
 use super::error::Failure;
 use super::frame::Names;
 use super::{Error, Frame};
-use crate::logic::{Micros, NodeIndex, SinkLogic};
+use crate::logic::{Micros, NodeIndex, SinkLogic, Subscription};
+use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::{self, BoxStream};
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use prost::Message;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tonic::Status;
 use wavefront_proto::{CommitSinkRequest, SubscribeRequest, SubscribeResponse};
 
 /// After the program has been busy elsewhere, the connection gets this long to hand over what has arrived.
 const GRACE: Duration = Duration::from_millis(2);
+/// A node that runs shows a sign of life within 100 ms.
+const MUTE: Duration = Duration::from_millis(150);
 
 /// A stream of frames whose waves rise strictly, with none left out, whatever nodes fail meanwhile.
 ///
@@ -39,14 +42,25 @@ struct Open {
     node: NodeIndex,
     last_frame_at: Option<Micros>,
     responses: BoxStream<'static, Result<SubscribeResponse, Status>>,
+    /// For a node to use instead, until this one has responded.
+    search: Option<BoxFuture<'static, NodeIndex>>,
+}
+
+enum Event {
+    Response(Option<Result<SubscribeResponse, Status>>),
+    Found(NodeIndex),
 }
 
 /// Waits for ever if there is no subscription.
-async fn respond(open: Option<&mut Open>) -> Option<Result<SubscribeResponse, Status>> {
-    match open {
-        Some(open) => open.responses.next().await,
-        None => std::future::pending().await,
-    }
+async fn next_event(open: Option<&mut Open>) -> Event {
+    let Some(Open { responses, search, .. }) = open else { return std::future::pending().await };
+    let event = tokio::select! {
+        biased;
+        response = responses.next() => Event::Response(response),
+        Some(node) = OptionFuture::from(search.as_mut()) => Event::Found(node),
+    };
+    *search = None;
+    event
 }
 
 impl Sink {
@@ -81,13 +95,19 @@ impl Sink {
             let deadline = if self.stream.is_some() { deadline.max(Instant::now() + GRACE) } else { deadline };
             let outcome = tokio::select! {
                 biased;
-                outcome = respond(self.former.as_mut().map(|(open, _)| open)) => {
+                Event::Response(outcome) = next_event(self.former.as_mut().map(|(open, _)| open)) => {
                     let former = self.former.take().filter(|_| matches!(outcome, Some(Ok(_))));
                     let Some((open, names)) = former else { continue };
                     self.revive(open, names);
                     outcome
                 }
-                outcome = respond(self.stream.as_mut()) => outcome,
+                event = next_event(self.stream.as_mut()) => match event {
+                    Event::Response(outcome) => outcome,
+                    Event::Found(node) => {
+                        self.on_found(node);
+                        continue;
+                    }
+                },
                 () = sleep_until(deadline) => {
                     self.subscribe_if_due();
                     continue;
@@ -117,14 +137,26 @@ impl Sink {
     }
 
     fn subscribe_if_due(&mut self) {
-        let mut state = self.cluster.lock();
-        let Some(next) = self.logic.poll_subscribe(self.cluster.now(), &mut state.routes) else { return };
+        let Some(next) = self.logic.poll_subscribe(self.cluster.now(), &mut self.cluster.lock().routes) else { return };
+        let cluster = self.cluster.clone();
+        let search = sleep(MUTE).then(|()| async move { cluster.find_ready().await });
+        self.subscribe(next, self.logic.has_met_silence().then(|| search.boxed()));
+    }
+
+    /// The node that was found gets its full time, or a distant client would never wait long enough for any.
+    fn on_found(&mut self, node: NodeIndex) {
+        let next = self.logic.handle_found(self.cluster.now(), &self.cluster.lock().routes, node);
+        next.into_iter().for_each(|next| self.subscribe(next, None));
+    }
+
+    fn subscribe(&mut self, next: Subscription, search: Option<BoxFuture<'static, NodeIndex>>) {
         let known_graph = self.names.as_ref().map(|names| names.graph);
         let request = SubscribeRequest { after: next.after, known_graph, ..self.request.clone() };
-        let mut stub = state.dial(next.node);
+        let mut stub = self.cluster.lock().dial(next.node);
         let opening = async move { stub.subscribe(request).await.map(tonic::Response::into_inner) };
         let responses = stream::once(opening).try_flatten().boxed();
-        let silent = self.stream.replace(Open { round: next.round, node: next.node, last_frame_at: None, responses });
+        let silent =
+            self.stream.replace(Open { round: next.round, node: next.node, last_frame_at: None, responses, search });
         if let Some(silent) = silent.filter(|open| open.last_frame_at.is_some()) {
             self.former = Some((silent, self.names.clone()));
         }
