@@ -30,8 +30,10 @@ pub struct Hoard {
 }
 
 impl Hoard {
-    /// Reading the graph and the log has left one already.
+    /// Reading the graph and the log has left one already. It goes at once, since a page that is used again stays whole
+    /// in memory, however little it holds.
     pub fn new(huge_pages: bool, now_us: Micros) -> Self {
+        give_back();
         Self { huge_pages, period_end_us: 0, bytes: 0, release_us: Some(now_us + CALM_US) }
     }
 
@@ -52,8 +54,7 @@ impl Hoard {
         } else if self.release_us.take_if(|release_us| *release_us <= now_us).is_some() {
             set_purge_delay(USUAL_DELAY_MS);
             self.advise_heap(libc::MADV_NOHUGEPAGE);
-            // SAFETY: it takes no pointer, and any thread may call it.
-            let _ = named("give-back").spawn(|| unsafe { libmimalloc_sys::mi_collect(true) });
+            let _ = named("give-back").spawn(give_back);
         }
     }
 
@@ -66,6 +67,11 @@ impl Hoard {
         // SAFETY: this advice changes no contents. The kernel takes it for what is mapped, and then reports the gaps.
         unsafe { libc::madvise(std::ptr::without_provenance_mut(start), 3 * HEAP_REACH, advice) };
     }
+}
+
+fn give_back() {
+    // SAFETY: it takes no pointer, and any thread may call it.
+    unsafe { libmimalloc_sys::mi_collect(true) }
 }
 
 fn set_purge_delay(delay_ms: c_long) {
