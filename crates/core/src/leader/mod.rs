@@ -17,6 +17,7 @@ mod peers;
 mod quarantine;
 pub mod recode;
 mod refill;
+mod resignation;
 mod saver;
 mod seating;
 mod takeover;
@@ -35,7 +36,6 @@ use crate::log::piece::Piece;
 use crate::log::roster::Member;
 use crate::plan::CellId;
 use crate::post::{Lane, Route};
-use crate::timeout::Timeout;
 use crate::view::Course;
 use crate::wire::{Appeal, Consumer, Hello, Message, Order, Pull, Question, Report, Stream};
 use crate::wire::{CellState, StatePart};
@@ -48,9 +48,6 @@ use std::sync::Arc;
 
 /// Nodes that fail together are dealt with together.
 const RESEAT_US: Micros = 5_000;
-
-/// A leader that cannot save a block for this long may itself be the cause, and lets another try.
-const STALL: Timeout = Timeout::round_trip(900_000);
 
 pub struct Leader {
     pub term: Term,
@@ -76,6 +73,8 @@ pub struct Leader {
     membership: membership::Membership,
     peers: peers::Peers,
     fitness: fitness::Fitness,
+    pulse: resignation::Pulse,
+    reason_to_resign: Option<&'static str>,
     seating: seating::Seating,
     inspector: quarantine::Inspector,
     backfill: backfill::Backfill,
@@ -137,7 +136,7 @@ impl Leader {
                 }
             }
             Appeal::Offer(offer) => self.offers.push(from, offer, self.stamp()),
-            Appeal::Stranded => self.peers.has_changed |= self.fitness.on_stranded(cx, from, self.saver.waiting_us(cx)),
+            Appeal::Stranded => self.fitness.on_stranded(cx, &mut self.peers, from, self.saver.waiting_us(cx)),
             Appeal::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
             Appeal::State { generation, .. }
             | Appeal::Trails { generation, .. }
@@ -241,11 +240,9 @@ impl Leader {
     pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros) {
         self.peers.tick(cx, overslept_us + self.start_up_us(cx));
         self.clock.adjust(cx, self.peers.up().filter_map(|(_, peer)| peer.clock_offset_ms).collect());
-        self.fitness.time_tick(cx, &self.peers, overslept_us);
-        self.peers.has_changed |=
-            self.fitness.tick(cx, &self.membership.roster, &self.peers, &self.pace, self.saver.waiting_us(cx));
-        self.peers.has_changed |=
-            self.fitness.watch_heads(cx, &self.peers, &self.pace, &self.seating.seats, self.program.cells.len());
+        self.pulse.tick(cx, &self.peers, overslept_us);
+        self.review_own_health(cx);
+        self.fitness.tick(cx, &mut self.peers, &self.pace, &self.seating.seats, self.program.cells.len());
         self.checkpoints.tick(cx);
         self.review_change(cx);
         let oldest_ms = self.time_ms.saturating_sub(cx.settings.history_s * 1000);
@@ -271,16 +268,7 @@ impl Leader {
             self.publish(cx);
             self.saver.retry(cx, audience!(self));
         }
-        if let Some(reason) = self.told.reason_to_resign {
-            return Err(reason);
-        }
-        // Over long paths, a block that must be sent again takes several round trips.
-        let overdue_us =
-            self.saver.waiting_us(cx).saturating_sub(cx.allow(STALL) + 2 * self.election_us + self.start_up_us(cx));
-        if overdue_us > 0 && overdue_us > 6 * self.peers.round_trip_max_us() && self.membership.roster.members.len() > 1
-        {
-            return Err("it has saved nothing for too long");
-        }
+        self.check_office(cx)?;
         self.handouts.flush(cx, self.term);
         self.advance_change(cx);
         self.pace.review(cx, &self.peers, &self.seating.seats, self.saver.latency_us, self.shards() > 0);

@@ -9,6 +9,7 @@ use super::ledger::Ledger;
 use super::membership::Membership;
 use super::peers::Peers;
 use super::quarantine::Inspector;
+use super::resignation::Pulse;
 use super::saver::Saver;
 use super::seating::Seating;
 use crate::cells::outlet::Outlet;
@@ -193,7 +194,7 @@ impl Leader {
         let programs = follower.programs().cloned().collect();
         let mut leader = Self::new(cx, Estate { roster, peers, checkpoint, blocks, saved, clocks, programs, view })?;
         leader.election_us = election_us;
-        leader.fitness.recall(cx, follower.symptoms);
+        leader.pulse = Pulse::after(cx, follower.symptoms);
         cx.info(
             "elected",
             format!("round {}, from wave {next_wave}, saved {saved}, checkpoint {checkpoint}", term.round()),
@@ -264,6 +265,8 @@ impl Leader {
             inspector: Inspector::new(&program),
             backfill: Default::default(),
             fitness,
+            pulse: Pulse::default(),
+            reason_to_resign: None,
             beats: 0,
             program,
             told: Default::default(),

@@ -2,7 +2,7 @@
 
 use super::{Leader, quarantine};
 use crate::context::Context;
-use crate::log::roster::{Member, Role, RosterVersion};
+use crate::log::roster::{Member, RosterVersion};
 use crate::timeout::Timeout;
 use crate::view::View;
 use crate::wire::{Consumer, Message, Order};
@@ -20,7 +20,6 @@ pub struct Told {
     pub roster: RosterVersion,
     pub view: Option<Arc<View>>,
     pub seated_us: Option<Micros>,
-    pub reason_to_resign: Option<&'static str>,
 }
 
 impl Leader {
@@ -38,25 +37,11 @@ impl Leader {
     /// Brings the seats up to date with the nodes that are up, and tells the nodes what has changed.
     pub(super) fn publish(&mut self, cx: &mut Context) {
         self.publish_roster(cx);
+        self.review_office(cx);
         let roster = &self.membership.roster;
         if std::mem::take(&mut self.peers.has_changed) {
             self.seating.review(cx, roster, &self.peers, &self.pace, &self.fitness);
             self.told.seated_us = Some(cx.mono_us());
-        }
-        let is_drained = |me: &Member| me.draining && me.since <= self.membership.settled;
-        // One that crawls would lose the election to another node that is draining, and so on for ever.
-        let is_well =
-            |node| !self.fitness.ails(node) && self.peers.get(node).is_some_and(|peer| !peer.symptoms.is_sluggish());
-        let has_heir = roster
-            .members
-            .iter()
-            .any(|heir| heir.role == Role::Full && !heir.draining && self.peers.counts(heir) && is_well(heir.id));
-        if roster.spare(|_, member| self.peers.counts(member)).is_none() {
-            self.told.reason_to_resign = Some("too few nodes that count are in reach");
-        } else if let Some(ailment) = self.fitness.own_ailment {
-            self.told.reason_to_resign = Some(ailment);
-        } else if roster.member(cx.me).is_some_and(is_drained) && has_heir {
-            self.told.reason_to_resign = Some("this node is draining");
         }
 
         let told = self.told.view.as_deref();
