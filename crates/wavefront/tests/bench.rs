@@ -2,7 +2,8 @@
 
 mod common;
 
-use common::{Cluster, WAVEFRONT};
+use common::shell::Shell;
+use common::{Cluster, WAVEFRONT, eventually};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
@@ -53,6 +54,30 @@ fn halvard_is_verified_while_the_leader_dies_and_a_second_run_is_refused() {
     assert_eq!(report["nodes"].as_array().unwrap().len(), 2);
     let again = bench.command(&[]).output().unwrap();
     assert!(!again.status.success() && String::from_utf8_lossy(&again.stderr).contains("has had writes before"));
+}
+
+fn run_with_a_change(flags: &[&str]) -> Output {
+    let bench = Bench::new("mesh", 1);
+    let (node, file) = (bench.cluster.node(0), bench.files.path().join("graph.json"));
+    let mut graph: Value = serde_json::from_slice(&std::fs::read(&file).unwrap()).unwrap();
+    graph["sources"].as_array_mut().unwrap().insert(0, serde_json::json!({"name": "added"}));
+    std::fs::write(&file, graph.to_string()).unwrap();
+    let before = node.values("*");
+    let mut command = bench.command(flags);
+    let running = command.args(["--seconds", "6"]).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    eventually("the traffic to begin", || (node.values("*") != before).then_some(()));
+    Shell::of(&bench.cluster).ok(&format!("apply {}", file.display()));
+    running.wait_with_output().unwrap()
+}
+
+#[test]
+fn a_change_of_the_graph_is_measured_but_not_verified() {
+    let measured = run_with_a_change(&["--no-verify"]);
+    assert!(measured.status.success(), "{measured:?}");
+    assert_eq!((&report(&measured)["updates"], &report(&measured)["verified"]), (&6000.into(), &false.into()));
+    let refused = run_with_a_change(&[]);
+    let said = String::from_utf8_lossy(&refused.stderr);
+    assert!(!refused.status.success() && said.contains("the graph was changed during the run"), "{said}");
 }
 
 #[test]

@@ -183,7 +183,17 @@ pub fn run(
         let run = Run { plan: &plan, nodes, status: &status, start, struck_at: &struck_at };
         let findings = run.play(senders, outboxes, harm, &before)?;
         plan.note("reading the final values");
-        let last = pages.step_by(PAGE_SIGNALS as usize).map(read_page).collect::<Result<Vec<_>>>()?;
+        let last = match pages.step_by(PAGE_SIGNALS as usize).map(read_page).collect::<Result<Vec<_>>>() {
+            Err(_) if control.block_on(client.graph(kinds)).is_ok_and(|(_, number)| number != graph_number) => {
+                ensure!(
+                    plan.options.no_verify,
+                    "the graph was changed during the run, so its outputs cannot be verified: \
+                     add --no-verify to measure a change"
+                );
+                vec![control.block_on(client.read(&plan.patterns))?]
+            }
+            last => last?,
+        };
         sinks.finish(last.last().map_or(0, |page| page.wave))?;
         following.map(|thread| join(thread.join())).transpose()?;
         anyhow::Ok((findings, last))
