@@ -124,7 +124,7 @@ impl Membership {
         if draft.members.iter().any(Member::is_changing_sides) {
             draft.is_waiting |= self.settled < self.sides_since;
             let is_held = |member: &Member| member.role == Role::Leaving && member.draining && is_needed(member);
-            if self.settled >= self.sides_since && !draft.members.iter().any(is_held) {
+            if self.settled >= self.sides_since && (!draft.members.iter().any(is_held) || draft.only_learners_stay()) {
                 draft.admit_joiners();
                 removed.extend(draft.remove(|member| member.role == Role::Leaving));
                 (self.sides_since, era) = (next_wave, era + 1);
@@ -190,6 +190,12 @@ impl Draft<'_> {
             true => self.members.to_mut().extract_if(.., |member| test(member)).collect(),
             false => vec![],
         }
+    }
+
+    /// Leavers would then wait in vain to hand over, since learners can join only once they have left.
+    fn only_learners_stay(&self) -> bool {
+        !self.members.iter().any(Member::is_staying)
+            && self.members.iter().any(|member| member.role == Role::Learner && !member.draining)
     }
 
     fn admit_joiners(&mut self) {
