@@ -185,7 +185,9 @@ impl Clients<'_> {
                 if sink.habit == Habit::Named {
                     sink.habit = Habit::Steady;
                 }
+                let has_waited = sink.has_waited();
                 self.restart_sink(desk, index, None);
+                self.sinks[index].wait = if has_waited { Wait::Over } else { Wait::None };
             }
             Response::Reply(Reply::Refused(refusal @ (Refusal::Unavailable(_) | Refusal::Overloaded))) => {
                 let lacks_history =
