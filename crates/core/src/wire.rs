@@ -100,12 +100,15 @@ pub struct Envelope {
     pub messages: Vec<Message>,
 }
 
-/// A relay combines messages of one kind: from a busy node, towards one, or batches for a head.
+/// A relay combines messages of one kind: from a busy node, towards one, batches for a head, the heads' scraps, or the
+/// receipts for those.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Hold {
     Outward,
     Inward,
     Batches,
+    Scraps,
+    Receipts,
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]

@@ -15,7 +15,7 @@ use crate::recent::Recent;
 use crate::timeout::Timeout;
 use crate::vault::{Deposit, Key, Label};
 use crate::view::Outlook;
-use crate::wire::{Answer, Appeal, CellState, Message, Offer, Tempo, ToHead};
+use crate::wire::{Answer, Appeal, Beat, CellState, Message, Offer, Tempo, ToHead};
 use crate::{Micros, NodeId, Refusal, Wave};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
@@ -37,6 +37,8 @@ pub struct Heads {
     /// The last questions of each gateway. One that comes twice must not be refused once and saved once.
     tickets: BTreeMap<(NodeId, Incarnation, Shard), Recent>,
     tempo: Tempo,
+    /// The serial of the latest beat to all nodes, and whether it has come since the last flush.
+    beat: u64,
     has_beat: bool,
     /// When to flush again, as of the last flush.
     pub deadline_us: Option<Micros>,
@@ -88,8 +90,9 @@ impl Heads {
         own.into_iter().for_each(|shard| _ = self.heads.entry(shard).or_default());
     }
 
-    pub fn on_beat(&mut self, tempo: Tempo) {
-        (self.tempo, self.has_beat) = (tempo, true);
+    pub fn on_beat(&mut self, beat: Beat) {
+        self.has_beat |= beat.serial != self.beat;
+        (self.tempo, self.beat) = (beat.tempo, beat.serial);
     }
 
     /// Whether it must hear at once when a wave is saved.
@@ -146,8 +149,9 @@ impl Heads {
 
     /// The roster and the outlook must be of one term.
     pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook, roster: &Arc<Roster>) {
-        // Heads that close on the same beat share the relays' packets and the disks' syncs.
-        let gap_us = self.tempo.gap_us * if take(&mut self.has_beat) { 2 } else { 5 } / 4;
+        // Heads that close on the same beat take the same lane, and so share the relays' packets and the disks' syncs.
+        let (lane, unbidden_us) = (self.beat as usize, self.tempo.gap_us * 3 / 2);
+        let gap_us = if take(&mut self.has_beat) { self.tempo.gap_us / 2 } else { unbidden_us };
         // With a bare majority each node gets nearly the whole of a state, and all at once would hold up the beats.
         let mut room = (outlook.view.up.len() > COPIES_MAX * self.tempo.k)
             .then(|| COPIED_BYTES_MAX.saturating_sub(self.heads.values().map(Head::state_bytes_under_way).sum()));
@@ -156,8 +160,8 @@ impl Heads {
             if head.is_waiting() && cx.since(head.closed_us) >= gap_us {
                 head.close(cx, outlook, roster, shard);
             }
-            head.advance(cx, outlook, shard, self.tempo.k, &mut room);
-            let due_us = head.is_waiting().then_some(head.closed_us + self.tempo.gap_us * 5 / 4);
+            head.advance(cx, outlook, shard, self.tempo.k, lane, &mut room);
+            let due_us = head.is_waiting().then_some(head.closed_us + unbidden_us);
             self.deadline_us = self.deadline_us.into_iter().chain(due_us).min();
         }
     }
@@ -241,12 +245,20 @@ impl Head {
         }
     }
 
-    fn advance(&mut self, cx: &mut Context, outlook: &Outlook, shard: Shard, k: usize, room: &mut Option<usize>) {
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        outlook: &Outlook,
+        shard: Shard,
+        k: usize,
+        lane: usize,
+        room: &mut Option<usize>,
+    ) {
         let mut is_next = true;
         for Parcel { deposit, is_offered, .. } in self.parcels.iter_mut().filter(|parcel| !parcel.is_offered) {
             // Only the oldest is sent again, since the others may just be queued behind it.
             if is_next || !deposit.is_sent() {
-                deposit.flush(cx, &outlook.view, k, shard as usize, None);
+                deposit.flush(cx, &outlook.view, k, lane, None);
             }
             is_next &= deposit.is_saved || crate::planted!(cx, ParcelOfferedUnsaved);
             if is_next {
@@ -274,7 +286,7 @@ impl Head {
             self.states.iter_mut().filter(|(_, it)| !it.is_reported)
         {
             let Some(deposit) = deposit else { continue };
-            deposit.flush(cx, &outlook.view, k, shard as usize, room.as_mut());
+            deposit.flush(cx, &outlook.view, k, lane, room.as_mut());
             if deposit.is_saved {
                 let state = CellState::Away(deposit.label.clone(), deposit.roster.version);
                 outlook.hand_in(cx, cell, self.checkpoint, *base, state);

@@ -24,6 +24,15 @@ impl Leader {
         self.backlog.grace_us(cx, self.saver.saved) + if is_starting { cx.allow(START_UP) } else { 0 }
     }
 
+    /// Heads close on a beat, and share syncs only if it is the same one. So with shards none comes between two waves.
+    fn beat_gap_us(&self, cx: &Context) -> Micros {
+        match self.shards() {
+            _ if cx.since(self.written_us) >= BUSY_US => IDLE_WAVE_US,
+            0 => BUSY_BEAT_US,
+            _ => (self.pace.gap_us * 5 / 4).clamp(BUSY_BEAT_US, IDLE_WAVE_US),
+        }
+    }
+
     fn tempo(&self, cx: &Context) -> Tempo {
         if self.shards() == 0 {
             return Tempo::default();
@@ -61,7 +70,7 @@ impl Leader {
         if to_all {
             self.beats += 1;
             self.peers.expect_answers(cx);
-            self.beat_us = cx.mono_us() + if cx.since(self.written_us) < BUSY_US { BUSY_BEAT_US } else { IDLE_WAVE_US };
+            self.beat_us = cx.mono_us() + self.beat_gap_us(cx);
         }
         if calls_the_absent {
             self.called_us = cx.mono_us();

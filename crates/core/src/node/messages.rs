@@ -112,7 +112,7 @@ impl Node {
                 Consumer::Watch(token) => self.sinks.on_flow(cx, from, token, stream, flow),
             },
 
-            Message::Relay(envelope) => cx.post.relay(from, envelope),
+            Message::Relay(envelope) => cx.post.relay(from, envelope, cx.now.mono_us),
             Message::Relayed { from, serial: Some(serial), .. } if !cx.post.is_news(from, serial) => {}
             Message::Relayed { from, messages, .. } => {
                 messages.into_iter().for_each(|message| self.on_message(from, message));
@@ -188,7 +188,7 @@ impl Node {
             Order::Beat(beat) => {
                 self.succession.on_beat(cx, from, beat);
                 self.follower.on_beat(cx, term, beat);
-                self.heads.on_beat(beat.tempo);
+                self.heads.on_beat(beat);
                 self.store.advance_checkpoint(beat.marks.checkpoint);
             }
             Order::Roster { roster, checkpoint } => self.store.adopt(cx, roster, checkpoint),

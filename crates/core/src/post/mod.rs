@@ -33,6 +33,10 @@ const HOLD_US: Micros = 8_000;
 /// Batches come all the time and from every group, so a head would get more packets the larger the cluster. They are
 /// held longer by this part of the slack, which is about a third of a wave.
 const BATCHES_HOLD: Timeout = Timeout::with_slack_percent(HOLD_US, 5);
+/// The heads' scraps of one wave all come within about this time, and then the members' receipts. A relay waits for the
+/// rest when it gets the first, so that each member syncs once.
+const SCRAPS_WAIT: Timeout = Timeout::with_slack_percent(2_000, 4);
+const RECEIPTS_WAIT: Timeout = Timeout::with_slack_percent(1_500, 2);
 /// A serial further off than this is from a new run of its sender.
 const SERIALS_RECENT: u64 = 1 << 24;
 
@@ -182,7 +186,9 @@ impl Post {
     fn entrust(&mut self, group: Group, route: Route, to: Vec<NodeId>, message: Message) {
         let (lane, hold) = match (route, &message) {
             (Route::FanIn(lane), Message::ToHead(..)) => (lane, Hold::Batches),
+            (Route::FanIn(lane), Message::Vault(_)) => (lane, Hold::Receipts),
             (Route::FanIn(lane), _) => (lane, Hold::Inward),
+            (Route::FanOut(lane), Message::Vault(_)) => (lane, Hold::Scraps),
             (Route::FanOut(lane), _) => (lane, Hold::Outward),
             (Route::Direct, _) => unreachable!("it has no group"),
         };
@@ -197,14 +203,26 @@ impl Post {
     }
 
     /// Passes on what another node has entrusted to this one.
-    pub fn relay(&mut self, from: NodeId, Envelope { to, serial, hold, messages }: Envelope) {
+    pub fn relay(&mut self, from: NodeId, Envelope { to, serial, hold, messages }: Envelope, now_us: Micros) {
         let copies = std::iter::repeat_n(Message::Relayed { from, serial, messages }, to.len());
         for (to, message) in to.into_iter().zip(copies) {
             match hold.filter(|_| to != self.me) {
-                Some(hold) => self.held.entry(hold).or_default().0.entry(to).or_default().push(message),
+                Some(hold) => self.holding(hold, now_us).entry(to).or_default().push(message),
                 None => self.send(to, message),
             }
         }
+    }
+
+    fn holding(&mut self, hold: Hold, now_us: Micros) -> &mut Outbox {
+        let (held, due_us) = self.held.entry(hold).or_default();
+        if held.is_empty() && now_us > *due_us {
+            *due_us = match hold {
+                Hold::Scraps => now_us + self.slack.allow(SCRAPS_WAIT),
+                Hold::Receipts => now_us + self.slack.allow(RECEIPTS_WAIT),
+                Hold::Outward | Hold::Inward | Hold::Batches => now_us,
+            };
+        }
+        held
     }
 
     /// Whether this is the first copy of an envelope that took both lanes.
