@@ -59,9 +59,10 @@ impl Handover {
         self.last = wave;
         self.unsent = match saved {
             Saved::Whole(state) => {
-                // A head takes its cells' states in turn, so that they do not hold up its batches.
-                let turn = (cell as usize).checked_div(outlook.shards()).filter(|_| outlook.shard(cell).is_none());
-                let wait_us = ((turn.unwrap_or(0) * state.len() / HEAD_BYTES_PER_US) as Micros) % WAIT_US_MAX;
+                // A head takes its cells' states in turn, so that they do not hold up its batches. The intakes' are the
+                // largest, and all at once would hold up every node's.
+                let turn = outlook.shard(cell).or(cell.checked_div(outlook.shards() as u32)).unwrap_or(0);
+                let wait_us = ((turn as usize * state.len() / HEAD_BYTES_PER_US) as Micros) % WAIT_US_MAX;
                 Some(Unsent::Whole { state, due_us: cx.mono_us() + if wait_us < WAIT_US_MIN { 0 } else { wait_us } })
             }
             Saved::Shared { trails, state } => {

@@ -13,7 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// A parcel that nobody has asked for in this time is dropped. It is still on the disks.
 const UNWANTED_US: Micros = 3_000_000;
-const KEEPER_PATIENCE_US: Micros = 200_000;
+/// A search of everyone sets every disk to reading.
+const KEEPER_PATIENCE: Timeout = Timeout::one_way(200_000);
 /// Those who are silent or newly up are asked after this, and again after as long as the search of everyone has lasted.
 const AGAIN: Timeout = Timeout::round_trip(200_000);
 const PATIENCE_US: Micros = 1_000_000;
@@ -170,7 +171,7 @@ impl Shelf {
             let (waited_us, all_answered) = (now_us - search.asked_us, search.awaited.is_empty());
             let nodes = match search.step {
                 Step::New => &search.label.keepers,
-                Step::Keepers if all_answered || waited_us > KEEPER_PATIENCE_US => &view.up,
+                Step::Keepers if all_answered || waited_us > post.slack.allow(KEEPER_PATIENCE) => &view.up,
                 Step::Everyone if waited_us > PATIENCE_US => {
                     // One that has only just come up was never awaited.
                     let none_is_left = !view.awaits_absent && view.up.iter().all(|node| search.answered.contains(node));
