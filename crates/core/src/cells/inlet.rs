@@ -14,6 +14,8 @@ const QUEUE_WAVES_MAX: usize = 16_384;
 /// Even an idle cluster makes a wave more often than this.
 const SILENCE: Timeout = Timeout::one_way(450_000);
 const SPARE_AFTER_US: Micros = 200_000;
+/// A spare is let go after this, once the own lane has caught up.
+const SPARE_FOR_US: Micros = 3_000_000;
 const UNANSWERED: Timeout = Timeout::round_trip(250_000);
 /// Frames that were on their way when a gap was reported do not report it again.
 const GAP_US: Micros = 100_000;
@@ -42,6 +44,9 @@ pub struct Inlet {
 struct Feed {
     node: NodeId,
     state: FeedState,
+    is_own_lane: bool,
+    /// The latest wave that it has sent.
+    reached: Wave,
     since_us: Micros,
     pulled_us: Micros,
     /// When it was first pulled, until it answers.
@@ -81,14 +86,16 @@ impl Inlet {
     pub fn aim(&mut self, nodes: &[NodeId], lane: Option<usize>) {
         self.feeds.retain(|feed| nodes.contains(&feed.node));
         for (seat, &node) in nodes.iter().enumerate() {
-            let state =
-                if lane.is_none_or(|lane| lane % nodes.len() == seat) { FeedState::Due } else { FeedState::Spare };
+            let is_own_lane = lane.is_none_or(|lane| lane % nodes.len() == seat);
+            let state = if is_own_lane { FeedState::Due } else { FeedState::Spare };
             match self.feeds.iter_mut().find(|feed| feed.node == node) {
-                Some(feed) if feed.state == FeedState::Spare => feed.state = state,
-                Some(_) => {}
+                Some(feed) if feed.state == FeedState::Spare => (feed.state, feed.is_own_lane) = (state, is_own_lane),
+                Some(feed) => feed.is_own_lane = is_own_lane,
                 None => self.feeds.push(Feed {
                     node,
                     state,
+                    is_own_lane,
+                    reached: 0,
                     since_us: 0,
                     pulled_us: 0,
                     starting_us: None,
@@ -137,8 +144,9 @@ impl Inlet {
     }
 
     pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, flow: Flow) {
-        let Some(position) = self.feeds.iter().position(|feed| feed.node == from) else {
-            return cx.send(from, Message::Stop(self.stream));
+        let Some(position) = self.feeds.iter().position(|feed| feed.node == from && feed.state != FeedState::Spare)
+        else {
+            return cx.post.send_by(self.route(), from, Message::Stop(self.stream));
         };
         let mut is_gap = false;
         let state = match (flow, self.received) {
@@ -152,6 +160,7 @@ impl Inlet {
             (Flow::Gone { .. }, _) => FeedState::Due,
             (Flow::Frames { .. }, _) if self.is_full() => FeedState::Due,
             (Flow::Frames { first, frames, more }, Some(received)) if first <= received.saturating_add(1) => {
+                self.feeds[position].reached = (first + frames.len() as Wave).saturating_sub(1);
                 let fresh = frames.into_iter().skip((received.saturating_add(1) - first) as usize);
                 self.received = Some(received + fresh.len() as Wave);
                 fresh.for_each(|frame| self.push(frame));
@@ -191,9 +200,23 @@ impl Inlet {
         }
     }
 
+    /// Or every hiccup would double some shares for good.
+    fn release_spares(&mut self, cx: &mut Context) {
+        let is_current = |feed: &Feed| feed.state == FeedState::Flowing && Some(feed.reached) >= self.received;
+        if self.feeds.iter().any(|feed| feed.is_own_lane && is_current(feed)) {
+            for feed in self.feeds.iter_mut().filter(|feed| !feed.is_own_lane && feed.state == FeedState::Flowing) {
+                if cx.since(feed.pulled_us) > SPARE_FOR_US {
+                    cx.debug("spare_released", String::new());
+                    feed.state = FeedState::Spare;
+                }
+            }
+        }
+    }
+
     /// Pulls again from feeds that have gone quiet.
     /// `is_owed` says that the producer is known to have had waves to run.
     pub fn tick(&mut self, cx: &mut Context, is_owed: bool) {
+        self.release_spares(cx);
         let mut is_starving = false;
         let has_spare = self.feeds.iter().any(|feed| feed.state == FeedState::Spare);
         let silence_us = if is_owed && has_spare { SPARE_AFTER_US } else { cx.allow(SILENCE) };
@@ -220,21 +243,26 @@ impl Inlet {
         inlets.iter_mut().for_each(|inlet| inlet.flush(cx, is_crowded));
     }
 
+    /// Towards the producer.
+    fn route(&self) -> Route {
+        match (self.is_from_hub, self.is_crowded) {
+            (true, _) => Route::FanIn(Lane::Both),
+            (_, true) => Route::FanOut(Lane::Both),
+            _ => Route::Direct,
+        }
+    }
+
     fn flush(&mut self, cx: &mut Context, is_crowded: bool) {
         if !self.is_due || self.is_full() {
             return;
         }
         (self.is_due, self.is_crowded) = (false, is_crowded);
+        let route = self.route();
         for feed in self.feeds.iter_mut().filter(|feed| feed.state == FeedState::Due) {
             if feed.pulled_us == 0 {
                 feed.starting_us = Some(cx.mono_us());
             }
             (feed.state, feed.since_us, feed.pulled_us) = (FeedState::Pulled, cx.mono_us(), cx.mono_us());
-            let route = match (self.is_from_hub, is_crowded) {
-                (true, _) => Route::FanIn(Lane::Both),
-                (_, true) => Route::FanOut(Lane::Both),
-                _ => Route::Direct,
-            };
             let pull = Pull {
                 after: self.received,
                 signals: self.signals.clone(),
