@@ -101,21 +101,23 @@ impl Outlet {
 
     /// Always answers, so that the consumer knows that the link works.
     pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, want: Want, after: Wave, pull: &Pull) {
-        let (is_crowded, is_hub) = (pull.is_crowded, self.is_hub);
-        let answer = |cx: &mut Context, sent: Wave| {
-            let frames = Flow::Frames { first: sent.saturating_add(1), frames: vec![], more: false };
-            cx.post.send_by(route(is_hub, is_crowded, Lane::Both), from, Message::Flow(stream, frames));
-        };
+        let is_crowded = pull.is_crowded;
+        let none_after = |sent: Wave| Flow::Frames { first: sent.saturating_add(1), frames: vec![], more: false };
         if let Some(puller) = self.pullers.get(&(from, stream.consumer)).filter(|_| pull.is_probe) {
             cx.debug("feed_probed", String::new());
-            return answer(cx, puller.sent);
+            return self.answer(cx, from, stream, pull, none_after(puller.sent));
         }
         let has_missed = self.pullers.get(&(from, stream.consumer)).is_some_and(|old| after < old.sent);
         self.pullers.insert((from, stream.consumer), Puller { stream, want, sent: after, is_crowded, has_missed });
         self.is_dirty = true;
         if after >= self.last() {
-            answer(cx, after);
+            self.answer(cx, from, stream, pull, none_after(after));
         }
+    }
+
+    /// It takes the way of the frames that follow.
+    pub fn answer(&self, cx: &mut Context, to: NodeId, stream: Stream, pull: &Pull, flow: Flow) {
+        cx.post.send_by(route(self.is_hub, pull.is_crowded, Lane::Both), to, Message::Flow(stream, flow));
     }
 
     pub fn retain_pullers(&mut self, keep: impl Fn(NodeId, Stream) -> bool) {

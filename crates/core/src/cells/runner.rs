@@ -16,7 +16,7 @@ use crate::timeout::Timeout;
 use crate::vault::{Errand, Key};
 use crate::view::Outlook;
 use crate::wire::CellState;
-use crate::wire::{Consumer, Flow, Message, Producer, Pull, RunnerReport, Slice, Stream, Stuck};
+use crate::wire::{Consumer, Flow, Producer, Pull, RunnerReport, Slice, Stream, Stuck};
 use crate::{Micros, NodeId, Wave};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -245,7 +245,7 @@ impl Runner {
                 let values = signals.iter().filter_map(|&signal| Some((signal, cell.value(signal)?)));
                 values.for_each(|(signal, value)| codec::put_change(&mut bytes, signal, value));
                 let values = Slice { time_ms: self.time_ms, checkpoint: false, bytes: bytes.into() };
-                cx.send(node, Message::Flow(stream, Flow::Values { wave, values }));
+                self.outlet.answer(cx, node, stream, &pull, Flow::Values { wave, values });
                 self.outlet.on_pull(cx, node, stream, Want::signals(&outlook.program, &signals), wave, &pull);
             }
         }
