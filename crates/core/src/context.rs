@@ -22,6 +22,8 @@ pub struct Context {
     pub post: Post,
     pub shelf: Shelf,
     pub outputs: Vec<Output>,
+    /// A large cluster is starting, so until then the silence of a new producer shows no broken link.
+    pub starting_until_us: Micros,
     tokens: u64,
 }
 
@@ -41,6 +43,7 @@ impl Context {
             rng,
             shelf: Shelf::default(),
             outputs: vec![],
+            starting_until_us: 0,
         }
     }
 

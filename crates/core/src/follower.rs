@@ -18,6 +18,8 @@ const REPORT_DELAY_US: Micros = 40_000;
 const PROGRAM_AGAIN_US: Micros = 400_000;
 /// A first beat whose time is further than this behind the wall clock may have been held up.
 const HELD_UP_MS: u64 = 700;
+/// Only the leader of a cluster that is starting asks for this much time until its next beat.
+const STARTING_US: Micros = 1_000_000;
 /// Steady clocks drift apart by less than a millisecond in this time.
 const DRIFT_US: Micros = 200_000;
 
@@ -69,6 +71,9 @@ impl Follower {
         }
         if beat.marks.saved > self.marks.saved {
             self.saved_us = cx.mono_us();
+        }
+        if beat.next_us > STARTING_US && cx.post.slack.is_large_cluster() {
+            cx.starting_until_us = cx.mono_us() + beat.next_us;
         }
         self.marks.raise(beat.marks);
         self.keep_time(cx, beat.time_ms);

@@ -287,7 +287,8 @@ impl Feed {
     }
 
     fn try_another_way(&mut self, cx: &mut Context, may_be_relayed: bool) {
-        if self.starting_us.is_some_and(|since_us| cx.since(since_us) < cx.allow(STARTING)) {
+        let excused_us = self.starting_us.map(|since_us| (since_us + cx.allow(STARTING)).max(cx.starting_until_us));
+        if Some(cx.mono_us()) < excused_us {
             return;
         }
         if self.way == Way::Usual && may_be_relayed && cx.post.groups.is_some() {

@@ -20,7 +20,7 @@ impl Leader {
     /// How late it may be while a large cluster gets its first block and its program, or the last leaders' blocks are
     /// sent again. Those fill the leader's links.
     pub(super) fn start_up_us(&self, cx: &Context) -> Micros {
-        let is_starting = self.saver.saved == 0 || self.handouts.is_busy(cx);
+        let is_starting = self.saver.saved == 0 || self.handouts.is_busy(cx) || self.peers.are_loading(cx);
         self.backlog.grace_us(cx, self.saver.saved) + if is_starting { cx.allow(START_UP) } else { 0 }
     }
 

@@ -71,6 +71,9 @@ impl Fitness {
 
     pub fn tick(&mut self, cx: &mut Context, peers: &mut Peers, pace: &Pace, seats: &[Vec<NodeId>], cells: usize) {
         self.ailing.retain(|_, ailed_us| cx.since(*ailed_us) < RECOVERY_US);
+        if peers.are_loading(cx) {
+            return;
+        }
         let mut found = vec![];
         if are_symptoms_rare(cx, peers) {
             // One without cells is kept from getting any, which costs nothing.

@@ -3,6 +3,7 @@
 use crate::context::Context;
 use crate::log::roster::{Incarnation, Member, Roster, RosterVersion};
 use crate::plan::CellId;
+use crate::post::LINKS_MAX;
 use crate::symptoms::Symptoms;
 use crate::timeout::Timeout;
 use crate::wire::{Report, RunnerReport};
@@ -19,6 +20,8 @@ const ANSWER: Timeout = Timeout::one_way(200_000);
 const UNHEARD: Timeout = Timeout::one_way(50_000);
 /// A node whose disk is further behind than this is not counted on when a block is cut.
 const PROMPT_US: Micros = 450_000;
+/// The last machines of a large cluster need this much longer than the others to unpack the program.
+const LOADING: Timeout = Timeout::with_slack_percent(0, 800);
 /// Anything longer is taken for a queue, and not for distance.
 const ROUND_TRIP_US_MAX: Micros = 400_000;
 
@@ -27,6 +30,7 @@ pub struct Peers {
     by_id: BTreeMap<NodeId, Peer>,
     /// Whether a node has come or gone since this was last cleared.
     pub has_changed: bool,
+    loading_until_us: Micros,
 }
 
 #[derive(Default)]
@@ -54,6 +58,8 @@ pub struct Peer {
     pub ticket: u64,
     pub is_watching: bool,
     pub generation: Option<u32>,
+    /// It has a view of this term, and cannot act on it yet.
+    lacks_program: bool,
     pub runners: Vec<RunnerReport>,
     /// It has its share of the history up to this wave, and room for that of the gap.
     pub whole_through: Wave,
@@ -180,6 +186,7 @@ impl Peers {
         (peer.is_watching, peer.runners, peer.gap) = (report.is_watching, report.runners, report.gap);
         (peer.generation, peer.symptoms) = (report.generation, report.symptoms);
         (peer.whole_through, peer.is_damaged) = (report.whole_through, report.is_damaged);
+        peer.lacks_program = report.view > 0 && report.generation.is_none();
         peer.has_synced = report.roster != RosterVersion::default();
         self.has_changed |= is_new;
         is_new
@@ -203,8 +210,22 @@ impl Peers {
         }
     }
 
+    /// Whether a large cluster is unpacking the program, which leaves its machines no time for anything else.
+    pub fn are_loading(&self, cx: &Context) -> bool {
+        cx.mono_us() < self.loading_until_us
+    }
+
+    /// It begins only when most nodes lack the program, so a few that restart hide no failure of others.
+    fn watch_loading(&mut self, cx: &Context) {
+        let lacking = self.up().filter(|(_, peer)| peer.lacks_program && !cx.is_past(peer.echo_us, LOADING)).count();
+        if lacking > if self.are_loading(cx) { LINKS_MAX } else { self.up().count() / 2 } {
+            self.loading_until_us = cx.mono_us() + cx.allow(LOADING);
+        }
+    }
+
     /// Time in which the leader itself did not run is not held against anyone.
     pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros) {
+        self.watch_loading(cx);
         let mut silent = vec![];
         for (&id, peer) in &mut self.by_id {
             peer.heard_us = (peer.heard_us + overslept_us).min(cx.mono_us());

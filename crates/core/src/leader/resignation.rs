@@ -66,7 +66,7 @@ impl Leader {
     pub(super) fn review_own_health(&mut self, cx: &Context) {
         let is_lagging = self.saver.waiting_us(cx) > LAG.base_us
             || self.peers.up().any(|(_, peer)| fitness::lags(cx, &self.pace, peer));
-        if is_lagging {
+        if is_lagging && !self.peers.are_loading(cx) {
             self.reason_to_resign = self.own_ailment(cx).or(self.reason_to_resign);
         }
     }
