@@ -68,7 +68,7 @@ struct Detour {
 }
 
 pub struct Post {
-    me: NodeId,
+    pub me: NodeId,
     address: Arc<str>,
     name: u32,
     cluster: u64,

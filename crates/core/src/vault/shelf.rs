@@ -15,6 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const UNWANTED_US: Micros = 3_000_000;
 /// A search of everyone sets every disk to reading.
 const KEEPER_PATIENCE: Timeout = Timeout::one_way(200_000);
+/// A keeper's own copy is most likely on its way, and asking for another would double the queue that it is in.
+const OWN_COPY: Timeout = Timeout::with_slack_percent(0, 50);
 /// Those who are silent or newly up are asked after this, and again after as long as the search of everyone has lasted.
 const AGAIN: Timeout = Timeout::round_trip(200_000);
 const PATIENCE_US: Micros = 1_000_000;
@@ -128,7 +130,7 @@ impl Shelf {
                 shards,
                 step: Step::New,
                 awaited,
-                asked_us: 0,
+                asked_us: now_us,
                 answered,
                 again_us: 0,
                 wanted_us: 0,
@@ -170,6 +172,9 @@ impl Shelf {
         for (&key, search) in &mut self.searches {
             let (waited_us, all_answered) = (now_us - search.asked_us, search.awaited.is_empty());
             let nodes = match search.step {
+                Step::New if waited_us < post.slack.allow(OWN_COPY) && search.label.keepers.contains(&post.me) => {
+                    continue;
+                }
                 Step::New => &search.label.keepers,
                 Step::Keepers if all_answered || waited_us > post.slack.allow(KEEPER_PATIENCE) => &view.up,
                 Step::Everyone if waited_us > PATIENCE_US => {

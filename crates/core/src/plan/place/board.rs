@@ -12,8 +12,9 @@ const LINK_NS: u64 = 5_000;
 /// The leader's own work, besides its links, as a part of the average node's load.
 const LEADER_PART: u64 = 16;
 /// What a zone's network carries for a head, for its twin and for the leader, in multiples of one shard's batches.
+/// A twin counts for more than its bytes, as it gets each parcel in one burst.
 const HEAD_TRAFFIC: u64 = 7;
-const TWIN_TRAFFIC: u64 = 2;
+const TWIN_TRAFFIC: u64 = 4;
 const LEADER_TRAFFIC: u64 = 4;
 /// With shards, nodes this close count as equally near. Else every hub would go to the leader's machine.
 const NEAR_US: u64 = 10_000;

@@ -194,6 +194,21 @@ fn heads_get_a_zone_each_away_from_the_leader() {
 }
 
 #[test]
+fn twins_do_not_pile_up_in_the_few_zones_without_a_head() {
+    let zones: Vec<String> = (0..38).map(|zone| zone.to_string()).collect();
+    let host = |node: u64| Host {
+        id: NodeId(node),
+        zone: &zones[node as usize % 38],
+        round_trip_us: 0,
+        is_leader: node == 0,
+        draining: false,
+    };
+    let intakes = vec![CellShape { is_intake: true, ..CellShape::default() }; 32];
+    let seats = place(&intakes, &Vec::from_iter((0..1000).map(host)), &[], 2, false);
+    assert!((0..38).all(|zone| seats.iter().flatten().filter(|node| node.0 % 38 == zone).count() <= 2));
+}
+
+#[test]
 fn a_lost_head_is_succeeded_by_its_twin() {
     let mut cluster = Cluster::new(vec![CellShape { is_intake: true, ..CellShape::default() }], 5, 3, 2);
     let [head, twin] = cluster.seats[0][..] else { panic!("it has two runners") };
