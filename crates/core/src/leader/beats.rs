@@ -37,11 +37,10 @@ impl Leader {
         if self.shards() == 0 {
             return Tempo::default();
         }
-        Tempo {
-            gap_us: self.pace.gap_us,
-            has_room: self.pace.has_room,
-            k: audience!(self).code(cx, usize::MAX).k.into(),
-        }
+        // Among hundreds of nodes the share that is slow varies little, so they need less to spare, and send less.
+        let k = usize::from(audience!(self).code(cx, usize::MAX).k);
+        let k = if cx.post.slack.is_large_cluster() { (k + k / 3).min(self.membership.roster.k_max()) } else { k };
+        Tempo { gap_us: self.pace.gap_us, has_room: self.pace.has_room, k }
     }
 
     pub(super) fn next_beat(&self, cx: &Context) -> Beat {
