@@ -136,7 +136,7 @@ def summary(report: Json, case: Case) -> str:
     line += f" cores {report['cores']:.1f}+{report['bench_cores']:.1f}"
     line += f" MB {max(node['memory_mb'] for node in report['nodes'])}"
     if refused := report["retries"]["overloaded"]:
-        line += f" 429s {refused}"
+        line += f" 429s {refused} after-ack {report['sink_lag_max_ms']:.0f}"
     if others := report.get("subscribers_latency_ms"):
         line += f" others99 {others['p99']:.3g}"
     if fault := report.get("fault"):

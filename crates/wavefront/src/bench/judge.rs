@@ -54,6 +54,7 @@ impl<'a> Judge<'a> {
                 continue;
             };
             self.lanes[slowest].0 = receipts.complete;
+            self.tally.note_receipts(&receipts.first_heard_us);
             receipts.unpack(|wave, batch| {
                 let stream = self.plan.load.schedule.streams.get(batch.stream as usize);
                 ensure!(stream.is_some_and(|stream| batch.number < stream.batch_count()), "a receipt fits no batch");

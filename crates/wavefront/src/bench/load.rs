@@ -248,7 +248,7 @@ impl Cursor<'_> {
             is_blocked = !sheds && !writers.has_room();
             writers.turn(|batch, receipt| {
                 self.played.acknowledgement.record(now_us - streams[batch.stream as usize].due_us(batch.number));
-                self.packer.close(batch, receipt);
+                self.packer.close(batch, receipt, now_us);
                 progress_us = now_us;
             })?;
             let is_done = self.packer.is_idle() && wake_us == u64::MAX;

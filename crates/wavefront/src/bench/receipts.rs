@@ -19,6 +19,8 @@ pub struct Landed {
 pub struct Receipts {
     /// No later receipt of this thread is of this wave or an earlier one.
     pub complete: u64,
+    /// Each wave that was later than all before it, and when its first receipt came.
+    pub first_heard_us: Vec<(u64, u64)>,
     steps: Vec<u8>,
 }
 
@@ -47,6 +49,7 @@ pub struct Packer {
     steps: Vec<u8>,
     last: (u64, Landed),
     latest_wave: u64,
+    first_heard_us: Vec<(u64, u64)>,
     /// How many batches are open, by the latest wave when they were sent.
     open: VecDeque<(u64, usize)>,
 }
@@ -60,11 +63,14 @@ impl Packer {
         BatchId { stream, number, after: self.latest_wave }
     }
 
-    pub fn close(&mut self, BatchId { stream, number, after }: BatchId, Receipt { wave, index, .. }: Receipt) {
+    pub fn close(&mut self, BatchId { stream, number, after }: BatchId, Receipt { wave, index, .. }: Receipt, now_us: u64) {
         let place = self.open.partition_point(|(earlier, _)| *earlier < after);
         self.open[place].1 -= 1;
         while self.open.pop_front_if(|(_, count)| *count == 0).is_some() {}
-        self.latest_wave = self.latest_wave.max(wave);
+        if wave > self.latest_wave {
+            self.latest_wave = wave;
+            self.first_heard_us.push((wave, now_us));
+        }
         let (last_wave, last) = std::mem::replace(&mut self.last, (wave, Landed { index, stream, number }));
         let step: Step = (
             wave.wrapping_sub(last_wave) as i64,
@@ -83,7 +89,8 @@ impl Packer {
         let steps = self.steps.clone();
         self.steps.clear();
         self.last = Default::default();
-        Receipts { complete: self.open.front().map_or(self.latest_wave, |(after, _)| *after), steps }
+        let complete = self.open.front().map_or(self.latest_wave, |(after, _)| *after);
+        Receipts { complete, first_heard_us: std::mem::take(&mut self.first_heard_us), steps }
     }
 }
 
@@ -96,13 +103,14 @@ mod tests {
         let mut packer = Packer::default();
         let receipt = |wave, index| Receipt { wave, time_ms: 0, index };
         let first = packer.open(0, 900);
-        packer.close(first, receipt(5, 70));
+        packer.close(first, receipt(5, 70), 100);
         let (slow, quick) = (packer.open(1, 3), packer.open(0, 901));
-        packer.close(quick, receipt(9, 0));
+        packer.close(quick, receipt(9, 0), 200);
         let (early, mut found) = (packer.take(), Vec::new());
-        packer.close(slow, receipt(7, 2));
+        packer.close(slow, receipt(7, 2), 300);
         let late = packer.take();
         assert_eq!((early.complete, late.complete), (5, 9));
+        assert_eq!([&early.first_heard_us[..], &late.first_heard_us].concat(), [(5, 100), (9, 200)]);
         for receipts in [early, late] {
             let keep = |wave, batch: Landed| {
                 found.push((wave, batch.index, batch.stream, batch.number));

@@ -35,6 +35,8 @@ pub struct Report {
     updates: u64,
     waves_per_s: u64,
     acknowledgement_ms: Spread,
+    /// The longest from a receipt until the sink held its wave.
+    sink_lag_max_ms: f64,
     generator_lag_ms: Spread,
     retries: RetryCounts,
     shed_batches: u64,
@@ -90,6 +92,7 @@ impl Report {
             updates: tally.updates,
             waves_per_s: per_s(waves),
             acknowledgement_ms: played.acknowledgement.spread(),
+            sink_lag_max_ms: tally.sink_lag_us as f64 / 1e3,
             generator_lag_ms: played.lag.spread(),
             retries: played.retries,
             shed_batches: played.shed_batches,
@@ -120,6 +123,7 @@ impl fmt::Display for Report {
             writeln!(out, "to other sinks  {latency}")?;
         }
         writeln!(out, "to the receipt  {}", self.acknowledgement_ms)?;
+        writeln!(out, "receipt to sink max {:.2} ms", self.sink_lag_max_ms)?;
         writeln!(out, "generator's lag {}", self.generator_lag_ms)?;
         let RetryCounts { resent, overloaded, sequence_gap, unavailable, connections_lost } = self.retries;
         writeln!(

@@ -5,6 +5,7 @@ use super::sinks::Heard;
 use super::{Plan, micros_since};
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::OnceLock;
 use std::time::Instant;
@@ -80,6 +81,10 @@ pub struct Tally<'a> {
     pub end: (u64, u64),
     /// Of the batches that reached the sink after the fault.
     pub longest_wait_us: u64,
+    /// The longest from a receipt until the sink held its wave.
+    pub sink_lag_us: u64,
+    /// When waves were acknowledged whose frames are yet to be counted.
+    acknowledged_us: BTreeSet<(u64, u64)>,
     frames: u64,
     /// The updates that reached the sink in each period of the timeline, and their latency.
     periods: Vec<(u64, Spread)>,
@@ -89,13 +94,22 @@ pub struct Tally<'a> {
 impl<'a> Tally<'a> {
     pub fn new(plan: &'a Plan, start: Instant, struck_at: &'a OnceLock<Instant>) -> Self {
         let (latency, others, updates, end, longest_wait_us, frames, periods, open_period) = Default::default();
-        Self { plan, start, struck_at, latency, others, updates, end, longest_wait_us, frames, periods, open_period }
+        let (sink_lag_us, acknowledged_us) = Default::default();
+        Self { plan, start, struck_at, latency, others, updates, end, longest_wait_us, sink_lag_us, acknowledged_us, frames, periods, open_period }
+    }
+
+    /// Waves, each with a time at which it was acknowledged.
+    pub fn note_receipts(&mut self, waves: &[(u64, u64)]) {
+        self.acknowledged_us.extend(waves);
     }
 
     /// A frame of the measured sink, and the batches that it is the first to show.
     pub fn count(&mut self, frame: &Heard, batches: &[Landed]) {
         let heard_us = micros_since(self.start, frame.at);
         self.frames += u64::from(heard_us > 0);
+        for (_, acknowledged_us) in self.acknowledged_us.extract_if(..=(frame.wave, u64::MAX), |_| true) {
+            self.sink_lag_us = self.sink_lag_us.max(heard_us.saturating_sub(acknowledged_us));
+        }
         if batches.is_empty() {
             return;
         }
