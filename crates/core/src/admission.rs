@@ -6,7 +6,22 @@ use crate::context::Context;
 use crate::timeout::Timeout;
 
 /// The leader must have room for this much from each of a few gateways.
-const BYTES_MAX: usize = 16 << 20;
+pub const BYTES_MAX: usize = 16 << 20;
+
+/// How much has lately got through some stage. With that much under way in it, bytes wait there for about one span.
+#[derive(Default)]
+pub struct Window {
+    /// They fade with their age.
+    pub bytes: usize,
+    updated_us: Micros,
+}
+
+impl Window {
+    pub fn count(&mut self, cx: &Context, bytes: usize, span_us: Micros) {
+        let faded = self.bytes as u64 * span_us / (span_us + cx.since(self.updated_us));
+        (self.bytes, self.updated_us) = (faded as usize + bytes, cx.mono_us());
+    }
+}
 
 /// A place where writes wait.
 pub struct Gate {
@@ -30,8 +45,12 @@ impl Gate {
 
     /// Whether there is room beside these bytes, of which the oldest have waited that long.
     pub fn admits(&self, cx: &mut Context, bytes: usize, waited_us: Micros) -> bool {
+        self.admits_within(cx, bytes, waited_us, BYTES_MAX)
+    }
+
+    pub fn admits_within(&self, cx: &mut Context, bytes: usize, waited_us: Micros, bytes_max: usize) -> bool {
         let queue_bytes = BYTES_MAX.min(cx.settings.queue_bytes / self.divisor);
-        let has_room = bytes <= if self.is_queued(cx, waited_us) { queue_bytes } else { BYTES_MAX };
+        let has_room = bytes <= if self.is_queued(cx, waited_us) { queue_bytes } else { bytes_max };
         if !has_room {
             cx.debug(self.event, String::new());
         }

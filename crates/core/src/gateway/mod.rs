@@ -5,10 +5,11 @@ mod line;
 mod queue;
 mod shards;
 
-use crate::admission::Gate;
+use crate::admission::{self, Gate, Window};
 use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::roster::Roster;
+use crate::timeout::Timeout;
 use crate::view::Outlook;
 use crate::wire::{Answer, Appeal, Message, Question};
 use crate::{NodeId, Receipt, Refusal, Reply, RequestId};
@@ -16,11 +17,17 @@ use line::Line;
 use queue::{Copies, Pending};
 use shards::Shards;
 
+/// As much may be on its way to the leader as was lately answered in this time. So an overload makes a steady queue, and
+/// not one that grows until all is refused and then runs dry.
+const WINDOW: Timeout = Timeout::urgent(200_000);
+const WINDOW_BYTES_MIN: usize = 4 << 20;
+
 #[derive(Default)]
 pub struct Gateway {
     leader: Line<Client, Term>,
     shards: Shards,
     pub bytes: usize,
+    window: Window,
     /// Answers for the node's watches.
     pub for_watches: Vec<(u64, Answer)>,
 }
@@ -77,8 +84,11 @@ fn reply(cx: &mut Context, (id, count): Client, mut answers: impl Iterator<Item 
 
 impl Gateway {
     pub fn write(&mut self, cx: &mut Context, client: Client, epoch: u64, entries: Vec<u8>) {
-        let waited_us = if self.shards.is_empty() { self.leader.queue.waiting_us(cx) } else { 0 };
-        if !Gate::GATEWAY.admits(cx, self.bytes, waited_us) {
+        let (waited_us, bytes_max) = match self.shards.is_empty() {
+            true => (self.leader.queue.waiting_us(cx), self.window.bytes.clamp(WINDOW_BYTES_MIN, admission::BYTES_MAX)),
+            false => (0, admission::BYTES_MAX),
+        };
+        if !Gate::GATEWAY.admits_within(cx, self.bytes, waited_us, bytes_max) {
             return cx.reply(client.0, Reply::Refused(Refusal::Overloaded));
         }
         if !self.shards.is_empty() && !entries.is_empty() {
@@ -114,6 +124,7 @@ impl Gateway {
     fn settle(&mut self, cx: &mut Context, pending: Pending, answers: impl IntoIterator<Item = Answer>) {
         if let Question::Writes { entries, .. } = &pending.question {
             self.bytes -= entries.len();
+            self.window.count(cx, entries.len(), cx.allow(WINDOW));
         }
         let (mut answers, times_sent) = (answers.into_iter(), pending.times_sent());
         match pending.asker {

@@ -188,7 +188,7 @@ impl Leader {
         }
         let before = self.saver.saved;
         self.membership.on_answer(from, report.incarnation);
-        self.saver.on_report(cx, from, &report);
+        self.saver.on_report(cx, &self.peers, from, &report);
         self.dropped_through = self.dropped_through.max(report.dropped_through);
         let (roster, view, attempt) = (report.roster, report.view, report.synced_attempts.iter().copied().max());
         let is_new = self.peers.on_report(cx, from, report);

@@ -3,19 +3,24 @@
 use super::assembly::Assembly;
 use super::peers::Peers;
 use super::views::OVERTAKING;
+use crate::admission::Window;
 use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::piece::{Code, Piece};
 use crate::log::quorum::Quorum;
 use crate::log::roster::Roster;
 use crate::post::{Lane, Route};
+use crate::timeout::Timeout;
 use crate::wire::{Message, Order, Report};
 use crate::{Micros, NodeId, Wave};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 const UNSAVED_BLOCKS_MAX: usize = 512;
-const UNSAVED_BYTES_MAX: usize = 64 << 20;
+/// Within this range, as much may be unsaved as was lately saved in [`WINDOW`] and two round trips. More would only
+/// queue for the disks, until they seemed to have failed.
+const UNSAVED_BYTES: (usize, usize) = (6 << 20, 64 << 20);
+const WINDOW: Timeout = Timeout::round_trip(100_000);
 const RETRY_US_MIN: Micros = 200_000;
 const RETRY_US_MAX: Micros = 1_000_000;
 /// How often a block is sent again without waiting, because it cannot reach its quorum.
@@ -28,6 +33,7 @@ pub struct Saver {
     /// From `saved + 1` on.
     pending: VecDeque<Pending>,
     bytes: usize,
+    window: Window,
     waves_by_attempt: BTreeMap<u64, Wave>,
     last_attempt: u64,
     /// A running mean of the time from sending a block until it has its quorum.
@@ -83,15 +89,18 @@ impl Audience<'_> {
         Code::fitting(bytes, k, self.roster.members.len())
     }
 
-    /// For a bulky block nobody is a keeper, and it is halved at least, if one more node may then still be slow.
+    /// For a bulky block nobody is a keeper. It is halved at least, if one of all members may then still be slow. That
+    /// goes on once one is, since whole copies would overload the rest.
     pub fn for_block(self, cx: &Context, batch_bytes: usize, bytes: usize) -> (Self, Code) {
         if batch_bytes < cx.settings.bulky_block_bytes {
             return (self, self.code(cx, bytes));
         }
-        let (audience, spare) =
-            (Self { keepers: &[], ..self }, self.roster.spare(|_, it| self.peers.is_prompt(cx, it)));
-        let k = usize::from(audience.code(cx, bytes).k).max(spare.unwrap_or(0).min(2).min(self.roster.k_max()));
-        (audience, Code::fitting(bytes, k, self.roster.members.len()))
+        let can_halve = self.roster.k_max() > 1
+            && self.roster.spare(|_, _| true) >= Some(2)
+            && self.roster.spare(|_, member| self.peers.is_prompt(cx, member)) >= Some(1);
+        let audience = Self { keepers: &[], ..self };
+        let k = audience.code(cx, bytes).k.max(1 + u16::from(can_halve));
+        (audience, Code::fitting(bytes, k.into(), self.roster.members.len()))
     }
 
     /// How many times its size the pieces of a large block come to.
@@ -119,6 +128,7 @@ impl Saver {
             saved,
             pending: VecDeque::new(),
             bytes: 0,
+            window: Window::default(),
             waves_by_attempt: BTreeMap::new(),
             last_attempt: 0,
             latency_us: 0,
@@ -132,7 +142,8 @@ impl Saver {
 
     /// With the blocks that are on their way here.
     pub fn is_full(&self, assembly: &Assembly) -> bool {
-        self.pending.len() + assembly.len() >= UNSAVED_BLOCKS_MAX || self.bytes + assembly.bytes >= UNSAVED_BYTES_MAX
+        self.pending.len() + assembly.len() >= UNSAVED_BLOCKS_MAX
+            || self.bytes + assembly.bytes >= self.window.bytes.clamp(UNSAVED_BYTES.0, UNSAVED_BYTES.1)
     }
 
     pub fn bytes(&self) -> usize {
@@ -211,7 +222,7 @@ impl Saver {
         }
     }
 
-    pub fn on_report(&mut self, cx: &Context, from: NodeId, report: &Report) {
+    pub fn on_report(&mut self, cx: &Context, peers: &Peers, from: NodeId, report: &Report) {
         for id in &report.synced_attempts {
             let Some(&wave) = self.waves_by_attempt.get(id) else { continue };
             let pending = &mut self.pending[(wave - self.saved - 1) as usize];
@@ -226,6 +237,7 @@ impl Saver {
         while let Some(pending) = self.pending.pop_front_if(|pending| pending.has_quorum) {
             (self.saved, self.bytes) = (self.saved + 1, self.bytes - pending.whole.bytes.len());
             pending.attempts.iter().for_each(|attempt| _ = self.waves_by_attempt.remove(&attempt.id));
+            self.window.count(cx, pending.whole.bytes.len(), cx.allow(WINDOW) + 2 * peers.round_trip_max_us());
         }
     }
 }

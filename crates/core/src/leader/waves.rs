@@ -21,9 +21,9 @@ use std::collections::VecDeque;
 const ASKED_BYTES_MAX: usize = 128 << 20;
 const ASKED_MAX: usize = 1 << 18;
 /// Batches past a limit in this range wait for the next wave. Large waves make a checkpoint slow, and with it a failover,
-/// so only waves that are far apart get the most.
-const WAVE_BYTES: (usize, usize) = (4 << 20, 16 << 20);
-const WAVE_BYTES_PER_US: usize = 128;
+/// so they are only for reactors that take long over each.
+const WAVE_BYTES: (usize, usize) = (3 << 20, 16 << 20);
+const WAVE_BYTES_PER_WORK_US: usize = 128;
 /// Shares outlive the checkpoint by this much, for the sake of a twin that is a little slow.
 const SHARES_GRACE_MS: u64 = 1000;
 const SHARES_GRACE_BYTES: usize = 64 << 20;
@@ -88,7 +88,7 @@ impl Leader {
     pub(super) fn close_wave(&mut self, cx: &mut Context) {
         let receipt = Receipt { wave: self.last + 1, time_ms: self.clock.next_ms(cx), index: 0 };
         let mut draft = Draft { receipt, batches: vec![], bytes: 0, edicts: vec![] };
-        let bytes_max = (self.pace.gap_us as usize * WAVE_BYTES_PER_US).clamp(WAVE_BYTES.0, WAVE_BYTES.1);
+        let bytes_max = (self.pace.work_us as usize * WAVE_BYTES_PER_WORK_US).clamp(WAVE_BYTES.0, WAVE_BYTES.1);
         while let Some((from, ticket, question)) = self.desk.asked.pop_front_if(|_| draft.bytes < bytes_max) {
             let answers = self.answer(cx, &mut draft, question);
             self.desk.answer_after(receipt.wave, from, ticket, answers);

@@ -149,10 +149,12 @@ impl Store {
 
     /// Queues a piece for the disk. The attempt comes back from [`Self::on_appended`] once it is synced.
     pub fn accept(&mut self, piece: Piece, attempt: u64) {
-        if self.queue_bytes > QUEUE_BYTES_MAX {
+        // A slow disk is why a piece comes again, and writing it twice would not help.
+        let (ack, appending) = ((piece.ballot, attempt), self.appending.iter().flat_map(|append| &append.acks));
+        if self.queue_bytes > QUEUE_BYTES_MAX || appending.chain(&self.queued_acks).any(|known| *known == ack) {
             return;
         }
-        self.queued_acks.push((piece.ballot, attempt));
+        self.queued_acks.push(ack);
         self.queue_bytes += piece.bytes.len();
         self.state.remember(piece.clone());
         self.queue.push(piece);

@@ -63,7 +63,12 @@ impl Packer {
         BatchId { stream, number, after: self.latest_wave }
     }
 
-    pub fn close(&mut self, BatchId { stream, number, after }: BatchId, Receipt { wave, index, .. }: Receipt, now_us: u64) {
+    pub fn close(
+        &mut self,
+        BatchId { stream, number, after }: BatchId,
+        Receipt { wave, index, .. }: Receipt,
+        now_us: u64,
+    ) {
         let place = self.open.partition_point(|(earlier, _)| *earlier < after);
         self.open[place].1 -= 1;
         while self.open.pop_front_if(|(_, count)| *count == 0).is_some() {}

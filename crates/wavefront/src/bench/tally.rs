@@ -95,7 +95,21 @@ impl<'a> Tally<'a> {
     pub fn new(plan: &'a Plan, start: Instant, struck_at: &'a OnceLock<Instant>) -> Self {
         let (latency, others, updates, end, longest_wait_us, frames, periods, open_period) = Default::default();
         let (sink_lag_us, acknowledged_us) = Default::default();
-        Self { plan, start, struck_at, latency, others, updates, end, longest_wait_us, sink_lag_us, acknowledged_us, frames, periods, open_period }
+        Self {
+            plan,
+            start,
+            struck_at,
+            latency,
+            others,
+            updates,
+            end,
+            longest_wait_us,
+            sink_lag_us,
+            acknowledged_us,
+            frames,
+            periods,
+            open_period,
+        }
     }
 
     /// Waves, each with a time at which it was acknowledged.

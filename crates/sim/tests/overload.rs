@@ -1,0 +1,13 @@
+//! More writes than the disks take are refused, and cost no election.
+
+use std::path::Path;
+use wavefront_graph::Kinds;
+use wavefront_sim::{Scenario, Simulation};
+
+#[test]
+fn a_leader_outlasts_overloaded_disks() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/cases/disks-overloaded.toml");
+    let sweep = Simulation::new(Kinds::standard()).scenario(Scenario::load(&path).unwrap()).check(0..1);
+    assert!(sweep.reached.contains_key("write_refused_as_overload"));
+    assert!(!sweep.reached.contains_key("stepped_down"));
+}
