@@ -37,6 +37,7 @@ with the code that had the bug. The six holes in the first design of the log are
 |---|---|---|
 | A read of a recent wave outlived its answer by one flush. A tick in between could merge a subscription into it, which then got one more frame and no other. Found by reading, and shown by a unit test. | Reads share no watch. | |
 | A stalled sink's buffer was weighed by the number of values, so long JSON values could take gigabytes. Found by reading, and shown by a unit test. | Their text counts. | |
+| With a million writers' names, a new leader read its ledger for a second, and then resigned because it had saved nothing. So did every heir, for ever. With five nodes, rivals also deposed it meanwhile. Found on real nodes that were filled to the limit, as the simulator charged nothing for a takeover. | That time counts as part of its election, and after a lost round voters wait as long as the log's size explains. Reading the ledger in a job would spare the lost round, but needs a leader that can run without one. | `cases/slow-takeover` |
 | A leader with a stalled or full disk, or too slow to save, kept beating and was never replaced. | It resigns after saving nothing for 0.9 s. | `cases/sick-leader` |
 | That rule made the only node of a cluster resign. | It needs an heir. | `lone-leader-crawls` |
 | A node that only ever answered old beats was given cells again and again. | It is up only once it answers a recent one. | |

@@ -77,6 +77,8 @@ pub struct Succession {
     bids: u32,
     late_bids: u32,
     was_promised_late: bool,
+    /// Promises since there was last a leader.
+    promises: u32,
     bid_us: Micros,
     campaign: Option<Campaign>,
     soundings: Soundings,
@@ -231,7 +233,7 @@ impl Succession {
         let until_us = self.beat_due_us + cx.allow(PATIENCE) + self.lateness_us;
         self.bound = Some((leader, until_us.max(cx.mono_us() + cx.allow(WAKING))));
         (self.has_leader, self.round_trip_us) = (true, beat.round_trip_us);
-        (self.bids, self.late_bids, self.was_promised_late) = (0, 0, false);
+        (self.bids, self.late_bids, self.was_promised_late, self.promises) = (0, 0, false, 0);
         (self.campaign, self.owed, self.obstacle) = (None, None, None);
         self.yielded.clear();
     }
@@ -314,7 +316,10 @@ impl Succession {
             let own = voter.saved_blocks();
             self.late_bids = if std::mem::take(&mut self.was_promised_late) { self.late_bids + 1 } else { 0 };
             let doublings = self.late_bids.max(campaign.rounds_failed_among_all(voter.store)).min(DOUBLINGS_MAX);
-            campaign.prepare(voter.cx, voter.store, own, voter.cx.allow(PREPARING) << doublings);
+            // The last winner may have been deposed while it read a long log, and so would this one be.
+            let earned_us = PREPARING.base_us << self.promises.saturating_mul(2).min(DOUBLINGS_MAX);
+            let reading_us = Leader::takeover_us_max(voter.store.usage().log_bytes).min(earned_us);
+            campaign.prepare(voter.cx, voter.store, own, (voter.cx.allow(PREPARING) << doublings).max(reading_us));
         }
     }
 
@@ -332,6 +337,7 @@ impl Succession {
             return;
         }
         voter.store.promise(term);
+        self.promises += 1;
         self.campaign.take_if(|campaign| campaign.term != Some(term));
         (self.bound, self.has_leader) = (Some((from, voter.cx.mono_us() + within_us)), false);
         self.owed = Some((from, term, have, roster));

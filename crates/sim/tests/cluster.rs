@@ -104,5 +104,6 @@ cases! {
     restart_with_a_member_gone: ["operator_vouched"],
     rolling_restart: ["fault_kill", "elected"],
     sick_leader: ["fault_disk_full", "fault_slow"],
+    slow_takeover: ["elected"],
     zone_outage: ["ended_with_minority_broken"],
 }

@@ -90,6 +90,7 @@ pub struct Leader {
     dropped_through: Wave,
     /// What its election took. Where disks or links are slow for all, it shows how slow.
     election_us: Micros,
+    has_ticked: bool,
     backlog: takeover::Backlog,
 }
 
@@ -238,6 +239,11 @@ impl Leader {
     }
 
     pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros) {
+        // The clock stood still while it read the log, and any other leader would have taken as long.
+        if !std::mem::replace(&mut self.has_ticked, true) {
+            self.election_us +=
+                overslept_us.min(Self::takeover_us_max(self.block_bytes + self.checkpoints.latest.bytes()));
+        }
         self.peers.tick(cx, overslept_us + self.start_up_us(cx));
         self.clock.adjust(cx, self.peers.up().filter_map(|(_, peer)| peer.clock_offset_ms).collect());
         self.pulse.tick(cx, &self.peers, overslept_us);

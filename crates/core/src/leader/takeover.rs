@@ -39,6 +39,9 @@ const STRAGGLING: Timeout = Timeout::one_way(30_000);
 /// A founder has had no election to measure the cluster by.
 const STARTING_US: Micros = 100_000;
 
+/// Reading writers' receipts is the slowest part of a takeover, at some 30 bytes in a microsecond.
+const TAKEOVER_BYTES_PER_US_MIN: usize = 2;
+
 /// A backlog is given the time that it takes on a link this slow, at most.
 const BACKLOG_BYTES_PER_US: usize = 4;
 const BACKLOG_US: Micros = 250_000;
@@ -205,6 +208,11 @@ impl Leader {
         Ok(leader)
     }
 
+    /// The longest that a log of this size can explain. Beyond it, the node stood still for another reason.
+    pub fn takeover_us_max(log_bytes: usize) -> Micros {
+        (log_bytes / TAKEOVER_BYTES_PER_US_MIN) as Micros
+    }
+
     pub fn on_late_promise(&mut self, cx: &Context, from: NodeId) {
         self.peers.on_late_promise(cx, from);
     }
@@ -276,6 +284,7 @@ impl Leader {
             must_announce: false,
             dropped_through: 0,
             election_us: STARTING_US,
+            has_ticked: false,
             backlog,
         };
         leader.publish(cx);

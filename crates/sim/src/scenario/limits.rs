@@ -68,6 +68,7 @@ impl Scenario {
             ("the start of machines.sync_ms", machines.sync_ms[0], 0.0, DELAY_MS_MAX),
             ("the end of machines.sync_ms", machines.sync_ms[1], machines.sync_ms[0], DELAY_MS_MAX),
             ("machines.disk_mb_s", machines.disk_mb_s as f64, 1.0, 1e9),
+            ("machines.takeover_ms", machines.takeover_ms as f64, 0.0, SECONDS_MAX * 1e3),
             ("machines.skew_ms", machines.skew_ms.into(), 0.0, SKEW_MS_MAX.into()),
             ("machines.drift_ppm", machines.drift_ppm.into(), 0.0, 1e5),
             ("settings.runners", self.settings.runners as f64, 1.0, NODES_MAX),

@@ -141,6 +141,8 @@ pub struct Machines {
     /// Each disk operation takes a time from this range, and more for its size.
     pub sync_ms: [f64; 2],
     pub disk_mb_s: u64,
+    /// How long a node's own thread is busy once it has won an election.
+    pub takeover_ms: u64,
     /// Each clock is off, and runs fast or slow, by up to this much.
     pub skew_ms: u32,
     pub drift_ppm: u32,
@@ -209,7 +211,7 @@ impl Default for Links {
 
 impl Default for Machines {
     fn default() -> Self {
-        Self { cores: 2, sync_ms: [0.4, 1.0], disk_mb_s: 500, skew_ms: 20, drift_ppm: 50 }
+        Self { cores: 2, sync_ms: [0.4, 1.0], disk_mb_s: 500, takeover_ms: 0, skew_ms: 20, drift_ppm: 50 }
     }
 }
 

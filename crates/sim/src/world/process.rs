@@ -33,6 +33,8 @@ pub(super) struct Process {
     program: Option<Arc<Program>>,
     inbox: Vec<Input>,
     busy_until: Micros,
+    /// Those of a slow takeover, which leave when it ends.
+    held_outputs: Vec<Output>,
     /// When the core wants its next flush.
     deadline: Micros,
     /// The earliest [`Due::Step`] on the agenda.
@@ -51,6 +53,7 @@ impl Process {
             program: None,
             inbox: Vec::new(),
             busy_until: 0,
+            held_outputs: Vec::new(),
             deadline: 0,
             next_step: Micros::MAX,
             workers: vec![0; cores],
@@ -136,7 +139,14 @@ impl World<'_> {
         process.inbox.drain(..).for_each(|input| process.core.handle(clock, input));
         let wait = process.core.flush(clock, &mut outputs).saturating_sub(clock.mono_us);
 
-        let work = STEP_US + inputs * INPUT_US + outputs.len() as u64 * OUTPUT_US;
+        let mut work = STEP_US + inputs * INPUT_US + outputs.len() as u64 * OUTPUT_US;
+        let takeover_us = self.scenario.machines.takeover_ms * 1000;
+        if takeover_us > 0 && outputs.iter().any(|it| matches!(it, Output::Event(Event { name: "elected", .. }))) {
+            work += takeover_us;
+            process.held_outputs.append(&mut outputs);
+        } else {
+            outputs.splice(..0, process.held_outputs.drain(..));
+        }
         process.busy_until = self.stage.now + machine.condition.stretch(work);
         process.deadline = process.busy_until.max(self.stage.now + machine.clock.true_span(wait));
         process.idle_steps = if inputs + wait == 0 && outputs.is_empty() { process.idle_steps + 1 } else { 0 };
