@@ -195,7 +195,7 @@ impl<'a> Assembly<'a> {
         let Self { kinds, register, sources, source_setups, setups, sections, .. } = self;
         let directory = Directory::new(register.names.packed(), &register.hashes);
         let signals = Signals { len: register.len(), sources, sections, directory };
-        Ok(Graph { kinds: kinds.clone(), source_setups, setups, signals, readers: Default::default() })
+        Ok(Graph::of(kinds, source_setups, setups, signals))
     }
 }
 

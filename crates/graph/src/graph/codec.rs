@@ -44,18 +44,9 @@ impl FoldedGraph {
             Setup::tuned(kinds, form.ok_or_else(|| Error::new(format!("{name} has other types")))?, &params)
         };
         let refusal = |problem| GraphError::new(format!("the graph does not suit this program: {problem}"));
-        Ok(Graph {
-            kinds: kinds.clone(),
-            source_setups: self
-                .source_setups
-                .into_iter()
-                .map(source_setup)
-                .collect::<Result<_, _>>()
-                .map_err(refusal)?,
-            setups: self.setups.into_iter().map(setup).collect::<Result<_, _>>().map_err(refusal)?,
-            signals: self.signals,
-            readers: Default::default(),
-        })
+        let source_setups = self.source_setups.into_iter().map(source_setup).collect::<Result<_, _>>();
+        let setups = self.setups.into_iter().map(setup).collect::<Result<_, _>>();
+        Ok(Graph::of(kinds, source_setups.map_err(refusal)?, setups.map_err(refusal)?, self.signals))
     }
 
     pub fn encode(&self) -> Vec<u8> {

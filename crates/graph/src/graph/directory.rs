@@ -17,8 +17,27 @@ const NUMBER_MASK: u32 = (1 << NUMBER_BITS) - 1;
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Directory {
     /// The lowest name of each range but the first.
-    bounds: Vec<String>,
+    bounds: Vec<Bound>,
     ranges: Vec<Folded<IdRuns, NameTable>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "String", into = "String")]
+struct Bound {
+    start: u64,
+    name: String,
+}
+
+impl From<String> for Bound {
+    fn from(name: String) -> Self {
+        Self { start: start_of(&name), name }
+    }
+}
+
+impl From<Bound> for String {
+    fn from(bound: Bound) -> Self {
+        bound.name
+    }
 }
 
 impl Directory {
@@ -42,19 +61,32 @@ impl Directory {
 }
 
 /// Samples by hash, since names come in periodic orders.
-fn choose_bounds(packed_names: &[u8], hashes: &[u32]) -> Vec<String> {
+fn choose_bounds(packed_names: &[u8], hashes: &[u32]) -> Vec<Bound> {
     let (mut samples, mut names) = (vec![], NameReader::new(packed_names));
     for &hash in hashes {
         let name = names.next().filter(|_| (hash as usize).is_multiple_of(RANGE_LEN / SAMPLES_PER_RANGE));
         samples.extend(name.map(str::to_owned));
     }
     samples.sort_unstable();
-    samples.into_iter().step_by(SAMPLES_PER_RANGE).skip(1).collect()
+    samples.into_iter().step_by(SAMPLES_PER_RANGE).skip(1).map(Bound::from).collect()
 }
 
 #[inline]
-fn range_of(bounds: &[String], name: &str) -> usize {
-    bounds.partition_point(|bound| bound.as_str() <= name)
+fn range_of(bounds: &[Bound], name: &str) -> usize {
+    if bounds.is_empty() {
+        return 0;
+    }
+    let start = start_of(name);
+    bounds.partition_point(|bound| if bound.start == start { *bound.name <= *name } else { bound.start < start })
+}
+
+/// The first eight bytes, as a number that sorts like them. Comparing whole names would double the cost of a search.
+#[inline]
+fn start_of(name: &str) -> u64 {
+    match name.as_bytes().first_chunk() {
+        Some(&bytes) => u64::from_be_bytes(bytes),
+        None => name.bytes().zip((0..8).rev()).map(|(byte, place)| u64::from(byte) << (8 * place)).sum(),
+    }
 }
 
 /// A hash table. An entry is a signal's id, below a few more bits of its name's hash.

@@ -35,6 +35,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub struct Graph {
     kinds: Kinds,
     source_setups: Vec<SourceSetup>,
+    has_only_int_sources: bool,
     setups: Vec<Setup>,
     signals: Signals,
     readers: OnceLock<Readers>,
@@ -60,6 +61,11 @@ impl Graph {
     pub fn new(spec: &GraphSpec, kinds: &Kinds) -> Result<Self, GraphError> {
         assemble::from_entries(spec.sources.iter().map(Ok), spec.reactors.iter().map(Ok), kinds)
             .map_err(|error| spec.origin.locate(error))
+    }
+
+    fn of(kinds: &Kinds, source_setups: Vec<SourceSetup>, setups: Vec<Setup>, signals: Signals) -> Self {
+        let has_only_int_sources = source_setups.iter().all(|setup| setup.value_type.name() == "int");
+        Self { kinds: kinds.clone(), source_setups, has_only_int_sources, setups, signals, readers: OnceLock::new() }
     }
 
     /// The number of signals.
@@ -192,14 +198,20 @@ impl Graph {
         Ok(id)
     }
 
+    /// Whether it is a source of type `int`.
+    #[inline]
+    pub fn takes_int(&self, id: SignalId) -> bool {
+        self.is_source(id) && (self.has_only_int_sources || self.source_setup(id).value_type.name() == "int")
+    }
+
     /// Checks a value that a client writes, and gives the form in which the source holds it.
     #[inline]
     pub fn admit(&self, source: SignalId, value: Value) -> Result<Value, GraphError> {
         self.check_source(source)?;
-        let value_type = self.source_setup(source).value_type;
-        if matches!(value, Value::Int(_)) && value_type.name() == "int" {
+        if matches!(value, Value::Int(_)) && self.takes_int(source) {
             return Ok(value);
         }
+        let value_type = self.source_setup(source).value_type;
         admit(value_type, value).map_err(|problem| GraphError::about("source", self.name(source), problem))
     }
 

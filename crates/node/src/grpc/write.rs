@@ -161,8 +161,7 @@ impl WriteStream {
         check_sources(&self.caller, program, &packed.sources)?;
         self.updates.clear();
         let graph = program.graph();
-        let takes_int = |id| graph.is_source(id) && graph.value_type(id).name() == "int";
-        if packed.values.is_empty() && packed.sources.iter().all(|&source| takes_int(SignalId(source))) {
+        if packed.values.is_empty() && packed.sources.iter().all(|&source| graph.takes_int(SignalId(source))) {
             self.updates.extend(packed.unpack_ints().map_err(Refusal::Invalid)?);
         } else {
             for update in packed.unpack().map_err(Refusal::Invalid)? {
