@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Checkpoint {
+pub struct Checkpoint<State = Bytes> {
     pub wave: Wave,
     pub time_ms: u64,
     pub lineage: Lineage,
@@ -22,7 +22,7 @@ pub struct Checkpoint {
     pub since: Wave,
     pub ledger: Bytes,
     /// The state of each cell.
-    pub cells: Vec<Bytes>,
+    pub cells: Vec<State>,
     /// The writers of each ingest shard. With any, the ledger has none.
     pub intakes: Vec<Bytes>,
     /// The cells and intakes whose states are not here but in parcels.
@@ -42,12 +42,12 @@ pub struct Bookmark {
 impl Checkpoint {
     /// Puts the checkpoint of `wave` together from the blocks after it.
     pub fn find<'a>(wave: Wave, blocks: impl IntoIterator<Item = &'a Block>) -> Option<(Self, Bookmark)> {
-        let mut bytes = vec![];
+        let mut parts = vec![];
         for block in blocks {
             let Some(chunk) = block.chunk.as_ref().filter(|chunk| chunk.checkpoint == wave) else { continue };
-            bytes.extend_from_slice(&chunk.bytes);
+            parts.push(&chunk.bytes[..]);
             if chunk.is_last {
-                let mut checkpoint: Self = postcard::from_bytes(&bytes).ok()?;
+                let mut checkpoint = Self::decode(&parts.concat().into())?;
                 if let Some(states) =
                     block.parcels.contents.get(block.parcels.batches.len()..).filter(|it| !it.is_empty())
                 {
@@ -58,6 +58,14 @@ impl Checkpoint {
             }
         }
         None
+    }
+
+    /// Without a copy of the cells' states.
+    fn decode(bytes: &Bytes) -> Option<Self> {
+        let Checkpoint::<&[u8]> { wave, time_ms, lineage, earlier, program, since, ledger, cells, intakes, away } =
+            postcard::from_bytes(bytes).ok()?;
+        let cells = cells.into_iter().map(|state| bytes.slice_ref(state)).collect();
+        Some(Self { wave, time_ms, lineage, earlier, program, since, ledger, cells, intakes, away })
     }
 
     pub fn bookmark(&self, end: Wave) -> Bookmark {

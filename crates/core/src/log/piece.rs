@@ -1,6 +1,6 @@
 //! Blocks cut into pieces, and pieces put together again.
 
-use super::block::{Block, Term};
+use super::block::{Block, Chunk, Term};
 use super::shards::{self, Shards};
 use crate::Wave;
 use crate::program::codec::put_varint;
@@ -149,11 +149,29 @@ impl Pile {
     }
 }
 
-/// Without a copy of the batches.
+/// Without a copy of the batches or the chunk.
 fn decode(bytes: &Bytes) -> Option<Block> {
-    let ((head, batches), tail) = postcard::take_from_bytes::<(Head, &[u8])>(bytes).ok()?;
-    let bare = postcard::from_bytes(&[&crate::encode(&head), &[0][..], tail].concat()).ok()?;
-    Some(Block { batches: bytes.slice_ref(batches), ..bare })
+    let (head, batches, edicts, chunk, parcels): (Head, &[u8], _, Option<(_, _, _, &[u8])>, _) =
+        postcard::from_bytes(bytes).ok()?;
+    let (wave, origin, parent, saved, time_ms, checkpoint) = head;
+    let chunk = chunk.map(|(checkpoint, is_last, is_change, part)| Chunk {
+        checkpoint,
+        is_last,
+        is_change,
+        bytes: bytes.slice_ref(part),
+    });
+    Some(Block {
+        wave,
+        origin,
+        parent,
+        saved,
+        time_ms,
+        checkpoint,
+        batches: bytes.slice_ref(batches),
+        edicts,
+        chunk,
+        parcels,
+    })
 }
 
 #[cfg(test)]

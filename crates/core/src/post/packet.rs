@@ -1,7 +1,7 @@
 //! A packet's bytes. Large payloads follow the rest as they are, so neither end copies them.
 
 use crate::vault::VaultMessage;
-use crate::wire::{Appeal, Flow, Message, Order, Question, ToHead};
+use crate::wire::{Appeal, CellState, Flow, Message, Order, Question, ToHead};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,8 @@ fn payloads(messages: &mut [Message], visit: &mut impl FnMut(&mut Bytes)) {
             }
             Message::ToHead(_, ToHead::Ask { entries, .. }) => visit(entries),
             Message::Vault(VaultMessage::Keep { scrap, .. }) => visit(&mut scrap.bytes),
+            Message::FromLeader(_, Order::Seed { state: CellState::Here(state), .. })
+            | Message::ToLeader(_, Appeal::State { state: CellState::Here(state), .. }) => visit(state),
             Message::Promise(promise) => promise.pieces.iter_mut().for_each(|piece| visit(&mut piece.bytes)),
             Message::Relay(envelope) => payloads(&mut envelope.messages, visit),
             Message::Relayed { messages, .. } => payloads(messages, visit),
