@@ -5,13 +5,14 @@ use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::log::block::Term;
 use crate::log::election::{Campaign, may_lead};
+use crate::log::holdings::Holdings;
 use crate::log::piece::Piece;
 use crate::log::roster::{Mandate, RosterVersion, Standing};
 use crate::log::store::Store;
 use crate::soundings::Soundings;
 use crate::timeout::Timeout;
 use crate::wire::{Beat, Message, Probed, Promise};
-use crate::{Micros, NodeId, Wave};
+use crate::{Micros, NodeId};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,6 +36,8 @@ const STARVED_US: Micros = 3_000_000;
 const WAKING: Timeout = Timeout::one_way(80_000);
 /// How long a candidate may take over its promises. It doubles while they come late, for the sake of long logs.
 const PREPARING: Timeout = Timeout::round_trip(600_000);
+/// A new leader copies its log at least this fast, which its first round allows for.
+const COPIED_BYTES_PER_US: usize = 400;
 /// How long after the last beat a candidate on a lossy link gets no answer.
 const WARY_US: Micros = 1_500_000;
 /// Nodes of later rank do not probe while a rival does, or all of a large cluster would.
@@ -72,7 +75,7 @@ pub struct Succession {
     /// Until then it asks for no promises, since a rival of better rank may be about to.
     held_until_us: Micros,
     /// A promise that is sent once it is synced: to whom, for which term, and what the candidate has.
-    owed: Option<(NodeId, Term, Wave, RosterVersion)>,
+    owed: Option<(NodeId, Term, Holdings, RosterVersion)>,
     /// Bids since there was last a leader, and how many in a row got a promise too late.
     bids: u32,
     late_bids: u32,
@@ -118,19 +121,14 @@ impl Voter<'_> {
         }
     }
 
-    /// The whole blocks that are known to be saved, from the checkpoint up to the first that is missing.
+    /// The whole blocks after the checkpoint that are known to be saved.
     fn saved_blocks(&self) -> Vec<Piece> {
         let Some(outlook) = &self.follower.outlook else { return vec![] };
-        let mut blocks: Vec<Piece> = vec![];
-        for piece in self.store.pieces_after(self.store.checkpoint()) {
-            let next = blocks.last().map_or(self.store.checkpoint(), |last| last.wave) + 1;
-            let is_saved =
-                piece.wave <= outlook.marks.saved && outlook.view.lineage.origin(piece.wave) == Some(piece.origin);
-            if piece.wave == next && piece.index.is_none() && is_saved {
-                blocks.push(piece.clone());
-            }
-        }
-        blocks
+        let is_saved = |piece: &Piece| {
+            piece.wave <= outlook.marks.saved && outlook.view.lineage.origin(piece.wave) == Some(piece.origin)
+        };
+        let pieces = self.store.pieces_after(self.store.checkpoint());
+        pieces.filter(|piece| piece.index.is_none() && is_saved(piece)).cloned().collect()
     }
 }
 
@@ -318,7 +316,9 @@ impl Succession {
             let doublings = self.late_bids.max(campaign.rounds_failed_among_all(voter.store)).min(DOUBLINGS_MAX);
             // The last winner may have been deposed while it read a long log, and so would this one be.
             let earned_us = PREPARING.base_us << self.promises.saturating_mul(2).min(DOUBLINGS_MAX);
-            let reading_us = Leader::takeover_us_max(voter.store.usage().log_bytes).min(earned_us);
+            let log_bytes = voter.store.usage().log_bytes;
+            let reading_us =
+                Leader::takeover_us_max(log_bytes).min(earned_us + (log_bytes / COPIED_BYTES_PER_US) as Micros);
             campaign.prepare(voter.cx, voter.store, own, (voter.cx.allow(PREPARING) << doublings).max(reading_us));
         }
     }
@@ -329,7 +329,7 @@ impl Succession {
         voter: &mut Voter,
         from: NodeId,
         term: Term,
-        have: Wave,
+        have: Holdings,
         roster: RosterVersion,
         within_us: Micros,
     ) {
@@ -357,7 +357,11 @@ impl Succession {
                 time_ms: follower.clock_offset_ms.map(|offset_ms| cx.clock_ms(offset_ms)),
                 wall_ms: cx.now.wall_ms,
                 roster: store.roster().filter(|own| own.version > roster).cloned(),
-                pieces: store.pieces_after(have).cloned().collect(),
+                pieces: store
+                    .pieces_after(store.checkpoint())
+                    .filter(|piece| have.lacks(piece.wave))
+                    .cloned()
+                    .collect(),
             };
             cx.send(candidate, Message::Promise(promise));
         }

@@ -3,6 +3,7 @@
 use crate::checkpoint::Bookmark;
 use crate::ingest::{Shard, Stamp};
 use crate::log::block::Term;
+use crate::log::holdings::Holdings;
 use crate::log::piece::Piece;
 use crate::log::roster::{Incarnation, Roster, RosterVersion, Testimony};
 use crate::plan::CellId;
@@ -42,7 +43,7 @@ pub enum Message {
     Probed(Probed),
     Prepare {
         term: Term,
-        have: Wave,
+        have: Holdings,
         roster: RosterVersion,
         within_us: Micros,
     },

@@ -1,6 +1,7 @@
 //! One node's bid to lead: a probe that disturbs nobody, then promises that seal off every earlier term.
 
 use super::block::Term;
+use super::holdings::Holdings;
 use super::piece::Piece;
 use super::roster::{Mandate, Role, Roster, RosterVersion, Testimony};
 use super::store::Store;
@@ -30,8 +31,8 @@ pub struct Campaign {
     pub is_ready: bool,
     /// Set by that.
     pub term: Option<Term>,
-    /// The last wave that nobody need send.
-    have: Wave,
+    /// What nobody need send.
+    have: Holdings,
     /// The time for the promises. It starts once this node's own is synced.
     unstarted_us: Option<Micros>,
     /// What the log in the promises so far was found to lack.
@@ -77,7 +78,7 @@ impl Campaign {
             deadline_us: cx.mono_us() + PROBING_US,
             is_ready: false,
             term: None,
-            have: 0,
+            have: Holdings::default(),
             unstarted_us: None,
             lack: None,
             probed_roster: RosterVersion::default(),
@@ -134,13 +135,13 @@ impl Campaign {
         last_led.map_or(0, |term| self.highest.round().saturating_sub(term.round()) as u32)
     }
 
-    /// Asks for promises. `own` are whole, saved blocks from the checkpoint on, which nobody need send.
+    /// Asks for promises. `own` are whole, saved blocks after the checkpoint, which nobody need send.
     pub fn prepare(&mut self, cx: &mut Context, store: &mut Store, own: Vec<Piece>, within_us: Micros) {
         let term = self.highest.max(store.promised()).next(cx.rng.random());
         store.promise(term);
         (self.is_ready, self.term, self.deadline_us) = (false, Some(term), cx.mono_us() + SYNCING_US);
-        self.have = own.last().map_or(store.checkpoint(), |piece| piece.wave);
-        (self.tally.saved, self.tally.pieces) = (self.have, own);
+        (self.have, self.tally.pieces) = Holdings::of(store.checkpoint(), own);
+        self.tally.saved = self.have.through;
         self.probed_roster = store.roster().map(|roster| roster.version).unwrap_or_default();
         self.unstarted_us = Some(within_us);
     }
@@ -161,7 +162,10 @@ impl Campaign {
         self.moved_us = cx.mono_us() + within_us / 8;
         let members = store.roster().into_iter().flat_map(|roster| &roster.members);
         for member in members.filter(|member| !self.tally.promised.contains_key(&member.id)) {
-            cx.send(member.id, Message::Prepare { term, have: self.have, roster: self.probed_roster, within_us });
+            cx.send(
+                member.id,
+                Message::Prepare { term, have: self.have.clone(), roster: self.probed_roster, within_us },
+            );
         }
     }
 

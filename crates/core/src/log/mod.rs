@@ -3,6 +3,7 @@
 pub mod block;
 pub mod election;
 pub mod gather;
+pub mod holdings;
 mod index;
 pub mod piece;
 pub mod quorum;

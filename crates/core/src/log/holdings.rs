@@ -1,0 +1,61 @@
+//! Which blocks a candidate has already. With a large checkpoint in the log, promises that repeat them take seconds.
+
+use super::piece::Piece;
+use crate::Wave;
+use serde::{Deserialize, Serialize};
+
+/// Every member is sent the list.
+const GAPS_MAX: usize = 512;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Holdings {
+    /// All blocks up to here are saved.
+    pub through: Wave,
+    /// The first and last waves of the runs before that which it lacks, in order.
+    gaps: Vec<(Wave, Wave)>,
+}
+
+impl Holdings {
+    /// From whole, saved blocks after the checkpoint, in order. Gives those too that it covers.
+    pub fn of(checkpoint: Wave, blocks: impl IntoIterator<Item = Piece>) -> (Self, Vec<Piece>) {
+        let (mut own, mut kept) = (Self { through: checkpoint, gaps: vec![] }, vec![]);
+        for block in blocks {
+            if block.wave > own.through + 1 {
+                if own.gaps.len() == GAPS_MAX {
+                    break;
+                }
+                own.gaps.push((own.through + 1, block.wave - 1));
+            }
+            if block.wave > own.through {
+                own.through = block.wave;
+                kept.push(block);
+            }
+        }
+        (own, kept)
+    }
+
+    pub fn lacks(&self, wave: Wave) -> bool {
+        let gap = self.gaps.get(self.gaps.partition_point(|&(_, last)| last < wave));
+        wave > self.through || gap.is_some_and(|&(first, _)| first <= wave)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::recovery::tests::block;
+    use proptest::prelude::*;
+
+    proptest! {
+        #![proptest_config(crate::seeded_cases())]
+
+        #[test]
+        fn each_wave_after_the_checkpoint_is_either_kept_or_asked_for(mut waves in prop::collection::vec(10..4000u64, 0..1500)) {
+            waves.sort_unstable();
+            let whole = |wave| Piece::whole(&block(wave, 1, 1), Default::default());
+            let (holdings, kept) = Holdings::of(9, waves.into_iter().map(whole));
+            let kept: Vec<Wave> = kept.iter().map(|piece| piece.wave).collect();
+            prop_assert_eq!((10..4001).filter(|&wave| !holdings.lacks(wave)).collect::<Vec<_>>(), kept);
+        }
+    }
+}
