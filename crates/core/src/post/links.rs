@@ -32,6 +32,10 @@ impl Links {
         self.heard.retain(|_, (_, heard_us)| now_us < *heard_us + STALE_US);
     }
 
+    pub fn is_silent(&self, peer: NodeId) -> bool {
+        !self.heard.contains_key(&peer)
+    }
+
     pub fn is_lossy(&self, peer: NodeId) -> bool {
         self.heard.get(&peer).is_some_and(|(losses, _)| losses.is_lossy())
     }

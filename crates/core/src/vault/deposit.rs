@@ -91,9 +91,10 @@ impl Deposit {
         if self.is_sent() {
             cx.debug("parcel_sent_again", String::new());
         }
-        // Answers that are only slow keep coming.
-        if self.tries >= 2 && !self.has_news && !self.roster.saves(1, |position, _| self.has_answered(position)) {
-            cx.send(view.leader, Message::ToLeader(view.term, Appeal::Stranded));
+        // Answers that are only slow keep coming. So do a few for each new way that is tried, but batches cannot wait.
+        let is_hopeless = (self.tries >= 2 && !self.has_news) || (self.tries >= 3 && self.is_awaited);
+        if is_hopeless && !self.roster.saves(k, |position, _| self.has_answered(position)) {
+            cx.post.send_by(Route::FanIn(Lane::Both), view.leader, Message::ToLeader(view.term, Appeal::Stranded));
         }
         (self.sent_us, self.tries, self.has_news) = (cx.mono_us(), self.tries + 1, false);
         for ((index, member), shard) in (0..).zip(&self.roster.members).zip(code.cut(&self.bytes)) {
