@@ -44,7 +44,7 @@ Rate against latency for batches in the log and for references is in [batches-or
   founded. The first states now hold only imports.
 
 ## What would break first at ten times the target
-1. **The whole graph on every node.** It is 250 MB of each node's memory and 30 s of the founder's start now; 2.5 GB and minutes then.
+1. **The founder.** One thread reads and cuts the graph, in 10 to 30 s and 1.7 GB now. It would take minutes and 17 GB, and the file would pass its limit of 2 GiB.
 2. **Every parcel on every node.** 256 shards × 10,000 nodes is 2.6 million scraps a wave, and the code allows only 4,096 members.
    Parcels would have to go to random subsets, which weakens "any minority" to "almost any".
 3. **The leader's wave**, at 60 µs a node, would be 600 ms. Reports would have to be summed in the relays.
