@@ -145,8 +145,10 @@ impl Peers {
         self.counts(member) && self.get(member.id).is_some_and(|peer| !peer.is_quiet)
     }
 
+    /// One that loses much syncs some recent block, but hardly the one that is waited for.
     pub fn is_prompt(&self, cx: &Context, member: &Member) -> bool {
-        let keeps_up = |peer: &Peer| cx.since(peer.synced_attempt) < PROMPT_US + peer.path_us();
+        let keeps_up =
+            |peer: &Peer| !peer.symptoms.is_lossy() && cx.since(peer.synced_attempt) < PROMPT_US + peer.path_us();
         self.answers(member) && self.get(member.id).is_some_and(keeps_up)
     }
 
