@@ -32,6 +32,7 @@ mod symptoms;
 mod timeout;
 mod vault;
 mod view;
+mod vigil;
 mod wire;
 
 pub use api::*;

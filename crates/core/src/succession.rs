@@ -11,13 +11,12 @@ use crate::log::roster::{Mandate, RosterVersion, Standing};
 use crate::log::store::Store;
 use crate::soundings::Soundings;
 use crate::timeout::Timeout;
+use crate::vigil::{PATIENCE, Vigil};
 use crate::wire::{Beat, Message, Probed, Promise};
 use crate::{Micros, NodeId};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// How late a beat may be. Recent lateness adds to it, up to the same again.
-const PATIENCE: Timeout = Timeout::one_way(320_000);
 /// A leader whose beat is this late is asked whether it still leads.
 const MISSED: Timeout = Timeout::round_trip(60_000);
 /// A node that starts gives the others this long to find it, even if its disk says that there are none.
@@ -28,12 +27,6 @@ const TURN: Timeout = Timeout::one_way(15_000);
 const YIELD_US: Micros = 80_000;
 /// The most that a rival gets, and how long a probe waits for an answer.
 const YIELD_US_MAX: Micros = 400_000;
-/// A node that was not run for this long has stood still, and what it reads next may be as old.
-const STANDSTILL_US: Micros = 150_000;
-/// Standstills closer together than this are no pause, but a lack of processor time that the leader may share.
-const STARVED_US: Micros = 3_000_000;
-/// How long it takes to read what has queued up meanwhile.
-const WAKING: Timeout = Timeout::one_way(80_000);
 /// How long a candidate may take over its promises. It doubles while they come late, for the sake of long logs.
 const PREPARING: Timeout = Timeout::round_trip(600_000);
 /// A new leader copies its log at least this fast, which its first round allows for.
@@ -53,21 +46,10 @@ pub struct Succession {
     /// The leader or candidate that this node stands by, and until when.
     bound: Option<(NodeId, Micros)>,
     pub has_leader: bool,
-    /// When the next beat is due, and the worst recent lateness.
-    beat_due_us: Micros,
-    lateness_us: Micros,
+    vigil: Vigil,
     round_trip_us: Micros,
-    /// With its sender, and when it reached this machine.
-    last_beat: Option<(NodeId, Beat, Micros)>,
-    /// Whether the leader itself sent that one so late that others may have given it up.
-    was_leader_late: bool,
     /// When this node last stopped leading.
     led_us: Option<Micros>,
-    /// When this node last ran, and when it last woke from a standstill.
-    ran_us: Micros,
-    woke_us: Micros,
-    /// Until when its machine counts as starved: it has stood still twice in a short time.
-    starved_until_us: Micros,
     /// Probes that came while this node was bound: when, and what they asked.
     deferred: BTreeMap<NodeId, (Micros, u64, usize, RosterVersion)>,
     /// Each rival is yielded to once, since it may be unable to win.
@@ -134,7 +116,7 @@ impl Voter<'_> {
 
 impl Succession {
     pub fn new(voter: &mut Voter) -> Self {
-        let mut succession = Self { ran_us: voter.cx.mono_us(), ..Self::default() };
+        let mut succession = Self { vigil: Vigil::new(voter.cx), ..Self::default() };
         succession.schedule(voter, LISTEN_US);
         succession
     }
@@ -162,7 +144,7 @@ impl Succession {
     }
 
     pub fn is_beat_late(&self, cx: &Context) -> bool {
-        self.has_leader && cx.is_past(self.beat_due_us, MISSED)
+        self.has_leader && cx.is_past(self.vigil.beat_due_us, MISSED)
     }
 
     fn rank(&self, voter: &Voter) -> usize {
@@ -185,51 +167,13 @@ impl Succession {
 
     /// A rival may be deaf or dead, so it gets no more time than it needs.
     fn yield_us(&self, cx: &Context) -> Micros {
-        let needed_us = if self.beat_due_us > 0 { YIELD_US + self.round_trip_us * 3 / 2 } else { YIELD_US_MAX };
+        let needed_us = if self.vigil.beat_due_us > 0 { YIELD_US + self.round_trip_us * 3 / 2 } else { YIELD_US_MAX };
         cx.allow(Timeout::round_trip((needed_us << self.bids.min(DOUBLINGS_MAX)).min(YIELD_US_MAX)))
     }
 
-    fn note_running(&mut self, cx: &Context) {
-        if cx.since(self.ran_us) > STANDSTILL_US {
-            if self.woke_us > 0 && cx.since(self.woke_us) < STARVED_US {
-                self.starved_until_us = cx.mono_us() + STARVED_US;
-            }
-            self.woke_us = cx.mono_us();
-        }
-        self.ran_us = cx.mono_us();
-    }
-
     pub fn on_beat(&mut self, cx: &Context, leader: NodeId, beat: Beat) {
-        self.note_running(cx);
-        let mut arrived_us = cx.mono_us();
-        if let Some((_, last, last_us)) =
-            self.last_beat.filter(|&(from, last, _)| from == leader && last.serial <= beat.serial)
-        {
-            let (gap_us, is_next) = (beat.sent_us.saturating_sub(last.sent_us), beat.serial <= last.serial + 1);
-            // A beat that has waited through a standstill of this node does not show that the leader lives now.
-            let is_starved = cx.mono_us() < self.starved_until_us;
-            if self.has_leader && !is_starved && cx.since(self.woke_us) < WAKING.base_us {
-                arrived_us = arrived_us.min(last_us + gap_us);
-            }
-            // Beats that were lost say nothing about how late they can be.
-            if self.has_leader && is_next {
-                self.lateness_us =
-                    self.lateness_us.max(arrived_us.saturating_sub(self.beat_due_us)).min(PATIENCE.base_us);
-            }
-            // A leader that was given up for its own lateness must first be on time, or one that crawls would stay.
-            if gap_us > 0 {
-                let has_watched = !is_starved && self.woke_us < last_us;
-                self.was_leader_late = has_watched && is_next && gap_us > last.next_us + cx.allow(PATIENCE);
-            }
-            if !self.has_leader && leader != cx.me && self.was_leader_late {
-                return self.last_beat = Some((leader, beat, arrived_us));
-            }
-        } else {
-            self.was_leader_late = false;
-        }
-        (self.last_beat, self.beat_due_us) = (Some((leader, beat, arrived_us)), arrived_us + beat.next_us);
-        let until_us = self.beat_due_us + cx.allow(PATIENCE) + self.lateness_us;
-        self.bound = Some((leader, until_us.max(cx.mono_us() + cx.allow(WAKING))));
+        let Some(until_us) = self.vigil.on_beat(cx, leader, beat, self.has_leader) else { return };
+        self.bound = Some((leader, until_us));
         (self.has_leader, self.round_trip_us) = (true, beat.round_trip_us);
         (self.bids, self.late_bids, self.was_promised_late, self.promises) = (0, 0, false, 0);
         (self.campaign, self.owed, self.obstacle) = (None, None, None);
@@ -265,11 +209,11 @@ impl Succession {
         }
         // A candidate on a lossy link would soon resign, so the others get their chance first.
         let links = &voter.cx.post.links;
-        if links.is_to_blame(from) && voter.cx.since(self.beat_due_us) < WARY_US {
+        if links.is_to_blame(from) && voter.cx.since(self.vigil.beat_due_us) < WARY_US {
             return;
         }
         // Over a lossy link, the leader's resignation may well have been missed, and a candidate's bid gets stuck.
-        let is_doubtful = (self.has_leader && (self.was_leader_late || voter.follower.symptoms.is_lossy()))
+        let is_doubtful = (self.has_leader && (self.vigil.was_leader_late || voter.follower.symptoms.is_lossy()))
             || self.bound.is_some_and(|(bound, _)| links.is_lossy(bound));
         if self.bound.is_some_and(|(bound, _)| bound != from) && !is_doubtful {
             self.deferred.insert(from, (voter.cx.mono_us(), token, rank, roster));
@@ -397,7 +341,7 @@ impl Succession {
     }
 
     pub fn tick(&mut self, voter: &mut Voter) {
-        self.lateness_us -= self.lateness_us / 200;
+        self.vigil.tick();
         self.deferred.retain(|_, (since_us, ..)| voter.cx.since(*since_us) < YIELD_US_MAX);
         if let Some(campaign) = &mut self.campaign {
             campaign.tick(voter.cx, voter.store);
@@ -405,13 +349,13 @@ impl Succession {
     }
 
     pub fn flush(&mut self, voter: &mut Voter) {
-        self.note_running(voter.cx);
-        let (symptoms, is_recent) = (voter.follower.symptoms, voter.cx.since(self.beat_due_us) < WARY_US);
+        self.vigil.note_running(voter.cx);
+        let (symptoms, is_recent) = (voter.follower.symptoms, voter.cx.since(self.vigil.beat_due_us) < WARY_US);
         let sees_loss = symptoms.misses_beats() || (!self.has_leader && voter.cx.post.links.is_any_lossy());
         let is_in_doubt = sees_loss && !symptoms.is_sluggish() && is_recent;
         self.soundings.flush(voter.cx, voter.store.roster().map(|roster| &**roster), is_in_doubt);
         // A node on lossy links would soon resign, so it lets the others go first, unless its links recover.
-        if !self.has_leader && voter.cx.since(self.beat_due_us) < WARY_US / 2 && voter.cx.post.links.are_lossy() {
+        if !self.has_leader && voter.cx.since(self.vigil.beat_due_us) < WARY_US / 2 && voter.cx.post.links.are_lossy() {
             let again_us = voter.cx.mono_us() + MISSED.base_us;
             (self.bid_us, self.held_until_us) = (self.bid_us.max(again_us), self.held_until_us.max(again_us));
         }
