@@ -40,8 +40,10 @@ impl FoldedGraph {
         let source_setup =
             |(type_name, merge, initial): (String, _, _)| SourceSetup::new(kinds, &type_name, merge, Some(initial));
         let setup = |(name, hash, params): (String, u32, String)| {
-            let form = kinds.forms(&name)?.iter().find(|form| form.hash() == hash);
-            Setup::tuned(kinds, form.ok_or_else(|| Error::new(format!("{name} has other types")))?, &params)
+            // Forms with the same types differ in their params, and the first that took them was chosen.
+            let forms = kinds.forms(&name)?.iter().filter(|form| form.hash() == hash);
+            let tuned = forms.map(|form| Setup::tuned(kinds, form, &params)).reduce(Result::or);
+            tuned.unwrap_or_else(|| Err(Error::new(format!("{name} has other types"))))
         };
         let refusal = |problem| GraphError::new(format!("the graph does not suit this program: {problem}"));
         let source_setups = self.source_setups.into_iter().map(source_setup).collect::<Result<_, _>>();

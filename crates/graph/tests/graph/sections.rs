@@ -1,7 +1,10 @@
 //! Graphs that are large enough for several sections and several ranges of names.
 
-use serde_json::Value;
+use crate::rig::{Rig, graph, reactor, source};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use wavefront_graph::{FoldedGraph, Graph, GraphSpec, Kinds, Merge, ReactorSpec, SignalId, SourceSpec};
+use wavefront_graph::{Input, Reactor, Result, View, Wave};
 
 const SECTION_LEN: usize = 1 << 14;
 
@@ -73,4 +76,45 @@ fn a_name_that_returns_in_a_later_section_is_refused() {
     let mut spec = spec(2 * SECTION_LEN, 2 * SECTION_LEN);
     spec.sources[SECTION_LEN + 5].name = name(3);
     assert_eq!(Graph::new(&spec, &Kinds::standard()).unwrap_err().signal(), Some(&*name(3)));
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Echo;
+
+impl Reactor for Echo {
+    type Inputs = Input<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        input.value()
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Scale;
+
+#[derive(Serialize, Deserialize)]
+struct Factor {
+    by: i64,
+}
+
+impl Reactor for Scale {
+    type Inputs = Input<i64>;
+    type Output = i64;
+    type Params = Factor;
+
+    fn react(&mut self, input: View<Self::Inputs>, wave: &mut Wave<Factor>) -> Result<i64> {
+        Ok(input.value()? * wave.params().by)
+    }
+}
+
+#[test]
+fn forms_that_differ_only_in_their_params_are_told_apart() {
+    let kinds = Kinds::standard().kind::<Echo>("scale").overload::<Scale>("scale");
+    let scale = |name, params| reactor(name, "scale", &["a"], params);
+    let signals = [source("a", "last"), scale("same", Value::Null), scale("thrice", json!({"by": 3}))];
+    let mut rig = Rig::of(sent(&graph(&kinds, &signals).unwrap()));
+    rig.write("a", 2).wave(1);
+    assert_eq!((rig.get("same"), rig.get("thrice")), (json!(2), json!(6)));
 }
