@@ -233,7 +233,19 @@ mod tests {
             let piece = Piece { parcels: Some(parcels), ..whole.clone() }.cut(Code { k: 2, n: 40 }).swap_remove(0);
             Entry::of(&piece, &Inventory::default()).k
         };
-        assert_eq!((k(vec![]), k(vec![crate::vault::Key { until: 9, id: 1 }])), (2, 10));
+        assert_eq!((k(vec![]), k(vec![crate::vault::Key { until: 9, id: 1 }])), (2, 13));
+    }
+
+    #[test]
+    fn a_large_clusters_parcels_are_missing_once_too_few_nodes_stay_for_their_code() {
+        use crate::log::{piece::Code, recovery::tests::block, roster::bolder_k};
+        let (code, mut index) = (Code { k: 75, n: 300 }, Index::default());
+        let piece = Piece { code, index: Some(0), parcels: None, ..Piece::whole(&block(1, 1, 0), Term::default()) };
+        index.add(DiskRange { segment: 0, offset: 0, len: 1 }, vec![Entry::of(&piece, &Inventory::default())]);
+        index.limit_k(bolder_k(75));
+        assert_eq!(index.gap(1, 1), None);
+        index.limit_k(bolder_k(75) - 1);
+        assert_eq!(index.gap(1, 1), Some((1, 1)));
     }
 
     proptest! {

@@ -94,7 +94,12 @@ pub fn minority(n: usize) -> usize {
 
 /// No code for `n` nodes has a larger `k`.
 pub fn widest_k(n: usize) -> usize {
-    k_for(n, n)
+    bolder_k(k_for(n, n))
+}
+
+/// For the parcels of a large cluster.
+pub fn bolder_k(k: usize) -> usize {
+    k + k / 3
 }
 
 fn k_for(n: usize, prompt: usize) -> usize {
