@@ -62,6 +62,8 @@ pub use graph::change::ChangePlan;
 #[doc(hidden)]
 pub use graph::codec::FoldedGraph;
 pub use graph::pattern::pattern_matches;
+#[doc(hidden)]
+pub use graph::tables::Lists;
 pub use graph::{Graph, limits};
 pub use instance::{Instance, Seen};
 pub use kinds::Kinds;

@@ -1,14 +1,16 @@
 //! A flat container, so that a graph takes a few allocations whatever its size.
 
+use std::ops::Index;
+
 /// A list of lists.
-pub(crate) struct Lists<T> {
+pub struct Lists<T = u32> {
     /// List `n` is `items[starts[n]..starts[n + 1]]`.
     starts: Vec<u32>,
     items: Vec<T>,
 }
 
 impl<T: Copy> Lists<T> {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self { starts: vec![0], items: Vec::new() }
     }
 
@@ -37,8 +39,14 @@ impl<T: Copy> Lists<T> {
     }
 
     #[inline]
+    #[expect(clippy::len_without_is_empty, reason = "nothing needs it")]
     pub fn len(&self) -> usize {
         self.starts.len() - 1
+    }
+
+    /// All lists, one after another.
+    pub fn items(&self) -> &[T] {
+        &self.items
     }
 
     pub fn map<U>(self, convert: impl FnMut(T) -> U) -> Lists<U> {
@@ -48,5 +56,34 @@ impl<T: Copy> Lists<T> {
     pub fn shrink_to_fit(&mut self) {
         self.starts.shrink_to_fit();
         self.items.shrink_to_fit();
+    }
+}
+
+impl Lists {
+    /// Makes a set of each row, in rising order.
+    pub fn from_rows(rows: impl Iterator<Item = impl IntoIterator<Item = u32>>) -> Self {
+        let (mut lists, mut set) = (Self::new(), Vec::new());
+        for row in rows {
+            set.extend(row);
+            set.sort_unstable();
+            set.dedup();
+            lists.push(set.drain(..));
+        }
+        lists
+    }
+
+    /// For each number below `bound`, the lists that hold it.
+    pub fn transposed(&self, bound: usize) -> Self {
+        let pairs = |list| self.get(list).iter().map(move |&item| (item as usize, list as u32));
+        Self::grouped(bound, (0..self.len()).flat_map(pairs), 0)
+    }
+}
+
+impl Index<u32> for Lists {
+    type Output = [u32];
+
+    #[inline]
+    fn index(&self, list: u32) -> &[u32] {
+        self.get(list as usize)
     }
 }

@@ -2,12 +2,13 @@
 
 use super::budget::{Budget, Size};
 use super::stages::Staging;
-use super::topology::{Lists, Topology};
+use super::topology::Topology;
 use crate::plan::CellId;
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use wavefront_graph::Lists;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A cheap stage with less than this part of the work is a hub: splitting it would only multiply its links.
@@ -47,7 +48,7 @@ impl Packing {
 pub(super) fn pack(topology: &Topology, staging: &Staging, budget: &Budget, wanted: u64) -> Packing {
     let mut cell_of = vec![CellId::MAX; topology.len() as usize];
     let mut cells = 0;
-    for stage in 0..staging.stages.len() {
+    for stage in 0..staging.stages.len() as u32 {
         let groups: Vec<&[u32]> = staging.stages[stage].iter().map(|&group| &staging.members[group]).collect();
         let size = |reactor: &u32| Size { reactors: 1, cost_ns: topology.cost_ns[*reactor as usize] };
         let sizes: Vec<Size> = groups.iter().map(|group| group.iter().map(size).sum()).collect();

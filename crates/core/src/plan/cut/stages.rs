@@ -4,9 +4,10 @@
 //! groups that this forms stay within a cap. What it cannot take waits for the next stage.
 
 use super::budget::{Budget, Size};
-use super::topology::{Lists, Topology};
+use super::topology::Topology;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use wavefront_graph::Lists;
 
 /// Reactors that share this many sources stay together, since each cell that reads a source pays for its updates.
 const SHARED_SOURCES_MIN: u64 = 4;
@@ -220,7 +221,7 @@ impl<'a> Stager<'a> {
     fn finish(self, limit: Size) -> Staging {
         let members = Lists::from_rows(self.parent.iter().map(|&group| [group])).transposed(self.parent.len());
         let stage_of_group = |group| members[group].first().map(|&member| self.stage_of[member as usize]);
-        let stages = Lists::from_rows((0..members.len()).map(stage_of_group)).transposed(self.stages as usize);
+        let stages = Lists::from_rows((0..members.len() as u32).map(stage_of_group)).transposed(self.stages as usize);
         Staging { stages, members, limit }
     }
 

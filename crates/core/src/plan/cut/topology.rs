@@ -3,8 +3,7 @@
 use super::{hint_ns, reactors, sources};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
-use std::ops::Index;
-use wavefront_graph::{Graph, SignalId};
+use wavefront_graph::{Graph, Lists, SignalId};
 
 pub(super) struct Topology {
     /// The reactors that each reactor reads.
@@ -46,61 +45,5 @@ impl Topology {
 
     pub fn len(&self) -> u32 {
         self.cost_ns.len() as u32
-    }
-}
-
-/// Many sets of numbers, each in rising order, in one allocation.
-pub(super) struct Lists {
-    starts: Vec<usize>,
-    items: Vec<u32>,
-}
-
-impl Lists {
-    pub fn from_rows(rows: impl Iterator<Item = impl IntoIterator<Item = u32>>) -> Self {
-        let (mut starts, mut items, mut set) = (vec![0], Vec::new(), Vec::new());
-        for row in rows {
-            set.extend(row);
-            set.sort_unstable();
-            set.dedup();
-            items.append(&mut set);
-            starts.push(items.len());
-        }
-        Self { starts, items }
-    }
-
-    pub fn len(&self) -> u32 {
-        self.starts.len() as u32 - 1
-    }
-
-    /// All sets, one after another.
-    pub fn items(&self) -> &[u32] {
-        &self.items
-    }
-
-    /// For each number below `bound`, the sets that hold it.
-    pub fn transposed(&self, bound: usize) -> Self {
-        let mut starts = vec![0; bound + 1];
-        for &item in &self.items {
-            starts[item as usize + 1] += 1;
-        }
-        for item in 0..bound {
-            starts[item + 1] += starts[item];
-        }
-        let (mut next, mut items) = (starts.clone(), vec![0; self.items.len()]);
-        for row in 0..self.len() {
-            for &item in &self[row] {
-                items[next[item as usize]] = row;
-                next[item as usize] += 1;
-            }
-        }
-        Self { starts, items }
-    }
-}
-
-impl Index<u32> for Lists {
-    type Output = [u32];
-
-    fn index(&self, row: u32) -> &[u32] {
-        &self.items[self.starts[row as usize]..self.starts[row as usize + 1]]
     }
 }
