@@ -8,8 +8,10 @@ use super::throttle::Throttle;
 use super::{Batch, Client, Error};
 use crate::logic::{Answer, BATCHES_IN_FLIGHT_MAX, Micros, NodeIndex, Outcome, Receipt, Ticket, WriterLogic};
 use prost::bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::AddAssign;
 use std::sync::Arc;
 use tokio::sync::mpsc;
 use wavefront_proto::{self as proto, RefusalCode, WRITERS_PER_STREAM_MAX};
@@ -21,7 +23,7 @@ const UNREAD_RESPONSES_MAX: usize = 1024;
 pub struct WriterId(u32);
 
 /// Why batches were sent again.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Retries {
     /// All sendings after a batch's first, those after a silence or a move included.
     pub resent: u64,
@@ -29,6 +31,16 @@ pub struct Retries {
     pub sequence_gap: u64,
     pub unavailable: u64,
     pub connections_lost: u64,
+}
+
+impl AddAssign for Retries {
+    fn add_assign(&mut self, other: Self) {
+        self.resent += other.resent;
+        self.overloaded += other.overloaded;
+        self.sequence_gap += other.sequence_gap;
+        self.unavailable += other.unavailable;
+        self.connections_lost += other.connections_lost;
+    }
 }
 
 impl Retries {

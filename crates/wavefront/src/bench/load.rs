@@ -106,17 +106,8 @@ pub struct Played {
     pub acknowledgement: Times,
     /// How late the generator itself was with a batch that a writer had room for.
     pub lag: Times,
-    pub retries: RetryCounts,
+    pub retries: Retries,
     pub shed_batches: u64,
-}
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct RetryCounts {
-    pub resent: u64,
-    pub overloaded: u64,
-    pub sequence_gap: u64,
-    pub unavailable: u64,
-    pub connections_lost: u64,
 }
 
 impl Played {
@@ -128,11 +119,7 @@ impl Played {
             all.acknowledgement.add(&acknowledgement);
             all.lag.add(&lag);
             all.shed_batches += shed_batches;
-            all.retries.resent += retries.resent;
-            all.retries.overloaded += retries.overloaded;
-            all.retries.sequence_gap += retries.sequence_gap;
-            all.retries.unavailable += retries.unavailable;
-            all.retries.connections_lost += retries.connections_lost;
+            all.retries += retries;
         }
         Ok(all)
     }
@@ -257,9 +244,7 @@ impl Cursor<'_> {
                 report_us = now_us + RECEIPTS_EVERY_US;
             }
             if is_done {
-                let Retries { resent, overloaded, sequence_gap, unavailable, connections_lost } = writers.retries();
-                let retries = RetryCounts { resent, overloaded, sequence_gap, unavailable, connections_lost };
-                return Ok(Played { retries, ..self.played });
+                return Ok(Played { retries: writers.retries(), ..self.played });
             }
             let is_stalled = now_us >= progress_us + STALL_MAX.as_micros() as u64;
             ensure!(!is_stalled, "the cluster acknowledged nothing for {} s", STALL_MAX.as_secs());

@@ -3,12 +3,13 @@
 use super::Plan;
 use super::churn::Churned;
 use super::fault::Struck;
-use super::load::{Played, RetryCounts};
+use super::load::Played;
 use super::tally::{Spread, Tally};
 use super::usage::{Holdings, Used};
 use serde::Serialize;
 use std::fmt;
 use std::time::Duration;
+use wavefront_client::Retries;
 
 const NODES_PRINTED_MAX: usize = 10;
 
@@ -38,7 +39,7 @@ pub struct Report {
     /// The longest from a receipt until the sink held its wave.
     sink_lag_max_ms: f64,
     generator_lag_ms: Spread,
-    retries: RetryCounts,
+    retries: Retries,
     shed_batches: u64,
     /// Of the further subscribers that kept a record.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -125,7 +126,7 @@ impl fmt::Display for Report {
         writeln!(out, "to the receipt  {}", self.acknowledgement_ms)?;
         writeln!(out, "receipt to sink max {:.2} ms", self.sink_lag_max_ms)?;
         writeln!(out, "generator's lag {}", self.generator_lag_ms)?;
-        let RetryCounts { resent, overloaded, sequence_gap, unavailable, connections_lost } = self.retries;
+        let Retries { resent, overloaded, sequence_gap, unavailable, connections_lost } = self.retries;
         writeln!(
             out,
             "refusals        {overloaded} overloaded, {sequence_gap} out of order, {unavailable} unavailable"
