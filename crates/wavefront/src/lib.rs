@@ -12,6 +12,7 @@ pub mod local;
 mod log;
 mod operator;
 mod runtime;
+mod whole_file;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/clients.md")]

@@ -1,12 +1,12 @@
 //! `wavefront backup` and `wavefront export`, and how other commands get at an archive.
 
 use super::target::Target;
+use crate::whole_file::{self, Readers};
 use anyhow::{Context, Result};
 use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use tempfile::NamedTempFile;
 use wavefront_core::Wave;
 use wavefront_core::history::{Archive, ArchiveError, Moment};
 
@@ -62,22 +62,14 @@ pub fn export(ExportArgs { output: BackupArgs { file, target }, stretch }: Expor
 
 /// The file gets its name once it is synced and has been read back.
 fn save<R: Read>(path: &Path, fetch: impl FnOnce() -> Result<R>) -> Result<(Moment, Moment, u64)> {
-    let cannot_write = || format!("cannot write {}", path.display());
-    let folder = std::path::absolute(path)?.parent().with_context(cannot_write)?.to_owned();
-    let mut draft = NamedTempFile::new_in(&folder).with_context(cannot_write)?;
-    let bytes = io::copy(&mut fetch()?, &mut draft)
-        .with_context(|| format!("the archive broke off, and {} is as it was", path.display()))?;
-    let (first, last) = read(draft.path(), |archive| {
-        let ends = (archive.first(), archive.last());
-        archive.check().map(|()| ends)
-    })?;
-    draft.as_file().sync_all().with_context(cannot_write)?;
-    draft
-        .persist(path)
-        .map_err(io::Error::from)
-        .and_then(|_| File::open(folder)?.sync_all())
-        .with_context(cannot_write)?;
-    Ok((first, last, bytes))
+    whole_file::write_with(path, Readers::Owner, |draft| {
+        let bytes = io::copy(&mut fetch()?, draft)
+            .with_context(|| format!("the archive broke off, and {} is as it was", path.display()))?;
+        read(draft.path(), |archive| {
+            let outcome = (archive.first(), archive.last(), bytes);
+            archive.check().map(|()| outcome)
+        })
+    })
 }
 
 pub fn read<T>(path: &Path, work: impl FnOnce(Archive<BufReader<File>>) -> Result<T, ArchiveError>) -> Result<T> {

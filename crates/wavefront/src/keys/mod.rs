@@ -2,10 +2,10 @@
 
 mod certificates;
 
+use crate::whole_file::{self, Readers};
 use anyhow::{Context, Result, anyhow, ensure};
 use certificates::Authority;
 use std::fs::{self, DirBuilder, File};
-use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use wavefront_client::Credentials;
@@ -111,13 +111,6 @@ fn read(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Only the owner can read the file, and never a part of it.
 fn replace(path: &Path, text: &str) -> Result<()> {
-    let write = || -> Result<()> {
-        let mut draft = tempfile::NamedTempFile::new_in(path.parent().context("it is no file")?)?;
-        draft.write_all(text.as_bytes())?;
-        draft.as_file().sync_all()?;
-        Ok(draft.persist(path).map(drop)?)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    whole_file::write(path, Readers::Owner, text.as_bytes())
 }

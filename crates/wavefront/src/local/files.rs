@@ -1,10 +1,10 @@
 //! The JSON files in a local cluster's folder.
 
+use crate::whole_file::{self, Readers};
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::path::{Path, PathBuf};
 
 /// `cluster.json`, which exists while the cluster runs.
@@ -45,14 +45,6 @@ pub(super) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     read().with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// A reader sees the whole file or none of it.
 pub(super) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let write = || -> Result<()> {
-        let draft = path.with_extension("draft");
-        let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec_pretty(value)?)?;
-        file.sync_all()?;
-        Ok(fs::rename(draft, path)?)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    whole_file::write(path, Readers::AsUmaskAllows, &serde_json::to_vec_pretty(value)?)
 }
