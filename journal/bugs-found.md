@@ -28,6 +28,7 @@ with the code that had the bug. The six holes in the first design of the log are
 | The leader released history for a commit that was not yet saved, and might be lost with it. Found by reading. | Only saved commits release any. | |
 | A cluster was drained to three while one of those was down. History stayed in two pieces of which it took both, and one wipe lost it. | The code must allow for one of those that stay lacking it. | `drained-to-three-with-one-down` |
 | Above 32 nodes, a piece does not name its parcels, so a far drain could miss those that were coded for more nodes than their block. Found by reading; no scenario has shown it. | Such a piece counts as coded for the most nodes possible. | `cases/drained-far-down-with-shards` |
+| Large clusters began to code parcels a third wider than that, so a cluster that shrank by a third to a half did not cut them anew. Found by reading, and shown by a unit test. | Both take the width from one function. | |
 | A node had whole blocks but only scraps of their parcels. It lacked nothing, so the others were drained, and the parcels were lost. | Up to 32 nodes, a piece counts as needing as many nodes as its parcels do. | `parcels-coded-for-nodes-that-left` |
 | A replay asked where a later stretch begins, and history had moved on. The refusal came when the sink was live again, and told it that its history was gone. | A refusal counts only while the watch waits for that very checkpoint. | `late-refusal-for-a-replay` |
 
@@ -35,6 +36,7 @@ with the code that had the bug. The six holes in the first design of the log are
 
 | What happened | Fix | Scenario |
 |---|---|---|
+| A folded graph named each form of a kind by its types alone. A program with two forms that differ only in their params could not be opened. Found by reading, and shown by a test. | The first form that takes the params is used, as when the graph was made. | |
 | A read of a recent wave outlived its answer by one flush. A tick in between could merge a subscription into it, which then got one more frame and no other. Found by reading, and shown by a unit test. | Reads share no watch. | |
 | A stalled sink's buffer was weighed by the number of values, so long JSON values could take gigabytes. Found by reading, and shown by a unit test. | Their text counts. | |
 | With a million writers' names, a new leader read its ledger for a second, and then resigned because it had saved nothing. So did every heir, for ever. With five nodes, rivals also deposed it meanwhile. Found on real nodes that were filled to the limit, as the simulator charged nothing for a takeover. | That time counts as part of its election, and after a lost round voters wait as long as the log's size explains. Reading the ledger in a job would spare the lost round, but needs a leader that can run without one. | `cases/slow-takeover` |
