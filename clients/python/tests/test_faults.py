@@ -75,7 +75,7 @@ def test_a_sink_waits_for_none_of_a_run_of_paused_nodes(start, monkeypatch):
     client = cluster.connect()
     sink = client.sink("total")
     next(sink)
-    addresses, paused = [node["http"] for node in cluster.nodes], [sink._stream.node]
+    addresses, paused = [node["http"] for node in cluster.nodes], [sink._node]
     while len(paused) < 4:
         paused.append(client._cluster.routes.choose_besides(paused))
     subscribed, subscribe = [], sink._subscribe
@@ -89,6 +89,30 @@ def test_a_sink_waits_for_none_of_a_run_of_paused_nodes(start, monkeypatch):
     assert (frame.wave, frame.values) == (write.result().wave, {"total": 1})
     assert subscribed
     assert not set(subscribed) & set(paused)
+
+
+def test_a_sink_keeps_a_silent_stream_until_another_has_a_frame(start, monkeypatch):
+    """As when a new subscription must compute old waves again, and the first was only slow."""
+    cluster = start(1)
+    client = cluster.connect()
+    sink = client.sink("total")
+    next(sink)
+    transport, is_over = client._cluster.transport, threading.Event()
+    open_now = transport.open
+
+    def open_late(node, request, patience_s):
+        if request.target.startswith("/v1/subscribe"):
+            is_over.wait()
+        return open_now(node, request, patience_s)
+
+    monkeypatch.setattr(transport, "open", open_late)
+    cluster.signal(0, SIGSTOP)
+    assert sink.next(timeout=1.5) is None
+    cluster.signal(0, SIGCONT)
+    receipt = client.writer().write({"in/a": 1})
+    frame = sink.next(timeout=PATIENCE_S)
+    is_over.set()
+    assert (frame.wave, frame.values) == (receipt.wave, {"total": 1})
 
 
 def test_a_write_waits_out_the_loss_of_a_majority(start):

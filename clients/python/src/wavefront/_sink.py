@@ -1,16 +1,14 @@
 """Subscribes, and after any failure goes on from its last wave on another node."""
 
-import json
 import time
-from collections.abc import Iterator
+import weakref
+from functools import partial
 from typing import Self
 from urllib.parse import quote
 
-from urllib3 import BaseHTTPResponse
-from urllib3.exceptions import HTTPError
-
-from ._cluster import Cluster, Failures, deadline_after
+from ._cluster import PATIENCE_S_MAX, Cluster, Failures, deadline_after
 from ._errors import Invalid, Unreachable
+from ._streams import Streams
 from ._transport import Failure, get, post
 from ._values import Frame
 
@@ -22,42 +20,6 @@ def sink_path(name: str) -> str:
     return "/v1/sinks/" + quote(name, safe="")
 
 
-class _Stream:
-    """One subscription on one node."""
-
-    def __init__(self, node: str, response: BaseHTTPResponse) -> None:
-        self.node = node
-        self._response = response
-        self._chunks: Iterator[bytes] = response.stream(None)
-        self._buffer = bytearray()
-
-    def read(self, patience_s: float) -> Frame:
-        socket = getattr(self._response.connection, "sock", None)
-        if socket:
-            socket.settimeout(patience_s)
-        while True:
-            line = self._line()
-            if line.startswith(b"data:"):
-                return Frame.from_json(json.loads(line[5:]))
-
-    def _line(self) -> bytearray:
-        searched = 0
-        while (end := self._buffer.find(b"\n", searched)) < 0:
-            searched = len(self._buffer)
-            try:
-                self._buffer += next(self._chunks)
-            except StopIteration:
-                raise Failure("it ended the stream", 503) from None
-            except HTTPError as error:
-                raise Failure(error) from error
-        line = self._buffer[:end]
-        del self._buffer[: end + 1]
-        return line
-
-    def close(self) -> None:
-        self._response.close()
-
-
 class Sink:
     """Frames whose waves rise strictly, with none left out, whatever nodes fail meanwhile. One thread may read it."""
 
@@ -67,7 +29,10 @@ class Sink:
         self._position = after
         self._name = name
         self._every_wave = every_wave
-        self._stream: _Stream | None = None
+        self._streams = Streams()
+        weakref.finalize(self, self._streams.close)
+        # The node whose frames come, unless it has fallen silent.
+        self._node: str | None = None
         # Outlasts a call, so that polling with a short timeout cannot starve a first frame that is slow to compute.
         self._failures = Failures()
 
@@ -103,32 +68,27 @@ class Sink:
 
     def close(self) -> None:
         """Ends the subscription. A later call of `next` goes on from the same position."""
-        if self._stream:
-            self._stream.close()
-            self._stream = None
+        self._streams.close()
+        self._node = None
 
     def _read(self, deadline: float) -> Frame | None:
-        if not self._stream:
+        if not self._node:
             return self._cluster.retry(self._subscribe, deadline, self._failures)
-        self._cluster.survey_if_due(self._stream.node)
+        self._cluster.survey_if_due(self._node)
         try:
-            return self._stream.read(max(self._cluster.routes.patience_s(time.monotonic()), SILENCE_S_MIN))
+            return self._streams.read(max(self._cluster.routes.patience_s(time.monotonic()), SILENCE_S_MIN))[1]
         except Failure as failure:
-            self._cluster.blame(self._stream.node, failure)
-            self._failures.is_wary = failure.is_silence
-            self.close()
+            self._cluster.blame(self._node, failure)
+            self._node, self._failures.is_wary = None, failure.is_silence
             return None
 
     def _subscribe(self, node: str, patience_s: float) -> Frame:
         # Empty frames are signs of life, and keep the position from ageing out of the history.
         request = get("/v1/subscribe", signals=self._signals, after=self._position, sink=self._name, empty="true")
-        stream = _Stream(node, self._cluster.transport.open(node, request, patience_s))
-        try:
-            frame = stream.read(patience_s)
-        except BaseException:
-            stream.close()
-            raise
-        self._stream, self._failures = stream, Failures()
+        self._streams.add(node, partial(self._cluster.transport.open, node, request, PATIENCE_S_MAX))
+        self._node, frame = self._streams.read(patience_s)
+        self._cluster.routes.served(self._node)
+        self._failures = Failures()
         return frame
 
     def __iter__(self) -> Self:

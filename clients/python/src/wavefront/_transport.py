@@ -25,7 +25,7 @@ class Failure(Exception):
     def __init__(self, cause: object, status: int | None = None) -> None:
         super().__init__(str(cause))
         self.status = status
-        self.is_silence = isinstance(cause, ReadTimeoutError)
+        self.is_silence = isinstance(cause, ReadTimeoutError | TimeoutError)
         self.is_overload = status == 429
 
 

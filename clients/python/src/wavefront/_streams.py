@@ -1,0 +1,103 @@
+"""A sink's subscriptions. A silent one stays open beside the next, as it may only be slow, and a new one is slower."""
+
+import json
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from queue import Empty, SimpleQueue
+
+from urllib3 import BaseHTTPResponse
+from urllib3.exceptions import HTTPError
+
+from ._transport import Failure
+from ._values import Frame
+
+STREAMS_MAX = 3
+FRAMES_AHEAD_MAX = 16
+
+
+def _frames(response: BaseHTTPResponse) -> Iterator[Frame]:
+    buffer = bytearray()
+    try:
+        for chunk in response.stream(None):
+            buffer += chunk
+            if b"\n" in chunk:
+                *lines, buffer = buffer.split(b"\n")
+                yield from (Frame.from_json(json.loads(line[5:])) for line in lines if line.startswith(b"data:"))
+    except HTTPError as error:
+        raise Failure(error) from error
+    raise Failure("it ended the stream", 503)
+
+
+class _Stream:
+    """One subscription on one node. It has a thread, since a read that has timed out cannot be taken up again."""
+
+    def __init__(self, node: str) -> None:
+        self.node = node
+        self.room = threading.Semaphore(FRAMES_AHEAD_MAX)
+        self._is_closed = False
+        self._socket: socket.socket | None = None
+
+    def run(self, subscribe: Callable[[], BaseHTTPResponse], events: "SimpleQueue[_Event]") -> None:
+        try:
+            with subscribe() as response:
+                self._socket = getattr(response.connection, "sock", None)
+                frames = _frames(response)
+                while self.room.acquire() and not self._is_closed:
+                    events.put((self, next(frames)))
+        except Exception as error:
+            # The connection may be back in the pool.
+            self._socket = None
+            events.put((self, error))
+
+    def close(self) -> None:
+        self._is_closed = True
+        self.room.release()
+        if self._socket:
+            with suppress(OSError):
+                socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
+
+
+_Event = tuple[_Stream, Frame | Exception]
+
+
+class Streams:
+    """All go on from the same wave. The first to have a frame is kept, and the others are closed."""
+
+    def __init__(self) -> None:
+        self._open: list[_Stream] = []
+        self._events: SimpleQueue[_Event] = SimpleQueue()
+
+    def add(self, node: str, subscribe: Callable[[], BaseHTTPResponse]) -> None:
+        # The older ones have come further with their first frame.
+        if len(self._open) == STREAMS_MAX:
+            self._open.pop().close()
+        self._open.append(stream := _Stream(node))
+        threading.Thread(target=stream.run, args=(subscribe, self._events), daemon=True).start()
+
+    def read(self, patience_s: float) -> tuple[str, Frame]:
+        """A frame and its node. A `Failure` is that of the newest subscription."""
+        deadline = time.monotonic() + patience_s
+        while True:
+            try:
+                stream, event = self._events.get(timeout=max(deadline - time.monotonic(), 0))
+            except Empty:
+                raise Failure(TimeoutError(f"no frame came for {patience_s:.1f} s")) from None
+            if stream not in self._open:
+                continue
+            if isinstance(event, Frame):
+                self._open.remove(stream)
+                self.close()
+                self._open.append(stream)
+                stream.room.release()
+                return stream.node, event
+            is_newest = stream is self._open[-1]
+            self._open.remove(stream)
+            if is_newest:
+                raise event
+
+    def close(self) -> None:
+        while self._open:
+            self._open.pop().close()
