@@ -46,7 +46,9 @@ impl Appender {
         if open.end > open.file_len {
             open.file_len = open.end;
             if bytes.len() <= SMALL_APPEND_BYTES_MAX {
-                let zeros = vec![0; ZEROS_BYTES_MAX.min(bytes.len() * APPENDS_AHEAD)];
+                // All nodes append alike. With equal room, all would grow their files in the same wave, and hold it up.
+                let most = ZEROS_BYTES_MAX.min(bytes.len() * APPENDS_AHEAD);
+                let zeros = vec![0; most - getrandom::u32().map_or(0, |chance| chance as usize % (1 + most * 3 / 4))];
                 // A disk too full for the zeros may still have had room for the append.
                 open.file_len += open.file.write_at(&zeros, open.end).unwrap_or(0) as u64;
             }
