@@ -38,5 +38,5 @@ class Backup:
             expect("backup", "the seq expected of a writer that went on", refusal.get("expected"), 2)
             status, _ = session.insist(f"/v1/subscribe?signals=*&after={session.last_wave}", nodes=nodes)
             expect("backup", "a sink that resumes", status, 410)
-            _, frame = session.insist("/v1/read?signals=*", nodes=nodes)
+            _, frame = session.insist(f"/v1/read?signals={session.load.modelled}", nodes=nodes)
             session.record.add("restored", backup_asked=self._asked, **frame)

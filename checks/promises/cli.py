@@ -11,11 +11,12 @@ from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import faults, workload
+from . import faults
 from .cluster import Cluster, own_host
 from .drive import drive
 from .report import Verdict, judge
 from .session import Session
+from .workload import Load
 
 
 @dataclass(frozen=True)
@@ -24,6 +25,7 @@ class Case:
     flags: tuple[str, ...] = ()
     tls: bool = False
     faults: tuple[str, ...] = tuple(faults.FAULTS)
+    load: Load = Load()  # noqa: RUF009 (it is frozen)
 
 
 CASES = {
@@ -31,17 +33,37 @@ CASES = {
     "tls": Case(3, tls=True),
     "large": Case(9, ("--set", "ingest_shards=2", "--set", "relay_from_nodes=1", "--link-delay-ms", "1..50")),
     "bulky": Case(5, ("--set", "bulky_block_bytes=200", "--set", "large_state_bytes=64"), tls=True),
+    "wide": Case(
+        15,
+        faults=(
+            "pause-neighbours",
+            "pause-neighbours",
+            "pause-minority",
+            "kill-minority",
+            "wipe-minority",
+            "join-and-drain",
+            "kill-everyone",
+        ),
+        load=Load(padding=20_000),
+    ),
+    "flooded": Case(
+        5,
+        ("--set", "queue_bytes=2000", "--set", "reactor_timeout_ms=20000"),
+        faults=("kill-leader", "pause-leader", "wipe-minority", "kill-everyone", "strand-majority", "flurry"),
+        load=Load(flood=True),
+    ),
     "evicting": Case(
         5, ("--set", "evict_after_s=2", "--set", "segment_bytes=200000", "--set", "history_memory_bytes=50000")
     ),
     "short": Case(3, tls=True, faults=("kill-leader", "kill-everyone")),
 }
+DEFAULT_CASES = ["plain", "tls", "large", "bulky", "wide", "flooded"]
 
 
-def prepare(program: Path, folder: Path, hosts: str | None) -> None:
+def prepare(program: Path, folder: Path, hosts: str | None, load: Load) -> None:
     """Writes the graph, and with `hosts` the keys."""
     folder.mkdir(parents=True, exist_ok=True)
-    (folder / "graph.json").write_text(json.dumps(workload.graph(0)))
+    (folder / "graph.json").write_text(json.dumps(load.graph(0)))
     if hosts:
 
         def keys(verb: str, *arguments: str) -> bytes:
@@ -72,14 +94,15 @@ def _record_locally(session: Session, case: Case, names: list[str]) -> None:
 
 def run(name: str, options: argparse.Namespace) -> Verdict:
     folder = Path(tempfile.mkdtemp(prefix=f"promises-{name}-{options.seed}-"))
-    keys = options.keys if options.attach else folder / "keys" if CASES[name].tls else None
-    session = Session(options.program, folder, options.attach or [], keys, options.seed)
+    case = CASES[name]
+    keys = options.keys if options.attach else folder / "keys" if case.tls else None
+    session = Session(options.program, folder, options.attach or [], keys, options.seed, case.load)
     try:
         if options.attach:
             drive(session, lambda: time.sleep(options.seconds), options.seconds)
         else:
-            prepare(options.program, folder, own_host() if keys else None)
-            _record_locally(session, CASES[name], options.faults or list(CASES[name].faults))
+            prepare(options.program, folder, own_host() if keys else None, case.load)
+            _record_locally(session, case, options.faults or list(case.faults))
     except (TimeoutError, RuntimeError, subprocess.TimeoutExpired) as error:
         session.record.expect("recovers", "the run", str(error))
     finally:
@@ -102,7 +125,13 @@ def main() -> int:
     add = parser.add_argument
     add("--program", type=Path, required=True, help="the build of checks/program")
     add("--seed", type=int, default=1, help="fixes the traffic and the faults' order and draws, not the timing")
-    add("--case", choices=CASES, nargs="+", default=["plain", "tls", "large", "bulky"], help="run side by side")
+    add(
+        "--case",
+        choices=CASES,
+        nargs="+",
+        default=DEFAULT_CASES,
+        help="run side by side; --prepare and --attach take the load of the first",
+    )
     add("--faults", choices=faults.FAULTS, nargs="+", help="in place of the case's own")
     add("--forge", action="store_true", help="also show that forgeries of the record are found")
     add("--safety-only", action="store_true", help="print the timings, but do not fail on them")
@@ -114,11 +143,11 @@ def main() -> int:
     add("--seconds", type=float, default=120, help="with --attach: how long the load lasts")
     options = parser.parse_args()
     if options.prepare:
-        prepare(options.program, options.prepare, options.hosts)
+        prepare(options.program, options.prepare, options.hosts, CASES[options.case[0]].load)
         return 0
     if options.judge:
         return judge(str(options.judge), options.judge, options.forge)
-    names = ["attached"] if options.attach else options.case
+    names = options.case[:1] if options.attach else options.case
     with ProcessPoolExecutor(len(names), max_tasks_per_child=1) as pool:
         verdicts = list(pool.map(run, names, [options] * len(names)))
     return min(filter(None, verdicts), default=Verdict.HELD)

@@ -4,10 +4,14 @@ import threading
 import time
 from collections.abc import Callable
 
-from . import sinks, visitors, workload, writers
+from . import ending, imports, sinks, visitors, workload, writers
 from .backup import Backup
 from .session import PATIENCE_S, Session
 from .sinks import Wish
+
+FLOODERS = 32
+FLOOD_DRAINS_S = 2
+CALM_AFTER_FLOOD_S = 5
 
 
 def _join(threads: list[threading.Thread]) -> None:
@@ -27,12 +31,12 @@ def _measure_own_lag(session: Session, name: str) -> None:
 
 
 def drive(session: Session, faults: Callable[[], None], expected_s: float) -> None:
-    start, backup = session.start, Backup()
-    first = session.insist("/v1/read?signals=*")[1]
+    start, backup, everything = session.start, Backup(), session.load.modelled
+    first = session.insist(f"/v1/read?signals={everything}")[1]
     if first["values"]["grid/count"] or first["values"]["version"]:
         raise SystemExit("the cluster has been written to: found a new one")
     lasting = [
-        start("rust", sinks.lasting, sinks.rust, Wish(("*",), after=first["wave"])),
+        start("rust", sinks.lasting, sinks.rust, Wish(tuple(everything.split(",")), after=first["wave"])),
         start("python", sinks.lasting, sinks.Python, Wish(("grid/*", "own/*", "extra/*"))),
         start("watch", sinks.lasting, sinks.watch, Wish(("own/*", "huge/*", "*/alarm"), every_wave=False)),
     ]
@@ -42,7 +46,10 @@ def drive(session: Session, faults: Callable[[], None], expected_s: float) -> No
         start("python-writer", writers.with_python),
         start("rust-at-leader", writers.with_rust, False),
         start("rust-spread", writers.with_rust, True),
-        start("importer", writers.importer),
+        start("importer", imports.growing),
+        start("exporter", imports.overlapping),
+        start("brief", ending.writer),
+        *([start("padding", writers.to_padding)] if session.load.padding else []),
         start("rust-named", sinks.restarting, sinks.rust, Wish(("feeder/*/bill",), name="rust-named")),
         start("python-named", sinks.restarting, sinks.Python, Wish(("grid/*",), name="python-named", every_wave=False)),
         start("rust-visitor", sinks.restarting, sinks.rust, Wish(("grid/*", "extra/*", "a-spare/*", "own/*"))),
@@ -52,12 +59,21 @@ def drive(session: Session, faults: Callable[[], None], expected_s: float) -> No
         start("lag", _measure_own_lag),
         *([start("unauthorised", visitors.unauthorised)] if session.keys else []),
     ]
+    ebb = threading.Event()
+    flood = [start(f"flood-{number}", writers.flooding, ebb) for number in range(FLOODERS if session.load.flood else 0)]
     try:
         time.sleep(2)
         faults()
+        if flood:
+            ebb.set()
+            _join(flood)
+            time.sleep(FLOOD_DRAINS_S)
+            session.record.add("ebbed")
+            time.sleep(CALM_AFTER_FLOOD_S)
     except TimeoutError as error:
         session.record.expect("recovers", "a fault", str(error))
     finally:
+        ebb.set()
         session.stopping.set()
     loaded_until = time.time()
     _join(clients)
@@ -66,8 +82,8 @@ def drive(session: Session, faults: Callable[[], None], expected_s: float) -> No
     idle_from = time.time()
     time.sleep(2)
     session.record.add("idle", began=idle_from, loaded_until=loaded_until)
-    asked, last = time.time(), session.insist("/v1/read?signals=*")[1]
-    visitors.record_read(session, asked, "*", None, last)
+    asked, last = time.time(), session.insist(f"/v1/read?signals={everything}")[1]
+    visitors.record_read(session, asked, everything, None, last)
     session.last_wave = last["wave"]
     _join(lasting)
     session.record.expect("history", "replay", "equal to the cluster" in session.command("replay"), True)

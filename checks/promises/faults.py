@@ -35,6 +35,12 @@ def _any(cluster: Cluster, rng: random.Random) -> list[Node]:
     return [rng.choice(cluster.nodes)]
 
 
+def _neighbours(cluster: Cluster, rng: random.Random) -> list[Node]:
+    """The leader and those listed next, whom a client that goes down its list would all try in turn."""
+    at = cluster.nodes.index(cluster.leader_first()[0])
+    return (cluster.nodes * 2)[at : at + (len(cluster.nodes) - 1) // 2]
+
+
 def _intact(node: Node, rng: random.Random) -> None:
     pass
 
@@ -154,6 +160,7 @@ FAULTS = {
     "kill-leader": Fault(_leader, _crash(_intact)),
     "pause-leader": Fault(_leader, _pause),
     "pause-minority": Fault(_minority, _pause),
+    "pause-neighbours": Fault(_neighbours, _pause),
     "kill-minority": Fault(_minority, _crash(_intact)),
     "wipe-minority": Fault(_minority, _crash(_empty)),
     "old-minority": Fault(_minority, _crash(_old, outage_s=1)),

@@ -71,7 +71,7 @@ class Reactor:
                 return abs(exact) // divisor * (1 if exact >= 0 else -1)
             case "threshold":
                 self.state = bool(numbers[0] > params["on_above"] or (self.state and numbers[0] >= params["off_below"]))
-            case "total":
+            case "total" | "slow":
                 self.state += added
             case "count":
                 self.state += len(readings)

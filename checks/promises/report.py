@@ -20,7 +20,9 @@ def judge(title: str, path: Path, forge: bool) -> Verdict:
     record = load(path)
     broken = list(safety.violations(record))
     counts = {kind: len(record[kind]) for kind in ("fault", "sent", "frame", "read", "explanation", "committed")}
-    counts |= {kind: len(record[kind]) for kind in ("applied", "rows", "restored")}
+    counts |= {kind: len(record[kind]) for kind in ("applied", "rows", "restored", "forgotten")}
+    if record["ebbed"]:
+        counts["shed"] = len(record["shed"])
     broken += [
         ("coverage", f"the record has no {kind}") for kind, count in counts.items() if not count and kind != "fault"
     ]

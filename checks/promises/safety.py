@@ -6,7 +6,7 @@ from itertools import pairwise
 
 from . import workload
 from .record import Json, Record
-from .truth import Truth, Values, parse, select, values_of
+from .truth import Truth, Values, imported_rows, parse, select, values_of
 
 Violations = Iterator[tuple[str, str]]
 """Each is a rule and what broke it."""
@@ -157,12 +157,12 @@ def _changes(record: Record, truth: Truth) -> Violations:
 
 
 def _imports(record: Record, truth: Truth) -> Violations:
-    rows, counted = sum(len(event["values"]) for event in record["rows"]), truth.value("file/count", truth.last_wave)
-    if counted != rows:
-        yield "import", f"{counted} of {rows} rows were imported"
-    for read in record["read"][-1:]:
-        if read["values"].get("file/count", rows) != rows:
-            yield "import", f"the last read counts {read['values']['file/count']} of {rows} rows"
+    for series in workload.IMPORTED:
+        rows, signal = len(imported_rows(record, series)), f"{series}/count"
+        if (counted := truth.value(signal, truth.last_wave)) != rows:
+            yield "import", f"{signal}: {counted} of {rows} rows were imported"
+        if (counted := record["read"][-1]["values"].get(signal, rows)) != rows:
+            yield "import", f"{signal}: the last read counts {counted} of {rows} rows"
 
 
 def _restores(record: Record, truth: Truth) -> Violations:

@@ -13,14 +13,18 @@ from weakref import WeakSet
 import urllib3
 
 from .record import Json, Recorder
+from .workload import Load
 
 PATIENCE_S = 90
 """How long anything may take before the cluster is said not to recover."""
 
 
 class Session:
-    def __init__(self, program: Path, folder: Path, addresses: list[str], keys: Path | None, seed: int) -> None:
+    def __init__(
+        self, program: Path, folder: Path, addresses: list[str], keys: Path | None, seed: int, load: Load
+    ) -> None:
         self.program, self.folder, self.addresses, self.keys, self.seed = program, folder, addresses, keys, seed
+        self.load = load
         self.record = Recorder(folder / "record.jsonl")
         self.ca = keys and keys / "ca.pem"
         self.stopping = threading.Event()
@@ -55,7 +59,12 @@ class Session:
         return answer.status, json.loads(answer.data)
 
     def insist(
-        self, path: str, body: Json | None = None, holder: str | None = "admin", nodes: list[str] | None = None
+        self,
+        path: str,
+        body: Json | None = None,
+        holder: str | None = "admin",
+        nodes: list[str] | None = None,
+        longest_wait_s: float = 5,
     ) -> tuple[int, Json]:
         """Sends a request to one node after another, until an answer settles it."""
         deadline, timeout = time.monotonic() + PATIENCE_S, 0.5
@@ -63,7 +72,7 @@ class Session:
             status, answer = self.ask(random.choice(nodes or self.addresses), path, body, holder, timeout)
             if status < 500 and status != 429:
                 return status, answer
-            timeout = min(timeout * 1.5, 5)
+            timeout = min(timeout * 1.5, longest_wait_s)
             time.sleep(0.03)
         raise TimeoutError(f"no node settled {path}")
 
@@ -85,6 +94,13 @@ class Session:
 
     def command(self, *arguments: object) -> str:
         """Runs a command of the program as an admin until it succeeds, and returns its output."""
+        return self._run(arguments, None)[1]
+
+    def is_refused(self, words: str, *arguments: object) -> bool:
+        """Runs a command until it succeeds, or fails with these words and so not for want of a node."""
+        return not self._run(arguments, words)[0]
+
+    def _run(self, arguments: tuple[object, ...], refusal: str | None) -> tuple[bool, str]:
         deadline = time.monotonic() + PATIENCE_S
         while True:
             child = self.spawn(self.command_line(*arguments), "admin")
@@ -92,8 +108,8 @@ class Session:
                 output, cause = child.communicate(timeout=PATIENCE_S)
             finally:
                 child.kill()
-            if child.returncode == 0:
-                return output
+            if child.returncode == 0 or (refusal and refusal in cause):
+                return child.returncode == 0, output
             self.record.add("retry", command=arguments[0], cause=cause)
             if time.monotonic() > deadline or child.returncode < 0:
                 raise TimeoutError(f"{arguments[0]} keeps failing: {cause}")

@@ -61,7 +61,11 @@ def _change_in_another_wave(record: Record) -> None:
 
 
 def _row_lost(record: Record) -> None:
-    record["rows"][-1]["values"].append(1)
+    record["rows"][-1]["readings"].append([0, 1])
+
+
+def _ended_name_applied_again(record: Record) -> None:
+    next(sent for sent in record["sent"] if "@until-" in sent["writer"])["updates"].clear()
 
 
 def _backup_too_old(record: Record) -> None:
@@ -82,6 +86,7 @@ _FORGERIES: dict[Callable[[Record], None], str] = {
     _wrong_explanation: "history",
     _change_in_another_wave: "live-change",
     _row_lost: "import",
+    _ended_name_applied_again: "glitch-free",
     _backup_too_old: "backup",
 }
 

@@ -27,6 +27,7 @@ class Figure:
 
 def figures(record: Record) -> Iterator[Figure]:
     excused = [(fault["began"], fault["t"]) for fault in record["fault"] if fault["may_stall"]]
+    excused += [(0, ebbed["t"]) for ebbed in record["ebbed"]]
 
     def figure(what: str, limit_s: float, spans: list[Span]) -> Figure:
         judged = [(start, end) for start, end in spans if not any(start < b and a < end for a, b in excused)]

@@ -24,6 +24,11 @@ def values_of(frame: Json) -> Values:
     return {name: parse(value) for name, value in frame["values"].items()} | dict.fromkeys(frame.get("removed", []))
 
 
+def imported_rows(record: Record, series: str) -> list[Update]:
+    events = (event for event in record["rows"] if event["series"] == series)
+    return [(f"{series}/meter", key, value) for event in events for key, value in event["readings"]]
+
+
 @cache
 def _matches(name: str, patterns: tuple[str, ...]) -> bool:
     return any(fnmatchcase(name, pattern) for pattern in patterns)
@@ -35,8 +40,8 @@ def select(values: Values, patterns: Iterable[str]) -> Values:
 
 
 class Truth:
-    """Receipts place the batches. Imports and changes of the graph have none that is sure to arrive, so their places
-    come from the signals `file/count` and `version`. All else about them is then checked."""
+    """Receipts place the batches. Imports, changes of the graph and a batch whose name ended while it was in doubt
+    have none that is sure to arrive, so their places come from signals. All else about them is then checked."""
 
     def __init__(self, record: Record) -> None:
         heard = sorted(record["receipt"] + record["frame"] + record["read"], key=lambda event: event["t"])
@@ -62,14 +67,20 @@ class Truth:
             frames = (frame for frame in record["frame"] if not frame.get("snapshot"))
             return {f["wave"]: f["values"][signal] for f in frames if isinstance(f["values"].get(signal), int)}
 
-        versions, row_counts = shown("version"), shown("file/count")
-        rows = [row for event in record["rows"] for row in event["values"]]
-        model, imported = Model(), 0
+        versions, brief_values = shown("version"), shown("brief/meter")
+        lapsed = {event["value"] for event in record["lapsed"]}
+        row_counts = {series: shown(f"{series}/count") for series in workload.IMPORTED}
+        rows = {series: imported_rows(record, series) for series in workload.IMPORTED}
+        model, imported = Model(), dict.fromkeys(workload.IMPORTED, 0)
         self._keep(0, model.wave(0, [], workload.graph(0)))
         for wave in self.waves:
             updates = [update for _, _, batch in self.batches[wave] for update in batch]
-            updates += [("file/meter", 0, row) for row in rows[imported : row_counts.get(wave, 0)]]
-            imported = max(imported, row_counts.get(wave, 0))
+            for series, counts in row_counts.items():
+                updates += rows[series][imported[series] : counts.get(wave, 0)]
+                imported[series] = max(imported[series], counts.get(wave, 0))
+            if brief_values.get(wave) in lapsed:
+                lapsed.remove(brief_values[wave])
+                updates.append(("brief/meter", 0, brief_values[wave]))
             graph = workload.graph(versions[wave]) if wave in versions else None
             self.changes[wave] = model.wave(self.times[wave], updates, graph)
             self._keep(wave, self.changes[wave])

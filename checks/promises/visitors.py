@@ -11,14 +11,14 @@ from .session import Session
 
 
 def record_read(session: Session, asked: float, pattern: str, wanted: int | None, frame: Json) -> None:
-    session.record.add("read", asked=asked, patterns=[pattern], wanted=wanted, **frame)
+    session.record.add("read", asked=asked, patterns=pattern.split(","), wanted=wanted, **frame)
 
 
 def reader(session: Session, name: str) -> None:
     """Waits for paused nodes too, since one that wakes up may still think that it leads."""
     rng = session.rng(name)
     while not session.stopping.wait(rng.uniform(0, 0.3)):
-        asked, pattern = time.time(), rng.choice(["*", "grid/*", "feeder/*/bill", "in/tx/7"])
+        asked, pattern = time.time(), rng.choice([session.load.modelled, "grid/*", "feeder/*/bill", "in/tx/7"])
         status, frame = session.ask(rng.choice(session.addresses), f"/v1/read?signals={pattern}", None, "reader", 10)
         if status == 200:
             record_read(session, asked, pattern, None, frame)
@@ -27,19 +27,20 @@ def reader(session: Session, name: str) -> None:
 
 
 def historian(session: Session, name: str) -> None:
-    rng = session.rng(name)
+    rng, everything = session.rng(name), session.load.modelled
     while not session.stopping.wait(rng.uniform(0, 0.5)):
         if not session.waves:
             continue
         wave = rng.choice(rng.choice([session.waves, session.waves[-20:]]))
         signal = rng.choice(["grid/digest", "grid/imbalance", "own/chain", "feeder/3/alarm", "feeder/1/bill"])
         is_read = rng.random() < 0.5
-        path = f"/v1/read?signals=*&wave={wave}" if is_read else f"/v1/explain?signal={signal}&wave={wave}"
-        status, answer = session.insist(path, holder="reader")
+        path = f"/v1/read?signals={everything}&wave={wave}" if is_read else f"/v1/explain?signal={signal}&wave={wave}"
+        # The past is computed again, slow reactors too. The nodes themselves give a read 30 s.
+        status, answer = session.insist(path, holder="reader", longest_wait_s=30 if session.load.flood else 5)
         if status != 200:
             session.record.expect("history", f"{path}: {answer}", status, 200)
         elif is_read:
-            record_read(session, 0, "*", wave, answer)
+            record_read(session, 0, everything, wave, answer)
         else:
             session.record.add("explanation", wanted=wave, **answer)
 
@@ -47,7 +48,7 @@ def historian(session: Session, name: str) -> None:
 def changer(session: Session, name: str) -> None:
     rng, path = session.rng(name), session.folder / "next-graph.json"
     for version in itertools.count(1):
-        path.write_text(json.dumps(workload.graph(version)))
+        path.write_text(json.dumps(session.load.graph(version)))
         said = session.command("apply", path, "--drop-state", "extra/*,a-spare/*")
         # A repeat of a change whose answer was lost finds nothing to do.
         wave = re.search(r"in force from wave (\d+)", said) if "rewire" in said else None

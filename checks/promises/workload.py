@@ -1,6 +1,7 @@
 """The graph in each of its versions, and the traffic for it."""
 
 import random
+from dataclasses import dataclass
 
 from .record import Json, Update
 
@@ -8,13 +9,46 @@ METERS = [f"in/tx/{number}" for number in range(96)]
 FEEDERS = 12
 ON_THE_CLOCK = ("grid/window", "own/silent")
 """These change without any update."""
+IMPORTED = ("file", "dated")
+"""Each has a source `NAME/meter` that only imports write, with `NAME/count` and `NAME/chain`."""
+PAD_GROUP = 10
+
+
+@dataclass(frozen=True)
+class Load:
+    """What a case adds to the usual graph and traffic."""
+
+    padding: int = 0
+    """Further sources. Only `writers.to_padding` uses them, so most of the graph lies untouched on most nodes."""
+    flood: bool = False
+    """Spells of more work than the cluster can do, and batches of over `bulky_block_bytes`."""
+
+    def graph(self, version: int) -> Json:
+        spec = graph(version)
+        spec["sources"] += [{"name": f"pad/in/{number}", "merge": "sum"} for number in range(self.padding)]
+        if self.padding:
+            random.Random(version).shuffle(spec["sources"])
+        for group in range(self.padding // PAD_GROUP):
+            inputs = [f"pad/in/{group * PAD_GROUP + at}" for at in range(PAD_GROUP)]
+            spec["reactors"].append({"name": f"pad/total/{group}", "kind": "total", "inputs": inputs})
+        return spec
+
+    @property
+    def modelled(self) -> str:
+        """The patterns of all signals but the padding."""
+        spec = graph(0)
+        tops = {signal["name"].partition("/")[0] + "*" for signal in spec["sources"] + spec["reactors"]}
+        return ",".join(sorted(tops)) if self.padding else "*"
 
 
 def graph(version: int) -> Json:
     """Each version rewires, retunes, adds and removes. The third migrates, and `version` shows which is in force."""
     sources: list[Json] = [{"name": f"a-spare/{version}", "initial": version}]
     sources += [{"name": name, "merge": ("sum_by_key", "sum", "last")[at % 3]} for at, name in enumerate(METERS)]
-    sources += [{"name": name} for name in ("in/pulse", "in/huge", "in/poison", "file/meter", "zero")]
+    sources += [
+        {"name": name} for name in ("in/pulse", "in/huge", "in/poison", "in/toil", "in/bulk", "brief/meter", "zero")
+    ]
+    sources += [{"name": f"{series}/meter"} for series in IMPORTED]
     reactors: list[Json] = []
 
     def add(name: str, kind: str, inputs: list[str], **params: object) -> str:
@@ -45,8 +79,11 @@ def graph(version: int) -> Json:
     add("own/silent", "silent", ["in/pulse"])
     add("own/after-fragile", "sum", ["feeder/0/fragile", by_meters])
     add("own/after-stuck", "sum", [add("own/stuck", "stuck", ["in/poison"]), "zero"])
-    add("file/count", "count", ["file/meter"])
-    add("file/chain", "chain", ["file/meter"])
+    add("own/after-slow", "sum", [add("own/slow", "slow", ["in/toil"]), by_meters])
+    add("bulk/chain", "chain", ["in/bulk"])
+    for series in (*IMPORTED, "brief"):
+        add(f"{series}/count", "count", [f"{series}/meter"])
+        add(f"{series}/chain", "chain", [f"{series}/meter"])
     add("version", "linear", ["zero"], weights=[1], offset=version)
     for recent in range(max(0, version - 1), version + 1):
         add(f"extra/{recent}/total", "total", METERS[recent % 7 :: 7])

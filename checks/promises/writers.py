@@ -1,7 +1,8 @@
-"""Writers over HTTP, the Python client and the Rust client, and an import that keeps being killed."""
+"""Writers over HTTP, the Python client and the Rust client."""
 
+import threading
 import time
-from collections import deque
+from collections import Counter, deque
 from contextlib import closing
 from dataclasses import asdict
 
@@ -14,13 +15,16 @@ from .session import Session
 
 IN_FLIGHT = 64
 RECEIPTS_KEPT = 64
+FLOOD_SPELL_S = 5
+BULKY_UPDATES = 40_000
+"""Of 60 bits each, so more than the default `bulky_block_bytes`."""
 
 
 def request(writer: str, seq: int, updates: list[Update]) -> Json:
     return {"writer": writer, "seq": seq, "updates": [{"source": s, "key": k, "value": v} for s, k, v in updates]}
 
 
-def _settled(session: Session, writer: str, seq: int, receipt: Json) -> None:
+def settled(session: Session, writer: str, seq: int, receipt: Json) -> None:
     session.record.add("receipt", writer=writer, seq=seq, **receipt)
     session.waves.append(receipt["wave"])
 
@@ -29,7 +33,7 @@ def _send(session: Session, batch: Json) -> Json:
     status, receipt = session.insist("/v1/write", batch, "writer")
     if status != 200:
         raise RuntimeError(f"batch {batch['seq']} got {status} {receipt}")
-    _settled(session, batch["writer"], batch["seq"], receipt)
+    settled(session, batch["writer"], batch["seq"], receipt)
     return receipt
 
 
@@ -41,7 +45,7 @@ def write(session: Session, writer: str, seq: int, updates: list[Update]) -> Jso
 def _repeat_old(session: Session, batch: Json) -> None:
     status, answer = session.insist("/v1/write", batch, "writer")
     if status == 200:
-        _settled(session, batch["writer"], batch["seq"], answer)
+        settled(session, batch["writer"], batch["seq"], answer)
     else:
         what = f"{batch['writer']}, a late repeat of seq {batch['seq']}"
         session.record.expect("exactly-once", what, answer.get("error"), "already_saved")
@@ -75,7 +79,7 @@ def with_python(session: Session, name: str) -> None:
             seq, updates = writer.next_seq, workload.batch(rng, 20)
             session.record.add("sent", writer=name, seq=seq, updates=updates)
             receipt = writer.write([wavefront.Update(source, value, key) for source, key, value in updates])
-            _settled(session, name, seq, asdict(receipt))
+            settled(session, name, seq, asdict(receipt))
 
 
 def with_rust(session: Session, name: str, spread: bool) -> None:
@@ -100,24 +104,50 @@ def with_rust(session: Session, name: str, spread: bool) -> None:
                         )
                         pipe.send(unsettled[-1])
                 if receipt := pipe.receive(0.02):
-                    _settled(session, name, first_seq, receipt)
+                    settled(session, name, first_seq, receipt)
                     unsettled.popleft()
                     first_seq += 1
 
 
-def importer(session: Session, name: str) -> None:
-    """Appends to a file and imports it: first in runs that are killed, then to the end."""
-    rng, path = session.rng(name), session.folder / "readings.csv"
-    path.write_text("source,value\n")
-    while True:
-        values = [rng.randrange(10**6) for _ in range(rng.choice([5, 500, 9000]))]
-        session.record.add("rows", values=values)
-        with path.open("a") as file:
-            file.writelines(f"file/meter,{value}\n" for value in values)
-        for _ in range(3):
-            with session.spawn(session.command_line("import", path), "admin") as doomed:
-                time.sleep(rng.uniform(0.01, 0.3))
-                doomed.kill()
-        session.command("import", path)
-        if session.stopping.wait(rng.uniform(1, 5)):
-            return
+def flooding(session: Session, name: str, ebb: threading.Event) -> None:
+    """Sends costly batches in spells. It drops one that gets 429 and uses its `seq` for another, so a refused batch
+    that is saved all the same will show."""
+    rng, seq = session.rng(name), 1
+    while not ebb.wait(0.02):
+        if time.time() % (2 * FLOOD_SPELL_S) > FLOOD_SPELL_S:
+            continue
+        updates, asked = [*workload.batch(rng, 20), ("in/toil", 0, rng.randint(10, 50))], time.time()
+        if rng.random() < 0.02:
+            updates += [("in/bulk", 0, rng.randrange(2**60)) for _ in range(BULKY_UPDATES)]
+        batch = request(name, seq, updates)
+        status, answer = session.ask(rng.choice(session.addresses), "/v1/write", batch, "writer", 10)
+        if status == 429:
+            session.record.add("shed", writer=name, seq=seq)
+            continue
+        session.record.add("sent", writer=name, seq=seq, updates=updates, t=asked)
+        if status == 200:
+            settled(session, name, seq, answer)
+        else:
+            session.record.expect("exactly-once", f"{name}, seq {seq}: {answer}", status, 503, 599)
+            _send(session, batch)
+        seq += 1
+
+
+def to_padding(session: Session, name: str) -> None:
+    """The only writer of the padding, so it knows each total: now, and in the wave of any earlier batch."""
+    rng, totals = session.rng(name), Counter[int]()
+    past: list[tuple[int, int, int]] = []
+    while not session.stopping.wait(rng.uniform(0, 0.2)):
+        source, value = rng.randrange(session.load.padding), rng.randint(1, 10**6)
+        batch = request(name, len(past) + 1, [(f"pad/in/{source}", 0, value)])
+        status, receipt = session.insist("/v1/write", batch, "writer")
+        if status != 200:
+            raise RuntimeError(f"batch {batch['seq']} got {status} {receipt}")
+        group = source // workload.PAD_GROUP
+        totals[group] += value
+        past.append((group, totals[group], receipt["wave"]))
+        group, total, wave = rng.choice(past)
+        for rule, query, due in (("glitch-free", "", totals[group]), ("history", f"&wave={wave}", total)):
+            path = f"/v1/read?signals=pad/total/{group}{query}"
+            _, frame = session.insist(path, holder="reader")
+            session.record.expect(rule, path, frame.get("values", frame), {f"pad/total/{group}": due})

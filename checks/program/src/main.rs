@@ -5,7 +5,7 @@ mod reactors;
 
 use std::process::ExitCode;
 
-use reactors::{Chain, ChainV2, Fragile, Silent, Stuck};
+use reactors::{Chain, ChainV2, Fragile, Silent, Slow, Stuck};
 use wavefront::App;
 
 fn main() -> anyhow::Result<ExitCode> {
@@ -19,6 +19,7 @@ fn main() -> anyhow::Result<ExitCode> {
         .kind::<ChainV2>("chain_v2")
         .kind::<Fragile>("fragile")
         .kind::<Silent>("silent")
+        .kind::<Slow>("slow")
         .kind::<Stuck>("stuck")
         .migration::<Chain, ChainV2>(|old| Ok(ChainV2 { hash: old.hash }))
         .main())

@@ -1,5 +1,7 @@
 //! Reactors whose output shows any update that was lost, repeated or reordered, and some that misbehave.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use wavefront::{Input, Level, Reactor, Reading, Result, Updates, View, Wave};
 
@@ -79,6 +81,25 @@ impl Reactor for Silent {
             wave.wake_at(deadline_ms);
         }
         Ok(self.deadline_ms.is_some_and(|deadline_ms| deadline_ms <= wave.time_ms()))
+    }
+}
+
+/// Adds up its updates, and takes a millisecond for each unit. It sleeps, so that it overloads the cluster and not the machine.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Slow {
+    total_ms: i64,
+}
+
+impl Reactor for Slow {
+    type Inputs = Updates<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        let work_ms = inputs.updates().sum::<i64>();
+        std::thread::sleep(Duration::from_millis(work_ms.unsigned_abs()));
+        self.total_ms += work_ms;
+        Ok(self.total_ms)
     }
 }
 
