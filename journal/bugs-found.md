@@ -36,6 +36,7 @@ with the code that had the bug. The six holes in the first design of the log are
 
 | What happened | Fix | Scenario |
 |---|---|---|
+| Lossy nodes stopped counting as prompt when a block is cut, and with that also when a roster changes. One that every quorum needed could then not be drained. Found by reading. | Changes of the roster ask only whether a node keeps up. | `cases/lossy-half-drained` |
 | A folded graph named each form of a kind by its types alone. A program with two forms that differ only in their params could not be opened. Found by reading, and shown by a test. | The first form that takes the params is used, as when the graph was made. | |
 | A read of a recent wave outlived its answer by one flush. A tick in between could merge a subscription into it, which then got one more frame and no other. Found by reading, and shown by a unit test. | Reads share no watch. | |
 | A stalled sink's buffer was weighed by the number of values, so long JSON values could take gigabytes. Found by reading, and shown by a unit test. | Their text counts. | |

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use wavefront_graph::Kinds;
-use wavefront_sim::{Scenario, Simulation, Sweep};
+use wavefront_sim::{Scenario, Simulation, Sweep, Watch};
 
 fn folder(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name)
@@ -68,6 +68,16 @@ fn a_restart_on_slow_disks_takes_few_rounds() {
         assert_eq!(report.counters.get("elected_by_restarted_nodes"), 1);
         assert!(report.counters.get("campaign") < 2 * report.nodes as u64, "{:?}", report.counters);
         assert!(report.simulated_s < 15.0, "seed {seed} took until {} s", report.simulated_s);
+    }
+}
+
+#[test]
+fn a_lossy_node_that_every_quorum_needs_can_be_drained() {
+    let simulation = simulation().scenario(Scenario::load(&folder("cases").join("lossy-half-drained.toml")).unwrap());
+    for seed in 0..8 {
+        let report = simulation.run(seed, Watch { until: Some(30.0), ..Watch::default() }).unwrap();
+        assert_eq!(report.violations, []);
+        assert!(report.counters.get("node_left") > 0, "seed {seed}");
     }
 }
 

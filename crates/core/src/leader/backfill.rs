@@ -80,7 +80,7 @@ impl Backfill {
             let lacks = peers.get(member.id).is_none_or(|peer| !peer.is_up || peer.whole_through + 1 < leaver.since);
             staying += 1;
             lacking += usize::from(lacks);
-            filling += usize::from(lacks && peers.is_prompt(cx, member));
+            filling += usize::from(lacks && peers.keeps_up(cx, member));
         }
         // What sweep after sweep cannot find with the leaver's help is not worth waiting for.
         let can_help = leaver.role != Role::Learner && peers.is_up(leaver.id) && self.failures < 2;

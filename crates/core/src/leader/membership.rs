@@ -235,7 +235,7 @@ impl Draft<'_> {
                 (member.role, member.since, full) = (Role::Leaving, self.next_wave, full - 1);
             }
         }
-        let can_go_on = joint.spare(|_, member| peers.is_prompt(cx, member)).is_some();
+        let can_go_on = joint.spare(|_, member| peers.keeps_up(cx, member)).is_some();
         (can_go_on && joint.members.iter().any(Member::is_changing_sides)).then_some(joint.members)
     }
 }

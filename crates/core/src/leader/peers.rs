@@ -145,11 +145,14 @@ impl Peers {
         self.counts(member) && self.get(member.id).is_some_and(|peer| !peer.is_quiet)
     }
 
+    pub fn keeps_up(&self, cx: &Context, member: &Member) -> bool {
+        let has_synced_lately = |peer: &Peer| cx.since(peer.synced_attempt) < PROMPT_US + peer.path_us();
+        self.answers(member) && self.get(member.id).is_some_and(has_synced_lately)
+    }
+
     /// One that loses much syncs some recent block, but hardly the one that is waited for.
     pub fn is_prompt(&self, cx: &Context, member: &Member) -> bool {
-        let keeps_up =
-            |peer: &Peer| !peer.symptoms.is_lossy() && cx.since(peer.synced_attempt) < PROMPT_US + peer.path_us();
-        self.answers(member) && self.get(member.id).is_some_and(keeps_up)
+        self.keeps_up(cx, member) && self.get(member.id).is_some_and(|peer| !peer.symptoms.is_lossy())
     }
 
     pub fn runner(&self, id: NodeId, cell: CellId) -> Option<&RunnerReport> {
