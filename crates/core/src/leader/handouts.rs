@@ -40,7 +40,7 @@ impl Handouts {
             && self.busy_until_us < cx.mono_us() + BURST_US
         {
             // Nodes behind the same relays cost two copies together.
-            let relays = |node| cx.post.groups.as_ref().and_then(|groups| groups.relays(node));
+            let relays = |node| cx.post.relays_towards(node);
             let is_near = |&node: &NodeId| node == next || (relays(next).is_some() && relays(node) == relays(next));
             let nodes: Vec<NodeId> = self.owed.extract_if(.., is_near).collect();
             let bytes = nodes.len().min(2) * program.bytes();

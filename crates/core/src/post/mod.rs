@@ -178,6 +178,11 @@ impl Post {
         }
     }
 
+    /// `None` if a broadcast reaches the node by a copy of its own.
+    pub fn relays_towards(&self, node: NodeId) -> Option<[NodeId; 2]> {
+        Some(self.group(Route::FanOut(Lane::Both), node)?.relays)
+    }
+
     /// The relay with which all that this node has lately sent in on that lane would be lost.
     pub fn sole_relay(&self, lane: Lane) -> Option<NodeId> {
         self.groups.as_ref()?.group(self.me)?.sole_relay(lane)
