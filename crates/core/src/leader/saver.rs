@@ -208,7 +208,9 @@ impl Saver {
                     quorum.holds(position) || (audience.peers.answers(member) && is_on_its_way(member.id))
                 }) && audience.roster.spare(|_, member| audience.peers.answers(member)).is_some()
             };
-            if cx.since(pending.sent_us) > patience_us || (pending.retries < EARLY_RETRIES && is_doomed()) {
+            if cx.is_past(pending.sent_us, Timeout::one_way(patience_us))
+                || (pending.retries < EARLY_RETRIES && is_doomed())
+            {
                 // The relays may be what failed.
                 for (_, member) in
                     quorum.roster.members.iter().enumerate().filter(|&(position, _)| !quorum.holds(position))
