@@ -11,7 +11,7 @@ use wavefront_core::{Input, Micros};
 
 const PERIOD_US: Micros = 250_000;
 /// Received within one period.
-const BUSY_BYTES: usize = 4 << 20;
+const BUSY_BYTES: usize = 256 << 10;
 const CALM_US: Micros = 3_000_000;
 /// mimalloc's `mi_option_purge_delay`, which its Rust bindings do not name, and values for it.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
@@ -46,9 +46,10 @@ impl Hoard {
         if now_us >= self.period_end_us {
             (self.period_end_us, self.bytes) = (now_us + PERIOD_US, 0);
         }
+        let was_busy = self.bytes >= BUSY_BYTES;
         self.bytes += bytes;
-        if self.bytes >= BUSY_BYTES {
-            (self.bytes, self.release_us) = (0, Some(now_us + CALM_US));
+        if self.bytes >= BUSY_BYTES && !was_busy {
+            self.release_us = Some(now_us + CALM_US);
             set_purge_delay(BUSY_DELAY_MS);
             self.advise_heap(libc::MADV_HUGEPAGE);
         } else if self.release_us.take_if(|release_us| *release_us <= now_us).is_some() {
