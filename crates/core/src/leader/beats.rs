@@ -29,7 +29,7 @@ impl Leader {
         match self.shards() {
             _ if cx.since(self.written_us) >= BUSY_US => IDLE_WAVE_US,
             0 => BUSY_BEAT_US,
-            _ => (self.pace.gap_us * 5 / 4).clamp(BUSY_BEAT_US, IDLE_WAVE_US),
+            _ => (self.pace.gap_us * 3 / 2).clamp(BUSY_BEAT_US, IDLE_WAVE_US),
         }
     }
 

@@ -6,7 +6,7 @@ use crate::ingest::{Shard, Stamp};
 use crate::log::roster::Incarnation;
 use crate::vault::Label;
 use crate::wire::Offer;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Offers {
@@ -14,11 +14,17 @@ pub struct Offers {
     /// The last parcel of each head under this stamp. One that was refused a batch must not come again and save it.
     last: BTreeMap<(NodeId, Incarnation, Shard), u64>,
     stamp: Option<Stamp>,
+    /// The shards that were in the last wave, and have offered nothing since.
+    missing: BTreeSet<Shard>,
 }
 
 impl Offers {
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
+    }
+
+    pub fn is_any_missing(&self) -> bool {
+        !self.missing.is_empty()
     }
 
     pub fn push(&mut self, from: NodeId, offer: Offer, present: Stamp) {
@@ -28,12 +34,14 @@ impl Offers {
         let last = self.last.entry((from, offer.incarnation, offer.shard)).or_default();
         if offer.stamp == present && offer.label.key.id > *last {
             *last = offer.label.key.id;
+            self.missing.remove(&offer.shard);
             self.waiting.push(offer);
         }
     }
 
     /// A parcel under an older roster is left out: a later checkpoint would be taken to have replaced it.
     pub fn take(&mut self, wave: Wave, present: Stamp) -> Vec<(Shard, Label)> {
+        self.missing = self.waiting.iter().map(|offer| offer.shard).collect();
         self.waiting.sort_by_key(|offer| offer.shard);
         let fitting = self.waiting.drain(..).filter(|offer| offer.stamp == present && wave <= offer.label.key.until);
         fitting.map(|offer| (offer.shard, offer.label)).collect()

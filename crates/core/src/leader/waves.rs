@@ -76,7 +76,8 @@ impl Leader {
             || !self.offers.is_empty()
             || self.desk.held.back().is_some_and(|held| held.0 > self.last);
         let has_business = is_asked || self.checkpoints.has_chunks() || wants_checkpoint || self.is_change_due(cx);
-        let gap_us = self.pace.gap_us;
+        // A parcel that just misses its wave would wait for a whole one.
+        let gap_us = self.pace.gap_us * if self.offers.is_any_missing() { 5 } else { 4 } / 4;
         match cx.settings.fixed_tick_us {
             _ if self.saver.is_full(&self.assembly) || self.changes.is_holding() => Micros::MAX,
             Some(tick_us) => closed_us + tick_us.clamp(1, IDLE_WAVE_US),
