@@ -56,6 +56,7 @@ impl Scenario {
         };
         draw.strike_at_changes(&mut scenario);
         draw.as_if_large(&mut scenario.settings);
+        draw.strand_a_head(&mut scenario);
         scenario
     }
 }
@@ -184,6 +185,20 @@ impl Draw {
         if self.percent(20) {
             settings.large_state_bytes = self.pick(&[64, 512]);
         }
+    }
+
+    /// A node that may be a head reaches only the founder, and then loses its disk with the parcels that only it has.
+    fn strand_a_head(&mut self, scenario: &mut Scenario) {
+        if scenario.settings.ingest_shards.is_none() || scenario.nodes < 4 || !self.percent(15) {
+            return;
+        }
+        let (head, at) = (self.0.random_range(1..scenario.nodes), self.between(0.03, 0.3) * scenario.seconds);
+        let from = Some(Target::Named((1..scenario.nodes).filter(|&node| node != head).collect()));
+        let fault = |at, action, lasts| Fault::new(at, action, Target::Named(vec![head])).lasting(lasts);
+        let lasts = self.between(0.05, 0.3);
+        scenario.faults.push(Fault { from, ..fault(at, Action::Partition, lasts + 0.01) });
+        scenario.faults.push(fault(at + lasts, Action::Wipe, self.between(0.0, 1.0)));
+        scenario.faults.sort_by(|a, b| a.at.total_cmp(&b.at));
     }
 
     /// Changes of the graph set off faults, which a draw by the clock would hardly ever place within their few milliseconds.
