@@ -200,6 +200,7 @@ impl<T> WriterPool<T> {
     }
 
     fn work(&mut self, now: Micros, state: &mut State, outcomes: &mut Vec<((Bytes, T), Outcome)>) {
+        self.throttle.review(now, self.unsettled);
         self.arrived.extend(std::iter::from_fn(|| self.events.1.try_recv().ok()));
         for event in std::mem::take(&mut self.arrived) {
             self.on_event(now, state, event);

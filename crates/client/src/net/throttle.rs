@@ -6,21 +6,32 @@ use crate::logic::{BATCHES_IN_FLIGHT_MAX, Micros};
 
 /// The limit grows by one for this many saved batches: by an eighth in each round trip.
 const SAVED_PER_STEP: usize = 8;
+/// A limit that has held nothing back for this long ends. It was set for another load.
+const UNUSED_US: Micros = 1_000_000;
 
 pub struct Throttle {
     /// In steps of one saved batch.
     limit: usize,
     /// Refusals until then are of batches that were sent before the last cut.
     cut_until: Micros,
+    reached_at: Micros,
 }
 
 impl Throttle {
     pub fn new() -> Self {
-        Self { limit: usize::MAX, cut_until: 0 }
+        Self { limit: usize::MAX, cut_until: 0, reached_at: 0 }
     }
 
     pub fn allows_more(&self, unsettled: usize) -> bool {
         unsettled < self.limit / SAVED_PER_STEP
+    }
+
+    pub fn review(&mut self, now: Micros, unsettled: usize) {
+        if !self.allows_more(unsettled) {
+            self.reached_at = now;
+        } else if now > self.reached_at.max(self.cut_until) + UNUSED_US {
+            self.limit = usize::MAX;
+        }
     }
 
     pub fn handle_saved(&mut self) {
@@ -38,6 +49,17 @@ impl Throttle {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_limit_lasts_only_while_it_is_reached() {
+        let mut throttle = Throttle::new();
+        throttle.handle_overloaded(0, 1000, 50);
+        throttle.review(5 * UNUSED_US, 500);
+        throttle.review(6 * UNUSED_US, 100);
+        assert!(!throttle.allows_more(500));
+        throttle.review(6 * UNUSED_US + 1, 100);
+        assert!(throttle.allows_more(1_000_000));
+    }
 
     #[test]
     fn a_burst_of_refusals_halves_the_limit_once_and_saves_restore_it() {
