@@ -5,6 +5,7 @@ use super::pace::IDLE_WAVE_US;
 use super::saver::audience;
 use crate::Micros;
 use crate::context::Context;
+use crate::log::roster::bolder_k;
 use crate::timeout::Timeout;
 use crate::view::Marks;
 use crate::wire::{Beat, Message, Order, Tempo};
@@ -37,9 +38,8 @@ impl Leader {
         if self.shards() == 0 {
             return Tempo::default();
         }
-        // Among hundreds of nodes the share that is slow varies little, so they need less to spare, and send less.
         let k = usize::from(audience!(self).code(cx, usize::MAX).k);
-        let k = if cx.post.slack.is_large_cluster() { (k + k / 3).min(self.membership.roster.k_max()) } else { k };
+        let k = if cx.post.slack.is_large_cluster() { bolder_k(k).min(self.membership.roster.k_max()) } else { k };
         Tempo { gap_us: self.pace.gap_us, has_room: self.pace.has_room, k }
     }
 
