@@ -72,6 +72,11 @@ with the code that had the bug. The six holes in the first design of the log are
 | A newcomer called itself a replica while only two disks had the roster that ended its joining. Those two were wiped, which was no minority of the four members before it. | It waits until a wave is saved under that roster. | `replica-before-its-joining-was-saved` |
 | While an evicted node was away, all the members that it knew were replaced. | The roster keeps the last 16 evicted addresses, and the leader calls them. | `evicted-and-all-others-replaced` |
 | While one wave was missing, every node answered each search for it with the 2 MB that followed. That starved the beats on 100 Mbit/s links. | A node that lacks the first wave sends nothing. The leader is asked last. | |
+| After a restart of all nodes on slow disks, round after round had no winner. | See [restarting everything](restarting-everything.md). | `cases/restart-on-slow-disks` |
+| A question was asked again under a new ticket, and the answer to the old one dropped. Where each save took over 400 ms, no read was ever answered. | Receipts and waves' numbers count for any copy. Refusals do not. | `saves-slower-than-questions` |
+| A leaver was held to hand over its history, but only a learner stayed, which could join only once it had left. | It then leaves without. | `leaver-waits-for-a-learner` |
+| Half of the gateways could not reach a head that the leader reached. | Without relays, they take a detour to a head that they do not hear, and it answers so. | `gateways-cut-off-from-a-head` |
+| A head reached too few nodes, but each try took another way and brought one more answer, so it never gave up its seat. Repeating its complaint, our first guess, changed nothing. | The fourth try at a parcel of batches is a complaint. | `head-reached-by-a-new-way-each-time` |
 
 ## More than 2 s late
 
@@ -95,6 +100,9 @@ one runner and links of 1 to 50 ms, 100 seeds each. Up to 32 of the 100 failed w
 | A new leader reached a node through a third that was gone. The node missed the roster, and each new view put off its repeat. | A term drops those detours. Rosters and views have timers of their own. | `detour-from-before-the-election` |
 | Old blocks took each third node of a detour. That filled the links, which brought more detours and cost the leader its office (2213618, 1.65 s). | They take no detours. | |
 | A reactor that hung stalled outputs for 3 s. | 1 s, in which waiting for a processor counts a quarter. | |
+| Blocks were coded as if four lossy nodes of nine would sync them (14201122). | Those do not count as prompt. | `coded-for-lossy-nodes` |
+| Sinks tried stopped nodes in turn: 5.3 s in Rust with 4 of 9 stopped, and 3.1 s in Python with 7 of 15. | They ask another node every 50 ms, and wait for none: 0.7 and 0.9 s. | |
+| Python's sink closed a stream that was only slow, and gave up each new one before its old waves were computed. | Silent streams stay open until one has a frame. | |
 
 Wrong guesses:
 - Taking the third nodes in turn made detours worse: the probe went through the good one, and the pull through the next.
@@ -106,6 +114,14 @@ Wrong guesses:
 Each loss of a leader, or of a cell's only runner, costs 0.5 to 1.3 s on links of 1 to 50 ms. Three within 2 s can miss the promise.
 With `runners = 1` on such links, a minority that includes the leader and crawls or loses packets comes to 1.9 s in about one run of a hundred.
 So does a leader that begins to crawl within half a second of its election, since it cannot tell that from overload.
+
+Drawn scenarios cut links to only one node. With a script that cut them between two random sets of nodes, 5 of 16,000 runs had no write acknowledged for 5 s,
+all with both relays and ingest shards. Before the fixes to heads above, 4 of the first 2,000 did. The five are not diagnosed.
+
+With `runners = 1`, a runner that could send to neither a consumer nor any third node of its detour stayed up through another, and kept its cell (14203395).
+
+Three of seven disks rotted unnoticed, the eviction of a fourth node began, and then the three restarted (10821913). They were no minority of the six that
+stayed, so the cluster waited for an operator, as designed. The simulator, which judges a rot's fairness when it begins, reports that as a failure to recover.
 
 ## Where the simulator was wrong
 - A slow node's backlog kept its stretched length after the fault had ended, so a node counted as good while it stood still for seconds.
@@ -121,6 +137,7 @@ So does a leader that begins to crawl within half a second of its election, sinc
 - For a while it excused lost history once a majority had been faulty for `evict_after_s`. That hid a bug, and it no longer does.
 - It demanded that nodes catch up which the leader could not reach and had evicted, because it still counted them into the roster and so saw no majority (seed 1071774).
 - It owed an old wave within 2 s when one node had lost its disk, one had missed the wave, and the third was cut off. The first voted, but was no `replica` yet.
+- One sink's wait for an absent member stretched every deadline for recovery, and that sink was owed nothing until it had caught up.
 - It ended a run once every node voted, so a refill that never ended passed.
 
 ## Wrong guesses
