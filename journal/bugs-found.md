@@ -116,7 +116,8 @@ With `runners = 1` on such links, a minority that includes the leader and crawls
 So does a leader that begins to crawl within half a second of its election, since it cannot tell that from overload.
 
 Drawn scenarios cut links to only one node. With a script that cut them between two random sets of nodes, 5 of 16,000 runs had no write acknowledged for 5 s,
-all with both relays and ingest shards. Before the fixes to heads above, 4 of the first 2,000 did. The five are not diagnosed.
+all with both relays and ingest shards. Before the fixes to heads above, 4 of the first 2,000 did. In one, two stranded heads followed each other. In two, the leader could not hear
+the head directly and never got its complaint; a detour for that did not help. The others are not diagnosed.
 
 With `runners = 1`, a runner that could send to neither a consumer nor any third node of its detour stayed up through another, and kept its cell (14203395).
 
