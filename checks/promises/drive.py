@@ -38,6 +38,7 @@ def drive(session: Session, faults: Callable[[], None], expected_s: float) -> No
     lasting = [
         start("rust", sinks.lasting, sinks.rust, Wish(tuple(everything.split(",")), after=first["wave"])),
         start("python", sinks.lasting, sinks.Python, Wish(("grid/*", "own/*", "extra/*"))),
+        start("drowsy", sinks.lasting, sinks.Drowsy, Wish(("feeder/*",))),
         start("watch", sinks.lasting, sinks.watch, Wish(("own/*", "huge/*", "*/alarm"), every_wave=False)),
     ]
     clients = [

@@ -129,6 +129,20 @@ def _roll(disk: Callable[[Node, random.Random], None]) -> Harm:
     return harm
 
 
+def _vouch(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
+    """All crash, and these stay away until the others, on the operator's word, have saved a write."""
+    session, others = cluster.session, [node for node in cluster.nodes if node not in nodes]
+    kill(cluster.nodes)
+    for node in others:
+        node.start()
+    for node in others:
+        session.command("recover", "--disk-is-intact", nodes=[node.http])
+    writers.write(session, f"operator-{rng.random()}", 1, [("in/tx/0", 0, 1)])
+    for node in nodes:
+        _empty(node, rng)
+        node.start()
+
+
 def _replace(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
     for node in nodes:
         new = cluster.add(len(cluster.nodes))
@@ -171,6 +185,7 @@ FAULTS = {
     "pause-everyone": Fault(_everyone, _pause, may_stall=True),
     "kill-majority": Fault(_majority, _crash(_intact, outage_s=2), may_stall=True),
     "kill-everyone": Fault(_everyone, _crash(_empty, _old, _flipped, outage_s=1), may_stall=True),
+    "vouch": Fault(_minority, _vouch, may_stall=True),
     "strand-minority": Fault(_minority, _strand(helpers=0, longest_s=3), may_stall=True),
     "strand-majority": Fault(_minority, _strand(helpers=1, longest_s=0.5), may_stall=True),
     "flurry": Fault(_everyone, _flurry, may_stall=True),

@@ -88,22 +88,22 @@ class Session:
         for child in list(self._children):
             child.kill()
 
-    def command_line(self, *arguments: object) -> list[str]:
-        nodes = random.sample(self.addresses, len(self.addresses))
+    def command_line(self, *arguments: object, nodes: list[str] | None = None) -> list[str]:
+        nodes = nodes or random.sample(self.addresses, len(self.addresses))
         return [str(self.program), *map(str, arguments), "--http", ",".join(nodes)]
 
-    def command(self, *arguments: object) -> str:
+    def command(self, *arguments: object, nodes: list[str] | None = None) -> str:
         """Runs a command of the program as an admin until it succeeds, and returns its output."""
-        return self._run(arguments, None)[1]
+        return self._run(arguments, nodes, None)[1]
 
     def is_refused(self, words: str, *arguments: object) -> bool:
         """Runs a command until it succeeds, or fails with these words and so not for want of a node."""
-        return not self._run(arguments, words)[0]
+        return not self._run(arguments, None, words)[0]
 
-    def _run(self, arguments: tuple[object, ...], refusal: str | None) -> tuple[bool, str]:
+    def _run(self, arguments: tuple[object, ...], nodes: list[str] | None, refusal: str | None) -> tuple[bool, str]:
         deadline = time.monotonic() + PATIENCE_S
         while True:
-            child = self.spawn(self.command_line(*arguments), "admin")
+            child = self.spawn(self.command_line(*arguments, nodes=nodes), "admin")
             try:
                 output, cause = child.communicate(timeout=PATIENCE_S)
             finally:

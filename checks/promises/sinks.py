@@ -70,6 +70,21 @@ class Python:
         self._client.close()
 
 
+class Drowsy(Python):
+    """Now and then it reads nothing for a while, as a sink whose own store is down."""
+
+    def __init__(self, session: Session, wish: Wish) -> None:
+        super().__init__(session, wish)
+        self._stopping, self._rng, self._naps_at = session.stopping, session.rng("naps"), 0.0
+
+    def receive(self, timeout: float) -> Json | None:
+        frame = super().receive(timeout)
+        if frame and time.monotonic() > self._naps_at:
+            self._stopping.wait(self._rng.uniform(1, 20))
+            self._naps_at = time.monotonic() + self._rng.uniform(5, 20)
+        return frame
+
+
 def _follow(session: Session, stream_name: str, opener: Opener, wish: Wish, is_done: Callable[[int], bool]) -> None:
     rng, position = session.rng(stream_name), 0
     session.record.add("open", stream=stream_name, **asdict(wish))

@@ -49,6 +49,12 @@ def changer(session: Session, name: str) -> None:
     rng, path = session.rng(name), session.folder / "next-graph.json"
     for version in itertools.count(1):
         path.write_text(json.dumps(session.load.graph(version)))
+        session.command("apply", path, "--dry-run", "--drop-state", "extra/*,a-spare/*")
+        if version > 1:
+            is_refused = session.is_refused("--drop-state", "apply", path)
+            session.record.expect("live-change", f"version {version}, which drops state, is refused", is_refused, True)
+        _, frame = session.insist("/v1/read?signals=version")
+        session.record.expect("live-change", "the version after a dry run", frame["values"], {"version": version - 1})
         said = session.command("apply", path, "--drop-state", "extra/*,a-spare/*")
         # A repeat of a change whose answer was lost finds nothing to do.
         wave = re.search(r"in force from wave (\d+)", said) if "rewire" in said else None
