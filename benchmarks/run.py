@@ -36,6 +36,7 @@ class Case:
     hot: float = 0.0  # the rate of Halvard's hot source, if not the storm's
     after: int = 0  # seconds of the plain storm at the end
     resume: int = 0  # with 1, a snapshot and a resume are timed after the run
+    tls: int = 0  # with 1, TLS and tokens
     flags: str = ""  # for `wavefront bench`
     settings: list[str] = field(default_factory=list)
 
@@ -78,6 +79,7 @@ def cluster(program: Path, case: Case, folder: Path) -> Iterator[list[Json]]:
     command = [str(program), "up", f"--nodes={case.nodes}", f"--graph={folder}/graph.json", f"--dir={folder}/grid"]
     command += [f"--set={setting}" for setting in case.settings]
     command += [f"--link-delay-ms={case.delay}"] if case.delay else []
+    command += ["--tls"] if case.tls else []
     with (folder / "up.log").open("w") as log, subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log) as up:
         try:
             if not (up.stdout and up.stdout.readline()):

@@ -24,4 +24,16 @@ One run each, on 10 cores of a busy machine.
 - Twins that take turns compare the hashes of their outputs, not their states. A state that differs is caught only once it shows in an output.
 - If the twin whose turn it is dies, that checkpoint fails. The next is sent whole by both, as is every small state.
 - It applies only without ingest shards, where heads already spread the states.
-- A failover still restores the whole state. With the leader killed after 58 s of that run, the longest wait was 478 ms, and it will grow with the state.
+
+## A new leader and a large checkpoint
+With the leader killed at 400 MB of state (`large-state`), the longest wait was 5.8 s, and the election took five rounds. We expected the time to go into restoring cells. But the twins
+had gone on, and hardly a cell was restored. It went into the election:
+
+- A candidate said up to which wave it had the blocks. One bulky block, of which it had only a piece, ended that run. So every voter sent all later blocks, checkpoint included.
+  It now lists its gaps.
+- The winner copied the checkpoint four times on its thread, for 1.0 to 1.3 s, and was deposed meanwhile. It now copies it once, and voters wait longer for a long log.
+
+The same case then gave 1.3 s at 613 MB, in one round (one run each, on a busy machine). That run also had a needless election, after a turn of 340 ms in which the leader did nothing but read from its sockets.
+We suspect the allocator, which gives memory back on whichever thread comes by.
+
+It is still linear: about 1.3 ms for each megabyte of checkpoint. Reading it in a job would need a leader that can run without its ledger.

@@ -49,6 +49,33 @@ On the second kind of machine each huge page must first come from the host. The 
 - **The idle leader's memory** is not left over from parsing the graph. Parsing on a thread of its own made it worse, 42 MB against 35. A leader that has coded nothing takes 22 MB, and the
   erasure code's library fills a table of 8 MB at its first use.
 
-## What is left
-[The figures](../docs/performance.md#misses) for 30 s miss 100 ms in two ways. The first seconds go to fresh pages. And in half of the runs the rate fell to about 40 million after
-20 s, which is 13 GB written. We suspect the virtual disk, and did not prove it. A thread that touches pages ahead of the leader is untried.
+## Off the leader's thread
+That left a p99 of seconds whenever the load began at full rate. We had put it down to fresh pages and meant to touch them ahead of time. A log of the
+thread's long turns showed more: closing one wave of 16 MB took 40 to 80 ms, and 45% of the thread was `memmove`. A byte was copied five times:
+into the block, into a padded shard, through the coder, into the shares and into the record. Fresh pages only made those copies slower.
+
+| Option | Outcome |
+|---|---|
+| Touch pages ahead of the leader | Not built: the thread would still be busy all the time in the steady state |
+| Pad blocks, so that cutting copies nothing | Not built: old blocks would be cut differently when history is refilled, and it saves a tenth |
+| **A job joins, codes and deals each bulky wave, and blocks leave in order** | The thread's share of the leader's samples fell from 23% to about 10% |
+
+Alternately on a quiet machine, `cb8771b` against `4751d15`, which also has smaller waves and queues. Outputs were not checked.
+
+| | Before | After |
+|---|---|---|
+| 60 million for 12 s: p99, ms | 2,355, 547, 684 | 94, 111, 125 |
+| cores | 14.3, 15.8, 15.2 | 17.8, 17.7, 17.8 |
+| the leader killed at 60 million: longest wait, ms | 1,096, 1,936, and a run that failed after 5 elections | 670, 764, 1,047 |
+| the storm: p99, ms | 3.8, 4.0, 3.6 | 3.6, 3.8, 3.1 |
+
+It takes more cores because it keeps up, with more and shorter waves. [Overload](overload.md) has the steps after that.
+
+Copying each source's route in a loop of its own, so that the gateway's cache misses would overlap, changed nothing in the profile, and was dropped.
+
+## The disk after 13 GB
+In half of the long runs the rate fell to about 40 million after 20 s. Five threads that only append and sync 750 MB/s show the same without Wavefront. In three runs the
+disk fell to between 360 and 500 MB/s after 13, 13 and 29 GB. Another machine of that kind took 700 MB/s for all of 30 s.
+
+Sixty million is 680 MB/s: 3.7 bytes an update and a fifth more in checkpoints, two and a half times. With *k* = 3 it would be 450, but then all five nodes must sync each block, and
+one slow node would hold up every wave. We did not make that trade for the sake of five nodes that share one disk.

@@ -20,5 +20,18 @@ An append of up to 32 KiB that grows the file writes zeros for 256 more of its s
 It needs no thread, timer or estimate of the rate, and it wastes at most 256 KiB a segment. Larger appends gain little in the
 median and lose in the tail, so they are plain.
 
+## All at once
+On 150 nodes the storm missed a p99 of 40 ms in about one run of three. A timeline showed a spike in the same second of every run. All nodes
+append alike, so all ran out of zeros in the same wave, and that wave waited for 150 files to grow. Each node now takes between a quarter
+and all of that room, by chance. Nine runs each of 6 to 10 s, alternately, `b53a509` against `0062fc9`:
+
+| ms | Equal room | By chance |
+|---|---|---|
+| longest wait | 42 to 59 | 29 to 39, and once 62 |
+| p99 | 25 to 28, and once 39 | 25, and once 39 |
+
+So the regular spike is gone, and a rarer one remains, whose cause we do not know. It costs a tenth more bytes on disk at this load.
+
+## A wrong guess
 The guess that zeros would help most when 150 writers share a disk was wrong: they made no difference there. Direct writes did,
 by 2 ms. They need aligned buffers, a rewritten last block and a second path for file systems that refuse them, so they are left out.
