@@ -15,17 +15,18 @@ from ._transport import Failure
 from ._values import Frame
 
 STREAMS_MAX = 3
-FRAMES_AHEAD_MAX = 16
+# Beside a busy thread, each hand-over costs some milliseconds, so it must bring many frames.
+BYTES_AHEAD_MAX = 4 << 20
 
 
-def _frames(response: BaseHTTPResponse) -> Iterator[Frame]:
+def _frames(response: BaseHTTPResponse) -> Iterator[bytearray]:
     buffer = bytearray()
     try:
         for chunk in response.stream(None):
             buffer += chunk
             if b"\n" in chunk:
                 *lines, buffer = buffer.split(b"\n")
-                yield from (Frame.from_json(json.loads(line[5:])) for line in lines if line.startswith(b"data:"))
+                yield from (line[5:] for line in lines if line.startswith(b"data:"))
     except HTTPError as error:
         raise Failure(error) from error
     raise Failure("it ended the stream", 503)
@@ -36,7 +37,8 @@ class _Stream:
 
     def __init__(self, node: str) -> None:
         self.node = node
-        self.room = threading.Semaphore(FRAMES_AHEAD_MAX)
+        self._bytes_ahead = 0
+        self._changed = threading.Condition()
         self._is_closed = False
         self._socket: socket.socket | None = None
 
@@ -45,22 +47,36 @@ class _Stream:
             with subscribe() as response:
                 self._socket = getattr(response.connection, "sock", None)
                 frames = _frames(response)
-                while self.room.acquire() and not self._is_closed:
-                    events.put((self, next(frames)))
+                while self._wait_for_room():
+                    text = next(frames)
+                    self.count(len(text))
+                    events.put((self, text))
         except Exception as error:
             # The connection may be back in the pool.
             self._socket = None
             events.put((self, error))
 
+    def _wait_for_room(self) -> bool:
+        with self._changed:
+            self._changed.wait_for(lambda: self._is_closed or self._bytes_ahead < BYTES_AHEAD_MAX)
+            return not self._is_closed
+
+    def count(self, more_bytes: int) -> None:
+        with self._changed:
+            self._bytes_ahead += more_bytes
+            if self._bytes_ahead <= BYTES_AHEAD_MAX // 2:
+                self._changed.notify()
+
     def close(self) -> None:
-        self._is_closed = True
-        self.room.release()
+        with self._changed:
+            self._is_closed = True
+            self._changed.notify()
         if self._socket:
             with suppress(OSError):
                 socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
 
 
-_Event = tuple[_Stream, Frame | Exception]
+_Event = tuple[_Stream, bytearray | Exception]
 
 
 class Streams:
@@ -87,12 +103,12 @@ class Streams:
                 raise Failure(TimeoutError(f"no frame came for {patience_s:.1f} s")) from None
             if stream not in self._open:
                 continue
-            if isinstance(event, Frame):
+            if isinstance(event, bytearray):
                 self._open.remove(stream)
                 self.close()
                 self._open.append(stream)
-                stream.room.release()
-                return stream.node, event
+                stream.count(-len(event))
+                return stream.node, Frame.from_json(json.loads(event))
             is_newest = stream is self._open[-1]
             self._open.remove(stream)
             if is_newest:
