@@ -121,6 +121,8 @@ the head directly and never got its complaint; a detour for that did not help. T
 
 With `runners = 1`, a runner that could send to neither a consumer nor any third node of its detour stayed up through another, and kept its cell (14203395).
 
+With a bare majority of 26 nodes and ingest shards, a sink that needed a replay was just over 2 s late (11128301 on `b53a509`). It is not diagnosed.
+
 Three of seven disks rotted unnoticed, the eviction of a fourth node began, and then the three restarted (10821913). They were no minority of the six that
 stayed, so the cluster waited for an operator, as designed. The simulator, which judges a rot's fairness when it begins, reports that as a failure to recover.
 

@@ -33,6 +33,8 @@ enum Wait {
     Excused,
     /// It has yet to catch up, and is owed each frame within 2 s of the last.
     Over,
+    /// The history was gone in the end. It starts from a snapshot, and is owed what any sink is.
+    InVain,
 }
 
 pub(super) struct Sink {
@@ -77,6 +79,10 @@ impl Expected {
 }
 
 impl Sink {
+    fn is_catching_up(&self) -> bool {
+        matches!(self.wait, Wait::Excused | Wait::Over)
+    }
+
     pub fn has_waited(&self) -> bool {
         self.wait != Wait::None
     }
@@ -141,7 +147,7 @@ impl Clients<'_> {
         let (now, sink) = (desk.stage.now, &mut self.sinks[index]);
         let client = sink.client;
         if let Some(&Purpose::Stream { round, .. }) = self.calls.get(&sink.call).map(|call| &call.purpose)
-            && (sink.replaying || sink.has_waited())
+            && (sink.replaying || sink.is_catching_up())
             && desk.health.good_since(sink.node).is_some()
         {
             // A working driver shows signs of life while old history is computed again.
@@ -172,8 +178,11 @@ impl Clients<'_> {
                 if sink.logic.handle_frame(now, routes, round, frame.wave) {
                     let is_behind = frame.wave < desk.ledger.heard;
                     sink.replaying &= is_behind;
-                    if sink.has_waited() {
-                        (sink.wait, sink.healthy_since) = (if is_behind { Wait::Over } else { Wait::None }, now);
+                    if sink.is_catching_up() {
+                        (sink.wait, sink.healthy_since) = (Wait::Over, now);
+                    }
+                    if !is_behind {
+                        sink.wait = Wait::None;
                     }
                     desk.ledger.on_frame(desk.stage, client, node, sink.signals.clone(), frame);
                 }
@@ -187,7 +196,7 @@ impl Clients<'_> {
                 }
                 let has_waited = sink.has_waited();
                 self.restart_sink(desk, index, None);
-                self.sinks[index].wait = if has_waited { Wait::Over } else { Wait::None };
+                self.sinks[index].wait = if has_waited { Wait::InVain } else { Wait::None };
             }
             Response::Reply(Reply::Refused(refusal @ (Refusal::Unavailable(_) | Refusal::Overloaded))) => {
                 let lacks_history =
