@@ -25,6 +25,11 @@ impl Leader {
         self.backlog.grace_us(cx, self.saver.saved) + if is_starting { cx.allow(START_UP) } else { 0 }
     }
 
+    /// Whether a large cluster is getting its first roster or its program. The queues then delay and break connections.
+    pub(super) fn is_crowded_by_start(&self, cx: &Context) -> bool {
+        cx.post.slack.is_large_cluster() && (self.saver.saved == 0 || self.peers.are_loading(cx))
+    }
+
     /// Heads close on a beat, and share syncs only if it is the same one. So with shards none comes between two waves.
     fn beat_gap_us(&self, cx: &Context) -> Micros {
         match self.shards() {

@@ -217,7 +217,9 @@ impl Leader {
     }
 
     pub fn on_peer_lost(&mut self, cx: &mut Context, node: NodeId) {
-        self.peers.mark_down(cx, node);
+        if !self.is_crowded_by_start(cx) {
+            self.peers.mark_down(cx, node);
+        }
     }
 
     pub fn on_packed(&mut self, job: JobId, checkpoint: Box<Checkpoint>, bytes: Bytes) {

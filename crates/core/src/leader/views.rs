@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 /// A node that lacks the roster or the view this long after they were sent gets them again.
 const TELL_AGAIN: Timeout = Timeout::round_trip(250_000);
+const TELL_AGAIN_AT_START: Timeout = Timeout::with_slack_percent(250_000, 800);
 /// Or as soon as it has answered something that was sent this much later. Only relays let one pass the other.
 pub const OVERTAKING: Timeout = Timeout::round_trip(60_000);
 
@@ -104,9 +105,10 @@ impl Leader {
     /// Makes up for a roster or a view that a report shows to be missing. A node that is newly up gets the next view.
     pub(super) fn tell_again(&mut self, cx: &mut Context, node: NodeId, has: (RosterVersion, u64), is_new: bool) {
         let Some(peer) = self.peers.get(node) else { return };
+        let patience = if self.is_crowded_by_start(cx) { TELL_AGAIN_AT_START } else { TELL_AGAIN };
         let is_lost = |told_us: Micros, answered_us: Micros| {
             answered_us > told_us + cx.allow(OVERTAKING)
-                || cx.since(told_us) > cx.allow(TELL_AGAIN) + peer.round_trip_us.unwrap_or(0)
+                || cx.since(told_us) > cx.allow(patience) + peer.round_trip_us.unwrap_or(0)
         };
         let roster = has.0 < self.told.roster && (is_new || is_lost(peer.roster_told_us, peer.synced_attempt));
         let lacks_view = self.told.view.as_ref().is_some_and(|told| has.1 < told.version);
