@@ -54,11 +54,10 @@ On real machines it came to about 60 bytes, with the generators' traffic, and th
 A group within one zone also answers the failure above: a lost machine takes only the relays of its own dead.
 
 - *I expected the rate for each node to even out across the sizes.* It did not: 47% became 42%, as the small cluster gained more. Bytes were no longer the limit at 1,000 nodes.
-  I would next try shorter waves there, and fewer messages for each parcel: every node still syncs and acknowledges 32 scraps a wave.
+  What was the limit is in [rate-for-each-node.md](rate-for-each-node.md).
 - **More shards** (14 for 9, on 300 nodes) made p99 at 33 M/s 459 ms instead of 524, and both failed at about 40. Not adopted.
 - **The start left detours behind.** Consumers pulled from producers that had no program yet, took the silence for a broken link, and for 10 s sent a third of the shares
   by third nodes, uncombined. A feed that has never answered now gets 32 slacks before it is gone around.
 - **Keep-alive probes came in bursts.** After elections during a start, a machine held 10,000 connections, and probed them within seconds of each other every minute. The tunnel dropped some,
   and one machine lost 4,700 connections in ten seconds. The probes are now spread over three minutes; I did not count the losses again.
-- **Still open:** 5,000 to 11,000 connections a machine remain after a start and two runs, so many nodes still go around the relays at some point. In four of the five starts whose logs I read,
-  the founder also took hundreds of nodes for dead for a few seconds, or lost its place.
+- **Connections and false deaths at the start** are in [rate-for-each-node.md](rate-for-each-node.md#the-start).
