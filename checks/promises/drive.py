@@ -3,6 +3,7 @@
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
 
 from . import ending, imports, sinks, visitors, workload, writers
 from .backup import Backup
@@ -37,8 +38,8 @@ def drive(session: Session, faults: Callable[[], None], expected_s: float) -> No
         raise SystemExit("the cluster has been written to: found a new one")
     lasting = [
         start("rust", sinks.lasting, sinks.rust, Wish(tuple(everything.split(",")), after=first["wave"])),
-        start("python", sinks.lasting, sinks.Python, Wish(("grid/*", "own/*", "extra/*"))),
-        start("drowsy", sinks.lasting, sinks.Drowsy, Wish(("feeder/*",))),
+        start("python", sinks.lasting, sinks.python_apart, Wish(("grid/*", "own/*", "extra/*"))),
+        start("drowsy", sinks.lasting, partial(sinks.python_apart, naps=True), Wish(("feeder/*",))),
         start("watch", sinks.lasting, sinks.watch, Wish(("own/*", "huge/*", "*/alarm"), every_wave=False)),
     ]
     clients = [

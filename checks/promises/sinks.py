@@ -1,6 +1,8 @@
 """Sinks with the Rust client, the Python client and `watch`: lasting ones, named ones, and ones that go back."""
 
 import itertools
+import json
+import sys
 import time
 from collections.abc import Callable
 from contextlib import closing
@@ -9,6 +11,7 @@ from typing import Protocol
 
 import wavefront
 
+from . import python_sink
 from .pipe import Pipe
 from .record import Json
 from .session import PATIENCE_S, Session
@@ -43,6 +46,12 @@ def watch(session: Session, wish: Wish) -> Stream:
     return Pipe(session.spawn(session.command_line("watch", *wish.patterns, "--json"), "reader"))
 
 
+def python_apart(session: Session, wish: Wish, naps: bool = False) -> Stream:
+    """In a process of its own, so that its timing is not that of the checker's many threads. It cannot commit."""
+    job = {"addresses": session.addresses, "patterns": wish.patterns, "nap_seed": session.seed if naps else None}
+    return Pipe(session.spawn([sys.executable, "-m", python_sink.__name__, json.dumps(job)], "reader"))
+
+
 class Python:
     def __init__(self, session: Session, wish: Wish) -> None:
         token = session.token("reader")
@@ -54,12 +63,7 @@ class Python:
         if self._committed:
             return self._committed.pop()
         frame = self._sink.next(timeout=timeout)
-        if frame is None:
-            return None
-        values = {n: {"error": v.cause} if isinstance(v, wavefront.SignalError) else v for n, v in frame.values.items()}
-        return {field: getattr(frame, field) for field in ("wave", "time_ms", "snapshot", "removed")} | {
-            "values": values
-        }
+        return None if frame is None else python_sink.to_json(frame)
 
     def send(self, wave: int, /) -> None:
         self._sink.commit(wave)
@@ -68,21 +72,6 @@ class Python:
     def close(self) -> None:
         self._sink.close()
         self._client.close()
-
-
-class Drowsy(Python):
-    """Now and then it reads nothing for a while, as a sink whose own store is down."""
-
-    def __init__(self, session: Session, wish: Wish) -> None:
-        super().__init__(session, wish)
-        self._stopping, self._rng, self._naps_at = session.stopping, session.rng("naps"), 0.0
-
-    def receive(self, timeout: float) -> Json | None:
-        frame = super().receive(timeout)
-        if frame and time.monotonic() > self._naps_at:
-            self._stopping.wait(self._rng.uniform(1, 20))
-            self._naps_at = time.monotonic() + self._rng.uniform(5, 20)
-        return frame
 
 
 def _follow(session: Session, stream_name: str, opener: Opener, wish: Wish, is_done: Callable[[int], bool]) -> None:
