@@ -109,6 +109,10 @@ Wrong guesses:
 - Making a node that waits for a seed report directly helped only where its own packets were lost, not the leader's.
 - A higher bar for "far slower than the others" made `crawling-leader` fail. The ratio to the others is what tells a starved machine.
 - Distrusting a leader's late beat gave every start of 150 nodes on one core a needless election. A node that stands still itself now judges nobody.
+- We blamed the Python client's reader thread when a sink inside the promise checker read 170 frames a second and was 6.2 s late. The checker's threads
+  take turns at the lock of its record, and that sink wrote one frame a turn, where those that came parsed from a pipe wrote three. On a busy machine, beside 25 threads that share
+  such a lock, a sink read 30,000 to 80,000 frames a second. A loop that took the lock for each frame did 150 to 1,000, before the reader thread too, and mostly as few with no client at all.
+  A hand-over without locks changed nothing. Reads of 1 MB gave 2 to 3 times the rate only beside eight spinning threads, for small frames without TLS. We kept neither.
 
 ## Still open
 Each loss of a leader, or of a cell's only runner, costs 0.5 to 1.3 s on links of 1 to 50 ms. Three within 2 s can miss the promise.
