@@ -5,13 +5,16 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use std::time::Duration;
 use ureq::http::Response;
 use ureq::tls::{PemItem, TlsConfig, parse_pem};
-use ureq::typestate::{WithBody, WithoutBody};
+use ureq::typestate::WithoutBody;
 use ureq::{Agent, Body, RequestBuilder};
 use wavefront_client::{Credentials, Options};
 use wavefront_node::{ErrorBody, NodeReport};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// A machine that loses power closes no connection, so only its silence tells.
+const SILENCE_MAX: Duration = Duration::from_secs(300);
+const COMMAND_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A node's client address, and what it takes to be let in.
 #[derive(Clone)]
@@ -44,7 +47,7 @@ impl Remote {
     }
 
     pub fn status(&self) -> Result<NodeReport> {
-        self.answer(self.get("status").config().timeout_recv_response(Some(STATUS_TIMEOUT)).build().call())
+        self.answer(self.ask_status())
     }
 
     /// Fails unless the node serves and has a vote.
@@ -55,16 +58,30 @@ impl Remote {
 
     /// Returns once the command has taken effect.
     pub fn command(&self, route: &str, body: &serde_json::Value) -> Result<()> {
-        self.answer::<IgnoredAny>(self.post(route).send(body.to_string())).map(drop)
+        self.answer::<IgnoredAny>(self.post(route, body.to_string().as_bytes())).map(drop)
+    }
+
+    /// For commands that may take long, and can be repeated. It waits for as long as the node shows signs of life.
+    pub fn post(&self, route: &str, json: &[u8]) -> Result<Response<Body>, ureq::Error> {
+        self.post_within(route, json, COMMAND_PATIENCE)
+    }
+
+    fn post_within(&self, route: &str, json: &[u8], patience: Duration) -> Result<Response<Body>, ureq::Error> {
+        let request = self.authorize(self.agent().post(format!("{}/v1/{route}", self.url())));
+        let config = request.content_type("application/json").config().timeout_per_read(Some(patience));
+        match config.build().send(json) {
+            Err(ureq::Error::Timeout(_)) => self.ask_status().and_then(|_| self.post_within(route, json, 2 * patience)),
+            outcome => outcome,
+        }
+    }
+
+    fn ask_status(&self) -> Result<Response<Body>, ureq::Error> {
+        self.get("status").config().timeout_recv_response(Some(STATUS_TIMEOUT)).build().call()
     }
 
     /// `route` is what follows `/v1/`.
     pub fn get(&self, route: &str) -> RequestBuilder<WithoutBody> {
         self.authorize(self.agent().get(format!("{}/v1/{route}", self.url())))
-    }
-
-    pub fn post(&self, route: &str) -> RequestBuilder<WithBody> {
-        self.authorize(self.agent().post(format!("{}/v1/{route}", self.url()))).content_type("application/json")
     }
 
     /// The JSON of a good answer.
@@ -95,6 +112,7 @@ impl Remote {
             parse_pem(pem).filter_map(|item| if let Ok(PemItem::Certificate(it)) = item { Some(it) } else { None });
         let config = Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
         let config = config.tls_config(TlsConfig::builder().root_certs(roots.into()).build());
+        let config = config.timeout_per_read(Some(SILENCE_MAX)).timeout_per_write(Some(SILENCE_MAX));
         config.timeout_connect(Some(CONNECT_TIMEOUT)).build().into()
     }
 
@@ -117,4 +135,32 @@ pub fn find(nodes: &[Remote]) -> Result<(Remote, NodeReport)> {
         }
     }
     best
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    #[test]
+    fn a_command_is_sent_again_after_silence_until_the_node_is_gone() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let remote = Remote::new(&listener.local_addr().unwrap().to_string(), None);
+        let node = std::thread::spawn(move || {
+            let serve = |stream: std::io::Result<std::net::TcpStream>| {
+                let mut stream = stream.unwrap();
+                let head: Vec<_> =
+                    BufReader::new(&stream).lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
+                if head[0].starts_with("GET") {
+                    stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n").unwrap();
+                }
+                (head[0].clone(), stream)
+            };
+            listener.incoming().take(3).map(serve).collect::<Vec<_>>()
+        });
+        assert!(remote.post_within("drain", b"{}", Duration::from_millis(100)).is_err());
+        let lines: Vec<_> = node.join().unwrap().into_iter().map(|(line, _)| line).collect();
+        assert_eq!(lines, ["POST /v1/drain HTTP/1.1", "GET /v1/status HTTP/1.1", "POST /v1/drain HTTP/1.1"]);
+    }
 }

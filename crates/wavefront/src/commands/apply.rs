@@ -62,7 +62,7 @@ fn send(nodes: &[Remote], request: &Value) -> Result<ChangeReport> {
     let (request, started) = (request.to_string(), Instant::now());
     loop {
         let (node, _) = operator::find(nodes)?;
-        let response = node.post("graph").send(&request);
+        let response = node.post("graph", request.as_bytes());
         if response.as_ref().is_ok_and(|response| !response.status().is_server_error()) || started.elapsed() > RETRY_FOR
         {
             return node.answer(response);
