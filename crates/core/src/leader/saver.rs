@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::piece::{Code, Piece};
 use crate::log::quorum::Quorum;
-use crate::log::roster::Roster;
+use crate::log::roster::{Member, Roster};
 use crate::post::{Lane, Route};
 use crate::timeout::Timeout;
 use crate::wire::{Message, Order, Report};
@@ -27,6 +27,8 @@ const RETRY_US_MAX: Micros = 1_000_000;
 const EARLY_RETRIES: u32 = 6;
 /// Earlier attempts stay open, or a disk slower than the retries would never save anything.
 const ATTEMPTS_MAX: usize = 4;
+/// Copies for lagging nodes that come to this much would hold up those that are waited for, and the beats.
+const WASTE_BYTES: usize = 1 << 20;
 
 pub struct Saver {
     pub saved: Wave,
@@ -108,10 +110,24 @@ impl Audience<'_> {
         self.peers.up().count() / usize::from(self.code(cx, usize::MAX).k)
     }
 
+    /// Whether whole copies had better go only to the members that keep up: those suffice, and the rest would take long.
+    fn can_skip_laggards(&self, cx: &Context, bytes: usize) -> bool {
+        let lags = |member: &&Member| self.peers.is_up(member.id) && !self.peers.keeps_up(cx, member);
+        self.roster.members.iter().filter(lags).count() * bytes >= WASTE_BYTES
+            && self.roster.saves(1, |_, member| self.peers.is_prompt(cx, member))
+    }
+
     /// Sends each chosen member that is up its piece, or the whole block if it is a keeper.
-    fn send(&self, cx: &mut Context, whole: &Piece, pieces: &[Piece], attempt: u64, is_chosen: impl Fn(usize) -> bool) {
+    fn send(
+        &self,
+        cx: &mut Context,
+        whole: &Piece,
+        pieces: &[Piece],
+        attempt: u64,
+        is_chosen: impl Fn(&Context, usize, &Member) -> bool,
+    ) {
         for (position, (member, piece)) in self.roster.members.iter().zip(pieces).enumerate() {
-            if self.peers.is_up(member.id) && is_chosen(position) {
+            if self.peers.is_up(member.id) && is_chosen(cx, position, member) {
                 let (piece, route) = match self.keepers.contains(&member.id) {
                     true => (Piece { code: piece.code, ..whole.clone() }, Route::Direct),
                     false => (piece.clone(), Route::FanOut(Lane::Both)),
@@ -174,6 +190,9 @@ impl Saver {
         let id = self.next_attempt(cx);
         let pending = &mut self.pending[position];
         let (audience, code) = audience.for_block(cx, pending.whole.batches().len(), pending.whole.bytes.len());
+        // Laggards have been sent a piece already. They get a copy too if the block is late once more.
+        let falls_back_to_copies = !pending.attempts.is_empty() && pending.pieces[0].code.k > 1 && code.k == 1;
+        let skips_laggards = falls_back_to_copies && audience.can_skip_laggards(cx, pending.whole.bytes.len());
         if pending.pieces[0].code != code {
             pending.pieces = pending.whole.cut(code);
         }
@@ -188,7 +207,9 @@ impl Saver {
         }
         pending.sent_us = cx.mono_us();
         let attempt = &pending.attempts[pending.attempts.len() - 1];
-        audience.send(cx, &pending.whole, &pending.pieces, attempt.id, |position| !attempt.quorum.holds(position));
+        audience.send(cx, &pending.whole, &pending.pieces, attempt.id, |cx, position, member| {
+            !attempt.quorum.holds(position) && (!skips_laggards || audience.peers.keeps_up(cx, member))
+        });
     }
 
     /// Sends blocks again that are late, or that cannot reach their quorum with the nodes that are left.
