@@ -5,7 +5,7 @@ At 1,000 nodes the highest rate that held p99 ≤ 500 ms was 51,000 updates a se
 
 I measured with a temporary build that counted packets by kind, logged when each stage finished every eighth wave, and read its
 time-outs from a file. The machines were 38 of 8 cores, or 12 with 316 nodes that were given the 32 shards, the wave and the time-outs of 1,000.
-Each figure is one run of 6 to 20 s, and only the first was verified. **The machines differed from one day's set to the next, and so did the same run, often by a factor of two.**
+Each figure is one run of 6 to 20 s, and only the first was verified. **The machines differed from one set to the next, and so did the same run, often by a factor of two.**
 
 At 42 M/s a machine kept 5.0 cores busy. Reactors, gateways and the generator took 1.0. The rest went on 19,000 packets a second,
 8,000 of them scraps and their receipts inside the machine, and on the syncs between those.
@@ -17,7 +17,7 @@ At 42 M/s a machine kept 5.0 cores busy. Reactors, gateways and the generator to
 | 2 | **No beat between two waves.** Heads close on a beat, and one came every 50 ms of a 70 ms wave, so they fell into two phases | 316 nodes: 4.1 to 3.5 cores a machine, 13,500 to 8,400 local packets a second |
 | 3 | **One lane for all heads, and a relay that waits for the rest** | 3.5 to 3.2 cores, 6,000 packets. On 1,000 nodes at 60 M/s, 2 and 3 took p99 from 536 to 425 ms |
 | 4 | **The intakes' states at different times.** Nearly all slow parcels fell in a checkpoint's first 0.3 s, when 32 receipt tables went out at once | that spike is gone from the traces. Repeated runs on one cluster had swollen the tables, so it looked worse than it was |
-| 5 | **A spare lane is let go.** A runner that had once called the other intake got both copies for good | shares at 84 M/s: 48 MB/s a machine before, 30 after |
+| 5 | **A spare lane is let go.** A runner that had once called the other intake got both copies for good | shares at 84 M/s: 48 MB/s a machine after some overloads before, 30 to 34 after |
 | 6 | **At most two twins of intakes in a zone, and no second copy of a parcel that is on its way.** Four shared a machine, and one that was late asked again over the same link | a twin had fallen 5 s behind, at 0.75 s a second. Later runs still showed a slow one now and then |
 | 7 | **Parcels at three times their size, not four** | 81 to 72 MB/s a machine at 72 M/s. No gain in p99 was visible on 300 nodes: 347 and 353 ms, against 254 and 3,852 without |
 | 8 | **A wave waits up to a quarter longer for a late shard** | 96 M/s: p99 561 ms without, 374 with. An earlier pair at 60 M/s gave 425 and 389 |
