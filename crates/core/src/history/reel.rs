@@ -41,12 +41,12 @@ impl Reel {
         }
         self.ask(cx, outlook);
         let Some(gather) = &mut self.gather else { return Ok(None) };
-        let first = self.read + 1;
+        let (first, oldest) = (self.read + 1, outlook.marks.history);
         match gather.poll(cx, &outlook.view) {
+            // Every node deletes expired waves, so one that is out of reach is not worth waiting for.
+            Gathered::Waiting if first <= oldest && gather.awaits_stragglers() => Err(Refusal::HistoryGone { oldest }),
             Gathered::Waiting => Ok(None),
-            Gathered::Missing { .. } if self.read < outlook.marks.history => {
-                Err(Refusal::HistoryGone { oldest: outlook.marks.history })
-            }
+            Gathered::Missing { .. } if first <= oldest => Err(Refusal::HistoryGone { oldest }),
             Gathered::Missing { .. } => {
                 Err(Refusal::Unavailable(format!("too few nodes that hold wave {first} answered")))
             }

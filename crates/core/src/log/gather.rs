@@ -68,6 +68,11 @@ impl Gather {
         self.awaited.is_empty()
     }
 
+    /// Whether all were asked twice, and at least half have answered.
+    pub fn awaits_stragglers(&self) -> bool {
+        self.again.base_us > AGAIN.base_us && 2 * self.awaited.len() <= self.asked.len()
+    }
+
     pub fn has_asked(&self, node: NodeId) -> bool {
         self.asked.contains(&node)
     }
@@ -93,7 +98,7 @@ impl Gather {
             if self.asked_all && cx.is_past(self.asked_us, self.again) {
                 self.again = self.again.doubled(1);
                 // While most have yet to answer, the disks are busy.
-                self.send(cx, if 2 * self.awaited.len() > self.asked.len() { &self.awaited } else { &self.asked });
+                self.send(cx, if self.awaits_stragglers() { &self.asked } else { &self.awaited });
             }
             return Gathered::Waiting;
         }
