@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::job::Task;
-use crate::log::block::Term;
+use crate::log::block::{Quarantine, Term};
 use crate::log::store::Store;
 use crate::post::{Lane, Route};
 use crate::program::PackedProgram;
@@ -37,6 +37,7 @@ pub struct Follower {
     /// When the program may be asked for again, and how often it has been.
     program_asked: (Micros, u32),
     pub marks: Marks,
+    saved_quarantines: Vec<Quarantine>,
     /// When the saved wave last rose.
     pub saved_us: Micros,
     /// The latest beat's `sent_us`, and when it came.
@@ -105,6 +106,14 @@ impl Follower {
         }
     }
 
+    /// The saved ones only ever grow in number, so a shorter list is an older one.
+    pub fn on_saved_quarantines(&mut self, quarantines: Vec<Quarantine>) {
+        if quarantines.len() > self.saved_quarantines.len() {
+            self.outlook.iter_mut().for_each(|outlook| outlook.saved_quarantines.clone_from(&quarantines));
+            self.saved_quarantines = quarantines;
+        }
+    }
+
     pub fn programs(&self) -> impl Iterator<Item = &Arc<Program>> {
         self.outlook.iter().map(|outlook| &outlook.program).chain(self.programs.iter().flatten())
     }
@@ -159,7 +168,8 @@ impl Follower {
             self.program_asked = (cx.mono_us() + (PROGRAM_AGAIN_US << requests.min(3)), requests + 1);
             self.appeal(cx, Appeal::WantProgram);
         }
-        Some(Outlook { view: view.clone(), program: program?, marks: self.marks })
+        let saved_quarantines = self.saved_quarantines.clone();
+        Some(Outlook { view: view.clone(), program: program?, marks: self.marks, saved_quarantines })
     }
 
     pub fn on_synced(&mut self, cx: &Context, attempts: impl IntoIterator<Item = (Term, u64)>) {

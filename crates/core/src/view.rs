@@ -72,9 +72,20 @@ pub struct Outlook {
     pub view: Arc<View>,
     pub program: Arc<Program>,
     pub marks: Marks,
+    /// As the leader gave them with a checkpoint's place. The view may be older or newer.
+    pub saved_quarantines: Vec<Quarantine>,
 }
 
 impl Outlook {
+    /// Those that old waves must be run with.
+    pub fn past_quarantines(&self) -> Vec<Quarantine> {
+        let in_view = &self.view.quarantines;
+        let is_missed = |saved: &&Quarantine| {
+            !in_view.iter().any(|known| (known.from, &known.reactor) == (saved.from, &saved.reactor))
+        };
+        in_view.iter().chain(self.saved_quarantines.iter().filter(is_missed)).cloned().collect()
+    }
+
     pub fn shards(&self) -> usize {
         self.view.seats.len() - self.program.cells.len()
     }

@@ -2,7 +2,7 @@
 
 use crate::checkpoint::Bookmark;
 use crate::ingest::{Shard, Stamp};
-use crate::log::block::Term;
+use crate::log::block::{Quarantine, Term};
 use crate::log::holdings::Holdings;
 use crate::log::piece::Piece;
 use crate::log::roster::{Incarnation, Roster, RosterVersion, Testimony};
@@ -150,6 +150,12 @@ pub enum Order {
         ticket: u64,
     },
     Resign,
+    /// [`Answer::Located`], once any quarantine is saved. The node may have missed the view that names it.
+    Located {
+        ticket: u64,
+        bookmark: Bookmark,
+        quarantines: Vec<Quarantine>,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]

@@ -73,8 +73,7 @@ impl Study {
         if (haul.is_some() || !is_hungry)
             && let Ok(subject) = std::mem::replace(&mut self.subject, Err(JobId(0)))
         {
-            self.subject =
-                Err(cx.work(Task::Study(Stint { subject, haul, quarantines: outlook.view.quarantines.clone() })));
+            self.subject = Err(cx.work(Task::Study(Stint { subject, haul, quarantines: outlook.past_quarantines() })));
         }
         Ok(())
     }

@@ -171,6 +171,10 @@ impl Ledger {
         self.quarantines.iter().filter(is_in_force).cloned().collect()
     }
 
+    pub fn saved_quarantines(&self, saved: Wave) -> Vec<Quarantine> {
+        self.quarantines.iter().filter(|quarantine| quarantine.logged <= saved).cloned().collect()
+    }
+
     /// A quarantine is part of a reactor's state, and goes where that goes.
     pub fn lift_quarantines(&mut self, bridge: &Bridge) {
         self.quarantines.iter_mut().for_each(|known| known.is_lifted |= !bridge.keeps_state(&known.reactor));

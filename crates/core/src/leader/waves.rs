@@ -284,7 +284,15 @@ impl Leader {
             // A sink may wait for this on a node that hears the leader only through relays.
             let is_for_sink = matches!(answers[..], [Answer::Located(_) | Answer::Fresh { .. }]);
             let route = if is_for_sink { Route::FanOut(Lane::Both) } else { Route::Direct };
-            cx.post.send_by(route, node, Message::FromLeader(self.term, Order::Answers { ticket, answers }));
+            let order = if let [Answer::Located(bookmark)] = answers[..]
+                && let quarantines = self.ledger.saved_quarantines(saved)
+                && !quarantines.is_empty()
+            {
+                Order::Located { ticket, bookmark, quarantines }
+            } else {
+                Order::Answers { ticket, answers }
+            };
+            cx.post.send_by(route, node, Message::FromLeader(self.term, order));
         }
         if self.checkpoints.on_saved(cx, saved) {
             let checkpoint = self.checkpoints.latest.wave;

@@ -5,7 +5,7 @@ use crate::log::block::Term;
 use crate::post::Packet;
 use crate::succession::Succession;
 use crate::vault::VaultMessage;
-use crate::wire::{Consumer, Message, Order, Producer, Promise, Pull, Stream, Way};
+use crate::wire::{Answer, Consumer, Message, Order, Producer, Promise, Pull, Stream, Way};
 use crate::{NodeId, Output};
 use bytes::Bytes;
 
@@ -214,6 +214,10 @@ impl Node {
                 }
             }
             Order::Answers { ticket, answers } => self.gateway.on_answers(cx, ticket, answers),
+            Order::Located { ticket, bookmark, quarantines } => {
+                self.follower.on_saved_quarantines(quarantines);
+                self.gateway.on_answers(cx, ticket, vec![Answer::Located(bookmark)]);
+            }
             Order::Working { ticket } => self.gateway.on_working(ticket),
             Order::Resign => {}
         }
