@@ -281,7 +281,9 @@ impl Post {
             }
             // With relays, either end may be up and yet not reach the leader. A large cluster tries one copy of
             // its frames first, as one leader could not carry all detours.
-            let known = relays(self.me).chain(relays(to)).chain([leader]);
+            // A node that counts as up is heard by the leader, by its own relays, or by the leader's.
+            let last_resort = relays(leader).filter(|_| detour.has_failed);
+            let known = relays(self.me).chain(relays(to)).chain([leader]).chain(last_resort);
             let fit = known.filter(|&node| node != self.me && !self.links.is_lossy(node));
             let has_pull = |all: &Vec<Message>| all.iter().any(|message| matches!(message, Message::Pull(..)));
             let is_thrifty =
