@@ -59,3 +59,11 @@ fn a_violation_fails_the_command_and_shrinks_to_a_file_that_fails_too() {
     assert!(!std::fs::read_to_string(&shrunk).unwrap().contains("pause"));
     assert_eq!(result(&["--scenario", &shrunk])["violations"][0]["promise"], "bounded");
 }
+
+#[test]
+fn a_reader_that_leaves_early_is_no_failure() {
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let mut command = Command::new(env!("CARGO_BIN_EXE_wavefront"));
+    assert!(command.args(["sim", "--seeds", "0..2"]).stdout(writer).status().unwrap().success());
+}

@@ -3,6 +3,7 @@
 use super::target::Target;
 use crate::App;
 use crate::operator::{self, Remote};
+use anstream::{print, println};
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use std::path::PathBuf;

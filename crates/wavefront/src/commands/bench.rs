@@ -4,6 +4,7 @@ use super::target::Access;
 use crate::App;
 use crate::bench::{self, Churn, Fault, Harm, Options};
 use crate::local::ClusterFile;
+use anstream::{print, println};
 use anyhow::{Result, ensure};
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -1,6 +1,7 @@
 //! `sim`: runs the cluster in the deterministic simulator.
 
 use crate::App;
+use anstream::{print, println};
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use std::fs::File;
