@@ -9,8 +9,7 @@ use std::collections::BTreeMap;
 /// This node's own.
 #[derive(Clone, Copy)]
 pub struct Disk {
-    /// Whether it is free of the mark of damage.
-    pub is_sound: bool,
+    pub has_vote: bool,
     /// The oldest wave of the history of which it lacks its share.
     pub first_gap: Option<Wave>,
 }
@@ -20,7 +19,7 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, outlook: Option<&Outl
     let is_up = |id| outlook.map_or(id == cx.me, |outlook| outlook.view.is_up(id));
     let is_voter = |member: &Member| {
         let is_current =
-            outlook.is_some() && (member.id != cx.me || (member.incarnation == cx.incarnation && disk.is_sound));
+            outlook.is_some() && (member.id != cx.me || (member.incarnation == cx.incarnation && disk.has_vote));
         let has_joined = outlook.is_some_and(|outlook| outlook.marks.saved >= member.joined);
         is_current
             && has_joined

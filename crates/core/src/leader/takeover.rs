@@ -20,7 +20,7 @@ use crate::history::Moment;
 use crate::ingest;
 use crate::log::block::{Block, Chunk, Lineage, Term};
 use crate::log::election::{Campaign, Clocks, Tally};
-use crate::log::recovery::recover;
+use crate::log::recovery::{Recovered, recover};
 use crate::log::roster::{Mandate, Roster, Standing};
 use crate::log::store::Store;
 use crate::timeout::Timeout;
@@ -164,8 +164,8 @@ impl Leader {
     ) -> Result<Self, String> {
         let tally = &campaign.tally;
         let (term, checkpoint) = (store.promised(), store.checkpoint());
-        let mut blocks = recover(checkpoint, tally.pieces.iter().cloned());
-        let saved = blocks.iter().map(|block| block.saved).fold(tally.saved.max(checkpoint), Wave::max);
+        let Recovered { mut blocks, saved } = recover(checkpoint, tally.pieces.iter().cloned());
+        let saved = saved.max(tally.saved);
         if crate::planted!(cx, TailNotRecovered) {
             blocks.retain(|block| block.wave <= saved);
         }

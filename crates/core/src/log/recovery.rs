@@ -5,8 +5,14 @@ use super::piece::{Piece, Pile};
 use crate::Wave;
 use std::collections::BTreeMap;
 
-/// The blocks after `checkpoint`, up to the first wave that was surely not saved.
-pub fn recover(checkpoint: Wave, pieces: impl IntoIterator<Item = Piece>) -> Vec<Block> {
+pub struct Recovered {
+    /// Those after the checkpoint, up to the first wave that cannot be rebuilt.
+    pub blocks: Vec<Block>,
+    /// The last wave that any block calls saved. It lies beyond those only if too many disks have lost it.
+    pub saved: Wave,
+}
+
+pub fn recover(checkpoint: Wave, pieces: impl IntoIterator<Item = Piece>) -> Recovered {
     let mut waves = BTreeMap::<Wave, BTreeMap<(Term, Term), Pile>>::new();
     for piece in pieces.into_iter().filter(|piece| piece.wave > checkpoint) {
         waves.entry(piece.wave).or_default().entry((piece.origin, piece.parent)).or_default().add(piece);
@@ -20,7 +26,10 @@ pub fn recover(checkpoint: Wave, pieces: impl IntoIterator<Item = Piece>) -> Vec
         let Some(block) = whole.max_by_key(|(_, pile)| pile.ballot).and_then(|(_, pile)| pile.rebuild()) else { break };
         blocks.push(block);
     }
-    blocks
+    let beyond = waves.range(checkpoint + blocks.len() as Wave + 1..).flat_map(|(_, rivals)| rivals.values());
+    let claims = beyond.filter(|pile| pile.code().is_some()).filter_map(Pile::rebuild).map(|block| block.saved);
+    let saved = blocks.iter().map(|block| block.saved).chain(claims).fold(checkpoint, Wave::max);
+    Recovered { blocks, saved }
 }
 
 #[cfg(test)]
@@ -53,7 +62,7 @@ pub mod tests {
     }
 
     fn origins(pieces: impl IntoIterator<Item = Piece>) -> Vec<u64> {
-        recover(0, pieces).iter().map(|block| block.origin.round()).collect()
+        recover(0, pieces).blocks.iter().map(|block| block.origin.round()).collect()
     }
 
     #[test]
@@ -64,6 +73,13 @@ pub mod tests {
     #[test]
     fn a_block_of_an_abandoned_branch_stays_out() {
         assert_eq!(origins([whole(1, 1, 0, 1), whole(2, 1, 1, 1), whole(1, 2, 0, 2)]), [2]);
+    }
+
+    #[test]
+    fn a_block_beyond_a_hole_tells_that_the_hole_was_saved() {
+        let later = Piece::whole(&Block { saved: 2, ..block(3, 1, 1) }, term(1));
+        let Recovered { blocks, saved } = recover(0, [whole(1, 1, 0, 1), later]);
+        assert_eq!((blocks.len(), saved), (1, 2));
     }
 
     #[test]

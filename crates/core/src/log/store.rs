@@ -8,7 +8,7 @@ pub use stored::Stored;
 use super::block::{Lineage, Term};
 use super::piece::Piece;
 use super::record::Record;
-use super::roster::{Roster, RosterVersion, Standing, Testimony};
+use super::roster::{Member, Roster, RosterVersion, Standing, Testimony};
 use crate::context::Context;
 use crate::vault::{Locker, Scrap};
 use crate::{DiskOp, DiskRange, Micros, NodeId, Output, StartError, Wave};
@@ -55,6 +55,8 @@ pub struct Store {
     cluster: String,
     vouched: bool,
     pub synced: Synced,
+    /// The first roster in which this run of the node was a voter.
+    first_vote: Option<RosterVersion>,
     offset: u64,
     queue: Vec<Piece>,
     queue_bytes: usize,
@@ -85,6 +87,7 @@ impl Store {
             vouched: false,
             // What was read may have come from the page cache, so it is written again before it is relied on.
             synced: Synced::default(),
+            first_vote: None,
             offset: 0,
             queue: vec![],
             queue_bytes: 0,
@@ -128,11 +131,18 @@ impl Store {
         if self.roster().is_some_and(|own| own.version >= roster.version) {
             return;
         }
-        if roster.member(cx.me).is_some_and(|me| me.incarnation == cx.incarnation && me.standing == Standing::Voter) {
+        let is_voter = |me: &Member| me.incarnation == cx.incarnation && me.standing == Standing::Voter;
+        if roster.member(cx.me).is_some_and(is_voter) {
             (self.state.damaged, self.vouched) = (false, false);
+            self.first_vote.get_or_insert(roster.version);
         }
         cx.post.learn_roster(&roster);
         self.state.identity = Some((self.cluster.clone(), roster));
+    }
+
+    /// Whether the disk knows the checkpoint on which this node's vote rests. Until then it may not be vouched for.
+    pub fn has_synced_vote(&self) -> bool {
+        self.synced.is_sound && self.first_vote.is_some_and(|version| version <= self.synced.roster)
     }
 
     pub fn testimony(&self, cx: &Context) -> Testimony {
