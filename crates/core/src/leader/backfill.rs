@@ -47,6 +47,7 @@ pub struct Backfill {
     /// Whether this sweep has met waves that could not be found, and how many sweeps in a row did before.
     has_failed: bool,
     failures: u32,
+    nodes_up: usize,
 }
 
 #[derive(Default)]
@@ -103,6 +104,10 @@ impl Backfill {
         history: Wave,
     ) -> Option<Wave> {
         self.refill.flush(cx, audience, saver);
+        // Sinks may be waiting to learn whether the node that is back has what the others lack.
+        if std::mem::replace(&mut self.nodes_up, view.up.len()) < view.up.len() {
+            (self.failures, self.resume_us) = (0, self.resume_us.min(cx.mono_us() + REST_US));
+        }
         match &mut self.step {
             Step::Resting if cx.mono_us() >= self.resume_us && self.refill.is_hungry() => {
                 self.begin(cx, audience.peers, view, history);
