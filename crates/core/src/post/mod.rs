@@ -14,6 +14,7 @@ pub use packet::{Packet, describe_packet};
 use crate::log::roster::{Roster, is_outgrown};
 use crate::recent::Recent;
 use crate::timeout::{Slack, Timeout};
+use crate::vault::VaultMessage;
 use crate::wire::{Envelope, Hold, Message, Order};
 use crate::{Config, Micros, NodeId, Output};
 use links::Links;
@@ -27,6 +28,7 @@ pub const LINKS_MAX: usize = 32;
 const DETOUR_US: Micros = 10_000_000;
 /// A detour that is asked for again after this has failed.
 const DETOUR_TRIAL: Timeout = Timeout::round_trip(200_000);
+const DETOURED_SCRAPS_BYTES: usize = 64 << 10;
 const BYPASS_US: Micros = 2_000_000;
 /// A relay passes messages on no more often than this, which is what combines them.
 const HOLD_US: Micros = 8_000;
@@ -294,15 +296,14 @@ impl Post {
                 continue;
             }
             // What is relayed already goes on as it is, or it could go round in circles.
-            // So do old blocks: several copies would fill the links, and so bring about more detours.
-            let is_own = |message: &mut Message| {
-                !matches!(
-                    message,
-                    Message::Relay(_)
-                        | Message::Relayed { .. }
-                        | Message::Fetched { .. }
-                        | Message::FromLeader(_, Order::Refill { .. })
-                )
+            // So do old blocks and parcels: several copies would fill the links, and so bring about more detours.
+            let is_own = |message: &mut Message| match message {
+                Message::Relay(_) | Message::Relayed { .. } => false,
+                Message::Fetched { .. } | Message::FromLeader(_, Order::Refill { .. }) => false,
+                Message::Vault(VaultMessage::Fetched { scraps, .. }) => {
+                    scraps.iter().map(|scrap| scrap.bytes.len()).sum::<usize>() < DETOURED_SCRAPS_BYTES
+                }
+                _ => true,
             };
             let messages: Vec<Message> =
                 self.outbox.get_mut(&to).map_or(vec![], |all| all.extract_if(.., is_own).collect());

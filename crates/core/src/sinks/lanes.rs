@@ -55,7 +55,9 @@ impl Lanes {
     /// The wave whose checkpoint is to be located, if there is room for another lane.
     pub fn seek(&mut self, outlook: &Outlook) -> Option<Wave> {
         let wave = self.sought.max(self.lanes.back()?.reached).saturating_add(self.stretch);
-        if self.is_seeking || self.lanes.len() == LANES_MAX || wave >= outlook.marks.checkpoint {
+        // A sink whose next wave is missing asks again and again, and would each time have the later ones fetched.
+        let has_begun = self.lanes.len() > 1 || self.lanes[0].reached > self.lanes[0].after;
+        if !has_begun || self.is_seeking || self.lanes.len() == LANES_MAX || wave >= outlook.marks.checkpoint {
             return None;
         }
         (self.sought, self.is_seeking) = (wave, true);
