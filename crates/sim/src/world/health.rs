@@ -262,6 +262,10 @@ impl Health {
         self.count(Standing::is_lost)
     }
 
+    pub(super) fn is_member(&self, node: usize) -> bool {
+        self.nodes[node].member
+    }
+
     pub(super) fn members(&self) -> usize {
         self.count(|node| node.member)
     }

@@ -230,8 +230,11 @@ impl World<'_> {
                 2 * nodes.iter().filter(|&&node| self.health.is_counted(node)).count() > self.health.roster_size_max()
             })
             .unwrap_or_else(|| self.network.well_connected(well));
-        let jumped = machines.iter().filter(|machine| machine.clock.jump_ms != 0).count();
+        let has_jumped = |&node: &usize| machines[node].clock.jump_ms != 0;
+        let jumped = (0..machines.len()).filter(has_jumped).count();
         // A node that has yet to join has no say in the time.
+        let jumped_members = (0..machines.len()).filter(has_jumped).filter(|&node| self.health.is_member(node)).count();
+        self.health.clocks_trusted &= jumped_members == 0 || 2 * jumped_members < self.health.members();
         self.health.clocks_trusted &= jumped == 0 || 4 * jumped < self.health.members() || {
             // With no other fault on, every node hears all clocks.
             2 * jumped < sound.len() && sound.len() == self.health.roster_size_max()
