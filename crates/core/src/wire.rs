@@ -216,7 +216,15 @@ pub enum CellState {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ToHead {
     /// Batches that were packed for `epoch`. The incarnations are the head's and the gateway's.
-    Ask { incarnations: (Incarnation, Incarnation), stamp: Stamp, ticket: u64, epoch: u64, entries: Bytes },
+    Ask {
+        incarnations: (Incarnation, Incarnation),
+        stamp: Stamp,
+        ticket: u64,
+        epoch: u64,
+        /// Then the answer must take a detour too.
+        is_detoured: bool,
+        entries: Bytes,
+    },
     /// A cell's state, to be saved for the leader.
     State { course: Course, cell: CellId, wave: Wave, base: Wave, state: Bytes },
 }

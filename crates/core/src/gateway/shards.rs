@@ -118,13 +118,14 @@ impl Shards {
                 };
                 if pending.times_sent() > 0 {
                     cx.post.bypass(head, cx.now.mono_us);
-                    // A head that is only busy sends everyone scraps. Where there are relays, those are the other way.
-                    if cx.post.groups.is_none() && head != cx.me && cx.post.links.is_silent(head) {
+                    // A head that is only busy sends everyone scraps.
+                    if head != cx.me && cx.post.links.is_silent(head) {
                         cx.post.detour(head, cx.now.mono_us);
                     }
                 }
                 let (incarnations, epoch, entries) = ((member.incarnation, cx.incarnation), *epoch, entries.clone());
-                let ask = ToHead::Ask { incarnations, stamp, ticket, epoch, entries };
+                let ask =
+                    ToHead::Ask { incarnations, stamp, ticket, epoch, is_detoured: cx.post.has_detour(head), entries };
                 cx.post.send_by(Route::FanIn(lane), head, Message::ToHead(shard, ask));
             });
         }

@@ -103,7 +103,10 @@ impl Heads {
     pub fn on_message(&mut self, cx: &mut Context, outlook: &Outlook, from: NodeId, shard: Shard, message: ToHead) {
         let Some(head) = self.heads.get_mut(&shard) else { return };
         match message {
-            ToHead::Ask { incarnations: (own, theirs), stamp, ticket, epoch, entries } => {
+            ToHead::Ask { incarnations: (own, theirs), stamp, ticket, epoch, is_detoured, entries } => {
+                if is_detoured {
+                    cx.post.detour(from, cx.now.mono_us);
+                }
                 if own != cx.incarnation || !self.tickets.entry((from, theirs, shard)).or_default().insert(ticket) {
                     return;
                 }

@@ -115,10 +115,7 @@ impl Node {
             Message::Relay(envelope) => cx.post.relay(from, envelope, cx.now.mono_us),
             Message::Relayed { from, serial: Some(serial), .. } if !cx.post.is_news(from, serial) => {}
             Message::Relayed { from, messages, .. } => {
-                // Without relays, this gateway has taken a detour, and so must its answers.
-                if cx.post.groups.is_none() && messages.iter().any(|message| matches!(message, Message::ToHead(..))) {
-                    cx.post.detour(from, cx.now.mono_us);
-                }
+                cx.post.links.on_relayed(from, cx.now.mono_us);
                 messages.into_iter().for_each(|message| self.on_message(from, message));
             }
         }

@@ -12,6 +12,8 @@ pub struct Links {
     sent: FxHashMap<NodeId, u64>,
     /// Each with when its latest packet came.
     heard: FxHashMap<NodeId, (Losses, Micros)>,
+    /// When something last came from each through another node.
+    relayed: FxHashMap<NodeId, Micros>,
 }
 
 impl Links {
@@ -28,12 +30,17 @@ impl Links {
         }
     }
 
+    pub fn on_relayed(&mut self, from: NodeId, now_us: Micros) {
+        self.relayed.insert(from, now_us);
+    }
+
     pub fn tick(&mut self, now_us: Micros) {
+        self.relayed.retain(|_, heard_us| now_us < *heard_us + STALE_US);
         self.heard.retain(|_, (_, heard_us)| now_us < *heard_us + STALE_US);
     }
 
     pub fn is_silent(&self, peer: NodeId) -> bool {
-        !self.heard.contains_key(&peer)
+        !self.heard.contains_key(&peer) && !self.relayed.contains_key(&peer)
     }
 
     pub fn is_lossy(&self, peer: NodeId) -> bool {

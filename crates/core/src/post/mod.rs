@@ -249,6 +249,10 @@ impl Post {
         is_new
     }
 
+    pub fn has_detour(&self, peer: NodeId) -> bool {
+        self.detours.contains_key(&peer)
+    }
+
     /// Sends straight to this peer for a while, in case its relays are at fault.
     pub fn bypass(&mut self, peer: NodeId, now_us: Micros) {
         if self.groups.is_some() {
