@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 /// It doubles with each try, since the scraps may only be queued, and more would lengthen the queue.
 const RETRY: Timeout = Timeout::round_trip(300_000);
+const LIMPING: Timeout = Timeout::round_trip(800_000);
 
 pub struct Deposit {
     pub label: Label,
@@ -93,7 +94,9 @@ impl Deposit {
         }
         // Answers that are only slow keep coming. So do a few for each new way that is tried, but batches cannot wait.
         let is_hopeless = (self.tries >= 2 && !self.has_news) || (self.tries >= 3 && self.is_awaited);
-        if is_hopeless && !self.roster.saves(k, |position, _| self.has_answered(position)) {
+        // If each parcel needs a second try, all are saved in the end, but ever later.
+        let is_limping = self.is_awaited && self.is_sent() && cx.is_past(self.made_us, LIMPING);
+        if is_limping || (is_hopeless && !self.roster.saves(k, |position, _| self.has_answered(position))) {
             cx.post.send_by(Route::FanIn(Lane::Both), view.leader, Message::ToLeader(view.term, Appeal::Stranded));
         }
         (self.sent_us, self.tries, self.has_news) = (cx.mono_us(), self.tries + 1, false);
