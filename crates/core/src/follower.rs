@@ -17,7 +17,7 @@ const REPORT_DELAY_US: Micros = 40_000;
 /// It doubles with each request, as a program may be large.
 const PROGRAM_AGAIN_US: Micros = 400_000;
 /// A first beat whose time is further than this behind the wall clock may have been held up.
-const HELD_UP_MS: u64 = 700;
+pub const HELD_UP_MS: u64 = 700;
 /// Only the leader of a cluster that is starting asks for this much time until its next beat.
 const STARTING_US: Micros = 1_000_000;
 /// Steady clocks drift apart by less than a millisecond in this time.
