@@ -49,3 +49,6 @@ Rate against latency for batches in the log and for references is in [batches-or
    Parcels would have to go to random subsets, which weakens "any minority" to "almost any".
 3. **The leader's wave**, at 60 µs a node, would be 600 ms. Reports would have to be summed in the relays.
 4. **Live changes** stop already at 48 MiB of state, since they pass through the leader.
+5. **Failover.** Time-outs grow by 0.4 ms a node. Losing the leader's machine [already holds writes for 2.7 s](rate-for-each-node.md#two-failures), and an election alone would take several seconds.
+
+The rate is not on this list: 1,000 nodes held 240 million updates a second, eight times the target.

@@ -50,4 +50,35 @@ The founder marked hundreds of nodes down, and 5,000 to 11,000 connections staye
 ## The wrong frame
 One run at 42 M/s had reported "the frame of wave 565 is wrong", with two benchmarks probably on the cluster. Two overlapping runs on five local nodes gave
 "the frame of wave 560 is wrong" at the first try. `bench` now adds that a wave holds a batch without a receipt, which the indexes show.
-That explains the message, and cannot prove what happened in that run.
+That explains the message, and cannot prove what happened in that run. Six later runs on 1,000 nodes at 120 to 260 M/s, each on a new cluster, were all right.
+
+## The final runs
+The ordinary build with default settings, a new cluster for each run, and 25 nodes on each of up to 40 machines. Every run that ended was verified.
+Each entry is million updates a second, and p99 in ms, in the order in which they ran. Bold ones missed 500 ms.
+
+| nodes | machines | runs |
+|---|---|---|
+| 100 | 1 to 4 | **10: 2,519**; **10: 6,603**; **8: 572**; 7: 174; 9: 200; 11: 434; 13: 431; **15: 12,607** |
+| 100 | 5 to 8 | 10: 296; 12: 243; 14: 215; 16: 233; **19: 3,025**; 18: 203; 20: 319; **22: 5,562** |
+| 100 | 9 to 12 | 10: 100; 12: 232; 14: 244; 17: 207; **21: 6,279**; 18: 210; 19: 371; **21: 5,632** |
+| 100 | 21 to 24 | 18: 365; **21: collapsed** |
+| 100 | 25 to 28 | 20: 243; **21: 9,150** |
+| 100 | four more sets | **18: 1,195**; **20: 2,728**; **20: collapsed**; **22: 6,283** |
+| 300 | 1 to 12 | 24: 148; 30: 162; 39: 133; 48: 162; 60: 353; 66: 307; 72: 373; **78: 1,225** |
+| 300 | two more sets | **72: 1,366**; **84: 8,790** |
+| 1,000 | all | 130: 269; 180: 379; 220: 365; **260: 915**; 240: 464 |
+
+So the rate for each node is 200,000 at 100 nodes and 240,000 at 1,000. The five runs with faults are all in [docs/scale.md](../docs/scale.md).
+
+**The step from 51 to 240 M/s is not the code's alone.** Nearly this code had held 60 to 96 M/s on earlier sets of machines, whose tunnels carried
+about 220 MB/s at most; these sent over 300. Each generator was also given the 25 nodes of one other machine, which loads all gateways evenly. The old build
+did not run on these machines. The ratio between the sizes compares like with like, except that several small clusters often ran side by side.
+
+What gives way at 260 M/s was not isolated. The median machine kept 4.4 cores busy and the leader's 6.2, and the busiest sent 354 MB/s.
+
+### Two failures
+- **The leader's machine.** Destroying it in the storm gave p99 1,649 ms and a longest wait of 2,712. A new leader stood after 1.1 s. Writers got 604,000
+  refusals for overload, and sent 1.5 million batches again. The wait was for receipts: none took over 660 ms from there to the sink.
+- **Collapse.** On 100 nodes at 20 M/s, live nodes were marked down from the storm's third second, and the leader stepped down 25 s later. Four minutes on there had been
+  69 elections and no checkpoint. With the generators gone, each machine still sent 100 to 550 MB/s. One node had started 222 runners and sent 3.6 GB.
+  My guess is that moved cells fetch all parcels since the checkpoint, which fills the links and causes the next false deaths. It is not confirmed.
