@@ -49,7 +49,7 @@ impl Gate {
     }
 
     pub fn admits_within(&self, cx: &mut Context, bytes: usize, waited_us: Micros, bytes_max: usize) -> bool {
-        let queue_bytes = BYTES_MAX.min(cx.settings.queue_bytes / self.divisor);
+        let queue_bytes = bytes_max.min(cx.settings.queue_bytes / self.divisor);
         let has_room = bytes <= if self.is_queued(cx, waited_us) { queue_bytes } else { bytes_max };
         if !has_room {
             cx.debug(self.event, String::new());

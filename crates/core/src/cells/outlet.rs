@@ -2,17 +2,25 @@
 
 use super::record::Record;
 use crate::context::Context;
-use crate::post::{LINKS_MAX, Lane, Route};
+use crate::post::{BULKY_BYTES, LINKS_MAX, Lane, Route};
 use crate::program::codec;
+use crate::timeout::Timeout;
 use crate::wire::{Consumer, Flow, Message, Pull, Slice, Stream};
-use crate::{NodeId, Program, Wave};
+use crate::{Micros, NodeId, Program, Wave};
 use fixedbitset::FixedBitSet;
 use std::collections::{BTreeMap, VecDeque};
 use wavefront_graph::SignalId;
 
-/// A consumer that is further behind than this must ask for the rest.
+/// Consumers that are further behind must ask for the rest. They share this, or together they would fill the links.
 const BURST_BYTES_MAX: usize = 4 << 20;
+/// Or one that is far away would never catch up.
+const BURST_WAVES_MIN: usize = 8;
 const BURST_WAVES_MAX: usize = 2048;
+/// A bulky burst that has not arrived is most likely queued, and a second would only queue behind it. So the time
+/// between two tries starts at this and doubles.
+const BURST_AGAIN: Timeout = Timeout::one_way(500_000);
+/// A consumer that has not asked for the rest by then may be gone.
+const PAUSED_US_MAX: Micros = 8_000_000;
 
 pub struct Outlet {
     /// The wave before the first record.
@@ -29,8 +37,19 @@ struct Puller {
     want: Want,
     sent: Wave,
     is_crowded: bool,
-    /// It has asked again for frames that were sent, so one relay may not be enough.
-    has_missed: bool,
+    /// It gets no more until it asks.
+    is_paused: bool,
+    /// What it was sent since its last pull was granted, when that was, and how many such pulls in a row went back.
+    bytes: usize,
+    pulled_us: Micros,
+    repeats: usize,
+}
+
+impl Puller {
+    fn is_held_back(&self, cx: &Context, after: Wave) -> bool {
+        let is_due = cx.is_past(self.pulled_us, BURST_AGAIN.doubled(self.repeats.min(3)));
+        after < self.sent && self.bytes > BULKY_BYTES && !is_due
+    }
 }
 
 /// What of each record a consumer gets.
@@ -103,12 +122,19 @@ impl Outlet {
     pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, want: Want, after: Wave, pull: &Pull) {
         let is_crowded = pull.is_crowded;
         let none_after = |sent: Wave| Flow::Frames { first: sent.saturating_add(1), frames: vec![], more: false };
-        if let Some(puller) = self.pullers.get(&(from, stream.consumer)).filter(|_| pull.is_probe) {
+        let old = self.pullers.get(&(from, stream.consumer));
+        if old.is_some_and(|old| old.is_held_back(cx, after)) {
+            cx.debug("burst_held_back", String::new());
+            return self.answer(cx, from, stream, pull, none_after(after));
+        }
+        if let Some(puller) = old.filter(|old| pull.is_probe && !old.is_paused) {
             cx.debug("feed_probed", String::new());
             return self.answer(cx, from, stream, pull, none_after(puller.sent));
         }
-        let has_missed = self.pullers.get(&(from, stream.consumer)).is_some_and(|old| after < old.sent);
-        self.pullers.insert((from, stream.consumer), Puller { stream, want, sent: after, is_crowded, has_missed });
+        let repeats = old.filter(|old| after < old.sent).map_or(0, |old| old.repeats + 1);
+        let (sent, pulled_us) = (after, cx.mono_us());
+        let puller = Puller { stream, want, sent, is_crowded, is_paused: false, bytes: 0, pulled_us, repeats };
+        self.pullers.insert((from, stream.consumer), puller);
         self.is_dirty = true;
         if after >= self.last() {
             self.answer(cx, from, stream, pull, none_after(after));
@@ -130,9 +156,12 @@ impl Outlet {
         }
         let last = self.last();
         let is_hub = self.is_hub || self.pullers.len() > LINKS_MAX;
-        self.pullers.retain(|&(node, _), Puller { stream, want, sent, is_crowded, has_missed }| {
-            if *sent >= last {
-                return true;
+        let behind = self.pullers.values().filter(|puller| last.saturating_sub(puller.sent) > BURST_WAVES_MIN as Wave);
+        let share = BURST_BYTES_MAX / behind.count().max(1);
+        self.pullers.retain(|&(node, _), puller| {
+            let Puller { stream, want, sent, is_crowded, is_paused, .. } = puller;
+            if *sent >= last || *is_paused {
+                return !*is_paused || cx.since(puller.pulled_us) < PAUSED_US_MAX;
             }
             let Some(skipped) = sent.checked_sub(self.floor) else {
                 cx.send(node, Message::Flow(*stream, Flow::Gone { after: *sent }));
@@ -144,15 +173,18 @@ impl Outlet {
                 // A filter reads the whole record, however little of it is wanted.
                 bytes += if matches!(want, Want::Part(_)) { frame.bytes.len() } else { record.bytes.len() };
                 frames.push(frame);
-                if bytes > BURST_BYTES_MAX {
+                if bytes > BURST_BYTES_MAX || (bytes > share && frames.len() >= BURST_WAVES_MIN) {
                     break;
                 }
             }
             *sent += frames.len() as Wave;
             let more = *sent < last;
-            let route = route(is_hub, *is_crowded, if *has_missed { Lane::Both } else { lane });
+            *is_paused = more;
+            puller.bytes += frames.iter().map(|frame| frame.bytes.len()).sum::<usize>();
+            // It has asked again for frames that were sent, so one relay may not be enough.
+            let route = route(is_hub, *is_crowded, if puller.repeats > 0 { Lane::Both } else { lane });
             cx.post.send_by(route, node, Message::Flow(*stream, Flow::Frames { first, frames, more }));
-            !more
+            true
         });
     }
 }

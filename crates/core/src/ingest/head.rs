@@ -3,7 +3,7 @@
 
 use super::intake::{self, Answers};
 use super::{Shard, Stamp};
-use crate::admission::Gate;
+use crate::admission::{BYTES_MAX, Gate, Window};
 use crate::context::Context;
 use crate::leader::{COPIED_BYTES_MAX, COPIES_MAX};
 use crate::log::piece::Code;
@@ -28,6 +28,10 @@ const HORIZON_WAVES: Wave = 512;
 const EXPIRY_US: Micros = 3_000_000;
 /// A parcel that was offered and has no wave after this may show that only relays reach the leader.
 const UNPLACED: Timeout = Timeout::round_trip(700_000);
+/// Counting all copies, a head has as much under way as it has answered in this time, or else the minimum. More would
+/// fill its links until it seemed to have failed.
+const WINDOW: Timeout = Timeout::one_way(500_000);
+const SENT_BYTES_MIN: usize = 12 << 20;
 /// Cells' states must not crowd out batches.
 const STATE_BYTES_PER_US: usize = 3;
 
@@ -48,6 +52,7 @@ pub struct Heads {
 struct Head {
     open: Vec<Asked>,
     closed_us: Micros,
+    answered: Window,
     /// In the order in which they were made, which a writer's batches must keep.
     parcels: VecDeque<Parcel>,
     roster: RosterVersion,
@@ -110,7 +115,7 @@ impl Heads {
                 if own != cx.incarnation || !self.tickets.entry((from, theirs, shard)).or_default().insert(ticket) {
                     return;
                 }
-                if self.tempo.has_room && head.has_room(cx) {
+                if self.tempo.has_room && head.has_room(cx, copies(outlook, self.tempo.k)) {
                     head.open.push(Asked { asker: (from, ticket), stamp, epoch, entries, since_us: cx.mono_us() });
                 } else {
                     let refusals = batch::entries(&entries).map(|_| Answer::Refused(Refusal::Overloaded));
@@ -180,9 +185,10 @@ impl Head {
         open.chain(self.parcels.iter().map(|parcel| parcel.deposit.label.len)).sum()
     }
 
-    fn has_room(&self, cx: &mut Context) -> bool {
+    fn has_room(&self, cx: &mut Context, copies: usize) -> bool {
         let waited_us = self.oldest().map_or(0, |oldest| cx.since(oldest.deposit.made_us));
-        Gate::HEAD.admits(cx, self.bytes(), waited_us)
+        let bytes_max = (self.answered.bytes.max(SENT_BYTES_MIN) / copies).min(BYTES_MAX);
+        Gate::HEAD.admits_within(cx, self.bytes(), waited_us, bytes_max)
     }
 
     /// One that was offered under an earlier roster may never get a wave, so its age shows no queue.
@@ -282,7 +288,8 @@ impl Head {
         while let Some(position) = self.parcels.iter_mut().position(is_final) {
             // Those that it has overtaken were lost on their way, and the leader would no longer take them.
             let last = self.parcels.drain(..=position).next_back();
-            let Some(Parcel { askers, outcome: Some((_, answers)), .. }) = last else { break };
+            let Some(Parcel { deposit, askers, outcome: Some((_, answers)), .. }) = last else { break };
+            self.answered.count(cx, deposit.label.len * copies(outlook, k), cx.allow(WINDOW));
             askers.into_iter().zip(answers).for_each(|(asker, answers)| answer(cx, asker, answers));
         }
         for (&cell, State { base, deposit, is_reported, .. }) in
@@ -297,6 +304,11 @@ impl Head {
             }
         }
     }
+}
+
+/// How many times a parcel's bytes go out. It is more, the more nodes are missing.
+fn copies(outlook: &Outlook, k: usize) -> usize {
+    outlook.view.up.len().div_ceil(k.max(1)).max(1)
 }
 
 fn answer(cx: &mut Context, (node, ticket): (NodeId, u64), answers: Vec<Answer>) {

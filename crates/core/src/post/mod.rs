@@ -14,10 +14,10 @@ pub use packet::{Packet, describe_packet};
 use crate::log::roster::{Roster, is_outgrown};
 use crate::recent::Recent;
 use crate::timeout::{Slack, Timeout};
-use crate::vault::VaultMessage;
 use crate::wire::{Envelope, Hold, Message, Order};
 use crate::{Config, Micros, NodeId, Output};
 use links::Links;
+use packet::payload_bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
@@ -28,7 +28,12 @@ pub const LINKS_MAX: usize = 32;
 const DETOUR_US: Micros = 10_000_000;
 /// A detour that is asked for again after this has failed.
 const DETOUR_TRIAL: Timeout = Timeout::round_trip(200_000);
-const DETOURED_SCRAPS_BYTES: usize = 64 << 10;
+/// So much is not lightly sent twice.
+pub const BULKY_BYTES: usize = 32 << 10;
+/// A detour that has carried this much takes only one third node, each in turn. The way that it replaces may only be
+/// full, and copies would fill more.
+const HEAVY_BYTES: usize = 128 << 10;
+const HEAVY_TURN_US: Micros = 700_000;
 const BYPASS_US: Micros = 2_000_000;
 /// A relay passes messages on no more often than this, which is what combines them.
 const HOLD_US: Micros = 8_000;
@@ -67,6 +72,7 @@ struct Detour {
     since_us: Micros,
     /// It was asked for again, so the first third node may be out of reach too.
     has_failed: bool,
+    bytes: usize,
 }
 
 pub struct Post {
@@ -244,7 +250,7 @@ impl Post {
     /// Sends frames for this peer through a third node for a while. Returns whether that is new.
     pub fn detour(&mut self, peer: NodeId, now_us: Micros) -> bool {
         let is_new = !self.detours.contains_key(&peer);
-        let detour = self.detours.entry(peer).or_insert(Detour { since_us: now_us, has_failed: false });
+        let detour = self.detours.entry(peer).or_insert(Detour { since_us: now_us, has_failed: false, bytes: 0 });
         detour.has_failed |= now_us > detour.since_us + self.slack.allow(DETOUR_TRIAL);
         is_new
     }
@@ -279,44 +285,37 @@ impl Post {
     }
 
     /// Hands what waits for the peers with a detour to third nodes.
-    fn divert(&mut self, leader: NodeId) {
+    fn divert(&mut self, leader: NodeId, now_us: Micros) {
         let relays = |node| self.groups.as_ref().and_then(|groups| groups.relays(node)).into_iter().flatten();
-        for (&to, detour) in &self.detours {
-            if !self.outbox.contains_key(&to) {
-                continue;
-            }
-            // With relays, either end may be up and yet not reach the leader. A large cluster tries one copy of
-            // its frames first, as one leader could not carry all detours.
+        for (&to, detour) in &mut self.detours {
+            let Some(waiting) = self.outbox.get_mut(&to) else { continue };
+            // With relays, either end may be up and yet not reach the leader.
             // A node that counts as up is heard by the leader, by its own relays, or by the leader's.
             let last_resort = relays(leader).filter(|_| detour.has_failed);
             let known = relays(self.me).chain(relays(to)).chain([leader]).chain(last_resort);
-            let fit = known.filter(|&node| node != self.me && !self.links.is_lossy(node));
-            let has_pull = |all: &Vec<Message>| all.iter().any(|message| matches!(message, Message::Pull(..)));
-            let is_thrifty =
-                self.slack.is_large_cluster() && !detour.has_failed && !self.outbox.get(&to).is_some_and(has_pull);
-            let thirds: BTreeSet<NodeId> =
-                if is_thrifty { fit.filter(|&node| node != to).take(1).collect() } else { fit.collect() };
+            let mut thirds: Vec<NodeId> = known.filter(|&node| node != self.me && !self.links.is_lossy(node)).collect();
             if thirds.iter().all(|&third| third == to) {
                 continue;
             }
-            // What is relayed already goes on as it is, or it could go round in circles.
-            // So do old blocks and parcels: several copies would fill the links, and so bring about more detours.
-            let is_own = |message: &mut Message| match message {
-                Message::Relay(_) | Message::Relayed { .. } => false,
-                Message::Fetched { .. } | Message::FromLeader(_, Order::Refill { .. }) => false,
-                Message::Vault(VaultMessage::Fetched { scraps, .. }) => {
-                    scraps.iter().map(|scrap| scrap.bytes.len()).sum::<usize>() < DETOURED_SCRAPS_BYTES
-                }
-                _ => true,
-            };
-            let messages: Vec<Message> =
-                self.outbox.get_mut(&to).map_or(vec![], |all| all.extract_if(.., is_own).collect());
-            if !messages.is_empty() {
-                self.serial += 1;
-                let envelope = Envelope { to: vec![to], serial: Some(self.serial), hold: None, messages };
-                for &third in &thirds {
-                    self.outbox.entry(third).or_default().push(Message::Relay(envelope.clone()));
-                }
+            let mut messages = vec![];
+            for mut message in take(waiting) {
+                if may_be_diverted(&mut message) { &mut messages } else { &mut *waiting }.push(message);
+            }
+            if messages.is_empty() {
+                continue;
+            }
+            detour.bytes += payload_bytes(&mut messages);
+            // A large cluster tries one copy of its frames first, as one leader could not carry all detours.
+            let has_pull = || messages.iter().any(|message| matches!(message, Message::Pull(..)));
+            if detour.bytes > HEAVY_BYTES || (self.slack.is_large_cluster() && !detour.has_failed && !has_pull()) {
+                thirds.retain(|&third| third != to);
+                let turn = if detour.has_failed { (now_us - detour.since_us) / HEAVY_TURN_US } else { 0 };
+                thirds = vec![thirds[turn as usize % thirds.len()]];
+            }
+            self.serial += 1;
+            let envelope = Envelope { to: vec![to], serial: Some(self.serial), hold: None, messages };
+            for third in BTreeSet::from_iter(thirds) {
+                self.outbox.entry(third).or_default().push(Message::Relay(envelope.clone()));
             }
         }
     }
@@ -329,7 +328,7 @@ impl Post {
             }
         }
         // Without a leader, nobody knows which relays are up, and an election must not depend on them.
-        leader.into_iter().for_each(|leader| self.divert(leader));
+        leader.into_iter().for_each(|leader| self.divert(leader, now_us));
         while let Some((to, messages)) = self.outbox.pop_first() {
             if let Some(address) = self.directory.get(&to).filter(|_| !messages.is_empty()) {
                 let (sender, serial) = (&self.address, self.links.next_serial(to));
@@ -337,5 +336,16 @@ impl Post {
                 outputs.push(Output::Send { to, address: address.clone(), parts: packet.encode() });
             }
         }
+    }
+}
+
+/// What is relayed already goes on as it is, or it could go round in circles. So do old blocks and large parcels, which
+/// other nodes make up for: they would fill the links, and so bring about more detours.
+fn may_be_diverted(message: &mut Message) -> bool {
+    match message {
+        Message::Relay(_) | Message::Relayed { .. } => false,
+        Message::Fetched { .. } | Message::FromLeader(_, Order::Refill { .. }) => false,
+        Message::Vault(_) => payload_bytes(std::slice::from_mut(message)) < BULKY_BYTES,
+        _ => true,
     }
 }

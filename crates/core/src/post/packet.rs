@@ -53,6 +53,12 @@ impl<'a> Packet<'a> {
     }
 }
 
+pub(super) fn payload_bytes(messages: &mut [Message]) -> usize {
+    let mut bytes = 0;
+    payloads(messages, &mut |payload| bytes += payload.len());
+    bytes
+}
+
 /// Visits the payloads that grow with the load.
 fn payloads(messages: &mut [Message], visit: &mut impl FnMut(&mut Bytes)) {
     for message in messages {
@@ -65,6 +71,9 @@ fn payloads(messages: &mut [Message], visit: &mut impl FnMut(&mut Bytes)) {
             }
             Message::ToHead(_, ToHead::Ask { entries, .. }) => visit(entries),
             Message::Vault(VaultMessage::Keep { scrap, .. }) => visit(&mut scrap.bytes),
+            Message::Vault(VaultMessage::Fetched { scraps, .. }) => {
+                scraps.iter_mut().for_each(|scrap| visit(&mut scrap.bytes))
+            }
             Message::FromLeader(_, Order::Seed { state: CellState::Here(state), .. })
             | Message::ToLeader(_, Appeal::State { state: CellState::Here(state), .. }) => visit(state),
             Message::Promise(promise) => promise.pieces.iter_mut().for_each(|piece| visit(&mut piece.bytes)),

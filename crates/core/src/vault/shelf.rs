@@ -22,7 +22,9 @@ const AGAIN: Timeout = Timeout::round_trip(200_000);
 const PATIENCE_US: Micros = 1_000_000;
 /// How much one errand looks for at a time.
 const SOUGHT_MAX: usize = 4096;
-const SOUGHT_BYTES_MAX: usize = 8 << 20;
+const SOUGHT_BYTES_MAX: usize = 2 << 20;
+/// Answers are waited for as long as they take on a busy link. Each repeated request brings several more copies.
+const BYTES_PER_US_MIN: usize = 4;
 
 #[derive(Default)]
 pub struct Shelf {
@@ -169,6 +171,8 @@ impl Shelf {
             return;
         }
         let mut requests = BTreeMap::<NodeId, Vec<Key>>::new();
+        let sought_bytes: usize = self.searches.values().map(|search| search.label.len).sum();
+        let sending_us = (sought_bytes.min(SOUGHT_BYTES_MAX) / BYTES_PER_US_MIN) as Micros;
         for (&key, search) in &mut self.searches {
             let (waited_us, all_answered) = (now_us - search.asked_us, search.awaited.is_empty());
             let nodes = match search.step {
@@ -176,8 +180,8 @@ impl Shelf {
                     continue;
                 }
                 Step::New => &search.label.keepers,
-                Step::Keepers if all_answered || waited_us > post.slack.allow(KEEPER_PATIENCE) => &view.up,
-                Step::Everyone if waited_us > PATIENCE_US => {
+                Step::Keepers if all_answered || waited_us > post.slack.allow(KEEPER_PATIENCE) + sending_us => &view.up,
+                Step::Everyone if waited_us > PATIENCE_US + 4 * sending_us => {
                     // One that has only just come up was never awaited.
                     let none_is_left = !view.awaits_absent && view.up.iter().all(|node| search.answered.contains(node));
                     search.failure = Some(Lost { for_good: none_is_left });
@@ -191,7 +195,7 @@ impl Shelf {
                 }
                 _ => continue,
             };
-            (search.answered, search.again_us) = (BTreeSet::new(), post.slack.allow(AGAIN));
+            (search.answered, search.again_us) = (BTreeSet::new(), post.slack.allow(AGAIN) + 2 * sending_us);
             search.awaited = nodes.iter().copied().filter(|&node| view.is_up(node)).collect();
             if search.step == Step::New && search.awaited.is_empty() {
                 (search.step, search.awaited) = (Step::Keepers, view.up.iter().copied().collect());
