@@ -12,6 +12,9 @@ with the code that had the bug. The six holes in the first design of the log are
 | The same, from promises that had waited through the candidate's pause. | They count only until the campaign's deadline. | `promises-held-up-in-a-pause` |
 | A restarted node showed itself as a replica on the strength of its last run's entry in the roster. An operator could have taken the next disk. | The flag needs the present incarnation. | |
 | A wiped node whose disk took no writes was made a voter, and showed as a replica with nothing on its disk. | A voter has synced something in this run, and is a replica once its mark of damage is off the disk. | `voter-with-a-full-disk` |
+| A node whose disk had gone back showed its vote before it had synced the checkpoint on which that rests. It restarted, was vouched for, and the next leader cut the log at the hole. Acknowledged waves were lost. | The vote shows once it is synced. A candidate also refuses to lead if a block beyond a hole says that the hole was saved. | `vote-told-before-it-was-synced` |
+| Promises that were read late, but within the deadline, still set wave time 1.8 s back. | A clock counts as agreeing with the candidate's as far as the wait can explain. | `promises-read-late` |
+| A node that had missed the view with a quarantine exported an archive without it. | The leader sends the saved quarantines with a checkpoint's place. | `export-from-a-node-that-missed-a-quarantine` |
 
 ## Lost history
 
@@ -77,6 +80,12 @@ with the code that had the bug. The six holes in the first design of the log are
 | A leaver was held to hand over its history, but only a learner stayed, which could join only once it had left. | It then leaves without. | `leaver-waits-for-a-learner` |
 | Half of the gateways could not reach a head that the leader reached. | Without relays, they take a detour to a head that they do not hear, and it answers so. | `gateways-cut-off-from-a-head` |
 | A head reached too few nodes, but each try took another way and brought one more answer, so it never gave up its seat. Repeating its complaint, our first guess, changed nothing. | The fourth try at a parcel of batches is a complaint. | `head-reached-by-a-new-way-each-time` |
+| With relays, a gateway had no way to a head that neither it nor its relays reached. | It takes a detour there too, if nothing has come from the head by any way. | `head-cut-off-from-a-gateways-relays` |
+| A head needed a second try for each parcel, so it was never stranded and ever later. | It also gives up its seat for a parcel that is 800 ms old. | `head-that-limps` |
+| A sole runner was heard only by the leader's relays, and no detour took those. | A detour that has failed does. | `runner-heard-only-by-the-leaders-relays` |
+| With a bare majority, whole copies for stalled disks made each leader resign before its block was saved. | They are spared at first. | `copies-for-stalled-disks` |
+| A sink whose next wave was missing asked again and again. Each time the later stretches' parcels were fetched, which deposed the leaders. | A replay splits only once it has made a frame. Keeping those answers off detours, our first guess, took 57 failures in 1,000 only to 42. | `replays-flood-the-links` |
+| Sinks waited up to 4 s to hear that their history was gone, once the last member was back or it had expired. | The search starts again when a member returns, and waits for nobody if the wave has expired. | `absent-member-returns-without-history`, `history-expires-under-a-replay` |
 
 ## More than 2 s late
 
@@ -119,13 +128,17 @@ Each loss of a leader, or of a cell's only runner, costs 0.5 to 1.3 s on links o
 With `runners = 1` on such links, a minority that includes the leader and crawls or loses packets comes to 1.9 s in about one run of a hundred.
 So does a leader that begins to crawl within half a second of its election, since it cannot tell that from overload.
 
-Drawn scenarios cut links to only one node. With a script that cut them between two random sets of nodes, 5 of 16,000 runs had no write acknowledged for 5 s,
-all with both relays and ingest shards. Before the fixes to heads above, 4 of the first 2,000 did. In one, two stranded heads followed each other. In two, the leader could not hear
-the head directly and never got its complaint; a detour for that did not help. The others are not diagnosed.
+A fifth of the packets lost on four of nine nodes, the leader among them, with relays, shards and links of 1 to 50 ms, came to 2.0 or 2.1 s in 2 of 2,000 runs,
+and in 83 with `runners = 1` (21042286). A leader that resigned sooner, once most nodes had lately been lossy, made that 233.
 
-With `runners = 1`, a runner that could send to neither a consumer nor any third node of its detour stayed up through another, and kept its cell (14203395).
+Drawn scenarios cut links to only one node. With a script that cut them between two random sets of nodes, 9 of 60,000 runs had no write acknowledged for 5 s.
+Before the two fixes to heads above, 48 of the first 20,000 did, all with relays and ingest shards. Those that remain are not diagnosed.
 
-With a bare majority of 26 nodes and ingest shards, a sink that needed a replay was just over 2 s late (11128301 on `b53a509`). It is not diagnosed.
+With a bare majority of 57 nodes on links of 100 Mbit/s, whole copies of a change's block can take longer than a leader waits (`copies-for-stalled-disks`, 1 seed in 100).
+
+A sink that needed a replay was once just over 2 s late, with a bare majority of 26 nodes and ingest shards (11128301 on `b53a509`). That seed passes now, but was not diagnosed.
+
+A newcomer cannot join if every address that it was given is gone. The simulator reports that as a failure to recover (23064028).
 
 Three of seven disks rotted unnoticed, the eviction of a fourth node began, and then the three restarted (10821913). They were no minority of the six that
 stayed, so the cluster waited for an operator, as designed. The simulator, which judges a rot's fairness when it begins, reports that as a failure to recover.
@@ -140,7 +153,7 @@ stayed, so the cluster waited for an operator, as designed. The simulator, which
 - It excused lost history whenever disks had been full, which hid the first bug under "Lost history". It also excused it once half
   of the nodes had lost a disk or been drained, at any times in the run. It now counts from the last moment at which every node said that it lacked nothing.
 - It showed a starting node the zeros after a torn record, which completed that record, and later read the file without them (`torn-record-completed-by-zeros`).
-- It counted nodes that had yet to join among the right clocks (`wrong-clock-beside-newcomers`).
+- It counted nodes that had yet to join among the right clocks (`wrong-clock-beside-newcomers`, `most-members-with-wrong-clocks`).
 - For a while it excused lost history once a majority had been faulty for `evict_after_s`. That hid a bug, and it no longer does.
 - It demanded that nodes catch up which the leader could not reach and had evicted, because it still counted them into the roster and so saw no majority (seed 1071774).
 - It owed an old wave within 2 s when one node had lost its disk, one had missed the wave, and the third was cut off. The first voted, but was no `replica` yet.
@@ -160,6 +173,11 @@ stayed, so the cluster waited for an operator, as designed. The simulator, which
 | just before `6373776` | 5100000 | none |
 | `6373776` | 6000000 | 1, the last below |
 | `7306ccb`, with that check mended | 6000000 | none |
+| `84204f7` | 20000000 | 3 |
+| with those fixed | 21000000 | 5, one of which lost acknowledged waves |
+| `da37817` | 22000000 | none |
+| with the fixes to heads | 23000000, 24000000 | 2, and none |
+| `f4f8729` | 25000000 | none |
 
 - **A search gave up as its holder came back** (5072618). Everyone whom it had asked had answered, and nobody was absent any more, so the history counted as lost. It now needs an answer from every member.
 - **Both relays of a group crawled** (5016355), and stayed relays because they were up. A bare majority needs every group. Our first two guesses were to have late answers, and then later parcels, go

@@ -81,4 +81,15 @@ What gives way at 260 M/s was not isolated. The median machine kept 4.4 cores bu
   refusals for overload, and sent 1.5 million batches again. The wait was for receipts: none took over 660 ms from there to the sink.
 - **Collapse.** On 100 nodes at 20 M/s, live nodes were marked down from the storm's third second, and the leader stepped down 25 s later. Four minutes on there had been
   69 elections and no checkpoint. With the generators gone, each machine still sent 100 to 550 MB/s. One node had started 222 runners and sent 3.6 GB.
-  My guess is that moved cells fetch all parcels since the checkpoint, which fills the links and causes the next false deaths. It is not confirmed.
+  My guess is that moved cells fetch all parcels since the checkpoint, which fills the links and causes the next false deaths. [That was part of it](full-links.md).
+
+### After the fix for that collapse
+`f4f8729` ran on another 40 machines, which were slower: the build before it had p99 3.2 s there at 130 M/s (not verified).
+
+| nodes | runs |
+|---|---|
+| 100, on six sets | 12: 306; **13: 797**; **14: 3,072**; **16: 1,134 to 21,774** in five runs |
+| 300 | 39: 430 |
+| 1,000 | **130: 821**; **130: 671** (not verified); **110: 531**; 100: 345 |
+
+That is 120,000 and 100,000 for each node, or 83%. The storm with a machine destroyed had p99 228 ms, and a longest wait of 1,674.
