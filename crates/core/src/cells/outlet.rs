@@ -188,3 +188,53 @@ impl Outlet {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::view::Course;
+    use crate::wire::{Producer, Way};
+    use crate::{Config, Now, Profile};
+
+    const FRAME_BYTES: usize = 16 << 10;
+
+    fn long_backlog() -> (Context, Outlet) {
+        let profile = Profile { name: "n0".into(), address: "n0".into(), http: String::new(), zone: String::new() };
+        let config = Config { cluster: String::new(), profile, join: vec![], seed: 0, settings: Default::default() };
+        let mut outlet = Outlet::new(0, false);
+        (0..1000).for_each(|_| outlet.push(Record::of_parts(0, &mut [vec![0; FRAME_BYTES]])));
+        (Context::new(&config, wavefront_graph::Kinds::standard(), Now { mono_us: 0, wall_ms: 0 }), outlet)
+    }
+
+    /// How many frames these consumers get together.
+    fn pull(cx: &mut Context, outlet: &mut Outlet, consumers: u32, after: Wave) -> usize {
+        let course = Course { term: Default::default(), generation: 0 };
+        let pull = Pull { after: Some(after), signals: None, is_crowded: false, way: Way::Usual, is_probe: false };
+        for consumer in (0..consumers).map(Consumer::Cell) {
+            let stream = Stream { course, producer: Producer::Log, consumer };
+            outlet.on_pull(cx, cx.me, stream, Want::Part(0), after, &pull);
+        }
+        outlet.flush(cx, Lane::Both);
+        let count =
+            |message| if let Message::Flow(_, Flow::Frames { frames, .. }) = message { frames.len() } else { 0 };
+        cx.post.local.drain(..).map(count).sum()
+    }
+
+    #[test]
+    fn consumers_that_are_behind_share_one_burst() {
+        let (mut cx, mut outlet) = long_backlog();
+        let frames = pull(&mut cx, &mut outlet, 10, 0);
+        assert!(frames.abs_diff(BURST_BYTES_MAX / FRAME_BYTES) <= 10, "{frames}");
+    }
+
+    #[test]
+    fn a_bulky_burst_is_repeated_ever_more_slowly_but_the_next_comes_at_once() {
+        let (mut cx, mut outlet) = long_backlog();
+        let burst = pull(&mut cx, &mut outlet, 1, 0);
+        for (now_ms, frames) in [(400, 0), (600, burst), (1500, 0), (1700, burst)] {
+            cx.now.mono_us = now_ms * 1000;
+            assert_eq!(pull(&mut cx, &mut outlet, 1, 0), frames, "at {now_ms} ms");
+        }
+        assert_eq!(pull(&mut cx, &mut outlet, 1, burst as Wave), burst);
+    }
+}
