@@ -39,15 +39,20 @@ struct Puller {
     is_crowded: bool,
     /// It gets no more until it asks.
     is_paused: bool,
-    /// What it was sent since its last pull was granted, when that was, and how many such pulls in a row went back.
-    bytes: usize,
+    /// It has asked again for frames that were sent, so one relay may not be enough.
+    has_missed: bool,
+    /// The last pull that was granted: where it began, when, and how many before it began there too.
+    after: Wave,
     pulled_us: Micros,
     repeats: usize,
+    /// What it was sent since.
+    bytes: usize,
 }
 
 impl Puller {
     fn is_held_back(&self, cx: &Context, after: Wave) -> bool {
-        let is_due = cx.is_past(self.pulled_us, BURST_AGAIN.doubled(self.repeats.min(3)));
+        let doublings = if after == self.after { self.repeats.min(3) } else { 0 };
+        let is_due = cx.is_past(self.pulled_us, BURST_AGAIN.doubled(doublings));
         after < self.sent && self.bytes > BULKY_BYTES && !is_due
     }
 }
@@ -131,9 +136,19 @@ impl Outlet {
             cx.debug("feed_probed", String::new());
             return self.answer(cx, from, stream, pull, none_after(puller.sent));
         }
-        let repeats = old.filter(|old| after < old.sent).map_or(0, |old| old.repeats + 1);
-        let (sent, pulled_us) = (after, cx.mono_us());
-        let puller = Puller { stream, want, sent, is_crowded, is_paused: false, bytes: 0, pulled_us, repeats };
+        let missed = old.filter(|old| after < old.sent);
+        let puller = Puller {
+            stream,
+            want,
+            sent: after,
+            is_crowded,
+            is_paused: false,
+            has_missed: missed.is_some(),
+            after,
+            pulled_us: cx.mono_us(),
+            repeats: missed.filter(|old| old.after == after).map_or(0, |old| old.repeats + 1),
+            bytes: 0,
+        };
         self.pullers.insert((from, stream.consumer), puller);
         self.is_dirty = true;
         if after >= self.last() {
@@ -181,8 +196,7 @@ impl Outlet {
             let more = *sent < last;
             *is_paused = more;
             puller.bytes += frames.iter().map(|frame| frame.bytes.len()).sum::<usize>();
-            // It has asked again for frames that were sent, so one relay may not be enough.
-            let route = route(is_hub, *is_crowded, if puller.repeats > 0 { Lane::Both } else { lane });
+            let route = route(is_hub, *is_crowded, if puller.has_missed { Lane::Both } else { lane });
             cx.post.send_by(route, node, Message::Flow(*stream, Flow::Frames { first, frames, more }));
             true
         });
@@ -236,5 +250,14 @@ mod tests {
             assert_eq!(pull(&mut cx, &mut outlet, 1, 0), frames, "at {now_ms} ms");
         }
         assert_eq!(pull(&mut cx, &mut outlet, 1, burst as Wave), burst);
+    }
+
+    #[test]
+    fn earlier_losses_do_not_delay_the_repair_of_a_later_one() {
+        let (mut cx, mut outlet) = long_backlog();
+        for after in 0..5 {
+            cx.now.mono_us += 600_000;
+            assert!(pull(&mut cx, &mut outlet, 1, after) > 0);
+        }
     }
 }
