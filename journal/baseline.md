@@ -44,6 +44,30 @@ So most of the loss was the method. The median is 0.3 ms slower, which is the lo
 connections: the kernel stops a threaded process whenever its table of open files doubles. Nodes and `bench` now size that table at their start. The longest wait that
 `bench --http` saw went from 14 and 42 ms to 9 and 5. The checker's figures hardly moved, and it has a table of its own.
 
+## The final comparison
+`baseline` against `f4f8729`, alternately on a fresh machine of 32 cores (AMD EPYC, family 25, model 1), with the outside checker over HTTP. Every run passed its check.
+The sizes, loads, seeds and node counts were new:
+
+- `generate wide --scale 0.43 --load 1.37 --seed 9137`, on 7 nodes, in batches of 71: 345,000 updates a second on average.
+- `generate chain --scale 2.7 --load 3.1 --seed 6521`, on 4 nodes, in batches of 13: 52,000 a second.
+
+In both `storm.json` files, `zipf` became 1.15, and the one phase became four: 2.5, 1.5, 3 and 3 s, at 0.3, 1.7, 0.6 and 1.1 times its rate.
+
+| | `baseline` | `f4f8729` |
+|---|---|---|
+| wide: p50, ms | 2.8, 2.7, 2.7 | 3.0, 3.0, 3.0 |
+| p99, ms | 5.5, 4.8, 5.1 | 4.8, 5.0, 4.9 |
+| longest, ms | 10, 10, 11 | 15, 11, 13 |
+| CPU seconds, the checker's too | 63, 61, 60 | 48, 50, 47 |
+| chain: p50, ms | 2.1, 2.1, 2.1 | 2.4, 2.4, 2.4 |
+| p99, ms | 37, 38, 35 | 16, 35, 40 |
+| longest, ms | 76, 76, 71 | 51, 67, 72 |
+| CPU seconds, the checker's too | 48, 48, 47 | 36, 37, 35 |
+
+It is the same trade as before: 0.3 ms more in the median for a fifth to a quarter less CPU, and no change in p99 that three runs can show. The chain's tail may be partly the checker's:
+its own longest lag was 28 to 54 ms in all runs but the one with a p99 of 16 ms. The checker also noted that it may miss a lost or doubled batch in the chain, where nothing counts updates.
+Neither load is near either build's limit. At 20 million a second, `f4f8729` served everything for 30 s with a p99 of 11, 9.5 and 17 ms, beside the first table's 4 to 13 million served.
+
 ## Attempts
 | Attempt | Result |
 |---|---|
