@@ -39,6 +39,13 @@ pub struct Bookmark {
     pub since: Wave,
 }
 
+impl Bookmark {
+    /// A new program's first checkpoint has the old one's last wave, but is not how things were in that wave.
+    pub fn is_carried(&self) -> bool {
+        self.since == self.wave && self.wave > 0
+    }
+}
+
 impl Checkpoint {
     /// Puts the checkpoint of `wave` together from the blocks after it.
     pub fn find<'a>(wave: Wave, blocks: impl IntoIterator<Item = &'a Block>) -> Option<(Self, Bookmark)> {

@@ -337,8 +337,11 @@ impl Checkpoints {
 
     /// The first checkpoint that is not before this wave. If there is none, one is taken soon.
     pub fn seal(&mut self, wave: Wave) -> Option<Bookmark> {
-        self.wanted = self.wanted.max(wave);
-        self.bookmarks.iter().find(|bookmark| bookmark.wave >= wave).copied()
+        let found = self.bookmarks.iter().find(|bookmark| bookmark.wave >= wave && !bookmark.is_carried()).copied();
+        if found.is_none() {
+            self.wanted = self.wanted.max(wave).max(self.latest.wave + 1);
+        }
+        found
     }
 
     pub fn locate(&self, wave: Wave) -> Option<Bookmark> {

@@ -194,9 +194,8 @@ impl Watch {
                 self.go_live(around.outlook);
             }
             (Answer::Fresh { wave, .. }, _) => self.fresh = Some(wave),
-            // A program's first checkpoint is not how things were in its wave.
             (Answer::Located(bookmark), &Phase::Locating(Goal::SnapshotAt(wave)))
-                if bookmark.since == wave && wave > 0 =>
+                if bookmark.wave == wave && bookmark.is_carried() =>
             {
                 self.ask(around, Question::Locate(wave - 1));
             }
