@@ -72,8 +72,9 @@ class Cluster:
         return [node.http for node in self.nodes]
 
     def _status(self, node: Node) -> Json:
-        if node.process and node.process.poll() is not None:
-            raise RuntimeError(f"{node.name} ended by itself, with {node.process.returncode}")
+        for any_node in self.nodes:
+            if any_node.process and any_node.process.poll() is not None:
+                raise RuntimeError(f"{any_node.name} ended by itself, with {any_node.process.returncode}")
         return self.session.ask(node.http, "/v1/status")[1]
 
     def _unready(self, node: Node) -> str | None:
