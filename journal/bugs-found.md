@@ -15,6 +15,7 @@ with the code that had the bug. The six holes in the first design of the log are
 | A node whose disk had gone back showed its vote before it had synced the checkpoint on which that rests. It restarted, was vouched for, and the next leader cut the log at the hole. Acknowledged waves were lost. | The vote shows once it is synced. A candidate also refuses to lead if a block beyond a hole says that the hole was saved. | `vote-told-before-it-was-synced` |
 | Promises that were read late, but within the deadline, still set wave time 1.8 s back. | A clock counts as agreeing with the candidate's as far as the wait can explain. | `promises-read-late` |
 | A node that had missed the view with a quarantine exported an archive without it. | The leader sends the saved quarantines with a checkpoint's place. | `export-from-a-node-that-missed-a-quarantine` |
+| A backup that met a change of the graph held the new graph with the old one's last wave. The promise checker found it. | Such a checkpoint is passed over. No test forces that race. | |
 
 ## Lost history
 
@@ -138,6 +139,9 @@ With a bare majority of 57 nodes on links of 100 Mbit/s, whole copies of a chang
 
 A sink that needed a replay was once just over 2 s late, with a bare majority of 26 nodes and ingest shards (11128301 on `b53a509`). That seed passes now, but was not diagnosed.
 
+One of four members was gone for good, and another lost power just after it had joined with an empty disk (27077228). The cluster waited for an operator, as designed.
+The simulated one vouches only for disks that it has seen in a replica, so the run counts as a failure to recover.
+
 A newcomer cannot join if every address that it was given is gone. The simulator reports that as a failure to recover (23064028).
 
 Three of seven disks rotted unnoticed, the eviction of a fourth node began, and then the three restarted (10821913). They were no minority of the six that
@@ -178,6 +182,7 @@ stayed, so the cluster waited for an operator, as designed. The simulator, which
 | `da37817` | 22000000 | none |
 | with the fixes to heads | 23000000, 24000000 | 2, and none |
 | `f4f8729` | 25000000 | none |
+| `d16fb69` | 27000000 | 1, under [Still open](#still-open) |
 
 - **A search gave up as its holder came back** (5072618). Everyone whom it had asked had answered, and nobody was absent any more, so the history counted as lost. It now needs an answer from every member.
 - **Both relays of a group crawled** (5016355), and stayed relays because they were up. A bare majority needs every group. Our first two guesses were to have late answers, and then later parcels, go

@@ -42,6 +42,9 @@ On separate machines, 100 nodes were offered 28 M/s for 20 s, twice what those m
 It cost nothing that I could see. At 16 M/s, just past the limit, p99 was 1.7, 2.0, 5.8 and 4.0 s before, and 1.3, 6.6, 1.8 and 1.1 after. On 1,000 nodes at 130 M/s it was
 3.2 s before, and 0.8 and 0.7 after.
 
+The first version brought a stall of its own, which 100,000 seeds missed and a reader found. The wait between repeats never shrank, so short cuts 3 s apart added up to 4 s.
+It now grows only while the consumer makes no progress (`losses-far-apart-add-up`).
+
 ## What is left
 - A head always lets in 12 MB with copies, a second of a 100 Mbit/s link, so the right-hand column stayed jammed. A lower floor would refuse the start of a storm on fast links.
 - Overloaded clusters still take live nodes for dead, and serve well under their highest rate.

@@ -34,5 +34,6 @@ So the rate is the checker's processor time divided by its cost for a batch.
 Nothing in the nodes changed. `--set fixed_tick_us=20000` leaves the checker more room, but as a default it would add 10 ms to every
 update of a cluster that has machines of its own.
 
-Whether the defaults reach 99% on a quiet machine is not known from these runs. A p99 under 2 s needs about 80 µs a batch, which no run came near.
-That delay builds up in the checker before it sends: in the last run a batch was acknowledged within 57 ms at p99, and at a sink at most 109 ms later.
+On a faster machine with no other work of ours, and the checker apart with mimalloc, the defaults reached over 99.9% in all six runs. The p99 was 96 ms in the first, and 3.7 to 5.5 s
+in the five later ones, one of them of the same build. That delay builds up in the checker before it sends: with a p99 of 3.7 s, a batch was acknowledged within 64 ms at p99, and
+at a sink at most 61 ms later. With glibc's allocator and no cores of its own, the checker reached 40% there.
