@@ -47,6 +47,13 @@ impl Context {
         }
     }
 
+    #[cfg(test)]
+    pub fn for_tests() -> Self {
+        let profile = Profile { name: "n0".into(), address: "n0".into(), http: String::new(), zone: String::new() };
+        let config = Config { cluster: String::new(), profile, join: vec![], seed: 0, settings: Default::default() };
+        Self::new(&config, Kinds::standard(), Now { mono_us: 0, wall_ms: 0 })
+    }
+
     pub fn mono_us(&self) -> Micros {
         self.now.mono_us
     }

@@ -208,16 +208,13 @@ mod tests {
     use super::*;
     use crate::view::Course;
     use crate::wire::{Producer, Way};
-    use crate::{Config, Now, Profile};
 
     const FRAME_BYTES: usize = 16 << 10;
 
     fn long_backlog() -> (Context, Outlet) {
-        let profile = Profile { name: "n0".into(), address: "n0".into(), http: String::new(), zone: String::new() };
-        let config = Config { cluster: String::new(), profile, join: vec![], seed: 0, settings: Default::default() };
         let mut outlet = Outlet::new(0, false);
         (0..1000).for_each(|_| outlet.push(Record::of_parts(0, &mut [vec![0; FRAME_BYTES]])));
-        (Context::new(&config, wavefront_graph::Kinds::standard(), Now { mono_us: 0, wall_ms: 0 }), outlet)
+        (Context::for_tests(), outlet)
     }
 
     /// How many frames these consumers get together.

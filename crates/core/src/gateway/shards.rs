@@ -136,13 +136,11 @@ impl Shards {
 mod tests {
     use super::*;
     use crate::program::codec::{put_bytes, put_varint};
-    use crate::{Config, Now, Output, Profile, Reply};
+    use crate::{Output, Reply};
 
     /// What a client hears when its batch has gone to this many heads in turn, and the last refuses it.
     fn refusal_after(heads: u64, refusal: Refusal) -> Refusal {
-        let profile = Profile { name: "n0".into(), address: "n0".into(), http: String::new(), zone: String::new() };
-        let config = Config { cluster: String::new(), profile, join: vec![], seed: 0, settings: Default::default() };
-        let cx = &mut Context::new(&config, wavefront_graph::Kinds::standard(), Now { mono_us: 0, wall_ms: 0 });
+        let cx = &mut Context::for_tests();
         let mut entry = vec![];
         put_bytes(&mut entry, b"writer");
         put_varint(&mut entry, 1);

@@ -335,7 +335,7 @@ impl Checkpoints {
         }
     }
 
-    /// The first checkpoint that is not before this wave. If there is none, one is taken soon.
+    /// The first checkpoint that is neither before this wave nor carried. If there is none, one is taken soon.
     pub fn seal(&mut self, wave: Wave) -> Option<Bookmark> {
         let found = self.bookmarks.iter().find(|bookmark| bookmark.wave >= wave && !bookmark.is_carried()).copied();
         if found.is_none() {
