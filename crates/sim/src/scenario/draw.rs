@@ -2,6 +2,11 @@
 //!
 //! Each seed switches on only a few kinds of fault, and crowds them around a few moments. That reaches deeper than an
 //! even mix of everything, in which the cluster would be down most of the time.
+//!
+//! A failure that takes several things at once, in the right order, is too rare by chance. It gets a *pattern*: a
+//! function in a file of its own under `draw/`, and a line in [`PATTERNS`].
+
+mod cuts;
 
 use super::{
     Action, Bounds, Clients, Count, Fault, GraphChange, GraphPlan, Links, Machines, Scenario, Shape, Storm, Target,
@@ -21,6 +26,17 @@ const TRIGGERS: [&str; 4] = ["roster_changed", "checkpoint_started", "campaign",
 const CHANGE_TRIGGERS: [&str; 3] = ["change_started", "graph_changed", "graph_changed"];
 
 const FAULTS_MIN: usize = 3;
+
+/// Adds faults to a drawn scenario, or changes it in any other way.
+type Pattern = fn(&mut Draw, &mut Scenario);
+
+/// Each pattern's name, and the percentage of seeds that get it. The name seeds its draws, so a new pattern leaves the
+/// scenarios of all other seeds as they were.
+const PATTERNS: &[(&str, u32, Pattern)] = &[
+    ("cut between two sets", 20, cuts::between_two_sets),
+    ("cut of single links", 15, cuts::of_single_links),
+    ("cut from the leader", 10, cuts::from_the_leader),
+];
 
 struct Draw(Random);
 
@@ -57,6 +73,14 @@ impl Scenario {
         draw.strike_at_changes(&mut scenario);
         draw.as_if_large(&mut scenario.settings);
         draw.strand_a_head(&mut scenario);
+        for &(name, percent, pattern) in PATTERNS {
+            let mut draw = Draw(stream(seed, name, 0));
+            if draw.percent(percent) {
+                pattern(&mut draw, &mut scenario);
+            }
+        }
+        scenario.faults.retain(|fault| fault.at <= seconds);
+        scenario.faults.sort_by(|a, b| a.at.total_cmp(&b.at));
         scenario
     }
 }
@@ -73,6 +97,16 @@ impl Draw {
     /// To three decimal places, which read well in a file.
     fn between(&mut self, least: f64, most: f64) -> f64 {
         self.0.random_range((least * 1e3) as u64..=(most * 1e3) as u64) as f64 / 1e3
+    }
+
+    /// A time at which the cluster has formed, and which leaves it some traffic to show how it copes.
+    fn moment(&mut self, scenario: &Scenario) -> f64 {
+        self.between(0.05 * scenario.seconds, 0.8 * scenario.seconds)
+    }
+
+    /// So many of the first nodes, in any order.
+    fn some_nodes(&mut self, scenario: &Scenario, count: usize) -> Vec<usize> {
+        rand::seq::index::sample(&mut self.0, scenario.nodes, count).into_vec()
     }
 
     fn nodes(&mut self) -> usize {
@@ -198,7 +232,6 @@ impl Draw {
         let lasts = self.between(0.05, 0.3);
         scenario.faults.push(Fault { from, ..fault(at, Action::Partition, lasts + 0.01) });
         scenario.faults.push(fault(at + lasts, Action::Wipe, self.between(0.0, 1.0)));
-        scenario.faults.sort_by(|a, b| a.at.total_cmp(&b.at));
     }
 
     /// Changes of the graph set off faults, which a draw by the clock would hardly ever place within their few milliseconds.
@@ -212,7 +245,6 @@ impl Draw {
                 scenario.faults.push(self.fault_on(on, change.at, action, scenario.zones));
             }
         }
-        scenario.faults.sort_by(|a, b| a.at.total_cmp(&b.at));
     }
 
     fn faults(&mut self, nodes: usize, zones: usize, seconds: f64) -> Vec<Fault> {
@@ -245,7 +277,6 @@ impl Draw {
             let at = self.between(0.05 * seconds, 0.9 * seconds);
             faults.push(Fault::new(at, action, Target::Any).lasting(self.between(0.05, 3.0)));
         }
-        faults.sort_by(|a, b| a.at.total_cmp(&b.at));
         faults
     }
 
