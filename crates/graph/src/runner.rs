@@ -101,7 +101,8 @@ impl<R: Reactor> Recipe for Tuned<R> {
 fn decode<R: Reactor>(version: u32, bytes: &[u8]) -> Result<R> {
     if version != R::VERSION {
         let remedy = "keep the old code under its name, and add the new under another with a migration";
-        return Err(Error::new(format!("it is of version {version}, not {}: {remedy}", R::VERSION)));
+        let refusal = || Err(Error::new(format!("it is of version {version}, not {}: {remedy}", R::VERSION)));
+        return R::upgrade(version, bytes).unwrap_or_else(refusal);
     }
     let (state, rest) = postcard::take_from_bytes(bytes)?;
     rest.is_empty().then_some(state).ok_or_else(|| Error::new("it has more fields than the kind"))

@@ -41,8 +41,14 @@ impl PackedProgram {
 
     /// Opens none of the program's tables.
     pub fn unpack(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
-        check_code(&self.code, &kinds.code_ids())?;
+        self.check_code(kinds)?;
         self.unpack_for_any_code(kinds)
+    }
+
+    /// Wavefront's own kinds read what their earlier versions stored.
+    fn check_code(&self, kinds: &Kinds) -> Result<(), String> {
+        let needed = self.code.iter().filter(|(name, _)| !kinds.is_built_in(name));
+        check_code(&needed.cloned().collect(), &kinds.code_ids())
     }
 
     pub fn unpack_for_any_code(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
@@ -51,7 +57,7 @@ impl PackedProgram {
         let plain = decompress(frame.ok_or_else(damaged)?.1)?;
         let (graph, nodes, removed, cells, routes, index): (FoldedGraph, _, _, _, _, _) =
             postcard::from_bytes(&plain).map_err(|_| damaged())?;
-        let graph = match check_code(&self.code, &kinds.code_ids()) {
+        let graph = match self.check_code(kinds) {
             Ok(()) => graph.open(kinds),
             Err(_) => Graph::decode(&graph.encode(), kinds),
         };

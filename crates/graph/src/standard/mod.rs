@@ -26,9 +26,6 @@ pub use tariff::{Rate, Tariff, TariffParams};
 pub use threshold::{Threshold, ThresholdParams};
 pub use window::{Window, WindowParams};
 
-/// Their outputs depend on the build's time zone data.
-pub(crate) const CALENDAR_KINDS: [&str; 3] = ["tariff", "close", "so_far"];
-
 pub(crate) fn register(kinds: Kinds) -> Kinds {
     macro_rules! with_both_forms {
         ($($name:literal => $kind:ident),*) => {
