@@ -425,7 +425,7 @@ pub enum Flow {
 /// What one consumer needs of one wave. With no bytes it only says that the wave is complete.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Slice {
-    pub time_ms: u64,
+    pub time: wavefront_graph::WaveTime,
     pub checkpoint: bool,
     pub bytes: Bytes,
 }

@@ -4,7 +4,8 @@ use crate::author::reactor::Moment;
 use crate::graph::Setup;
 use crate::live::{Board, Live, SlotNames, Wires};
 use crate::runner::{Call, Outcome, Runner};
-use crate::{Graph, GraphError, Reading, SignalId, Value};
+use crate::time::BY_CLOCKS;
+use crate::{Graph, GraphError, Reading, SignalId, Value, WaveTime};
 
 /// One input in one wave.
 #[derive(Clone, Copy, Debug)]
@@ -62,11 +63,17 @@ impl Instance {
 
     /// One wave, given every input in order. As in a cluster, the reactor runs only if an input has news or a wake-up
     /// is due, so waves with neither may be left out.
-    pub fn step<'a>(&mut self, wave: u64, time_ms: u64, inputs: impl IntoIterator<Item = Seen<'a>>) -> &Value {
-        let changed = self.load(inputs);
-        let is_due = self.wake_ms().is_some_and(|wake_ms| wake_ms <= time_ms) || self.runner.is_stale(&self.value);
+    pub fn step<'a>(
+        &mut self,
+        wave: u64,
+        time: impl Into<WaveTime>,
+        inputs: impl IntoIterator<Item = Seen<'a>>,
+    ) -> &Value {
+        let (time, changed) = (time.into(), self.load(inputs));
+        let is_due =
+            self.runner.wake_ms().is_some_and(|wake_ms| time.is_due(wake_ms)) || self.runner.is_stale(&self.value);
         if is_due || !changed.is_empty() {
-            self.run(&changed, Moment::wave(wave, time_ms));
+            self.run(&changed, Moment::wave(wave, time));
         }
         self.end_wave();
         &self.value
@@ -109,9 +116,9 @@ impl Instance {
         &self.value
     }
 
-    /// The wave time from which it wants to run without news.
+    /// The time, of waves or of the clocks, from which it wants to run without news.
     pub fn wake_ms(&self) -> Option<u64> {
-        self.runner.wake_ms()
+        self.runner.wake_ms().map(|wake| if (BY_CLOCKS..u64::MAX).contains(&wake) { wake - BY_CLOCKS } else { wake })
     }
 
     /// The same bytes as an engine's [`SignalState::state`](crate::SignalState::state).

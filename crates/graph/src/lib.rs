@@ -42,6 +42,7 @@ mod live;
 mod runner;
 mod spec;
 pub mod standard;
+mod time;
 mod value;
 
 #[doc(hidden)]
@@ -68,4 +69,5 @@ pub use graph::{Graph, limits};
 pub use instance::{Instance, Seen};
 pub use kinds::Kinds;
 pub use spec::{GraphSpec, Merge, Origin, ReactorSpec, SourceSpec};
+pub use time::{Clocks, WaveTime};
 pub use value::{SignalId, Update, Value};

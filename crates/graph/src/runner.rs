@@ -214,7 +214,7 @@ impl Runner {
     #[inline]
     pub fn run(&mut self, call: &mut Call<'_>) -> Outcome {
         call.moment.inputs_are_new |= std::mem::replace(&mut self.wiring_seen, self.wiring) != self.wiring;
-        self.wake_ms.take_if(|wake_ms| *wake_ms <= call.moment.time_ms);
+        self.wake_ms.take_if(|wake_ms| call.moment.time.is_due(*wake_ms));
         match &mut self.body {
             Ok(body) => body.react(call, &mut self.wake_ms),
             Err(cause) => {

@@ -109,7 +109,7 @@ impl Cell {
         let (graph, exports) = (self.program.graph(), &self.exports);
         let [downstream @ .., reactors, sources] = &mut self.parts[..] else { unreachable!("there are two at least") };
         progress.wave.store(wave, Relaxed);
-        self.engine.run(wave, share.time_ms, &progress.reactor, &mut |signal, value| {
+        self.engine.run(wave, share.time, &progress.reactor, &mut |signal, value| {
             if graph.is_source(signal) {
                 return codec::put_change(sources, signal, value);
             }
@@ -123,7 +123,7 @@ impl Cell {
             let value = self.engine.value(signal).expect("a cell's fresh signals are its own");
             codec::put_change(if graph.is_source(signal) { sources } else { reactors }, signal, value);
         }
-        Record::of_parts(share.time_ms, &mut self.parts)
+        Record::of_parts(share.time, &mut self.parts)
     }
 
     fn take_share(&mut self, share: &[u8]) {

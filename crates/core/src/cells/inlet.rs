@@ -127,7 +127,10 @@ impl Inlet {
 
     /// The wave time between the oldest and the newest frame that wait here.
     pub fn span_ms(&self) -> u64 {
-        self.queue.back().zip(self.queue.front()).map_or(0, |(last, first)| last.time_ms.saturating_sub(first.time_ms))
+        self.queue
+            .back()
+            .zip(self.queue.front())
+            .map_or(0, |(last, first)| last.time.time_ms.saturating_sub(first.time.time_ms))
     }
 
     pub fn pop(&mut self) -> Option<Slice> {

@@ -115,7 +115,7 @@ impl Outlet {
     /// Drops the oldest records, up to `wave` at most, until those left fit in `bytes` and are newer than `time_ms`.
     pub fn trim(&mut self, wave: Wave, bytes: usize, time_ms: u64) {
         while self.floor < wave {
-            let Some(record) = self.records.pop_front_if(|record| self.bytes > bytes || record.time_ms < time_ms)
+            let Some(record) = self.records.pop_front_if(|record| self.bytes > bytes || record.time.time_ms < time_ms)
             else {
                 break;
             };
@@ -213,7 +213,7 @@ mod tests {
 
     fn long_backlog() -> (Context, Outlet) {
         let mut outlet = Outlet::new(0, false);
-        (0..1000).for_each(|_| outlet.push(Record::of_parts(0, &mut [vec![0; FRAME_BYTES]])));
+        (0..1000).for_each(|_| outlet.push(Record::of_parts(0.into(), &mut [vec![0; FRAME_BYTES]])));
         (Context::for_tests(), outlet)
     }
 

@@ -2,9 +2,10 @@
 
 use crate::wire::Slice;
 use bytes::Bytes;
+use wavefront_graph::WaveTime;
 
 pub struct Record {
-    pub time_ms: u64,
+    pub time: WaveTime,
     pub checkpoint: bool,
     pub bytes: Bytes,
     /// Where each part ends. Empty if all parts are.
@@ -13,7 +14,7 @@ pub struct Record {
 
 impl Record {
     /// Leaves the parts empty, for the next wave.
-    pub fn of_parts(time_ms: u64, parts: &mut [Vec<u8>]) -> Self {
+    pub fn of_parts(time: WaveTime, parts: &mut [Vec<u8>]) -> Self {
         let mut bytes = Vec::with_capacity(parts.iter().map(Vec::len).sum());
         let mut append = |part: &mut Vec<u8>| {
             bytes.append(part);
@@ -21,7 +22,7 @@ impl Record {
         };
         let ends =
             if parts.iter().all(Vec::is_empty) { [].into() } else { parts.iter_mut().map(&mut append).collect() };
-        Self { time_ms, checkpoint: false, bytes: bytes.into(), ends }
+        Self { time, checkpoint: false, bytes: bytes.into(), ends }
     }
 
     pub fn part(&self, index: usize) -> Bytes {
@@ -30,7 +31,7 @@ impl Record {
     }
 
     pub fn slice(&self, bytes: Bytes) -> Slice {
-        Slice { time_ms: self.time_ms, checkpoint: self.checkpoint, bytes }
+        Slice { time: self.time, checkpoint: self.checkpoint, bytes }
     }
 
     /// The changes of a cell's reactors, and of its sources if they are wanted.

@@ -55,10 +55,10 @@ impl Run {
                 }
                 Body::Intake(intake) => {
                     let mut admitted = vec![];
-                    let answers =
-                        intake.step((wave, share.time_ms, program.epoch()), frames, |_, entry| admitted.push(entry));
+                    let answers = intake
+                        .step((wave, share.time.time_ms, program.epoch()), frames, |_, entry| admitted.push(entry));
                     *work_ns += frames.iter().map(|parcel| parcel.len() as u64).sum::<u64>();
-                    ran.records.push(shares::deal_batches(&program, share.time_ms, admitted));
+                    ran.records.push(shares::deal_batches(&program, share.time, admitted));
                     let labels = shares::labels(&share.bytes);
                     ran.answers.extend(labels.zip(answers).map(|(label, answers)| (wave, label.key, answers)));
                     ran.states.extend(share.checkpoint.then(|| (wave, Saved::Whole(intake.save()))));

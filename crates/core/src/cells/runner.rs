@@ -21,6 +21,7 @@ use crate::{Micros, NodeId, Wave};
 use bytes::Bytes;
 use std::sync::Arc;
 use wavefront_graph::SignalId;
+use wavefront_graph::WaveTime;
 
 /// A job's first frame waits for its last, so a backlog is run in stretches of about this length.
 const JOB_US_MAX: Micros = 4_000;
@@ -40,7 +41,7 @@ pub struct Runner {
     pub base: Wave,
     /// The last wave that was handed to a job.
     pub taken: Wave,
-    time_ms: u64,
+    time: WaveTime,
     state: State,
     /// When it last began to fetch something.
     sought_us: Micros,
@@ -85,7 +86,7 @@ impl Runner {
             id,
             base,
             taken: base,
-            time_ms,
+            time: WaveTime { time_ms, clocks: None },
             handover: Handover::new(id, base, &state),
             state: match state {
                 CellState::Here(state) => State::Idle(Body::Saved(state)),
@@ -182,7 +183,7 @@ impl Runner {
             self.turnaround_us = blend(self.turnaround_us, cx.since(since_us));
         }
         self.state = State::Idle(body);
-        self.time_ms = records.last().map_or(self.time_ms, |record| record.time_ms);
+        self.time = records.last().map_or(self.time, |record| record.time);
         records.into_iter().for_each(|record| self.outlet.push(record));
         self.handover.send(cx, outlook, true);
         states.into_iter().for_each(|(wave, saved)| self.handover.push(cx, outlook, wave, saved));
@@ -234,7 +235,7 @@ impl Runner {
         self.outlet.trim(
             outlook.marks.checkpoint,
             history_bytes,
-            self.time_ms.saturating_sub(cx.settings.history_s * 1000),
+            self.time.time_ms.saturating_sub(cx.settings.history_s * 1000),
         );
     }
 
@@ -244,7 +245,7 @@ impl Runner {
                 let (wave, mut bytes) = (self.outlet.last(), vec![]);
                 let values = signals.iter().filter_map(|&signal| Some((signal, cell.value(signal)?)));
                 values.for_each(|(signal, value)| codec::put_change(&mut bytes, signal, value));
-                let values = Slice { time_ms: self.time_ms, checkpoint: false, bytes: bytes.into() };
+                let values = Slice { time: self.time, checkpoint: false, bytes: bytes.into() };
                 self.outlet.answer(cx, node, stream, &pull, Flow::Values { wave, values });
                 self.outlet.on_pull(cx, node, stream, Want::signals(&outlook.program, &signals), wave, &pull);
             }

@@ -6,7 +6,7 @@ use crate::log::block::{Block, Quarantine};
 use crate::plan::CellId;
 use crate::program::{batch, codec};
 use crate::vault::Label;
-use wavefront_graph::SignalId;
+use wavefront_graph::{SignalId, WaveTime};
 
 /// A record with one part for each cell, and then the labels for each shard's intake.
 pub fn deal(program: &Program, shards: usize, block: &Block, quarantines: &[Quarantine]) -> Record {
@@ -21,12 +21,12 @@ pub fn deal(program: &Program, shards: usize, block: &Block, quarantines: &[Quar
     let extras: Vec<_> = notices.chain(labels).collect();
     let runs =
         extras.iter().map(|(cell, bytes)| (&cell[..], &bytes[..])).chain(runs(program, batch::entries(&block.batches)));
-    Record { checkpoint: block.checkpoint, ..sort(program.cells.len() + shards, block.time_ms, runs) }
+    Record { checkpoint: block.checkpoint, ..sort(program.cells.len() + shards, block.time(), runs) }
 }
 
 /// What an intake has let in.
-pub fn deal_batches(program: &Program, time_ms: u64, entries: Vec<batch::Entry>) -> Record {
-    sort(program.cells.len(), time_ms, runs(program, entries.into_iter()))
+pub fn deal_batches(program: &Program, time: WaveTime, entries: Vec<batch::Entry>) -> Record {
+    sort(program.cells.len(), time, runs(program, entries.into_iter()))
 }
 
 /// Reads an intake's part.
@@ -46,7 +46,7 @@ fn runs<'a>(
     runs.map(|run| (&program.routes[run.route as usize].cells[..], run.whole))
 }
 
-fn sort<'a>(parts: usize, time_ms: u64, runs: impl Iterator<Item = (&'a [CellId], &'a [u8])>) -> Record {
+fn sort<'a>(parts: usize, time: WaveTime, runs: impl Iterator<Item = (&'a [CellId], &'a [u8])>) -> Record {
     let mut by_cell: Vec<Vec<&[u8]>> = vec![vec![]; parts];
     let mut total = 0;
     for (cells, run) in runs {
@@ -54,7 +54,7 @@ fn sort<'a>(parts: usize, time_ms: u64, runs: impl Iterator<Item = (&'a [CellId]
         total += cells.len() * run.len();
     }
     if total == 0 {
-        return Record { time_ms, checkpoint: false, bytes: Default::default(), ends: [].into() };
+        return Record { time, checkpoint: false, bytes: Default::default(), ends: [].into() };
     }
     let mut bytes = Vec::with_capacity(total);
     let append = |runs: Vec<&[u8]>| {
@@ -62,7 +62,7 @@ fn sort<'a>(parts: usize, time_ms: u64, runs: impl Iterator<Item = (&'a [CellId]
         bytes.len() as u32
     };
     let ends = by_cell.into_iter().map(append).collect();
-    Record { time_ms, checkpoint: false, bytes: bytes.into(), ends }
+    Record { time, checkpoint: false, bytes: bytes.into(), ends }
 }
 
 /// A quarantine travels as a run on a route that does not exist, so every runner meets it in the same wave.

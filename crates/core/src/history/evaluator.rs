@@ -144,7 +144,7 @@ impl Evaluator {
         }
         let graph = self.graph().clone();
         bench.progress.wave.store(block.wave, Relaxed);
-        self.engine.run(block.wave, block.time_ms, &bench.progress.reactor, &mut |signal, _| {
+        self.engine.run(block.wave, block.time(), &bench.progress.reactor, &mut |signal, _| {
             bench.work_ns += graph.cost_hint_ns(signal);
             changed(signal);
         });

@@ -3,6 +3,7 @@
 use crate::Micros;
 use crate::context::Context;
 use crate::log::election::Clocks;
+use wavefront_graph::WaveTime;
 
 const STEP_MS_MAX: u64 = 1000;
 /// Wave time can never come back, so a larger step is taken only once the clocks have insisted on it for this long.
@@ -39,12 +40,12 @@ impl Clock {
         cx.clock_ms(self.offset_ms)
     }
 
-    pub fn next_ms(&mut self, cx: &Context) -> u64 {
+    pub fn next(&mut self, cx: &Context) -> WaveTime {
         if crate::planted!(cx, ClockFollowed) {
-            return cx.now.wall_ms;
+            return cx.now.wall_ms.into();
         }
         self.last_ms = self.last_ms.max(self.read_ms(cx));
-        self.last_ms
+        self.last_ms.into()
     }
 }
 

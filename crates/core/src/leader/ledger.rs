@@ -152,6 +152,7 @@ impl Ledger {
                 let position = self.sinks.entry(sink.clone()).or_default();
                 *position = (*position).max(*wave);
             }
+            Edict::Clocks(_) => {}
             Edict::DropSink { sink } => _ = self.sinks.remove(sink),
             Edict::Quarantine(quarantine) => self.quarantines.push(quarantine.clone()),
         }

@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::follower::Follower;
 use crate::history::Moment;
 use crate::ingest;
-use crate::log::block::{Block, Chunk, Lineage, Term};
+use crate::log::block::{Block, Chunk, Edict, Lineage, Term};
 use crate::log::election::{Campaign, Clocks, Tally};
 use crate::log::recovery::{Recovered, recover};
 use crate::log::roster::{Mandate, Roster, Standing};
@@ -125,7 +125,7 @@ impl Leader {
             time_ms,
             checkpoint: false,
             batches,
-            edicts: vec![],
+            edicts: vec![Edict::Clocks(Default::default())],
             chunk,
             parcels: Default::default(),
         };

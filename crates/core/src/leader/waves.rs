@@ -87,8 +87,10 @@ impl Leader {
     }
 
     pub(super) fn close_wave(&mut self, cx: &mut Context) {
-        let receipt = Receipt { wave: self.last + 1, time_ms: self.clock.next_ms(cx), index: 0 };
-        let mut draft = Draft { receipt, batches: vec![], bytes: 0, edicts: vec![] };
+        let time = self.clock.next(cx);
+        let receipt = Receipt { wave: self.last + 1, time_ms: time.time_ms, index: 0 };
+        let edicts = Vec::from_iter(time.clocks.map(Edict::Clocks));
+        let mut draft = Draft { receipt, batches: vec![], bytes: 0, edicts };
         let bytes_max = (self.pace.work_us as usize * WAVE_BYTES_PER_WORK_US).clamp(WAVE_BYTES.0, WAVE_BYTES.1);
         while let Some((from, ticket, question)) = self.desk.asked.pop_front_if(|_| draft.bytes < bytes_max) {
             let answers = self.answer(cx, &mut draft, question);

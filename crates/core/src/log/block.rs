@@ -5,6 +5,7 @@ use crate::ingest::Shard;
 use crate::vault::Label;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use wavefront_graph::{Clocks, WaveTime};
 
 /// One leader's reign. The round is in the high half; the low half is random, so no two reigns share a term, even when
 /// a disk forgets.
@@ -39,6 +40,13 @@ pub struct Block {
     pub parcels: Parcels,
 }
 
+impl Block {
+    pub fn time(&self) -> WaveTime {
+        let clocks = self.edicts.iter().find_map(|edict| if let Edict::Clocks(it) = edict { Some(*it) } else { None });
+        WaveTime { time_ms: self.time_ms, clocks }
+    }
+}
+
 /// What a block rests on outside the log, in a cluster with ingest shards.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Parcels {
@@ -59,9 +67,16 @@ impl Parcels {
 /// A change of the log's own state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Edict {
-    CommitSink { sink: String, wave: Wave },
-    DropSink { sink: String },
+    CommitSink {
+        sink: String,
+        wave: Wave,
+    },
+    DropSink {
+        sink: String,
+    },
     Quarantine(Quarantine),
+    /// Every block of format 2 has one.
+    Clocks(Clocks),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

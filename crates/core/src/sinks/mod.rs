@@ -35,7 +35,7 @@ fn merge(selection: &Selection, since: Wave, wave: Wave, snapshot: bool, slices:
     values.reverse();
     values.sort_by_key(|&(signal, _)| signal);
     values.dedup_by_key(|&mut (signal, _)| signal);
-    selection.frame(wave, slices.iter().map(|slice| slice.time_ms).max().unwrap_or(0), snapshot, values, since)
+    selection.frame(wave, slices.iter().map(|slice| slice.time.time_ms).max().unwrap_or(0), snapshot, values, since)
 }
 
 impl Sinks {

@@ -3,7 +3,7 @@
 use crate::graph::Setup;
 use crate::kinds::Kind;
 use crate::runner::{Recipe, Tuned};
-use crate::{Data, Instance, Reactor, Reading, Result, Seen, Value, ValueType};
+use crate::{Data, Instance, Reactor, Reading, Result, Seen, Value, ValueType, WaveTime};
 use std::marker::PhantomData;
 use std::sync::Arc;
 
@@ -26,7 +26,7 @@ pub struct Harness<R: Reactor> {
     restored: Instance,
     inputs: Vec<Fed>,
     wave: u64,
-    time_ms: u64,
+    time: WaveTime,
     reactor: PhantomData<R>,
 }
 
@@ -59,7 +59,14 @@ impl<R: Reactor> Harness<R> {
             instance.start(inputs.iter().map(|input| &input.value));
             instance
         };
-        Ok(Self { steady: start(), restored: start(), inputs, wave: 0, time_ms: 0, reactor: PhantomData })
+        Ok(Self {
+            steady: start(),
+            restored: start(),
+            inputs,
+            wave: 0,
+            time: WaveTime::default(),
+            reactor: PhantomData,
+        })
     }
 
     /// Adds an update to the next wave.
@@ -92,13 +99,19 @@ impl<R: Reactor> Harness<R> {
     /// Runs the next wave at this time, and gives the output after it.
     #[track_caller]
     pub fn wave_at(&mut self, time_ms: u64) -> Result<R::Output> {
-        assert!(time_ms >= self.time_ms, "wave time never falls, and it is {} already", self.time_ms);
-        (self.wave, self.time_ms) = (self.wave + 1, time_ms);
+        self.wave_with_clock(time_ms, time_ms)
+    }
+
+    /// Like [`wave_at`](Self::wave_at), while the nodes' clocks show another time.
+    #[track_caller]
+    pub fn wave_with_clock(&mut self, time_ms: u64, clock_ms: u64) -> Result<R::Output> {
+        assert!(time_ms >= self.time.time_ms, "wave time never falls, and it is {} already", self.time.time_ms);
+        (self.wave, self.time) = (self.wave + 1, self.time.then(time_ms, clock_ms));
         self.restored.restore(&self.restored.save()).expect("the state reads back");
         let seen = || self.inputs.iter().map(|input| Seen { value: &input.value, updates: &input.updates });
         assert_eq!(
-            self.steady.step(self.wave, time_ms, seen()),
-            self.restored.step(self.wave, time_ms, seen()),
+            self.steady.step(self.wave, self.time, seen()),
+            self.restored.step(self.wave, self.time, seen()),
             "a restored copy gave another output: the reactor is not deterministic, or does not save all its state"
         );
         self.inputs.iter_mut().for_each(|input| input.updates.clear());

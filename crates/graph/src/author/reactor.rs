@@ -1,6 +1,7 @@
 //! The trait that every reactor implements.
 
-use crate::{Data, Ports, View};
+use crate::time::BY_CLOCKS;
+use crate::{Data, Ports, View, WaveTime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fmt;
@@ -52,16 +53,17 @@ pub struct Wave<'a, P = ()> {
 #[derive(Clone, Copy)]
 pub(crate) struct Moment {
     pub number: u64,
-    pub time_ms: u64,
+    pub time: WaveTime,
     pub is_start: bool,
     pub inputs_are_new: bool,
 }
 
 impl Moment {
-    pub const START: Self = Self { number: 0, time_ms: 0, is_start: true, inputs_are_new: true };
+    pub const START: Self =
+        Self { number: 0, time: WaveTime { time_ms: 0, clocks: None }, is_start: true, inputs_are_new: true };
 
-    pub fn wave(number: u64, time_ms: u64) -> Self {
-        Self { number, time_ms, is_start: false, inputs_are_new: false }
+    pub fn wave(number: u64, time: WaveTime) -> Self {
+        Self { number, time, is_start: false, inputs_are_new: false }
     }
 }
 
@@ -70,9 +72,15 @@ impl<'a, P> Wave<'a, P> {
         self.moment.number
     }
 
-    /// Unix time. It never falls, and stands still while the wave runs.
+    /// Unix time, for measuring how long things take. It never falls, and stands still while the wave runs.
     pub fn time_ms(&self) -> u64 {
-        self.moment.time_ms
+        self.moment.time.time_ms
+    }
+
+    /// The median of the nodes' clocks, for calendars and the age of readings. It differs from
+    /// [`time_ms`](Self::time_ms) only after most clocks have jumped, and it falls when they are set back.
+    pub fn clock_ms(&self) -> u64 {
+        self.moment.time.clock_ms()
     }
 
     /// True in the one run before the reactor's first wave, which has no updates, and number and time 0.
@@ -91,7 +99,12 @@ impl<'a, P> Wave<'a, P> {
 
     /// Runs the reactor in the first later wave whose time is at least `time_ms`. Replaces the last request.
     pub fn wake_at(&mut self, time_ms: u64) {
-        *self.wake_ms = Some(time_ms);
+        *self.wake_ms = Some(if time_ms < BY_CLOCKS { time_ms } else { u64::MAX });
+    }
+
+    /// Like [`wake_at`](Self::wake_at), but by [`clock_ms`](Self::clock_ms). It also runs the reactor if that falls.
+    pub fn wake_at_clock(&mut self, clock_ms: u64) {
+        *self.wake_ms = Some(BY_CLOCKS.saturating_add(clock_ms));
     }
 
     pub fn cancel_wake(&mut self) {

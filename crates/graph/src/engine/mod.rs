@@ -16,7 +16,7 @@ use crate::author::reactor::Moment;
 use crate::graph::tables::Lists;
 use crate::live::{Board, SlotNames, Tallied, Wires, as_int};
 use crate::runner::{Call, Outcome, Runner};
-use crate::{Graph, Reading, SignalId, Value, limits};
+use crate::{Graph, Reading, SignalId, Value, WaveTime, limits};
 use indexmap::IndexSet;
 use marks::Marks;
 use rustc_hash::FxBuildHasher;
@@ -186,10 +186,19 @@ impl Engine {
 
     /// Runs one wave, and reports each owned signal that changed, in rising order.
     /// `running` holds the id of the reactor at work, and `u32::MAX` afterwards.
-    pub fn run(&mut self, wave: u64, time_ms: u64, running: &AtomicU32, changed: &mut dyn FnMut(SignalId, &Value)) {
-        self.settle_sources(time_ms, changed);
-        for &(_, reactor) in self.wakes.iter().take_while(|(wake_ms, _)| *wake_ms <= time_ms) {
-            self.marked.insert(self.reactors[reactor as usize].wake_edge);
+    pub fn run(
+        &mut self,
+        wave: u64,
+        time: impl Into<WaveTime>,
+        running: &AtomicU32,
+        changed: &mut dyn FnMut(SignalId, &Value),
+    ) {
+        let time = time.into();
+        self.settle_sources(time.time_ms, changed);
+        for due in time.due() {
+            for &(_, reactor) in self.wakes.range((*due.start(), 0)..=(*due.end(), u32::MAX)) {
+                self.marked.insert(self.reactors[reactor as usize].wake_edge);
+            }
         }
         let mut floor = 0;
         while let Some(edge) = self.marked.first(floor) {
@@ -198,7 +207,7 @@ impl Engine {
             self.changed_edges.clear();
             self.marked.drain_below(edge, end_edge, |edge| self.changed_edges.push(edge));
             running.store(id.0, Ordering::Relaxed);
-            if self.evaluate(place, Moment::wave(wave, time_ms)) {
+            if self.evaluate(place, Moment::wave(wave, time)) {
                 self.announce(slot);
                 let (value, trail) = (&self.board.signals[slot as usize].value, &mut self.reactors[place].trail);
                 *trail = extend_trail(*trail, wave, value);

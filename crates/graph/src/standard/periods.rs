@@ -60,11 +60,11 @@ impl<N: Number> Reactor for SoFar<N> {
     type Params = PeriodParams;
 
     fn react(&mut self, total: View<Self::Inputs>, wave: &mut Wave<PeriodParams>) -> Result<N> {
-        if self.end_ms <= wave.time_ms() {
+        if self.end_ms <= wave.clock_ms() {
             self.amount = N::Sum::default();
-            self.end_ms = wave.params().zone.end_of(wave.params().period, wave.time_ms())?;
-            wave.wake_at(self.end_ms);
+            self.end_ms = wave.params().zone.end_of(wave.params().period, wave.clock_ms())?;
         }
+        wave.wake_at_clock(self.end_ms);
         self.growth.add_to(&mut self.amount, &total);
         total.check()?;
         self.amount.get()
@@ -93,10 +93,10 @@ where
 
     fn react(&mut self, total: View<Self::Inputs>, wave: &mut Wave<PeriodParams>) -> Result<Statement<N>> {
         if wave.is_start() {
-            wave.wake_at(0);
+            wave.wake_at_clock(0);
             return Ok(Statement::default());
         }
-        let (PeriodParams { zone, period }, now_ms) = (wave.params(), wave.time_ms());
+        let (PeriodParams { zone, period }, now_ms) = (wave.params(), wave.clock_ms());
         let (open_end_ms, mut amount) = match self.amounts.pop_back_if(|(end_ms, _)| *end_ms > now_ms) {
             Some(open) => open,
             None => (zone.end_of(*period, now_ms)?, N::Sum::default()),
@@ -113,7 +113,7 @@ where
             }
             (*start_ms, *end_ms) = (*end_ms, zone.end_of(*period, *end_ms)?);
         }
-        wave.wake_at(*end_ms);
+        wave.wake_at_clock(*end_ms);
         Ok(Statement { start_ms: self.closed.start_ms, end_ms: self.closed.end_ms, amount: self.closed.amount.get()? })
     }
 }

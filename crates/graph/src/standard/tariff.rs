@@ -56,12 +56,12 @@ impl<N: Number> Reactor for Tariff<N> {
     fn react(&mut self, (): (), wave: &mut Wave<Self::Params>) -> Result<N> {
         let TariffParams { zone, price, rates } = wave.params();
         if wave.is_start() {
-            wave.wake_at(0);
+            wave.wake_at_clock(0);
             return Ok(*price);
         }
         // Rates and zones change only on a whole minute, so looking at each needs no reasoning about clock changes.
-        wave.wake_at((wave.time_ms() / MINUTE_MS + 1) * MINUTE_MS);
-        let local = zone.local_time(wave.time_ms())?;
+        wave.wake_at_clock((wave.clock_ms() / MINUTE_MS + 1) * MINUTE_MS);
+        let local = zone.local_time(wave.clock_ms())?;
         Ok(rates.iter().find(|rate| rate.holds_at(local)).map_or(*price, |rate| rate.price))
     }
 

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use wavefront_graph::{Graph, Instance, Reading, Seen, SignalId, Update, Value};
+use wavefront_graph::{Graph, Instance, Reading, Seen, SignalId, Update, Value, WaveTime};
 
 /// Fewer are not worth waking other threads for.
 const PARALLEL_BATCHES_MIN: usize = 256;
@@ -71,17 +71,17 @@ impl Reactor {
         signals: &Signals,
         readings: &FxHashMap<SignalId, Vec<Reading<Value>>>,
         wave: u64,
-        time_ms: u64,
+        time: WaveTime,
     ) -> Value {
         match self {
-            Self::Modelled(model) => model.evaluate(graph, id, signals, time_ms),
+            Self::Modelled(model) => model.evaluate(graph, id, signals, time.time_ms),
             Self::Quarantined(cause) => Value::Error(format!("{}: {cause}", graph.name(id)).into()),
             Self::Foreign(instance) => {
                 let see = |input: &SignalId| Seen {
                     value: &signals.values[input.index()],
                     updates: readings.get(input).map_or(&[], Vec::as_slice),
                 };
-                instance.step(wave, time_ms, graph.inputs(id).iter().map(see)).clone()
+                instance.step(wave, time, graph.inputs(id).iter().map(see)).clone()
             }
         }
     }
@@ -158,9 +158,15 @@ impl Oracle {
     }
 
     /// A whole wave. Gives the signals whose value changed, rising.
-    pub fn step<'a>(&mut self, wave: u64, time_ms: u64, updates: impl IntoIterator<Item = &'a Update>) -> &[SignalId] {
-        updates.into_iter().for_each(|update| self.write(update, time_ms));
-        self.finish(wave, time_ms)
+    pub fn step<'a>(
+        &mut self,
+        wave: u64,
+        time: impl Into<WaveTime>,
+        updates: impl IntoIterator<Item = &'a Update>,
+    ) -> &[SignalId] {
+        let time = time.into();
+        updates.into_iter().for_each(|update| self.write(update, time.time_ms));
+        self.finish(wave, time)
     }
 
     /// The next update of the wave whose time is `time_ms`.
@@ -211,7 +217,7 @@ impl Oracle {
     }
 
     /// Ends the wave that [`write`](Self::write) has filled. Gives the signals whose value changed, rising.
-    pub fn finish(&mut self, wave: u64, time_ms: u64) -> &[SignalId] {
+    pub fn finish(&mut self, wave: u64, time: impl Into<WaveTime>) -> &[SignalId] {
         self.changed.clear();
         self.written.sort_unstable();
         self.written.dedup();
@@ -222,8 +228,8 @@ impl Oracle {
             mark(&mut self.signals.news, self.graph.readers(source));
         }
         match (self.written.len() >= PARALLEL_SOURCES_MIN).then(|| self.top_level()) {
-            Some(top @ ..PARALLEL_LEVELS_MAX) => self.work_out_by_level(top, wave, time_ms),
-            _ => self.work_out_in_turn(wave, time_ms),
+            Some(top @ ..PARALLEL_LEVELS_MAX) => self.work_out_by_level(top, wave, time.into()),
+            _ => self.work_out_in_turn(wave, time.into()),
         }
         for id in self.written.drain(..).chain(self.changed.iter().copied()) {
             (self.signals.counts[id.index()], self.signals.sums[id.index()]) = (0, 0);
@@ -232,14 +238,14 @@ impl Oracle {
         &self.changed
     }
 
-    fn work_out_in_turn(&mut self, wave: u64, time_ms: u64) {
+    fn work_out_in_turn(&mut self, wave: u64, time: WaveTime) {
         for word in self.graph.source_count() / 64..self.timed.len() {
             let mut done = 0;
             while let due @ 1.. = (self.signals.news[word] | self.timed[word]) & !done {
                 done |= 1 << due.trailing_zeros();
                 let id = SignalId(word as u32 * 64 + due.trailing_zeros());
                 let reactor = &mut self.reactors[id.index() - self.graph.source_count()];
-                let value = reactor.work_out(&self.graph, id, &self.signals, &self.readings, wave, time_ms);
+                let value = reactor.work_out(&self.graph, id, &self.signals, &self.readings, wave, time);
                 self.settle(id, value);
             }
             self.signals.news[word] = 0;
@@ -247,7 +253,7 @@ impl Oracle {
     }
 
     /// No reactor reads one of its own level, so all cores can share a level.
-    fn work_out_by_level(&mut self, top: u32, wave: u64, time_ms: u64) {
+    fn work_out_by_level(&mut self, top: u32, wave: u64, time: WaveTime) {
         let (first, sources_changed) = (self.graph.source_count(), self.changed.len());
         for level in 0..=top {
             let Self { graph, signals, reactors, levels, timed, readings, .. } = self;
@@ -255,7 +261,7 @@ impl Oracle {
             let values = all.filter_map(|(place, (reactor, &own))| {
                 let id = SignalId((first + place) as u32);
                 let is_due = own == level && (signals.has_news(id) || is_marked(timed, id));
-                is_due.then(|| (id, reactor.work_out(graph, id, signals, readings, wave, time_ms)))
+                is_due.then(|| (id, reactor.work_out(graph, id, signals, readings, wave, time)))
             });
             values.collect_vec_list().into_iter().flatten().for_each(|(id, value)| self.settle(id, value));
         }

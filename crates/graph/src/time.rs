@@ -1,0 +1,55 @@
+//! What a wave knows of the time.
+
+use serde::{Deserialize, Serialize};
+
+/// Wake-ups from this number up go by the clocks. No wave time comes near it.
+pub(crate) const BY_CLOCKS: u64 = 3 << 62;
+
+/// Wave time measures how long things take, and never falls. The clocks tell the date, and may have been set back.
+/// While most clocks have been right, the two are equal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WaveTime {
+    pub time_ms: u64,
+    /// `None` in a wave that was logged in format 1.
+    pub clocks: Option<Clocks>,
+}
+
+/// The median of the nodes' clocks, as a wave logs it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clocks {
+    /// Wave time less the median.
+    pub behind_ms: i64,
+    /// The median is earlier than in the wave before.
+    pub fell: bool,
+}
+
+impl WaveTime {
+    /// The median of the nodes' clocks, or wave time if none was logged.
+    pub fn clock_ms(self) -> u64 {
+        self.time_ms.saturating_sub_signed(self.clocks.unwrap_or_default().behind_ms)
+    }
+
+    /// The time of the next wave, in which the clocks show `clock_ms`.
+    pub fn then(self, time_ms: u64, clock_ms: u64) -> Self {
+        let behind_ms = time_ms.wrapping_sub(clock_ms) as i64;
+        Self { time_ms, clocks: Some(Clocks { behind_ms, fell: clock_ms < self.clock_ms() }) }
+    }
+
+    /// The wake-ups that are due: those by wave time, and those by the clocks.
+    pub(crate) fn due(self) -> [std::ops::RangeInclusive<u64>; 2] {
+        let has_fallen = self.clocks.is_some_and(|clocks| clocks.fell);
+        let last = if has_fallen { u64::MAX - 1 } else { BY_CLOCKS.saturating_add(self.clock_ms()) };
+        [0..=self.time_ms, BY_CLOCKS..=last]
+    }
+
+    pub(crate) fn is_due(self, wake: u64) -> bool {
+        self.due().iter().any(|due| due.contains(&wake))
+    }
+}
+
+/// A wave whose time the clocks agree with.
+impl From<u64> for WaveTime {
+    fn from(time_ms: u64) -> Self {
+        Self { time_ms, clocks: Some(Clocks::default()) }
+    }
+}
