@@ -1,0 +1,126 @@
+//! What a released cluster of seven nodes stored opens whole. `data/format-1/make_clusters.py` made the fixtures.
+
+mod common;
+
+use common::shell::Running;
+use common::{Http, WAVEFRONT, eventually};
+use serde_json::{Map, Value, json};
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+struct Fixture {
+    dir: PathBuf,
+    expected: Value,
+}
+
+fn list(value: &Value) -> &[Value] {
+    value.as_array().unwrap()
+}
+
+/// Without the signals that depend on the present time.
+fn timeless(values: &Value) -> Map<String, Value> {
+    values.as_object().unwrap().clone().into_iter().filter(|(name, _)| !name.starts_with("clock/")).collect()
+}
+
+impl Fixture {
+    fn named(name: &str) -> Self {
+        let dir = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/format-1").join(name);
+        Self { expected: serde_json::from_slice(&fs::read(dir.join("expected.json")).unwrap()).unwrap(), dir }
+    }
+
+    fn node(&self, name: &str, dir: &Path, peers: &str) -> (Command, Http) {
+        let ([_, http], mut node) = (common::free_addresses(), Command::new(WAVEFRONT));
+        node.args(["node", "--name", name, "--zone", &name.replace('n', "z"), "--listen", peers, "--http", &http]);
+        node.args(["--log", "warn", "--dir"]).arg(dir);
+        node.args(list(&self.expected["settings"]).iter().flat_map(|setting| ["--set", setting.as_str().unwrap()]));
+        (node, Http(http))
+    }
+
+    /// Starts the cluster with these nodes' folders gone.
+    fn assert_opens_without(&self, lost: &[usize]) {
+        let hosts: Vec<_> = list(&self.expected["hosts"]).iter().map(|host| host.as_str().unwrap()).collect();
+        // A node is known by its address, so those who open the same fixture take turns.
+        let _turn = eventually("the fixture's addresses", || TcpListener::bind((hosts[0], 7402)).ok());
+        let (scratch, peers) = (tempfile::tempdir().unwrap(), hosts.iter().map(|host| format!("{host}:7401")));
+        let peers: Vec<_> = peers.collect();
+        let start = |index: usize| {
+            let name = format!("n{index}");
+            let dir = scratch.path().join(&name);
+            fs::create_dir(&dir).unwrap();
+            for file in fs::read_dir(self.dir.join(&name)).unwrap().flatten().filter(|_| !lost.contains(&index)) {
+                fs::copy(file.path(), dir.join(file.file_name())).unwrap();
+            }
+            let (mut command, http) = self.node(&name, &dir, &peers[index]);
+            (Running::start(command.args(["--join", &peers.join(",")])), http)
+        };
+        let nodes: Vec<_> = (0..peers.len()).map(start).collect();
+        let node = &nodes[lost.first().copied().unwrap_or(0)].1;
+        assert_eq!(timeless(&node.values("*")), timeless(&self.expected["last"]["values"]));
+        self.assert_has_the_past(node);
+        self.assert_knows(node, list(&self.expected["writes"]));
+        let then = &self.expected["then"];
+        assert_eq!(node.call("POST", "/v1/write", &then["batch"].to_string()).0, 200);
+        assert_eq!(timeless(&node.values("*")), timeless(&then["values"]));
+        self.assert_has_the_past(&nodes[6].1);
+    }
+
+    fn assert_has_the_past(&self, node: &Http) {
+        let Self { expected, .. } = self;
+        for read in [&expected["first"], &expected["last"]] {
+            assert_eq!(node.get(&format!("/v1/read?signals=*&wave={}", read["wave"])), *read);
+        }
+        let mut sink = node.subscribe(&format!("signals=*&after={}", expected["first"]["wave"]));
+        list(&expected["frames"]).iter().for_each(|frame| assert_eq!(sink.frame(), *frame));
+        let next =
+            list(&expected["frames"]).iter().find(|frame| frame["wave"].as_u64() > expected["sink_wave"].as_u64());
+        assert_eq!(node.subscribe("signals=*&sink=billing").frame(), *next.unwrap());
+    }
+
+    fn assert_knows(&self, node: &Http, writes: &[Value]) {
+        for write in writes {
+            assert_eq!(node.call("POST", "/v1/write", &write["batch"].to_string()), (200, write["receipt"].clone()));
+        }
+    }
+
+    fn assert_archives_open(&self) {
+        let (backup, dir) = (&self.expected["backup"], tempfile::tempdir().unwrap());
+        let (saved, lost) = list(&self.expected["writes"]).split_at(backup["writes"].as_u64().unwrap() as usize);
+        let (mut command, node) = self.node("n0", dir.path(), &common::free_addresses()[0]);
+        let _running = Running::start(command.args(["--found", "--restore"]).arg(self.dir.join("backup.wfa")));
+        assert_eq!(timeless(&node.values("*")), timeless(&backup["values"]));
+        self.assert_knows(&node, saved);
+        assert_eq!(node.call("POST", "/v1/write", &lost[0]["batch"].to_string()).0, 200);
+
+        let replay = Command::new(WAVEFRONT).args(["replay", "--json"]).arg(self.dir.join("export.wfa")).output();
+        let replay = replay.unwrap();
+        assert!(replay.status.success(), "{replay:?}");
+        let verdict: Value = serde_json::from_slice(&replay.stdout).unwrap();
+        let updates: usize = saved.iter().map(|write| list(&write["batch"]["updates"]).len()).sum();
+        assert_eq!((&verdict["updates"], &verdict["mismatches"]), (&json!(updates), &json!([])));
+    }
+}
+
+/// Two nodes hold the data fragments, so one of these minorities leaves only recovery fragments in place of some.
+fn assert_folders_open(name: &str) {
+    for lost in [&[][..], &[0, 1, 2], &[3, 4, 5]] {
+        Fixture::named(name).assert_opens_without(lost);
+    }
+}
+
+#[test]
+fn erasure_coded_folders_open_whole_without_any_minority() {
+    assert_folders_open("coded");
+}
+
+#[test]
+fn folders_with_ingest_shards_open_whole_without_any_minority() {
+    assert_folders_open("sharded");
+}
+
+#[test]
+fn their_backups_and_exports_open_whole() {
+    Fixture::named("coded").assert_archives_open();
+    Fixture::named("sharded").assert_archives_open();
+}
