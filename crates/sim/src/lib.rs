@@ -35,7 +35,7 @@ mod trace;
 mod world;
 
 pub use check::Values;
-pub use report::{Counters, Promise, Report, Violation};
+pub use report::{Counters, Enforcement, Promise, Report, Violation};
 pub use scenario::Scenario;
 pub use shrink::Shrunk;
 pub use simulation::Simulation;

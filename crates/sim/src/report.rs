@@ -25,10 +25,34 @@ pub struct Report {
     pub sink_lag_ms_max: f64,
     /// When that wait ended.
     pub sink_lag_until_s: f64,
+    /// How much of the time the promise of 2 s was enforced: in all, and while some fault was in force.
+    pub enforcement: Enforcement,
+    pub enforcement_under_faults: Enforcement,
     pub counters: Counters,
     /// Each running node's status at the first violation, or when the run was stopped early.
     #[serde(skip)]
     pub statuses: Vec<Status>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Enforcement {
+    /// The time in which some node reached a working majority that had its disks.
+    pub majority_us: u64,
+    /// The part of it in which a sink that waited for more than 2 s would have failed the run.
+    pub enforced_us: u64,
+}
+
+impl Enforcement {
+    pub fn percent(&self) -> f64 {
+        100.0 * self.enforced_us as f64 / self.majority_us.max(1) as f64
+    }
+}
+
+impl std::ops::AddAssign for Enforcement {
+    fn add_assign(&mut self, other: Self) {
+        self.majority_us += other.majority_us;
+        self.enforced_us += other.enforced_us;
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -96,7 +120,11 @@ impl Counters {
 
     /// How many faults struck.
     pub fn faults(&self) -> u64 {
-        self.iter().filter(|(name, _)| name.starts_with("fault_")).map(|(_, count)| count).sum()
+        self.sum_of("fault_")
+    }
+
+    pub(crate) fn sum_of(&self, prefix: &str) -> u64 {
+        self.iter().filter(|(name, _)| name.starts_with(prefix)).map(|(_, count)| count).sum()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&str, u64)> {

@@ -167,7 +167,7 @@ impl Simulation {
         }
         let asked = if until.is_some() || !world.stage.violations.is_empty() { world.machine_count() } else { 0 };
         let statuses = (0..asked).filter_map(|node| panics::catch(|| world.status(node)).ok()?).collect();
-        let World { mut stage, ledger, .. } = world;
+        let World { mut stage, ledger, coverage, .. } = world;
         stage.trace.finish().map_err(Error::Output)?;
 
         let audit = audit(&ledger, &setup.editions, &self.invariants);
@@ -191,6 +191,8 @@ impl Simulation {
             values_checked: audit.values,
             sink_lag_ms_max: ledger.sink_lag_max.0 as f64 / 1e3,
             sink_lag_until_s: seconds(ledger.sink_lag_max.1),
+            enforcement: coverage.overall,
+            enforcement_under_faults: coverage.under_faults,
             counters: stage.counters,
             statuses,
         })

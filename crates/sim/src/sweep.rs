@@ -1,6 +1,6 @@
 //! Many seeds on many threads.
 
-use crate::report::{Report, Violation};
+use crate::report::{Enforcement, Report, Violation};
 use crate::{Error, Simulation};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -22,6 +22,11 @@ pub struct Sweep {
     pub simulated_s: f64,
     pub values_checked: u64,
     pub sink_lag_ms_max: f64,
+    /// How much of the time the promise of 2 s was enforced: in all, and while some fault was in force.
+    pub enforcement: Enforcement,
+    pub enforcement_under_faults: Enforcement,
+    /// How many seeds needed an operator, and how often they did.
+    pub operator: Reach,
     /// The first violation of each seed that has one.
     pub failures: BTreeMap<u64, Violation>,
     pub reached: BTreeMap<String, Reach>,
@@ -34,6 +39,8 @@ pub struct Sweep {
     pub slowest: Vec<(u64, u64)>,
     /// Of the run that saved the fewest.
     pub updates_saved_min: Option<u64>,
+    /// Of the run that ended soonest.
+    pub simulated_s_min: Option<f64>,
     #[serde(skip)]
     simulated_us: u64,
 }
@@ -43,6 +50,13 @@ pub struct Sweep {
 pub struct Reach {
     pub seeds: u64,
     pub times: u64,
+}
+
+impl Reach {
+    /// Adds one seed's count.
+    fn add(&mut self, times: u64) {
+        *self = Self { seeds: self.seeds + u64::from(times > 0), times: self.times + times };
+    }
 }
 
 fn as_hex<S: serde::Serializer>(hash: &u64, serializer: S) -> Result<S::Ok, S::Error> {
@@ -66,10 +80,13 @@ impl Sweep {
         *self.seeds_by_nodes.entry(report.nodes).or_default() += 1;
         *self.seeds_by_faults.entry(report.counters.faults()).or_default() += 1;
         self.updates_saved_min = Some(report.updates_saved.min(self.updates_saved_min.unwrap_or(u64::MAX)));
+        self.simulated_s_min = Some(report.simulated_s.min(self.simulated_s_min.unwrap_or(f64::MAX)));
+        self.enforcement += report.enforcement;
+        self.enforcement_under_faults += report.enforcement_under_faults;
+        self.operator.add(report.counters.sum_of("operator_"));
         self.failures.extend(report.violations.first().map(|violation| (report.seed, violation.clone())));
         for (name, times) in report.counters.iter() {
-            let reach = self.reached.entry(name.to_owned()).or_default();
-            *reach = Reach { seeds: reach.seeds + 1, times: reach.times + times };
+            self.reached.entry(name.to_owned()).or_default().add(times);
         }
     }
 

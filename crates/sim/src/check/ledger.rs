@@ -42,6 +42,8 @@ pub(super) struct Sighting {
 pub(crate) struct Ledger {
     /// The newest wave that any client has heard of.
     pub heard: Wave,
+    /// When that was.
+    pub heard_at: Micros,
     pub last_receipt_at: Micros,
     /// The longest that a healthy sink has waited for an acknowledged wave while progress was owed, and until when.
     pub sink_lag_max: (Micros, Micros),
@@ -136,7 +138,9 @@ impl Ledger {
     }
 
     pub fn on_wave(&mut self, stage: &mut Stage, wave: Wave, time_ms: u64) {
-        self.heard = self.heard.max(wave);
+        if wave > self.heard {
+            (self.heard, self.heard_at) = (wave, stage.now);
+        }
         let (first, _) = *self.times.entry(wave).or_insert((time_ms, stage.now));
         if first != time_ms {
             let message = format!("wave {wave} was first told with the time {first} and now with {time_ms}");

@@ -5,11 +5,13 @@
 
 mod audit;
 mod changes;
+mod coverage;
 mod determinism;
 mod history;
 mod ledger;
 
 pub use audit::Values;
 pub(crate) use audit::{Invariant, audit};
+pub(crate) use coverage::{Coverage, LAG_MAX};
 pub(crate) use history::{Explained, Exported};
 pub(crate) use ledger::Ledger;

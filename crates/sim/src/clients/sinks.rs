@@ -2,6 +2,7 @@
 
 use super::visits::Visit;
 use super::{Call, Clients, Purpose, Response};
+use crate::check::LAG_MAX;
 use crate::report::Promise;
 use crate::time::{Micros, SECOND, seconds};
 use crate::world::{Desk, Due};
@@ -12,8 +13,6 @@ use wavefront_client::logic::SinkLogic;
 use wavefront_core::{Command, Frame, Refusal, Reply, RequestId, Start, Wave};
 use wavefront_graph::SignalId;
 
-/// The brief's longest time from an acknowledgement to its effect at a sink.
-const LAG_MAX: Micros = 2 * SECOND;
 const CHORE_INTERVAL_MAX: Micros = 8 * SECOND;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -259,6 +258,11 @@ impl Clients<'_> {
     pub(super) fn draw_old_wave(&mut self, desk: &Desk) -> Wave {
         let reach = desk.ledger.heard >> self.random.random_range(0..5);
         desk.ledger.heard - self.random.random_range(0..=reach)
+    }
+
+    /// Since when the first sink has been owed its frames, as of the last check.
+    pub fn first_sink_owed_since(&self, desk: &Desk) -> Option<Micros> {
+        Some(desk.health.owed_since()?.max(self.sinks.first()?.healthy_since))
     }
 
     pub(super) fn check_sink_lag(&mut self, desk: &mut Desk, index: usize) {

@@ -4,6 +4,7 @@
 //! demanded while the good nodes are a majority of every roster that could be in force. The simulator learns of rosters
 //! only from the nodes' status, so wherever that leaves doubt, it takes the reading that is kinder to the cluster.
 
+use super::duty::{Duty, Facts};
 use super::history::History;
 use crate::random::Random;
 use crate::scenario::{Scenario, node_name, node_named};
@@ -63,6 +64,7 @@ impl Standing {
 
 pub(crate) struct Health {
     nodes: Vec<Standing>,
+    pub duty: Duty,
     pub(super) history: History,
     evict_after: Micros,
     /// The status of the leader that had saved the most when it was asked.
@@ -81,6 +83,7 @@ impl Health {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
             nodes: Vec::new(),
+            duty: Duty::new(&scenario.settings),
             history: History::default(),
             evict_after: scenario.settings.evict_after_s.saturating_mul(SECOND),
             view: Status::default(),
@@ -94,6 +97,7 @@ impl Health {
 
     pub(super) fn add_node(&mut self) {
         self.nodes.push(Standing::default());
+        self.duty.add_node();
     }
 
     pub(super) fn on_start(&mut self, node: usize) {
@@ -176,6 +180,17 @@ impl Health {
         }
     }
 
+    /// What an operator has seen and done, to be completed with the state of the machine.
+    pub(super) fn facts(&self, node: usize) -> Facts {
+        let standing = &self.nodes[node];
+        Facts {
+            is_leaving: standing.draining || standing.unlisted.is_some(),
+            has_left: !standing.may_be_in_roster(),
+            says_it_counts: standing.counted && standing.damaged_in.is_none(),
+            ..Facts::default()
+        }
+    }
+
     fn count(&self, test: impl Fn(&Standing) -> bool) -> usize {
         self.nodes.iter().filter(|standing| test(standing)).count()
     }
@@ -255,6 +270,7 @@ impl Health {
         let standing = &mut self.nodes[node];
         standing.deceptive = deceptive || (standing.deceptive && standing.damaged_in.is_some());
         standing.damaged_in = Some(standing.run);
+        self.duty.on_disk_lost(node);
         self.history.on_lost(node);
     }
 

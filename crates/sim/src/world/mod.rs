@@ -2,6 +2,8 @@
 
 mod agenda;
 mod disk;
+#[expect(dead_code, reason = "it only measures until the checks go by it")]
+mod duty;
 mod faults;
 mod health;
 mod history;
@@ -13,7 +15,7 @@ mod targets;
 
 pub(crate) use health::Health;
 
-use crate::check::Ledger;
+use crate::check::{Coverage, Ledger};
 use crate::clients::{Call, Clients, Response};
 use crate::random::{Random, stream};
 use crate::report::{Counters, Promise, Violation};
@@ -111,6 +113,7 @@ impl Stage<'_> {
 pub(crate) struct World<'a> {
     pub stage: Stage<'a>,
     pub ledger: Ledger,
+    pub coverage: Coverage,
     /// The node whose code is running, to be named if it panics.
     pub acting: Option<usize>,
     seed: u64,
@@ -135,6 +138,7 @@ impl<'a> World<'a> {
         Self {
             stage: Stage { now: 0, agenda, trace, counters, violations },
             ledger: Ledger::new(&scenario.settings),
+            coverage: Coverage::default(),
             acting: None,
             seed,
             scenario,

@@ -7,6 +7,8 @@ use rand::Rng;
 
 /// The longest that a reordered or repeated packet lags.
 const STRAGGLE_MAX: Micros = 300 * MILLISECOND;
+/// A link that loses no more than this share of its packets excuses nothing.
+const LOSS_BORNE_MAX: f64 = 0.05;
 
 /// A network fault in force.
 #[derive(Clone)]
@@ -142,6 +144,12 @@ impl Network {
 
     pub fn is_bad(&self, a: usize, b: usize) -> bool {
         a != b && self.cuts.iter().any(|cut| cut.hits(a, b) || cut.hits(b, a))
+    }
+
+    /// Whether the link is cut, clogged or very lossy, in either direction.
+    pub fn is_broken(&self, a: usize, b: usize) -> bool {
+        let breaks = |cut: &&Cut| cut.action != Action::Lossy || cut.share > LOSS_BORNE_MAX;
+        a != b && self.cuts.iter().filter(breaks).any(|cut| cut.hits(a, b) || cut.hits(b, a))
     }
 
     /// Drops the nodes with the most bad links until all the others reach each other well.

@@ -1,5 +1,6 @@
 //! The course of a run, and the regular look at the nodes' status that drives it.
 
+use super::duty::Facts;
 use super::machine::Condition;
 use super::{Due, World};
 use crate::report::Promise;
@@ -20,6 +21,10 @@ const DOOMED_WATCH: Micros = 5 * SECOND;
 const OPERATOR_INTERVAL: Micros = 4 * SECOND;
 /// A sink that waits for history is refused at least this often.
 const AWAITING_GAP_MAX: Micros = 5 * SECOND;
+/// A machine that takes up to this many times as long over everything excuses nothing.
+const SLOWDOWN_BORNE_MAX: f64 = 10.0;
+/// Even an idle cluster makes a wave this often.
+const WAVE_GAP_MAX: Micros = 250 * MILLISECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
@@ -60,6 +65,10 @@ impl World<'_> {
             self.repeat_drains();
         }
         self.with_clients(|clients, desk| clients.check_progress(desk));
+        if self.health.duty.has_majority() && !self.health.doomed {
+            let owed_since = self.with_clients(|clients, desk| clients.first_sink_owed_since(desk));
+            self.coverage.sample(now, POLL_INTERVAL, !self.faults.active.is_empty(), owed_since);
+        }
     }
 
     fn while_forming(&mut self) {
@@ -215,6 +224,19 @@ impl World<'_> {
         self.reassess();
     }
 
+    fn reassess_duty(&mut self) {
+        let facts = self.machines.iter().enumerate().map(|(node, machine)| {
+            let slowed_by = machine.condition.slowed_by.filter(|&factor| factor > SLOWDOWN_BORNE_MAX);
+            let works =
+                machine.process.is_some() && Condition { slowed_by, ..machine.condition } == Condition::default();
+            Facts { works, is_dark: machine.dark, ..self.health.facts(node) }
+        });
+        let facts: Vec<Facts> = facts.collect();
+        let is_saving = self.stage.now - self.ledger.heard_at < WAVE_GAP_MAX;
+        let is_broken = (!self.network.cuts.is_empty()).then_some(|a, b| self.network.is_broken(a, b));
+        self.health.duty.reassess(self.stage.now, &facts, is_saving, is_broken);
+    }
+
     pub(super) fn reassess(&mut self) {
         let machines = &self.machines;
         let is_well =
@@ -241,6 +263,7 @@ impl World<'_> {
         };
         let owed = self.health.owed_since().is_some();
         self.health.reassess(self.stage.now, machines.iter().map(|machine| machine.process.is_some()), &sound);
+        self.reassess_duty();
         if owed != self.health.owed_since().is_some() && self.phase != Phase::Forming {
             self.stage.note(if owed { "majority_lost" } else { "majority_back" }, || self.health.describe());
         }

@@ -231,8 +231,14 @@ fn describe_run(report: &Report, took_s: f64) -> String {
 fn describe_sweep(sweep: &Sweep, took_s: f64) -> String {
     let Sweep { seeds, simulated_s, events, values_checked, trace_hash, sink_lag_ms_max, .. } = sweep;
     format!(
-        "\n{} of {seeds} seeds failed: {simulated_s:.0} s simulated in {took_s:.1} s, {events} events, \
+        "\n2 s enforced for {:.1}% of the time with an intact, connected majority, and {:.1}% of that under faults; \
+         an operator acted in {} seeds, {} times\n\
+         {} of {seeds} seeds failed: {simulated_s:.0} s simulated in {took_s:.1} s, {events} events, \
          {values_checked} values checked, longest sink lag {sink_lag_ms_max:.0} ms, trace {trace_hash:016x}",
+        sweep.enforcement.percent(),
+        sweep.enforcement_under_faults.percent(),
+        sweep.operator.seeds,
+        sweep.operator.times,
         sweep.failures.len()
     )
 }
