@@ -38,6 +38,8 @@ pub struct Update {
     pub value: Value,
     /// When the reading was taken, in Unix time.
     pub at_ms: Option<u64>,
+    /// Of two values for one reading, that with the higher revision stands.
+    pub revision: u64,
 }
 
 impl PartialEq for Value {

@@ -84,6 +84,7 @@ impl Updates {
             key: self.keys.get(at).copied().unwrap_or(0),
             value: value(at),
             at_ms: self.at_ms_plus_one.get(at).and_then(|time| time.checked_sub(1)),
+            revision: 0,
         }))
     }
 }
@@ -140,6 +141,7 @@ mod tests {
             value: values()[choice % 5].clone(),
             key: [0, u64::MAX][choice / 5 % 2],
             at_ms: [None, Some(0), Some(9)][choice / 10 % 3],
+            revision: 0,
         };
         for choices in 0..30 * 30 * 30 {
             let updates = [choices % 30, choices / 30 % 30, choices / 900].map(update);

@@ -119,7 +119,13 @@ fn a_bill_holds_updates_while_its_price_is_an_error() {
                    "reactors": [{"name": "bill", "kind": "bill", "inputs": ["price", "meter"]}]}"#;
     let mut oracle = Pair::new(&GraphSpec::from_json(spec).unwrap()).oracle;
     let mut bill_after = |wave, price, meter| {
-        let update = |source, value| Update { source: SignalId(source), key: 0, value: Value::Int(value), at_ms: None };
+        let update = |source, value| Update {
+            source: SignalId(source),
+            key: 0,
+            value: Value::Int(value),
+            at_ms: None,
+            revision: 0,
+        };
         oracle.step(wave, wave, &[update(0, price), update(1, meter)]);
         oracle.value(SignalId(2)).clone()
     };

@@ -87,7 +87,7 @@ impl Batch {
         }
         self.updates.graph = source.graph;
         match value.into_value() {
-            Ok(value) => self.updates.push(&Update { source: source.id, key, value, at_ms }),
+            Ok(value) => self.updates.push(&Update { source: source.id, key, value, at_ms, revision: 0 }),
             Err(error) => _ = self.flaw.get_or_insert_with(|| format!("the value for {:?}: {error}", source.name)),
         }
     }

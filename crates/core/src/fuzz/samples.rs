@@ -107,7 +107,8 @@ fn run(genesis: Genesis) -> (BTreeMap<String, Bytes>, Vec<Bytes>) {
 }
 
 fn updates(ms: u64) -> Vec<Update> {
-    let int = |key| Update { source: SignalId(0), key, value: Value::Int((ms * key) as i64), at_ms: Some(ms) };
-    let float = Update { source: SignalId(1), key: 0, value: Value::Float(0.1), at_ms: None };
+    let int =
+        |key| Update { source: SignalId(0), key, value: Value::Int((ms * key) as i64), at_ms: Some(ms), revision: 0 };
+    let float = Update { source: SignalId(1), key: 0, value: Value::Float(0.1), at_ms: None, revision: 0 };
     (0..8).map(int).chain(ms.is_multiple_of(2 * WRITE_EVERY_MS).then_some(float)).collect()
 }

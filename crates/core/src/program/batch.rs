@@ -130,6 +130,7 @@ fn digest<'a>(updates: impl ExactSizeIterator<Item = (u64, &'a Update)>) -> u64 
             Value::Json(text) | Value::Error(text) => xxh3_64(text.as_bytes()),
         };
         let own = mix(mix(name_hash, update.key), value);
+        let own = if update.revision > 0 { mix(own, update.revision) } else { own };
         mix(digest, update.at_ms.map_or(own, |at_ms| mix(own, !at_ms)))
     })
 }

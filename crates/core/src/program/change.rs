@@ -84,9 +84,9 @@ impl Program {
     /// Finds and checks each update's source by the name that comes with it.
     pub fn batch_by_name(&self, writer: &str, seq: u64, named: &[(&str, Update)]) -> Result<Batch, GraphError> {
         let mut updates = Vec::with_capacity(named.len());
-        for (name, Update { key, value, at_ms, .. }) in named {
+        for (name, update) in named {
             let source = self.graph.source(name)?;
-            updates.push(Update { source, key: *key, value: self.graph.admit(source, value.clone())?, at_ms: *at_ms });
+            updates.push(Update { source, value: self.graph.admit(source, update.value.clone())?, ..*update });
         }
         Ok(self.batch(writer, seq, &updates))
     }
@@ -161,7 +161,7 @@ impl Bridge {
                 let source = self.heirs[before.index()].map_or_else(|| new.source(old.name(before)), Ok);
                 let source = source.map_err(|error| error.to_string())?;
                 let value = new.admit(source, update.value).map_err(|error| error.to_string())?;
-                updates.push(Update { source, key: update.key, value, at_ms: update.at_ms });
+                updates.push(Update { source, key: update.key, value, at_ms: update.at_ms, revision: update.revision });
             }
         }
         Ok(self.new.batch_with_digest(entry.writer, entry.seq, Some(entry.digest), &updates))

@@ -9,7 +9,7 @@ fn generated(shape: Shape, scale: f64) -> Graph {
 }
 
 fn update(source: SignalId) -> Update {
-    Update { source, key: 0, value: Value::Int(source.0.into()), at_ms: None }
+    Update { source, key: 0, value: Value::Int(source.0.into()), at_ms: None, revision: 0 }
 }
 
 #[test]

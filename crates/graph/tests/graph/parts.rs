@@ -42,6 +42,7 @@ fn random_updates(random: &mut Random, graph: &Graph, time_ms: u64) -> Vec<Updat
         key: random.random_range(0..12),
         value: Value::Int(if random.random_ratio(1, 200) { random.random() } else { random.random_range(-9..10) }),
         at_ms: random.random_ratio(1, 8).then(|| time_ms + random.random_range(0..3000) - 1000),
+        revision: 0,
     };
     (0..count).map(update).collect()
 }
@@ -142,7 +143,7 @@ fn a_source_of_which_only_updates_are_read_leaves_no_state() {
     let signals = [json!({"name": "a", "merge": "sum_by_key"}), reactor("total", "total", &["a"], json!({}))];
     let mut part =
         Engine::new(Arc::new(graph(&Kinds::standard(), &signals).unwrap()), &[SignalId(1)], &mut |_| None).unwrap();
-    let update = Update { source: SignalId(0), key: 99, value: Value::Int(4), at_ms: None };
+    let update = Update { source: SignalId(0), key: 99, value: Value::Int(4), at_ms: None, revision: 0 };
     assert_eq!(run(&mut part, (1, 1), &[update], &Vec::new()), [(SignalId(1), Value::Int(4))]);
     assert_eq!((part.value(SignalId(0)), part.save().len()), (None, 1));
 }

@@ -70,5 +70,5 @@ fn parse(update: &UpdateJson) -> Result<Update, String> {
             .map(|json| Value::from_json(&json))
             .map_err(|error| format!("the value for {:?} cannot be used: {error}", update.source))?,
     };
-    Ok(Update { source: SignalId(0), key: update.key, value, at_ms: update.at_ms })
+    Ok(Update { source: SignalId(0), key: update.key, value, at_ms: update.at_ms, revision: 0 })
 }

@@ -76,7 +76,7 @@ impl<'a> Shadows<'a> {
         }
         let value = |signal| oracle.value(signal).clone();
         let mut readings = FxHashMap::<SignalId, Vec<Reading<Value>>>::default();
-        for Update { source, key, value, at_ms } in updates.cloned() {
+        for Update { source, key, value, at_ms, .. } in updates.cloned() {
             readings.entry(source).or_default().push(Reading { key, value, at_ms });
         }
         for Copies { reactor, plain, restored } in &mut self.copies {

@@ -53,7 +53,7 @@ pub fn run(Args { updates, key, at, writer, seq, timeout_s, json, target }: Args
             let json = serde_json::from_str(text).ok();
             let json =
                 json.with_context(|| format!("{text:?} is not a value: write one like 812, 0.5, true, or JSON"))?;
-            Ok(Update { source: signal.id, key, value: Value::from_json(&json), at_ms })
+            Ok(Update { source: signal.id, key, value: Value::from_json(&json), at_ms, revision: 0 })
         };
         let batch = Batch::of_updates(graph, pairs.iter().map(update).collect::<Result<Vec<_>>>()?.into_iter());
 

@@ -160,7 +160,7 @@ impl<'a> RowReader<'a> {
         let key = parsed(header.cell(row, Column::Key), "key", |text| numbers.whole(text))?.unwrap_or(0);
         let at_ms = parsed(header.cell(row, Column::AtMs), "at_ms", |text| numbers.whole(text))?;
         let time = parsed(header.cell(row, Column::Time), "time", |text| self.times.unix_ms(text))?;
-        Ok(Update { source: signal.id, key, value, at_ms: at_ms.or(time) })
+        Ok(Update { source: signal.id, key, value, at_ms: at_ms.or(time), revision: 0 })
     }
 }
 

@@ -2,7 +2,7 @@
 //! half the size of varints and takes no branch to read.
 //!
 //! ```text
-//! updates = 0 update* | width column*4 word*
+//! updates = 0 update* | 9 (update varint(revision))* | width column*4 word*
 //! update  = value(label: place in the route << 1 | has at_ms) varint(key) [varint(at_ms)]
 //! column  = bits varint(base)        of the place, the key, the value, and at_ms + 1 or else 0
 //! word    = `width` bytes with each column's distance from its base, the first in the lowest bits
@@ -13,12 +13,15 @@ use wavefront_graph::{Update, Value};
 
 /// Fewer updates do not pay for the columns' headers.
 const WORDS_MIN: usize = 6;
+/// In place of a width: the updates are written one by one, each with its revision.
+const REVISED: u8 = 9;
 
 pub struct PackedUpdate {
     pub place: usize,
     pub key: u64,
     pub value: Value,
     pub at_ms: Option<u64>,
+    pub revision: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -34,19 +37,23 @@ pub fn put<'a>(out: &mut Vec<u8>, updates: impl ExactSizeIterator<Item = (u32, &
     if let Some(columns) = (updates.len() >= WORDS_MIN).then(|| columns(rows.clone())).flatten() {
         return put_words(out, columns, rows.flatten());
     }
-    out.push(0);
+    let is_revised = updates.clone().any(|(_, update)| update.revision > 0);
+    out.push(if is_revised { REVISED } else { 0 });
     for (place, update) in updates {
         put_value(out, u64::from(place) << 1 | u64::from(update.at_ms.is_some()), &update.value);
         put_varint(out, update.key);
         if let Some(at_ms) = update.at_ms {
             put_varint(out, at_ms);
         }
+        if is_revised {
+            put_varint(out, update.revision);
+        }
     }
 }
 
 #[inline]
 fn row((place, update): (u32, &Update)) -> Option<[i64; 4]> {
-    let Value::Int(value) = update.value else { return None };
+    let (&Value::Int(value), 0) = (&update.value, update.revision) else { return None };
     let at = update.at_ms.map_or(Some(0), |at_ms| at_ms.checked_add(1))?;
     Some([place.into(), update.key as i64, value, at as i64])
 }
@@ -88,6 +95,7 @@ pub struct Updates<'a> {
     reader: Reader<'a>,
     /// 0 for updates that are written one by one.
     width: usize,
+    is_revised: bool,
     columns: [Column; 4],
 }
 
@@ -96,15 +104,16 @@ pub struct Updates<'a> {
 pub fn updates(bytes: &[u8]) -> Updates<'_> {
     let read_header = || {
         let (mut reader, mut columns, mut shift) = (Reader(bytes), [Column::default(); 4], 0);
-        let width = reader.varint().filter(|&width| width <= 8)? as usize;
+        let form = reader.varint().filter(|&form| form <= REVISED.into())? as u8;
+        let (width, is_revised) = if form == REVISED { (0, true) } else { (form.into(), false) };
         for column in columns.iter_mut().filter(|_| width > 0) {
             let bits = reader.varint().filter(|&bits| bits < u64::from(u64::BITS - shift))? as u32;
             *column = Column { base: unzigzag(reader.varint()?), shift, bits };
             shift += bits;
         }
-        Some(Updates { reader, width, columns })
+        Some(Updates { reader, width, is_revised, columns })
     };
-    read_header().unwrap_or(Updates { reader: Reader(&[]), width: 0, columns: Default::default() })
+    read_header().unwrap_or(Updates { reader: Reader(&[]), width: 0, is_revised: false, columns: Default::default() })
 }
 
 impl Updates<'_> {
@@ -131,12 +140,13 @@ impl Iterator for Updates<'_> {
     fn next(&mut self) -> Option<PackedUpdate> {
         if self.width > 0 {
             let (place, key, value, at_ms) = self.next_int()?;
-            return Some(PackedUpdate { place, key, value: Value::Int(value), at_ms });
+            return Some(PackedUpdate { place, key, value: Value::Int(value), at_ms, revision: 0 });
         }
         let reader = &mut self.reader;
         let ((label, value), key) = (reader.value()?, reader.varint()?);
         let at_ms = if label & 1 == 1 { Some(reader.varint()?) } else { None };
-        Some(PackedUpdate { place: (label >> 1) as usize, key, value, at_ms })
+        let revision = if self.is_revised { reader.varint()? } else { 0 };
+        Some(PackedUpdate { place: (label >> 1) as usize, key, value, at_ms, revision })
     }
 }
 
@@ -167,11 +177,12 @@ mod tests {
                 key: keys[row],
                 value: if row == odd { Value::Float(0.5) } else { Value::Int(values[row] as i64) },
                 at_ms: (row % 2 < dated).then_some(times[row]),
+                revision: if row + 30 == odd { keys[row] } else { 0 },
             };
             let (written, mut bytes): (Vec<Update>, _) = ((0..keys.len()).map(update).collect(), vec![]);
             put(&mut bytes, written.iter().enumerate().map(|(row, update)| (row as u32 * 7, update)));
-            let read: Vec<_> = updates(&bytes).map(|it| (it.place, it.key, it.value, it.at_ms)).collect();
-            let expected: Vec<_> = (0..).zip(written).map(|(row, it)| (row * 7, it.key, it.value, it.at_ms)).collect();
+            let read: Vec<_> = updates(&bytes).map(|it| (it.place, it.key, it.value, it.at_ms, it.revision)).collect();
+            let expected: Vec<_> = (0..).zip(written).map(|(row, it)| (row * 7, it.key, it.value, it.at_ms, it.revision)).collect();
             prop_assert_eq!(read, expected);
         }
 
@@ -183,8 +194,13 @@ mod tests {
 
     #[test]
     fn a_meter_reading_takes_three_bytes() {
-        let update =
-            |row: u64| Update { source: SignalId(0), key: row % 5, value: Value::Int(row as i64 * 40), at_ms: None };
+        let update = |row: u64| Update {
+            source: SignalId(0),
+            key: row % 5,
+            value: Value::Int(row as i64 * 40),
+            at_ms: None,
+            revision: 0,
+        };
         let (written, mut bytes): (Vec<Update>, _) = ((0..100).map(update).collect(), vec![]);
         put(&mut bytes, written.iter().enumerate().map(|(row, update)| (5000 + row as u32 * 4, update)));
         assert_eq!(bytes.len(), 10 + 3 * 100);
