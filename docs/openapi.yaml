@@ -531,8 +531,17 @@ components:
         value: {$ref: "#/components/schemas/Value"}
         key: {$ref: "#/components/schemas/Count", description: "For `sum_by_key` sources; 0 if left out."}
         at_ms:
-          description: When the reading was taken, in Unix milliseconds.
-          oneOf: [{$ref: "#/components/schemas/Count"}, {type: "null"}]
+          description: >-
+            When the reading was taken, or its interval began, in Unix milliseconds. A time before 2000 or after 2200
+            gets 400, which names the unit that it is likely to be in.
+          type: [integer, "null"]
+          minimum: 946684800000
+          maximum: 7258118400000
+        revision:
+          $ref: "#/components/schemas/Count"
+          description: >-
+            Of readings with one source, key and `at_ms`, the highest revision stands, and among equals the latest.
+            It is 0 if left out, and any other needs an `at_ms`.
     Receipt:
       type: object
       required: [wave, time_ms, index]

@@ -12,13 +12,15 @@ from conftest import GRAPH, ROOT, eventually
 
 from wavefront import AlreadySaved, Client, HistoryGone, Invalid, NoValue, Rejected, SignalError, Unreachable, Update
 
+NOON = 1_609_502_400_000
+
 
 def test_typed_values_go_in_and_come_out(client):
     with client.sink("*") as sink:
         snapshot = next(sink)
         assert snapshot.snapshot
         assert len(snapshot.values) == 6
-        by_key = [Update("in/b", 5, key=1), Update("in/b", 6, key=2, at_ms=2000), Update("in/b", 9, key=2, at_ms=1000)]
+        by_key = [Update("in/b", 5, key=1), Update("in/b", 6, 2, at_ms=NOON), Update("in/b", 9, 2, at_ms=NOON - 1)]
         receipt = client.writer().write(
             [Update("in/a", 1 << 60), Update("ratio", 2), Update("open & ø?", True), *by_key]
         )
@@ -55,6 +57,8 @@ def test_mistakes_are_named_and_leave_the_writer_as_it_was(client):
     for updates, cause in [
         ({"in/a": 1, "in/c": 1}, "in/c"),
         ({"total": 1}, "only sources"),
+        ([Update("in/b", 1, at_ms=NOON // 1000)], "looks like seconds"),
+        ([Update("in/b", 1, revision=1)], "needs the at_ms"),
         ({"in/a": 0.5}, "whole number"),
         ({"ratio": math.nan}, "cannot be written"),
         ({"in/a": object()}, "cannot be written"),

@@ -31,6 +31,7 @@
 
 mod append;
 mod author;
+mod dating;
 mod engine;
 mod error;
 mod exact;
@@ -54,6 +55,7 @@ pub use author::per_input::PerInput;
 pub use author::ports::{Input, Inputs, Level, Levels, Ports, Tally, Updates, View, reads};
 pub use author::reactor::{Error, Reactor, Result, Wave};
 pub use author::view::{InputView, InputsView, Reading};
+pub use dating::check_at_ms;
 pub use engine::{Engine, SignalState, Slot};
 pub use error::GraphError;
 pub use exact::{ExactSum, FloatSum, IntSum, Number};

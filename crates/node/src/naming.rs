@@ -4,7 +4,7 @@ use wavefront_core::{Batch, Program, Receipt, Refusal};
 use wavefront_graph::Update;
 
 /// A batch for the node, and why it does not fit the graph. Even that is the cluster's to refuse, since it may
-/// have been saved under an earlier graph, and this node may not have the latest.
+/// have been saved under an earlier graph or release, and this node may not have the latest.
 pub struct Packed {
     pub batch: Batch,
     pub misfit: Option<String>,
@@ -12,9 +12,13 @@ pub struct Packed {
 
 /// Each update's `source` is ignored.
 pub fn pack(program: &Program, writer: &str, seq: u64, named: &[(&str, Update)]) -> Packed {
-    match program.batch_by_name(writer, seq, named) {
+    let check_dating = |(name, update): &(&str, Update)| {
+        update.check_dating().map_err(|cause| format!("the reading for {name:?}: {cause}"))
+    };
+    let batch = || program.batch_by_name(writer, seq, named).map_err(|error| error.to_string());
+    match named.iter().try_for_each(check_dating).and_then(|()| batch()) {
         Ok(batch) => Packed { batch, misfit: None },
-        Err(error) => Packed { batch: program.misfit(writer, seq, named), misfit: Some(error.to_string()) },
+        Err(cause) => Packed { batch: program.misfit(writer, seq, named), misfit: Some(cause) },
     }
 }
 

@@ -17,6 +17,7 @@ impl Updates {
         put_column(&mut out, 4, self.ints.iter().map(|&int| ((int << 1) ^ (int >> 63)) as u64));
         message::encode_repeated(5, &self.values, &mut out);
         put_column(&mut out, 6, self.at_ms_plus_one.iter().copied());
+        put_column(&mut out, 7, self.revisions.iter().copied());
         out
     }
 }
@@ -66,6 +67,7 @@ mod tests {
             ints: edges().flat_map(|number| [number as i64, !number as i64]).collect(),
             values: vec![(&wavefront_graph::Value::Float(0.5)).into(); 2],
             at_ms_plus_one: edges().cycle().take(50_000).collect(),
+            revisions: edges().collect(),
         };
         for updates in [full, Updates::default()] {
             assert_eq!(Updates::decode(&updates.encode_quickly()[..]).unwrap(), updates);

@@ -40,6 +40,26 @@ impl From<&Value> for graph::Value {
     }
 }
 
+impl From<graph::Merge> for Merge {
+    fn from(merge: graph::Merge) -> Self {
+        match merge {
+            graph::Merge::Last => Self::Last,
+            graph::Merge::Sum => Self::Sum,
+            graph::Merge::SumByKey => Self::SumByKey,
+        }
+    }
+}
+
+impl From<Merge> for graph::Merge {
+    fn from(merge: Merge) -> Self {
+        match merge {
+            Merge::Last => Self::Last,
+            Merge::Sum => Self::Sum,
+            Merge::SumByKey => Self::SumByKey,
+        }
+    }
+}
+
 impl Updates {
     /// Starts a column only when an update needs it.
     #[inline(always)]
@@ -47,6 +67,7 @@ impl Updates {
         let earlier = self.sources.len();
         push_sparse(&mut self.keys, earlier, update.key);
         push_sparse(&mut self.at_ms_plus_one, earlier, update.at_ms.map_or(0, |at_ms| at_ms.saturating_add(1)));
+        push_sparse(&mut self.revisions, earlier, update.revision);
         self.sources.push(update.source.0);
         match update.value {
             graph::Value::Int(int) if self.values.is_empty() => self.ints.push(int),
@@ -57,6 +78,14 @@ impl Updates {
     fn push_other(&mut self, value: &graph::Value) {
         self.values.extend(self.ints.drain(..).map(|int| Value::from(&graph::Value::Int(int))));
         self.values.push(value.into());
+    }
+
+    /// [`Update::check_dating`] for all, at no cost where none has a time or a revision.
+    pub fn check_dating(&self) -> Result<(), String> {
+        if self.at_ms_plus_one.is_empty() && self.revisions.is_empty() {
+            return Ok(());
+        }
+        self.rows(|_| graph::Value::Int(0))?.try_for_each(|update| update.check_dating())
     }
 
     /// Fails if the columns differ in length.
@@ -72,11 +101,12 @@ impl Updates {
     #[inline]
     fn rows(&self, value: impl Fn(usize) -> graph::Value) -> Result<impl ExactSizeIterator<Item = Update>, String> {
         let count = self.sources.len();
-        let columns = [self.keys.len(), self.ints.len(), self.values.len(), self.at_ms_plus_one.len()];
+        let columns =
+            [self.keys.len(), self.ints.len(), self.values.len(), self.at_ms_plus_one.len(), self.revisions.len()];
         if columns.iter().any(|&len| len != 0 && len != count) || self.ints.len() + self.values.len() != count {
             return Err(format!(
                 "a batch with {count} sources needs {count} entries in either `ints` or `values`, \
-                 and {count} or none in `keys` and `at_ms_plus_one`"
+                 and {count} or none in `keys`, `at_ms_plus_one` and `revisions`"
             ));
         }
         Ok(self.sources.iter().enumerate().map(move |(at, &source)| Update {
@@ -84,7 +114,7 @@ impl Updates {
             key: self.keys.get(at).copied().unwrap_or(0),
             value: value(at),
             at_ms: self.at_ms_plus_one.get(at).and_then(|time| time.checked_sub(1)),
-            revision: 0,
+            revision: self.revisions.get(at).copied().unwrap_or(0),
         }))
     }
 }
@@ -141,7 +171,7 @@ mod tests {
             value: values()[choice % 5].clone(),
             key: [0, u64::MAX][choice / 5 % 2],
             at_ms: [None, Some(0), Some(9)][choice / 10 % 3],
-            revision: 0,
+            revision: [0, 0, u64::MAX][choice % 3],
         };
         for choices in 0..30 * 30 * 30 {
             let updates = [choices % 30, choices / 30 % 30, choices / 900].map(update);

@@ -54,6 +54,16 @@ fn bad_requests_are_refused_by_name_and_save_nothing() {
     for (source, value) in [("nope", json!(1)), ("total", json!(1)), ("in/b", json!(1.5)), ("in/b", json!(u64::MAX))] {
         assert_refused(node.try_write(2, json!([good, {"source": source, "value": value}])), (400, "invalid"), source);
     }
+    for (field, number, cause) in [
+        ("at_ms", json!(1_799_145_600), "looks like seconds"),
+        ("at_ms", json!(1_799_145_600.25), "looks like seconds"),
+        ("at_ms", json!(1_799_145_600_000_000_u64), "looks like microseconds"),
+        ("at_ms", json!(-1), "before 2000"),
+        ("revision", json!(1), "needs the at_ms"),
+    ] {
+        let updates = json!([good, {"source": "in/b", "value": 1, field: number}]);
+        assert_refused(node.try_write(2, updates), (400, "invalid"), cause);
+    }
     assert_refused(node.try_write(2, json!([{"source": "in/a", "kye": 1, "value": 1}])), (400, "malformed"), "kye");
     assert_refused(node.try_write(2, json!(vec![&good; 100_001])), (400, "invalid"), "100000");
     assert_refused(node.try_write(0, json!([good])), (400, "invalid"), "seq 1");

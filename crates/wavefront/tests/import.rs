@@ -23,7 +23,7 @@ const NORWEGIAN: &str = "\u{feff}Readings;;;;\r\n;;;;\r\nSource;Key;Value;Time;\
 /// And one in New York.
 const AMERICAN: &str = "Time,VALUE,Source,Key,Note\r1/5/2021 1:00 AM,812,tx/17,1,\"a,\nb\"\r\
     1/5/2021 1:15 AM,\"1,450\",tx/17,2\r1/5/2021 1:30 AM,-3.60E+01,tx/Tromsø,0\r1/5/2021 1:45 AM,49.98,frequency,0\r\
-    1/4/2021 1:00 PM,Yes,breaker,0\r12/13/2020 9:30:15 AM,\"1,234,567\",tx/17,1\r1/2/2021 2:00 AM,1.2505E+03,frequency";
+    1/4/2021 1:00 PM,Yes,breaker,0\r12/13/2020 9:30:15 AM,\"1,234,567\",tx/17,1\r1/2/2021 2:00 AM,1.2505E+03,frequency,0";
 
 struct Site {
     cluster: Cluster,
@@ -77,7 +77,7 @@ fn the_sample_counts_once_even_if_a_spreadsheet_saves_it_again() {
         (SAMPLE.as_bytes(), ""),
         (NORWEGIAN.as_bytes(), "--time-zone Europe/Oslo"),
         (&wide, "--time-zone Europe/Oslo"),
-        (AMERICAN.as_bytes(), "--time-zone America/New_York"),
+        (AMERICAN.as_bytes(), "--time-zone America/New_York --ignore note"),
         (&narrow, "--encoding windows-1252"),
     ] {
         let said = site.save("A.txt", content).ok(&format!("import A.txt {options}"));
@@ -95,14 +95,14 @@ fn what_is_wrong_or_in_doubt_is_named_and_nothing_is_imported() {
         ("tx/17,1\n", "", "there is no header"),
         ("PK\x03\x04", "", "save the sheet as CSV"),
         ("s\0o\0", "", "not UTF-8 text"),
-        ("source,value,kye\ntx/17,1,2\n", "", "the column \"kye\" may hold keys"),
+        ("source,value,kye\ntx/17,1,2\n", "", "the column \"kye\" may change"),
         ("source,value\nTX/17,1\n", "", "it has \"tx/17\": letter case"),
-        ("source,value,date,time\n", "", "\"time\" means the same as an earlier one"),
+        ("source,value,at,time\n", "", "\"time\" means the same as another"),
         ("source,value\r\n\r\ntx/17,1\r\n\r\ntx/18,1\r\n", "", "line 5: the graph has no source \"tx/18\""),
         ("source,value\rtx/17,1\renergy,1\r", "", "line 3: \"energy\" is a reactor"),
         ("source,value\ntx/17,\n", "", "\"tx/17\" has no value"),
-        ("source,value\ntx/17,#N/A\n", "", "\"#N/A\" is not a number"),
-        ("source,value\nfrequency,NaN\n", "", "not a finite number"),
+        ("source,value\ntx/17,#REF!\n", "", "\"#REF!\" is not a number"),
+        ("source,value\nfrequency,inf\n", "", "not a finite number"),
         ("source,value\ntx/17,1.5\n", "", "not a whole number"),
         ("source,value\ntx/17,9223372036854775808\n", "", "out of range"),
         ("source,value,key\ntx/17,1,-1\n", "", "the key \"-1\" is out of range"),
@@ -115,7 +115,7 @@ fn what_is_wrong_or_in_doubt_is_named_and_nothing_is_imported() {
         (&timed("2021-01-05 07:00"), "", "--time-zone"),
         (&timed("01/02/2021 07:00"), "--time-zone UTC", "--date-order"),
         (&timed("30/02/2021 07:00"), "--time-zone UTC", "is not a date"),
-        (&timed("1609830000"), "", "too small for Unix milliseconds"),
+        (&timed("44201"), "", "neither a date nor Unix seconds"),
         (&timed("2021-10-31 02:30"), "--time-zone Europe/Oslo", "came twice"),
         (&timed("2021-03-28 02:30"), "--time-zone Europe/Oslo", "never was"),
     ] {
@@ -222,37 +222,12 @@ fn export(quarters: std::ops::Range<u64>) -> String {
 }
 
 #[test]
-fn exports_that_overlap_count_once() {
+fn readings_go_on_where_they_stopped_with_or_without_play() {
     let site = Site::start(1);
-    site.save("a.csv", export(30..330)).ok("import a.csv");
-    // Its last hour and a quarter, its first two hours, a midnight within it, and more than all of it.
-    for quarters in [325..400, 0..38, 180..200, 0..400] {
-        site.save("b.csv", export(quarters)).fails("import b.csv", "--except");
-    }
-    assert_eq!(site.values()["readings"], 3000);
-
-    let revised = export(0..400).replace(",3,1003,", ",3,7,");
-    site.save("b.csv", revised).fails("import b.csv --except a.csv", "its line 672 has 1003 where line 902");
-    site.save("b.csv", numbered(1..=2)).fails("import b.csv --except a.csv", "line 2 of the new file has no time");
-    assert!(site.save("b.csv", export(0..400)).ok("import b.csv --except a.csv").starts_with("imported 1000 of 1000"));
-    assert!(site.shell.ok("import b.csv --except a.csv").starts_with("imported 0 of 1000"));
-    site.assert_counted(4000);
-
-    // Files that only touch are not taken for one another, and neither is one that grows.
-    for (file, quarters) in [("c.csv", 400..402), ("d.csv", 402..410), ("d.csv", 402..410)] {
-        site.save(file, export(quarters)).ok(&format!("import {file}"));
-    }
-    site.save("d.csv", export(402..410) + &export(410..500)).ok("import d.csv");
-    site.assert_counted(5000);
-}
-
-#[test]
-fn a_reading_that_stands_twice_in_a_file_is_refused_unless_it_is_meant() {
-    let site = Site::start(1);
-    site.save("a.csv", export(0..2) + &export(1..3)).fails("import a.csv", "line 23 has the same source, key, time");
-    site.assert_counted(0);
-    site.shell.ok("import a.csv --all-new");
-    assert_eq!(site.values()["readings"], 40);
+    assert!(site.save("a.csv", export(0..70)).ok("import a.csv --play").starts_with("imported 700 of 700"));
+    assert!(site.save("a.csv", export(0..75)).ok("import a.csv").starts_with("imported 50 of 750"));
+    assert!(site.save("a.csv", export(0..80)).ok("import a.csv --play").starts_with("imported 50 of 800"));
+    site.assert_counted(800);
 }
 
 #[test]

@@ -44,6 +44,8 @@ fn mistakes_are_named_and_write_nothing() {
         ("write in/a 1 in/b", "\"in/b\" has no value"),
         ("write in/a 1,5", "\"1,5\" is not a value"),
         ("write ratio NaN", "\"NaN\" is not a value"),
+        ("write in/b 1 --at 1999-12-31T00:00:00Z", "before 2000"),
+        ("write in/b 1 --revision 1", "--at"),
         ("write in/* 1", "is a pattern"),
         ("write in/a 1 --writer w --seq 2", "next seq is 1"),
         ("write in/a 1 --writer w@until-1000 --seq 1", "name has ended"),

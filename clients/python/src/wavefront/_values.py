@@ -18,6 +18,8 @@ class Update:
     """For `sum_by_key` sources."""
     at_ms: int | None = None
     """When the reading was taken, in Unix milliseconds."""
+    revision: int = 0
+    """Of readings with one source, key and `at_ms`, the highest revision stands, and among equals the latest."""
 
 
 @dataclass(frozen=True, slots=True, order=True)

@@ -79,7 +79,14 @@ impl Batch {
     }
 
     /// Adds an update that may carry the time at which it was read.
-    pub fn push_reading<T: Data>(&mut self, source: &Source<T>, Reading { value, key, at_ms }: Reading<T>) {
+    pub fn push_reading<T: Data>(&mut self, source: &Source<T>, reading: Reading<T>) {
+        self.push_revision(source, reading, 0);
+    }
+
+    /// Adds a dated reading that stands against any with the same source, key and time and a lower `revision`,
+    /// whichever arrives first.
+    pub fn push_revision<T: Data>(&mut self, source: &Source<T>, reading: Reading<T>, revision: u64) {
+        let Reading { value, key, at_ms } = reading;
         if !self.is_empty() && self.updates.graph != source.graph {
             self.flaw.get_or_insert_with(|| {
                 format!("{:?} was resolved in another graph than the others: resolve all again", source.name)
@@ -87,7 +94,7 @@ impl Batch {
         }
         self.updates.graph = source.graph;
         match value.into_value() {
-            Ok(value) => self.updates.push(&Update { source: source.id, key, value, at_ms, revision: 0 }),
+            Ok(value) => self.updates.push(&Update { source: source.id, key, value, at_ms, revision }),
             Err(error) => _ = self.flaw.get_or_insert_with(|| format!("the value for {:?}: {error}", source.name)),
         }
     }
@@ -109,6 +116,7 @@ impl Batch {
             let cause = format!("a batch may hold {BATCH_UPDATES_MAX} updates, not {}: split it", self.len());
             return Err(Error::Invalid(cause));
         }
+        self.updates.check_dating().map_err(Error::Invalid)?;
         let encoded = self.updates.encode_quickly();
         if encoded.len() > BATCH_BYTES_MAX {
             return Err(Error::Invalid(format!("a batch may take {BATCH_BYTES_MAX} bytes: split it")));

@@ -6,7 +6,7 @@ use super::link::interpret;
 use super::{Client, Error};
 use crate::logic::Answer;
 use tonic::{Response, Status};
-use wavefront_graph::SignalId;
+use wavefront_graph::{Merge, SignalId};
 use wavefront_proto::{self as proto, ResolveRequest, WriteRequest};
 
 /// A signal of the graph in force.
@@ -17,6 +17,8 @@ pub struct SignalInfo {
     /// `int`, `float`, `bool` or the name of a user's type.
     pub value_type: String,
     pub is_source: bool,
+    /// Of a source.
+    pub merge: Option<Merge>,
 }
 
 impl Client {
@@ -26,11 +28,12 @@ impl Client {
         let request = || ResolveRequest { patterns: patterns.iter().map(ToString::to_string).collect() };
         let found = self.cluster.call(|mut stub: Stub| async move { stub.resolve(request()).await }).await?;
         DIRECTORY.lock().add_signals(&found);
-        let describe = |proto::Signal { number, name, r#type, is_source }| SignalInfo {
-            id: SignalId(number),
-            name,
-            value_type: r#type,
-            is_source,
+        let describe = |signal: proto::Signal| SignalInfo {
+            id: SignalId(signal.number),
+            is_source: signal.is_source,
+            merge: signal.is_source.then(|| signal.merge().into()),
+            name: signal.name,
+            value_type: signal.r#type,
         };
         Ok((found.signals.into_iter().map(describe).collect(), found.graph))
     }

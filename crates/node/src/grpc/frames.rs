@@ -28,6 +28,7 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
             name: graph.name(id).into(),
             r#type: graph.value_type(id).name().into(),
             is_source: graph.is_source(id),
+            merge: if graph.is_source(id) { proto::Merge::from(graph.merge(id)).into() } else { 0 },
         });
         proto::Signals { graph: program.graph_id(), signals: signals.collect() }
     })

@@ -148,8 +148,14 @@ impl WriteStream {
         let unnamed = || Refusal::Invalid(format!("writer {writer} has no name on this stream: set `writer_name`"));
         let writer = self.writers.get(&writer).ok_or_else(unnamed)?;
         Handle::check_batch(writer, seq, packed.sources.len())?;
-        if packed.graph != program.graph_id() && !packed.sources.is_empty() {
-            let name = |update: Update| Some((self.aliases.name(packed.graph, update.source)?, update));
+        let (graph, is_current) = (program.graph(), packed.graph == program.graph_id());
+        if !is_current && !packed.sources.is_empty() || packed.check_dating().is_err() {
+            let name = |update: Update| match is_current {
+                true => {
+                    Some((if update.source.index() < graph.len() { graph.name(update.source) } else { "" }, update))
+                }
+                false => Some((self.aliases.name(packed.graph, update.source)?, update)),
+            };
             let Some(named) = packed.unpack().map_err(Refusal::Invalid)?.map(name).collect::<Option<Vec<_>>>() else {
                 return Err(other_graph(program));
             };
@@ -160,7 +166,6 @@ impl WriteStream {
         }
         check_sources(&self.caller, program, &packed.sources)?;
         self.updates.clear();
-        let graph = program.graph();
         if packed.values.is_empty() && packed.sources.iter().all(|&source| graph.takes_int(SignalId(source))) {
             self.updates.extend(packed.unpack_ints().map_err(Refusal::Invalid)?);
         } else {

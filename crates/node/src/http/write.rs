@@ -10,10 +10,11 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use serde::Deserialize;
+use serde_json::Number;
 use serde_json::value::RawValue;
 use std::borrow::Cow;
 use wavefront_core::{Program, Refusal};
-use wavefront_graph::{SignalId, Update, Value};
+use wavefront_graph::{SignalId, Update, Value, check_at_ms};
 
 /// About a millisecond of parsing.
 const SHORT_BODY_BYTES_MAX: usize = 256 << 10;
@@ -37,7 +38,10 @@ struct UpdateJson<'a> {
     key: u64,
     #[serde(borrow)]
     value: &'a RawValue,
-    at_ms: Option<u64>,
+    /// Any number, so that one in another unit is refused as such.
+    at_ms: Option<Number>,
+    #[serde(default)]
+    revision: u64,
 }
 
 pub async fn write(State(handle): State<Handle>, Extension(caller): Extension<Caller>, body: Body) -> ApiResult {
@@ -70,5 +74,14 @@ fn parse(update: &UpdateJson) -> Result<Update, String> {
             .map(|json| Value::from_json(&json))
             .map_err(|error| format!("the value for {:?} cannot be used: {error}", update.source))?,
     };
-    Ok(Update { source: SignalId(0), key: update.key, value, at_ms: update.at_ms, revision: 0 })
+    let at_ms = update.at_ms.as_ref().map(parse_at_ms).transpose();
+    let at_ms = at_ms.map_err(|cause| format!("the reading for {:?}: {cause}", update.source))?;
+    Ok(Update { source: SignalId(0), key: update.key, value, at_ms, revision: update.revision })
+}
+
+fn parse_at_ms(number: &Number) -> Result<u64, String> {
+    number.as_u64().ok_or_else(|| {
+        let misdated = check_at_ms(number.as_f64().unwrap_or_default() as u64).err();
+        misdated.unwrap_or_else(|| format!("at_ms {number} must be written as a whole number"))
+    })
 }

@@ -1,84 +1,68 @@
 //! `wavefront import`.
 
 use super::target::Target;
-use crate::import::{self, FILE_BYTES_MAX, Import, Spelling};
-use anyhow::{Context, Result, ensure};
+use crate::import::{self, Import, Options, Sheet};
+use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
-use std::fs::File;
-use std::io::{self, Read, Write};
-use std::path::{Path, PathBuf};
+use std::io::{self, Write};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use wavefront_client::Client;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A CSV file with the columns source and value, and if wanted key and time (or at_ms)
+    /// A CSV file with columns such as source, key, value and time, or a NEM12 file. It may be zipped
     file: PathBuf,
     /// Runs with the same name continue one another [default: the file's name without its extension]
     #[arg(long)]
     name: Option<String>,
-    /// Leave out the readings that stand in this file, which was imported before
-    #[arg(long, value_name = "FILE")]
-    except: Vec<PathBuf>,
-    /// Count every row, even one that seems to repeat another row or an earlier import
+    /// Give each time a wave of its own, so that alarms and peaks of sums see every moment of the file
+    #[arg(long)]
+    play: bool,
+    /// Send the rows even if they seem to have been imported before
     #[arg(long)]
     all_new: bool,
     /// Check the file against the graph and print its updates as JSON, but import nothing
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
-    spelling: Spelling,
-    #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    options: Options,
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
-    let Args { file, name, except, all_new, dry_run, spelling, target } = args;
-    let bytes = load(&file)?;
+pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -> Result<ExitCode> {
+    let bytes = import::load(&file).with_context(|| format!("cannot read {}", file.display()))?;
     target.with_client(async |client: Client| {
         let (signals, graph) = client.signals(&["*"]).await?;
-        let prepare = |bytes: Vec<u8>| {
-            let mut sheet = import::read(&bytes, &spelling, &signals)?;
-            for earlier in &except {
-                let leave_out = import::read(&load(earlier)?, &spelling, &signals).and_then(|it| sheet.leave_out(&it));
-                let rows = leave_out.with_context(|| format!("--except {}", earlier.display()))?;
-                let _ = writeln!(io::stderr(), "{rows} rows stand in {}, and are left out", earlier.display());
-            }
-            if !all_new {
-                sheet.refuse_repeats()?;
-            }
-            anyhow::Ok(sheet)
-        };
-        let sheet = prepare(bytes).with_context(|| format!("nothing of {} was imported", file.display()))?;
-        for column in &sheet.columns_left_out {
-            let _ = writeln!(io::stderr(), "the column {column:?} is left out");
-        }
+        let sheet = import::read(&bytes, &options, &signals);
+        let sheet = sheet.with_context(|| format!("nothing of {} was imported", file.display()))?;
+        drop(bytes);
         if dry_run {
+            let _ = writeln!(io::stderr(), "{} rows would be sent{}", sheet.updates.len(), left_out(&sheet));
             return super::print::finish(print_updates(&sheet));
         }
         let stem = file.file_stem().unwrap_or_default().to_string_lossy();
         let (is_name_given, name) = (name.is_some(), name.as_deref().unwrap_or(&stem));
-        let import = Import { client: &client, graph, sheet: &sheet, name, is_name_given, is_all_new: all_new };
+        let import =
+            Import { client: &client, graph, sheet: &sheet, name, is_name_given, is_all_new: all_new, is_played: play };
         let tally = import.run(progress(sheet.updates.len())?).await.with_context(|| file.display().to_string())?;
 
         let mut summary = format!("imported {} of {} rows", tally.new, sheet.updates.len());
         summary.extend(tally.wave.map(|wave| format!(", the last in wave {wave}")));
         summary.extend((tally.earlier > 0).then(|| format!("; {} were imported before, as {name:?}", tally.earlier)));
-        super::print::finish(writeln!(io::stdout(), "{summary}"))
+        super::print::finish(writeln!(io::stdout(), "{summary}{}", left_out(&sheet)))
     })
 }
 
-fn load(path: &Path) -> Result<Vec<u8>> {
-    load_within_limit(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
-fn load_within_limit(path: &Path) -> Result<Vec<u8>> {
-    let too_large = format!("a file may have {} MiB: split it", FILE_BYTES_MAX >> 20);
-    let (file, mut bytes) = (File::open(path)?, Vec::new());
-    ensure!(file.metadata()?.len() <= FILE_BYTES_MAX, too_large);
-    // A pipe has no length.
-    ensure!(file.take(FILE_BYTES_MAX + 1).read_to_end(&mut bytes)? as u64 <= FILE_BYTES_MAX, too_large);
-    Ok(bytes)
+/// What the file holds besides the rows that are sent.
+fn left_out(sheet: &Sheet) -> String {
+    let counts = [
+        (sheet.gaps, "gaps with no value"),
+        (sheet.superseded, "repeated or revised by another row"),
+        (sheet.unwanted, "left out by --only"),
+    ];
+    counts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("; {what}: {count}")).collect()
 }
 
 /// A bar on a terminal, and elsewhere a line for each tenth.
@@ -93,12 +77,13 @@ fn progress(rows: usize) -> Result<impl FnMut(usize)> {
     })
 }
 
-fn print_updates(sheet: &import::Sheet) -> io::Result<()> {
+fn print_updates(sheet: &Sheet) -> io::Result<()> {
     let mut out = io::BufWriter::new(io::stdout().lock());
     for update in &sheet.updates {
         let (source, key, value) = (serde_json::to_string(sheet.source_of(update))?, update.key, &update.value);
         let at_ms = update.at_ms.map_or(String::new(), |at_ms| format!(r#","at_ms":{at_ms}"#));
-        writeln!(out, r#"{{"source":{source},"key":{key},"value":{value}{at_ms}}}"#)?;
+        let revision = if update.revision > 0 { format!(r#","revision":{}"#, update.revision) } else { String::new() };
+        writeln!(out, r#"{{"source":{source},"key":{key},"value":{value}{at_ms}{revision}}}"#)?;
     }
     out.flush()
 }

@@ -24,6 +24,9 @@ pub struct Args {
     /// When the reading was taken, such as 2027-01-05T14:30:00+01:00
     #[arg(long, value_name = "TIME")]
     at: Option<Timestamp>,
+    /// Of readings with one source, key and time, the highest revision stands, and among equals the latest
+    #[arg(long, default_value_t = 0, requires = "at")]
+    revision: u64,
     /// With --seq, makes the command safe to repeat [default: a new name, good for a day]
     #[arg(long, value_name = "NAME", requires = "seq")]
     writer: Option<String>,
@@ -40,10 +43,10 @@ pub struct Args {
     target: Target,
 }
 
-pub fn run(Args { updates, key, at, writer, seq, timeout_s, json, target }: Args) -> Result<ExitCode> {
+pub fn run(Args { updates, key, at, revision, writer, seq, timeout_s, json, target }: Args) -> Result<ExitCode> {
     let (pairs, rest) = updates.as_chunks::<2>();
     ensure!(rest.is_empty(), "{:?} has no value: follow each source with one", rest[0]);
-    let at_ms = at.map(|at| u64::try_from(at.as_millisecond())).transpose().context("--at is before 1970")?;
+    let at_ms = at.map(|at| u64::try_from(at.as_millisecond())).transpose().context("--at is before 2000")?;
     target.with_client(async |client: Client| {
         let names: Vec<_> = pairs.iter().map(|[name, _]| name.as_str()).collect();
         let (signals, graph) = client.signals(&names).await?;
@@ -53,7 +56,7 @@ pub fn run(Args { updates, key, at, writer, seq, timeout_s, json, target }: Args
             let json = serde_json::from_str(text).ok();
             let json =
                 json.with_context(|| format!("{text:?} is not a value: write one like 812, 0.5, true, or JSON"))?;
-            Ok(Update { source: signal.id, key, value: Value::from_json(&json), at_ms, revision: 0 })
+            Ok(Update { source: signal.id, key, value: Value::from_json(&json), at_ms, revision })
         };
         let batch = Batch::of_updates(graph, pairs.iter().map(update).collect::<Result<Vec<_>>>()?.into_iter());
 

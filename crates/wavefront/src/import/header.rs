@@ -1,118 +1,219 @@
 //! Finds the header row, and with it the separator and what each column holds.
 
-use super::excerpt;
+use super::options::{Options, matching};
+use super::text::{Row, SEPARATORS, TITLE_ROWS_MAX, rows};
+use super::{excerpt, simplified, times, units};
 use anyhow::{Context, Result, bail, ensure};
-use csv::{Reader, ReaderBuilder, StringRecord};
+use std::cmp::Reverse;
 
-const SEPARATORS: [u8; 4] = *b",;\t|";
-const TITLE_ROWS_MAX: usize = 100;
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[value(rename_all = "snake_case")]
+pub enum Role {
+    Source,
+    Key,
+    Value,
+    /// A date with its time, or a time of day beside a date.
+    Time,
+    Date,
+    Hour,
+    /// The end of an interval. Where there is a start too, that dates the reading.
+    End,
+    Zone,
+    AtMs,
+    Revision,
+    Unit,
+    Quality,
+}
+
+impl Role {
+    fn named(name: &str) -> Option<Self> {
+        Some(match simplified(name).as_str() {
+            "source" => Self::Source,
+            "key" | "meter" | "meterid" | "meternumber" => Self::Key,
+            "value" => Self::Value,
+            "time" | "at" | "timestamp" | "datetime" | "start" | "starttime" | "intervalstart" | "from" => Self::Time,
+            "date" | "day" | "startdate" => Self::Date,
+            "hour" => Self::Hour,
+            "end" | "endtime" | "intervalend" | "hourending" | "to" => Self::End,
+            "zone" | "timezone" | "tz" => Self::Zone,
+            "atms" => Self::AtMs,
+            "revision" => Self::Revision,
+            "unit" | "units" | "uom" => Self::Unit,
+            "quality" | "status" => Self::Quality,
+            _ => return None,
+        })
+    }
+
+    fn is_time(self) -> bool {
+        matches!(self, Self::Time | Self::Date | Self::Hour | Self::End | Self::AtMs)
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Column {
-    Source,
-    Value,
-    Key,
-    AtMs,
-    Time,
+enum Column {
+    Of(Role),
+    /// A meter's or a time of day's, unless the file has a column of values.
+    Other,
     Ignored,
-    Unknown,
     Unnamed,
 }
 
 impl Column {
-    fn named(name: &str) -> Option<Self> {
-        Some(match simplified(name).as_str() {
-            "source" => Self::Source,
-            "value" => Self::Value,
-            "key" => Self::Key,
-            "atms" => Self::AtMs,
-            "time" | "at" | "timestamp" | "datetime" | "date" => Self::Time,
-            "" => Self::Unnamed,
-            _ => return None,
-        })
+    fn named(name: &str, options: &Options) -> Self {
+        let is_meant =
+            |told: &String| told == name || !simplified(name).is_empty() && simplified(told) == simplified(name);
+        if options.ignore.iter().any(is_meant) {
+            Self::Ignored
+        } else if let Some((_, role)) = options.column.iter().find(|(told, _)| is_meant(told)) {
+            Self::Of(*role)
+        } else if name.is_empty() {
+            Self::Unnamed
+        } else if options.map.iter().any(|(meter, _)| meter == name) {
+            Self::Other
+        } else {
+            let value = || Role::named(units::split(name).0).filter(|&role| role == Role::Value);
+            Role::named(name).or_else(value).map_or(Self::Other, Self::Of)
+        }
     }
 }
 
-fn simplified(name: &str) -> String {
-    name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+/// A column with a reading in each row.
+pub struct Readings {
+    pub place: usize,
+    /// The meter, where each has a column.
+    pub meter: Option<String>,
+    /// The time of day, where a row has a whole day.
+    pub clock: Option<String>,
+    pub unit: Option<String>,
 }
 
 pub struct Header {
     pub separator: u8,
-    /// How many rows stand above it.
-    pub title_rows: usize,
+    pub row: Row,
+    pub readings: Vec<Readings>,
     columns: Vec<Column>,
-    names: StringRecord,
+    /// The places of the columns that nothing reads, and that the user has not left out.
+    unread: Vec<usize>,
 }
 
 impl Header {
-    pub fn find(text: &str, ignored: &[String]) -> Result<Self> {
-        let is_header = |row: &StringRecord| {
-            [Column::Source, Column::Value]
-                .iter()
-                .all(|&wanted| row.iter().any(|name| Column::named(name) == Some(wanted)))
+    pub fn find(text: &str, options: &Options) -> Result<Self> {
+        let candidates = SEPARATORS.into_iter().flat_map(|separator| {
+            rows(text, separator).take(TITLE_ROWS_MAX).map(move |row| Self::new(separator, row, options))
+        });
+        // A title may well hold a word like "date", but the header holds more such words, or more columns.
+        let likeness = |header: &Self| {
+            let roles = header.columns.iter().filter(|column| matches!(column, Column::Of(_))).count();
+            (header.has(Role::Value), roles + header.readings.len(), Reverse(header.row.line))
         };
-        let search = |separator| {
-            let mut rows = rows(text, separator).into_records().map_while(Result::ok).take(TITLE_ROWS_MAX).enumerate();
-            rows.find(|(_, row)| is_header(row)).map(|(title_rows, names)| (separator, title_rows, names))
+        let is_header = |header: &Self| {
+            let is_told = |(name, _): &(String, _)| header.row.cells().any(|cell| simplified(cell) == simplified(name));
+            let names_meters = header.has(Role::Source) || header.has(Role::Key) || options.source.is_some();
+            options.column.iter().all(is_told)
+                && (header.has(Role::Value) && names_meters || header.is_dated() && header.row.cells().count() > 1)
         };
-        let (separator, title_rows, names) = SEPARATORS.into_iter().find_map(search).context(
-            "there is no header: begin with a row that names the columns, such as source,value or source,key,value,time",
+        let header = candidates.filter(is_header).max_by_key(likeness).context(
+            "there is no header that names the columns: begin with a row such as source,key,value,time, \
+             or say what the file's own columns hold, as in --column Horodate=time --column Valeur=value --source NAME",
         )?;
+        header.check_columns(options).with_context(|| format!("the header in line {}", header.row.line))?;
+        Ok(header)
+    }
 
-        let mut columns = Vec::new();
-        for name in names.iter().map(str::trim) {
-            let is_ignored = ignored.iter().any(|ignored| simplified(ignored) == simplified(name));
-            let column = is_ignored.then_some(Column::Ignored).or(Column::named(name)).unwrap_or(Column::Unknown);
-            let is_time = |column| matches!(column, Column::AtMs | Column::Time);
-            let is_second = columns.iter().any(|&other| other == column || is_time(other) && is_time(column));
+    fn new(separator: u8, row: Row, options: &Options) -> Self {
+        let columns: Vec<_> = row.cells().map(|name| Column::named(name, options)).collect();
+        let has = |role| columns.contains(&Column::Of(role));
+        let is_clock = |name: &str| name.contains(':') && name.starts_with(|c: char| c.is_ascii_digit());
+        let is_by_clock = has(Role::Date) && row.cells().any(is_clock);
+        let (mut readings, mut unread) = (Vec::new(), Vec::new());
+        for (place, (name, column)) in row.cells().zip(&columns).enumerate() {
+            let (meter, clock) = match column {
+                Column::Of(Role::Value) => (None, None),
+                Column::Other if !has(Role::Value) && is_by_clock && is_clock(name) => {
+                    (None, Some(times::clock(name).into()))
+                }
+                Column::Other if !has(Role::Value) && !is_by_clock && !has(Role::Source) => (Some(name.into()), None),
+                Column::Other | Column::Unnamed => {
+                    unread.push(place);
+                    continue;
+                }
+                Column::Of(_) | Column::Ignored => continue,
+            };
+            readings.push(Readings { place, meter, clock, unit: units::split(name).1.map(String::from) });
+        }
+        Self { separator, row, readings, columns, unread }
+    }
+
+    fn check_columns(&self, options: &Options) -> Result<()> {
+        let mut seen = Vec::new();
+        for (name, column) in self.row.cells().zip(&self.columns) {
+            let meaning = match column {
+                Column::Of(Role::Hour | Role::AtMs) => (Column::Of(Role::Time), ""),
+                Column::Of(_) => (*column, ""),
+                Column::Other => (*column, name),
+                Column::Ignored | Column::Unnamed => continue,
+            };
+            let is_second_date = self.has(Role::AtMs) && *column == Column::Of(Role::Date);
             ensure!(
-                !is_second || matches!(column, Column::Ignored | Column::Unknown | Column::Unnamed),
-                "the column {name:?} means the same as an earlier one: keep one of them, with date and time in one cell"
+                !seen.contains(&meaning) && !is_second_date,
+                "the column {} means the same as another: leave one out with --ignore, or say what it holds with --column",
+                excerpt(name)
             );
-            columns.push(column);
+            seen.push(meaning);
         }
-        Ok(Self { separator, title_rows, columns, names })
-    }
-
-    /// Files that were joined have it more than once.
-    pub fn is_repeated_by(&self, row: &StringRecord) -> bool {
-        row.iter().map(|cell| cell.trim_start_matches('\u{feff}')).eq(&self.names)
-    }
-
-    /// The names of the columns that are left out without the user having said so.
-    pub fn unknown(&self) -> Vec<String> {
-        let named = self.columns.iter().zip(&self.names);
-        named.filter(|(column, _)| **column == Column::Unknown).map(|(_, name)| name.trim().into()).collect()
-    }
-
-    /// Refuses a row of which something that matters may be left out.
-    pub fn check(&self, row: &StringRecord) -> Result<()> {
-        let has = |column| self.columns.contains(&column);
-        for (place, cell) in row.iter().enumerate().filter(|(_, cell)| !cell.trim().is_empty()) {
-            match self.columns.get(place) {
-                None | Some(Column::Unnamed) => bail!(
-                    "{} stands in a column without a name: remove it, or quote a cell that holds the separator",
-                    excerpt(cell)
-                ),
-                Some(Column::Unknown) => ensure!(
-                    has(Column::Key) && (has(Column::Time) || has(Column::AtMs)) || !cell.contains(char::is_numeric),
-                    "the column {name} may hold keys or times: call it key or time, or add --ignore {name}",
-                    name = excerpt(self.names[place].trim())
-                ),
-                Some(_) => {}
-            }
-        }
+        ensure!(!self.readings.is_empty(), "no column holds the values: name it with --column COLUMN=value");
+        ensure!(!self.has(Role::Hour) || self.has(Role::Date), "hours need a date: name it with --column COLUMN=date");
+        ensure!(
+            self.clock() != Some(Role::End) || options.interval_end.is_some(),
+            "its times are the ends of intervals: give their length, such as --interval-end 30m"
+        );
+        ensure!(
+            self.clock().is_none() || self.readings.iter().all(|column| column.clock.is_none()),
+            "both a column and the columns' names hold the time of day: leave the column out with --ignore"
+        );
+        let is_meter_named = self.has(Role::Source) || self.has(Role::Key) || self.readings[0].meter.is_some();
+        let is_source_told = options.source.is_some() || matching(&options.map, "").is_some();
+        ensure!(is_meter_named || is_source_told, "no column names the source: add --source NAME");
         Ok(())
     }
 
-    /// The row's cell in this column, which is empty if there is none.
-    pub fn cell<'a>(&self, row: &'a StringRecord, column: Column) -> &'a str {
-        let place = self.columns.iter().position(|&other| other == column);
-        place.and_then(|place| row.get(place)).unwrap_or_default()
+    pub fn has(&self, role: Role) -> bool {
+        self.columns.contains(&Column::Of(role))
     }
-}
 
-pub fn rows(text: &str, separator: u8) -> Reader<&[u8]> {
-    ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true).from_reader(text.as_bytes())
+    pub fn is_dated(&self) -> bool {
+        self.columns.iter().any(|column| matches!(column, Column::Of(role) if role.is_time()))
+    }
+
+    /// The column that has the time, or the time of day if another has the date.
+    pub fn clock(&self) -> Option<Role> {
+        [Role::AtMs, Role::Time, Role::Hour, Role::End].into_iter().find(|&role| self.has(role))
+    }
+
+    /// Refuses a row of which something that matters may be left out.
+    pub fn check(&self, row: &Row) -> Result<()> {
+        let mut unread = self.unread.iter().copied().chain(self.columns.len()..row.cells().count());
+        let Some(place) = unread.find(|&place| !row.cell(place).is_empty()) else { return Ok(()) };
+        match self.row.cell(place) {
+            "" => bail!(
+                "{} stands in a column without a name: remove it, quote a cell that holds the separator, \
+                 or add --ignore ''",
+                excerpt(row.cell(place))
+            ),
+            name => bail!(
+                "the column {} may change what the values mean: say what it holds with --column '{name}=ROLE', \
+                 or leave it out with --ignore '{name}'",
+                excerpt(name)
+            ),
+        }
+    }
+
+    pub fn place(&self, role: Role) -> Option<usize> {
+        self.columns.iter().position(|&column| column == Column::Of(role))
+    }
+
+    /// The row's cell in this column, which is empty if there is none.
+    pub fn cell<'a>(&self, row: &'a Row, role: Role) -> &'a str {
+        self.place(role).map_or("", |place| row.cell(place))
+    }
 }

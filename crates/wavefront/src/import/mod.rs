@@ -1,20 +1,58 @@
 //! Files of readings: [`read`] turns one into updates, and [`Import`] saves each of them once.
+//!
+//! A `table` or a `nem12` file is read into a `Draft`, which checks the rows against each other and puts them in order.
 
+mod folds;
 mod header;
 mod marks;
+mod meters;
+mod nem12;
 mod numbers;
 mod once;
-mod repeats;
+mod options;
 mod sheet;
+mod table;
+#[cfg(test)]
+mod tests;
+mod text;
 mod times;
+mod units;
+mod values;
 
 pub use once::Import;
-pub use sheet::{FILE_BYTES_MAX, Sheet, Spelling, read};
+pub use options::Options;
+pub use sheet::Sheet;
+pub use text::load;
+
+use anyhow::{Result, anyhow};
+use wavefront_client::SignalInfo;
 
 const EXCERPT_CHARS_MAX: usize = 60;
+
+/// The updates that a file means, or what is wrong with it. `signals` are in rising order.
+pub fn read<'a>(bytes: &[u8], options: &Options, signals: &'a [SignalInfo]) -> Result<Sheet<'a>> {
+    let text = text::decode(bytes, options.encoding)?;
+    let (mut meters, mut draft) = (meters::Meters::new(options, signals), sheet::Draft::default());
+    match nem12::separator(&text) {
+        Some(separator) => nem12::read(&text, separator, options, &mut meters, &mut draft)?,
+        None => table::read(&text, options, &mut meters, &mut draft)?,
+    }
+    draft.finish(signals)
+}
 
 /// A cell as a message quotes it.
 fn excerpt(cell: &str) -> String {
     let start: String = cell.chars().take(EXCERPT_CHARS_MAX).collect();
     format!("{start:?}{}", if start.len() < cell.len() { "…" } else { "" })
+}
+
+/// `None` for an empty cell. The parser's error goes on from "the value "x"".
+fn parsed<T>(cell: &str, what: &str, parse: impl FnOnce(&str) -> Result<T>) -> Result<Option<T>> {
+    let text = Some(cell.trim()).filter(|text| !text.is_empty());
+    text.map(parse).transpose().map_err(|problem| anyhow!("the {what} {} {problem}", excerpt(cell.trim())))
+}
+
+/// A column's name or a word, without letter case, spaces and punctuation.
+fn simplified(name: &str) -> String {
+    name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }

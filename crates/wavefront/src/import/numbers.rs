@@ -46,33 +46,55 @@ pub struct Numbers {
     pub decimal: Option<Decimal>,
     /// Programs that use decimal commas separate their cells with something else.
     pub is_comma_separated: bool,
+    /// Each number is multiplied by 10 to this power. That moves its point, so nothing is rounded.
+    pub shift: i32,
 }
 
 impl Numbers {
+    pub fn new(decimal: Option<Decimal>, separator: u8) -> Self {
+        Self { decimal, is_comma_separated: separator == b',', shift: 0 }
+    }
+
     pub fn float(self, text: &str) -> Result<f64> {
-        let usual = (self.is_comma_separated && !text.contains(',')).then_some(Decimal::Point);
-        let float = plain(text, self.decimal.or(usual))?.parse::<f64>().ok().context("is not a number")?;
+        let plain = plain(text, self.decimal_of_fraction(text))?;
+        let (digits, exponent) = scientific(&plain)?;
+        let float: f64 = format!("{digits}e{}", exponent + self.shift).parse()?;
         ensure!(float.is_finite(), "is not a finite number");
         // Spreadsheets save -0 as 0, which must not make another row of it.
         Ok(float + 0.0)
     }
 
     pub fn whole<T: TryFrom<i128>>(self, text: &str) -> Result<T> {
-        let plain = plain(text, self.decimal)?;
-        ensure!(plain.parse::<f64>().is_ok_and(f64::is_finite), "is not a number");
-        let (digits, exponent) = plain.split_once(['e', 'E']).unwrap_or((&plain, "0"));
+        let plain = plain(text, if self.shift > 0 { self.decimal_of_fraction(text) } else { self.decimal })?;
+        let (digits, exponent) = scientific(&plain)?;
         let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
-        let exponent = exponent.parse().ok().context("is not a whole number")?;
-        let (shifted, fraction) = fraction.split_at_checked(exponent).context(
-            "may have been rounded by a spreadsheet: format the column as a number without decimals, and save it again",
-        )?;
-        ensure!(fraction.bytes().all(|digit| digit == b'0'), "is not a whole number");
-        format!("{whole}{shifted}")
-            .parse::<i128>()
-            .ok()
-            .and_then(|whole| whole.try_into().ok())
-            .context("is out of range")
+        ensure!(
+            exponent <= fraction.len() as i32,
+            "may have been rounded by a spreadsheet: format the column as a number without decimals, and save it again"
+        );
+        let digits: i128 = format!("{whole}{fraction}").parse().ok().context("is out of range")?;
+        let power = exponent + self.shift - fraction.len() as i32;
+        let factor = 10_i128.checked_pow(power.unsigned_abs()).context("is out of range")?;
+        ensure!(
+            power >= 0 || digits % factor == 0,
+            "is not a whole number{}",
+            if self.shift == 0 { "" } else { " in the sources' unit" }
+        );
+        let whole = if power < 0 { Some(digits / factor) } else { digits.checked_mul(factor) };
+        whole.and_then(|whole| whole.try_into().ok()).context("is out of range")
     }
+
+    /// The decimal mark of a number that may well have a fraction.
+    fn decimal_of_fraction(self, text: &str) -> Option<Decimal> {
+        self.decimal.or((self.is_comma_separated && !text.contains(',')).then_some(Decimal::Point))
+    }
+}
+
+/// The digits and the exponent of a plain number.
+fn scientific(plain: &str) -> Result<(&str, i32)> {
+    ensure!(plain.parse::<f64>().ok().context("is not a number")?.is_finite(), "is not a finite number");
+    let (digits, exponent) = plain.split_once(['e', 'E']).unwrap_or((plain, "0"));
+    Ok((digits, exponent.parse::<i16>().ok().context("is out of range")?.into()))
 }
 
 /// The number as Rust parses it.
@@ -133,13 +155,15 @@ mod tests {
             let thousandths = random.random_range(-bound..bound) * 10_i64.pow(3 - decimals as u32);
             let (text, meant) = (spell(thousandths, &thousands, decimal.mark(), decimals), thousandths as f64 / 1000.0);
 
-            let told = Numbers { decimal: Some(decimal), is_comma_separated: false };
+            let told = Numbers::new(Some(decimal), b';');
             assert_eq!(told.float(&text).unwrap(), meant, "{text}");
             assert_eq!(
                 told.whole::<i64>(&text).ok(),
                 (thousandths % 1000 == 0).then_some(thousandths / 1000),
                 "{text}"
             );
+            assert_eq!((Numbers { shift: 3, ..told }).whole::<i64>(&text).unwrap(), thousandths, "{text}");
+            assert_eq!((Numbers { shift: -3, ..told }).float(&text).unwrap(), thousandths as f64 / 1e6, "{text}");
             assert!(Decimal::shown_by(&text).is_none_or(|shown| shown == decimal), "{text}");
             match (Numbers { decimal: None, ..told }).float(&text) {
                 Ok(float) => assert_eq!(float, meant, "{text}"),

@@ -4,16 +4,20 @@
 //! and refuses one whose updates have changed. It can tell the last two apart for a writer's last 64 batches, so a new
 //! writer takes over after each 64.
 //!
-//! A batch holds a power of two of rows: as many as there are, up to a limit. Where a file once ended, a later run
-//! therefore finds the shorter batch by halving its own.
+//! A batch holds the rows of one time, or a power of two of rows: as many as there are, up to a limit. Where a file
+//! once ended, a later run therefore finds the shorter batch by halving its own.
+//!
+//! A file that has changed is refused, unless all its rows have an identity. Then it is simply sent again, as the next
+//! *edition* of its name, and the cluster works out what is new.
 
 use super::Sheet;
 use super::marks::Marks;
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream};
+use std::ops::Range;
 use std::pin::pin;
 use wavefront_client::logic::BATCHES_IN_FLIGHT_MAX;
-use wavefront_client::{Batch, Client, Error};
+use wavefront_client::{Batch, Client, Error, Receipt};
 use wavefront_core::Refusal;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -31,6 +35,8 @@ pub struct Import<'a> {
     pub is_name_given: bool,
     /// The user has said so, and the rows' likeness to those of another import is no reason to stop.
     pub is_all_new: bool,
+    /// Each time gets a wave of its own.
+    pub is_played: bool,
 }
 
 /// Counts of rows.
@@ -42,36 +48,80 @@ pub struct Tally {
     pub wave: Option<u64>,
 }
 
+enum Outcome {
+    Saved(Tally),
+    /// Some of these rows are not those that an earlier run sent.
+    Changed(Range<usize>),
+}
+
 impl Import<'_> {
     /// Calls `progress` with the number of rows that are saved.
     pub async fn run(&self, mut progress: impl FnMut(usize)) -> Result<Tally> {
-        let (mut tally, marks) = (Tally::default(), Marks::of(self));
+        if self.sheet.all_have_identity() {
+            return self.send_as_edition(&mut progress).await;
+        }
+        match self.send("", Some(Marks::of(self)), &mut progress).await? {
+            Outcome::Saved(tally) => Ok(tally),
+            Outcome::Changed(rows) => bail!(
+                "{} differ from those that were imported as {:?}, so the import stops before them.\n\
+                 If rows were edited, sorted, inserted or removed, undo that: new rows go at the end, in order of time.\n\
+                 If this is another file and all of its rows are new, give it a name of its own with --name.",
+                self.lines(rows),
+                self.name
+            ),
+        }
+    }
+
+    /// Only the latest edition is compared, since a file that goes back to an earlier one must undo what came between.
+    async fn send_as_edition(&self, progress: &mut impl FnMut(usize)) -> Result<Tally> {
+        let counter = self.writer("editions");
+        let mut is_outdated = self.is_all_new;
+        let mut edition = self.client.next_seq(&counter).await?;
+        loop {
+            if is_outdated {
+                self.client.named_writer(&counter, edition).write(Batch::new()).await?;
+                edition = self.client.next_seq(&counter).await?;
+            }
+            match self.send(&format!("edition-{edition}/"), None, progress).await? {
+                Outcome::Saved(tally) => return Ok(tally),
+                Outcome::Changed(_) => is_outdated = true,
+            }
+        }
+    }
+
+    async fn send(
+        &self,
+        series: &str,
+        mut marks: Option<Marks<'_>>,
+        progress: &mut impl FnMut(usize),
+    ) -> Result<Outcome> {
+        let (mut tally, all) = (Tally::default(), self.sheet.updates.len());
         for part in 0.. {
-            let writer = self.writer(&part.to_string());
+            let writer = self.writer(&format!("{series}{part}"));
             let mut first_new_seq = self.client.next_seq(&writer).await?;
-            for seq in 1..=BATCHES_PER_WRITER {
+            let (batches, rows) = self.recognise(&writer, first_new_seq, tally.new + tally.earlier).await;
+            tally.earlier += rows;
+            for seq in batches + 1..=BATCHES_PER_WRITER {
                 let start = tally.new + tally.earlier;
-                if start == self.sheet.updates.len() {
-                    marks.leave_on_readings().await?;
-                    return Ok(tally);
+                progress(start);
+                if start == all {
+                    return Ok(Outcome::Saved(tally));
                 }
-                if seq >= first_new_seq && tally.new == 0 {
-                    let likeness = if self.is_all_new { None } else { marks.likeness(start).await? };
+                if let Some(unleft) = marks.take_if(|_| seq >= first_new_seq) {
+                    let likeness = if self.is_all_new { None } else { unleft.likeness().await? };
                     // The marks may be those of another run of this very import, which has gone ahead meanwhile.
                     first_new_seq = self.client.next_seq(&writer).await?;
                     match likeness {
                         Some(likeness) if seq >= first_new_seq => bail!("{likeness}"),
-                        Some(_) => {}
-                        None => marks.leave_on_file().await?,
+                        Some(_) => marks = Some(unleft),
+                        None => unleft.leave().await?,
                     }
                 }
-                let (rows, wave) = self.save(&writer, seq, seq < first_new_seq, start).await?;
-                if seq < first_new_seq {
-                    tally.earlier += rows;
-                } else {
-                    (tally.new, tally.wave) = (tally.new + rows, Some(wave));
+                match self.save(&writer, seq, seq < first_new_seq, start).await? {
+                    Some((rows, _)) if seq < first_new_seq => tally.earlier += rows,
+                    Some((rows, receipt)) => (tally.new, tally.wave) = (tally.new + rows, Some(receipt.wave)),
+                    None => return Ok(Outcome::Changed(start..all.min(start + BATCH_ROWS_MAX))),
                 }
-                progress(start + rows);
             }
         }
         unreachable!("the rows end before the numbers do")
@@ -82,38 +132,60 @@ impl Import<'_> {
         format!("import/{:032x}/{part}", xxh3_128(self.name.to_lowercase().as_bytes()))
     }
 
-    /// Returns how many rows, from `start` on, the batch of this number holds, and its wave.
-    async fn save(&self, writer: &str, seq: u64, is_taken: bool, start: usize) -> Result<(usize, u64)> {
-        let Sheet { updates, lines, .. } = self.sheet;
-        let left = BATCH_ROWS_MAX.min(updates.len() - start);
-        let attempt = async |rows: usize| {
-            let batch = Batch::of_updates(self.graph, updates[start..start + rows].iter().cloned());
-            (rows, self.client.named_writer(writer, seq).write(batch).await)
+    /// The sizes that the batch at this row may have, beginning with the one that this run gives it.
+    fn sizes(&self, start: usize) -> Vec<usize> {
+        let rest = &self.sheet.updates[start..];
+        let Some(first) = rest.first() else { return vec![] };
+        let halves = |rows: usize| (0..=rows.min(BATCH_ROWS_MAX).ilog2()).rev().map(|power| 1 << power);
+        let of_one_time = first.at_ms.map(|_| rest.iter().take_while(|update| update.at_ms == first.at_ms).count());
+        let own =
+            of_one_time.filter(|_| self.is_played).into_iter().flat_map(|rows| [rows].into_iter().chain(halves(rows)));
+        own.chain(halves(rest.len())).chain(of_one_time).collect()
+    }
+
+    /// Under a number that is taken nothing can be saved, so all that this run would send can be compared at once.
+    /// Returns how many batches and rows are as they were.
+    async fn recognise(&self, writer: &str, first_new_seq: u64, start: usize) -> (u64, usize) {
+        let batches = (1..first_new_seq).scan(start, |start, seq| {
+            let rows = *start..*start + self.sizes(*start).first()?;
+            *start = rows.end;
+            Some((seq, rows))
+        });
+        let compare = async |(seq, rows): (u64, Range<usize>)| {
+            self.write(writer, seq, rows.clone()).await.map(|_| (seq, rows.end - start))
         };
-        // Under a number that is taken nothing can be saved, so all sizes may be tried at once.
-        let sizes = stream::iter((0..=left.ilog2()).rev().map(|power| 1 << power));
-        let mut attempts = pin!(sizes.map(attempt).buffered(if is_taken { usize::BITS as usize } else { 1 }));
+        let outcomes: Vec<_> = stream::iter(batches).map(compare).buffered(BATCHES_IN_FLIGHT_MAX).collect().await;
+        outcomes.into_iter().map_while(Result::ok).last().unwrap_or_default()
+    }
+
+    /// Returns how many rows, from `start` on, the batch of this number holds, unless it holds other rows.
+    async fn save(&self, writer: &str, seq: u64, is_taken: bool, start: usize) -> Result<Option<(usize, Receipt)>> {
+        let attempt = async |rows: usize| (rows, self.write(writer, seq, start..start + rows).await);
+        let at_once = if is_taken { BATCHES_IN_FLIGHT_MAX } else { 1 };
+        let mut attempts = pin!(stream::iter(self.sizes(start)).map(attempt).buffered(at_once));
         while let Some((rows, outcome)) = attempts.next().await {
             match outcome {
-                Ok(receipt) => return Ok((rows, receipt.wave)),
+                Ok(receipt) => return Ok(Some((rows, receipt))),
                 Err(Error::Rejected(cause)) if cause == Refusal::SequenceReused.to_string() => {}
-                // Too many bytes for one batch.
+                // Too much for one batch.
                 Err(Error::Invalid(_)) if rows > 1 => {}
                 Err(error) => bail!(
-                    "the cluster refused lines {} to {}: {error}\n\
-                     Only the rows before them are imported. Mend the cause, and run the same command again.",
-                    lines[start],
-                    lines[start + rows - 1]
+                    "the cluster refused {}: {error}\n\
+                     Only earlier rows are imported. Mend the cause, and run the same command again.",
+                    self.lines(start..start + rows)
                 ),
             }
         }
-        bail!(
-            "lines {} to {} differ from those that were imported as {:?}, so the import stops before them.\n\
-             If rows were edited, sorted, inserted or removed, undo that: new rows go at the end, and so do corrections.\n\
-             If this is another file and all of its rows are new, give it a name of its own with --name.",
-            lines[start],
-            lines[start + left - 1],
-            self.name
-        )
+        Ok(None)
+    }
+
+    async fn write(&self, writer: &str, seq: u64, rows: Range<usize>) -> Result<Receipt, Error> {
+        let batch = Batch::of_updates(self.graph, self.sheet.updates[rows].iter().cloned());
+        self.client.named_writer(writer, seq).write(batch).await
+    }
+
+    fn lines(&self, rows: Range<usize>) -> String {
+        let lines = || self.sheet.lines[rows.clone()].iter();
+        format!("lines {} to {}", lines().min().unwrap_or(&0), lines().max().unwrap_or(&0))
     }
 }

@@ -1,184 +1,178 @@
-//! Turns a CSV file into updates, or names what is wrong with it.
+//! Checks a file's readings against each other, and puts them in order of time.
 
-use super::excerpt;
-use super::header::{Column, Header, rows};
-use super::numbers::{Decimal, Numbers};
-use super::times::{DateOrder, Times};
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use csv::StringRecord;
-use encoding_rs::Encoding;
-use jiff::tz::{TimeZone, TimeZoneDatabase};
-use std::collections::HashMap;
+use super::folds;
+use super::times::Stamp;
+use super::values::Quality;
+use anyhow::{Error, Result, anyhow, ensure};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use wavefront_client::SignalInfo;
-use wavefront_graph::{Update, Value};
+use wavefront_graph::{Merge, SignalId, Update, Value};
 
-/// The whole file is checked, and held in memory, before any of it is sent.
-pub const FILE_BYTES_MAX: u64 = 512 << 20;
 const PROBLEMS_SHOWN_MAX: usize = 5;
 
-/// What a file may leave in doubt.
-#[derive(clap::Args)]
-pub struct Spelling {
-    /// The zone of times that have no offset, such as Europe/Oslo or UTC
-    #[arg(long, value_name = "ZONE", value_parser = |name: &str| TimeZoneDatabase::bundled().get(name))]
-    time_zone: Option<TimeZone>,
-    /// How to read 05/01/2027, if no other date of the file settles it
-    #[arg(long, value_name = "ORDER")]
-    date_order: Option<DateOrder>,
-    /// How to read 1.234, if no other number of the file settles it
-    #[arg(long, value_name = "MARK")]
-    decimal: Option<Decimal>,
-    /// The encoding of a file without a byte-order mark, such as windows-1252
-    #[arg(long, default_value = "utf-8", value_parser = |name: &str| Encoding::for_label(name.as_bytes()).ok_or("unknown encoding"))]
-    encoding: &'static Encoding,
-    /// A column to leave out
-    #[arg(long, value_name = "COLUMN")]
-    ignore: Vec<String>,
+/// A reading as the file has it.
+pub struct Entry {
+    pub line: u32,
+    pub source: SignalId,
+    pub key: Option<u64>,
+    pub stamp: Option<Stamp>,
+    pub revision: u64,
+    /// `None` for a gap.
+    pub value: Option<Value>,
+    pub quality: Quality,
 }
 
+impl Entry {
+    fn meter(&self) -> (SignalId, u64) {
+        (self.source, self.key.unwrap_or(0))
+    }
+
+    fn at_ms(&self) -> Option<u64> {
+        self.stamp.map(|stamp| stamp.earlier)
+    }
+}
+
+/// What has been read of a file, in its order.
+#[derive(Default)]
+pub struct Draft {
+    entries: Vec<Entry>,
+    /// How many values `--only` has left out.
+    pub unwanted: usize,
+    /// The first few that differ, each with its first line.
+    problems: Vec<(u32, String)>,
+    rows_refused: usize,
+}
+
+/// The updates of a file, in the order in which they are sent.
 pub struct Sheet<'a> {
     pub updates: Vec<Update>,
     /// The line of each update.
     pub lines: Vec<u32>,
-    pub columns_left_out: Vec<String>,
+    pub gaps: usize,
+    pub unwanted: usize,
+    /// How many readings were left out, as another of the file has the same identity and stands.
+    pub superseded: usize,
     /// Rising.
     signals: &'a [SignalInfo],
 }
 
-pub fn read<'a>(bytes: &[u8], spelling: &Spelling, signals: &'a [SignalInfo]) -> Result<Sheet<'a>> {
-    let is_workbook = bytes.starts_with(b"PK\x03\x04") || bytes.starts_with(b"\xd0\xcf\x11\xe0");
-    ensure!(!is_workbook, "this is a workbook or an archive: save the sheet as CSV");
-    let (text, encoding, is_garbled) = spelling.encoding.decode(bytes);
-    ensure!(
-        !is_garbled && !text.contains('\0'),
-        "this is not {} text: save it as CSV UTF-8, or name its encoding, such as --encoding windows-1252",
-        encoding.name()
-    );
-    let header = Header::find(&text, &spelling.ignore)?;
-    let mut reader = RowReader::new(&text, &header, spelling, signals);
-    let mut sheet = Sheet { updates: vec![], lines: vec![], columns_left_out: header.unknown(), signals };
-    let (mut problems, mut problem_count) = (Vec::new(), 0);
-    let mut lines = Lines { text: text.as_bytes(), at: 0, line: 1 };
-    for (place, row) in rows(&text, header.separator).into_records().enumerate() {
-        let row = row?;
-        let line = lines.of(&row);
-        let is_blank = row.iter().all(|cell| cell.trim_matches(|c: char| c.is_whitespace() || c == '\x1a').is_empty());
-        if is_blank || header.is_repeated_by(&row) || place < header.title_rows && reader.is_title(&row) {
-            continue;
-        }
-        match reader.update(&row) {
-            Ok(update) => {
-                sheet.updates.push(update);
-                sheet.lines.push(line);
-            }
-            Err(problem) => {
-                problem_count += 1;
-                problems.extend((problem_count <= PROBLEMS_SHOWN_MAX).then(|| format!("\n  line {line}: {problem}")));
-            }
+impl Draft {
+    pub fn push(&mut self, entry: Entry) {
+        self.entries.push(entry);
+    }
+
+    pub fn refuse(&mut self, line: u32, problem: Error) {
+        self.rows_refused += 1;
+        if self.problems.len() < PROBLEMS_SHOWN_MAX {
+            let problem = problem.to_string();
+            let is_new = self.problems.iter().all(|(_, other)| *other != problem);
+            self.problems.extend(is_new.then_some((line, problem)));
         }
     }
-    let rows = if problem_count == 1 { "row" } else { "rows" };
-    ensure!(problem_count == 0, "{problem_count} {rows} cannot be read{}", problems.concat());
-    Ok(sheet)
+
+    pub fn finish(mut self, signals: &[SignalInfo]) -> Result<Sheet<'_>> {
+        if self.rows_refused == 0 {
+            self.refuse_blanks(signals);
+            self.settle_folds();
+        }
+        let shown: String = self.problems.iter().map(|(line, problem)| format!("\n  line {line}: {problem}")).collect();
+        let rows = if self.rows_refused == 1 { "row" } else { "rows" };
+        ensure!(self.rows_refused == 0, "{} {rows} cannot be read{shown}", self.rows_refused);
+        ensure!(!self.entries.is_empty() || self.unwanted == 0, "--only matches no meter of the file");
+
+        let Self { mut entries, unwanted, .. } = self;
+        let all = entries.len();
+        entries.retain(|entry| entry.value.is_some());
+        let with_values = entries.len();
+        drop_superseded(&mut entries, signals);
+        // A row without a time keeps its place, since its order is all that it has.
+        for dated in entries.chunk_by_mut(|one, next| one.stamp.is_some() && next.stamp.is_some()) {
+            dated.sort_by_key(Entry::at_ms);
+        }
+        let (gaps, superseded) = (all - with_values, with_values - entries.len());
+        let update = |entry: Entry| {
+            let ((source, key), at_ms) = (entry.meter(), entry.at_ms());
+            Some((Update { source, key, value: entry.value?, at_ms, revision: entry.revision }, entry.line))
+        };
+        let (updates, lines) = entries.into_iter().filter_map(update).unzip();
+        Ok(Sheet { updates, lines, gaps, unwanted, superseded, signals })
+    }
+
+    /// A cell that is empty where others are filled was most likely meant to repeat the one above it.
+    fn refuse_blanks(&mut self, signals: &[SignalInfo]) {
+        let having = |has: fn(&Entry) -> bool| -> HashSet<_> {
+            self.entries.iter().filter(|entry| has(entry)).map(|entry| entry.source).collect()
+        };
+        let (keyed, dated) = (having(|entry| entry.key.is_some()), having(|entry| entry.stamp.is_some()));
+        let blank = |entry: &Entry| {
+            let sums_by_key = || !keyed.is_empty() && signal(signals, entry.source).merge == Some(Merge::SumByKey);
+            let problem = if entry.key.is_none() && (keyed.contains(&entry.source) || sums_by_key()) {
+                "the key is empty, though other rows have one: fill it in"
+            } else if entry.stamp.is_none() && dated.contains(&entry.source) {
+                "the time is empty, though other rows of this source have one: fill it in"
+            } else if entry.stamp.is_none() && entry.revision > 0 {
+                "a revision needs the time of the reading that it revises"
+            } else {
+                return None;
+            };
+            Some((entry.line, problem))
+        };
+        for (line, problem) in self.entries.iter().filter_map(blank).collect::<Vec<_>>() {
+            self.refuse(line, anyhow!(problem));
+        }
+    }
+
+    fn settle_folds(&mut self) {
+        let in_doubt = self.entries.iter().filter(|entry| entry.stamp.is_some_and(Stamp::is_in_doubt));
+        let mut meters: BTreeMap<_, (Vec<usize>, Vec<Stamp>)> =
+            in_doubt.map(|entry| (entry.meter(), Default::default())).collect();
+        for (place, entry) in self.entries.iter().enumerate() {
+            if let Some((meter, stamp)) = meters.get_mut(&entry.meter()).zip(entry.stamp) {
+                meter.extend([(place, stamp)]);
+            }
+        }
+        for (places, mut stamps) in meters.into_values() {
+            for unsettled in folds::settle(&mut stamps) {
+                let problem = "this time came twice, as the clocks went back, and the order of the meter's rows does \
+                               not tell which is meant: add its offset, such as +01:00";
+                self.refuse(self.entries[places[unsettled]].line, anyhow!(problem));
+            }
+            places.into_iter().zip(stamps).for_each(|(place, stamp)| self.entries[place].stamp = Some(stamp));
+        }
+    }
+}
+
+/// Keeps one reading of each identity: the highest revision, then the best quality, then the last in the file.
+fn drop_superseded(entries: &mut Vec<Entry>, signals: &[SignalInfo]) {
+    let mut standing = HashMap::new();
+    let mut is_kept = vec![true; entries.len()];
+    for (place, entry) in entries.iter().enumerate() {
+        if has_identity(signal(signals, entry.source), entry.at_ms()) {
+            let rank = (entry.revision, entry.quality, place);
+            let best = standing.entry((entry.meter(), entry.at_ms())).or_insert(rank);
+            is_kept[rank.min(*best).2] = rank == *best;
+            *best = rank.max(*best);
+        }
+    }
+    let mut is_kept = is_kept.into_iter();
+    entries.retain(|_| is_kept.next() == Some(true));
+}
+
+fn has_identity(source: &SignalInfo, at_ms: Option<u64>) -> bool {
+    at_ms.is_some() && matches!(source.merge, Some(Merge::Last | Merge::SumByKey))
+}
+
+fn signal(signals: &[SignalInfo], id: SignalId) -> &SignalInfo {
+    &signals[signals.partition_point(|signal| signal.id < id)]
 }
 
 impl Sheet<'_> {
     pub fn source_of(&self, update: &Update) -> &str {
-        &self.signals[self.signals.partition_point(|signal| signal.id < update.source)].name
-    }
-}
-
-/// Numbers lines as an editor does. The parser's own count is off after empty lines and carriage returns.
-struct Lines<'a> {
-    text: &'a [u8],
-    at: usize,
-    line: u32,
-}
-
-impl Lines<'_> {
-    fn of(&mut self, row: &StringRecord) -> u32 {
-        let start = row.position().map_or(0, |position| position.byte() as usize);
-        while self.at < start || matches!(self.text.get(self.at), Some(b'\r' | b'\n')) {
-            let rest = &self.text[self.at..];
-            self.line += u32::from(matches!(rest[0], b'\r' | b'\n') && !rest.starts_with(b"\r\n"));
-            self.at += 1;
-        }
-        self.line
-    }
-}
-
-struct RowReader<'a> {
-    header: &'a Header,
-    signals: HashMap<&'a str, &'a SignalInfo>,
-    by_lower_case: HashMap<String, &'a str>,
-    numbers: Numbers,
-    times: Times,
-}
-
-impl<'a> RowReader<'a> {
-    fn new(text: &str, header: &'a Header, spelling: &Spelling, signals: &'a [SignalInfo]) -> Self {
-        let signals: HashMap<_, _> = signals.iter().map(|signal| (signal.name.as_str(), signal)).collect();
-        let (mut decimal, mut order) = (spelling.decimal, spelling.date_order);
-        for row in rows(text, header.separator).into_records().map_while(Result::ok).skip(header.title_rows) {
-            let cell = |column| header.cell(&row, column).trim();
-            // A user's type is JSON in any language, and tells nothing of the other numbers.
-            let is_number = |signal: &&SignalInfo| matches!(signal.value_type.as_str(), "int" | "float");
-            let value = || signals.get(cell(Column::Source)).is_some_and(is_number).then(|| cell(Column::Value));
-            let mut numbers = std::iter::once_with(value).flatten().chain([cell(Column::Key), cell(Column::AtMs)]);
-            decimal = decimal.or_else(|| numbers.find_map(Decimal::shown_by));
-            order = order.or_else(|| DateOrder::shown_by(cell(Column::Time)));
-        }
-        let numbers = Numbers { decimal, is_comma_separated: header.separator == b',' };
-        let by_lower_case = signals.keys().map(|&name| (name.to_lowercase(), name)).collect();
-        Self { header, signals, by_lower_case, numbers, times: Times::new(order, spelling.time_zone.clone()) }
+        &signal(self.signals, update.source).name
     }
 
-    fn signal(&self, row: &StringRecord) -> Option<&'a SignalInfo> {
-        let name = self.header.cell(row, Column::Source);
-        self.signals.get(name).or_else(|| self.signals.get(name.trim())).copied()
+    /// Whether the cluster knows each of the updates when it comes again.
+    pub fn all_have_identity(&self) -> bool {
+        self.updates.iter().all(|update| has_identity(signal(self.signals, update.source), update.at_ms))
     }
-
-    /// Sorting a sheet can move readings above its header.
-    fn is_title(&self, row: &StringRecord) -> bool {
-        self.signal(row).is_none() || self.header.cell(row, Column::Value).trim().is_empty()
-    }
-
-    fn update(&mut self, row: &StringRecord) -> Result<Update> {
-        let header = self.header;
-        header.check(row)?;
-        let name = || excerpt(header.cell(row, Column::Source));
-        let signal = self.signal(row).with_context(|| {
-            let hint = self.by_lower_case.get(&header.cell(row, Column::Source).trim().to_lowercase());
-            let hint = hint.map_or(String::new(), |name| format!(", but it has {name:?}: letter case counts in names"));
-            format!("the graph has no source {}{hint}", name())
-        })?;
-        ensure!(signal.is_source, "{} is a reactor, and only sources can be written", name());
-
-        let numbers = self.numbers;
-        let value = parsed(header.cell(row, Column::Value), "value", |text| value(text, &signal.value_type, numbers))?;
-        let value = value.with_context(|| format!("{} has no value: fill it in, or remove the row", name()))?;
-        let key = parsed(header.cell(row, Column::Key), "key", |text| numbers.whole(text))?.unwrap_or(0);
-        let at_ms = parsed(header.cell(row, Column::AtMs), "at_ms", |text| numbers.whole(text))?;
-        let time = parsed(header.cell(row, Column::Time), "time", |text| self.times.unix_ms(text))?;
-        Ok(Update { source: signal.id, key, value, at_ms: at_ms.or(time), revision: 0 })
-    }
-}
-
-/// `None` for an empty cell. The parser's error goes on from "the value "x"".
-fn parsed<T>(cell: &str, what: &str, parse: impl FnOnce(&str) -> Result<T>) -> Result<Option<T>> {
-    let text = Some(cell.trim()).filter(|text| !text.is_empty());
-    text.map(parse).transpose().map_err(|problem| anyhow!("the {what} {} {problem}", excerpt(cell.trim())))
-}
-
-fn value(text: &str, value_type: &str, numbers: Numbers) -> Result<Value> {
-    Ok(match value_type {
-        "int" => Value::Int(numbers.whole(text)?),
-        "float" => Value::Float(numbers.float(text)?),
-        "bool" => Value::Bool(match text.to_lowercase().as_str() {
-            "true" | "yes" | "on" | "1" => true,
-            "false" | "no" | "off" | "0" => false,
-            _ => bail!("is neither true nor false"),
-        }),
-        _ => Value::from_json(&serde_json::from_str(text).map_err(|error| anyhow!("is not JSON: {error}"))?),
-    })
 }

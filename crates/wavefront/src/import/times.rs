@@ -1,9 +1,13 @@
 //! Dates and times as spreadsheets write them. One that can be read in two ways is refused.
 
-use anyhow::{Context, Result, bail, ensure};
-use jiff::Timestamp;
+use super::Options;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use jiff::civil::{DateTime, Time};
 use jiff::fmt::strtime;
-use jiff::tz::{AmbiguousOffset, TimeZone};
+use jiff::tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase};
+use jiff::{SignedDuration, Span, Timestamp};
+use std::borrow::Cow;
+use wavefront_graph::check_at_ms;
 
 const DATES: [&str; 10] = [
     "%Y-%m-%d",
@@ -18,9 +22,26 @@ const DATES: [&str; 10] = [
     "%Y%m%d",
 ];
 const CLOCKS: [&str; 7] = ["T%H:%M:%S%.f", " %H:%M:%S%.f", "T%H:%M", " %H:%M", " %I:%M:%S%.f %p", " %I:%M %p", ""];
-const OFFSETS: [&str; 3] = ["", " %:z", " %z"];
-/// March 1973. A smaller number is more likely to count seconds or days.
-const PLAUSIBLE_MS_MIN: u64 = 100_000_000_000;
+const OFFSETS: [&str; 6] = ["", " %:z", " %z", " %:::z", " UTC%:::z", " GMT%:::z"];
+/// Abbreviations that mean one offset the world over, in minutes. Others, like CST and BST, need `--time-zone`.
+const ABBREVIATIONS: [(&[&str], i32); 15] = [
+    (&["Z", "UTC", "GMT", "WET"], 0),
+    (&["CET", "MEZ", "WEST"], 60),
+    (&["CEST", "MESZ", "EET", "SAST"], 120),
+    (&["EEST"], 180),
+    (&["AWST", "HKT", "SGT"], 480),
+    (&["JST", "KST"], 540),
+    (&["ACST"], 570),
+    (&["AEST"], 600),
+    (&["ACDT"], 630),
+    (&["AEDT"], 660),
+    (&["NZST"], 720),
+    (&["NZDT"], 780),
+    (&["EDT"], -240),
+    (&["MDT"], -360),
+    (&["PDT"], -420),
+];
+const FORM: &str = "write times like 2027-01-05 14:30";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum DateOrder {
@@ -49,16 +70,51 @@ fn short_date(text: &str) -> Option<(u8, u8, usize)> {
     Some((parts.next()?.parse().ok()?, parts.next()?.parse().ok()?, parts.next()?.len()))
 }
 
+/// A reading's time in Unix milliseconds. The two differ for a local time that came twice, as the clocks went back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Stamp {
+    pub earlier: u64,
+    pub later: u64,
+}
+
+impl Stamp {
+    pub fn at(at_ms: u64) -> Self {
+        Self { earlier: at_ms, later: at_ms }
+    }
+
+    pub fn is_in_doubt(self) -> bool {
+        self.earlier != self.later
+    }
+}
+
+/// A time of day that has a cell of its own, such as 8, 0830 or 08:30-09:00, as it is written after a date.
+pub fn clock(cell: &str) -> Cow<'_, str> {
+    let is_plain = |text: &str| text.len() <= 5 && text.contains(':');
+    match cell.split_once(['-', '–']) {
+        Some((start, end)) if is_plain(start.trim()) && is_plain(end.trim()) => return start.trim().into(),
+        _ if !cell.bytes().all(|byte| byte.is_ascii_digit()) => return cell.into(),
+        _ => {}
+    }
+    match cell.len() {
+        1 | 2 => format!("{cell:0>2}:00").into(),
+        3 | 4 => format!("{}:{}", &cell[..cell.len() - 2], &cell[cell.len() - 2..]).into(),
+        6 => format!("{}:{}:{}", &cell[..2], &cell[2..4], &cell[4..]).into(),
+        _ => cell.into(),
+    }
+}
+
 /// How one file writes its times.
 pub struct Times {
     order: Option<DateOrder>,
     zone: Option<TimeZone>,
+    /// The length of the intervals, if times are their ends.
+    interval: Option<Span>,
     /// No text fits two of these in different ways, so the last one that fitted can be tried first.
     formats: Vec<String>,
 }
 
 impl Times {
-    pub fn new(order: Option<DateOrder>, zone: Option<TimeZone>) -> Self {
+    pub fn new(order: Option<DateOrder>, options: &Options) -> Result<Self> {
         let mut dates = DATES.map(String::from).to_vec();
         if let Some(order) = order {
             let date = if order == DateOrder::Dmy { "%d/%m/" } else { "%m/%d/" };
@@ -68,47 +124,128 @@ impl Times {
         }
         let with_clocks = dates.iter().flat_map(|date| CLOCKS.map(|clock| format!("{date}{clock}")));
         let formats = with_clocks.flat_map(|format| OFFSETS.map(|offset| format!("{format}{offset}"))).collect();
-        Self { order, zone, formats }
+        let (zone, interval) = (options.time_zone.clone(), options.interval_end);
+        ensure!(!interval.is_some_and(|length| length.is_negative()), "--interval-end is a length, such as 30m");
+        ensure!(
+            zone.is_some() || interval.is_none_or(|interval| SignedDuration::try_from(interval).is_ok()),
+            "days and months differ in length: add --time-zone to this --interval-end"
+        );
+        Ok(Self { order, zone, interval, formats })
     }
 
-    pub fn unix_ms(&mut self, text: &str) -> Result<u64> {
-        if let Ok(number) = text.parse::<u64>() {
-            ensure!(
-                number >= PLAUSIBLE_MS_MIN,
-                "is too small for Unix milliseconds: write times like 2027-01-05 14:30"
-            );
-            return Ok(number);
-        }
-        let moment = text.parse().or_else(|_| self.spelled(text))?;
-        moment.as_millisecond().try_into().ok().context("is before 1970")
+    /// When the reading was taken, or its interval began.
+    pub fn stamp(&mut self, text: &str) -> Result<Stamp> {
+        let [earlier, later] = match (text.parse::<u64>(), text.len()) {
+            // 20270105, and so on down to the second. As Unix times these would be far in the future.
+            (Ok(_), 8 | 10 | 12 | 14) if text.starts_with('2') => {
+                self.spelled(&format!("{} {}", &text[..8], clock(&text[8..])))?
+            }
+            (Ok(seconds), 9 | 10) => return self.of_unix_ms(seconds * 1000),
+            (Ok(ms), 12 | 13) => return self.of_unix_ms(ms),
+            (Ok(_), _) => bail!("is neither a date nor Unix seconds or milliseconds: {FORM}"),
+            (Err(_), _) => text.parse().map(|moment| [moment; 2]).or_else(|_| self.spelled(text))?,
+        };
+        Ok(Stamp { earlier: self.start_ms(earlier)?, later: self.start_ms(later)? })
     }
 
-    fn spelled(&mut self, text: &str) -> Result<Timestamp> {
+    pub fn of_unix_ms(&self, ms: u64) -> Result<Stamp> {
+        check_at_ms(ms).map_err(|cause| anyhow!("cannot be used, since {cause}"))?;
+        self.start_ms(Timestamp::from_millisecond(ms as i64)?).map(Stamp::at)
+    }
+
+    fn start_ms(&self, moment: Timestamp) -> Result<u64> {
+        reading_ms(match self.interval {
+            Some(length) => {
+                moment.to_zoned_datetime(self.zone.clone().unwrap_or(TimeZone::UTC)).checked_sub(length)?.timestamp()
+            }
+            None => moment,
+        })
+    }
+
+    fn spelled(&mut self, text: &str) -> Result<[Timestamp; 2]> {
         ensure!(
             self.order.is_some() || short_date(text).is_none(),
             "could begin with the day or the month: say which with --date-order dmy or --date-order mdy"
         );
-        let utc = ["Z", "UTC", "GMT"].iter().find_map(|suffix| text.strip_suffix(suffix));
-        let text = utc.unwrap_or(text).trim_end();
-        let fit = |(place, format): (usize, &String)| {
-            let fields = strtime::parse(format, text).ok()?;
-            // `%Y` takes the "27" of 27/01/05 too.
-            Some((place, fields.to_datetime().ok().filter(|local| local.year() >= 1000)?, fields.offset()))
-        };
-        let Some((place, local, offset)) = self.formats.iter().enumerate().find_map(fit) else {
-            bail!("is not a date, or not in the order of the file's other dates: write times like 2027-01-05 14:30");
-        };
-        self.formats[..=place].rotate_right(1);
-        let own_zone = utc.map(|_| TimeZone::UTC).or(offset.map(TimeZone::fixed));
-        let zone = own_zone.as_ref().or(self.zone.as_ref());
-        let moment = zone.context("has no time zone: name one, such as --time-zone Europe/Oslo or --time-zone UTC")?;
-        let moment = moment.to_ambiguous_timestamp(local);
-        match moment.offset() {
-            AmbiguousOffset::Unambiguous { .. } => Ok(moment.unambiguous()?),
-            AmbiguousOffset::Gap { .. } => bail!("never was, as the clocks went forward then: is the time zone right?"),
-            AmbiguousOffset::Fold { .. } => {
-                bail!("came twice, as the clocks went back: add its offset, such as +01:00")
+        let (text, zone_name) = split_zone(start_of_range(text.trim_end()));
+        let (local, offset) = self.local(text)?;
+        match (offset, zone_name) {
+            (Some(offset), _) => Ok([offset.to_timestamp(local)?; 2]),
+            (None, Some(name)) if name.contains('/') => {
+                self.in_zone(local, &TimeZoneDatabase::bundled().get(name).ok().context("has an unknown time zone")?)
+            }
+            (None, Some(name)) => Ok([self.abbreviated(local, &name.to_uppercase())?; 2]),
+            (None, None) => {
+                let unknown = "has no time zone: name one, such as --time-zone Europe/Oslo or --time-zone UTC";
+                self.in_zone(local, self.zone.as_ref().context(unknown)?)
             }
         }
+    }
+
+    fn local(&mut self, text: &str) -> Result<(DateTime, Option<Offset>)> {
+        let day_end = [" 24:00", "T24:00"].iter().find_map(|clock| text.find(clock));
+        let text = day_end.map_or(Cow::from(text), |at| format!("{}00{}", &text[..=at], &text[at + 3..]).into());
+        let fit = |(place, format): (usize, &String)| {
+            let fields = strtime::parse(format, &*text).ok()?;
+            // `%Y` takes the "27" of 27/01/05 too.
+            let is_sound = |local: &DateTime| local.year() >= 1000 && (day_end.is_none() || local.time() == Time::MIN);
+            Some((place, fields.to_datetime().ok().filter(is_sound)?, fields.offset()))
+        };
+        let Some((place, local, offset)) = self.formats.iter().enumerate().find_map(fit) else {
+            bail!("is not a date, or not in the order of the file's other dates: {FORM}");
+        };
+        self.formats[..=place].rotate_right(1);
+        Ok((if day_end.is_some() { local.tomorrow()? } else { local }, offset))
+    }
+
+    fn abbreviated(&self, local: DateTime, name: &str) -> Result<Timestamp> {
+        let own = self.zone.iter().find_map(|zone| {
+            let moments = self.in_zone(local, zone).ok()?;
+            moments.into_iter().find(|&moment| zone.to_offset_info(moment).abbreviation() == name)
+        });
+        let known = || {
+            let (_, minutes) = ABBREVIATIONS.iter().find(|(names, _)| names.contains(&name))?;
+            Offset::from_seconds(minutes * 60).ok()?.to_timestamp(local).ok()
+        };
+        own.or_else(known).with_context(|| {
+            format!("ends in {name}, which is no one offset: give a --time-zone whose clocks showed {name} then")
+        })
+    }
+
+    /// The first and the last moment at which the zone's clocks showed this time.
+    fn in_zone(&self, local: DateTime, zone: &TimeZone) -> Result<[Timestamp; 2]> {
+        let offsets = |local| match zone.to_ambiguous_timestamp(local).offset() {
+            AmbiguousOffset::Unambiguous { offset } => [Some(offset); 2],
+            AmbiguousOffset::Fold { before, after } => [Some(before), Some(after)],
+            AmbiguousOffset::Gap { .. } => [None; 2],
+        };
+        // An interval that ends as the clocks change may be stamped by the clock of before the change.
+        let just_before = self.interval.map(|_| offsets(local.saturating_sub(SignedDuration::from_nanos(1))));
+        let offsets = || offsets(local).into_iter().chain(just_before.into_iter().flatten()).flatten();
+        let never = "never was, as the clocks went forward then: is the time zone right?";
+        let (first, last) = offsets().max().zip(offsets().min()).context(never)?;
+        Ok([first.to_timestamp(local)?, last.to_timestamp(local)?])
+    }
+}
+
+pub fn reading_ms(moment: Timestamp) -> Result<u64> {
+    let ms = u64::try_from(moment.as_millisecond()).ok();
+    ms.filter(|&ms| check_at_ms(ms).is_ok()).context("is before 2000 or after 2200")
+}
+
+/// Of "05.01.2027 08:00 - 05.01.2027 09:00". An end with a zone or a PM, which may hold for both, is left to fail.
+fn start_of_range(text: &str) -> &str {
+    let is_plain =
+        |end: &str| end.contains(':') && end.bytes().all(|byte| byte.is_ascii_digit() || b" ./-:".contains(&byte));
+    text.split_once(" - ").filter(|(start, end)| start.contains(':') && is_plain(end)).map_or(text, |(start, _)| start)
+}
+
+/// Parts a time from the letters at its end, such as Z, CET, (CET) or Europe/Oslo.
+fn split_zone(text: &str) -> (&str, Option<&str>) {
+    let inner = text.strip_suffix(')').unwrap_or(text);
+    let time = inner.trim_end_matches(|c: char| c.is_ascii_alphabetic() || "/_".contains(c));
+    match &inner[time.len()..] {
+        name if ["", "am", "pm"].iter().any(|other| other.eq_ignore_ascii_case(name)) => (text, None),
+        name => (time.trim_end_matches([' ', '(']), Some(name)),
     }
 }

@@ -1,0 +1,58 @@
+//! Which times a reading may have.
+
+use crate::Update;
+use crate::limits::{AT_MS_MAX, AT_MS_MIN};
+use std::ops::RangeInclusive;
+
+/// No time in these years falls in it when it is counted in another unit.
+const AT_MS: RangeInclusive<u64> = AT_MS_MIN..=AT_MS_MAX;
+
+impl Update {
+    /// Refuses a time that no reading can have, and a revision that has no time and so would count as a new update.
+    #[inline]
+    pub fn check_dating(&self) -> Result<(), String> {
+        match self.at_ms {
+            Some(at_ms) => check_at_ms(at_ms),
+            None if self.revision > 0 => Err("a revision needs the at_ms of the reading that it revises".into()),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Refuses an `at_ms` that cannot be the time of a reading, and names the unit that it is likely to be in.
+#[inline]
+pub fn check_at_ms(at_ms: u64) -> Result<(), String> {
+    if AT_MS.contains(&at_ms) { Ok(()) } else { Err(misdated(at_ms)) }
+}
+
+#[cold]
+fn misdated(at_ms: u64) -> String {
+    let side = if at_ms < AT_MS_MIN { "before 2000" } else { "after 2200" };
+    let guesses = [
+        (at_ms.saturating_mul(1000), "it looks like seconds, so multiply it by 1000"),
+        (at_ms / 1000, "it looks like microseconds, so divide it by 1000"),
+        (at_ms / 1_000_000, "it looks like nanoseconds, so divide it by 1000000"),
+    ];
+    let guess = guesses.into_iter().find(|(ms, _)| AT_MS.contains(ms));
+    let remedy = guess.map_or("give the Unix time in milliseconds, or leave it out", |(_, remedy)| remedy);
+    format!("at_ms {at_ms} is {side} as Unix milliseconds: {remedy}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_in_another_unit_is_refused_by_that_units_name() {
+        for ms in [AT_MS_MIN, 1_799_145_600_000, AT_MS_MAX] {
+            assert_eq!(check_at_ms(ms), Ok(()));
+            for (wrong, unit) in [(ms / 1000, " seconds"), (ms * 1000, "microseconds"), (ms * 1_000_000, "nanoseconds")]
+            {
+                assert!(check_at_ms(wrong).unwrap_err().contains(unit), "{wrong}");
+            }
+        }
+        for wrong in [0, AT_MS_MIN - 1, AT_MS_MAX + 1, u64::MAX] {
+            assert!(check_at_ms(wrong).unwrap_err().contains("give the Unix time"), "{wrong}");
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! NEM12, the Australian market's format for interval readings.
+//!
+//! A 200 record begins a channel. Each 300 record under it has a day of values, their quality and when they were last
+//! updated. Where the quality varies, 400 records give it for runs of intervals. A 900 record ends the file.
+
+use super::meters::{Meter, Meters};
+use super::numbers::{Decimal, Numbers};
+use super::sheet::{Draft, Entry};
+use super::text::{Row, SEPARATORS, TITLE_ROWS_MAX, rows};
+use super::times::{Stamp, reading_ms};
+use super::values::{self, Quality};
+use super::{Options, excerpt, parsed, units};
+use anyhow::{Context, Result, bail, ensure};
+use jiff::civil::DateTime;
+use jiff::tz::{self, Offset};
+use jiff::{SignedDuration, Timestamp};
+use std::collections::HashMap;
+use std::iter::Peekable;
+
+/// The market's clock has no summer time.
+const MARKET_TIME: Offset = tz::offset(10);
+const DAY_MINUTES: usize = 24 * 60;
+
+/// The separator, if this is such a file. Some distributors leave out the 100 record.
+pub fn separator(text: &str) -> Option<u8> {
+    SEPARATORS.into_iter().find(|&separator| {
+        let start: Vec<_> = rows(text, separator).take(TITLE_ROWS_MAX).collect();
+        let is_head = |row: &Row| row.cell(0) == "100" && row.cell(1).to_uppercase().starts_with("NEM1");
+        start.iter().any(is_head)
+            || matches!(&start[..], [channel, day, ..] if channel.cell(0) == "200" && day.cell(0) == "300")
+    })
+}
+
+pub fn read(text: &str, separator: u8, options: &Options, meters: &mut Meters, draft: &mut Draft) -> Result<()> {
+    ensure!(options.interval_end.is_none(), "NEM12 gives its own intervals: leave out --interval-end");
+    let shown = || rows(text, separator).find_map(|row| row.cells().find_map(Decimal::shown_by));
+    let decimal = options.decimal.or((separator == b',').then_some(Decimal::Point)).or_else(shown);
+    let numbers = Numbers::new(decimal, separator);
+    let mut file = Nem12 { options, meters, numbers, created: 0, channel: None, days: HashMap::new() };
+    let mut records = rows(text, separator).skip_while(|row| !matches!(row.cell(0), "100" | "200")).peekable();
+    let mut is_ended = false;
+    while let Some(record) = records.next() {
+        is_ended = record.cell(0) == "900";
+        let outcome = match record.cell(0) {
+            "100" => file.begin(&record),
+            "200" => file.begin_channel(&record),
+            "300" => file.read_day(&record, &mut records, draft),
+            // Details of a visit to the meter.
+            "500" | "900" => Ok(()),
+            other => bail!("line {}: no NEM12 record that can stand here begins with {}", record.line, excerpt(other)),
+        };
+        match outcome {
+            Err(problem) if record.cell(0) == "100" => return Err(problem),
+            Err(problem) => draft.refuse(record.line, problem),
+            Ok(()) => {}
+        }
+    }
+    ensure!(is_ended, "this NEM12 file does not end with a 900 record, so it may have been cut off");
+    Ok(())
+}
+
+#[derive(Clone, Copy)]
+enum Channel<'a> {
+    Read { meter: Meter<'a>, minutes: usize, shift: i32 },
+    Unwanted,
+    Refused,
+}
+
+struct Nem12<'a, 'b> {
+    options: &'a Options,
+    meters: &'a mut Meters<'b>,
+    numbers: Numbers,
+    /// The revision of days that do not say when they were updated.
+    created: u64,
+    channel: Option<Channel<'b>>,
+    /// The length of the intervals of each source, key and day.
+    days: HashMap<(&'b str, Option<u64>, Timestamp), usize>,
+}
+
+impl Nem12<'_, '_> {
+    fn begin(&mut self, record: &Row) -> Result<()> {
+        let version = record.cell(1).to_uppercase();
+        ensure!(version == "NEM12", "this is a {version} file, and only NEM12 can be read");
+        self.created = parsed(record.cell(2), "file's time", revision)?.unwrap_or(0);
+        self.channel = None;
+        Ok(())
+    }
+
+    fn begin_channel(&mut self, record: &Row) -> Result<()> {
+        let name = format!("{}/{}", record.cell(1), record.cell(4));
+        self.channel = Some(if self.options.wants(&name) { Channel::Refused } else { Channel::Unwanted });
+        if self.options.wants(&name) {
+            let meter = self.meters.find(&name, "", self.numbers)?;
+            let minutes = record.cell(8).parse().ok().filter(|&minutes| DAY_MINUTES.checked_rem(minutes) == Some(0));
+            let minutes = minutes.with_context(|| format!("{} is no interval's length", excerpt(record.cell(8))))?;
+            // Letter case means nothing here, and M is always mega.
+            let unit = Some(record.cell(7)).filter(|unit| !unit.starts_with('m')).map(String::from);
+            let unit = unit.unwrap_or_else(|| record.cell(7).to_uppercase());
+            self.channel = Some(Channel::Read { meter, minutes, shift: units::shift(&unit, &self.options.unit)? });
+        }
+        Ok(())
+    }
+
+    /// Takes from `rest` the rows that belong to this day.
+    fn read_day(
+        &mut self,
+        record: &Row,
+        rest: &mut Peekable<impl Iterator<Item = Row>>,
+        draft: &mut Draft,
+    ) -> Result<()> {
+        let is_flag = |cell: &str| cell.starts_with(char::is_alphabetic);
+        let mut cells: Vec<String> = record.cells().skip(2).map(String::from).collect();
+        // Some providers break a long record after a comma.
+        while cells.last().is_some_and(String::is_empty) && !cells.iter().any(|cell| is_flag(cell)) {
+            let Some(more) = rest.next() else { break };
+            cells.truncate(cells.iter().rposition(|cell| !cell.is_empty()).map_or(0, |last| last + 1));
+            cells.extend(more.cells().map(String::from));
+        }
+        let events: Vec<_> = std::iter::from_fn(|| rest.next_if(|row| row.cell(0) == "400")).collect();
+        let count =
+            cells.iter().position(|cell| is_flag(cell)).context("the record has no quality after its values")?;
+        let (meter, minutes, shift) = match self.channel.context("no 200 record stands before this one")? {
+            Channel::Read { meter, minutes, shift } => (meter, minutes, shift),
+            Channel::Unwanted => {
+                draft.unwanted += count;
+                return Ok(());
+            }
+            Channel::Refused => return Ok(()),
+        };
+        let expected = DAY_MINUTES / minutes;
+        ensure!(count == expected, "the day has {count} values, and intervals of {minutes} minutes need {expected}");
+        let midnight = parsed(record.cell(1), "date", |text| self.midnight(text))?.context("the date is empty")?;
+        ensure!(
+            *self.days.entry((&meter.source.name, meter.key, midnight)).or_insert(minutes) == minutes,
+            "this day stands twice with intervals of different lengths, which cannot replace each other: remove one"
+        );
+        let updated = cells.get(count + 3).map_or("", String::as_str);
+        let revision = parsed(updated, "update time", revision)?.unwrap_or(self.created);
+        let numbers = Numbers { shift, ..self.numbers };
+        for (place, quality) in qualities(&cells[count], &events, count)?.into_iter().enumerate() {
+            let start = midnight.checked_add(SignedDuration::from_mins((place * minutes) as i64))?;
+            let stamp = Some(Stamp::at(reading_ms(start)?));
+            let cell = if quality == Quality::Gap { "" } else { &cells[place] };
+            let value = parsed(cell, "value", |text| values::value(text, &meter.source.value_type, numbers))?;
+            let (line, source, key) = (record.line, meter.source.id, meter.key);
+            draft.push(Entry { line, source, key, stamp, revision, value, quality });
+        }
+        Ok(())
+    }
+
+    fn midnight(&self, date: &str) -> Result<Timestamp> {
+        let local = date_time(date)?;
+        // Western Australia has a market, and a clock, of its own.
+        let standard = self.options.time_zone.iter().flat_map(|zone| {
+            let moment = MARKET_TIME.to_timestamp(local).unwrap_or_default();
+            [0, 183].map(|days| zone.to_offset(moment - SignedDuration::from_hours(24 * days)))
+        });
+        ensure!(
+            standard.clone().min() == standard.clone().max(),
+            "is in market time, which has no summer time: leave out --time-zone"
+        );
+        let midnight = standard.min().unwrap_or(MARKET_TIME).to_timestamp(local)?;
+        reading_ms(midnight).map(|_| midnight)
+    }
+}
+
+/// Of each interval of a day.
+fn qualities(flag: &str, events: &[Row], count: usize) -> Result<Vec<Quality>> {
+    let quality = |flag: &str| match flag.chars().next().map(|letter| letter.to_ascii_uppercase()) {
+        Some('A' | 'F') => Ok(Some(Quality::Actual)),
+        Some('E' | 'S') => Ok(Some(Quality::Estimate)),
+        Some('N') => Ok(Some(Quality::Gap)),
+        Some('V') => Ok(None),
+        _ => bail!("{} is no quality of NEM12", excerpt(flag)),
+    };
+    let mut qualities = vec![quality(flag)?; count];
+    for event in events {
+        let bounds = event.cell(1).parse::<usize>().ok().zip(event.cell(2).parse::<usize>().ok());
+        let run = bounds.and_then(|(first, last)| qualities.get_mut(first.checked_sub(1)?..last));
+        run.with_context(|| format!("line {} names intervals that this day lacks", event.line))?
+            .fill(quality(event.cell(3))?);
+    }
+    qualities.into_iter().collect::<Option<_>>().context("its 400 records do not give every interval's quality")
+}
+
+/// Unix seconds, so that a later update stands.
+fn revision(text: &str) -> Result<u64> {
+    Ok(MARKET_TIME.to_timestamp(date_time(text)?)?.as_second().max(0) as u64)
+}
+
+fn date_time(text: &str) -> Result<DateTime> {
+    let padded = matches!(text.len(), 8 | 12 | 14).then(|| format!("{text:0<14}"));
+    let local = padded.and_then(|text| DateTime::strptime("%Y%m%d%H%M%S", text).ok());
+    local.context("is not like 20270105 or 20270105143000: a spreadsheet may have changed it, so use the original file")
+}

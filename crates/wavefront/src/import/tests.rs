@@ -1,0 +1,291 @@
+//! What files mean, or why they are refused. `tests/import.rs` has what a cluster makes of them.
+
+use super::*;
+use clap::Parser;
+use jiff::tz::TimeZone;
+use jiff::{SignedDuration, Timestamp};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use wavefront_graph::{Merge, SignalId, Update};
+
+#[derive(Parser)]
+struct Flags {
+    #[command(flatten)]
+    options: Options,
+}
+
+/// A line for each update, and one for each count of values that are not sent.
+fn understood(file: &str, flags: &str) -> Result<Vec<String>> {
+    let sources = [("live", "int"), ("tx", "int"), ("kwh", "float"), ("m/A", "int"), ("m/B", "int"), ("events", "int")];
+    let describe = |(id, (name, value_type)): (u32, (&str, &str))| SignalInfo {
+        id: SignalId(id),
+        name: name.into(),
+        value_type: value_type.into(),
+        is_source: true,
+        merge: Some(match name {
+            "tx" => Merge::SumByKey,
+            "events" => Merge::Sum,
+            _ => Merge::Last,
+        }),
+    };
+    let signals: Vec<_> = (0..).zip(sources).map(describe).collect();
+    let Flags { options } = Flags::try_parse_from(["import"].into_iter().chain(flags.split_whitespace()))?;
+    let sheet = read(file.as_bytes(), &options, &signals)?;
+    let line = |update @ Update { key, value, at_ms, .. }: &Update| {
+        let time = at_ms.map(|at_ms| Timestamp::from_millisecond(at_ms as i64).unwrap().strftime(" %F %R").to_string());
+        format!("{} {key} {value}{}", sheet.source_of(update), time.unwrap_or_default())
+    };
+    let counts = [(sheet.gaps, "gaps"), (sheet.superseded, "superseded"), (sheet.unwanted, "unwanted")];
+    let counts = counts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{count} {what}"));
+    Ok(sheet.updates.iter().map(line).chain(counts).collect())
+}
+
+#[track_caller]
+fn means(file: &str, flags: &str, expected: &[&str]) {
+    assert_eq!(understood(file, flags).unwrap_or_else(|error| panic!("{file}: {error:#}")), expected, "{file}");
+}
+
+#[track_caller]
+fn is_refused(file: &str, flags: &str, cause: &str) {
+    let said = format!("{:#}", understood(file, flags).expect_err(file));
+    assert!(said.contains(cause), "{file}: expected {cause:?}, got {said:?}");
+}
+
+const UTC: &str = "--time-zone UTC";
+
+#[test]
+fn a_time_is_read_in_each_of_its_spellings() {
+    for time in [
+        "202701060833",
+        "20270106083300",
+        "20270106T083300Z",
+        "1799224380",
+        "1799224380000",
+        "2027-01-06 09:33 CET",
+        "2027-01-06 09:33:00 (cet)",
+        "2027-01-06 10:33CEST",
+        "2027-01-06 09:33 Europe/Oslo",
+        "2027-01-06 09:33 UTC+01:00",
+        "06.01.2027 09:33 +01",
+        "06.01.2027 08:33 - 06.01.2027 09:33",
+        "6 Jan 2027 8:33 am",
+    ] {
+        means(&format!("source,time,value\nlive,{time},500"), UTC, &["live 0 500 2027-01-06 08:33"]);
+    }
+    let at = |time| format!("source,time,value\nlive,{time},1");
+    means(&at("2026-12-01 24:00"), UTC, &["live 0 1 2026-12-02 00:00"]);
+    means(&at("2026-12-31T24:00:00+01:00"), "", &["live 0 1 2026-12-31 23:00"]);
+    means(&at("2026-10-25 02:30 CEST"), "", &["live 0 1 2026-10-25 00:30"]);
+    means(&at("2026-11-01 01:30 CST"), "--time-zone America/Chicago", &["live 0 1 2026-11-01 07:30"]);
+    is_refused(&at("2026-11-01 01:30 CST"), "", "--time-zone whose clocks showed CST");
+    is_refused(&at("2026-12-01 24:30"), UTC, "is not a date");
+    is_refused(&at("202701060833"), "", "--time-zone");
+    is_refused(&at("1999-12-31 12:00"), UTC, "before 2000");
+    is_refused("source,at_ms,value\nlive,1799224380,1", "", "looks like seconds");
+}
+
+#[test]
+fn a_date_and_a_time_of_day_are_joined() {
+    for (columns, cells) in [
+        ("Date,Start Time", "2027-01-06,08:00"),
+        ("Date,Start Time,End Time", "2027-01-06,8:00 AM,8:14 AM"),
+        ("date,hour", "06.01.2027,8"),
+        ("DATE,TIME", "20270106,0800"),
+        ("time,day", "08:00-09:00,2027-01-06 00:00:00"),
+        ("date,time,Time Zone", "2027-01-06,09:00,CET"),
+    ] {
+        means(&format!("source,key,{columns},value\ntx,3,{cells},5"), UTC, &["tx 3 5 2027-01-06 08:00"]);
+    }
+    is_refused("source,date,time,value\nlive,2027-01-06,,5", UTC, "the time of day is empty");
+    is_refused("source,hour,value\nlive,8,5", UTC, "hours need a date");
+}
+
+#[test]
+fn times_may_be_the_ends_of_intervals() {
+    let hours = "source,date,hour,value\nlive,2027-01-05,1,1\nlive,2027-01-05,24,2";
+    is_refused(hours, UTC, "--interval-end");
+    means(hours, "--time-zone UTC --interval-end 1h", &["live 0 1 2027-01-05 00:00", "live 0 2 2027-01-05 23:00"]);
+    let ends = "source,Interval End,value\nlive,2026-04-01 00:00,1";
+    is_refused(ends, UTC, "--interval-end");
+    means(ends, "--time-zone Europe/Oslo --interval-end 1mo", &["live 0 1 2026-02-28 23:00"]);
+    is_refused(ends, "--interval-end 1d", "add --time-zone");
+}
+
+#[test]
+fn meters_are_told_apart_or_refused() {
+    let named = "source,meter,time,value\ntx,A,2027-01-05 00:00Z,1\ntx,B,2027-01-05 00:00Z,2";
+    is_refused(named, "", "--key 'A=1', or --hash-keys");
+    is_refused(named, "--key A=1 --key B=1", "would both be key 1");
+    means(named, "--key A=7 --key B=8", &["tx 7 1 2027-01-05 00:00", "tx 8 2 2027-01-05 00:00"]);
+    assert_eq!(understood(named, "--hash-keys").unwrap().len(), 2);
+    means("meter,value\nA,1\nB,2", "--source m/{}", &["m/A 0 1", "m/B 0 2"]);
+    means("meter,value\nA,1\nB,2", "--map A=live --map B=tx", &["live 0 1", "tx 0 2"]);
+    means("meter,value\n4,1\n5,2", "--source tx", &["tx 4 1", "tx 5 2"]);
+    is_refused("source,value\nA,1\nB,2", "--source tx", "would both be key 0");
+    is_refused("source,site,value\ntx,north,1", "", "--ignore 'site'");
+}
+
+#[test]
+fn an_empty_key_or_time_among_filled_ones_is_refused() {
+    is_refused("source,key,value\nlive,1,5\nlive,,6", "", "line 3: the key is empty");
+    is_refused("source,key,value\ntx,,5\nlive,1,6", "", "line 2: the key is empty");
+    is_refused("source,time,value\nlive,2027-01-05 00:00Z,5\nlive,,6", "", "line 3: the time is empty");
+    means("source,key,value\ntx,1,5\nlive,,6", "", &["tx 1 5", "live 0 6"]);
+}
+
+#[test]
+fn units_and_qualities_are_used_or_refused() {
+    let file = "source,value,unit,quality\nlive,500,Wh,ok\nlive,1.25,kWh,Estimated\nlive,9999,kWh,invalid";
+    is_refused(file, "", "--unit Wh");
+    means(file, "--unit Wh", &["live 0 500", "live 0 1250", "1 gaps"]);
+    means(&file.replace("live", "kwh"), "--unit kWh", &["kwh 0 0.5", "kwh 0 1.25", "1 gaps"]);
+    is_refused(file, "--unit kWh", "is not a whole number in the sources' unit");
+    is_refused(file, "--unit W", "cannot be converted");
+    is_refused(&file.replace(",Wh", ",mwh"), "--unit Wh", "cannot be converted");
+    is_refused(&file.replace(",Wh", ","), "--unit Wh", "the unit is empty");
+    is_refused(&file.replace("ok", "Q7"), "--unit Wh", "--quality 'Q7=actual'");
+    means(&file.replace("ok", "Q7"), "--unit Wh --quality q7=gap", &["live 0 1250", "2 gaps"]);
+    means("source,Value (kWh)\nlive,0.007", "--unit Wh", &["live 0 7"]);
+    is_refused("source,Value (kWh)\nlive,7", "", "--unit kWh");
+}
+
+#[test]
+fn the_hour_that_comes_twice_is_settled_by_the_order_of_the_rows() {
+    let london = "--source live --time-zone Europe/London";
+    let night = |clocks: &[&str]| {
+        (1..)
+            .zip(clocks)
+            .fold("time,value\n".to_owned(), |file, (value, clock)| file + &format!("2026-10-25 {clock},{value}\n"))
+    };
+    let four = [
+        "live 0 1 2026-10-24 23:00",
+        "live 0 2 2026-10-25 00:00",
+        "live 0 3 2026-10-25 01:00",
+        "live 0 4 2026-10-25 02:00",
+    ];
+    means(&night(&["00:00", "01:00", "01:00", "02:00"]), london, &four);
+    means(&night(&["01:00", "02:00", "02:00", "03:00"]), &format!("{london} --interval-end 1h"), &four);
+    is_refused(&night(&["00:00", "01:00", "02:00"]), london, "line 3: this time came twice");
+    is_refused(&night(&["01:00", "01:00", "01:30", "01:30"]), london, "came twice");
+}
+
+#[test]
+fn a_series_in_local_time_comes_back_as_it_was_around_every_change_of_the_clocks() {
+    let mut random = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1);
+    for _ in 0..300 {
+        let name = ["Europe/Oslo", "America/New_York", "Australia/Sydney"].choose(&mut random).unwrap();
+        let zone: TimeZone = jiff::tz::TimeZoneDatabase::bundled().get(name).unwrap();
+        let after = Timestamp::from_second(random.random_range(1_000_000_000..1_900_000_000)).unwrap();
+        let first = zone.following(after).next().unwrap().timestamp() - SignedDuration::from_hours(4);
+        let minutes = *[5, 15, 30, 60].choose(&mut random).unwrap();
+        let start = |step: i64| first + SignedDuration::from_mins(step * minutes);
+        let (is_end, is_by_old_clock) = (random.random_bool(0.5), random.random_bool(0.5));
+        let row = |step: i64, key: u8| {
+            let moment = start(step + i64::from(is_end));
+            let offset = zone.to_offset(if is_by_old_clock { start(step) } else { moment });
+            format!("tx,{key},{},{step}\n", offset.to_datetime(moment))
+        };
+        let steps = 0..8 * 60 / minutes;
+        let mut rows: Vec<_> = steps.clone().flat_map(|step| [row(step, 1), row(step, 2)]).collect();
+        if random.random_bool(0.5) {
+            rows.reverse();
+        }
+        let end = if is_end { format!("--interval-end {minutes}m") } else { String::new() };
+        let file = format!("source,key,time,value\n{}", rows.concat());
+        let read = understood(&file, &format!("--time-zone {name} {end} --only 1")).unwrap();
+        let expected = steps.map(|step| format!("tx 1 {step} {}", start(step).strftime("%F %R")));
+        assert_eq!(read[..read.len() - 1], expected.collect::<Vec<_>>(), "{file}");
+    }
+}
+
+#[test]
+fn a_missing_value_is_a_gap() {
+    let file =
+        "source,time,value\nlive,2027-01-05,Null\nlive,2027-01-06,unavailable\nlive,2027-01-07,\nlive,2027-01-08,4";
+    means(file, UTC, &["live 0 4 2027-01-08 00:00", "3 gaps"]);
+    is_refused("source,time,value\nlive,2027-01-05", UTC, "has no value");
+}
+
+#[test]
+fn flags_name_the_source_and_the_columns() {
+    let file = "Identifiant PRM;Date de debut;Date;Unite\n12345678901234;05/01/2027;06/01/2027;W\n\
+                Horodate;Valeur\n2027-01-05T00:30:00+01:00;812";
+    let flags = "--source live --column Horodate=time --column Valeur=value --interval-end 30m";
+    means(file, flags, &["live 0 812 2027-01-04 23:00"]);
+    means(&format!("{file}\n{file}"), flags, &["live 0 812 2027-01-04 23:00", "1 superseded"]);
+    is_refused("Compteur 1\nHorodate;Valeur\n2027-01-05T00:30:00+01:00;812", "", "--column Horodate=time");
+    is_refused("time,value\n2027-01-05 00:00Z,1", "", "--source");
+}
+
+#[test]
+fn each_meter_or_each_time_of_day_may_have_a_column() {
+    let wide = "Date:,today\ntime,A,B\n2027-01-06 00:00Z,3,\n2027-01-05 00:00Z,1,2";
+    let read = ["m/A 0 1 2027-01-05 00:00", "m/B 0 2 2027-01-05 00:00", "m/A 0 3 2027-01-06 00:00", "1 gaps"];
+    means(wide, "--source m/{}", &read);
+    means(&wide.replace("A,B", "m/A,m/B"), "", &read);
+    means(wide, "--source tx --key B=9 --only B", &["tx 9 2 2027-01-05 00:00", "1 gaps", "2 unwanted"]);
+    is_refused(wide, "", "no source \"A\"");
+    is_refused(wide, "--source tx", "\"A\" and \"B\" would both be key 0");
+    is_refused(wide, "--source tx --only C", "matches no meter");
+    let days = "source,date,00:00,12:00\nlive,2027-01-05,1,2";
+    means(days, UTC, &["live 0 1 2027-01-05 00:00", "live 0 2 2027-01-05 12:00"]);
+    is_refused(&days.replace("00:00", "24:00"), UTC, "--interval-end");
+}
+
+#[test]
+fn of_rows_with_one_identity_the_best_stands_but_events_all_count() {
+    let file = "source,time,value,quality\nlive,2027-01-05,1,\nlive,2027-01-05,2,actual\nlive,2027-01-05,3,estimate";
+    means(file, UTC, &["live 0 2 2027-01-05 00:00", "2 superseded"]);
+    means(
+        "source,time,value,revision\nlive,2027-01-05,1,2\nlive,2027-01-05,2,1",
+        UTC,
+        &["live 0 1 2027-01-05 00:00", "1 superseded"],
+    );
+    means("source,time,value\nevents,2027-01-05,1\nevents,2027-01-05,1", UTC, &["events 0 1 2027-01-05 00:00"; 2]);
+}
+
+/// Intervals of eight hours keep it short. The first day stands twice, and its later update comes first.
+const NEM12: &str = "100,NEM12,202701070900,MDP,RETAILER\n\
+    200,NMI1,E1B1,1,E1,N1,S1,kWh,480,\n\
+    300,20270105,.5,1.25,2,A,,,20270107080000,\n\
+    300,20270106,3,0,4,V,,,20270107080000,\n400,1,1,A,,\n400,2,2,N,,\n400,3,3,S14,0,meter fault\n500,O,S01,20270107,\n\
+    300,20270105,9,9,9,E52,,,20270106080000,\n\
+    200,NMI1,E1B1,2,B1,N1,S1,WH,1440,\n300,20270105,\n7,A,,,,\n900\n";
+
+#[test]
+fn nem12_is_read_with_its_qualities_and_revisions() {
+    let flags = "--map */E1=live --map */B1=tx --unit Wh";
+    let read = [
+        "live 0 500 2027-01-04 14:00",
+        "tx 0 7 2027-01-04 14:00",
+        "live 0 1250 2027-01-04 22:00",
+        "live 0 2000 2027-01-05 06:00",
+        "live 0 3000 2027-01-05 14:00",
+        "live 0 4000 2027-01-06 06:00",
+        "1 gaps",
+        "3 superseded",
+    ];
+    means(NEM12, flags, &read);
+    means(&NEM12.replace(',', ";").replace('.', ","), flags, &read);
+    means(NEM12.split_once('\n').unwrap().1, flags, &read);
+    means(
+        NEM12,
+        "--source tx --only */B1 --unit Wh --time-zone Australia/Perth",
+        &["tx 0 7 2027-01-04 16:00", "9 unwanted"],
+    );
+    is_refused(NEM12, "--unit Wh", "no source \"NMI1/E1\"");
+    is_refused(NEM12, "--source tx --unit Wh", "would both be key 0");
+    is_refused(NEM12, "--source tx --hash-keys", "--unit kWh");
+    is_refused(NEM12, &format!("{flags} --time-zone Australia/Sydney"), "no summer time");
+    for (whole, broken, cause) in [
+        ("\n900\n", "", "cut off"),
+        ("NEM12", "NEM13", "only NEM12"),
+        (".5,1.25", ".5", "line 3: the day has 2 values"),
+        ("400,2,2,N,,\n", "", "do not give every interval's quality"),
+        ("400,3,3", "400,3,4", "line 7 names intervals"),
+        ("20270106080000", "2.02701E+13", "a spreadsheet may have changed it"),
+        ("B1,N1,S1,WH", "E1,N1,S1,WH", "intervals of different lengths"),
+    ] {
+        is_refused(&NEM12.replace(whole, broken), flags, cause);
+    }
+}

@@ -1,0 +1,53 @@
+//! Converts between units that differ by a prefix, such as Wh and kWh.
+
+use super::excerpt;
+use anyhow::{Context, Result, ensure};
+
+const BASES: [&str; 10] = ["wh", "w", "varh", "var", "vah", "va", "v", "a", "hz", "j"];
+const VOLUMES: [(&str, i32); 3] = [("l", 0), ("m3", 3), ("m³", 3)];
+
+/// What a unit measures, and its power of ten. Exports spell units in any letter case, so "mwh" could be either.
+fn scale(unit: &str) -> Option<(&'static str, i32)> {
+    let lower = unit.to_lowercase();
+    if let Some(&(_, power)) = VOLUMES.iter().find(|(name, _)| *name == lower) {
+        return Some(("l", power));
+    }
+    BASES.into_iter().find_map(|base| match lower.strip_suffix(base)? {
+        "" => Some((base, 0)),
+        "k" => Some((base, 3)),
+        "m" if unit.starts_with('M') => Some((base, 6)),
+        "m" if unit != lower => Some((base, -3)),
+        "g" => Some((base, 9)),
+        _ => None,
+    })
+}
+
+/// Parts a column's name like "Value (kWh)", "value [W]" or "value_kwh" into the rest and the unit.
+pub fn split(name: &str) -> (&str, Option<&str>) {
+    let inner = name.trim_end_matches([')', ']']);
+    let is_bracketed = inner.len() < name.len();
+    let (rest, unit) = inner.rsplit_once(['(', '[', '_', ' ']).unwrap_or(("", inner));
+    // "Meter A" and "phase_v" are names.
+    let is_unit = scale(unit).is_some() && (is_bracketed || unit.len() > 1 && unit.is_ascii() && !unit.ends_with('3'));
+    if is_unit { (rest.trim_end(), Some(unit)) } else { (name, None) }
+}
+
+/// The power of ten that takes a number from the unit `stated` to the one among `wanted` that measures the same.
+pub fn shift(stated: &str, wanted: &[String]) -> Result<i32> {
+    ensure!(
+        !wanted.is_empty(),
+        "the values are in {}: say which unit the sources take, such as --unit {stated}",
+        excerpt(stated)
+    );
+    let convert = |wanted: &String| match (scale(stated), scale(wanted)) {
+        (Some((base, from)), Some((same, to))) if base == same => Some(from - to),
+        _ => (stated == wanted).then_some(0),
+    };
+    wanted.iter().find_map(convert).with_context(|| {
+        format!(
+            "the unit {} cannot be converted to {}: if this meter's source takes it, add it as another --unit",
+            excerpt(stated),
+            wanted.join(" or ")
+        )
+    })
+}
