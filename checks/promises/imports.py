@@ -45,31 +45,21 @@ def _export(path: Path, readings: list[Reading]) -> Path:
 
 
 def overlapping(session: Session, name: str) -> None:
-    """Each export has three days of two meters, the first of which was the last of the export before."""
+    """Each export has three days of two meters, the first of which was the last of the export before.
+
+    Whatever the order of its rows, and however often they come, each new reading counts once, in order of time."""
     rng = session.rng(name)
     shared: list[Reading] = []
-    excepted: list[object] = []
-
-    def expect_refusal(what: str, words: str, *arguments: object) -> None:
-        session.record.expect("import", f"{what} is refused", session.is_refused(words, "import", *arguments), True)
-
     for number in itertools.count():
         hours = range(48 * number + len(shared) // 2, 48 * number + 72)
         new = [(hour, key, rng.randrange(10**6)) for hour in hours for key in (1, 2)]
-        readings, other = shared + new, session.folder / f"other-{number}.csv"
-        path = _export(session.folder / f"export-{number}.csv", readings)
-        if shared:
-            expect_refusal("an overlap", "--except", path)
-            hour, key, value = shared[-1]
-            altered = _export(other, [*shared[:-1], (hour, key, value + 1), *new])
-            expect_refusal("a shared reading with another value", "same source, key and time", altered, *excepted)
-        expect_refusal("a row that stands twice", "--all-new", _export(other, [*new, new[5]]))
         session.record.add("rows", series="dated", readings=[(key, value) for _, key, value in new])
-        _kill_and_finish(session, rng, path, *excepted)
-        expect_refusal("a shuffled copy", "--all-new", _export(other, rng.sample(readings, len(readings))))
-        expect_refusal(
-            "a file with an imported row removed", "line", _export(path, readings[:-9] + readings[-8:]), *excepted
-        )
-        shared, excepted = new[-48:], ["--except", _export(path, readings)]
+        readings = shared + new
+        by_meter = sorted([*readings, readings[0]], key=lambda reading: (reading[1], -reading[0]))
+        # Downloads often have one name, and some have a name of their own.
+        path = _export(session.folder / rng.choice(["export.csv", f"export-{number}.csv"]), by_meter)
+        _kill_and_finish(session, rng, path, *rng.choice([[], ["--play"]]))
+        session.command("import", _export(session.folder / "copy.csv", rng.sample(readings, len(readings))))
+        shared = new[-48:]
         if session.stopping.wait(rng.uniform(1, 5)):
             return

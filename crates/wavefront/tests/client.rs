@@ -91,6 +91,9 @@ fn mistakes_are_named_and_lose_nothing() {
         let (a, ratio) = (client.source("in/a").await.unwrap(), client.source("ratio").await.unwrap());
         let mut writer = client.named_writer("gateway", 1);
         assert!(matches!(writer.write(Batch::new().with(&a, 9).with(&ratio, f64::NAN)).await, Err(Error::Invalid(_))));
+        let mut misdated = Batch::new();
+        misdated.push_reading(&a, wavefront::Reading { value: 9, key: 0, at_ms: Some(1_799_145_600) });
+        assert!(matches!(writer.write(misdated).await, Err(Error::Invalid(cause)) if cause.contains("like seconds")));
         let receipt = writer.write(Batch::new().with(&a, 5)).await.unwrap();
         let write_as = async |seq, value| client.named_writer("gateway", seq).write(Batch::new().with(&a, value)).await;
         assert_eq!(write_as(1, 5).await, Ok(receipt));
@@ -116,6 +119,8 @@ fn a_malformed_batch_is_refused_alone() {
             (0, "", proto::Updates { ints: vec![], ..good.clone() }, "needs 1 entries"),
             (0, "", proto::Updates { sources: vec![9999], ..good.clone() }, "9999"),
             (0, "", proto::Updates { ints: vec![], values: vec![proto::Value::default()], ..good.clone() }, "in/a"),
+            (0, "", proto::Updates { at_ms_plus_one: vec![1_799_145_601], ..good.clone() }, "looks like seconds"),
+            (0, "", proto::Updates { revisions: vec![1], ..good.clone() }, "needs the at_ms"),
             (0, "", good, ""),
         ];
         let batches = cases.iter().zip(0..).map(|((writer, name, updates, _), tag)| proto::Batch {

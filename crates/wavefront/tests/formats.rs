@@ -43,7 +43,10 @@ fn graph(rating: i64) -> Value {
 
 fn batch(seq: u64) -> Value {
     let mut updates: Vec<_> = (0..8).map(|key| json!({"source": "meter", "key": key, "value": seq})).collect();
-    updates.extend([json!({"source": "ratio", "value": 0.25, "at_ms": seq}), json!({"source": "open", "value": true})]);
+    // The fixture's three batches have times that only a repeat may still have.
+    let at_ms = if seq <= 3 { seq } else { wavefront_graph::limits::AT_MS_MIN };
+    updates
+        .extend([json!({"source": "ratio", "value": 0.25, "at_ms": at_ms}), json!({"source": "open", "value": true})]);
     updates.into()
 }
 
