@@ -29,6 +29,7 @@ pub mod scenario;
 mod setup;
 mod shrink;
 mod simulation;
+mod speed;
 mod sweep;
 mod time;
 mod trace;
@@ -39,6 +40,7 @@ pub use report::{Counters, Enforcement, Promise, Report, Violation};
 pub use scenario::Scenario;
 pub use shrink::Shrunk;
 pub use simulation::Simulation;
+pub use speed::Speed;
 pub use sweep::{Reach, Sweep};
 pub use trace::{Detail, Watch};
 

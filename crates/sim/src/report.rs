@@ -1,5 +1,6 @@
 //! What a run found.
 
+use crate::Speed;
 use crate::scenario::Action;
 use serde::Serialize;
 use std::borrow::Cow;
@@ -28,6 +29,7 @@ pub struct Report {
     /// How much of the time the promise of 2 s was enforced: in all, and while some fault was in force.
     pub enforcement: Enforcement,
     pub enforcement_under_faults: Enforcement,
+    pub speed: Speed,
     pub counters: Counters,
     /// Each running node's status at the first violation, or when the run was stopped early.
     #[serde(skip)]

@@ -167,6 +167,8 @@ impl Simulation {
         }
         let asked = if until.is_some() || !world.stage.violations.is_empty() { world.machine_count() } else { 0 };
         let statuses = (0..asked).filter_map(|node| panics::catch(|| world.status(node)).ok()?).collect();
+        let speed =
+            crate::Speed::measure(&world.ledger, &world.loads(), from_seconds(scenario.seconds).min(world.stage.now));
         let World { mut stage, ledger, coverage, .. } = world;
         stage.trace.finish().map_err(Error::Output)?;
 
@@ -193,6 +195,7 @@ impl Simulation {
             sink_lag_until_s: seconds(ledger.sink_lag_max.1),
             enforcement: coverage.overall,
             enforcement_under_faults: coverage.under_faults,
+            speed,
             counters: stage.counters,
             statuses,
         })

@@ -1,6 +1,7 @@
 //! Everything that clients sent and heard.
 
 use super::{Explained, Exported};
+use crate::clients::FIRST_SINK;
 use crate::report::Promise;
 use crate::time::{Micros, unix_ms};
 use crate::world::{Health, Stage};
@@ -123,6 +124,16 @@ impl Ledger {
     pub fn first_receipt_after(&self, position: Option<Wave>) -> Option<(Wave, Micros)> {
         let seen = self.newest_receipts.partition_point(|&(wave, _)| Some(wave) <= position);
         self.newest_receipts.get(seen).copied()
+    }
+
+    /// For each batch that the first sink has seen, how long that took.
+    pub fn waits_for_first_sink(&self) -> Vec<Micros> {
+        let frames: Vec<&Sighting> = self.sightings.iter().filter(|sighting| sighting.client == FIRST_SINK).collect();
+        let wait = |batch: &Batch| {
+            let wave = batch.receipt?.wave;
+            Some(frames.get(frames.partition_point(|sighting| sighting.frame.wave < wave))?.at - batch.made_at)
+        };
+        self.writers.iter().flat_map(|writer| &writer.batches).filter_map(wait).collect()
     }
 
     pub fn on_frame(

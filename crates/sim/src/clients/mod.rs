@@ -67,6 +67,7 @@ enum Purpose {
 }
 
 const VISITOR: usize = 0;
+pub(crate) const FIRST_SINK: usize = 1;
 
 impl<'a> Clients<'a> {
     pub fn new(seed: u64, scenario: &'a Scenario, setup: &'a Setup<'a>) -> Self {
@@ -115,7 +116,9 @@ impl<'a> Clients<'a> {
     fn route(&mut self, desk: &Desk, client: usize, round: u32, chosen: usize) -> usize {
         let Some((guided_round, node)) = &mut self.seats[client].guide else { return chosen };
         if guided_round.replace(round) != Some(round) {
-            *node = desk.health.best_node(&mut self.random);
+            let is_good =
+                |&node: &usize| self.scenario.clients.at_leader == 1.0 && desk.health.good_since(node).is_some();
+            *node = desk.health.leader().filter(is_good).unwrap_or_else(|| desk.health.best_node(&mut self.random));
         }
         *node
     }

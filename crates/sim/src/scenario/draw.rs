@@ -7,6 +7,7 @@
 //! function in a file of its own under `draw/`, and a line in [`PATTERNS`].
 
 mod cuts;
+mod hardware;
 
 use super::{
     Action, Bounds, Clients, Count, Fault, GraphChange, GraphPlan, Links, Machines, Scenario, Shape, Storm, Target,
@@ -33,6 +34,8 @@ type Pattern = fn(&mut Draw, &mut Scenario);
 /// Each pattern's name, and the percentage of seeds that get it. The name seeds its draws, so a new pattern leaves the
 /// scenarios of all other seeds as they were.
 const PATTERNS: &[(&str, u32, Pattern)] = &[
+    ("small machines", 25, hardware::small_machines),
+    ("sites", 15, hardware::sites),
     ("cut between two sets", 20, cuts::between_two_sets),
     ("cut of single links", 15, cuts::of_single_links),
     ("cut from the leader", 10, cuts::from_the_leader),
@@ -170,6 +173,7 @@ impl Draw {
     fn links(&mut self) -> Links {
         Links {
             delay_ms: self.pick(&[[0.02, 0.1], [0.1, 0.5], [0.5, 5.0], [1.0, 50.0]]),
+            zone_round_trips_ms: vec![],
             jitter_ms: self.pick(&[0.0, 0.05, 1.0, 5.0]),
             loss: self.pick(&[0.0, 0.0, 0.0, 0.0, 0.0005, 0.003]),
             mbit_s: self.pick(&[100, 10_000]),
@@ -184,6 +188,7 @@ impl Draw {
             takeover_ms: 0,
             skew_ms: self.pick(&[0, 20, 300]),
             drift_ppm: self.pick(&[0, 50, 1_000]),
+            ..Machines::default()
         }
     }
 

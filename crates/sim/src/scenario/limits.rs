@@ -64,6 +64,8 @@ impl Scenario {
             ("links.jitter_ms", links.jitter_ms, 0.0, DELAY_MS_MAX),
             ("links.loss", links.loss, 0.0, 1.0),
             ("links.mbit_s", links.mbit_s as f64, 1.0, 1e9),
+            ("machines.packet_us", machines.packet_us.into(), 0.0, 1e6),
+            ("machines.byte_ns", machines.byte_ns.into(), 0.0, 1e6),
             ("machines.cores", machines.cores as f64, 1.0, 1e3),
             ("the start of machines.sync_ms", machines.sync_ms[0], 0.0, DELAY_MS_MAX),
             ("the end of machines.sync_ms", machines.sync_ms[1], machines.sync_ms[0], DELAY_MS_MAX),
@@ -74,7 +76,14 @@ impl Scenario {
             ("settings.runners", self.settings.runners as f64, 1.0, NODES_MAX),
             ("settings.reactor_timeout_ms", self.settings.reactor_timeout_ms as f64, 1.0, SECONDS_MAX * 1e3),
         ];
-        values.into_iter().chain(storm).chain(times).try_for_each(|(name, value, a, b)| within(name, value, a, b))
+        let round_trips = links.zone_round_trips_ms.iter().flatten();
+        let round_trips = round_trips.map(|&ms| ("links.zone_round_trips_ms", ms, 0.0, DELAY_MS_MAX));
+        values
+            .into_iter()
+            .chain(round_trips)
+            .chain(storm)
+            .chain(times)
+            .try_for_each(|(name, value, a, b)| within(name, value, a, b))
     }
 
     fn check_fault(&self, fault: &Fault) -> Result<(), String> {

@@ -9,6 +9,7 @@ pub(crate) use fault::{node_name, node_named, zone_name};
 pub(crate) use limits::SKEW_MS_MAX;
 
 use crate::Error;
+use crate::time::Micros;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use wavefront_core::{Settings, Usage};
@@ -121,13 +122,15 @@ pub struct Clients {
     pub delay_ms: f64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Links {
     /// Each pair of nodes has a fixed one-way delay from this range.
     pub delay_ms: [f64; 2],
+    /// The round trips from each zone to the zones after it. They take the place of `delay_ms` between those zones.
+    pub zone_round_trips_ms: Vec<Vec<f64>>,
     pub jitter_ms: f64,
-    /// The share of all packets that is lost, repeated or reordered. The promises still apply.
+    /// The share of all packets that is lost, and that TCP sends again. The promises still apply.
     pub loss: f64,
     /// What each machine can send.
     pub mbit_s: u64,
@@ -136,8 +139,11 @@ pub struct Links {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Machines {
-    /// Threads that run reactors.
+    /// The node's own thread, its jobs and the network stack share them.
     pub cores: usize,
+    /// What it costs a core to send or receive a packet, and each byte of it.
+    pub packet_us: u32,
+    pub byte_ns: u32,
     /// Each disk operation takes a time from this range, and more for its size.
     pub sync_ms: [f64; 2],
     pub disk_mb_s: u64,
@@ -205,13 +211,28 @@ impl Default for Clients {
 
 impl Default for Links {
     fn default() -> Self {
-        Self { delay_ms: [0.1, 0.5], jitter_ms: 0.05, loss: 0.0, mbit_s: 10_000 }
+        Self { delay_ms: [0.1, 0.5], zone_round_trips_ms: vec![], jitter_ms: 0.05, loss: 0.0, mbit_s: 10_000 }
     }
 }
 
 impl Default for Machines {
     fn default() -> Self {
-        Self { cores: 2, sync_ms: [0.4, 1.0], disk_mb_s: 500, takeover_ms: 0, skew_ms: 20, drift_ppm: 50 }
+        Self {
+            cores: 2,
+            packet_us: 3,
+            byte_ns: 0,
+            sync_ms: [0.4, 1.0],
+            disk_mb_s: 500,
+            takeover_ms: 0,
+            skew_ms: 20,
+            drift_ppm: 50,
+        }
+    }
+}
+
+impl Machines {
+    pub(crate) fn packet_work(&self, bytes: usize) -> Micros {
+        Micros::from(self.packet_us) + bytes as u64 * u64::from(self.byte_ns) / 1_000
     }
 }
 

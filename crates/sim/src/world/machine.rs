@@ -5,6 +5,7 @@ use super::process::Process;
 use super::{Packet, World};
 use crate::report::Promise;
 use crate::scenario::{node_name, zone_name};
+use crate::speed::Load;
 use crate::time::{MILLISECOND, Micros, SECOND, unix_ms};
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -21,6 +22,7 @@ pub(super) struct Machine {
     pub zone: usize,
     pub clock: Clock,
     pub disk: Disk,
+    pub load: Load,
     pub process: Option<Process>,
     /// How often the node was started.
     pub run: u32,
@@ -99,6 +101,7 @@ impl World<'_> {
             zone: node % self.scenario.zones,
             clock,
             disk: Disk::default(),
+            load: Load::default(),
             process: None,
             run: 0,
             condition: Condition::default(),
@@ -107,7 +110,7 @@ impl World<'_> {
             full_since: None,
             is_outgrown: false,
         });
-        self.network.add_machine();
+        self.network.add_machine(node % self.scenario.zones);
         self.health.add_node();
         self.clients.add_node();
     }
@@ -198,6 +201,10 @@ impl World<'_> {
         let status = machine.process.as_ref().map(|process| process.core.status(now));
         self.acting = None;
         status
+    }
+
+    pub fn loads(&self) -> Vec<Load> {
+        self.machines.iter().map(|machine| machine.load).collect()
     }
 
     pub fn machine_count(&self) -> usize {

@@ -46,6 +46,12 @@ pub(crate) enum Due {
         node: usize,
         run: u32,
     },
+    /// A node gives up on its connection with a peer.
+    TimedOut {
+        node: usize,
+        run: u32,
+        peer: usize,
+    },
     Call {
         node: usize,
         id: RequestId,
@@ -177,7 +183,8 @@ impl<'a> World<'a> {
             Due::Input { node, run, input } if self.machines[node].is_in_run(run) => self.deliver(node, input),
             Due::Step { node, run } if self.machines[node].is_in_run(run) => self.on_step(node),
             Due::Synced { node, run } if self.machines[node].is_in_run(run) => self.on_synced(node),
-            Due::Input { .. } | Due::Step { .. } | Due::Synced { .. } => {}
+            Due::TimedOut { node, run, peer } if self.machines[node].is_in_run(run) => self.on_timed_out(node, peer),
+            Due::Input { .. } | Due::Step { .. } | Due::Synced { .. } | Due::TimedOut { .. } => {}
             Due::Call { node, id, call } => self.on_call(node, id, call),
             Due::Response { id, response } => {
                 self.with_clients(|clients, desk| clients.on_response(desk, id, response))

@@ -1,14 +1,17 @@
-//! Links between machines: their delays, and the faults on them.
+//! TCP connections between machines: their delays, and the faults on them.
 
 use crate::random::{Random, mix, stream};
 use crate::scenario::{Action, Links};
-use crate::time::{MILLISECOND, Micros, from_millis};
+use crate::time::{MILLISECOND, Micros, SECOND, from_millis};
 use rand::Rng;
 
-/// The longest that a reordered or repeated packet lags.
-const STRAGGLE_MAX: Micros = 300 * MILLISECOND;
 /// A link that loses no more than this share of its packets excuses nothing.
 const LOSS_BORNE_MAX: f64 = 0.05;
+/// A lost packet is sent again after two round trips and this. After that, Linux waits 200 ms and doubles.
+const PROBE_AFTER: Micros = 10 * MILLISECOND;
+const RETRANSMIT_AFTER: Micros = 200 * MILLISECOND;
+/// The driver gives up on a connection whose data stay unacknowledged for this long.
+const GIVE_UP_AFTER: Micros = 2 * SECOND;
 
 /// A network fault in force.
 #[derive(Clone)]
@@ -44,24 +47,29 @@ impl Cut {
 
 pub(crate) enum Fate {
     Arrives(Micros),
-    ArrivesTwice(Micros, Micros),
     /// To be sent again when the cuts change.
     Held,
     Lost,
+    /// It is lost, and the sender gives up on the connection at this time.
+    TimesOut(Micros),
 }
 
 #[derive(Clone, Copy, Default)]
 struct Link {
-    /// When the latest packet arrives, or 0 if the link is not connected. A sound link keeps packets in order.
+    /// When the latest packet arrives, or 0 if the link is not connected. Packets stay in order.
     last_arrival: Micros,
     /// Packets sent before this time were on a connection that broke.
     broken_at: Micros,
+    /// When the sender gives up, since TCP could not get a packet through.
+    times_out_at: Micros,
 }
 
 pub(crate) struct Network {
     seed: u64,
     random: Random,
     delay: [Micros; 2],
+    zone_round_trips_ms: Vec<Vec<f64>>,
+    zones: Vec<usize>,
     jitter: Micros,
     loss: f64,
     mbit_s: u64,
@@ -78,6 +86,8 @@ impl Network {
             seed,
             random: stream(seed, "network", 0),
             delay: links.delay_ms.map(from_millis),
+            zone_round_trips_ms: links.zone_round_trips_ms.clone(),
+            zones: Vec::new(),
             jitter: from_millis(links.jitter_ms),
             loss: links.loss,
             mbit_s: links.mbit_s,
@@ -87,8 +97,9 @@ impl Network {
         }
     }
 
-    pub fn add_machine(&mut self) {
+    pub fn add_machine(&mut self, zone: usize) {
         self.sent_by.push(0);
+        self.zones.push(zone);
         self.links.push(Vec::new());
         let machines = self.links.len();
         self.links.iter_mut().for_each(|row| row.resize(machines, Link::default()));
@@ -96,37 +107,52 @@ impl Network {
 
     /// The pair's own fixed one-way delay.
     fn delay(&self, a: usize, b: usize) -> Micros {
+        let (near, far) = (self.zones[a].min(self.zones[b]), self.zones[a].max(self.zones[b]));
+        let round_trip_ms = || self.zone_round_trips_ms.get(near)?.get(far.checked_sub(near + 1)?);
         let [least, most] = self.delay;
-        least + mix(mix(self.seed, a.min(b) as u64), a.max(b) as u64) % (most - least + 1)
+        let own = || least + mix(mix(self.seed, a.min(b) as u64), a.max(b) as u64) % (most - least + 1);
+        round_trip_ms().map_or_else(own, |ms| from_millis(ms / 2.0))
     }
 
+    /// `now` is when the sender's core has got to this packet.
     pub fn send(&mut self, now: Micros, from: usize, to: usize, bytes: usize) -> Fate {
-        let mut lossy = self.loss;
+        let mut loss = self.loss;
         let mut held = false;
         for cut in self.cuts.iter().filter(|cut| cut.hits(from, to)) {
             match cut.action {
-                Action::Lossy => lossy = lossy.max(cut.share),
+                Action::Lossy => loss = loss.max(cut.share),
                 Action::Clog => held = true,
-                _ => return Fate::Lost,
+                _ => return self.time_out(now, from, to),
             }
         }
         if held {
             return Fate::Held;
         }
         self.sent_by[from] = self.sent_by[from].max(now) + bytes as u64 * 8 / self.mbit_s;
-        let arrival = self.sent_by[from] + self.delay(from, to) + self.random.random_range(0..=self.jitter);
+        let delay = self.delay(from, to);
+        let (mut retries, mut waited) = (0, 0);
+        while loss > 0.0 && waited < GIVE_UP_AFTER && self.random.random_bool(loss) {
+            waited +=
+                if retries == 0 { 4 * delay + PROBE_AFTER } else { (2 * delay + RETRANSMIT_AFTER) << (retries - 1) };
+            retries += 1;
+        }
+        // On a link that is mended, TCP would soon get through, or else the driver would dial again.
+        if waited >= GIVE_UP_AFTER || (loss > LOSS_BORNE_MAX && now < self.links[from][to].times_out_at) {
+            return self.time_out(now, from, to);
+        }
+        let arrival = self.sent_by[from] + waited + delay + self.random.random_range(0..=self.jitter);
         let link = &mut self.links[from][to];
         link.last_arrival = link.last_arrival.max(arrival).max(1);
-        let arrival = link.last_arrival;
-        if lossy == 0.0 || !self.random.random_bool(lossy) {
-            return Fate::Arrives(arrival);
+        Fate::Arrives(link.last_arrival)
+    }
+
+    fn time_out(&mut self, now: Micros, from: usize, to: usize) -> Fate {
+        let link = &mut self.links[from][to];
+        if now < link.times_out_at {
+            return Fate::Lost;
         }
-        let late = arrival + self.random.random_range(0..STRAGGLE_MAX);
-        match self.random.random_range(0..4) {
-            0 => Fate::Arrives(late),
-            1 => Fate::ArrivesTwice(arrival, late),
-            _ => Fate::Lost,
-        }
+        link.times_out_at = now + GIVE_UP_AFTER;
+        Fate::TimesOut(link.times_out_at)
     }
 
     pub fn is_connected(&self, a: usize, b: usize) -> bool {
@@ -134,7 +160,7 @@ impl Network {
     }
 
     pub fn break_connection(&mut self, now: Micros, a: usize, b: usize) {
-        self.links[a][b] = Link { last_arrival: 0, broken_at: now + 1 };
+        self.links[a][b] = Link { broken_at: now + 1, ..Link::default() };
         self.links[b][a] = self.links[a][b];
     }
 
@@ -177,7 +203,7 @@ mod tests {
 
     fn network_with(action: Action, nodes: &[usize], from: Option<&[usize]>) -> Network {
         let mut network = Network::new(1, &Links { jitter_ms: 20.0, ..Links::default() });
-        (0..5).for_each(|_| network.add_machine());
+        (0..5).for_each(|_| network.add_machine(0));
         network.cuts.push(Cut { action, nodes: nodes.to_vec(), from: from.map(<[_]>::to_vec), share: 0.5 });
         network
     }

@@ -16,7 +16,7 @@ use wavefront_core::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-/// What the node's own thread spends, as a rough model. A busy node finds several inputs waiting, as a real one does.
+/// What the node's own thread spends, besides on packets. A busy node finds several inputs waiting, as a real one does.
 const STEP_US: Micros = 4;
 const INPUT_US: Micros = 2;
 const OUTPUT_US: Micros = 3;
@@ -32,6 +32,8 @@ pub(super) struct Process {
     pub core: Node,
     program: Option<Arc<Program>>,
     inbox: Vec<Input>,
+    /// What it has cost to receive the packets among those.
+    inbox_work: Micros,
     busy_until: Micros,
     /// Those of a slow takeover, which leave when it ends.
     held_outputs: Vec<Output>,
@@ -52,6 +54,7 @@ impl Process {
             core,
             program: None,
             inbox: Vec::new(),
+            inbox_work: 0,
             busy_until: 0,
             held_outputs: Vec::new(),
             deadline: 0,
@@ -139,7 +142,17 @@ impl World<'_> {
         process.inbox.drain(..).for_each(|input| process.core.handle(clock, input));
         let wait = process.core.flush(clock, &mut outputs).saturating_sub(clock.mono_us);
 
-        let mut work = STEP_US + inputs * INPUT_US + outputs.len() as u64 * OUTPUT_US;
+        let machines = &self.scenario.machines;
+        let received = STEP_US + inputs * INPUT_US + std::mem::take(&mut process.inbox_work);
+        let cost = |output: &Output| match output {
+            Output::Send { parts, .. } => machines.packet_work(parts.iter().map(Bytes::len).sum()),
+            _ => OUTPUT_US,
+        };
+        let mut work = received + outputs.iter().map(cost).sum::<Micros>();
+        machine.load.busy += work;
+        // With a job on every core, the thread gets half of one.
+        let is_crowded = process.workers.iter().all(|&free_at| free_at > self.stage.now);
+        work *= 1 + Micros::from(is_crowded);
         let takeover_us = self.scenario.machines.takeover_ms * 1000;
         if takeover_us > 0 && outputs.iter().any(|it| matches!(it, Output::Event(Event { name: "elected", .. }))) {
             work += takeover_us;
@@ -157,10 +170,12 @@ impl World<'_> {
         }
         self.wake_at(node, deadline);
 
-        let mut halt = None;
+        let (mut halt, mut done_at) = (None, self.stage.now + received);
         for output in outputs.drain(..) {
+            done_at += cost(&output);
             match output {
                 Output::Send { to, parts, .. } => self.send(
+                    done_at,
                     node,
                     to,
                     <[_; 1]>::try_from(parts).map_or_else(|parts| parts.concat().into(), |[whole]| whole),
@@ -179,7 +194,7 @@ impl World<'_> {
         }
     }
 
-    fn send(&mut self, from: usize, to: NodeId, bytes: Bytes) {
+    fn send(&mut self, sent: Micros, from: usize, to: NodeId, bytes: Bytes) {
         let Some(&to) = self.by_id.get(&to).filter(|&&to| to != from) else {
             let message = format!("{} sent a packet to itself or to no machine: {to:?}", node_name(from));
             return self.stage.violate(Promise::Running, message);
@@ -187,19 +202,25 @@ impl World<'_> {
         self.stage.record(Actor::Node(from), Kind::Send, [to as u64, xxh3_64(&bytes)], || {
             format!("to n{to}: {} ({} bytes)", describe_packet(&bytes), bytes.len())
         });
-        self.transmit(Packet { from, to, sent: self.stage.now, bytes: Some(bytes) });
+        let load = &mut self.machines[from].load;
+        (load.packets_sent, load.bytes_sent) = (load.packets_sent + 1, load.bytes_sent + bytes.len() as u64);
+        self.transmit(Packet { from, to, sent, bytes: Some(bytes) });
     }
 
     pub(super) fn transmit(&mut self, packet: Packet) {
         let size = packet.bytes.as_ref().map_or(0, Bytes::len);
-        match self.network.send(self.stage.now, packet.from, packet.to, size) {
+        let (from, to, run) = (packet.from, packet.to, self.machines[packet.from].run);
+        match self.network.send(self.stage.now.max(packet.sent), from, to, size) {
             Fate::Arrives(at) => self.stage.agenda.add(at, Due::Packet(packet)),
-            Fate::ArrivesTwice(first, second) => {
-                self.stage.agenda.add(first, Due::Packet(packet.clone()));
-                self.stage.agenda.add(second, Due::Packet(packet));
-            }
+            Fate::TimesOut(at) => self.stage.agenda.add(at, Due::TimedOut { node: from, run, peer: to }),
             Fate::Held => self.clogged.push(packet),
             Fate::Lost => {}
+        }
+    }
+
+    pub(super) fn on_timed_out(&mut self, node: usize, peer: usize) {
+        if self.network.is_bad(node, peer) {
+            self.deliver(node, Input::PeerLost(self.machines[peer].id));
         }
     }
 
@@ -212,6 +233,7 @@ impl World<'_> {
             (Some(process), Some(bytes)) if process.inbox.len() < INBOX_PACKETS_MAX => {
                 let facts = [from as u64, bytes.len() as u64];
                 self.stage.record(actor, Kind::Receive, facts, || format!("from n{from}: {}", describe_packet(&bytes)));
+                self.process(to).inbox_work += self.scenario.machines.packet_work(bytes.len());
                 self.deliver(to, Input::Packet { from: peer, bytes });
             }
             (Some(_), None) => {
@@ -285,8 +307,12 @@ impl World<'_> {
             self.health.excuse_until(now + timeout);
             (now + timeout, Input::Stuck { job: id, reactor, wave, cause: "it did not return in time".into() })
         } else {
-            let worker = self.process(node).workers.iter_mut().min().expect("a machine has a core");
-            *worker = (*worker).max(now) + took;
+            self.machines[node].load.busy += took;
+            let process = self.process(node);
+            // On a single core, the node's own thread first finishes its step.
+            let start = if process.workers.len() == 1 { process.busy_until.max(now) } else { now };
+            let worker = process.workers.iter_mut().min().expect("a machine has a core");
+            *worker = (*worker).max(start) + took;
             done.took_us = took;
             (*worker, Input::Done(done))
         };

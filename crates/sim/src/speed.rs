@@ -1,0 +1,41 @@
+//! How fast a run was, by the simulator's model of machines and links.
+
+use crate::check::Ledger;
+use crate::time::Micros;
+use serde::Serialize;
+
+/// What one machine has done.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Load {
+    pub busy: Micros,
+    pub packets_sent: u64,
+    pub bytes_sent: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Speed {
+    /// From the making of a batch until the first sink held its wave: the median, p99 and the longest.
+    pub latency_ms: [f64; 3],
+    /// Each is the most of any one machine.
+    pub cores_busy: f64,
+    pub bytes_sent_per_update: f64,
+    pub packets_sent_per_wave: f64,
+}
+
+impl Speed {
+    pub(crate) fn measure(ledger: &Ledger, loads: &[Load], span: Micros) -> Self {
+        let mut waits = ledger.waits_for_first_sink();
+        waits.sort_unstable();
+        let wait_ms = |share: f64| {
+            let place = (share * waits.len().saturating_sub(1) as f64) as usize;
+            waits.get(place).map_or(0.0, |&wait| wait as f64 / 1e3)
+        };
+        let most = |of: fn(&Load) -> u64, per: u64| loads.iter().map(of).max().unwrap_or(0) as f64 / per.max(1) as f64;
+        Self {
+            latency_ms: [0.5, 0.99, 1.0].map(wait_ms),
+            cores_busy: most(|load| load.busy, span),
+            bytes_sent_per_update: most(|load| load.bytes_sent, ledger.updates_saved),
+            packets_sent_per_wave: most(|load| load.packets_sent, ledger.heard),
+        }
+    }
+}
