@@ -6,13 +6,10 @@ use crate::Wave;
 use crate::program::codec::put_varint;
 use crate::vault::Key;
 use bytes::Bytes;
-use reed_solomon_simd::ReedSolomonEncoder;
 use serde::{Deserialize, Serialize};
 
 /// In a larger cluster so many hold each parcel that a few who missed it do not matter.
 const NAMING_NODES_MAX: u16 = 32;
-/// Of all pieces together, what is coded at a time.
-const STRIPES_BYTES: usize = 128 << 10;
 
 /// Any `k` of `n` pieces rebuild a block. With `k` = 1 every piece is the whole block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -100,25 +97,10 @@ impl Code {
         };
         let mut shards: Vec<Bytes> = (0..k).map(data).collect();
         if n > k {
-            shards.extend(parity(&shards, n - k).expect("a roster fits the code").into_iter().map(Bytes::from));
+            shards.extend(shards::parity(&shards, n - k).expect("a roster fits the code").into_iter().map(Bytes::from));
         }
         shards
     }
-}
-
-/// The code treats each 64 bytes by themselves, so stripes that stay in the cache give the same as one pass.
-fn parity(data: &[Bytes], count: usize) -> Result<Vec<Vec<u8>>, reed_solomon_simd::Error> {
-    let (len, stripe_len) = (data[0].len(), (STRIPES_BYTES / (data.len() + count)).max(1024).next_multiple_of(64));
-    let mut shards: Vec<Vec<u8>> = (0..count).map(|_| Vec::with_capacity(len)).collect();
-    let mut encoder = ReedSolomonEncoder::new(data.len(), count, stripe_len.min(len))?;
-    for start in (0..len).step_by(stripe_len) {
-        let stripe = start..len.min(start + stripe_len);
-        encoder.reset(data.len(), count, stripe.len())?;
-        data.iter().try_for_each(|shard| encoder.add_original_shard(&shard[stripe.clone()]))?;
-        let encoded = encoder.encode()?;
-        shards.iter_mut().zip(encoded.recovery_iter()).for_each(|(shard, part)| shard.extend_from_slice(part));
-    }
-    Ok(shards)
 }
 
 /// The pieces found so far of one block.

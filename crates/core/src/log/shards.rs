@@ -1,11 +1,41 @@
-//! Puts together what [`Code::cut`] has cut.
+//! The Reed-Solomon code behind [`Code::cut`].
+//!
+//! `reed-solomon-simd` keeps its output the same between versions only for whole chunks, so it never sees anything else.
+//! A shard's last chunk is filled up here with numbers that are 0. The code of zeros is zeros, so they are not stored.
 
 use super::piece::Code;
 use bytes::Bytes;
+use reed_solomon_simd::ReedSolomonEncoder;
 use std::collections::BTreeMap;
 
 /// The code treats each chunk of a shard by itself: the low bytes of 32 numbers, and then their high bytes.
 const CHUNK_BYTES: usize = 64;
+/// Of all shards together, what is coded at a time.
+const STRIPES_BYTES: usize = 128 << 10;
+
+/// Stripes stay in the cache, and give the same as one pass.
+pub fn parity(data: &[Bytes], count: usize) -> Result<Vec<Vec<u8>>, reed_solomon_simd::Error> {
+    let stripe_len = (STRIPES_BYTES / (data.len() + count)).max(1024).next_multiple_of(CHUNK_BYTES);
+    let (len, mut row) = (data[0].len(), vec![]);
+    let mut shards: Vec<Vec<u8>> = (0..count).map(|_| Vec::with_capacity(len)).collect();
+    let mut encoder = ReedSolomonEncoder::new(data.len(), count, stripe_len.min(len).next_multiple_of(CHUNK_BYTES))?;
+    for start in (0..len).step_by(stripe_len) {
+        let stripe = start..len.min(start + stripe_len);
+        encoder.reset(data.len(), count, stripe.len().next_multiple_of(CHUNK_BYTES))?;
+        for shard in data {
+            let mut part = &shard[stripe.clone()];
+            if part.len() % CHUNK_BYTES != 0 {
+                row.clear();
+                widen(part, &mut row);
+                part = &row;
+            }
+            encoder.add_original_shard(part)?;
+        }
+        let encoded = encoder.encode()?;
+        shards.iter_mut().zip(encoded.recovery_iter()).for_each(|(shard, row)| narrow(row, stripe.len(), shard));
+    }
+    Ok(shards)
+}
 
 /// What is at hand of some bytes that were cut.
 #[derive(Default)]
@@ -100,6 +130,20 @@ fn narrow(row: &[u8], len: usize, bytes: &mut Vec<u8>) {
 mod tests {
     use super::*;
     use proptest::prelude::*;
+
+    /// Fragments of one block may be cut by different releases, and must fit together.
+    #[test]
+    fn fragments_of_any_length_are_those_of_format_1() {
+        let mut checksum = 0;
+        for (len, k, n) in [(48, 2, 7), (130, 2, 5), (256, 2, 7), (1_001, 38, 150), (300_007, 3, 9)] {
+            let content: Bytes = (0..len).map(|at: usize| (at % 251 + at / 4093) as u8).collect();
+            for shard in (Code { k, n }).cut(&content) {
+                assert_eq!(shard.len(), len.div_ceil(k.into()).next_multiple_of(2));
+                checksum = crc32c::crc32c_append(checksum, &shard);
+            }
+        }
+        assert_eq!(checksum, 1_055_772_996);
+    }
 
     proptest! {
         #![proptest_config(crate::seeded_cases())]
