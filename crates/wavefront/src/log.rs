@@ -32,7 +32,8 @@ impl Args {
         let file = Arc::new(File::from(std::io::stderr().as_fd().try_clone_to_owned()?));
         // The libraries' debug lines, some for each request, would drown the node's own.
         let own_detail = Targets::new().with_default(LevelFilter::INFO).with_target("wavefront", LevelFilter::TRACE);
-        let lines = tracing_subscriber::fmt().with_writer(file).with_target(false);
+        // The library would report a failed write with `eprintln!`, which fails too, and panics.
+        let lines = tracing_subscriber::fmt().with_writer(file).with_target(false).log_internal_errors(false);
         if let Format::Text = self.log_format {
             let _ = lines.with_max_level(self.log).finish().with(own_detail).try_init();
             return node().map(|()| ExitCode::SUCCESS);

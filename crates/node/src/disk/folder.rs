@@ -1,9 +1,9 @@
 //! A node's data folder: one file for each segment, and nothing else.
 
 use bytes::Bytes;
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use wavefront_core::DiskRange;
 
@@ -21,7 +21,25 @@ impl Folder {
         create_durably(&std::path::absolute(path)?)?;
         let locked = File::open(path)?;
         locked.try_lock()?;
-        Ok(Self { path: path.into(), locked })
+        let folder = Self { path: path.into(), locked };
+        folder.make_private()?;
+        Ok(folder)
+    }
+
+    /// Leaves a folder that holds other things as it is, since it may be `/tmp` or a home. The segments have the data.
+    fn make_private(&self) -> io::Result<()> {
+        let mut paths: Vec<_> = self.segments()?.into_iter().map(|segment| self.path_of(segment)).collect();
+        paths.extend((fs::read_dir(&self.path)?.count() == paths.len()).then(|| self.path.clone()));
+        for path in paths {
+            let mode = fs::metadata(&path)?.permissions().mode();
+            // A volume may belong to root, and let the node in by its group.
+            if mode & 0o077 != 0
+                && let Err(error) = fs::set_permissions(&path, Permissions::from_mode(mode & !0o077))
+            {
+                tracing::warn!(path = %path.display(), %error, "cannot keep other users out");
+            }
+        }
+        Ok(())
     }
 
     /// In rising order.
@@ -57,7 +75,7 @@ impl Folder {
 
     /// Opens a segment for writing at `offset`, without whatever an unfinished write left beyond it.
     pub(super) fn open_at(&self, segment: u64, offset: u64) -> io::Result<File> {
-        let file = File::options().write(true).create(offset == 0).open(self.path_of(segment))?;
+        let file = File::options().write(true).create(offset == 0).mode(0o600).open(self.path_of(segment))?;
         file.set_len(offset)?;
         self.locked.sync_all()?;
         Ok(file)
@@ -74,6 +92,6 @@ fn create_durably(path: &Path) -> io::Result<()> {
     if !parent.exists() {
         create_durably(parent)?;
     }
-    fs::create_dir_all(path)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     File::open(parent)?.sync_all()
 }

@@ -3,9 +3,11 @@
 use crate::{App, log};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal};
+use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use wavefront_core::{Genesis, Profile};
 use wavefront_node::access::Protection;
 use wavefront_node::{LinkDelay, Options};
@@ -82,7 +84,18 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
         rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(rustix::process::getppid() == Pid::from_raw(parent), "the process that started this node has ended");
     }
+    take_signals()?;
     args.log.capture(|| serve(&args, app))
+}
+
+fn take_signals() -> Result<()> {
+    // A log that reaches the limit on a file's size must only fail to be written.
+    signal_hook::flag::register(SIGXFSZ, Arc::default())?;
+    // The first process of a container gets only the signals that it handles.
+    for signal in [SIGTERM, SIGINT].into_iter().filter(|_| rustix::process::getpid().is_init()) {
+        signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, Arc::new(true.into()))?;
+    }
+    Ok(())
 }
 
 fn serve(args: &Args, app: &App) -> Result<()> {

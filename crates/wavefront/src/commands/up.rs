@@ -106,10 +106,17 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
         graph_digest = Some(xxhash_rust::xxh3::xxh3_64(&graph.encode()));
     }
     if args.graph.is_none() && app.own_graph().is_some() && LocalCluster::is_in(&args.dir) {
-        eprintln!("the cluster goes on with the graph in its data; `apply` puts this program's graph in force");
+        let _ = writeln!(
+            io::stderr(),
+            "the cluster goes on with the graph in its data; `apply` puts this program's graph in force"
+        );
     }
     if machine.is_some() {
-        eprintln!("waiting for the whole cluster; the nodes' logs are in {}", args.dir.join("logs").display());
+        let _ = writeln!(
+            io::stderr(),
+            "waiting for the whole cluster; the nodes' logs are in {}",
+            args.dir.join("logs").display()
+        );
     }
 
     let program = std::env::current_exe().context("cannot find this program's own file")?;
