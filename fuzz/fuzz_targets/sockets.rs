@@ -3,6 +3,9 @@
 #![no_main]
 
 #[allow(dead_code)]
+#[path = "../../crates/node/src/peers/handshake.rs"]
+mod handshake;
+#[allow(dead_code)]
 #[path = "../../crates/node/src/peers/wire.rs"]
 mod wire;
 
@@ -17,7 +20,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     };
     let whole = packets(usize::MAX);
     assert_eq!(packets(usize::from(chunk) + 1), whole);
-    let _ = whole.first().map(|hello| wire::parse_hello(hello));
+    let _ = whole.first().map(|hello| handshake::Hello::parse(hello));
 
     if let Ok(updates) = wavefront_proto::Updates::decode(bytes) {
         assert!(updates.unpack().map_or(true, |unpacked| unpacked.count() == updates.sources.len()));

@@ -5,7 +5,7 @@ use crate::clock::{Alarm, Clock};
 use crate::disk::{Disk, Folder};
 use crate::mailbox::{Mailbox, Message};
 use crate::metrics::Tap;
-use crate::peers::Peers;
+use crate::peers::{Identity, Peers};
 use crate::requests::Requests;
 use crate::workers::Workers;
 use crate::{Error, Handle, LinkDelay, process};
@@ -53,6 +53,7 @@ impl Driver {
         let poll = Poll::new()?;
         let mailbox = Arc::new(Mailbox::new(Waker::new(poll.registry(), WAKE)?));
         let reactor_timeout_us = config.settings.reactor_timeout_ms.saturating_mul(1_000);
+        let identity = Identity::new(&config.profile.address, &config.join);
         Ok(Self {
             node,
             #[cfg(feature = "mimalloc")]
@@ -60,7 +61,7 @@ impl Driver {
             clock,
             alarm: Alarm::new(poll.registry(), WAKE)?,
             handle: Handle::new(mailbox.clone()),
-            peers: Peers::new(&config.profile.address, listener, poll.registry(), mailbox.clone(), tls, link_delay)?,
+            peers: Peers::new(identity, listener, poll.registry(), mailbox.clone(), tls, link_delay)?,
             disk: Disk::new(folder, mailbox.clone())?,
             workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us),
             urgent_workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us),
@@ -152,6 +153,8 @@ impl Driver {
     /// Starts the disk and the workers first, so that they run while this thread writes to sockets. Clients come last.
     fn carry_out(&mut self, outputs: &mut Vec<Output>, inputs: &mut Vec<Input>) -> io::Result<()> {
         let now = self.clock.mono_us();
+        self.handle.set_cluster(self.node.cluster_id());
+        self.peers.follow_roster(self.node.cluster_id(), |node| self.node.is_member(node), now);
         for output in outputs.drain(..) {
             self.tap.on_output(&output, now);
             match output {

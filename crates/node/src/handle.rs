@@ -5,13 +5,13 @@ use crate::requests::Recipient;
 use parking_lot::RwLock;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use tokio::sync::oneshot;
 use wavefront_core::history::{Finding, Inquiry};
 use wavefront_core::{
-    Apply, BATCH_UPDATES_MAX, Batch, Batches, Command, Frame, Program, Receipt, Refusal, Reply, Request, RequestId,
-    Selection, Status, WRITER_NAME_BYTES_MAX, Wave,
+    Apply, BATCH_UPDATES_MAX, Batch, Batches, ClusterId, Command, Frame, Program, Receipt, Refusal, Reply, Request,
+    RequestId, Selection, Status, WRITER_NAME_BYTES_MAX, Wave,
 };
 
 const PATTERNS_MAX: usize = 4096;
@@ -21,17 +21,28 @@ const PATTERNS_MAX: usize = 4096;
 pub struct Handle {
     mailbox: Arc<Mailbox>,
     program: Arc<RwLock<Option<Arc<Program>>>>,
+    /// 0 until the node knows it.
+    cluster: Arc<AtomicU64>,
     /// How many subscriptions are open.
     pub(crate) sinks: Arc<AtomicU32>,
 }
 
 impl Handle {
     pub(crate) fn new(mailbox: Arc<Mailbox>) -> Self {
-        Self { mailbox, program: Arc::default(), sinks: Arc::default() }
+        Self { mailbox, program: Arc::default(), cluster: Arc::default(), sinks: Arc::default() }
     }
 
     pub(crate) fn set_program(&self, program: Arc<Program>) {
         *self.program.write() = Some(program);
+    }
+
+    pub(crate) fn set_cluster(&self, cluster: Option<ClusterId>) {
+        self.cluster.store(cluster.map_or(0, |cluster| cluster.0), Relaxed);
+    }
+
+    /// `None` until the node has joined or founded one.
+    pub fn cluster_id(&self) -> Option<ClusterId> {
+        Some(self.cluster.load(Relaxed)).filter(|&id| id != 0).map(ClusterId)
     }
 
     /// The graph in force, with which to resolve names and encode batches.

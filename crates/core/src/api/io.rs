@@ -30,6 +30,16 @@ impl NodeId {
     }
 }
 
+/// Drawn at the founding, so it tells apart clusters that have the same name, graph and addresses. Never 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+impl std::fmt::Display for ClusterId {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "{:016x}", self.0)
+    }
+}
+
 pub enum Input {
     /// The bytes of one [`Output::Send`], whole. Packets may be lost, repeated or reordered.
     Packet {
@@ -38,6 +48,8 @@ pub enum Input {
     },
     /// A connection with this peer closed or was refused. Only a hint: it spares a time-out.
     PeerLost(NodeId),
+    /// This node answered a dial, and is of another cluster.
+    OtherCluster(NodeId),
     /// The end of the one outstanding [`DiskOp::Append`].
     Appended(Result<(), String>),
     /// The end of a [`DiskOp::Read`]: the bytes of each range, or no bytes for one that could not be read.

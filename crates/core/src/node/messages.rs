@@ -22,11 +22,8 @@ impl Node {
         for message in packet.messages {
             match message {
                 Message::Hello(_) if is_foreign => {
-                    let reason = format!(
-                        "the node at {} is of another cluster: check the cluster's name, the data folder and the address to join",
-                        self.cx.profile.address
-                    );
-                    self.cx.send(from, Message::Reject(reason));
+                    let node = format!("the node at {}", self.cx.profile.address);
+                    self.cx.send(from, super::identity::other_cluster(&node));
                 }
                 Message::Reject(_) => self.on_message(from, message),
                 _ if is_foreign => {}

@@ -1,5 +1,6 @@
 //! The node: its parts, and the order in which they act.
 
+mod identity;
 mod joining;
 mod messages;
 mod readiness;
@@ -99,6 +100,7 @@ impl Node {
         match input {
             Input::Packet { bytes, .. } => self.on_packet(&bytes),
             Input::PeerLost(node) => self.on_peer_lost(node),
+            Input::OtherCluster(node) => self.on_other_cluster(node),
             Input::Appended(outcome) => {
                 let attempts = self.store.on_appended(&mut self.cx, outcome);
                 self.follower.on_synced(&self.cx, attempts);

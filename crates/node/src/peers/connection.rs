@@ -1,5 +1,6 @@
 //! One TCP connection with a peer.
 
+use super::handshake::Hello;
 use super::secure::Session;
 use super::wire::{Inbox, Outbox, Reading};
 use crate::access::Tls;
@@ -29,8 +30,8 @@ pub struct Connection {
     pub remote: SocketAddr,
     /// Whom packets sent here are meant for: the dialled address, or else the hello's.
     pub peer: Option<NodeId>,
-    /// The address in the other side's hello, and when that came. A join address may be an alias of it.
-    pub greeted: Option<(NodeId, Micros)>,
+    /// The other side's hello, and when that came.
+    pub greeted: Option<(Hello, Micros)>,
     pub is_dialled: bool,
     /// Whether this side's hello is written, so that packets may follow.
     pub is_open: bool,
@@ -56,6 +57,10 @@ impl Connection {
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         let (peer, is_dialled, inbox) = (dialled, dialled.is_some(), Inbox::default());
         Ok(Self { stream, session, inbox, remote, peer, greeted: None, is_dialled, is_open: false, is_closing: false })
+    }
+
+    pub fn dialled(&self) -> Option<NodeId> {
+        self.peer.filter(|_| self.is_dialled)
     }
 
     /// Has the events come again that were passed over while this was lent.

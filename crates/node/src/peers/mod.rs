@@ -7,6 +7,7 @@
 mod bulk;
 mod connection;
 mod delay;
+mod handshake;
 mod secure;
 #[cfg(test)]
 mod tests;
@@ -14,6 +15,7 @@ mod wire;
 
 pub use bulk::Loan;
 pub use delay::LinkDelay;
+pub use handshake::Identity;
 
 use crate::access::LatestTls;
 use crate::clock::NEVER;
@@ -22,6 +24,7 @@ use crate::process::named;
 use bytes::Bytes;
 use connection::Connection;
 use delay::Arrivals;
+use handshake::Hello;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token, event::Event};
 use rustc_hash::FxHashMap;
@@ -32,7 +35,7 @@ use std::io::{self, ErrorKind};
 use std::mem::take;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
-use wavefront_core::{Input, Micros, NodeId};
+use wavefront_core::{ClusterId, Input, Micros, NodeId};
 use wire::{Outbox, Reading};
 
 const LISTENER: Token = Token(0);
@@ -49,8 +52,7 @@ const ACCEPT_RETRY_US: Micros = 100_000;
 const STRANGERS_MAX: usize = 1024;
 
 pub struct Peers {
-    own: NodeId,
-    hello: Vec<u8>,
+    identity: Identity,
     listener: TcpListener,
     registry: Registry,
     mailbox: Arc<Mailbox>,
@@ -93,7 +95,7 @@ enum Timer {
 
 impl Peers {
     pub fn new(
-        address: &str,
+        identity: Identity,
         listener: std::net::TcpListener,
         registry: &Registry,
         mailbox: Arc<Mailbox>,
@@ -102,10 +104,9 @@ impl Peers {
     ) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
-        let own = NodeId::of(address);
+        let own = identity.node;
         Ok(Self {
-            own,
-            hello: wire::hello(address),
+            identity,
             listener,
             registry: registry.try_clone()?,
             mailbox,
@@ -139,7 +140,7 @@ impl Peers {
         }
         let Some(connection) = self.connections.get_mut(&token) else { return };
         if !connection.is_open
-            && let Err(error) = connection.open(&self.hello)
+            && let Err(error) = connection.open(&self.identity.hello(connection.dialled()))
         {
             return self.close(token, &error, now);
         }
@@ -178,6 +179,18 @@ impl Peers {
         self.certificates += 1;
         let judge = |(&token, connection): (_, &mut Connection)| Some((token, connection.check(&tls).err()?));
         for (token, cause) in self.connections.iter_mut().filter_map(judge).collect::<Vec<_>>() {
+            self.close(token, &cause, now);
+        }
+    }
+
+    /// Takes note of the node's roster, and ends the connections that turn out to lead to the wrong node.
+    pub fn follow_roster(&mut self, cluster: Option<ClusterId>, is_member: impl Fn(NodeId) -> bool, now: Micros) {
+        if !self.identity.follow(cluster, is_member) {
+            return;
+        }
+        let judge =
+            |(&token, it): (_, &Connection)| Some((token, self.identity.check(&it.greeted?.0, it.dialled()).err()?));
+        for (token, cause) in self.connections.iter().filter_map(judge).collect::<Vec<_>>() {
             self.close(token, &cause, now);
         }
     }
@@ -312,17 +325,19 @@ impl Peers {
 
     fn on_packet(&mut self, token: Token, bytes: Bytes, now: Micros) -> io::Result<()> {
         let connection = self.connections.get_mut(&token).ok_or(ErrorKind::NotConnected)?;
-        if let Some((from, _)) = connection.greeted {
+        if let Some((Hello { from, .. }, _)) = connection.greeted {
             self.arrivals.push(from, Input::Packet { from, bytes }, now);
             return Ok(());
         }
-        let from = NodeId::of(wire::parse_hello(&bytes)?);
-        if from == self.own {
-            return Err(io::Error::other("that address is this node's own"));
+        let hello = Hello::parse(&bytes)?;
+        if connection.is_dialled && self.identity.is_of_another_cluster(&hello) {
+            self.arrivals.push(hello.from, Input::OtherCluster(hello.from), now);
         }
-        connection.greeted = Some((from, now));
+        self.identity.check(&hello, connection.dialled())?;
+        connection.greeted = Some((hello, now));
         self.strangers.remove(&token);
-        let id = *connection.peer.get_or_insert(from);
+        connection.peer = connection.peer.or(self.identity.is_meant_by(&hello).then_some(hello.from));
+        let Some(id) = connection.peer else { return Ok(()) };
         if !connection.is_dialled {
             self.adopt(id, token, now);
         }

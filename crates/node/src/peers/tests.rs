@@ -24,7 +24,15 @@ impl End {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
         let (address, reader) = (listener.local_addr().unwrap().to_string(), Reader::new());
-        let peers = Peers::new(&address, listener, reader.poll.registry(), reader.mailbox.clone(), tls, None).unwrap();
+        let peers = Peers::new(
+            Identity::new(&address, &[]),
+            listener,
+            reader.poll.registry(),
+            reader.mailbox.clone(),
+            tls,
+            None,
+        )
+        .unwrap();
         Self { address: address.into(), reader, peers, clock: Clock::start(), packets: vec![], lost: vec![] }
     }
 
@@ -60,6 +68,7 @@ impl End {
             match input {
                 Input::Packet { from, bytes } => self.packets.push((from, bytes)),
                 Input::PeerLost(peer) => self.lost.push(peer),
+                Input::OtherCluster(_) => {}
                 _ => panic!("not a peer's input"),
             }
         }
@@ -140,8 +149,9 @@ fn a_trusted_certificate_of_another_name_makes_no_peer() {
     let config = config.with_client_auth_cert(chain, PrivateKeyDer::from_pem_slice(&other_identity).unwrap());
     let session = rustls::ClientConnection::new(config.unwrap().into(), NODE_NAME.try_into().unwrap()).unwrap();
     let mut stream = rustls::StreamOwned::new(session, std::net::TcpStream::connect(&*node.address).unwrap());
+    let hello = Identity::new("printer:1", &[]).hello(Some(node.id()));
     let visitor = std::thread::spawn(move || {
-        stream.write_all(&[wire::hello("printer:1"), wire::hello("a packet")].concat()).unwrap();
+        stream.write_all(&[hello, wire::frame(b"a packet")].concat()).unwrap();
         io::Read::read(&mut stream, &mut [0]).unwrap_or(0)
     });
     until([&mut node], |_| visitor.is_finished());
@@ -196,7 +206,7 @@ fn a_peer_that_dies_is_lost_after_its_last_packet_and_on_each_refusal() {
 fn a_new_connection_replaces_one_that_died_in_silence() {
     let (mut a, mut b) = (End::new(), End::new());
     let mut silent = std::net::TcpStream::connect(&*b.address).unwrap();
-    silent.write_all(&wire::hello(&a.address)).unwrap();
+    silent.write_all(&a.peers.identity.hello(Some(b.id()))).unwrap();
     until([&mut b], |[b]| !b.peers.peers.is_empty());
     a.send(&b.address, "back again");
     until([&mut a, &mut b], |[_, b]| !b.packets.is_empty());
@@ -208,7 +218,8 @@ fn a_new_connection_replaces_one_that_died_in_silence() {
 #[test]
 fn a_peer_dialled_by_an_alias_answers_under_its_own_address() {
     let (mut a, mut b) = (End::new(), End::new());
-    let alias = b.address.replace("127.0.0.1", "localhost").into();
+    let alias: Arc<str> = b.address.replace("127.0.0.1", "localhost").into();
+    a.peers.identity = Identity::new(&a.address, &[alias.to_string()]);
     // The name may stand for an IPv6 address too, where nobody listens.
     until([&mut a, &mut b], |[a, b]| {
         a.send(&alias, "hello");
@@ -217,4 +228,31 @@ fn a_peer_dialled_by_an_alias_answers_under_its_own_address() {
     b.send(&a.address, "answer");
     until([&mut a, &mut b], |[a, _]| !a.packets.is_empty());
     assert_eq!(a.packets[0].0, b.id());
+    a.peers.follow_roster(None, |_| true, 0);
+    until([&mut a], |[a]| a.lost.contains(&NodeId::of(&alias)));
+}
+
+#[test]
+fn a_dial_that_reaches_another_node_delivers_nothing_and_leaves_that_nodes_connection_alone() {
+    let (mut a, mut b, gone) = (End::new(), End::new(), NodeId::of("gone:1"));
+    a.send(&b.address, "first");
+    until([&mut a, &mut b], |[a, b]| b.packets.len() == 1 && a.peers.connections.values().all(|c| c.greeted.is_some()));
+    a.peers.queue(gone, b.address.clone(), vec!["not for b".into()]);
+    until([&mut a, &mut b], |[a, _]| !a.lost.is_empty());
+    a.send(&b.address, "second");
+    until([&mut a, &mut b], |[_, b]| b.packets.len() == 2);
+    assert!(b.packets[1].1 == "second" && a.lost == [gone] && b.lost.is_empty());
+}
+
+#[test]
+fn a_node_of_another_cluster_is_no_peer_even_at_the_right_address() {
+    let (mut a, mut b) = (End::new(), End::new());
+    b.peers.follow_roster(Some(ClusterId(2)), |_| true, 0);
+    a.send(&b.address, "may I join?");
+    until([&mut a, &mut b], |[a, b]| b.packets.len() == 1 && a.peers.connections.values().all(|c| c.greeted.is_some()));
+    a.peers.follow_roster(Some(ClusterId(1)), |_| true, 0);
+    until([&mut a, &mut b], |[a, _]| a.lost.len() == 1);
+    a.send(&b.address, "not for b");
+    until([&mut a, &mut b], |[a, _]| a.lost.len() == 2);
+    assert_eq!(b.packets.len(), 1);
 }

@@ -11,30 +11,19 @@ const HELLO_BYTES_MAX: usize = 1024;
 const QUEUED_BYTES_MAX: usize = 64 << 20;
 const PARTS_PER_WRITE_MAX: usize = 256;
 const HEADER_BYTES: usize = 4;
-const MAGIC: &[u8] = b"wavefront";
-const VERSION: u8 = 1;
 
-pub fn hello(address: &str) -> Vec<u8> {
-    let body = [MAGIC, &[VERSION], address.as_bytes()].concat();
-    [&(body.len() as u32).to_le_bytes()[..], &body].concat()
+/// A packet with its length in front.
+pub fn frame(packet: &[u8]) -> Vec<u8> {
+    [&(packet.len() as u32).to_le_bytes()[..], packet].concat()
 }
 
-/// Returns the sender's address.
-pub fn parse_hello(packet: &[u8]) -> io::Result<&str> {
-    match packet.strip_prefix(MAGIC) {
-        Some([VERSION, address @ ..]) => str::from_utf8(address).map_err(|_| not_a_peer()),
-        Some([other, ..]) => Err(invalid(format!("it speaks wire version {other}, and this program {VERSION}"))),
-        _ => Err(not_a_peer()),
-    }
-}
-
-fn not_a_peer() -> io::Error {
+pub fn not_a_peer() -> io::Error {
     invalid(
         "it is not a Wavefront peer: is a client port mixed up with a peer port, or has only one side --tls?".into(),
     )
 }
 
-fn invalid(cause: String) -> io::Error {
+pub fn invalid(cause: String) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, cause)
 }
 
@@ -247,9 +236,7 @@ mod tests {
     }
 
     #[test]
-    fn strangers_and_other_versions_are_named() {
-        assert_eq!(parse_hello(&hello("a:1")[HEADER_BYTES..]).unwrap(), "a:1");
-        assert!(parse_hello(b"wavefront\x09a:1").unwrap_err().to_string().contains("wire version 9"));
+    fn strangers_are_named() {
         let error = Inbox::default().feed(b"GET / HTTP/1.1\r\n", &mut vec![]).unwrap_err();
         assert!(error.to_string().contains("not a Wavefront peer"));
     }
