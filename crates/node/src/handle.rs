@@ -2,6 +2,7 @@
 
 use crate::mailbox::{Mailbox, Message};
 use crate::requests::Recipient;
+use crate::serving::in_time;
 use parking_lot::RwLock;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -49,6 +50,24 @@ impl Handle {
     pub fn program(&self) -> Result<Arc<Program>, Refusal> {
         let program = self.program.read().clone();
         program.ok_or_else(|| Refusal::Unavailable("this node has not yet joined its cluster".into()))
+    }
+
+    /// Like [`program`](Self::program), but fails on a node that has missed a change of the graph.
+    pub async fn fresh_program(&self) -> Result<Arc<Program>, Refusal> {
+        let program = self.program()?;
+        self.confirm(&program).await.map(|()| program)
+    }
+
+    /// Calls a request invalid only if the graph that it was judged by is in force. Otherwise it may be sent again.
+    pub async fn stand_by<T>(&self, judged_by: &Program, outcome: Result<T, Refusal>) -> Result<T, Refusal> {
+        if let Err(Refusal::Invalid(_)) = outcome {
+            self.confirm(judged_by).await?;
+        }
+        outcome
+    }
+
+    async fn confirm(&self, program: &Program) -> Result<(), Refusal> {
+        in_time(self.command(Command::ConfirmGraph { id: program.graph_id() })).await
     }
 
     /// The limits that a server must check before it calls [`Program::batch`].

@@ -11,14 +11,18 @@ pub async fn select(handle: &Handle, patterns: Vec<String>, is_past: bool) -> Re
     if patterns.is_empty() {
         return Err(Refusal::Invalid("give at least one pattern".into()));
     }
-    let (is_long, handle) = (is_long(&*handle.program()?, &patterns), handle.clone());
-    aside_if(is_long, move || handle.select(&borrow(&patterns), is_past)).await
+    let (program, selector) = (handle.program()?, handle.clone());
+    let found = aside_if(is_long(&program, &patterns), move || selector.select(&borrow(&patterns), is_past)).await;
+    handle.stand_by(&program, found).await
 }
 
 /// A sink that resumes is not held up by signals that were removed meanwhile, unless all were.
 pub async fn for_sink(handle: &Handle, patterns: Vec<String>, start: &Start) -> Result<Selection, Refusal> {
     let selection = select(handle, patterns, *start != Start::Snapshot).await?;
-    if selection.signals.is_empty() { strict(&selection, &selection.program).await } else { Ok(selection) }
+    if !selection.signals.is_empty() {
+        return Ok(selection);
+    }
+    handle.stand_by(&selection.program, strict(&selection, &selection.program).await).await
 }
 
 /// The snapshot, and the selection in the graph of its wave.

@@ -73,6 +73,10 @@ pub enum Command {
     Drain {
         node: String,
     },
+    /// Changes nothing. It is refused, as one to send again, unless the graph of this id is in force.
+    ConfirmGraph {
+        id: u64,
+    },
     /// The operator's word that this node's disk holds all that the node ever synced. Acts on this node alone.
     Vouch,
 }

@@ -193,6 +193,9 @@ impl Leader {
                 self.desk.bytes -= entries.len();
                 return self.admit_all(cx, draft, epoch, &entries);
             }
+            Question::Command(Command::ConfirmGraph { id }) if id != self.program.graph_id() => {
+                Answer::Refused(Refusal::Unavailable("the graph has changed".into()))
+            }
             Question::Command(command) => self
                 .command(draft, command)
                 .map_or_else(|cause| Answer::Refused(Refusal::Invalid(cause)), |()| Answer::Done),
@@ -269,7 +272,7 @@ impl Leader {
             Command::CommitSink { sink, wave } => self.decree(draft, Edict::CommitSink { sink, wave }),
             Command::DropSink { sink } => self.decree(draft, Edict::DropSink { sink }),
             Command::Drain { node } => self.membership.drain(&self.peers, &node, draft.receipt.wave)?,
-            Command::Vouch => {}
+            Command::ConfirmGraph { .. } | Command::Vouch => {}
         }
         Ok(())
     }

@@ -56,6 +56,7 @@ impl Wavefront for Service {
 
     async fn resolve(&self, request: Request<proto::ResolveRequest>) -> Reply<proto::Signals> {
         let (caller, request) = open(request);
+        self.handle.fresh_program().await.map_err(status)?;
         let selection = usable::select_usable(&self.handle, &caller, request.patterns).await?;
         Ok(Response::new(frames::describe(&selection).await))
     }
@@ -100,7 +101,7 @@ impl Wavefront for Service {
     }
 
     async fn get_graph(&self, _: Request<proto::GetGraphRequest>) -> Reply<proto::EncodedGraph> {
-        let program = self.handle.program().map_err(status)?;
+        let program = self.handle.fresh_program().await.map_err(status)?;
         let encode = move || proto::EncodedGraph { graph: program.graph_id(), encoded: program.graph().encode() };
         Ok(Response::new(aside_if(true, encode).await))
     }

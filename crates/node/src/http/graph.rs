@@ -50,11 +50,12 @@ pub async fn show(State(handle): State<Handle>) -> ApiResult {
 
 pub async fn change(State(handle): State<Handle>, body: Body) -> ApiResult {
     let body = read_admins_body(body, GRAPH_BYTES_MAX).await?;
-    let program = handle.program()?;
-    let (mut report, apply) = aside_if(true, move || plan(&program, &body)).await?;
+    let program = handle.fresh_program().await?;
+    let base = program.clone();
+    let (mut report, apply) = aside_if(true, move || plan(&base, &body)).await?;
     if let Some(apply) = apply {
         // No time limit: the leader has its own.
-        report.wave = Some(handle.apply(apply).await?);
+        report.wave = Some(handle.stand_by(&program, handle.apply(apply).await).await?);
     }
     Ok(json_response(to_json(&report)))
 }

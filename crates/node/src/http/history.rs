@@ -36,7 +36,9 @@ pub struct BackupQuery {}
 
 pub async fn explain(State(handle): State<Handle>, query: Result<Query<ExplainQuery>, QueryRejection>) -> ApiResult {
     let Query(ExplainQuery { signal, wave }) = query?;
-    let Finding::Explanation(explanation) = in_time(handle.inquire(Inquiry::Explain { signal, wave })).await? else {
+    let program = handle.program()?;
+    let finding = in_time(handle.inquire(Inquiry::Explain { signal, wave })).await;
+    let Finding::Explanation(explanation) = handle.stand_by(&program, finding).await? else {
         unreachable!("the node answers each inquiry in kind")
     };
     Ok(json_response(aside_if(true, move || to_json(&explanation)).await))
