@@ -299,7 +299,11 @@ paths:
       summary: Whether this node serves, and its vote counts
       x-role: Public
       responses:
-        "200": {$ref: "#/components/responses/Done"}
+        "200":
+          description: It does.
+          content:
+            application/json:
+              schema: {type: object, properties: {cluster_id: {type: string}}}
         default: {$ref: "#/components/responses/Refused"}
 
   /metrics:
@@ -594,7 +598,7 @@ components:
       properties:
         error:
           enum: [malformed, invalid, unauthenticated, forbidden, not_found, method_not_allowed, timeout, too_large,
-                 sequence_gap, sequence_reused, already_saved, history_gone, overloaded, unavailable]
+                 sequence_gap, sequence_reused, already_saved, history_gone, other_cluster, overloaded, unavailable]
         message: {type: string, description: The cause and the remedy.}
         expected: {$ref: "#/components/schemas/Count", description: "With `sequence_gap`: the writer's next `seq`."}
         oldest: {$ref: "#/components/schemas/Count", description: "With `history_gone`: the oldest wave to resume after."}
@@ -632,6 +636,9 @@ components:
           description: The bytes that this node holds in memory and on disk.
           type: object
           additionalProperties: {$ref: "#/components/schemas/Count"}
+        cluster_id:
+          type: [string, "null"]
+          description: Send it as `Wavefront-Cluster` with any request, and no other cluster will serve that.
         cpu_s: {type: number}
         resident_bytes: {$ref: "#/components/schemas/Count"}
     Node:

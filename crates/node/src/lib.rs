@@ -34,3 +34,4 @@ pub use peers::LinkDelay;
 pub use process::{raise_open_file_limit, resident_bytes};
 pub use start::{Error, Options, run};
 pub use subscription::{SharedFrame, Subscription};
+pub use wavefront_proto::CLUSTER_KEY;

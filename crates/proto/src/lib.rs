@@ -10,6 +10,8 @@ tonic::include_proto!("wavefront.v1");
 pub const REQUEST_BYTES_MAX: usize = 4 << 20;
 pub const WRITERS_PER_STREAM_MAX: u32 = 1 << 18;
 pub const BATCH_UPDATES_MAX: usize = 100_000;
+/// The metadata, or HTTP header, with the id of the cluster that a request is meant for.
+pub const CLUSTER_KEY: &str = "wavefront-cluster";
 /// The metadata of a refused call.
 pub const ERROR_KEY: &str = "wavefront-error";
 pub const OLDEST_KEY: &str = "wavefront-oldest";

@@ -1,6 +1,6 @@
 //! The operator's side of the HTTP API.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use std::time::Duration;
 use ureq::http::Response;
@@ -8,7 +8,7 @@ use ureq::tls::{PemItem, TlsConfig, parse_pem};
 use ureq::typestate::WithoutBody;
 use ureq::{Agent, Body, RequestBuilder};
 use wavefront_client::{Credentials, Options};
-use wavefront_node::{ErrorBody, NodeReport};
+use wavefront_node::{CLUSTER_KEY, ErrorBody, NodeReport};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,17 +21,24 @@ const COMMAND_PATIENCE: Duration = Duration::from_secs(10);
 pub struct Remote {
     pub http: String,
     pub credentials: Option<Credentials>,
+    /// Any other cluster refuses its requests.
+    pub cluster_id: Option<String>,
 }
 
 impl Remote {
     pub fn new(http: &str, credentials: Option<Credentials>) -> Self {
         let http = http.split_once("://").map_or(http, |(_, address)| address).trim_end_matches('/');
-        Self { http: http.into(), credentials }
+        Self { http: http.into(), credentials, cluster_id: None }
     }
 
     /// Another node of the same cluster.
     pub fn at(&self, http: &str) -> Self {
-        Self::new(http, self.credentials.clone())
+        Self::new(http, self.credentials.clone()).pinned(self.cluster_id.clone())
+    }
+
+    /// Keeps an id that it has already.
+    pub fn pinned(self, cluster_id: Option<String>) -> Self {
+        Self { cluster_id: self.cluster_id.or(cluster_id), ..self }
     }
 
     pub fn client_options(&self) -> Options {
@@ -47,13 +54,18 @@ impl Remote {
     }
 
     pub fn status(&self) -> Result<NodeReport> {
-        self.answer(self.ask_status())
+        let report: NodeReport = self.answer(self.ask_status())?;
+        // A node that is too old to have an id is too old to refuse.
+        ensure!(self.cluster_id.is_none() || report.cluster_id.is_some(), "{} does not tell its cluster", self.http);
+        Ok(report)
     }
 
-    /// Fails unless the node serves and has a vote.
-    pub fn readiness(&self) -> Result<()> {
+    /// Fails unless the node serves and has a vote. Gives its cluster's id.
+    pub fn readiness(&self) -> Result<Option<String>> {
         let request = self.agent().get(format!("{}/readyz", self.url()));
-        self.answer::<IgnoredAny>(request.config().timeout_recv_response(Some(STATUS_TIMEOUT)).build().call()).map(drop)
+        let answer: serde_json::Value =
+            self.answer(request.config().timeout_recv_response(Some(STATUS_TIMEOUT)).build().call())?;
+        Ok(answer["cluster_id"].as_str().map(String::from))
     }
 
     /// Returns once the command has taken effect.
@@ -117,20 +129,19 @@ impl Remote {
     }
 
     fn authorize<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
-        match &self.credentials {
-            Some(credentials) => request.header("authorization", credentials.authorization()),
-            None => request,
-        }
+        let token = self.credentials.as_ref().map(|credentials| ("authorization", credentials.authorization()));
+        let cluster = self.cluster_id.as_ref().map(|id| (CLUSTER_KEY, id.as_bytes()));
+        token.into_iter().chain(cluster).fold(request, |request, (name, value)| request.header(name, value))
     }
 }
 
-/// The first node that is ready, or else the first that answers.
+/// The first node that is ready, or else the first that answers, pinned to its cluster.
 pub fn find(nodes: &[Remote]) -> Result<(Remote, NodeReport)> {
     let mut best = Err(anyhow::anyhow!("the cluster has no nodes"));
     for node in nodes {
-        match node.status() {
-            Ok(report) if report.status.ready => return Ok((node.clone(), report)),
-            outcome if best.is_err() => best = outcome.map(|report| (node.clone(), report)),
+        match node.status().map(|report| (node.clone().pinned(report.cluster_id.clone()), report)) {
+            Ok(found) if found.1.status.ready => return Ok(found),
+            outcome if best.is_err() => best = outcome,
             _ => {}
         }
     }

@@ -26,16 +26,20 @@ class Client:
         ca: str | os.PathLike[str] | None = None,
         token: str | Callable[[], str] | None = None,
         timeout: float = 10.0,
+        cluster_id: str | None = None,
     ) -> None:
         """Takes the `host:port` of one or more nodes, and learns the others from the first that is ready.
 
         `ca` is the path of the cluster's ca.pem, and switches TLS on. `token` may be a function, which is asked before
         each request. The two default to WAVEFRONT_CA and WAVEFRONT_TOKEN. `timeout` is how many seconds to keep trying
         to connect, read or commit.
+
+        The client talks to one cluster only: that of `cluster_id` or WAVEFRONT_CLUSTER_ID, or else the first node's.
         """
         token = token or os.environ.get("WAVEFRONT_TOKEN") or None
         ask_token = (lambda: token.strip()) if isinstance(token, str) else token
-        transport = Transport(ca or os.environ.get("WAVEFRONT_CA"), ask_token)
+        cluster_id = cluster_id or os.environ.get("WAVEFRONT_CLUSTER_ID")
+        transport = Transport(ca or os.environ.get("WAVEFRONT_CA"), ask_token, cluster_id and cluster_id.lower())
         self._cluster = Cluster(addresses.split(",") if isinstance(addresses, str) else addresses, transport, timeout)
 
     @classmethod
@@ -43,7 +47,13 @@ class Client:
         """Connects to the cluster that `wavefront up --dir` runs in this folder."""
         cluster = json.loads(Path(folder, "cluster.json").read_text())
         token = Path(cluster["token_file"]).read_text() if cluster.get("token_file") else None
-        return cls([node["http"] for node in cluster["nodes"]], ca=cluster.get("ca"), token=token, timeout=timeout)
+        addresses = [node["http"] for node in cluster["nodes"]]
+        return cls(addresses, ca=cluster.get("ca"), token=token, timeout=timeout, cluster_id=cluster.get("cluster_id"))
+
+    @property
+    def cluster_id(self) -> str:
+        """Drawn when the cluster was founded or restored. Keep it with a sink's position or a writer's `seq`."""
+        return self._cluster.transport.cluster_id or ""
 
     def writer(self, name: str | None = None, next_seq: int = 1) -> Writer:
         """A writer, by default under a new, random name.

@@ -2,16 +2,17 @@
 
 import math
 import random
+import threading
 import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
-from ._errors import Denied, Invalid, Unreachable
+from ._errors import Denied, Error, Invalid, OtherCluster, Unreachable
 from ._routes import Routes
-from ._search import Search
-from ._transport import Failure, Request, Transport
+from ._search import STEP_S, Search
+from ._transport import OTHER_CLUSTER, Failure, Request, Transport
 
 T = TypeVar("T")
 
@@ -20,6 +21,8 @@ SURVEY_EVERY_S = 5.0
 # Old history has to be computed again, which may take this long.
 PATIENCE_S_MAX = 60.0
 PROBE_PATIENCE_S = 4.0
+# Advertised addresses that are tried at a time, until one has answered.
+SCOUTS = 3
 RETRY_PAUSE_S = (0.001, 0.04)
 OVERLOAD_PAUSE_S = (0.005, 0.2)
 
@@ -56,7 +59,12 @@ class Cluster:
         self.routes = Routes(nodes)
         self._timeout_s = timeout_s
         self._survey_at = math.inf
+        self._scouts: list[threading.Thread] = []
+        self._lock = threading.Lock()
         self.retry(self._probe, deadline_after(timeout_s))
+        # The first sinks stay where they start, so it is worth a moment to know whether they may use all nodes.
+        for scout in self._scouts[:1]:
+            scout.join(STEP_S)
 
     def call(self, request: Request) -> dict[str, Any]:
         """Makes a request that is safe to repeat."""
@@ -93,8 +101,12 @@ class Cluster:
                 return outcome
 
     def blame(self, node: str, failure: Failure) -> None:
-        if not failure.is_overload:
+        if failure.is_other_cluster:
+            if self.routes.met_other_cluster(time.monotonic(), node):
+                raise OtherCluster(f"{node}: {failure}") from failure
+        elif not failure.is_overload:
             self.routes.failed(time.monotonic(), node, answered=failure.status is not None)
+            self._try_advertised()
 
     def survey_if_due(self, node: str) -> None:
         """Keeps up with nodes that join, so that the client outlives all that it was given."""
@@ -116,7 +128,31 @@ class Cluster:
         status = self.transport.call(node, STATUS, patience_s)
         if not status.get("ready"):
             raise Failure(f"it is not ready, and waits for: {status.get('waiting_for')}", 503)
+        with self._lock:
+            self.transport.cluster_id = self.transport.cluster_id or status.get("cluster_id")
+        self._check_cluster(status)
         members = [member for member in status["nodes"] if member["http"]]
         leader = next((member["http"] for member in members if member["name"] == status["leader"]), None)
         self.routes.learn(time.monotonic(), {member["http"]: member["up"] for member in members}, leader)
         self._survey_at = time.monotonic() + SURVEY_EVERY_S
+        self._try_advertised()
+
+    def _check_cluster(self, status: dict[str, Any]) -> None:
+        """For a request that was sent before the id was known, or to a node that is too old to refuse it."""
+        if status.get("cluster_id") != self.transport.cluster_id:
+            raise Failure(f"it is not of the cluster {self.transport.cluster_id}", OTHER_CLUSTER)
+
+    def _try_advertised(self) -> None:
+        """Lets the client use the addresses that nodes advertise, once one of them is seen to lead to its cluster."""
+
+        def scout(node: str) -> None:
+            with suppress(Failure, Error):
+                self._check_cluster(self.transport.call(node, STATUS, PROBE_PATIENCE_S))
+                self.routes.use_advertised()
+
+        with self._lock:
+            if not any(thread.is_alive() for thread in self._scouts):
+                nodes = self.routes.untried(SCOUTS)
+                self._scouts = [threading.Thread(target=scout, args=(node,), daemon=True) for node in nodes]
+                for thread in self._scouts:
+                    thread.start()

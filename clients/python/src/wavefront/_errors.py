@@ -19,6 +19,10 @@ class Unreachable(Error):
     """No node served the request in time."""
 
 
+class OtherCluster(Error):
+    """Another cluster has taken over every address that the client was given, as after a restore. Connect anew."""
+
+
 class Unsettled(Error):
     """The writer's last batch may or may not be saved. `Writer.settle` finds out, and saves it at most once."""
 

@@ -17,6 +17,7 @@ CONNECTIONS_KEPT_PER_NODE = 16
 NODES_KEPT = 16
 URL_BYTES_MAX = 60_000
 BODY_BYTES_MAX = 16 << 20
+OTHER_CLUSTER = 421
 
 
 class Failure(Exception):
@@ -27,6 +28,7 @@ class Failure(Exception):
         self.status = status
         self.is_silence = isinstance(cause, ReadTimeoutError | TimeoutError)
         self.is_overload = status == 429
+        self.is_other_cluster = status == OTHER_CLUSTER
 
 
 @dataclass(frozen=True)
@@ -55,10 +57,12 @@ def post(path: str, body: object) -> Request:
 
 
 class Transport:
-    def __init__(self, ca: str | PathLike[str] | None, token: Callable[[], str] | None) -> None:
+    def __init__(self, ca: str | PathLike[str] | None, token: Callable[[], str] | None, cluster_id: str | None) -> None:
         if token and not ca:
             raise Invalid("a token is sent only over TLS: give the cluster's ca.pem as `ca`, or in WAVEFRONT_CA")
         self._token = token
+        self.cluster_id = cluster_id
+        """Goes with every request, and a node of another cluster refuses that."""
         self._scheme = "https" if ca else "http"
         tls = ssl.create_default_context(cafile=ca) if ca else None
         self._pools = urllib3.PoolManager(NODES_KEPT, maxsize=CONNECTIONS_KEPT_PER_NODE, ssl_context=tls)
@@ -78,6 +82,8 @@ class Transport:
         headers = {"Content-Type": "application/json"} if request.body else {}
         if self._token:
             headers["Authorization"] = f"Bearer {self._token()}"
+        if self.cluster_id:
+            headers["Wavefront-Cluster"] = self.cluster_id
         try:
             pool = self._pools.connection_from_url(f"{self._scheme}://{node}")
             response = pool.urlopen(
@@ -97,7 +103,11 @@ class Transport:
         body = _json(response)
         if "error" not in body or "message" not in body:
             raise Failure(f"its answer of {response.status} is not a Wavefront node's")
-        if response.status >= 500 or response.status in (408, 429):
+        if response.status >= 500 or response.status == OTHER_CLUSTER:
+            # Behind a load balancer, only a new connection leads to another node.
+            self._pools.clear()
+            raise Failure(body["message"], response.status)
+        if response.status in (408, 429):
             raise Failure(body["message"], response.status)
         raise refusal(body)
 

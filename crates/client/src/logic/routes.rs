@@ -13,6 +13,9 @@ const SLOWEST_HALF_LIFE_US: Micros = 1_000_000;
 /// A node that refused is alive, so it is tried again before one that went silent up to this much earlier.
 const SILENCE_PENALTY_US: Micros = 1_000_000;
 
+/// For this long a stranger at every given address may be a load balancer's stale entry, or a tunnel being moved.
+const OTHER_CLUSTER_US: Micros = 10_000_000;
+
 /// One client writes to no more nodes than this, so that its batches share messages in a large cluster too.
 const WRITE_NODES_MAX: u64 = 8;
 
@@ -21,6 +24,8 @@ struct Health {
     /// 0 for a node in good standing. Otherwise it rises with the time of the last failure, and the lowest is tried first.
     blame: Micros,
     served_at: Option<Micros>,
+    /// Since when only other clusters have answered here.
+    foreign_since: Option<Micros>,
 }
 
 /// Chooses nodes for the writers and sinks of one client, so that a failure which one of them meets spares the others.
@@ -32,6 +37,8 @@ pub struct Routes {
     nodes: Vec<Health>,
     /// How many of them, from the first on, the client began with. It has learnt of the others.
     given: usize,
+    /// Whether it uses no others, as they may be out of its reach.
+    keeps_to_given: bool,
     seed: u64,
     leader: Option<NodeIndex>,
     spread: bool,
@@ -45,13 +52,34 @@ impl Routes {
     pub fn new(nodes: usize, seed: u64) -> Self {
         assert!(nodes > 0, "a client needs a node");
         let (given, nodes) = (nodes, vec![Health::default(); nodes]);
-        Self { nodes, given, seed, leader: None, spread: false, version: 0, slowest_us: 0, slowest_at: 0 }
+        Self {
+            nodes,
+            given,
+            keeps_to_given: false,
+            seed,
+            leader: None,
+            spread: false,
+            version: 0,
+            slowest_us: 0,
+            slowest_at: 0,
+        }
     }
 
     pub fn add_node(&mut self) -> NodeIndex {
         self.nodes.push(Health::default());
         self.version += 1;
         self.nodes.len() - 1
+    }
+
+    /// Behind a tunnel or a load balancer, the addresses that nodes advertise lead nowhere, or to strangers.
+    pub fn keep_to_given(&mut self, keeps: bool) {
+        self.version += u64::from(self.keeps_to_given != keeps);
+        self.keeps_to_given = keeps;
+    }
+
+    /// How many nodes, from the first on, may be chosen.
+    pub fn usable(&self) -> usize {
+        if self.keeps_to_given { self.given } else { self.nodes.len() }
     }
 
     /// Changes whenever a choice of node may have changed.
@@ -78,12 +106,22 @@ impl Routes {
     /// The node acknowledged a write, sent a frame or said that it is ready.
     pub fn handle_served(&mut self, now: Micros, node: NodeIndex) {
         self.version += u64::from(self.is_blamed(node));
-        self.nodes[node] = Health { blame: 0, served_at: Some(now) };
+        self.nodes[node] = Health { blame: 0, served_at: Some(now), foreign_since: None };
     }
 
     /// The node answered that it cannot serve now.
     pub fn handle_refused(&mut self, now: Micros, node: NodeIndex) {
+        self.nodes[node].foreign_since = None;
         self.blame(node, now + 1);
+    }
+
+    /// A node of another cluster answered. Returns whether the client's own is gone from all the given addresses.
+    pub fn handle_other_cluster(&mut self, now: Micros, node: NodeIndex) -> bool {
+        self.handle_lost(now, node);
+        self.nodes[node].foreign_since.get_or_insert(now);
+        let is_old = |at: Micros| at + OTHER_CLUSTER_US <= now;
+        self.nodes[..self.given].iter().all(|node| node.foreign_since.is_some_and(is_old))
+            && self.nodes.iter().all(|node| node.served_at.is_none_or(is_old))
     }
 
     /// The connection to the node broke or could not be made.
@@ -109,7 +147,7 @@ impl Routes {
             return self.choose(0, true);
         }
         // Whoever names so many nodes has chosen them, as for being near. Fewer only lead to the cluster.
-        let count = if self.given as u64 >= WRITE_NODES_MAX { self.given } else { self.nodes.len() } as u64;
+        let count = if self.given as u64 >= WRITE_NODES_MAX { self.given } else { self.usable() } as u64;
         let ways = count.min(WRITE_NODES_MAX);
         let way = key % ways;
         // Neighbours in the list tend to share a machine.
@@ -125,8 +163,11 @@ impl Routes {
     fn choose(&self, key: u64, prefer_leader: bool) -> NodeIndex {
         let key = scatter(self.seed, key);
         let draw = |node: NodeIndex| scatter(key, node as u64);
-        let all = 0..self.nodes.len();
-        let home = self.leader.filter(|_| prefer_leader).or_else(|| all.clone().min_by_key(|&node| draw(node)));
+        let all = 0..self.usable();
+        let home = self
+            .leader
+            .filter(|leader| prefer_leader && all.contains(leader))
+            .or_else(|| all.clone().min_by_key(|&node| draw(node)));
         // When a follower fails to serve, the cause may be a stopped leader: it is the last one to move to.
         let fallback = || all.min_by_key(|&node| (self.nodes[node].blame, Some(node) == self.leader, draw(node)));
         home.filter(|&node| !self.is_blamed(node)).or_else(fallback).expect("there is at least one node")

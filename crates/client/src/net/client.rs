@@ -38,7 +38,8 @@ pub struct Client {
 }
 
 impl Client {
-    /// Takes the `host:port` of one or more nodes, and learns the others from the first that is ready.
+    /// Takes the `host:port` of one or more nodes, and learns the others from the first that is ready. From then on
+    /// it talks only to that node's cluster.
     pub async fn connect(addresses: impl IntoIterator<Item: Into<String>>) -> Result<Self, Error> {
         Self::connect_with(addresses, Options::default()).await
     }
@@ -47,8 +48,25 @@ impl Client {
         addresses: impl IntoIterator<Item: Into<String>>,
         options: Options,
     ) -> Result<Self, Error> {
-        let cluster = Cluster::connect(&strings(addresses), options).await?;
-        Ok(Self { pump: Pump::start(cluster.clone()), cluster, sinks_made: Arc::default() })
+        Cluster::connect(None, &strings(addresses), options).await.map(Self::of)
+    }
+
+    /// Connects only to the cluster with this [id](Self::cluster_id), whoever answers at the addresses.
+    pub async fn connect_to(
+        cluster_id: &str,
+        addresses: impl IntoIterator<Item: Into<String>>,
+        options: Options,
+    ) -> Result<Self, Error> {
+        Cluster::connect(Some(cluster_id), &strings(addresses), options).await.map(Self::of)
+    }
+
+    fn of(cluster: Arc<Cluster>) -> Self {
+        Self { pump: Pump::start(cluster.clone()), cluster, sinks_made: Arc::default() }
+    }
+
+    /// Drawn when the cluster was founded or restored. Keep it with a sink's position or a writer's `seq`.
+    pub fn cluster_id(&self) -> String {
+        self.cluster.lock().cluster_id().into()
     }
 
     /// Looks up one source, and checks that it takes `T`.

@@ -1,7 +1,7 @@
 //! What a client's parts share: the nodes' addresses, their standing, and a clock.
 
 use super::Options;
-use super::credentials::{Bearer, Credentials};
+use super::credentials::{Credentials, Stamp};
 use super::error::{Error, Failure};
 use crate::logic::{Micros, NodeIndex, Routes};
 use futures_util::stream::FuturesUnordered;
@@ -11,13 +11,14 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout, timeout_at};
+use tonic::metadata::{Ascii, MetadataValue};
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Response, Status};
 use wavefront_proto::wavefront_client::WavefrontClient;
 use wavefront_proto::{ListNodesRequest, Nodes};
 
-pub type Stub = WavefrontClient<InterceptedService<Channel, Bearer>>;
+pub type Stub = WavefrontClient<InterceptedService<Channel, Stamp>>;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Pings find a connection whose other end is gone without a word.
@@ -30,6 +31,8 @@ const CALL_PAUSE: Duration = Duration::from_millis(20);
 const SURVEY_EVERY: Duration = Duration::from_secs(1);
 /// Blamed nodes that one survey asks whether they are well again.
 const PROBES_MAX: usize = 8;
+/// Advertised addresses that are tried at a time, until one has answered.
+const SCOUTS: usize = 3;
 /// A search for a ready node asks another this often, without waiting for the earlier ones.
 const SEARCH_STEP: Duration = Duration::from_millis(50);
 /// How long writers stay spread out after a node last called itself crowded.
@@ -47,6 +50,8 @@ pub struct State {
     by_address: HashMap<String, NodeIndex>,
     spread_until: Micros,
     credentials: Option<Credentials>,
+    /// Goes with every call, and a node of another cluster refuses that.
+    cluster_id: Option<MetadataValue<Ascii>>,
 }
 
 struct Node {
@@ -80,13 +85,35 @@ impl Node {
 impl State {
     /// A new connection, made when it is first used.
     pub fn dial(&self, node: NodeIndex) -> Stub {
-        let (channel, bearer) = (self.nodes[node].endpoint.connect_lazy(), Bearer::of(self.credentials.as_ref()));
-        WavefrontClient::with_interceptor(channel, bearer).max_decoding_message_size(RESPONSE_BYTES_MAX)
+        let stamp = Stamp::new(self.credentials.as_ref(), self.cluster_id.clone());
+        WavefrontClient::with_interceptor(self.nodes[node].endpoint.connect_lazy(), stamp)
+            .max_decoding_message_size(RESPONSE_BYTES_MAX)
     }
 
     fn shared(&mut self, node: NodeIndex) -> Stub {
         let stub = self.nodes[node].shared.take().unwrap_or_else(|| self.dial(node));
         self.nodes[node].shared.insert(stub).clone()
+    }
+
+    /// Behind a load balancer, a new connection may lead to a better node.
+    fn hang_up(&mut self, node: NodeIndex) {
+        self.nodes[node].shared = None;
+    }
+
+    pub fn cluster_id(&self) -> &str {
+        self.cluster_id.as_ref().and_then(|id| id.to_str().ok()).unwrap_or_default()
+    }
+
+    fn pin(&mut self, cluster_id: &str) -> Result<(), Error> {
+        let id = cluster_id.parse().map_err(|_| Error::Invalid(format!("{cluster_id:?} is not a cluster's id")))?;
+        self.cluster_id = Some(id);
+        (0..self.nodes.len()).for_each(|node| self.hang_up(node));
+        Ok(())
+    }
+
+    /// A node that is too old to refuse a call for another cluster shows itself by its list.
+    fn is_own(&self, list: &Nodes) -> bool {
+        list.cluster_id.eq_ignore_ascii_case(self.cluster_id())
     }
 
     pub fn handle_crowded(&mut self, now: Micros) {
@@ -119,7 +146,7 @@ impl State {
 
 impl Cluster {
     /// Returns once a node is ready and has named the others.
-    pub async fn connect(addresses: &[String], options: Options) -> Result<Arc<Self>, Error> {
+    pub async fn connect(cluster_id: Option<&str>, addresses: &[String], options: Options) -> Result<Arc<Self>, Error> {
         let Options { spread, call_timeout, credentials } = options;
         let nodes =
             addresses.iter().map(|address| Node::new(address, credentials.as_ref())).collect::<Result<Vec<_>, _>>()?;
@@ -129,11 +156,22 @@ impl Cluster {
         let by_address = nodes.iter().map(|node| node.address.clone()).zip(0..).collect();
         let mut routes = Routes::new(nodes.len(), random());
         routes.set_spread(spread);
-        let state =
-            State { routes, nodes, by_address, spread_until: if spread { Micros::MAX } else { 0 }, credentials };
+        routes.keep_to_given(true);
+        let spread_until = if spread { Micros::MAX } else { 0 };
+        let mut state = State { routes, nodes, by_address, spread_until, credentials, cluster_id: None };
+        cluster_id.map_or(Ok(()), |id| state.pin(id))?;
         let cluster = Arc::new(Self { started: Instant::now(), call_timeout, state: Mutex::new(state) });
         let list = cluster.call(list_nodes).await?;
+        if cluster_id.is_none() && !list.cluster_id.is_empty() {
+            cluster.lock().pin(&list.cluster_id)?;
+        }
+        if !cluster.lock().is_own(&list) {
+            return Err(Error::OtherCluster("the node that answered does not tell its cluster's id".into()));
+        }
         cluster.lock().learn(cluster.now(), &list);
+        // The first sinks stay where they start, so it is worth a moment to know whether they may use all nodes.
+        let scout = cluster.clone();
+        let _ = timeout(SEARCH_STEP, tokio::spawn(async move { scout.try_advertised(0).await })).await;
         tokio::spawn(keep_surveying(Arc::downgrade(&cluster)));
         Ok(cluster)
     }
@@ -189,12 +227,19 @@ impl Cluster {
                     self.lock().routes.handle_lost(self.now(), node);
                     (node, cause)
                 }
+                Some((node, Err(Failure::OtherCluster(cause)))) => {
+                    if self.lock().routes.handle_other_cluster(self.now(), node) {
+                        return Err(Error::OtherCluster(cause));
+                    }
+                    (node, cause)
+                }
                 None => {
                     self.lock().routes.handle_silence(self.now(), node);
                     patience = (patience * 2).min(self.call_timeout);
                     (node, "no answer".into())
                 }
             };
+            self.lock().hang_up(node);
             if Instant::now() + CALL_PAUSE >= give_up_at {
                 return Err(Error::Unreachable(format!("{}: {cause}", self.lock().nodes[node].address)));
             }
@@ -214,10 +259,30 @@ impl Cluster {
                 },
                 _ = steps.tick() => {
                     let state = &mut *self.lock();
-                    turn = (turn + 1) % state.nodes.len();
+                    turn = (turn + 1) % state.routes.usable();
                     let answer = timeout(SURVEY_EVERY, list_nodes(state.shared(turn)));
                     open.push(answer.map(move |answer| matches!(answer, Ok(Ok(_))).then_some(turn)));
                 }
+            }
+        }
+    }
+
+    /// Lets the client use the addresses that nodes advertise, once one of them is seen to lead to its cluster.
+    async fn try_advertised(&self, turn: usize) {
+        let mut answers: FuturesUnordered<_> = {
+            let state = self.lock();
+            let untried = state.routes.usable()..state.nodes.len();
+            let some =
+                untried.clone().cycle().skip(turn * SCOUTS % untried.len().max(1)).take(SCOUTS.min(untried.len()));
+            let ask = |node| {
+                let mut stub = state.dial(node);
+                timeout(CONNECT_TIMEOUT, async move { stub.list_nodes(ListNodesRequest {}).await })
+            };
+            some.map(ask).collect()
+        };
+        while let Some(answer) = answers.next().await {
+            if matches!(answer, Ok(Ok(list)) if self.lock().is_own(list.get_ref())) {
+                return self.lock().routes.keep_to_given(false);
             }
         }
     }
@@ -227,7 +292,7 @@ impl Cluster {
         let (in_use, asked) = {
             let state = &mut *self.lock();
             state.routes.set_spread(self.now() < state.spread_until);
-            let (in_use, count) = (state.routes.for_sink(0), state.nodes.len());
+            let (in_use, count) = (state.routes.for_sink(0), state.routes.usable());
             let others = (0..count).map(|at| (at + turn * PROBES_MAX) % count).filter(|&node| node != in_use);
             let blamed: Vec<_> = others.filter(|&node| state.routes.is_blamed(node)).take(PROBES_MAX).collect();
             (in_use, blamed.into_iter().chain([in_use]).map(|node| (node, state.shared(node))).collect::<Vec<_>>())
@@ -236,10 +301,15 @@ impl Cluster {
             let outcome = timeout(SURVEY_EVERY, list_nodes(stub)).await;
             let state = &mut *self.lock();
             match outcome {
+                Ok(Ok(list)) if !state.is_own(list.get_ref()) => state.routes.handle_lost(self.now(), node),
                 Ok(Ok(list)) if node == in_use => state.learn(self.now(), list.get_ref()),
                 Ok(Ok(_)) => state.routes.handle_served(self.now(), node),
-                _ if node == in_use => state.routes.handle_silence(self.now(), node),
-                _ => {}
+                _ => {
+                    state.hang_up(node);
+                    if node == in_use {
+                        state.routes.handle_silence(self.now(), node);
+                    }
+                }
             }
         };
         futures_util::future::join_all(asked.into_iter().map(ask)).await;
@@ -256,7 +326,7 @@ async fn keep_surveying(cluster: Weak<Cluster>) {
     for turn in 0.. {
         sleep(SURVEY_EVERY).await;
         let Some(cluster) = cluster.upgrade() else { return };
-        cluster.survey(turn).await;
+        tokio::join!(cluster.survey(turn), cluster.try_advertised(turn + 1));
     }
 }
 

@@ -7,6 +7,7 @@ use tonic::metadata::{Ascii, MetadataValue};
 use tonic::service::Interceptor;
 use tonic::transport::{Certificate, ClientTlsConfig};
 use tonic::{Request, Status};
+use wavefront_proto::CLUSTER_KEY;
 
 #[derive(Clone)]
 pub struct Credentials {
@@ -67,20 +68,25 @@ impl fmt::Debug for Credentials {
     }
 }
 
-/// Puts the token, if there is one, on each call.
+/// Puts the token and the cluster's id on each call, as far as there are any.
 #[derive(Clone)]
-pub struct Bearer(Option<MetadataValue<Ascii>>);
+pub struct Stamp {
+    authorization: Option<MetadataValue<Ascii>>,
+    cluster_id: Option<MetadataValue<Ascii>>,
+}
 
-impl Bearer {
-    pub fn of(credentials: Option<&Credentials>) -> Self {
-        Self(credentials.map(|credentials| credentials.authorization.clone()))
+impl Stamp {
+    pub fn new(credentials: Option<&Credentials>, cluster_id: Option<MetadataValue<Ascii>>) -> Self {
+        Self { authorization: credentials.map(|credentials| credentials.authorization.clone()), cluster_id }
     }
 }
 
-impl Interceptor for Bearer {
+impl Interceptor for Stamp {
     fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
-        if let Some(authorization) = &self.0 {
-            request.metadata_mut().insert("authorization", authorization.clone());
+        for (key, value) in [("authorization", &self.authorization), (CLUSTER_KEY, &self.cluster_id)] {
+            if let Some(value) = value {
+                request.metadata_mut().insert(key, value.clone());
+            }
         }
         Ok(request)
     }

@@ -13,6 +13,9 @@ pub enum Error {
     Denied(String),
     #[error("no node served the request in time; the last one tried was {0}")]
     Unreachable(String),
+    /// Another cluster has taken over every address that the client was given, as after a restore. Connect anew.
+    #[error("{0}")]
+    OtherCluster(String),
     #[error("that history is gone, and the oldest wave to resume after is {oldest}: start again from a snapshot")]
     HistoryGone { oldest: u64 },
     /// A signal shows an error, or has another type than was asked for.
@@ -35,6 +38,7 @@ pub(super) enum Failure {
     Final(Error),
     Refused(String),
     Lost(String),
+    OtherCluster(String),
 }
 
 impl From<Status> for Failure {
@@ -43,6 +47,7 @@ impl From<Status> for Failure {
         let message = status.message().to_owned();
         match text(ERROR_KEY).and_then(RefusalCode::from_str_name) {
             Some(RefusalCode::Unavailable | RefusalCode::Overloaded) => Self::Refused(message),
+            Some(RefusalCode::OtherCluster) => Self::OtherCluster(message),
             Some(RefusalCode::HistoryGone) => {
                 let oldest = text(OLDEST_KEY).and_then(|wave| wave.parse().ok()).unwrap_or(0);
                 Self::Final(Error::HistoryGone { oldest })

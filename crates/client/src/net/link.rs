@@ -2,7 +2,7 @@
 
 use super::cluster::Stub;
 use super::error::Failure;
-use crate::logic::{Answer, NodeIndex, Receipt};
+use crate::logic::{Answer, Micros, NodeIndex, Receipt};
 use std::collections::HashSet;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
@@ -33,6 +33,8 @@ pub struct Link {
     introduced: Vec<Option<u32>>,
     /// The graphs and numbers of the aliases that it knows.
     pub told: HashSet<(u64, u32)>,
+    /// Since when batches have gone out on it with no answer, or none but that its node cannot serve.
+    pub stuck_since: Option<Micros>,
 }
 
 impl Link {
@@ -53,7 +55,7 @@ impl Link {
         });
         let task = task.abort_handle();
         let (draft, introduced, told) = Default::default();
-        Self { id, messages, task, draft, draft_bytes: 0, is_clogged: false, introduced, told }
+        Self { id, messages, task, draft, draft_bytes: 0, is_clogged: false, introduced, told, stuck_since: None }
     }
 
     /// The name to send with this writer's next batch, which is empty if the node knows it.
@@ -104,7 +106,7 @@ pub fn interpret(answer: proto::Answer) -> Answer {
         return Answer::Saved(Receipt { wave: answer.wave, time_ms: answer.time_ms, index: answer.index });
     };
     match refusal.code() {
-        RefusalCode::Unavailable => Answer::Unavailable,
+        RefusalCode::Unavailable | RefusalCode::OtherCluster => Answer::Unavailable,
         RefusalCode::Overloaded => Answer::Overloaded,
         RefusalCode::AlreadySaved => Answer::AlreadySaved,
         RefusalCode::SequenceGap => Answer::SequenceGap { expected: refusal.expected },

@@ -70,6 +70,8 @@ pub struct WriterPool<T> {
     routes_version: u64,
     links: BTreeMap<NodeIndex, Link>,
     links_opened: u64,
+    /// Links in a row that were given up as stuck.
+    relinks: u32,
     /// The graph in force, once a node has refused the numbers of another.
     graph: Option<u64>,
     events: (mpsc::Sender<Event>, mpsc::Receiver<Event>),
@@ -106,6 +108,7 @@ impl<T> WriterPool<T> {
             routes_version: 0,
             links: BTreeMap::new(),
             links_opened: 0,
+            relinks: 0,
             graph: None,
             events: mpsc::channel(UNREAD_RESPONSES_MAX),
             arrived: Vec::new(),
@@ -212,6 +215,7 @@ impl<T> WriterPool<T> {
                 self.stir(number);
             }
         }
+        self.drop_stuck_links(now, state);
         let mut stirred = std::mem::take(&mut self.stirred);
         stirred.drain(..).for_each(|number| self.serve(now, state, number, outcomes));
         self.stirred = stirred;
@@ -228,8 +232,16 @@ impl<T> WriterPool<T> {
             Ok(response) => response,
             Err(_) if self.links.get(&node).is_none_or(|open| open.id != link) => return,
             Err(Failure::Final(Error::Denied(cause))) => return self.on_denied(node, &cause),
+            Err(Failure::OtherCluster(cause)) if state.routes.handle_other_cluster(now, node) => {
+                return self.on_denied(node, &cause);
+            }
             Err(_) => return self.on_lost(now, state, node),
         };
+        let is_served =
+            |answer: &proto::Answer| answer.refusal.as_ref().is_none_or(|it| it.code() != RefusalCode::Unavailable);
+        if let Some(link) = self.links.get_mut(&node).filter(|_| response.answers.iter().any(is_served)) {
+            (link.stuck_since, self.relinks) = (None, 0);
+        }
         if response.is_crowded {
             state.handle_crowded(now);
         }
@@ -253,6 +265,18 @@ impl<T> WriterPool<T> {
             }
             member.logic.handle_answer(now, &mut state.routes, ticket, answer);
             self.stir(number);
+        }
+    }
+
+    /// Behind a load balancer, only a new connection leads to another node. Each gets twice as long as the last, in
+    /// case the whole cluster is slow.
+    fn drop_stuck_links(&mut self, now: Micros, state: &mut State) {
+        let patience_us = state.routes.patience_us(now) << (1 + self.relinks.min(4));
+        let is_stuck = |link: &Link| link.stuck_since.is_some_and(|since| since + patience_us <= now);
+        let stuck = self.links.iter().find(|&(&node, link)| state.routes.is_blamed(node) && is_stuck(link));
+        if let Some((&node, _)) = stuck {
+            self.relinks += 1;
+            self.on_lost(now, state, node);
         }
     }
 
@@ -289,6 +313,7 @@ impl<T> WriterPool<T> {
                 self.links_opened += 1;
                 Link::open(self.links_opened, node, state.dial(node), self.events.0.clone())
             });
+            link.stuck_since.get_or_insert(now);
             if let Some(graph) = self.graph {
                 let aliases = DIRECTORY.lock().aliases(&attempt.batch.0, graph, &mut link.told);
                 aliases.into_iter().for_each(|alias| link.add_alias(alias));

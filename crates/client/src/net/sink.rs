@@ -194,11 +194,15 @@ impl Sink {
     }
 
     fn on_end(&mut self, round: u32, failure: Failure) -> Result<(), Error> {
-        self.stream = None;
+        let node = self.stream.take().map(|open| open.node);
         let (now, routes) = (self.cluster.now(), &mut self.cluster.lock().routes);
         match failure {
             Failure::Refused(_) => self.logic.handle_refused(now, routes, round),
-            Failure::Lost(_) => self.logic.handle_lost(now, routes, round),
+            Failure::OtherCluster(cause) if node.is_some_and(|node| routes.handle_other_cluster(now, node)) => {
+                self.logic.handle_lost(now, routes, round);
+                return Err(Error::OtherCluster(cause));
+            }
+            Failure::Lost(_) | Failure::OtherCluster(_) => self.logic.handle_lost(now, routes, round),
             Failure::Final(error) => {
                 self.logic.handle_dropped(now, round);
                 return Err(error);

@@ -97,7 +97,12 @@ impl Wavefront for Service {
             address: node.http,
             up: node.up,
         };
-        Ok(Response::new(proto::Nodes { ready: found.ready, nodes: found.nodes.into_iter().map(describe).collect() }))
+        let cluster_id = self.handle.cluster_id().map(|id| id.to_string()).unwrap_or_default();
+        Ok(Response::new(proto::Nodes {
+            ready: found.ready,
+            nodes: found.nodes.into_iter().map(describe).collect(),
+            cluster_id,
+        }))
     }
 
     async fn get_graph(&self, _: Request<proto::GetGraphRequest>) -> Reply<proto::EncodedGraph> {
@@ -139,7 +144,7 @@ fn pack_refusal(refusal: &Refusal) -> proto::Refusal {
     proto::Refusal { code: code.into(), message: abridged(refusal.to_string()), expected }
 }
 
-fn status(refusal: Refusal) -> Status {
+pub fn status(refusal: Refusal) -> Status {
     let packed = pack_refusal(&refusal);
     let code = match refusal {
         Refusal::Overloaded => Code::ResourceExhausted,

@@ -17,6 +17,8 @@ use wavefront_core::{Command, Refusal, Status, Wave};
 pub struct NodeReport {
     #[serde(flatten)]
     pub status: Status,
+    /// What clients pin. `None` until the node has joined a cluster.
+    pub cluster_id: Option<String>,
     /// CPU time of this node's process since its start.
     pub cpu_s: f64,
     pub resident_bytes: u64,
@@ -37,7 +39,8 @@ struct DrainJson {
 pub async fn status(State(handle): State<Handle>) -> ApiResult {
     let status = in_time(handle.status()).await?;
     let resident_bytes = process::resident_bytes().unwrap_or(0);
-    Ok(json_response(to_json(&NodeReport { status, cpu_s: process::cpu_seconds(), resident_bytes })))
+    let cluster_id = handle.cluster_id().map(|id| id.to_string());
+    Ok(json_response(to_json(&NodeReport { status, cluster_id, cpu_s: process::cpu_seconds(), resident_bytes })))
 }
 
 pub async fn commit_sink(

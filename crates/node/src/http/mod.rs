@@ -9,6 +9,7 @@ mod gate;
 mod graph;
 mod history;
 mod monitor;
+mod pinning;
 mod routes;
 mod server;
 mod write;

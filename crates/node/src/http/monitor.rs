@@ -1,11 +1,12 @@
 //! What monitors and load balancers ask: `/healthz`, `/readyz` and `/metrics`.
 
-use super::{ApiError, ApiResult, json_response};
+use super::{ApiError, ApiResult, json_response, to_json};
 use crate::{Handle, metrics};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use serde_json::json;
 use std::time::Duration;
 use wavefront_core::Status;
 
@@ -21,10 +22,11 @@ pub async fn health(State(handle): State<Handle>) -> ApiResult {
 /// It needs no token, so it names no node.
 pub async fn readiness(State(handle): State<Handle>) -> ApiResult {
     let status = status(&handle).await?;
+    let cluster_id = handle.cluster_id().map(|id| id.to_string());
     Err(unavailable(match status.nodes.iter().find(|node| node.name == status.name) {
         _ if !status.ready => "this node is not in touch with a leader and a majority",
         Some(me) if me.draining => "this node is leaving the cluster",
-        Some(me) if me.replica => return Ok(json_response(b"{}".into())),
+        Some(me) if me.replica => return Ok(json_response(to_json(&json!({ "cluster_id": cluster_id })))),
         _ => "this node's vote does not count yet",
     }))
 }

@@ -46,13 +46,12 @@ fn authorize(request: Request, role: Role) -> Result<Request, Response> {
     }
 }
 
+pub fn is_grpc<B>(request: &Request<B>) -> bool {
+    let content_type = request.headers().get(CONTENT_TYPE);
+    request.method() == Method::POST && content_type.is_some_and(|it| it.as_bytes().starts_with(b"application/grpc"))
+}
+
 /// In the protocol of the request.
 pub fn deny<B>(request: &Request<B>, denial: Denial) -> Response {
-    let content_type = request.headers().get(CONTENT_TYPE);
-    if request.method() == Method::POST && content_type.is_some_and(|it| it.as_bytes().starts_with(b"application/grpc"))
-    {
-        tonic::Status::from(denial).into_http()
-    } else {
-        ApiError::from(denial).into_response()
-    }
+    if is_grpc(request) { tonic::Status::from(denial).into_http() } else { ApiError::from(denial).into_response() }
 }

@@ -4,7 +4,7 @@
 
 use super::gate::{Gate, Visit};
 use super::routes::deny;
-use super::{ApiError, router};
+use super::{ApiError, pinning, router};
 use crate::Handle;
 use crate::access::Denial;
 use crate::process::{named, open_file_limit, spawn_vital};
@@ -50,7 +50,8 @@ pub fn serve(listener: std::net::TcpListener, handle: Handle, gate: Gate, thread
     let refusal = Refusal::Unavailable(format!("this node has its limit of {connections_max} connections"));
     let refuser = Router::new().fallback(async move || ([(CONNECTION, "close")], ApiError::from(refusal)));
     let runtime = first.runtime.clone();
-    let server = Server { lanes: vec![first], threads_max, connections_max, router: router(handle), refuser, gate };
+    let router = router(handle.clone());
+    let server = Server { lanes: vec![first], threads_max, connections_max, router, refuser, gate, handle };
     runtime.spawn(server.accept(listener));
     Ok(())
 }
@@ -62,6 +63,7 @@ struct Server {
     router: Router,
     refuser: Router,
     gate: Gate,
+    handle: Handle,
 }
 
 /// One thread.
@@ -106,10 +108,10 @@ impl Server {
         let lane = self.lanes.iter().min_by_key(|lane| lane.connections()).expect("there is a first lane");
         let (stream, tally, is_refused) = (stream.into_std()?, lane.tally.clone(), open >= self.connections_max);
         let router = if is_refused { &self.refuser } else { &self.router }.clone();
-        let gate = self.gate.clone();
+        let (gate, handle) = (self.gate.clone(), self.handle.clone());
         lane.runtime.spawn(async move {
             let patience = if is_refused { REFUSAL_TIMEOUT } else { Duration::MAX };
-            if let Ok(Err(error)) = tokio::time::timeout(patience, converse(stream, router, gate)).await {
+            if let Ok(Err(error)) = tokio::time::timeout(patience, converse(stream, router, gate, &handle)).await {
                 tracing::debug!(%error, "a client's connection failed");
             }
             drop(tally);
@@ -118,7 +120,12 @@ impl Server {
     }
 }
 
-async fn converse(stream: std::net::TcpStream, router: Router, gate: Gate) -> Result<(), axum::BoxError> {
+async fn converse(
+    stream: std::net::TcpStream,
+    router: Router,
+    gate: Gate,
+    handle: &Handle,
+) -> Result<(), axum::BoxError> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT))?;
     let stream = TcpStream::from_std(stream)?;
@@ -129,13 +136,13 @@ async fn converse(stream: std::net::TcpStream, router: Router, gate: Gate) -> Re
         // The library's time limit starts only once it has seen which version of HTTP this is.
         tokio::time::timeout(IDLE_TIMEOUT, stream.peek(&mut first)).await??;
         match tls {
-            None => speak_http(stream, router, |request| visit.admit(request)).await,
+            None => speak_http(stream, router, handle, |request| visit.admit(request)).await,
             Some(tls) if first == [TLS_HANDSHAKE] => {
-                speak_http(tls.accept(stream).await?, router, |request| visit.admit(request)).await
+                speak_http(tls.accept(stream).await?, router, handle, |request| visit.admit(request)).await
             }
             Some(_) => {
                 let cause = "this node speaks only TLS: use https, with the cluster's ca.pem and a token";
-                speak_http(stream, router, |_| Err(Denial::Unauthenticated(cause))).await
+                speak_http(stream, router, handle, |_| Err(Denial::Unauthenticated(cause))).await
             }
         }
     };
@@ -150,12 +157,15 @@ async fn converse(stream: std::net::TcpStream, router: Router, gate: Gate) -> Re
 async fn speak_http(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
+    handle: &Handle,
     admit: impl Fn(&mut Request<hyper::body::Incoming>) -> Result<(), Denial>,
 ) -> Result<(), axum::BoxError> {
     let router = TowerToHyperService::new(router);
-    let service = service_fn(|mut request| match admit(&mut request) {
-        Ok(()) => Either::Left(router.call(request)),
-        Err(denial) => Either::Right(std::future::ready(Ok(deny(&request, denial)))),
+    let service = service_fn(|mut request| {
+        match pinning::refusal(handle, &request).or_else(|| admit(&mut request).err().map(|it| deny(&request, it))) {
+            None => Either::Left(router.call(request)),
+            Some(refusal) => Either::Right(std::future::ready(Ok(refusal))),
+        }
     });
     let mut builder = auto::Builder::new(TokioExecutor::new());
     builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);

@@ -106,7 +106,7 @@ impl Usage {
     pub fn since(&self, before: &Self) -> Used {
         let cores = |cpu_s: f64, from: Instant, to: Instant| (cpu_s / (to - from).as_secs_f64() * 1e3).round() / 1e3;
         let pairs = before.nodes.iter().zip(&self.nodes).filter_map(|(old, new)| old.as_ref().zip(new.as_ref()));
-        let nodes = pairs.map(|((from, old), (to, NodeReport { status, cpu_s, resident_bytes }))| NodeUsed {
+        let nodes = pairs.map(|((from, old), (to, NodeReport { status, cpu_s, resident_bytes, .. }))| NodeUsed {
             name: status.name.clone(),
             is_leader: status.leader.as_ref() == Some(&status.name),
             reactors: status.nodes.iter().find(|node| node.name == status.name).map_or(0, |node| node.reactors),

@@ -38,7 +38,10 @@ pub fn run(Args { file, dry_run, drop_state, target }: Args, app: &App) -> Resul
     };
     let (nodes, mut request) = (target.nodes()?, json!({"dry_run": true}));
     let (first, report) = operator::find(&nodes)?;
-    let nodes: Vec<Remote> = nodes.into_iter().chain(report.status.nodes.iter().map(|it| first.at(&it.http))).collect();
+    let nodes: Vec<Remote> = {
+        let (given, advertised) = (nodes.iter().map(|it| &it.http), report.status.nodes.iter().map(|it| &it.http));
+        given.chain(advertised).map(|http| first.at(http)).collect()
+    };
     request["graph"] = graph;
     let planned = send(&nodes, &request)?;
     if planned.plan.is_empty() && planned.id != planned.base {

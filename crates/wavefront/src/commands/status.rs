@@ -27,13 +27,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let printed = if args.json {
         writeln!(out, "{}", serde_json::to_string(&report)?)
     } else {
-        print(&mut out, &report.status, args.all)
+        print(&mut out, &report.status, report.cluster_id.as_deref(), args.all)
     };
     super::print::finish(printed)?;
     Ok(if report.status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn print(out: &mut impl Write, status: &Status, has_all: bool) -> io::Result<()> {
+fn print(out: &mut impl Write, status: &Status, cluster_id: Option<&str>, has_all: bool) -> io::Result<()> {
     let Status { name, saved_wave, history_wave, can_lose, reactors, cells, nodes, .. } = status;
     match &status.waiting_for {
         None => writeln!(out, "{name} is ready")?,
@@ -46,6 +46,7 @@ fn print(out: &mut impl Write, status: &Status, has_all: bool) -> io::Result<()>
     let up = nodes.iter().filter(|node| node.up).count();
     let spare = if *can_lose == 0 { "NO".into() } else { can_lose.to_string() };
     writeln!(out, "{up} of {} nodes are up, and {spare} more can be lost\n", nodes.len())?;
+    cluster_id.map_or(Ok(()), |id| writeln!(out, "cluster   {id}"))?;
     writeln!(out, "leader    {leader}")?;
     writeln!(out, "waves     {saved_wave} is saved, and sinks can resume after {history_wave}")?;
     let twins = match status.cells_without_twin {

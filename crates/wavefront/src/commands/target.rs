@@ -30,8 +30,14 @@ impl Target {
     pub fn with_client<T>(self, work: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
         let nodes = self.nodes()?;
         let options = nodes.first().map(Remote::client_options).unwrap_or_default();
-        let connecting = Client::connect_with(nodes.iter().map(|node| &node.http), options);
-        crate::runtime::runtime()?.block_on(async { work(connecting.await?).await })
+        let addresses = nodes.iter().map(|node| &node.http);
+        crate::runtime::runtime()?.block_on(async {
+            let client = match nodes.first().and_then(|node| node.cluster_id.as_ref()) {
+                Some(cluster_id) => Client::connect_to(cluster_id, addresses, options).await?,
+                None => Client::connect_with(addresses, options).await?,
+            };
+            work(client).await
+        })
     }
 
     pub fn nodes(&self) -> Result<Vec<Remote>> {
@@ -50,6 +56,9 @@ pub struct Access {
     /// The file with the token [default: the token in WAVEFRONT_TOKEN]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// Talk only to the cluster with this id, which `status` shows [default: that of the first node that answers]
+    #[arg(long, value_name = "ID", env = "WAVEFRONT_CLUSTER_ID")]
+    cluster_id: Option<String>,
 }
 
 impl Access {
@@ -57,13 +66,21 @@ impl Access {
         let wants_tls = self.token_file.is_some() || addresses.iter().any(|address| address.starts_with("https://"));
         ensure!(self.ca.is_some() || !wants_tls, "TLS and tokens need --ca with the cluster's ca.pem");
         let credentials = self.ca.as_deref().map(|ca| self.credentials(ca, None)).transpose()?;
-        Ok(addresses.iter().map(|http| Remote::new(http, credentials.clone())).collect())
+        Ok(addresses
+            .iter()
+            .map(|http| Remote::new(http, credentials.clone()).pinned(self.cluster_id.clone()))
+            .collect())
     }
 
     /// The file tells whether the cluster has TLS, and may have a token for those who give none.
     pub fn local(&self, file: &ClusterFile) -> Result<Vec<Remote>> {
         let credentials = file.ca.as_deref().map(|ca| self.credentials(ca, file.token_file.as_deref())).transpose()?;
-        Ok(file.nodes.iter().map(|node| Remote::new(&node.http, credentials.clone())).collect())
+        let cluster_id = self.cluster_id.as_ref().or(file.cluster_id.as_ref());
+        Ok(file
+            .nodes
+            .iter()
+            .map(|node| Remote::new(&node.http, credentials.clone()).pinned(cluster_id.cloned()))
+            .collect())
     }
 
     fn credentials(&self, ca: &Path, default_file: Option<&Path>) -> Result<Credentials> {

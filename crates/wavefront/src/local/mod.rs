@@ -68,7 +68,12 @@ impl LocalCluster {
             None => (Protection::Loopback, None),
         };
         let ca = if let Protection::Keys(keys) = &protection { Some(keys.join(AUTHORITIES_FILE)) } else { None };
-        let file = ClusterFile { nodes: Vec::new(), ca: ca.map(std::path::absolute).transpose()?, token_file };
+        let file = ClusterFile {
+            nodes: Vec::new(),
+            cluster_id: None,
+            ca: ca.map(std::path::absolute).transpose()?,
+            token_file,
+        };
         // Other machines come when they come.
         let ready_timeout = if machine.is_some() { Duration::MAX } else { READY_TIMEOUT };
         let mut cluster = Self { dir, file, processes: Vec::new(), layout, ready_timeout, _lock: lock };
@@ -131,8 +136,9 @@ impl LocalCluster {
         // Readiness is public, so any word will do for a token.
         let credentials = self.file.ca.as_ref().map(|ca| Credentials::new(ca, "none")).transpose()?;
         for index in 0..self.processes.len() {
+            let node = Remote::new(&self.file.nodes[index].http, credentials.clone());
             while self.processes[index].is_some()
-                && let Err(cause) = Remote::new(&self.file.nodes[index].http, credentials.clone()).readiness()
+                && let Err(cause) = node.readiness().map(|cluster_id| self.file.cluster_id = cluster_id)
             {
                 for (slot, node) in self.processes.iter_mut().zip(&self.file.nodes) {
                     // A node that was drained leaves again, with success.
