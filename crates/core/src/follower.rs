@@ -7,6 +7,7 @@ use crate::log::store::Store;
 use crate::post::{Lane, Route};
 use crate::program::PackedProgram;
 use crate::symptoms::Symptoms;
+use crate::time::Timekeeper;
 use crate::view::{Marks, Outlook, View};
 use crate::wire::{Appeal, Beat, Message, Report, RunnerReport};
 use crate::{Micros, NodeId, Program};
@@ -16,12 +17,8 @@ use std::sync::Arc;
 const REPORT_DELAY_US: Micros = 40_000;
 /// It doubles with each request, as a program may be large.
 const PROGRAM_AGAIN_US: Micros = 400_000;
-/// A first beat whose time is further than this behind the wall clock may have been held up.
-pub const HELD_UP_MS: u64 = 700;
 /// Only the leader of a cluster that is starting asks for this much time until its next beat.
 const STARTING_US: Micros = 1_000_000;
-/// Steady clocks drift apart by less than a millisecond in this time.
-const DRIFT_US: Micros = 200_000;
 
 #[derive(Default)]
 pub struct Follower {
@@ -42,9 +39,7 @@ pub struct Follower {
     pub saved_us: Micros,
     /// The latest beat's `sent_us`, and when it came.
     echo: (Micros, Micros),
-    /// Wave time less this node's steady clock.
-    pub clock_offset_ms: Option<i64>,
-    clock_sunk_us: Micros,
+    pub time: Timekeeper,
     synced_attempts: Vec<u64>,
     report_us: Option<Micros>,
     reported_watching: bool,
@@ -77,7 +72,7 @@ impl Follower {
             cx.starting_until_us = cx.mono_us() + beat.next_us;
         }
         self.marks.raise(beat.marks);
-        self.keep_time(cx, beat.time_ms);
+        self.time.on_beat(cx, beat.clock, beat.ahead_ms);
         self.symptoms.on_beat(beat.serial);
         // Frames of an older term must not be released by a newer term's progress.
         if let Some(outlook) = self.outlook.as_mut().filter(|outlook| outlook.view.term == term) {
@@ -87,17 +82,6 @@ impl Follower {
             self.echo = (beat.sent_us, cx.mono_us());
         }
         self.report_us.get_or_insert(cx.mono_us() + REPORT_DELAY_US);
-    }
-
-    /// A beat that was held up understates the time. So the estimate begins with one that the wall clock bears out, and
-    /// sinks only slowly.
-    fn keep_time(&mut self, cx: &Context, time_ms: u64) {
-        if let Some(offset_ms) = self.clock_offset_ms.as_mut().filter(|_| cx.since(self.clock_sunk_us) > DRIFT_US) {
-            (*offset_ms, self.clock_sunk_us) = (*offset_ms - 1, cx.mono_us());
-        }
-        if self.clock_offset_ms.is_some() || time_ms.abs_diff(cx.now.wall_ms) < HELD_UP_MS {
-            self.clock_offset_ms = self.clock_offset_ms.max(Some(cx.clock_offset_ms(time_ms)));
-        }
     }
 
     pub fn on_view(&mut self, view: Arc<View>) {

@@ -2,6 +2,7 @@
 
 use crate::context::Context;
 use crate::log::block::Term;
+use crate::log::election::Clocks;
 use crate::log::roster::{Member, Role, Roster, Standing};
 use crate::succession::LISTEN_US;
 use crate::wire::Hello;
@@ -13,16 +14,19 @@ pub struct Founding {
     since_us: Micros,
     pub genesis: Genesis,
     members: BTreeMap<NodeId, Member>,
+    clocks: Clocks,
 }
 
 impl Founding {
     pub fn new(cx: &Context, genesis: Genesis, own: Hello) -> Self {
-        let mut founding = Self { since_us: cx.mono_us(), genesis, members: BTreeMap::new() };
+        let mut founding =
+            Self { since_us: cx.mono_us(), genesis, members: BTreeMap::new(), clocks: Clocks::default() };
         founding.members.insert(NodeId::of(&own.profile.address), founder(own));
         founding
     }
 
-    pub fn on_hello(&mut self, hello: Hello) -> Result<(), String> {
+    pub fn on_hello(&mut self, cx: &Context, hello: Hello) -> Result<(), String> {
+        self.clocks.walls_ms.insert(NodeId::of(&hello.profile.address), cx.clock_offset_ms(hello.wall_ms));
         let member = founder(hello);
         if let Some(other) =
             self.members.values().find(|other| other.profile.name == member.profile.name && other.id != member.id)
@@ -42,7 +46,8 @@ impl Founding {
         self.missing() == 0 && cx.since(self.since_us) >= LISTEN_US
     }
 
-    pub fn finish(self, cx: &mut Context) -> (Genesis, Roster) {
+    pub fn finish(mut self, cx: &mut Context) -> (Genesis, Roster, Clocks) {
+        self.clocks.walls_ms.insert(cx.me, cx.clock_offset_ms(cx.now.wall_ms));
         let (cluster, version) = (cx.rng.random::<u64>().max(1), (Term::default().next(cx.rng.random()), 0));
         (
             self.genesis,
@@ -54,6 +59,7 @@ impl Founding {
                 evicted: vec![],
                 members: self.members.into_values().collect(),
             },
+            self.clocks,
         )
     }
 }

@@ -29,6 +29,7 @@ mod soundings;
 mod status;
 mod succession;
 mod symptoms;
+mod time;
 mod timeout;
 mod vault;
 mod view;

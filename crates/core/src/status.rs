@@ -17,6 +17,7 @@ pub struct Disk {
 /// `outlook` is given only while its leader is heard from.
 pub fn describe(cx: &Context, roster: &Roster, disk: Disk, outlook: Option<&Outlook>) -> Status {
     let is_up = |id| outlook.map_or(id == cx.me, |outlook| outlook.view.is_up(id));
+    let warnings = outlook.map(|outlook| outlook.view.warnings.clone()).unwrap_or_default();
     let is_voter = |member: &Member| {
         let is_current =
             outlook.is_some() && (member.id != cx.me || (member.incarnation == cx.incarnation && disk.has_vote));
@@ -52,6 +53,7 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, outlook: Option<&Outl
             replica: votes(member) && !is_refilling(member),
             keeper: outlook.is_some_and(|outlook| outlook.view.keepers.contains(&member.id)),
             draining: member.draining,
+            clock_wrong: warnings.wrong_clocks.contains(&member.id),
             reactors,
             cells,
         }

@@ -298,7 +298,7 @@ impl Succession {
                 testimony: store.testimony(cx),
                 checkpoint: store.checkpoint(),
                 saved: follower.marks.saved,
-                time_ms: follower.clock_offset_ms.map(|offset_ms| cx.clock_ms(offset_ms)),
+                clock: follower.time.read(cx),
                 wall_ms: cx.now.wall_ms,
                 roster: store.roster().filter(|own| own.version > roster).cloned(),
                 pieces: store

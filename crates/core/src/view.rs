@@ -7,6 +7,7 @@ use crate::plan::CellId;
 use crate::wire::{Appeal, CellState, Message, Producer};
 use crate::{NodeId, Program, Wave};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// None of this is in the log: any runner computes the same, so only speed depends on who runs what.
@@ -36,6 +37,13 @@ pub struct View {
     pub awaits_absent: bool,
     /// The cells whose states have not come for several checkpoints in a row. They go to the leader, past any head.
     pub unheard: Vec<CellId>,
+    pub warnings: Warnings,
+}
+
+/// What only the leader can tell, and each node's status shows. It is rarely anything.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Warnings {
+    pub wrong_clocks: BTreeSet<NodeId>,
 }
 
 /// One program in one term. Cells' numbers, and frames, mean nothing in another.

@@ -9,6 +9,7 @@ use crate::log::roster::{Incarnation, Roster, RosterVersion, Testimony};
 use crate::plan::CellId;
 use crate::program::{Code, PackedProgram};
 use crate::symptoms::Symptoms;
+use crate::time::ClockReading;
 use crate::vault::{Label, Scrap, VaultMessage};
 use crate::view::{Course, Marks, View};
 use crate::{Apply, Command, Micros, NodeId, Profile, Receipt, Refusal, Wave};
@@ -255,6 +256,7 @@ pub struct Hello {
     /// Its roster says that it is draining. With that disk it never joins again.
     pub is_leaving: bool,
     pub is_forwarded: bool,
+    pub wall_ms: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -273,8 +275,8 @@ pub struct Promise {
     pub testimony: Testimony,
     pub checkpoint: Wave,
     pub saved: Wave,
-    /// Wave time as the last leader kept it.
-    pub time_ms: Option<u64>,
+    /// As the last leader kept it.
+    pub clock: Option<ClockReading>,
     pub wall_ms: u64,
     pub roster: Option<Arc<Roster>>,
     pub pieces: Vec<Piece>,
@@ -283,7 +285,9 @@ pub struct Promise {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Beat {
     pub marks: Marks,
-    pub time_ms: u64,
+    pub clock: ClockReading,
+    /// Wave time less the clocks.
+    pub ahead_ms: i64,
     pub sent_us: Micros,
     /// Counts the beats to all, so that a node can tell how many it misses.
     pub serial: u64,

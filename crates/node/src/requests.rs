@@ -141,7 +141,15 @@ mod tests {
         let values = (0..values).map(|signal| (SignalId(signal), Value::Int(1))).collect();
         let graph = Graph::new(&GraphSpec::default(), &Kinds::standard()).unwrap();
         let program = wavefront_core::Genesis::new(graph, 1).unwrap().program().clone();
-        Reply::Frame(Arc::new(Frame { program, wave, time_ms: wave * 100, snapshot: false, values, removed: vec![] }))
+        Reply::Frame(Arc::new(Frame {
+            program,
+            wave,
+            time_ms: wave * 100,
+            clock_ms: None,
+            snapshot: false,
+            values,
+            removed: vec![],
+        }))
     }
 
     fn waves(receiver: &mut mpsc::UnboundedReceiver<Item>) -> (Vec<Wave>, Option<Wave>) {

@@ -109,6 +109,8 @@ pub struct Frame {
     pub program: Arc<Program>,
     pub wave: Wave,
     pub time_ms: u64,
+    /// The median of the nodes' clocks, if the wave logged another than `time_ms`. A snapshot does not tell.
+    pub clock_ms: Option<u64>,
     pub snapshot: bool,
     /// In rising order of signal.
     pub values: Vec<(SignalId, Value)>,

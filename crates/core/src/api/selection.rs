@@ -3,7 +3,7 @@
 use super::{Frame, Wave};
 use crate::Program;
 use std::sync::Arc;
-use wavefront_graph::{GraphError, SignalId, Value, pattern_matches};
+use wavefront_graph::{GraphError, SignalId, Value, WaveTime, pattern_matches};
 
 /// Patterns, and the signals of one program that they match.
 #[derive(Clone)]
@@ -47,7 +47,7 @@ impl Selection {
     pub(crate) fn frame(
         &self,
         wave: Wave,
-        time_ms: u64,
+        time: WaveTime,
         snapshot: bool,
         values: Vec<(SignalId, Value)>,
         since: Wave,
@@ -55,6 +55,7 @@ impl Selection {
         let is_wanted = |name: &&String| self.patterns.iter().any(|pattern| pattern_matches(pattern, name));
         let removed = if wave == since + 1 && !snapshot { &self.program.removed[..] } else { &[] };
         let removed = removed.iter().filter(is_wanted).cloned().collect();
-        Frame { program: self.program.clone(), wave, time_ms, snapshot, values, removed }
+        let clock_ms = Some(time.clock_ms()).filter(|&clock_ms| clock_ms != time.time_ms && !snapshot);
+        Frame { program: self.program.clone(), wave, time_ms: time.time_ms, clock_ms, snapshot, values, removed }
     }
 }

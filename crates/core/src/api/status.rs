@@ -19,6 +19,9 @@ pub struct Status {
     pub missing_history: Option<(Wave, Wave)>,
     /// How many more nodes can be lost right now, disks and all, with the cluster going on.
     pub can_lose: usize,
+    /// Wave time less the median of the nodes' clocks. It is 0 unless most clocks have jumped.
+    #[serde(default)]
+    pub time_ahead_ms: i64,
     /// The size of the graph.
     pub reactors: usize,
     pub cells: usize,
@@ -43,6 +46,9 @@ pub struct NodeStatus {
     /// Whether the node stores whole blocks, and so is among the first to succeed the leader.
     pub keeper: bool,
     pub draining: bool,
+    /// Whether its clock is more than two seconds from the median.
+    #[serde(default)]
+    pub clock_wrong: bool,
     pub reactors: usize,
     pub cells: Vec<u32>,
 }

@@ -9,7 +9,7 @@ use crate::log::block::Block;
 use crate::{Program, Selection, Wave};
 use std::collections::VecDeque;
 use std::sync::Arc;
-use wavefront_graph::{Kinds, SignalId};
+use wavefront_graph::{Kinds, SignalId, WaveTime};
 
 pub struct Playback {
     bookmark: Bookmark,
@@ -33,7 +33,7 @@ pub enum Scope {
 /// The state after one wave.
 pub struct Scene {
     pub wave: Wave,
-    pub time_ms: u64,
+    pub time: WaveTime,
     pub program: Arc<Program>,
     pub evaluator: Evaluator,
     /// The last wave before this program, and the signals that came with it if the scene began there.
@@ -112,8 +112,16 @@ impl Playback {
             .zip(&checkpoint.intakes)
             .map(|(shard, state)| Intake::restore(shard, state))
             .collect::<Result<_, _>>()?;
-        self.scene =
-            Some(Scene { wave, time_ms, program, evaluator, since, fresh: states.fresh, intakes, indexes: vec![] });
+        self.scene = Some(Scene {
+            wave,
+            time: time_ms.into(),
+            program,
+            evaluator,
+            since,
+            fresh: states.fresh,
+            intakes,
+            indexes: vec![],
+        });
         Ok(())
     }
 
@@ -124,7 +132,7 @@ impl Playback {
             self.enter(&Checkpoint::require(change.checkpoint, [&block])?)?;
         }
         Ok(self.scene.as_mut().map(|scene| {
-            (scene.wave, scene.time_ms) = (block.wave, block.time_ms);
+            (scene.wave, scene.time) = (block.wave, block.time());
             scene.take_in(&mut block);
             (block, scene)
         }))

@@ -105,7 +105,7 @@ impl<'a> Rival<'a> {
             return;
         };
         let was = namesake.and_then(|namesake| scene.evaluator.value(namesake)).cloned();
-        let now = Difference { wave: scene.wave, time_ms: scene.time_ms, was, would_be: would_be.clone() };
+        let now = Difference { wave: scene.wave, time_ms: scene.time.time_ms, was, would_be: would_be.clone() };
         let name = self.what_if.graph.name(signal);
         let known = self.divergences.get_mut(&signal);
         if now.differs() || known.as_ref().is_some_and(|known| known.last.differs()) {

@@ -55,11 +55,12 @@ impl Leader {
             saved: self.saver.saved,
         };
         let (sent_us, next_us) = (cx.mono_us(), self.beat_us.saturating_sub(cx.mono_us()) + self.start_up_us(cx));
-        let (time_ms, round_trip_us) = (self.clock.read_ms(cx), self.peers.round_trip_max_us());
+        let (clock, round_trip_us) = (self.clock.read(cx), self.peers.round_trip_max_us());
         Beat {
             marks,
             serial: self.beats,
-            time_ms,
+            clock,
+            ahead_ms: self.clock.ahead_ms(),
             sent_us,
             next_us,
             round_trip_us,

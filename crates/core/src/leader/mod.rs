@@ -247,7 +247,7 @@ impl Leader {
                 overslept_us.min(Self::takeover_us_max(self.block_bytes + self.checkpoints.latest.bytes()));
         }
         self.peers.tick(cx, overslept_us + self.start_up_us(cx));
-        self.clock.adjust(cx, self.peers.up().filter_map(|(_, peer)| peer.clock_offset_ms).collect());
+        self.clock.adjust(cx, &self.membership.roster, &self.peers, self.last);
         self.pulse.tick(cx, &self.peers, overslept_us);
         self.review_own_health(cx);
         self.fitness.tick(cx, &mut self.peers, &self.pace, &self.seating.seats, self.program.cells.len());

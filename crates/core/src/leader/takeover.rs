@@ -29,6 +29,7 @@ use crate::{Genesis, Micros, NodeId, Program, Wave};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use wavefront_graph::WaveTime;
 
 /// A node that did not promise may only be slower than the quorum, but it has had its chance already.
 const HEAD_START_US: Micros = 300_000;
@@ -90,16 +91,17 @@ struct Estate {
 
 impl Leader {
     /// The first block holds the whole first checkpoint, so whatever is saved can be recovered.
-    pub fn found(cx: &mut Context, genesis: Genesis, roster: Roster) -> Self {
+    pub fn found(cx: &mut Context, genesis: Genesis, roster: Roster, clocks: Clocks) -> Self {
+        let clock_ms = Clock::first_ms(cx, &clocks, &roster);
         let (origin, mut lineage) = (roster.version.0, Lineage::default());
         let (Moment { wave, time_ms }, mut ledger) = match genesis.past {
             Some(past) => {
-                let start = past.restart(cx.now.wall_ms);
+                let start = past.restart(clock_ms);
                 cx.info("restored", format!("wave {} of the backup is now wave {}", past.end.wave, start.wave));
                 lineage.extend(start.wave, origin);
                 (start, past.ledger)
             }
-            None => (Moment { wave: 0, time_ms: cx.now.wall_ms }, Ledger::default()),
+            None => (Moment { wave: 0, time_ms: clock_ms }, Ledger::default()),
         };
         let intakes = ledger.share_out(ingest::shard_count(&cx.settings, genesis.program.graph(), genesis.nodes));
         let checkpoint = Checkpoint {
@@ -125,7 +127,7 @@ impl Leader {
             time_ms,
             checkpoint: false,
             batches,
-            edicts: vec![Edict::Clocks(Default::default())],
+            edicts: Vec::from_iter(WaveTime::from(time_ms).then(time_ms, clock_ms).clocks.map(Edict::Clocks)),
             chunk,
             parcels: Default::default(),
         };
@@ -142,16 +144,7 @@ impl Leader {
             ),
         );
         let (blocks, programs) = (vec![block], vec![genesis.program]);
-        let estate = Estate {
-            roster,
-            peers,
-            checkpoint: wave,
-            blocks,
-            saved: wave,
-            clocks: Clocks::default(),
-            programs,
-            view: None,
-        };
+        let estate = Estate { roster, peers, checkpoint: wave, blocks, saved: wave, clocks, programs, view: None };
         Self::new(cx, estate).expect("the checkpoint was made just now")
     }
 
@@ -238,7 +231,7 @@ impl Leader {
             ledger.replay(block);
             lineage.extend(block.wave, block.origin);
         }
-        let (last, time_ms) = blocks.last().map_or((checkpoint, latest.time_ms), |block| (block.wave, block.time_ms));
+        let (last, time) = blocks.last().map_or((checkpoint, latest.time_ms.into()), |it| (it.wave, it.time()));
         lineage.extend(last + 1, term);
 
         let view = view.filter(|view| view.epoch == program.epoch());
@@ -252,7 +245,7 @@ impl Leader {
         let mut leader = Self {
             term,
             last: checkpoint,
-            time_ms,
+            time_ms: time.time_ms,
             lineage,
             blocks: Default::default(),
             block_bytes: 0,
@@ -264,7 +257,7 @@ impl Leader {
             ledger,
             saver: Saver::new(saved),
             pace: Default::default(),
-            clock: Clock::new(cx, time_ms, clocks),
+            clock: Clock::new(cx, (last, time), &clocks, &roster),
             checkpoints: Checkpoints::new(cx, latest, bookmark, known),
             changes: Changes::new(&program),
             membership: Membership::new(roster, last + 1),

@@ -4,7 +4,7 @@ use super::{Leader, quarantine};
 use crate::context::Context;
 use crate::log::roster::{Member, RosterVersion};
 use crate::timeout::Timeout;
-use crate::view::View;
+use crate::view::{View, Warnings};
 use crate::wire::{Consumer, Message, Order};
 use crate::{Micros, NodeId};
 use std::sync::Arc;
@@ -68,6 +68,7 @@ impl Leader {
             first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
             awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up),
             unheard: self.checkpoints.unheard.clone(),
+            warnings: Warnings { wrong_clocks: self.clock.wrong.clone() },
         };
         if told == Some(&view) {
             return;

@@ -6,7 +6,7 @@ use super::piece::Piece;
 use super::roster::{Mandate, Role, Roster, RosterVersion, Testimony};
 use super::store::Store;
 use crate::context::Context;
-use crate::follower::HELD_UP_MS;
+use crate::time::{ClockReading, HELD_UP_MS};
 use crate::timeout::Timeout;
 use crate::wire::{Message, Probed, Promise};
 use crate::{Micros, NodeId, Wave};
@@ -58,18 +58,18 @@ pub struct Tally {
 /// The promisers' clocks, each less this node's steady one.
 #[derive(Clone, Default)]
 pub struct Clocks {
-    /// Wave time as they kept it. A message that was held up understates it, so the latest is the best.
-    pub kept_ms: Option<i64>,
-    pub walls_ms: Vec<i64>,
+    /// The best of their readings of the last leader's.
+    pub kept: Option<ClockReading>,
+    pub walls_ms: BTreeMap<NodeId, i64>,
 }
 
 impl Clocks {
     /// It was read at some time since `asked_us`, which may be long ago if this node stood still. So it counts as
     /// agreeing with this node's clock as far as that delay can explain.
-    fn add_wall(&mut self, cx: &Context, wall_ms: u64, asked_us: Micros) {
+    fn add_wall(&mut self, cx: &Context, from: NodeId, wall_ms: u64, asked_us: Micros) {
         let (behind_ms, delay_ms) = (cx.now.wall_ms.saturating_sub(wall_ms), cx.since(asked_us) / 1000);
         let held_ms = if behind_ms <= delay_ms + HELD_UP_MS { behind_ms.min(delay_ms) } else { 0 };
-        self.walls_ms.push(cx.clock_offset_ms(wall_ms + held_ms));
+        self.walls_ms.insert(from, cx.clock_offset_ms(wall_ms + held_ms));
     }
 }
 
@@ -193,8 +193,8 @@ impl Campaign {
         let tally = &mut self.tally;
         tally.promised.insert(from, promise.testimony);
         tally.lost.remove(&from);
-        tally.clocks.kept_ms = tally.clocks.kept_ms.max(promise.time_ms.map(|time_ms| cx.clock_offset_ms(time_ms)));
-        tally.clocks.add_wall(cx, promise.wall_ms, tally.since_us);
+        tally.clocks.kept = tally.clocks.kept.max(promise.clock.map(|clock| clock.kept(cx)));
+        tally.clocks.add_wall(cx, from, promise.wall_ms, tally.since_us);
         tally.saved = tally.saved.max(promise.saved);
         tally.pieces.extend(promise.pieces);
         store.roster().filter(|roster| may_lead(roster, cx.me)).map_or(Mandate::None, |roster| self.mandate(cx, roster))

@@ -31,7 +31,15 @@ impl Node {
         let me = self.store.roster().and_then(|roster| roster.member(self.cx.me));
         let is_leaving = me.is_some_and(|me| me.draining);
         let (profile, incarnation, code) = (self.cx.profile.clone(), self.cx.incarnation, self.cx.kinds.code_ids());
-        Hello { profile, incarnation, code, has_roster: self.store.roster().is_some(), is_leaving, is_forwarded: false }
+        Hello {
+            profile,
+            incarnation,
+            code,
+            has_roster: self.store.roster().is_some(),
+            is_leaving,
+            is_forwarded: false,
+            wall_ms: self.cx.now.wall_ms,
+        }
     }
 
     pub(super) fn on_hello(&mut self, hello: Hello) {
@@ -45,7 +53,7 @@ impl Node {
         let verdict = match (&mut self.founding, &mut self.leader, leader) {
             (None, None, None) => Ok(()),
             _ if fits.is_err() => fits,
-            (Some(founding), ..) => founding.on_hello(hello),
+            (Some(founding), ..) => founding.on_hello(&self.cx, hello),
             (_, Some(leader), _) => leader.on_hello(&mut self.cx, hello),
             (.., Some(leader)) => {
                 let roster = self.store.roster().zip(self.follower.outlook.as_ref());

@@ -156,8 +156,8 @@ impl Node {
 
     fn advance(&mut self) {
         if let Some(founding) = self.founding.take_if(|founding| founding.is_ready(&self.cx)) {
-            let (genesis, roster) = founding.finish(&mut self.cx);
-            let leader = Leader::found(&mut self.cx, genesis, roster);
+            let (genesis, roster, clocks) = founding.finish(&mut self.cx);
+            let leader = Leader::found(&mut self.cx, genesis, roster, clocks);
             self.lead(leader);
         }
         if let Some(Err(reason)) = self.leader.as_mut().map(|leader| leader.flush(&mut self.cx)) {

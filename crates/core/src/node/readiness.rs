@@ -57,6 +57,7 @@ impl Node {
             checkpoint_wave: marks.checkpoint,
             history_wave: marks.history,
             missing_history,
+            time_ahead_ms: self.follower.time.ahead_ms,
             usage,
             ..cluster
         }

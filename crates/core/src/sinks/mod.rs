@@ -35,7 +35,8 @@ fn merge(selection: &Selection, since: Wave, wave: Wave, snapshot: bool, slices:
     values.reverse();
     values.sort_by_key(|&(signal, _)| signal);
     values.dedup_by_key(|&mut (signal, _)| signal);
-    selection.frame(wave, slices.iter().map(|slice| slice.time.time_ms).max().unwrap_or(0), snapshot, values, since)
+    let time = slices.iter().map(|slice| slice.time).max_by_key(|time| time.time_ms).unwrap_or_default();
+    selection.frame(wave, time, snapshot, values, since)
 }
 
 impl Sinks {

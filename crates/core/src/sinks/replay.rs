@@ -88,5 +88,5 @@ impl Wanted {
 
 fn frame(selection: &Selection, scene: &Scene, snapshot: bool, signals: &[SignalId]) -> Frame {
     let value = |&signal| (signal, scene.evaluator.value(signal).expect("the scope holds the selection").clone());
-    selection.frame(scene.wave, scene.time_ms, snapshot, signals.iter().map(value).collect(), scene.since)
+    selection.frame(scene.wave, scene.time, snapshot, signals.iter().map(value).collect(), scene.since)
 }

@@ -369,7 +369,10 @@ mod tests {
         }
         sinks.tick(cx);
         for wave in [8, 9] {
-            sinks.watches.values_mut().for_each(|watch| watch.emit(cx, selection.frame(wave, 0, false, vec![], 0)));
+            sinks
+                .watches
+                .values_mut()
+                .for_each(|watch| watch.emit(cx, selection.frame(wave, 0.into(), false, vec![], 0)));
         }
         assert_eq!(cx.outputs.iter().filter(|output| matches!(output, Output::Reply { id: 2, .. })).count(), 2);
     }

@@ -100,6 +100,8 @@ fn frame_json(frame: &Frame) -> Vec<u8> {
     struct FrameJson<'a> {
         wave: Wave,
         time_ms: u64,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        clock_ms: Option<u64>,
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         snapshot: bool,
         #[serde(serialize_with = "by_name")]
@@ -116,6 +118,7 @@ fn frame_json(frame: &Frame) -> Vec<u8> {
     to_json(&FrameJson {
         wave: frame.wave,
         time_ms: frame.time_ms,
+        clock_ms: frame.clock_ms,
         snapshot: frame.snapshot,
         values: frame,
         removed: &frame.removed,

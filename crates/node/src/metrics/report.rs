@@ -37,6 +37,7 @@ fn gauges(status: &Status) -> prometheus::Result<Registry> {
         ("nodes", "Members of the cluster.", nodes.len() as u64),
         ("nodes_up", "Members that the leader hears from.", count(|node| node.up)),
         ("nodes_spare", "How many more nodes can be lost, disks and all.", status.can_lose as u64),
+        ("wrong_clocks", "Members whose clocks are far from the median.", count(|node| node.clock_wrong)),
         ("cells", "Cells that the graph is cut into.", status.cells as u64),
         ("cells_without_twin", "Cells that run on fewer than two nodes.", status.cells_without_twin as u64),
         ("quarantined_reactors", "Reactors that were stopped for good.", status.quarantined.len() as u64),
@@ -46,6 +47,10 @@ fn gauges(status: &Status) -> prometheus::Result<Registry> {
     // A node without a leader does not know the cluster, and its zeros would pass for facts.
     for (name, help, value) in own.into_iter().chain(cluster.into_iter().filter(|_| status.leader.is_some())) {
         enlist(&registry, Gauge::new(format!("wavefront_{name}"), help))?.set(value as f64);
+    }
+    if status.leader.is_some() {
+        let ahead = Gauge::new("wavefront_time_ahead_seconds", "Wave time less the median of the nodes' clocks.");
+        enlist(&registry, ahead)?.set(status.time_ahead_ms as f64 / 1e3);
     }
     let info = Opts::new("wavefront_node_info", "Always 1.");
     let labels = [status.name.as_str(), me.map_or("", |me| &me.zone), env!("CARGO_PKG_VERSION")];

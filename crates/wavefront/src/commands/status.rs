@@ -65,7 +65,21 @@ fn print(out: &mut impl Write, status: &Status, cluster_id: Option<&str>, has_al
     for reactor in &status.quarantined {
         writeln!(out, "\n{} is quarantined since wave {}: {}", reactor.reactor, reactor.from_wave, reactor.cause)?;
     }
-    Ok(())
+    warnings(status).try_for_each(|warning| writeln!(out, "\n{warning}"))
+}
+
+fn warnings(status: &Status) -> impl Iterator<Item = String> {
+    let listed = |text: &str, names: Vec<&str>| (!names.is_empty()).then(|| format!("{text}: {}", names.join(", ")));
+    let nodes = |test: fn(&NodeStatus) -> bool| status.nodes.iter().filter(|it| test(it)).map(|it| &*it.name).collect();
+    let seconds = status.time_ahead_ms.unsigned_abs().div_ceil(1000);
+    let time = match status.time_ahead_ms {
+        0 => None,
+        1.. => {
+            Some(format!("Wave time is {seconds} s ahead of the clocks, and runs at half speed until they catch up."))
+        }
+        _ => Some(format!("Most clocks jumped {seconds} s ahead. Wave time follows if they stay so for a minute.")),
+    };
+    [time, listed("Wrong clocks", nodes(|node| node.clock_wrong))].into_iter().flatten()
 }
 
 fn print_nodes(out: &mut impl Write, status: &Status, nodes: Vec<&NodeStatus>) -> io::Result<()> {
