@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use wavefront_core::Wave;
 use wavefront_core::history::Written;
-use wavefront_graph::{Data, Graph, SignalId, Update, Value};
+use wavefront_graph::{Data, Graph, SignalId, Update, Value, WaveTime};
 use wavefront_workload::Oracle;
 
 /// Long enough for a reactor that reads the clock in whole seconds to give itself away.
@@ -125,13 +125,14 @@ impl Auditor<'_> {
         let mut shadows = Shadows::new(graph);
         shadows.start(&oracle).map_err(|message| violation(Promise::Deterministic, 0, message))?;
         self.trail.extend(shadows.reactors().map(|reactor| (0, reactor, oracle.value(reactor).clone())));
-        let mut last_time_ms = 0;
+        let mut before = WaveTime::default();
         for (&wave, &(time_ms, at)) in ledger.times.range(..=last_known.min(last_certain)) {
             // Windows need every wave's time. If no sink saw one, the rest cannot be judged.
             if wave > self.audit.waves + 1 {
                 break;
             }
-            if time_ms < std::mem::replace(&mut last_time_ms, time_ms) {
+            let Some(time) = ledger.clocks.after(before, wave, time_ms) else { break };
+            if time_ms < std::mem::replace(&mut before, time).time_ms {
                 return Err(violation(
                     Promise::InOrder,
                     at,
@@ -161,8 +162,8 @@ impl Auditor<'_> {
                 })?;
             let updates = || updates.iter().flat_map(|updates| &**updates);
             ledger.explanations.iter().try_for_each(|explained| explained.check_before(wave, &oracle))?;
-            let changed = if wave == 0 { Vec::new() } else { oracle.step(wave, time_ms, updates()).to_vec() };
-            let shadowed = shadows.step(wave, time_ms, updates(), &oracle);
+            let changed = if wave == 0 { Vec::new() } else { oracle.step(wave, time, updates()).to_vec() };
+            let shadowed = shadows.step(wave, time, updates(), &oracle);
             shadowed.map_err(|message| violation(Promise::Deterministic, at, message))?;
             let own_changes =
                 shadows.reactors().filter(|reactor| self.edition == 0 && changed.binary_search(reactor).is_ok());

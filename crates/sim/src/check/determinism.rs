@@ -2,7 +2,7 @@
 
 use crate::hostile::{HANGS, PANICS};
 use rustc_hash::FxHashMap;
-use wavefront_graph::{Graph, Instance, Kinds, Reading, Seen, SignalId, Update, Value};
+use wavefront_graph::{Graph, Instance, Kinds, Reading, Seen, SignalId, Update, Value, WaveTime};
 use wavefront_workload::Oracle;
 
 /// Two copies of one reactor. They get what the oracle's copy gets, so they must give what it gives.
@@ -67,7 +67,7 @@ impl<'a> Shadows<'a> {
     pub fn step<'u>(
         &mut self,
         wave: u64,
-        time_ms: u64,
+        time: WaveTime,
         updates: impl Iterator<Item = &'u Update>,
         oracle: &Oracle,
     ) -> Result<(), String> {
@@ -84,12 +84,12 @@ impl<'a> Shadows<'a> {
             let values: Vec<Value> = inputs.iter().map(|&input| value(input)).collect();
             let updates_of = |input| readings.get(input).map_or(&[][..], Vec::as_slice);
             let seen = || inputs.iter().zip(&values).map(|(input, value)| Seen { value, updates: updates_of(input) });
-            if *plain.step(wave, time_ms, seen()) != expected {
+            if *plain.step(wave, time, seen()) != expected {
                 return Err(differs(self.graph, *reactor, wave, &expected, plain.value()));
             }
             let name = describe(self.graph, *reactor);
             restored.restore(&restored.save()).map_err(|error| format!("{name} cannot read what it saved: {error}"))?;
-            if *restored.step(wave, time_ms, seen()) != expected {
+            if *restored.step(wave, time, seen()) != expected {
                 return Err(format!(
                     "{name} gives {:?} in wave {wave} after its state was saved and restored, but {expected:?} without \
                      that: see that serde skips no field that matters, and that it does not iterate over a hash map",

@@ -1,5 +1,6 @@
 //! Everything that clients sent and heard.
 
+use super::time::{TIME_ERROR_MS_MAX, Times};
 use super::{Explained, Exported};
 use crate::clients::FIRST_SINK;
 use crate::report::Promise;
@@ -13,8 +14,6 @@ use wavefront_graph::{SignalId, Update};
 
 /// How many of a writer's latest batches keep their receipts, by the contract.
 const RECEIPTS_KEPT: u64 = 64;
-/// How far a wave's time may be from clocks that are right: the contract's second, and the most that they are skewed.
-const TIME_ERROR_MS_MAX: u64 = 1_000 + crate::scenario::SKEW_MS_MAX as u64;
 
 pub(super) struct Batch {
     pub updates: Rc<[Update]>,
@@ -49,6 +48,7 @@ pub(crate) struct Ledger {
     /// The longest that a healthy sink has waited for an acknowledged wave while progress was owed, and until when.
     pub sink_lag_max: (Micros, Micros),
     pub updates_saved: u64,
+    pub clocks: Times,
     pub explanations: Vec<Explained>,
     pub archives: Vec<Exported>,
     pub(super) writers: Vec<Writer>,
@@ -111,6 +111,7 @@ impl Ledger {
                 format!("the time of wave {} is off by {error_s} s, though most clocks are right", receipt.wave);
             stage.violate(Promise::InOrder, message);
         }
+        self.clocks.on_receipt(stage, batch.made_at, receipt.wave, receipt.time_ms);
         batch.receipt = Some(receipt);
         self.updates_saved += batch.updates.len() as u64;
         self.last_receipt_at = stage.now;
@@ -145,6 +146,7 @@ impl Ledger {
         frame: Arc<Frame>,
     ) {
         self.on_wave(stage, frame.wave, frame.time_ms);
+        self.clocks.on_frame(stage, &frame);
         self.sightings.push(Sighting { at: stage.now, client, node, signals, frame });
     }
 

@@ -9,6 +9,7 @@ mod coverage;
 mod determinism;
 mod history;
 mod ledger;
+mod time;
 
 pub use audit::Values;
 pub(crate) use audit::{Invariant, audit};

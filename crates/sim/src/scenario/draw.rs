@@ -6,6 +6,7 @@
 //! A failure that takes several things at once, in the right order, is too rare by chance. It gets a *pattern*: a
 //! function in a file of its own under `draw/`, and a line in [`PATTERNS`].
 
+mod clocks;
 mod cuts;
 mod hardware;
 
@@ -39,6 +40,8 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("cut between two sets", 20, cuts::between_two_sets),
     ("cut of single links", 15, cuts::of_single_links),
     ("cut from the leader", 10, cuts::from_the_leader),
+    ("wrong clocks at the founding", 6, clocks::at_the_founding),
+    ("wrong clocks across a restart", 5, clocks::across_a_restart),
 ];
 
 struct Draw(Random);

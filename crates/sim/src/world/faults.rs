@@ -1,5 +1,6 @@
 //! Starts and ends the scenario's faults.
 
+use super::clocks::is_from_the_start;
 use super::machine::Condition;
 use super::network::Cut;
 use super::{Due, World};
@@ -34,7 +35,7 @@ fn names(nodes: &[usize]) -> String {
 
 impl World<'_> {
     pub(super) fn schedule_faults(&mut self) {
-        for (index, fault) in self.scenario.faults.iter().enumerate() {
+        for (index, fault) in self.scenario.faults.iter().enumerate().filter(|(_, fault)| !is_from_the_start(fault)) {
             let at = from_seconds(fault.at).max(self.stage.now);
             self.stage.agenda.add(at, Due::Fault { index, trigger: None });
         }

@@ -1,6 +1,7 @@
 //! One run: machines, their network and their clients on one thread and one clock.
 
 mod agenda;
+mod clocks;
 mod disk;
 #[expect(dead_code, reason = "it only measures until the checks go by it")]
 mod duty;
@@ -166,6 +167,7 @@ impl<'a> World<'a> {
     pub fn run(&mut self, until: Micros) {
         (0..self.scenario.nodes).for_each(|_| self.add_machine());
         self.apply_faults();
+        self.set_clocks();
         self.stage.after(0, Due::Poll);
         while self.stage.violations.is_empty() && self.phase != phases::Phase::Over {
             let (at, due) = self.stage.agenda.next().expect("the next poll is always on the agenda");

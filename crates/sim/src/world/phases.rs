@@ -252,20 +252,12 @@ impl World<'_> {
                 2 * nodes.iter().filter(|&&node| self.health.is_counted(node)).count() > self.health.roster_size_max()
             })
             .unwrap_or_else(|| self.network.well_connected(well));
-        let has_jumped = |&node: &usize| machines[node].clock.jump_ms != 0;
-        let jumped = (0..machines.len()).filter(has_jumped).count();
-        // A node that has yet to join has no say in the time.
-        let jumped_members = (0..machines.len()).filter(has_jumped).filter(|&node| self.health.is_member(node)).count();
-        self.health.clocks_trusted &= jumped_members == 0 || 2 * jumped_members < self.health.members();
-        self.health.clocks_trusted &= jumped == 0 || 4 * jumped < self.health.members() || {
-            // With no other fault on, every node hears all clocks.
-            2 * jumped < sound.len() && sound.len() == self.health.roster_size_max()
-        };
         let owed = self.health.owed_since().is_some();
         self.health.reassess(self.stage.now, machines.iter().map(|machine| machine.process.is_some()), &sound);
         self.reassess_duty();
         if owed != self.health.owed_since().is_some() && self.phase != Phase::Forming {
             self.stage.note(if owed { "majority_lost" } else { "majority_back" }, || self.health.describe());
         }
+        self.judge_clocks();
     }
 }

@@ -1,0 +1,80 @@
+//! Wave time keeps running whatever the clocks did, and the median that waves log returns to the truth with them.
+
+use crate::report::Promise;
+use crate::time::{Micros, SECOND, seconds, unix_ms};
+use crate::world::Stage;
+use std::collections::BTreeMap;
+use wavefront_core::{Frame, Wave};
+use wavefront_graph::WaveTime;
+
+/// How far a wave's time may be from clocks that are right: the contract's second, and the most that they are skewed.
+pub(super) const TIME_ERROR_MS_MAX: u64 = 1_000 + crate::scenario::SKEW_MS_MAX as u64;
+/// Wave time's pace is judged over this long, so that what it gained earlier hides no standstill.
+const SPAN: Micros = 5 * SECOND;
+/// Within this time a leader at work has heard of a change of the clocks.
+const HEARD_WITHIN: Micros = 3 * SECOND;
+
+#[derive(Default)]
+pub(crate) struct Times {
+    /// The median that each wave logged, if it was not the wave's time. Only frames of changes tell.
+    clocks: BTreeMap<Wave, Option<u64>>,
+    /// A receipt's time and when it came, and when the latest came.
+    pace: Option<(u64, Micros, Micros)>,
+    /// Since when the clocks have all been right and progress has been owed.
+    right_since: Option<Micros>,
+    /// The first wave that was surely made after the leader knew of that, and the last that was heard of before it ended.
+    right_waves: (Wave, Wave),
+}
+
+impl Times {
+    pub fn on_clocks(&mut self, now: Micros, are_right: bool) {
+        self.right_since = self.right_since.or(Some(now)).filter(|_| are_right);
+        if !are_right {
+            self.right_waves = (0, 0);
+        }
+    }
+
+    /// `made_at` is when the batch was made, so its wave is later.
+    pub(super) fn on_receipt(&mut self, stage: &mut Stage, made_at: Micros, wave: Wave, time_ms: u64) {
+        if self.right_since.is_some_and(|since| made_at > since + HEARD_WITHIN) {
+            let (first, last) = self.right_waves;
+            self.right_waves = (if first == 0 { wave } else { first }, last.max(wave));
+        }
+        // If the clocks jump while the whole cluster is down, nothing can tell how long that was.
+        self.pace.take_if(|(_, from, latest)| stage.now > *from + SPAN || stage.now > *latest + SECOND);
+        let (from_ms, from, latest) = self.pace.get_or_insert((time_ms, stage.now, stage.now));
+        *latest = stage.now;
+        let passed = made_at.saturating_sub(*from);
+        if passed > 0 && time_ms + TIME_ERROR_MS_MAX < *from_ms + passed / 2_000 {
+            let gained_ms = time_ms as i64 - *from_ms as i64;
+            let message =
+                format!("wave time gained only {gained_ms} ms in the {} s up to wave {wave}", seconds(passed));
+            stage.violate(Promise::InOrder, message);
+        }
+    }
+
+    pub(super) fn on_frame(&mut self, stage: &mut Stage, frame: &Frame) {
+        let &Frame { wave, time_ms, clock_ms, snapshot: false, .. } = frame else { return };
+        if *self.clocks.entry(wave).or_insert(clock_ms) != clock_ms {
+            stage.violate(Promise::ExactlyOnce, format!("wave {wave} was told with two medians of the clocks"));
+        }
+        let ahead_ms = clock_ms.unwrap_or(time_ms).saturating_sub(unix_ms(stage.now));
+        if ahead_ms > TIME_ERROR_MS_MAX && (self.right_waves.0..=self.right_waves.1).contains(&wave) {
+            stage.violate(
+                Promise::InOrder,
+                format!("wave {wave} logs a median {ahead_ms} ms ahead of clocks that are right"),
+            );
+        }
+    }
+
+    /// All that a wave logged. If no frame told its median, the waves around it must show that it was the wave's time.
+    pub(super) fn after(&self, before: WaveTime, wave: Wave, time_ms: u64) -> Option<WaveTime> {
+        let clock_ms = match self.clocks.range(wave..).next() {
+            Some((&told, clock_ms)) if told == wave => clock_ms.unwrap_or(time_ms),
+            Some((_, Some(_))) => return None,
+            _ if before.clock_ms() != before.time_ms => return None,
+            _ => time_ms,
+        };
+        Some(before.then(time_ms, clock_ms))
+    }
+}

@@ -1,0 +1,29 @@
+//! Clocks that are wrong, and what is promised of the time meanwhile.
+
+use super::World;
+use super::phases::Phase;
+use crate::scenario::{Action, Fault};
+
+/// Other faults wait until the cluster has formed.
+pub(super) fn is_from_the_start(fault: &Fault) -> bool {
+    fault.action == Action::ClockJump && fault.at == 0.0
+}
+
+impl World<'_> {
+    pub(super) fn set_clocks(&mut self) {
+        for (index, _) in self.scenario.faults.iter().enumerate().filter(|(_, fault)| is_from_the_start(fault)) {
+            self.on_fault(index, None);
+        }
+    }
+
+    pub(super) fn judge_clocks(&mut self) {
+        let wrong = || (0..self.machines.len()).filter(|&node| self.machines[node].clock.jump_ms != 0);
+        // A node that has yet to join has no say in the time.
+        let (wrong_members, members) = match self.phase {
+            Phase::Forming => (wrong().count(), self.machines.len()),
+            _ => (wrong().filter(|&node| self.health.is_member(node)).count(), self.health.members()),
+        };
+        self.health.clocks_trusted &= wrong_members == 0 || 2 * wrong_members < members;
+        self.ledger.clocks.on_clocks(self.stage.now, wrong().count() == 0 && self.health.owed_since().is_some());
+    }
+}

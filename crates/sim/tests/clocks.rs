@@ -1,0 +1,87 @@
+//! Wrong clocks. The simulator's own checks judge wave time, and these tests what reactors make of it.
+
+use serde_json::json;
+use std::sync::{Arc, Mutex};
+use wavefront_graph::{GraphSpec, Kinds, Value};
+use wavefront_sim::{Report, Scenario, Simulation, Watch};
+
+/// A wave's time, the price, which is 4 from five to eight hours after the start, and whether the alarm is on.
+type Seen = (u64, i64, bool);
+
+/// Every reading is an overload, and the alarm is due so long after the first.
+fn run(scenario: &str, delay_ms: u64, seed: u64) -> (Report, Vec<Seen>) {
+    let hour = |later: u64| format!("{:02}:00", (START_HOUR + later) % 24);
+    let tariff = json!({"zone": "UTC", "price": 10, "rates": [{"from": hour(5), "to": hour(8), "price": 4}]});
+    let alarm = json!({"on_above": 90, "off_below": 80, "on_delay_ms": delay_ms});
+    let graph = json!({"sources": [{"name": "load"}], "reactors": [
+        {"name": "price", "kind": "tariff", "params": tariff},
+        {"name": "alarm", "kind": "threshold", "inputs": ["load"], "params": alarm}]});
+    let history = Arc::new(Mutex::new(Vec::new()));
+    let recorder = history.clone();
+    let simulation = Simulation::new(Kinds::standard())
+        .graph(GraphSpec::from_json(&graph.to_string()).unwrap())
+        .scenario(Scenario::from_toml(&format!("traffic = {{ updates_per_s = 10, batch = 1 }}\n{scenario}")).unwrap())
+        .readings(|_, _| Some(Value::Int(100)))
+        .invariant("no value is an error", move |wave| {
+            let seen = wave.get("price").zip(wave.get("alarm")).map(|(price, alarm)| (wave.time_ms, price, alarm));
+            seen.map(|seen| recorder.lock().unwrap().push(seen)).is_some()
+        });
+    let report = simulation.run(seed, Watch::default()).unwrap();
+    assert_eq!(report.violations, [], "seed {seed}");
+    let history = history.lock().unwrap()[1..].to_vec();
+    (report, history)
+}
+
+/// The hour of the day, in UTC, at which simulated time begins.
+const START_HOUR: u64 = 8;
+
+fn prices(history: &[Seen]) -> Vec<i64> {
+    history.chunk_by(|one, next| one.1 == next.1).map(|run| run[0].1).collect()
+}
+
+#[test]
+fn the_founders_clock_is_one_among_all() {
+    let scenario = r#"
+        seconds = 10
+        fault = [{ at = 0, do = "clock-jump", nodes = "n0,n1", by = 21600 }, { at = 4, do = "kill", nodes = "all", for = 1 }]"#;
+    for seed in 0..3 {
+        let (report, history) = run(scenario, 500, seed);
+        assert_eq!(prices(&history), [10]);
+        assert!(report.counters.get("clock_wrong") > 0 && report.counters.get("time_ahead") == 0);
+    }
+}
+
+#[test]
+fn wrong_clocks_that_are_most_of_those_left_move_nothing() {
+    let scenario = r#"
+        seconds = 75
+        fault = [{ at = 2, do = "kill", nodes = "n3,n4", for = 70 }, { at = 3, do = "clock-jump", nodes = "n0,n1", by = 21600 }]"#;
+    assert_eq!(prices(&run(scenario, 500, 0).1), [10]);
+}
+
+#[test]
+fn a_lone_founder_that_was_ahead_is_outvoted_and_delays_run_out() {
+    let scenario = r#"
+        nodes = 1
+        seconds = 20
+        fault = [{ at = 0, do = "clock-jump", nodes = "n0", by = 21600 }, { at = 2, do = "join", count = 2 }]"#;
+    let (report, history) = run(scenario, 9_000, 0);
+    assert_eq!(prices(&history), [4, 10]);
+    assert!(history.last().unwrap().2 && report.counters.get("time_ahead") > 0);
+}
+
+#[test]
+fn after_most_were_ahead_time_runs_on_through_failover_and_a_restart() {
+    let scenario = r#"
+        seconds = 110
+        fault = [
+            { at = 2, do = "clock-jump", count = "majority", by = 21600, for = 70 },
+            { at = 80, do = "kill", nodes = "leader", for = 2 },
+            { at = 90, do = "power-loss", nodes = "all", for = 8 },
+        ]"#;
+    let (_, history) = run(scenario, 21_600_000 + 88_000, 0);
+    assert_eq!(prices(&history), [10, 4, 10]);
+    // 72 s at full speed and 38 s at half, of which the alarm needs 32.
+    let gained_ms = history.last().unwrap().0 - history[0].0 - 21_600_000;
+    assert!((89_000..94_000).contains(&gained_ms) && history.last().unwrap().2, "{gained_ms}");
+}
