@@ -22,7 +22,7 @@ impl Coverage {
         self.overall.majority_us += interval;
         self.under_faults.majority_us += interval * Micros::from(is_under_fault);
         self.open.push((now, is_under_fault));
-        let Some(since) = owed_since.filter(|&since| now - since >= LAG_MAX) else { return };
+        let Some(since) = owed_since.filter(|&since| now >= since + LAG_MAX) else { return };
         for (_, was_under_fault) in self.open.drain(..).filter(|&(at, _)| at >= since) {
             self.overall.enforced_us += interval;
             self.under_faults.enforced_us += interval * Micros::from(was_under_fault);
