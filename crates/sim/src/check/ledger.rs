@@ -104,7 +104,8 @@ impl Ledger {
             let message = format!("{} landed in wave {wave}, but was made after wave {heard} was heard of", name());
             stage.violate(Promise::ExactlyOnce, message);
         }
-        let plausible = unix_ms(batch.made_at) - TIME_ERROR_MS_MAX..=unix_ms(stage.now) + TIME_ERROR_MS_MAX;
+        let earliest_ms = if self.clocks.may_lag { 0 } else { unix_ms(batch.made_at) - TIME_ERROR_MS_MAX };
+        let plausible = earliest_ms..=unix_ms(stage.now) + TIME_ERROR_MS_MAX;
         if health.clocks_trusted && !plausible.contains(&receipt.time_ms) {
             let error_s = (receipt.time_ms as f64 - unix_ms(stage.now) as f64) / 1e3;
             let message =

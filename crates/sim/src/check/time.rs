@@ -16,6 +16,9 @@ const HEARD_WITHIN: Micros = 3 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct Times {
+    /// Wrong clocks may have been half of those that were heard. A cluster that has restarted then cannot tell which
+    /// are right, and takes the earlier time.
+    pub may_lag: bool,
     /// The median that each wave logged, if it was not the wave's time. Only frames of changes tell.
     clocks: BTreeMap<Wave, Option<u64>>,
     /// A receipt's time and when it came, and when the latest came.

@@ -16,7 +16,7 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn judge_clocks(&mut self) {
+    pub(super) fn judge_clocks(&mut self, sound: usize) {
         let wrong = || (0..self.machines.len()).filter(|&node| self.machines[node].clock.jump_ms != 0);
         // A node that has yet to join has no say in the time.
         let (wrong_members, members) = match self.phase {
@@ -24,6 +24,9 @@ impl World<'_> {
             _ => (wrong().filter(|&node| self.health.is_member(node)).count(), self.health.members()),
         };
         self.health.clocks_trusted &= wrong_members == 0 || 2 * wrong_members < members;
-        self.ledger.clocks.on_clocks(self.stage.now, wrong().count() == 0 && self.health.owed_since().is_some());
+        let wrong = wrong().count();
+        let are_all_heard = 2 * wrong < sound && sound == self.health.roster_size_max();
+        self.ledger.clocks.may_lag |= wrong > 0 && 4 * wrong >= members && !are_all_heard;
+        self.ledger.clocks.on_clocks(self.stage.now, wrong == 0 && self.health.owed_since().is_some());
     }
 }

@@ -258,6 +258,6 @@ impl World<'_> {
         if owed != self.health.owed_since().is_some() && self.phase != Phase::Forming {
             self.stage.note(if owed { "majority_lost" } else { "majority_back" }, || self.health.describe());
         }
-        self.judge_clocks();
+        self.judge_clocks(sound.len());
     }
 }
