@@ -333,6 +333,7 @@ pub struct RunnerReport {
     /// Waves that could run but have not.
     pub backlog: u64,
     pub stuck: Option<Stuck>,
+    pub unsaved: wavefront_graph::Unsaved,
 }
 
 /// A runner's word that it will never finish this wave.

@@ -124,8 +124,13 @@ impl Instance {
     /// The same bytes as an engine's [`SignalState::state`](crate::SignalState::state).
     pub fn save(&self) -> Vec<u8> {
         let mut state = Vec::new();
-        self.runner.save(&self.setup, &mut state);
+        let _ = self.runner.save(&self.setup, &mut state);
         state
+    }
+
+    /// Why [`save`](Self::save) would give a quarantine in place of the state, if it would.
+    pub(crate) fn check_save(&self) -> Result<(), std::sync::Arc<str>> {
+        self.runner.save(&self.setup, &mut Vec::new())
     }
 
     /// Replaces the reactor by one made from these bytes. The inputs' values and the output stay.

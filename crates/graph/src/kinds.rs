@@ -1,8 +1,14 @@
 //! The registry that turns the names in a graph file into code.
 
+mod identity;
+
+pub use identity::{Code, check_code};
+
 use crate::author::ports::Port;
 use crate::runner::{self, Migration, Recipe, Tuned};
+use crate::state::Codec;
 use crate::{Data, Error, Ports, Reactor, Result, ValueType};
+use identity::{kind_entry, type_entry};
 use serde::de::DeserializeOwned;
 use std::any::TypeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,13 +33,15 @@ struct Registry {
 }
 
 /// One Rust type under one name.
+#[derive(Clone)]
 pub(crate) struct Kind {
     pub name: String,
     pub rust_type: TypeId,
     pub version: u32,
     pub ports: Vec<Port>,
     pub output: ValueType,
-    pub tune: fn(&serde_json::Value) -> Result<Arc<dyn Recipe>>,
+    pub codec: Codec,
+    pub tune: fn(&serde_json::Value, Codec) -> Result<Arc<dyn Recipe>>,
 }
 
 impl Kinds {
@@ -41,7 +49,10 @@ impl Kinds {
     pub fn standard() -> Self {
         let types = Self(Arc::default()).value_type::<i64>().value_type::<f64>().value_type::<bool>();
         let mut kinds = crate::standard::register(types);
-        kinds.edit().built_in = kinds.code_ids().into_iter().map(|(name, _)| name).collect();
+        let built_in = kinds.names().map(kind_entry).chain(kinds.type_names().map(type_entry)).collect();
+        let registry = kinds.edit();
+        registry.built_in = built_in;
+        registry.kinds.values_mut().flatten().for_each(|kind| Arc::make_mut(kind).codec = Codec::STANDARD);
         kinds
     }
 
@@ -56,10 +67,9 @@ impl Kinds {
     #[must_use]
     pub fn overload<R: Reactor>(mut self, name: &str) -> Self {
         let registry = self.edit();
-        registry.built_in.remove(&format!("kind {name}"));
+        registry.built_in.remove(&kind_entry(name));
         let kind = Kind::new::<R>(name);
-        let types = kind.ports.iter().map(|port| port.value_type).chain([kind.output]);
-        types.for_each(|value_type| _ = registry.types.entry(value_type.name()).or_insert(value_type));
+        kind.types().for_each(|value_type| _ = registry.types.entry(value_type.name()).or_insert(value_type));
         registry.kinds.entry(name.to_owned()).or_default().push(Arc::new(kind));
         self
     }
@@ -84,32 +94,6 @@ impl Kinds {
         let registry = Arc::make_mut(&mut self.0);
         registry.code_ids.take();
         registry
-    }
-
-    /// Each kind and value type, as `kind bill` or `type int`, with a hash of its declared types and version. Sorted.
-    pub fn code_ids(&self) -> Vec<(String, u64)> {
-        self.all_code_ids().to_vec()
-    }
-
-    /// Whether one of the [`code_ids`](Self::code_ids) names code that came with Wavefront.
-    pub fn is_built_in(&self, name: &str) -> bool {
-        self.0.built_in.contains(name)
-    }
-
-    fn all_code_ids(&self) -> &[(String, u64)] {
-        let kind_id = |name: &str| {
-            let forms: Vec<_> = self.0.kinds[name].iter().map(|form| (form.signature(), form.version)).collect();
-            // Stored programs have this hash, and format 1 ended it with an option.
-            (format!("kind {name}"), hash(&(forms, None::<()>)))
-        };
-        let type_id = |name: &str| (format!("type {name}"), hash(&name));
-        self.0.code_ids.get_or_init(|| self.names().map(kind_id).chain(self.type_names().map(type_id)).collect())
-    }
-
-    pub(crate) fn code_ids_of(&self, kinds: &BTreeSet<&str>, types: &BTreeSet<&str>) -> Vec<(String, u64)> {
-        let kinds = self.names().map(|name| kinds.contains(name));
-        let is_used = kinds.chain(self.type_names().map(|name| types.contains(name)));
-        self.all_code_ids().iter().zip(is_used).filter(|(_, is_used)| *is_used).map(|(id, _)| id.clone()).collect()
     }
 
     /// Each with the hash of the kind that it converts from.
@@ -168,11 +152,17 @@ impl fmt::Debug for Kinds {
 
 impl Kind {
     pub fn new<R: Reactor>(name: &str) -> Self {
+        runner::silence_reactor_panics();
         let mut ports = Vec::new();
         R::Inputs::describe(&mut ports);
-        let tune = |json: &_| Ok(Arc::new(Tuned::<R>::new(parse_params(json)?)?) as Arc<dyn Recipe>);
+        let tune = |json: &_, codec| Ok(Arc::new(Tuned::<R>::new(parse_params(json)?, codec)?) as Arc<dyn Recipe>);
         let (rust_type, version, output) = (TypeId::of::<R>(), R::VERSION, R::Output::TYPE);
-        Self { name: name.to_owned(), rust_type, version, ports, output, tune }
+        Self { name: name.to_owned(), rust_type, version, ports, output, codec: Codec::of::<R>(), tune }
+    }
+
+    /// Of its inputs and its output.
+    pub fn types(&self) -> impl Iterator<Item = ValueType> {
+        self.ports.iter().map(|port| port.value_type).chain([self.output])
     }
 
     /// Such as `bill(int, int…) -> int`.

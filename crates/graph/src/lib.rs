@@ -43,6 +43,7 @@ mod live;
 mod runner;
 mod spec;
 pub mod standard;
+mod state;
 mod time;
 mod value;
 
@@ -56,7 +57,7 @@ pub use author::ports::{Input, Inputs, Level, Levels, Ports, Tally, Updates, Vie
 pub use author::reactor::{Error, Reactor, Result, Wave};
 pub use author::view::{InputView, InputsView, Reading};
 pub use dating::check_at_ms;
-pub use engine::{Engine, SignalState, Slot};
+pub use engine::{Engine, SignalState, Slot, Unsaved};
 pub use error::GraphError;
 pub use exact::{ExactSum, FloatSum, IntSum, Number};
 #[doc(hidden)]
@@ -70,6 +71,8 @@ pub use graph::tables::Lists;
 pub use graph::{Graph, limits};
 pub use instance::{Instance, Seen};
 pub use kinds::Kinds;
+#[doc(hidden)]
+pub use kinds::{Code, check_code};
 pub use spec::{GraphSpec, Merge, Origin, ReactorSpec, SourceSpec};
 pub use time::{Clocks, WaveTime};
 pub use value::{SignalId, Update, Value};

@@ -2,14 +2,18 @@
 
 use crate::append::append;
 use crate::author::reactor::Moment;
+use crate::error::excerpt;
 use crate::graph::Setup;
 use crate::live::Wires;
+use crate::state::{Codec, Form, NEW_KIND};
 use crate::{Data, Error, Ports, Reactor, Result, Value, Wave};
 use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, Once};
+
+const LOST: &str = "an earlier version of Wavefront saved its state in a form that cannot be read back";
 
 /// A kind with its params, from which reactors are made.
 pub(crate) trait Recipe: Send + Sync {
@@ -18,7 +22,9 @@ pub(crate) trait Recipe: Send + Sync {
     /// False if the kind saves no fields.
     fn has_state(&self) -> bool;
     fn create(&self) -> Box<dyn Body>;
-    fn restore(&self, version: u32, state: &[u8]) -> Result<Box<dyn Body>>;
+    fn restore(&self, stored: &Stored) -> Result<Box<dyn Body>>;
+    /// See [`Codec::is_lost`].
+    fn is_lost(&self, stored: &Stored) -> bool;
 }
 
 pub(crate) trait Body: Send {
@@ -55,24 +61,26 @@ impl Call<'_> {
     }
 }
 
-pub(crate) struct Tuned<R: Reactor>(Arc<R::Params>);
+pub(crate) struct Tuned<R: Reactor>(Arc<R::Params>, Codec);
 
 struct Typed<R: Reactor> {
     state: R,
     params: Arc<R::Params>,
+    codec: Codec,
+}
+
+impl<R: Reactor> Drop for Typed<R> {
+    fn drop(&mut self) {
+        self.codec.discard(&mut self.state);
+    }
 }
 
 impl<R: Reactor> Tuned<R> {
     /// Fails early on a state that could never be restored.
-    pub fn new(params: R::Params) -> Result<Self> {
-        silence_reactor_panics();
-        let tuned = Self(Arc::new(params));
-        guarded(|| tuned.restore(R::VERSION, &postcard::to_stdvec(&R::default())?)).map_err(|error| {
-            Error::new(format!(
-                "its state cannot be saved and restored ({error}): avoid serde's flatten, tag and untagged"
-            ))
-        })?;
-        Ok(tuned)
+    pub fn new(params: R::Params, codec: Codec) -> Result<Self> {
+        guarded(|| codec.save(&R::default(), &mut Vec::new()))
+            .map_err(|error| Error::new(format!("its state cannot be saved: {error}")))?;
+        Ok(Self(Arc::new(params), codec))
     }
 }
 
@@ -90,29 +98,49 @@ impl<R: Reactor> Recipe for Tuned<R> {
     }
 
     fn create(&self) -> Box<dyn Body> {
-        Box::new(Typed { state: R::default(), params: self.0.clone() })
+        Box::new(Typed { state: R::default(), params: self.0.clone(), codec: self.1 })
     }
 
-    fn restore(&self, version: u32, bytes: &[u8]) -> Result<Box<dyn Body>> {
-        Ok(Box::new(Typed::<R> { state: decode(version, bytes)?, params: self.0.clone() }))
+    fn restore(&self, stored: &Stored) -> Result<Box<dyn Body>> {
+        Ok(Box::new(Typed::<R> { state: stored.load(self.1)?, params: self.0.clone(), codec: self.1 }))
+    }
+
+    fn is_lost(&self, stored: &Stored) -> bool {
+        self.1.is_lost::<R>(&stored.form, stored.bytes)
     }
 }
 
-fn decode<R: Reactor>(version: u32, bytes: &[u8]) -> Result<R> {
-    if version != R::VERSION {
-        let remedy = "keep the old code under its name, and add the new under another with a migration";
-        let refusal = || Err(Error::new(format!("it is of version {version}, not {}: {remedy}", R::VERSION)));
-        return R::upgrade(version, bytes).unwrap_or_else(refusal);
-    }
-    let (state, rest) = postcard::take_from_bytes(bytes)?;
-    rest.is_empty().then_some(state).ok_or_else(|| Error::new("it has more fields than the kind"))
+/// A reactor's own part of its saved state.
+pub(crate) struct Stored<'a> {
+    version: u32,
+    form: Form,
+    bytes: &'a [u8],
 }
 
-/// Turns one kind's saved state, given with its version, into another's.
-pub(crate) type Migration = Arc<dyn Fn(u32, &[u8]) -> Result<Vec<u8>> + Send + Sync>;
+impl<'a> Stored<'a> {
+    fn new(version: u32, saved: &'a [u8]) -> Result<Self> {
+        let (form, bytes) = postcard::take_from_bytes(saved)?;
+        Ok(Self { version, form, bytes })
+    }
+
+    fn load<R: Reactor>(&self, codec: Codec) -> Result<R> {
+        if self.version == R::VERSION {
+            return codec.load(&self.form, self.bytes);
+        }
+        let refusal = || Err(Error::new(format!("it is of version {}, not {}: {NEW_KIND}", self.version, R::VERSION)));
+        R::upgrade(self.version, self.bytes).unwrap_or_else(refusal)
+    }
+}
+
+/// Turns one kind's saved state into what another saves with the given codec.
+pub(crate) type Migration = Arc<dyn Fn(&Stored, Codec) -> Result<Vec<u8>> + Send + Sync>;
 
 pub(crate) fn migration<Old: Reactor, New: Reactor>(convert: fn(Old) -> Result<New>) -> Migration {
-    Arc::new(move |version, bytes| Ok(postcard::to_stdvec(&convert(decode(version, bytes)?)?)?))
+    let old = Codec::of::<Old>();
+    Arc::new(move |stored, new| {
+        let mut saved = Vec::new();
+        new.save(&convert(stored.load(old)?)?, &mut saved).map(|()| saved)
+    })
 }
 
 impl<R: Reactor> Body for Typed<R> {
@@ -129,7 +157,7 @@ impl<R: Reactor> Body for Typed<R> {
     }
 
     fn save(&self, out: &mut Vec<u8>) -> Result<()> {
-        Ok(append(out, &self.state)?)
+        self.codec.save(&self.state, out)
     }
 }
 
@@ -144,14 +172,13 @@ pub(crate) struct Runner {
     wiring_seen: u32,
 }
 
-/// Comes before the reactor's own bytes.
+/// Comes before the [`Form`] and the reactor's own bytes.
 #[derive(Serialize, Deserialize)]
 struct Header {
     kind: [u8; 4],
     version: u32,
     wiring: [u8; 4],
     wake_ms: Option<u64>,
-    quarantine: Option<Arc<str>>,
 }
 
 impl Runner {
@@ -166,11 +193,17 @@ impl Runner {
         if saved_kind != setup.kind_hash && migration.is_none() {
             return Err(Error::new(format!("it is not that of {}", setup.kind.signature())));
         }
-        self.body = match (header.quarantine, migration) {
-            (Some(cause), _) => Err(cause),
-            (None, None) => Ok(guarded(|| setup.recipe.restore(header.version, state))?),
-            (None, Some(migrate)) => {
-                Ok(guarded(|| setup.recipe.restore(setup.kind.version, &migrate(header.version, state)?))
+        let (stored, recipe) = (Stored::new(header.version, state)?, &setup.recipe);
+        self.body = match (&stored.form, migration) {
+            (Form::Quarantined(cause), _) => Err(cause.clone()),
+            (_, None) => match guarded(|| recipe.restore(&stored)) {
+                Err(_) if guarded(|| Ok(recipe.is_lost(&stored)))? => Err(LOST.into()),
+                body => Ok(body?),
+            },
+            (_, Some(migrate)) => {
+                let migrated =
+                    || recipe.restore(&Stored::new(setup.kind.version, &migrate(&stored, setup.kind.codec)?)?);
+                Ok(guarded(migrated)
                     .map_err(|error| Error::new(format!("the migration to {} failed: {error}", setup.kind.name)))?)
             }
         };
@@ -178,21 +211,23 @@ impl Runner {
         Ok(())
     }
 
-    /// A state that will not serialise is saved as a quarantine, since any other stand-in would be a wrong value.
-    pub fn save(&self, setup: &Setup, out: &mut Vec<u8>) {
+    /// A state that cannot be saved gives the cause, and leaves a quarantine in its place.
+    pub fn save(&self, setup: &Setup, out: &mut Vec<u8>) -> Result<(), Arc<str>> {
+        let (kind, wiring) = (setup.kind_hash.to_le_bytes(), self.wiring_seen.to_le_bytes());
+        let header = Header { kind, version: setup.kind.version, wiring, wake_ms: self.wake_ms };
+        append(out, &header).expect("a header encodes");
         let start = out.len();
-        let put_header = |out: &mut Vec<u8>, quarantine| {
-            let (kind, wiring) = (setup.kind_hash.to_le_bytes(), self.wiring_seen.to_le_bytes());
-            let header = Header { kind, version: setup.kind.version, wiring, wake_ms: self.wake_ms, quarantine };
-            out.truncate(start);
-            append(out, &header).expect("a header encodes");
+        let (cause, outcome) = match self.body.as_ref().map(|body| guarded(|| body.save(out))) {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(error)) => {
+                let cause = Arc::<str>::from(format!("its state cannot be saved: {}", excerpt(&error.to_string())));
+                (cause.clone(), Err(cause))
+            }
+            Err(cause) => (cause.clone(), Ok(())),
         };
-        put_header(out, self.body.as_ref().err().cloned());
-        if let Ok(body) = &self.body
-            && let Err(error) = guarded(|| body.save(out))
-        {
-            put_header(out, Some(format!("its state could not be saved: {error}").into()));
-        }
+        out.truncate(start);
+        append(out, &Form::Quarantined(cause)).expect("text encodes");
+        outcome
     }
 
     pub fn wake_ms(&self) -> Option<u64> {
@@ -230,7 +265,7 @@ thread_local! {
 }
 
 /// A reactor's panic prints nothing, as it may recur in every wave.
-fn silence_reactor_panics() {
+pub(crate) fn silence_reactor_panics() {
     static QUIET_HOOK: Once = Once::new();
     QUIET_HOOK.call_once(|| {
         let usual = panic::take_hook();
@@ -244,7 +279,7 @@ fn silence_reactor_panics() {
 
 /// Turns a panic in an author's code into an error.
 #[inline(always)]
-fn guarded<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+pub(crate) fn guarded<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
     IS_IN_REACTOR.set(true);
     let outcome = panic::catch_unwind(AssertUnwindSafe(work));
     IS_IN_REACTOR.set(false);
@@ -255,5 +290,5 @@ fn guarded<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
 #[cold]
 fn panic_error(payload: Box<dyn Any + Send>) -> Error {
     let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
-    Error::new(format!("panicked: {}", crate::error::excerpt(text.unwrap_or("no message"))))
+    Error::new(format!("panicked: {}", excerpt(text.unwrap_or("no message"))))
 }

@@ -43,7 +43,7 @@ fn play(shape: Shape, load: f64, wave_ms: u64) {
         engine.run(wave, wave * wave_ms, &running, &mut |id, value| _ = black_box((id, value)));
     }
     let ns = start.elapsed().as_nanos() as f64;
-    let (saved, saving) = timed(|| engine.pack());
+    let (saved, saving) = timed(|| engine.pack(&AtomicU32::new(0)).unwrap());
     println!(
         "| {} | {} | {wave_ms} | {} | {:.1} | {:.1} | {} | {} | {} |",
         shape.name(),

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use wavefront_graph::{Engine, SignalId, SignalState, Slot, Value};
+use wavefront_graph::{Engine, SignalId, SignalState, Slot, Unsaved, Value};
 
 const WORK_NS_PER_BYTE: u64 = 6;
 
@@ -30,11 +30,6 @@ pub struct Cell {
 
 type States = Vec<(SignalId, SignalState)>;
 
-/// The same as [`pack_with_fresh`] of all that it saves, with nothing fresh.
-pub fn pack_engine(engine: &Engine) -> Bytes {
-    postcard::to_extend::<[SignalId], _>(&[], engine.pack()).expect("an empty list encodes").into()
-}
-
 pub fn pack_with_fresh(states: &[(SignalId, SignalState)], fresh: &[SignalId]) -> Bytes {
     crate::encode(&(states, fresh)).into()
 }
@@ -48,12 +43,13 @@ pub fn unpack_with_fresh(state: &[u8]) -> Result<(States, Vec<SignalId>), String
 }
 
 impl Cell {
-    pub fn restore(program: &Arc<Program>, id: CellId, state: &[u8]) -> Result<Self, String> {
+    pub fn restore(program: &Arc<Program>, id: CellId, state: &[u8], progress: &Progress) -> Result<Self, String> {
         let (states, fresh) = unpack_with_fresh(state)?;
         let (part, mut states) = (&program.cells[id as usize], FxHashMap::from_iter(states));
         let Contents { owned, routes, readers } = part.contents.read();
         let owned = owned.to_vec();
-        let engine = Engine::new(program.graph().clone(), &owned, &mut |signal| states.remove(&signal));
+        let mut saved = |signal| states.remove(&signal);
+        let engine = Engine::new_watched(program.graph().clone(), &owned, &mut saved, &progress.reactor);
         let engine = engine.map_err(|error| error.to_string())?;
         let slots = |route: u32| {
             let sources = program.routes[route as usize].sources().iter();
@@ -79,8 +75,10 @@ impl Cell {
         self.engine.value(signal)
     }
 
-    pub fn save(&self) -> Bytes {
-        pack_engine(&self.engine)
+    /// The same as [`pack_with_fresh`] of all that it saves, with nothing fresh.
+    pub fn save(&self, progress: &Progress) -> Result<Bytes, Unsaved> {
+        let states = self.engine.pack(&progress.reactor)?;
+        Ok(postcard::to_extend::<[SignalId], _>(&[], states).expect("an empty list encodes").into())
     }
 
     /// Like a saved state, with nothing in it but each reactor's trail.

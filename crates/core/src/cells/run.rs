@@ -12,6 +12,7 @@ use crate::wire::Slice;
 use crate::{Program, Wave};
 use bytes::Bytes;
 use std::sync::Arc;
+use wavefront_graph::Unsaved;
 
 pub struct Run {
     pub program: Arc<Program>,
@@ -35,6 +36,8 @@ pub struct Ran {
     pub records: Vec<Record>,
     /// The cell's state after each wave that asked for a checkpoint.
     pub states: Vec<(Wave, Saved)>,
+    /// Why a state is missing from those. It must not be saved without them, as it would then replay otherwise.
+    pub unsaved: Unsaved,
     pub answers: Vec<(Wave, Key, Answers)>,
 }
 
@@ -42,16 +45,20 @@ impl Run {
     pub fn run(self, progress: &Progress, work_ns: &mut u64) -> Result<Ran, String> {
         let Self { program, id, body, first, waves, turns } = self;
         let body = match (body, id.checked_sub(program.cells.len() as CellId)) {
-            (Body::Saved(state), None) => Body::Reactors(Box::new(Cell::restore(&program, id, &state)?)),
+            (Body::Saved(state), None) => Body::Reactors(Box::new(Cell::restore(&program, id, &state, progress)?)),
             (Body::Saved(state), Some(shard)) => Body::Intake(Box::new(Intake::restore(shard, &state)?)),
             (live, _) => live,
         };
-        let mut ran = Ran { body, records: Vec::with_capacity(waves.len()), states: vec![], answers: vec![] };
+        let mut ran =
+            Ran { body, records: Vec::with_capacity(waves.len()), states: vec![], unsaved: vec![], answers: vec![] };
         for (wave, (share, frames)) in (first..).zip(&waves) {
             match &mut ran.body {
                 Body::Reactors(cell) => {
                     ran.records.push(cell.step(wave, share, frames, progress, work_ns));
-                    ran.states.extend(share.checkpoint.then(|| (wave, save(cell, wave, turns))));
+                    match share.checkpoint.then(|| save(cell, wave, turns, progress)).transpose() {
+                        Ok(saved) => ran.states.extend(saved.map(|saved| (wave, saved))),
+                        Err(unsaved) => ran.unsaved = unsaved,
+                    }
                 }
                 Body::Intake(intake) => {
                     let mut admitted = vec![];
@@ -70,7 +77,8 @@ impl Run {
     }
 }
 
-fn save(cell: &Cell, wave: Wave, turns: Option<(usize, usize)>) -> Saved {
-    let Some((seat, seats)) = turns else { return Saved::Whole(cell.save()) };
-    Saved::Shared { trails: cell.trails(), state: (wave as usize % seats == seat).then(|| cell.save()) }
+fn save(cell: &Cell, wave: Wave, turns: Option<(usize, usize)>, progress: &Progress) -> Result<Saved, Unsaved> {
+    let Some((seat, seats)) = turns else { return cell.save(progress).map(Saved::Whole) };
+    let state = (wave as usize % seats == seat).then(|| cell.save(progress)).transpose()?;
+    Ok(Saved::Shared { trails: cell.trails(), state })
 }

@@ -17,11 +17,11 @@ use crate::vault::{Errand, Key};
 use crate::view::Outlook;
 use crate::wire::CellState;
 use crate::wire::{Consumer, Flow, Producer, Pull, RunnerReport, Slice, Stream, Stuck};
-use crate::{Micros, NodeId, Wave};
+use crate::{Micros, NodeId, Output, Wave};
 use bytes::Bytes;
 use std::sync::Arc;
-use wavefront_graph::SignalId;
 use wavefront_graph::WaveTime;
+use wavefront_graph::{SignalId, Unsaved};
 
 /// A job's first frame waits for its last, so a backlog is run in stretches of about this length.
 const JOB_US_MAX: Micros = 4_000;
@@ -31,6 +31,7 @@ const JOB_US_LEAP: Micros = 20_000;
 /// A fetch from the keepers and then from everyone takes less.
 const ASTRAY: Timeout = Timeout::round_trip(500_000);
 const HELD_UP_MS: u64 = 450;
+const UNSAVED_REPORTED_MAX: usize = 16;
 const SNAPSHOTS_MAX: usize = 4096;
 /// A runner that gave up tries again after this, in case the cause was its machine.
 const STUCK_US: Micros = 10_000_000;
@@ -46,6 +47,8 @@ pub struct Runner {
     /// When it last began to fetch something.
     sought_us: Micros,
     handover: Handover,
+    /// They hold up checkpoints until the leader has put them in quarantine.
+    unsaved: Unsaved,
     /// The log's first, then one for each cell upstream and for each intake.
     inlets: Vec<Inlet>,
     pub outlet: Outlet,
@@ -88,6 +91,7 @@ impl Runner {
             taken: base,
             time: WaveTime { time_ms, clocks: None },
             handover: Handover::new(id, base, &state),
+            unsaved: vec![],
             state: match state {
                 CellState::Here(state) => State::Idle(Body::Saved(state)),
                 CellState::Away(label, _) => State::Seeding(Errand::new(vec![label])),
@@ -167,10 +171,11 @@ impl Runner {
         ran: Result<Ran, String>,
         took_us: Micros,
     ) -> Vec<(Wave, Key, Answers)> {
-        let Ran { body, records, states, answers } = match ran {
+        let Ran { body, records, states, unsaved, answers } = match ran {
             Ok(ran) => ran,
             Err(error) => {
-                cx.warn("cell_failed", format!("cell {}: {error}", self.id));
+                // It read back when it was saved, so the code on this node is other code.
+                cx.output(Output::Halt(Err(format!("this program cannot run cell {}: {error}", self.id))));
                 self.stop(cx, None);
                 return vec![];
             }
@@ -183,6 +188,11 @@ impl Runner {
             self.turnaround_us = blend(self.turnaround_us, cx.since(since_us));
         }
         self.state = State::Idle(body);
+        if !unsaved.is_empty() {
+            self.unsaved = unsaved;
+        }
+        let graph = outlook.program.graph();
+        self.unsaved.retain(|(reactor, _)| !is_quarantined(&outlook.view.quarantines, graph.name(*reactor)));
         self.time = records.last().map_or(self.time, |record| record.time);
         records.into_iter().for_each(|record| self.outlet.push(record));
         self.handover.send(cx, outlook, true);
@@ -329,6 +339,7 @@ impl Runner {
             turnaround_us,
             backlog: self.runnable(cx) as u64,
             stuck,
+            unsaved: self.unsaved.iter().take(UNSAVED_REPORTED_MAX).cloned().collect(),
         }
     }
 

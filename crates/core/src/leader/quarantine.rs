@@ -89,6 +89,11 @@ impl Inspector {
         for ((cell, seats), furthest) in (0..).zip(seats).zip(&mut self.furthest) {
             let mut runners = seats.iter().map(|&node| peers.runner(node, cell));
             *furthest = runners.clone().flatten().fold(*furthest, |furthest, runner| furthest.max(runner.wave));
+            // Its outputs so far were good, and replay from the last checkpoint.
+            let mut unsaved = runners.clone().flatten().flat_map(|runner| &runner.unsaved);
+            if let Some((reactor, cause)) = unsaved.find(|(reactor, _)| is_new(*reactor)) {
+                return Some(quarantine(*reactor, wave, cause.to_string()));
+            }
             // No sink can hold a value of that wave, as every runner that could have made one has sworn not to.
             if let Some(stuck @ Stuck { reactor, wave: from, cause }) =
                 runners.next().flatten().and_then(|runner| runner.stuck.as_ref())

@@ -217,14 +217,17 @@ impl Leader {
         let checkpoint = changes.map(|chunk| chunk.checkpoint).fold(known, Wave::max);
         blocks.retain(|block| block.wave > checkpoint);
         let found = Checkpoint::find(checkpoint, &blocks);
-        let (latest, bookmark) = found.ok_or_else(|| match saved {
+        let (mut latest, bookmark) = found.ok_or_else(|| match saved {
             0 => "a new founding: the first never finished, so nothing was saved; empty the data folders".into(),
             _ => format!("the disks that hold the checkpoint of wave {checkpoint}"),
         })?;
         let program = match programs.into_iter().find(|program| program.epoch() == latest.program.epoch) {
             Some(program) => program,
-            None => latest.program.unpack(&cx.kinds)?,
+            // A node that cannot run the graph halts, as it would if a leader had sent it.
+            None => (latest.program.unpack(&cx.kinds))
+                .inspect_err(|cause| cx.output(crate::Output::Halt(Err(cause.clone()))))?,
         };
+        latest.program.complete(&program);
         let (mut ledger, shards) = (Ledger::decode(&latest.ledger)?, latest.intakes.len());
         let (term, mut lineage) = (roster.version.0, latest.lineage.clone());
         for block in &blocks {

@@ -125,7 +125,7 @@ impl Bridge {
         let started = [&self.fresh[..], &self.migrated].concat();
         let mut saved = |signal: SignalId| known[signal.index()].clone();
         let engine = Engine::new_watched(graph.clone(), &started, &mut saved, &progress.reactor);
-        for (signal, state) in engine.map_err(|error| error.to_string())?.save() {
+        for (signal, state) in engine.map_err(|error| error.to_string())?.save_watched(&progress.reactor) {
             if self.fresh.binary_search(&signal).is_ok() || self.migrated.binary_search(&signal).is_ok() {
                 known[signal.index()] = Some(state);
             }

@@ -46,7 +46,7 @@ impl Genesis {
                 saved(signal).inspect(|_| is_restored = true).or_else(import)
             })?;
             // What starts afresh does so again on each runner. That keeps the first block of a large graph small.
-            cells.push(if is_restored { cell::pack_engine(&engine) } else { cell::pack_with_fresh(&imports, &[]) });
+            cells.push(cell::pack_with_fresh(&if is_restored { engine.save() } else { imports }, &[]));
             let reactors = owned.iter().filter(|&&signal| !graph.is_source(signal));
             known.extend(reactors.map(|&reactor| {
                 let value = engine.value(reactor).expect("a cell has its own reactors' values").clone();

@@ -11,8 +11,9 @@ mod tests;
 
 pub use genesis::Genesis;
 pub(crate) use layout::{Contents, Part, Route};
-pub(crate) use packed::check_code;
-pub use packed::{Code, PackedProgram};
+pub use packed::PackedProgram;
+pub use wavefront_graph::Code;
+pub(crate) use wavefront_graph::check_code;
 
 use crate::plan::{CellId, Cut};
 use layout::Index;

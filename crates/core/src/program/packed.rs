@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 use std::sync::Arc;
-use wavefront_graph::{FoldedGraph, Graph, Kinds};
+use wavefront_graph::{Code, FoldedGraph, Graph, Kinds};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Begins the bytes, before their checksum. Without it they are of the first form: a zstd frame of the graph and its cut.
@@ -20,9 +20,6 @@ pub struct PackedProgram {
     code: Code,
     compressed: Bytes,
 }
-
-/// Kinds and value types, each with a hash of its code. Sorted.
-pub type Code = Vec<(String, u64)>;
 
 impl Program {
     pub(crate) fn pack(&self) -> PackedProgram {
@@ -41,23 +38,26 @@ impl PackedProgram {
 
     /// Opens none of the program's tables.
     pub fn unpack(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
-        self.check_code(kinds)?;
+        kinds.check_stored(&self.code)?;
         self.unpack_for_any_code(kinds)
     }
 
-    /// Wavefront's own kinds read what their earlier versions stored.
-    fn check_code(&self, kinds: &Kinds) -> Result<(), String> {
-        let needed = self.code.iter().filter(|(name, _)| !kinds.is_built_in(name));
-        check_code(&needed.cloned().collect(), &kinds.code_ids())
+    /// For a checkpoint from format 1, which lacks the shapes of the code and the zones' rules: takes them from this
+    /// program, so that they hold from now on.
+    pub(crate) fn complete(&mut self, program: &Program) {
+        if self.code != program.graph.code_ids() {
+            *self = program.pack();
+        }
     }
 
     pub fn unpack_for_any_code(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
+        kinds.check_stored_values(&self.code)?;
         let Some(checked) = self.compressed.strip_prefix(FOLDED) else { return self.unpack_first_form(kinds) };
         let frame = checked.split_first_chunk().filter(|(sum, frame)| xxh3_64(frame).to_le_bytes() == **sum);
         let plain = decompress(frame.ok_or_else(damaged)?.1)?;
         let (graph, nodes, removed, cells, routes, index): (FoldedGraph, _, _, _, _, _) =
             postcard::from_bytes(&plain).map_err(|_| damaged())?;
-        let graph = match self.check_code(kinds) {
+        let graph = match kinds.check_stored(&self.code) {
             Ok(()) => graph.open(kinds),
             Err(_) => Graph::decode(&graph.encode(), kinds),
         };
@@ -74,13 +74,6 @@ impl PackedProgram {
         }
         Ok(Arc::new(Program::new(self.epoch, Arc::new(graph), &cut, nodes, removed)))
     }
-}
-
-/// A node may have more code than the graph uses, which is how new code reaches a cluster.
-pub(crate) fn check_code(needed: &Code, own: &Code) -> Result<(), String> {
-    let Some((name, _)) = needed.iter().find(|&code| own.binary_search(code).is_err()) else { return Ok(()) };
-    let fault = if own.iter().any(|(other, _)| other == name) { "has another version of" } else { "lacks" };
-    Err(format!("the node's reactor code {fault} the graph's {name}: start it with a program that has the same"))
 }
 
 fn decompress(frame: &[u8]) -> Result<Vec<u8>, String> {

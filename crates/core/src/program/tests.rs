@@ -18,7 +18,7 @@ fn a_runner_opens_only_the_sections_around_its_cell() {
     assert_eq!(program.graph.open_len(), 0);
     let opened_for = |id: usize| {
         let program = program.pack().unpack(&Kinds::standard()).unwrap();
-        Cell::restore(&program, id as u32, &cells[id]).unwrap();
+        Cell::restore(&program, id as u32, &cells[id], &Default::default()).unwrap();
         program.graph.open_len()
     };
     let mut opened: Vec<usize> = (0..cells.len()).map(opened_for).collect();
@@ -70,7 +70,7 @@ fn a_stored_program_opens() {
     let program = postcard::from_bytes::<PackedProgram>(stored).unwrap().unpack(graph.kinds()).unwrap();
     assert_eq!(program.graph.to_spec(), graph.to_spec());
     let made = Genesis::new(stored_graph(), 1).unwrap();
-    let cell = Cell::restore(&program, 0, &made.cells[0]).unwrap();
+    let cell = Cell::restore(&program, 0, &made.cells[0], &Default::default()).unwrap();
     assert_eq!(cell.value(program.graph.find("twice").unwrap()), Some(&Value::Int(0)));
     let updates = [update(program.graph.source("in/299").unwrap())];
     assert_eq!(program.batch("writer", 1, &updates).entry, made.program.batch("writer", 1, &updates).entry);

@@ -1,5 +1,6 @@
 //! The Rust types that signals carry.
 
+use crate::state::{Shape, has_non_finite};
 use crate::{Error, Result, Value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -36,6 +37,7 @@ pub struct ValueType {
     name: &'static str,
     admit: fn(Value) -> Result<Value>,
     default: fn() -> Result<Value>,
+    shape: fn() -> u64,
 }
 
 impl ValueType {
@@ -44,8 +46,13 @@ impl ValueType {
         self.name
     }
 
-    const fn new<T: Data>(name: &'static str, admit: fn(Value) -> Result<Value>) -> Self {
-        Self { name, admit, default: || T::default().into_value() }
+    const fn new<T: Data + DeserializeOwned>(name: &'static str, admit: fn(Value) -> Result<Value>) -> Self {
+        Self { name, admit, default: || T::default().into_value(), shape: || Shape::of::<T>(true).hash() }
+    }
+
+    /// A hash of its fields and their types.
+    pub(crate) fn shape(self) -> u64 {
+        (self.shape)()
     }
 
     /// Gives the one form in which this type holds a client's value.
@@ -75,6 +82,11 @@ fn mismatch(value: &Value, wanted: &str) -> Error {
         Value::Error(cause) => Error::passed_on(cause.clone()),
         _ => Error::new(format!("expected {wanted}")),
     }
+}
+
+#[cold]
+fn not_finite() -> Error {
+    Error::new("NaN and infinity are not values")
 }
 
 impl Data for i64 {
@@ -114,7 +126,7 @@ impl Data for f64 {
 
     #[inline]
     fn into_value(self) -> Result<Value> {
-        if self.is_finite() { Ok(Value::Float(self)) } else { Err(Error::new("NaN and infinity are not values")) }
+        if self.is_finite() { Ok(Value::Float(self)) } else { Err(not_finite()) }
     }
 }
 
@@ -154,6 +166,7 @@ impl<T: Custom> Data for T {
     }
 
     fn into_value(self) -> Result<Value> {
-        Ok(Value::Json(serde_json::to_string(&self)?.into()))
+        let text = serde_json::to_string(&self)?;
+        if text.contains("null") && has_non_finite(&self)? { Err(not_finite()) } else { Ok(Value::Json(text.into())) }
     }
 }

@@ -48,7 +48,8 @@ impl<R: Reactor> Harness<R> {
     }
 
     pub fn try_new(params: R::Params, inputs: usize) -> Result<Self> {
-        let (kind, recipe) = (Arc::new(Kind::new::<R>("reactor")), Tuned::<R>::new(params)?);
+        let kind = Arc::new(Kind::new::<R>("reactor"));
+        let recipe = Tuned::<R>::new(params, kind.codec)?;
         let feed = |value_type: ValueType| Ok(Fed { value_type, value: value_type.default_value()?, updates: vec![] });
         let inputs = kind.ports_for(inputs)?.map(|port| feed(port.value_type)).collect::<Result<Vec<_>>>()?;
         recipe.check(inputs.len())?;
@@ -107,6 +108,7 @@ impl<R: Reactor> Harness<R> {
     pub fn wave_with_clock(&mut self, time_ms: u64, clock_ms: u64) -> Result<R::Output> {
         assert!(time_ms >= self.time.time_ms, "wave time never falls, and it is {} already", self.time.time_ms);
         (self.wave, self.time) = (self.wave + 1, self.time.then(time_ms, clock_ms));
+        self.restored.check_save().unwrap_or_else(|cause| panic!("{cause}"));
         self.restored.restore(&self.restored.save()).expect("the state reads back");
         let seen = || self.inputs.iter().map(|input| Seen { value: &input.value, updates: &input.updates });
         assert_eq!(

@@ -20,7 +20,7 @@ use crate::{Graph, Reading, SignalId, Value, WaveTime, limits};
 use indexmap::IndexSet;
 use marks::Marks;
 use rustc_hash::FxBuildHasher;
-pub use save::SignalState;
+pub use save::{SignalState, Unsaved};
 use source::{DateTable, Source};
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -4,6 +4,11 @@ use super::Engine;
 use crate::append::append;
 use crate::{SignalId, Value};
 use serde::{Deserialize, Deserializer, Serialize};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+/// The reactors whose states cannot be saved, each with the cause.
+pub type Unsaved = Vec<(SignalId, Arc<str>)>;
 
 /// All that is saved of one signal between two waves. The parameters let it borrow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,21 +28,30 @@ fn take_bytes<'de, D: Deserializer<'de>, B: From<bytes::Bytes>>(deserializer: D)
 
 impl Engine {
     /// Every signal that has a [`value`](Self::value) here, rising. Copies of a source save the same as its owner.
+    /// A state that cannot be saved is given as a quarantine.
     pub fn save(&self) -> Vec<(SignalId, SignalState)> {
+        self.save_watched(&AtomicU32::new(u32::MAX))
+    }
+
+    /// As [`save`](Self::save), with `running` as in [`run`](Self::run).
+    pub fn save_watched(&self, running: &AtomicU32) -> Vec<(SignalId, SignalState)> {
         let mut saved = Vec::with_capacity(self.ids.len());
-        self.each_saved(|id, SignalState { value, state, trail }| {
+        self.each_saved(running, |id, SignalState { value, state, trail }| {
             saved.push((id, SignalState { value: value.clone(), state: state.to_vec(), trail }));
         });
         saved
     }
 
     /// What [`save`](Self::save) gives, in postcard's encoding, with no allocation for each signal.
-    pub fn pack(&self) -> Vec<u8> {
+    ///
+    /// It fails if some state cannot be saved: an engine made from the bytes would not go on as this one does.
+    pub fn pack(&self, running: &AtomicU32) -> Result<Vec<u8>, Unsaved> {
         let count = self.ids.len() - self.sources.iter().filter(|source| !source.is_read()).count();
         let mut out = Vec::with_capacity(32 * count);
         append(&mut out, &count).expect("a number encodes");
-        self.each_saved(|id, state| append(&mut out, &(id, state)).expect("values and bytes encode"));
-        out
+        let unsaved =
+            self.each_saved(running, |id, state| append(&mut out, &(id, state)).expect("values and bytes encode"));
+        if unsaved.is_empty() { Ok(out) } else { Err(unsaved) }
     }
 
     /// The [`trail`](SignalState::trail) of each owned reactor, rising.
@@ -45,19 +59,24 @@ impl Engine {
         self.reactors.iter().map(|owned| (owned.id, owned.trail))
     }
 
-    fn each_saved(&self, mut each: impl FnMut(SignalId, SignalState<&Value, &[u8]>)) {
-        let (mut reactors, mut state) = (self.reactors.iter().peekable(), Vec::new());
+    fn each_saved(&self, running: &AtomicU32, mut each: impl FnMut(SignalId, SignalState<&Value, &[u8]>)) -> Unsaved {
+        let (mut reactors, mut state, mut unsaved) = (self.reactors.iter().peekable(), Vec::new(), Vec::new());
         for (slot, &id) in self.ids.iter().enumerate() {
             let owned = reactors.next_if(|owned| owned.id == id);
             state.clear();
             match (self.sources.get(slot), owned) {
                 (Some(source), _) if !source.is_read() => continue,
                 (Some(source), _) => source.save(self.graph.source_setup(id), self.dates.get(slot), &mut state),
-                (None, Some(owned)) => owned.runner.save(self.graph.setup(id), &mut state),
+                (None, Some(owned)) => {
+                    running.store(id.0, Relaxed);
+                    unsaved.extend(owned.runner.save(self.graph.setup(id), &mut state).err().map(|cause| (id, cause)));
+                    running.store(u32::MAX, Relaxed);
+                }
                 (None, None) => {}
             }
             let (value, trail) = (&self.board.signals[slot].value, owned.map_or(0, |owned| owned.trail));
             each(id, SignalState { value, state: &state, trail });
         }
+        unsaved
     }
 }

@@ -232,7 +232,9 @@ impl Graph {
     /// Those of [`Kinds::code_ids`] that this graph uses. A node needs the same to run it.
     pub fn code_ids(&self) -> Vec<(String, u64)> {
         let kinds = self.setups.iter().map(|setup| setup.kind.name.as_str()).collect();
-        self.kinds.code_ids_of(&kinds, &self.source_setups.iter().map(|setup| setup.value_type.name()).collect())
+        let types = self.source_setups.iter().map(|setup| setup.value_type);
+        let types = types.chain(self.setups.iter().flat_map(|setup| setup.kind.types()));
+        self.kinds.code_ids_of(&kinds, &types.map(ValueType::name).collect())
     }
 
     /// A spec from which [`Graph::new`] makes this graph again, with the same ids.

@@ -49,7 +49,7 @@ impl Setup {
     }
 
     pub fn tuned(kinds: &Kinds, kind: &Arc<Kind>, params: &str) -> Result<Self> {
-        let recipe = (kind.tune)(&serde_json::from_str(params)?)?;
+        let recipe = (kind.tune)(&serde_json::from_str(params)?, kind.codec)?;
         Ok(Self { migrations: kinds.migrations_to(kind), ..Self::new(kind.clone(), params, recipe) })
     }
 

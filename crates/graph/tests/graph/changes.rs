@@ -113,7 +113,10 @@ fn state_is_migrated_or_refused_but_never_zeroed() {
 fn code_ids_tell_which_programs_can_run_a_graph() {
     let old = Kinds::standard().kind::<Meter<0>>("meter");
     let needed = meter(&old, "meter", "sum").code_ids();
-    assert_eq!(needed.iter().map(|(name, _)| name).collect::<Vec<_>>(), ["kind meter", "type int"]);
+    assert_eq!(
+        needed.iter().map(|(name, _)| name).collect::<Vec<_>>(),
+        ["kind meter", "state of kind meter", "type int"]
+    );
     let can_run = |kinds: Kinds| needed.iter().all(|id| kinds.code_ids().binary_search(id).is_ok());
     assert!(can_run(old.clone().kind::<Meter<1>>("tenths")));
     assert!(!can_run(old.kind::<Meter<1>>("meter")) && !can_run(Kinds::standard()));

@@ -113,7 +113,11 @@ fn parts_and_instances_agree_with_the_whole() {
                 }
             }
             assert_eq!(changes, expected, "seed {seed}");
-            assert!(parts.iter().all(|(_, part)| part.pack() == postcard::to_stdvec(&part.save()).unwrap()));
+            assert!(
+                parts
+                    .iter()
+                    .all(|(_, part)| part.pack(&AtomicU32::new(0)) == Ok(postcard::to_stdvec(&part.save()).unwrap()))
+            );
             for (id, instance) in &mut instances {
                 check_instance(instance, *id, &whole, (wave, time_ms), &updates);
                 assert_eq!(instance.save(), checkpoint[id].state, "seed {seed}");

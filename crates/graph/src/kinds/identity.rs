@@ -1,0 +1,93 @@
+//! What tells whether a program has the code that a graph was running with.
+
+use super::{Kind, Kinds, hash};
+use crate::ValueType;
+use crate::state::NEW_KIND;
+use std::collections::BTreeSet;
+
+/// Kinds and value types, each with a hash of its code. Sorted.
+pub type Code = Vec<(String, u64)>;
+
+const STATE_OF: &str = "state of ";
+const VALUE_OF: &str = "value of ";
+
+impl Kinds {
+    /// Each kind and value type, as `kind bill` or `type int`, with a hash of its declared types and version. A program's
+    /// own also have a hash of their fields, as `state of kind bill` or `value of type price`. Sorted.
+    pub fn code_ids(&self) -> Code {
+        self.all_code_ids().to_vec()
+    }
+
+    /// Whether one of the [`code_ids`](Self::code_ids) names code that came with Wavefront.
+    fn is_built_in(&self, name: &str) -> bool {
+        self.0.built_in.contains(name)
+    }
+
+    fn all_code_ids(&self) -> &[(String, u64)] {
+        self.0.code_ids.get_or_init(|| {
+            let own_shape = |it: ValueType| (!self.is_built_in(&type_entry(it.name()))).then(|| it.shape());
+            let mut ids = Vec::new();
+            for (name, forms) in &self.0.kinds {
+                // Stored programs have this hash, and format 1 ended it with an option.
+                let declared: Vec<_> = forms.iter().map(|form| (form.signature(), form.version)).collect();
+                ids.push((kind_entry(name), hash(&(declared, None::<()>))));
+                // A kind may read a type through a struct of its own that has the same name.
+                let views = |form: &Kind| -> Vec<_> {
+                    let shapes = form.types().map(|it| (own_shape(it), own_shape(self.0.types[it.name()])));
+                    shapes.filter_map(|(view, first)| view.filter(|_| view != first)).collect()
+                };
+                let own = forms.iter().filter_map(|form| Some((form.codec.shape()?, views(form))));
+                let shapes: Vec<_> = own.collect();
+                ids.extend((!shapes.is_empty()).then(|| (format!("{STATE_OF}{}", kind_entry(name)), hash(&shapes))));
+            }
+            for (name, &value_type) in &self.0.types {
+                ids.push((type_entry(name), hash(name)));
+                ids.extend(own_shape(value_type).map(|shape| (format!("{VALUE_OF}{}", type_entry(name)), shape)));
+            }
+            ids.sort_unstable();
+            ids
+        })
+    }
+
+    pub(crate) fn code_ids_of(&self, kinds: &BTreeSet<&str>, types: &BTreeSet<&str>) -> Code {
+        let is_used = |entry: &str| match entry.strip_prefix(VALUE_OF).unwrap_or(entry).strip_prefix("type ") {
+            Some(name) => types.contains(name),
+            None => entry.split_once("kind ").is_some_and(|(_, name)| kinds.contains(name)),
+        };
+        self.all_code_ids().iter().filter(|(entry, _)| is_used(entry)).cloned().collect()
+    }
+
+    /// As [`check_code`], for the code of a stored graph. Wavefront's own kinds read what their earlier versions stored.
+    pub fn check_stored(&self, needed: &Code) -> Result<(), String> {
+        check_code(needed.iter().filter(|(entry, _)| !self.is_built_in(entry)), self.all_code_ids())
+    }
+
+    /// Only whether the stored values mean what they did. Each state has its own version and shape, but they have none.
+    pub fn check_stored_values(&self, needed: &Code) -> Result<(), String> {
+        check_code(needed.iter().filter(|(entry, _)| entry.starts_with(VALUE_OF)), self.all_code_ids())
+    }
+}
+
+/// A node may have more code than the graph uses, which is how new code reaches a cluster.
+pub fn check_code<'a>(
+    needed: impl IntoIterator<Item = &'a (String, u64)>,
+    own: &[(String, u64)],
+) -> Result<(), String> {
+    let Some((entry, _)) = needed.into_iter().find(|&id| own.binary_search(id).is_err()) else { return Ok(()) };
+    let changed = entry.strip_prefix(STATE_OF).or(entry.strip_prefix(VALUE_OF));
+    let name = changed.unwrap_or(entry);
+    let (fault, remedy) = match (own.iter().any(|(other, _)| other == name), changed) {
+        (false, _) => ("lacks", "start it with a program that has the same"),
+        (true, None) => ("has another version of", "start it with a program that has the same"),
+        (true, Some(_)) => ("has changed the fields of", NEW_KIND),
+    };
+    Err(format!("the node's reactor code {fault} the graph's {name}: {remedy}"))
+}
+
+pub(super) fn kind_entry(name: &str) -> String {
+    format!("kind {name}")
+}
+
+pub(super) fn type_entry(name: &str) -> String {
+    format!("type {name}")
+}

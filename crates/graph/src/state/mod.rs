@@ -1,0 +1,156 @@
+//! How a reactor's struct becomes bytes and comes back, such that it never comes back as something else.
+
+mod described;
+mod probe;
+mod shape;
+#[cfg(test)]
+mod tests;
+mod tokens;
+
+pub(crate) use shape::Shape;
+
+use crate::append::append;
+use crate::runner::guarded;
+use crate::{Error, Result};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tokens::{Token, each_token};
+
+/// Free stack for work on a state that may nest. A node's threads for reactors have more, and a guard around it.
+const STACK_BYTES: usize = 24 << 20;
+
+pub(crate) const NEW_KIND: &str = "keep the old code under its name, and add the new under another with a migration";
+
+/// Comes before a state's bytes. Stored, so variants may only be appended.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Form {
+    /// Postcard of an unknown shape: a standard kind's, or any kind's from format 1.
+    Plain,
+    /// There are no bytes.
+    Quarantined(Arc<str>),
+    /// These two have a hash of the shape.
+    Postcard([u8; 4]),
+    Described([u8; 4]),
+}
+
+/// Saves and loads one Rust type.
+#[derive(Clone, Copy)]
+pub(crate) struct Codec {
+    /// `None` for a standard kind, whose state is known to read back, and changes only with its version.
+    shape: Option<[u8; 4]>,
+    is_open: bool,
+    may_nest: bool,
+}
+
+impl Codec {
+    pub const STANDARD: Self = Self { shape: None, is_open: false, may_nest: false };
+
+    pub fn of<T: DeserializeOwned>() -> Self {
+        let shape = Shape::of::<T>(false);
+        let (hash, may_nest) = ((shape.hash() as u32).to_le_bytes(), shape.is_open || shape.is_recursive);
+        Self { shape: Some(hash), is_open: shape.is_open, may_nest }
+    }
+
+    pub fn shape(self) -> Option<[u8; 4]> {
+        self.shape
+    }
+
+    /// Appends the form and the bytes, having seen that they read back.
+    pub fn save<T: Serialize + DeserializeOwned>(self, state: &T, out: &mut Vec<u8>) -> Result<()> {
+        let Some(shape) = self.shape else { return Ok(append(out, &(Form::Plain, state))?) };
+        self.with_stack(|| {
+            let (start, mut skips_fields) = (out.len(), false);
+            each_token(state, false, |token| skips_fields |= matches!(token, Token::Skipped))?;
+            let (postcard, described) = (save_postcard::<T>, save_described::<T>);
+            let mut attempt = |save: fn(&T, [u8; 4], &mut Vec<u8>) -> Result<()>| {
+                save(state, shape, out).inspect_err(|_| out.truncate(start))
+            };
+            match (skips_fields, self.is_open) {
+                (true, _) => attempt(described),
+                (false, true) => attempt(described).or_else(|error| attempt(postcard).map_err(|_| error)),
+                (false, false) => attempt(postcard).or_else(|_| attempt(described)),
+            }
+        })
+    }
+
+    pub fn load<T: Serialize + DeserializeOwned>(self, form: &Form, bytes: &[u8]) -> Result<T> {
+        self.with_stack(|| match form {
+            Form::Quarantined(cause) => Err(Error::new(cause)),
+            Form::Postcard(shape) | Form::Described(shape) if Some(*shape) != self.shape => {
+                Err(Error::new(format!("the kind's fields or their types have changed: {NEW_KIND}")))
+            }
+            Form::Plain | Form::Postcard(_) => load_postcard(bytes),
+            Form::Described(_) => load_described(bytes),
+        })
+    }
+
+    /// Whether these are bytes that format 1 wrote and that no code can read, since they lack the types.
+    pub fn is_lost<T: DeserializeOwned>(self, form: &Form, bytes: &[u8]) -> bool {
+        let needs_types = || matches!(postcard::from_bytes::<T>(bytes), Err(postcard::Error::WontImplement));
+        self.is_open && matches!(form, Form::Plain) && self.with_stack(needs_types)
+    }
+
+    /// Dropping recurses too, and on any thread. So a state that nests too deeply is leaked.
+    pub fn discard<T: Serialize + Default>(self, state: &mut T) {
+        if self.may_nest {
+            let state = std::mem::ManuallyDrop::new(std::mem::take(state));
+            let _ = self.with_stack(|| {
+                guarded(|| {
+                    each_token(&*state, false, |_| {})?;
+                    drop(std::mem::ManuallyDrop::into_inner(state));
+                    Ok(())
+                })
+            });
+        }
+    }
+
+    fn with_stack<T>(self, work: impl FnOnce() -> T) -> T {
+        if self.may_nest { stacker::maybe_grow(STACK_BYTES, STACK_BYTES, work) } else { work() }
+    }
+}
+
+fn save_postcard<T: Serialize + DeserializeOwned>(state: &T, shape: [u8; 4], out: &mut Vec<u8>) -> Result<()> {
+    append(out, &Form::Postcard(shape))?;
+    let start = out.len();
+    append(out, state)?;
+    load_postcard::<T>(&out[start..]).map(drop)
+}
+
+fn load_postcard<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let (state, rest) = postcard::take_from_bytes(bytes)?;
+    rest.is_empty().then_some(state).ok_or_else(|| Error::new("it has more fields than the kind"))
+}
+
+/// An untagged enum may read back as another of its variants, so reading is not proof enough.
+fn save_described<T: Serialize + DeserializeOwned>(state: &T, shape: [u8; 4], out: &mut Vec<u8>) -> Result<()> {
+    append(out, &Form::Described(shape))?;
+    let start = out.len();
+    described::write(state, out)?;
+    let read = described::read::<T>(&out[start..]);
+    let (copy, _) = read.map_err(|fault| Error::new(format!("it does not read back: {fault}")))?;
+    let mut again = Vec::with_capacity(out.len() - start);
+    described::write(&copy, &mut again)?;
+    if again == out[start..] { Ok(()) } else { Err(Error::new("it reads back as another value")) }
+}
+
+/// A shape does not show the optional fields of a buffered type, and serde ignores a field that has gone.
+fn load_described<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let (state, stored) = described::read::<T>(bytes)?;
+    let kept = described::write(&state, &mut Vec::with_capacity(bytes.len()))?;
+    match stored.into_iter().find(|name| !kept.contains(*name)) {
+        Some(name) => Err(Error::new(format!("the kind no longer has `{name}`: {NEW_KIND}"))),
+        None => Ok(state),
+    }
+}
+
+/// Whether a value holds NaN or an infinity, which JSON would write as `null`.
+pub(crate) fn has_non_finite(value: &impl Serialize) -> Result<bool> {
+    let mut found = false;
+    each_token(value, true, |token| match token {
+        Token::F32(float) => found |= !float.is_finite(),
+        Token::F64(float) => found |= !float.is_finite(),
+        _ => {}
+    })?;
+    Ok(found)
+}
