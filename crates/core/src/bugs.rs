@@ -33,6 +33,14 @@ pub enum Bug {
     TailNotRecovered,
     /// A shard offers a parcel to the leader before it is saved.
     ParcelOfferedUnsaved,
+    /// An anchor in memory verifies a restart, whatever is in the folder.
+    AnyFolderVerified,
+    /// The anchor in memory is written only as often as the one on disk.
+    AnchorLags,
+    /// After a power cut, the anchor on disk is not looked at.
+    DiskAnchorIgnored,
+    /// Restarted nodes count at once though some members are unheard.
+    NoFence,
 }
 
 #[cfg(feature = "planted-bugs")]

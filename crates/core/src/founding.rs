@@ -37,6 +37,11 @@ impl Founding {
         Ok(())
     }
 
+    /// Whether the cluster that this node speaks of must be left to itself. A restore is meant to replace one that is lost.
+    pub fn gives_way_to(&self, hello: &Hello) -> bool {
+        hello.has_roster || (hello.had_roster && self.genesis.past.is_none())
+    }
+
     pub fn missing(&self) -> usize {
         self.genesis.nodes.saturating_sub(self.members.len())
     }
@@ -54,7 +59,7 @@ impl Founding {
             Roster {
                 cluster,
                 version,
-                era: 0,
+                chain: Default::default(),
                 positions_since: 0,
                 evicted: vec![],
                 members: self.members.into_values().collect(),

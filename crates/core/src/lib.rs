@@ -40,6 +40,8 @@ pub use api::*;
 #[cfg(feature = "planted-bugs")]
 pub use bugs::Bug;
 pub use job::{Done, Job, JobId, Progress};
+pub use log::chain::{Chain, Era};
+pub use log::rules;
 pub use log::store::Stored;
 pub use node::Node;
 pub use post::describe_packet;

@@ -7,15 +7,18 @@ use crate::log::block::Term;
 use crate::log::election::{Campaign, may_lead};
 use crate::log::holdings::Holdings;
 use crate::log::piece::Piece;
-use crate::log::roster::{Mandate, RosterVersion, Standing};
+use crate::log::roster::{Incarnation, Roster, RosterVersion};
+use crate::log::rules::Mandate;
 use crate::log::store::Store;
+use crate::log::survey::Survey;
 use crate::soundings::Soundings;
 use crate::timeout::Timeout;
 use crate::vigil::{PATIENCE, Vigil};
 use crate::wire::{Beat, Message, Probed, Promise};
-use crate::{Micros, NodeId};
+use crate::{Micros, NodeId, Stall, Wave};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// A leader whose beat is this late is asked whether it still leads.
 const MISSED: Timeout = Timeout::round_trip(60_000);
@@ -56,8 +59,8 @@ pub struct Succession {
     yielded: BTreeSet<NodeId>,
     /// Until then it asks for no promises, since a rival of better rank may be about to.
     held_until_us: Micros,
-    /// A promise that is sent once it is synced: to whom, for which term, and what the candidate has.
-    owed: Option<(NodeId, Term, Holdings, RosterVersion)>,
+    /// What it tells a candidate once that is synced.
+    owed: Option<(NodeId, Owed)>,
     /// Bids since there was last a leader, and how many in a row got a promise too late.
     bids: u32,
     late_bids: u32,
@@ -69,6 +72,14 @@ pub struct Succession {
     soundings: Soundings,
     /// Why the last bid failed.
     pub obstacle: Option<String>,
+    /// Who answered it, if it got no further than the probe.
+    survey: Option<Survey>,
+}
+
+enum Owed {
+    /// With what the candidate has.
+    Promise(Term, Holdings, RosterVersion),
+    Fence(RosterVersion),
 }
 
 /// What the succession needs from the rest of the node.
@@ -82,7 +93,7 @@ impl Voter<'_> {
     /// Whether this run of the node has its vote. While a majority does, no other node is needed as a candidate.
     fn has_vote(&self) -> bool {
         let me = self.store.roster().and_then(|roster| roster.member(self.cx.me));
-        me.is_some_and(|me| me.standing == Standing::Voter && me.incarnation == self.cx.incarnation)
+        me.is_some_and(|me| me.votes(self.cx.incarnation))
     }
 
     /// Keepers come first, as they hold the log already. Recent leaders and those who are not fit come last.
@@ -127,8 +138,10 @@ impl Succession {
 
     fn step_us(&self) -> Micros {
         match (&self.campaign, self.bound) {
-            (Some(campaign), _) if campaign.is_ready => campaign.deadline_us.min(self.held_until_us),
-            (Some(campaign), _) => campaign.deadline_us,
+            (Some(campaign), _) => {
+                let ready_us = campaign.ready_us().map(|ready_us| ready_us.max(self.held_until_us));
+                ready_us.or(campaign.fence_us()).map_or(campaign.deadline_us, |us| us.min(campaign.deadline_us))
+            }
             (None, Some((_, until_us))) => until_us,
             (None, None) => self.bid_us,
         }
@@ -176,7 +189,7 @@ impl Succession {
         self.bound = Some((leader, until_us));
         (self.has_leader, self.round_trip_us) = (true, beat.round_trip_us);
         (self.bids, self.late_bids, self.was_promised_late, self.promises) = (0, 0, false, 0);
-        (self.campaign, self.owed, self.obstacle) = (None, None, None);
+        (self.campaign, self.owed, self.obstacle, self.survey) = (None, None, None, None);
         self.yielded.clear();
     }
 
@@ -233,7 +246,7 @@ impl Succession {
     fn yield_to(&mut self, voter: &mut Voter, rival: (usize, NodeId)) {
         let rank = self.campaign.as_ref().map_or(self.rank(voter), |own| own.rank);
         let (is_behind, until_us) = (rival < (rank, voter.cx.me), voter.cx.mono_us() + self.yield_us(voter.cx));
-        if self.campaign.as_ref().is_some_and(|own| own.term.is_some() || !is_behind) {
+        if self.campaign.as_ref().is_some_and(|own| own.term().is_some() || !is_behind) {
             return;
         }
         if is_behind && rank < EAGER_RANKS {
@@ -253,11 +266,12 @@ impl Succession {
     }
 
     fn prepare(&mut self, voter: &mut Voter) {
-        let Some(campaign) = self.campaign.as_mut().filter(|campaign| campaign.is_ready) else { return };
-        if voter.cx.mono_us() >= self.held_until_us {
+        let Some(campaign) = self.campaign.as_mut().filter(|campaign| campaign.ready_us().is_some()) else { return };
+        if Some(voter.cx.mono_us()) >= campaign.ready_us().max(Some(self.held_until_us)) {
             let own = voter.saved_blocks();
             self.late_bids = if std::mem::take(&mut self.was_promised_late) { self.late_bids + 1 } else { 0 };
-            let doublings = self.late_bids.max(campaign.rounds_failed_among_all(voter.store)).min(DOUBLINGS_MAX);
+            let doublings =
+                self.late_bids.max(campaign.rounds_failed_among_all(voter.cx, voter.store)).min(DOUBLINGS_MAX);
             // The last winner may have been deposed while it read a long log, and so would this one be.
             let earned_us = PREPARING.base_us << self.promises.saturating_mul(2).min(DOUBLINGS_MAX);
             let log_bytes = voter.store.usage().log_bytes;
@@ -277,23 +291,52 @@ impl Succession {
         roster: RosterVersion,
         within_us: Micros,
     ) {
+        if self.stand_by(voter, from, term, within_us) {
+            self.promises += 1;
+            self.owed = Some((from, Owed::Promise(term, have, roster)));
+            self.on_synced(voter);
+        }
+    }
+
+    /// The roster's term is at least the one promised so far.
+    pub fn on_fence(
+        &mut self,
+        voter: &mut Voter,
+        from: NodeId,
+        roster: Arc<Roster>,
+        checkpoint: Wave,
+        within_us: Micros,
+    ) {
+        if self.stand_by(voter, from, roster.version.0, within_us) {
+            self.owed = Some((from, Owed::Fence(roster.version)));
+            voter.store.adopt(voter.cx, roster, checkpoint);
+            self.on_synced(voter);
+        }
+    }
+
+    /// Binds this node to a candidate, unless that leads already.
+    fn stand_by(&mut self, voter: &mut Voter, candidate: NodeId, term: Term, within_us: Micros) -> bool {
         if voter.follower.leader.is_some_and(|(_, followed)| followed == term) {
-            return;
+            return false;
         }
         voter.store.promise(term);
-        self.promises += 1;
-        self.campaign.take_if(|campaign| campaign.term != Some(term));
-        (self.bound, self.has_leader) = (Some((from, voter.cx.mono_us() + within_us)), false);
-        self.owed = Some((from, term, have, roster));
-        self.on_synced(voter);
+        self.campaign.take_if(|campaign| campaign.term() != Some(term));
+        (self.bound, self.has_leader) = (Some((candidate, voter.cx.mono_us() + within_us)), false);
+        true
     }
 
     pub fn on_synced(&mut self, Voter { cx, store, follower }: &mut Voter) {
         if let Some(campaign) = &mut self.campaign {
             campaign.on_synced(cx, store);
         }
-        if let Some((candidate, term, have, roster)) = self.owed.take_if(|owed| store.synced.promised >= owed.1) {
-            let promise = Promise {
+        let is_synced = |(_, owed): &mut (NodeId, Owed)| match *owed {
+            Owed::Promise(term, ..) => store.synced.promised >= term,
+            Owed::Fence(version) => store.synced.roster >= version,
+        };
+        let Some((candidate, owed)) = self.owed.take_if(is_synced) else { return };
+        let answer = match owed {
+            Owed::Fence((term, _)) => Message::Fenced(term, cx.incarnation),
+            Owed::Promise(term, have, roster) => Message::Promise(Promise {
                 term,
                 testimony: store.testimony(cx),
                 checkpoint: store.checkpoint(),
@@ -306,25 +349,37 @@ impl Succession {
                     .filter(|piece| have.lacks(piece.wave))
                     .cloned()
                     .collect(),
-            };
-            cx.send(candidate, Message::Promise(promise));
-        }
+            }),
+        };
+        cx.send(candidate, answer);
     }
 
     /// Gives the new leader once the promises suffice. If they lack part of the log, a later one may bring it.
     pub fn on_promise(&mut self, voter: &mut Voter, from: NodeId, promise: Promise) -> Option<Leader> {
+        let mandate = self.open_campaign(voter, promise.term)?.on_promise(voter.cx, voter.store, from, promise);
+        self.take_over(voter, mandate)
+    }
+
+    pub fn on_fenced(&mut self, voter: &mut Voter, from: NodeId, term: Term, run: Incarnation) -> Option<Leader> {
+        let mandate = self.open_campaign(voter, term)?.on_fenced(voter.cx, from, run);
+        self.take_over(voter, mandate)
+    }
+
+    /// The bid that an answer for this term can still help.
+    fn open_campaign(&mut self, voter: &Voter, term: Term) -> Option<&mut Campaign> {
         // One that waited through a pause of this node would understate the time.
-        let is_open =
-            |campaign: &Campaign| campaign.term == Some(promise.term) && voter.cx.mono_us() <= campaign.deadline_us;
-        if !self.campaign.as_ref().is_some_and(is_open) {
-            self.was_promised_late = true;
-            return None;
-        }
-        let campaign = self.campaign.as_mut().filter(|campaign| campaign.term == Some(voter.store.promised()))?;
-        let mandate = campaign.on_promise(voter.cx, voter.store, from, promise);
-        if mandate == Mandate::None {
-            return None;
-        }
+        let is_open = |it: &&mut Campaign| it.term() == Some(term) && voter.cx.mono_us() <= it.deadline_us;
+        let campaign = self.campaign.as_mut().filter(is_open);
+        self.was_promised_late |= campaign.is_none();
+        campaign.filter(|_| term == voter.store.promised())
+    }
+
+    fn take_over(&mut self, voter: &mut Voter, mandate: Mandate) -> Option<Leader> {
+        // The last answer may have brought the roster of a later term.
+        let campaign = self
+            .campaign
+            .as_mut()
+            .filter(|it| mandate != Mandate::None && it.term() == Some(voter.store.promised()))?;
         match Leader::take_over(voter.cx, voter.store, voter.follower, campaign, mandate) {
             Ok(leader) => {
                 self.campaign = None;
@@ -338,6 +393,21 @@ impl Succession {
                 None
             }
         }
+    }
+
+    pub fn stall(&self, cx: &Context, roster: &Roster) -> Option<Stall> {
+        self.survey.as_ref()?.stall(cx, roster)
+    }
+
+    /// Passes on an operator's word for these nodes' disks, and bids at once.
+    pub fn recover(&mut self, voter: &mut Voter, names: &[String], accepts_loss: bool) {
+        if let Some((survey, roster)) = self.survey.take().zip(voter.store.roster()) {
+            for (node, incarnation) in survey.vouched(roster, names, accepts_loss) {
+                voter.cx.send(node, Message::Vouch(incarnation));
+            }
+        }
+        self.campaign.take_if(|campaign| campaign.term().is_none());
+        self.bid_us = voter.cx.mono_us();
     }
 
     pub fn tick(&mut self, voter: &mut Voter) {
@@ -360,17 +430,23 @@ impl Succession {
             (self.bid_us, self.held_until_us) = (self.bid_us.max(again_us), self.held_until_us.max(again_us));
         }
         self.prepare(voter);
+        if let Some(campaign) =
+            self.campaign.as_mut().filter(|it| it.fence_us().is_some_and(|us| us <= voter.cx.mono_us()))
+        {
+            campaign.raise_fence(voter.cx, voter.store);
+        }
         if self.step_us() > voter.cx.mono_us() {
             return;
         }
         if let Some(campaign) = self.campaign.take() {
-            self.obstacle = voter.store.roster().map(|roster| campaign.obstacle(roster));
+            self.obstacle = voter.store.roster().map(|roster| campaign.obstacle(voter.cx, roster));
             self.release(voter);
             // Those far down the ranks try ever more rarely, so that a cluster that must wait does so quietly.
             let doublings = self.bids.min(campaign.rank as u32 / 16).min(DOUBLINGS_MAX);
             let rest_us = voter.cx.rng.random_range(0..=campaign.rank as Micros * 20_000) << doublings;
             // One that held the others' promises in vain lets them go first.
-            self.schedule(voter, rest_us + if campaign.term.is_some() { YIELD_US_MAX } else { 0 });
+            self.schedule(voter, rest_us + if campaign.term().is_some() { YIELD_US_MAX } else { 0 });
+            self.survey = campaign.term().is_none().then_some(campaign.probed);
         } else if self.bound.is_some() {
             voter.cx.debug("leader_silent", String::new());
             self.release(voter);

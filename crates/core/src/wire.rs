@@ -49,6 +49,15 @@ pub enum Message {
         within_us: Micros,
     },
     Promise(Promise),
+    /// The receiver is to sync this roster of the candidate's term, which names the runs that promised.
+    Fence {
+        roster: Arc<Roster>,
+        checkpoint: Wave,
+        within_us: Micros,
+    },
+    Fenced(Term, Incarnation),
+    /// An operator vouches for the disk of this run.
+    Vouch(Incarnation),
     /// The sender has promised this term, and so ignores the receiver's.
     Outranked(Term),
 
@@ -253,6 +262,8 @@ pub struct Hello {
     pub incarnation: Incarnation,
     pub code: Code,
     pub has_roster: bool,
+    /// Its folder has none, but its anchor says that it was a member.
+    pub had_roster: bool,
     /// Its roster says that it is draining. With that disk it never joins again.
     pub is_leaving: bool,
     pub is_forwarded: bool,

@@ -2,7 +2,7 @@
 
 use crate::access::LatestTls;
 use crate::clock::{Alarm, Clock};
-use crate::disk::{Disk, Folder};
+use crate::disk::{Anchors, Disk, Folder};
 use crate::mailbox::{Mailbox, Message};
 use crate::metrics::Tap;
 use crate::peers::{Identity, Peers};
@@ -45,7 +45,7 @@ impl Driver {
         node: Node,
         config: &Config,
         clock: Clock,
-        folder: Folder,
+        (folder, anchors): (Folder, Anchors),
         listener: TcpListener,
         tls: Option<LatestTls>,
         link_delay: Option<LinkDelay>,
@@ -62,7 +62,7 @@ impl Driver {
             alarm: Alarm::new(poll.registry(), WAKE)?,
             handle: Handle::new(mailbox.clone()),
             peers: Peers::new(identity, listener, poll.registry(), mailbox.clone(), tls, link_delay)?,
-            disk: Disk::new(folder, mailbox.clone())?,
+            disk: Disk::new(folder, anchors, mailbox.clone())?,
             workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us),
             urgent_workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us),
             requests: Requests::default(),

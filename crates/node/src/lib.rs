@@ -28,6 +28,7 @@ mod start;
 mod subscription;
 mod workers;
 
+pub use disk::default_anchor;
 pub use handle::{Answer, Handle};
 pub use http::{ChangeReport, ErrorBody, NodeReport};
 pub use peers::LinkDelay;

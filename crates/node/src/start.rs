@@ -2,7 +2,7 @@
 
 use crate::access::{Keys, Protection};
 use crate::clock::Clock;
-use crate::disk::Folder;
+use crate::disk::{Anchors, Folder, default_anchor};
 use crate::driver::Driver;
 use crate::http::Gate;
 use crate::{LinkDelay, http, process};
@@ -11,7 +11,7 @@ use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
-use wavefront_core::{Config, Genesis, Node, Profile, Settings, StartError, Stored};
+use wavefront_core::{Config, Genesis, Node, Profile, Settings, StartError};
 use wavefront_graph::Kinds;
 
 /// How long a start waits for a predecessor that was just killed to let go of the folder and the ports.
@@ -24,6 +24,8 @@ pub struct Options {
     pub join: Vec<String>,
     pub settings: Settings,
     pub dir: PathBuf,
+    /// The anchor on disk. The default is beside the data folder.
+    pub anchor: Option<PathBuf>,
     pub listen_peers: SocketAddr,
     pub listen_clients: SocketAddr,
     pub protection: Protection,
@@ -38,6 +40,8 @@ pub enum Error {
     FolderInUse(PathBuf),
     #[error("cannot use the data folder {path}: {cause}")]
     Folder { path: PathBuf, cause: io::Error },
+    #[error("cannot use the anchor {path}: {cause}")]
+    Anchor { path: PathBuf, cause: io::Error },
     #[error("cannot listen for {whom} on {address}: {cause}")]
     Listen { whom: &'static str, address: SocketAddr, cause: io::Error },
     #[error(
@@ -62,7 +66,7 @@ pub enum Error {
 pub fn run(options: Options, kinds: Kinds, genesis: Option<Genesis>) -> Result<(), Error> {
     let gate = gate(&options)?;
     process::raise_open_file_limit();
-    let Options { cluster, profile, join, settings, dir, link_delay, .. } = options;
+    let Options { cluster, profile, join, settings, dir, anchor, link_delay, .. } = options;
     let folder_error = |cause: io::Error| match cause.kind() {
         ErrorKind::WouldBlock => Error::FolderInUse(dir.clone()),
         _ => Error::Folder { path: dir.clone(), cause },
@@ -71,7 +75,9 @@ pub fn run(options: Options, kinds: Kinds, genesis: Option<Genesis>) -> Result<(
     let peer_listener = listen("peers", options.listen_peers)?;
     let client_listener = listen("clients", options.listen_clients)?;
 
-    let mut stored = Stored::default();
+    let anchor_path = anchor.clone().map_or_else(|| default_anchor(&dir), Ok).map_err(folder_error)?;
+    let (anchors, mut stored) =
+        Anchors::open(&dir, anchor.as_deref()).map_err(|cause| Error::Anchor { path: anchor_path, cause })?;
     for segment in folder.segments().map_err(folder_error)? {
         stored.load(segment, folder.read_segment(segment).map_err(folder_error)?)?;
     }
@@ -81,7 +87,8 @@ pub fn run(options: Options, kinds: Kinds, genesis: Option<Genesis>) -> Result<(
     let node = Node::new(config.clone(), kinds, stored, genesis, clock.now())?;
 
     let tls = gate.keys().map(|keys| keys.tls.clone());
-    let driver = Driver::new(node, &config, clock, folder, peer_listener, tls, link_delay).map_err(Error::System)?;
+    let driver =
+        Driver::new(node, &config, clock, (folder, anchors), peer_listener, tls, link_delay).map_err(Error::System)?;
     let threads_max = options.client_threads.unwrap_or((process::cores() / 4).clamp(1, 8));
     http::serve(client_listener, driver.handle(), gate, threads_max).map_err(Error::System)?;
     let Profile { name, address, http, zone } = &config.profile;

@@ -66,6 +66,9 @@ pub struct Settings {
     pub segment_bytes: u64,
     /// How long a silent node stays a member.
     pub evict_after_s: u64,
+    /// How many machines may go back to old images at once, anchors and all. The fewer, the more may stay dead after a
+    /// power cut. By default a tenth of the nodes may.
+    pub old_images_max: Option<usize>,
     /// How long one reactor may take for one wave before it is quarantined.
     pub reactor_timeout_ms: u64,
     /// A bug that the simulator is expected to find.
@@ -93,6 +96,7 @@ impl Default for Settings {
             history_memory_bytes: 16 << 20,
             segment_bytes: 16 << 20,
             evict_after_s: 120,
+            old_images_max: None,
             reactor_timeout_ms: 1_000,
             #[cfg(feature = "planted-bugs")]
             bug: None,
@@ -110,4 +114,9 @@ pub enum StartError {
     NothingToJoin,
     #[error("the data folder holds a cluster already: restore into an empty one, or start the node without a backup")]
     RestoreOverData,
+    #[error(
+        "this node has been in a cluster and lost its data, so it founds no other: join that cluster or restore a \
+         backup, or to start anew remove the data folder and the anchor beside it"
+    )]
+    FoundedBefore,
 }

@@ -103,6 +103,7 @@ pub enum DiskOp {
         segment: u64,
         offset: u64,
         bytes: Bytes,
+        anchor: AnchorWrite,
     },
     Read {
         token: u64,
@@ -112,6 +113,15 @@ pub enum DiskOp {
     Delete {
         segment: u64,
     },
+}
+
+/// To be written over the start of the anchors after the append is synced, and before it is reported.
+/// [`Stored::anchored`](crate::Stored::anchored) gets them back.
+#[derive(Debug, Default)]
+pub struct AnchorWrite {
+    pub bytes: Bytes,
+    /// Whether the anchor on disk is written and synced too, before the one in memory.
+    pub is_durable: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

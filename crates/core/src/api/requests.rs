@@ -79,6 +79,12 @@ pub enum Command {
     },
     /// The operator's word that this node's disk holds all that the node ever synced. Acts on this node alone.
     Vouch,
+    /// The same word for these nodes, as this node last heard from them. It then bids to lead, and so renews
+    /// [`Status::stall`](crate::Status::stall). Those that know of damage are left out unless the loss is accepted.
+    Recover {
+        nodes: Vec<String>,
+        accepts_loss: bool,
+    },
 }
 
 #[derive(Clone)]

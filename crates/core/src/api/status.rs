@@ -10,6 +10,9 @@ pub struct Status {
     pub ready: bool,
     /// Why it is not ready.
     pub waiting_for: Option<String>,
+    /// Who answered, if this node's last bid to lead found too few that count.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stall: Option<Stall>,
     pub leader: Option<String>,
     pub saved_wave: Wave,
     pub checkpoint_wave: Wave,
@@ -30,6 +33,30 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     pub quarantined: Vec<QuarantineStatus>,
     pub usage: Usage,
+}
+
+/// The members whose word does not count in an election, by name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stall {
+    pub silent: Vec<String>,
+    /// They have restarted, and nothing shows that their disks are not old copies.
+    pub unverified: Vec<String>,
+    /// Their disks are known to be empty, old or damaged.
+    pub damaged: Vec<String>,
+    pub remedy: Remedy,
+}
+
+/// The least that lets a stalled cluster go on without its silent nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Remedy {
+    /// An operator's word for the unverified disks.
+    Vouch,
+    /// Going on with the damaged disks too.
+    AcceptLoss,
+    /// Most nodes are silent.
+    #[default]
+    None,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,9 +1,9 @@
 //! Changes the roster. Each change is complete once a checkpoint of a later wave is saved: from then on, nothing
 //! that is still needed rests on how things were before.
 
-use super::peers::Peers;
+use super::peers::{Peer, Peers};
 use crate::context::Context;
-use crate::log::roster::{Incarnation, MEMBERS_MAX, Member, Role, Roster, Standing};
+use crate::log::roster::{Incarnation, MEMBERS_MAX, Member, Role, Roster, Standing, minority};
 use crate::wire::{Hello, Message};
 use crate::{Micros, NodeId, Wave};
 use std::borrow::Cow;
@@ -12,6 +12,8 @@ use std::sync::Arc;
 
 /// Fewer could not survive the loss of even one node.
 const EVICT_TO_MIN: usize = 3;
+/// A member that has been silent for this long may have to make way for a newcomer.
+const REPLACE_US: Micros = 10_000_000;
 /// How many evicted nodes are called, and how often.
 const EVICTED_MAX: usize = 16;
 const CALL_US: Micros = 15_000_000;
@@ -84,12 +86,13 @@ impl Membership {
         }
         if !std::mem::replace(&mut member.draining, true) {
             member.since = next_wave;
-            self.replace(members, &[], self.roster.era, next_wave);
+            self.replace(members, &[], None, next_wave);
         }
         Ok(())
     }
 
-    fn replace(&mut self, mut members: Vec<Member>, removed: &[Member], era: u64, next_wave: Wave) {
+    /// `changed_ms` is the time, if the sides change.
+    fn replace(&mut self, mut members: Vec<Member>, removed: &[Member], changed_ms: Option<u64>, next_wave: Wave) {
         members.sort_by_key(|member| member.id);
         let is_same = members.iter().map(|member| member.id).eq(self.roster.members.iter().map(|member| member.id));
         let positions_since = if is_same { self.roster.positions_since } else { next_wave };
@@ -99,10 +102,12 @@ impl Membership {
         evicted.retain(|address| members.iter().all(|member| member.profile.address != *address));
         evicted.drain(..evicted.len().saturating_sub(EVICTED_MAX));
         let (term, count) = self.roster.version;
+        let (version, chain) = ((term, count + 1), &self.roster.chain);
+        self.sides_since = changed_ms.map_or(self.sides_since, |_| next_wave);
         self.roster = Arc::new(Roster {
             cluster: self.roster.cluster,
-            version: (term, count + 1),
-            era,
+            version,
+            chain: changed_ms.map_or_else(|| chain.clone(), |wall_ms| chain.extended(version, wall_ms)),
             positions_since,
             members,
             evicted,
@@ -112,7 +117,7 @@ impl Membership {
     /// Makes every change that is now safe. `is_needed` tells whether a draining node still has cells or history to pass on.
     pub fn review(&mut self, cx: &mut Context, peers: &Peers, next_wave: Wave, is_needed: impl Fn(&Member) -> bool) {
         self.call_evicted(cx);
-        let mut era = self.roster.era;
+        let mut changes_sides = false;
         let mut draft = Draft { members: Cow::Borrowed(&self.roster.members), next_wave, is_waiting: false };
         draft.greet(cx, std::mem::take(&mut self.hellos));
         draft.follow_incarnations(cx, peers, self.settled);
@@ -124,20 +129,24 @@ impl Membership {
         if draft.members.iter().any(Member::is_changing_sides) {
             draft.is_waiting |= self.settled < self.sides_since;
             let is_held = |member: &Member| member.role == Role::Leaving && member.draining && is_needed(member);
-            if self.settled >= self.sides_since && (!draft.members.iter().any(is_held) || draft.only_learners_stay()) {
+            if self.settled >= self.sides_since && draft.call_off_eviction(cx, peers) {
+                changes_sides = true;
+            } else if self.settled >= self.sides_since
+                && (!draft.members.iter().any(is_held) || draft.only_learners_stay())
+            {
                 draft.admit_joiners();
                 removed.extend(draft.remove(|member| member.role == Role::Leaving));
-                (self.sides_since, era) = (next_wave, era + 1);
+                changes_sides = true;
             }
         } else if let Some(joint) = draft.joint(cx, &self.roster, peers, is_gone, is_drained) {
             match self.settled >= self.sides_since {
-                true => (draft.members, self.sides_since, era) = (Cow::Owned(joint), next_wave, era + 1),
+                true => (draft.members, changes_sides) = (Cow::Owned(joint), true),
                 false => draft.is_waiting = true,
             }
         }
         self.wants_checkpoint = draft.is_waiting;
         if let Cow::Owned(members) = draft.members {
-            self.replace(members, &removed, era, next_wave);
+            self.replace(members, &removed, changes_sides.then_some(cx.now.wall_ms), next_wave);
         }
         for member in removed {
             cx.info(if member.draining { "node_left" } else { "node_evicted" }, member.profile.name);
@@ -172,10 +181,8 @@ impl Draft<'_> {
             let Some(peer) = peers.get(member.id).filter(|peer| peer.is_up) else { continue };
             if peer.incarnation != member.incarnation {
                 cx.info("node_returned", member.profile.name.clone());
-                let member = &mut self.members.to_mut()[position];
-                (member.incarnation, member.standing, member.since) =
-                    (peer.incarnation, Standing::Returning, self.next_wave);
-                self.is_waiting = true;
+                self.members.to_mut()[position].restart(peer.incarnation, self.next_wave);
+                self.is_waiting |= self.members[position].standing != Standing::Voter;
             } else if member.since > settled {
                 self.is_waiting |= member.standing != Standing::Voter || member.draining;
             } else if member.standing != Standing::Voter && peer.has_synced {
@@ -198,14 +205,26 @@ impl Draft<'_> {
             && self.members.iter().any(|member| member.role == Role::Learner && !member.draining)
     }
 
+    /// To evict a node that has come back would lower how many can be lost. A joint roster leads only to one of its
+    /// sides, so the others stay too, until the next change.
+    fn call_off_eviction(&mut self, cx: &mut Context, peers: &Peers) -> bool {
+        let is_back = |member: &&Member| member.role == Role::Leaving && !member.draining && peers.is_up(member.id);
+        let Some(back) = self.members.iter().find(is_back) else { return false };
+        cx.info("eviction_called_off", back.profile.name.clone());
+        for member in self.members.to_mut().iter_mut().filter(|member| member.is_changing_sides()) {
+            member.role = if member.role == Role::Leaving { Role::Full } else { Role::Learner };
+        }
+        true
+    }
+
     fn admit_joiners(&mut self) {
         for member in self.members.to_mut().iter_mut().filter(|member| member.role == Role::Joining) {
             (member.role, member.joined) = (Role::Full, self.next_wave);
         }
     }
 
-    /// The members of a joint roster that adds nodes, or else of one that removes some. Never both, so that every
-    /// quorum holds a full member, who can lead.
+    /// The members of a joint roster that adds nodes, or else of one that removes some. It does both only with one
+    /// leaver, so that every quorum holds a full member, who can lead.
     fn joint(
         &self,
         cx: &Context,
@@ -226,7 +245,8 @@ impl Draft<'_> {
         if !is_joining && !self.members.iter().any(leaves) {
             return None;
         }
-        let mut joint = Roster { members: self.members.to_vec(), evicted: vec![], ..*roster };
+        let mut joint =
+            Roster { members: self.members.to_vec(), evicted: vec![], chain: Default::default(), ..*roster };
         let mut full = joint.members.iter().filter(|member| member.role == Role::Full).count();
         for member in &mut joint.members {
             if is_joining && joins(member) {
@@ -234,6 +254,17 @@ impl Draft<'_> {
             } else if !is_joining && leaves(member) && (member.draining || full > EVICT_TO_MIN) {
                 (member.role, member.since, full) = (Role::Leaving, self.next_wave, full - 1);
             }
+        }
+        // Beside a dead member, two of three must not become three of four: the newcomer takes its place instead.
+        let staying = joint.members.iter().filter(|member| member.role != Role::Learner);
+        let (size, up) =
+            staying.fold((0, 0), |(size, up), member| (size + 1, up + usize::from(peers.is_up(member.id))));
+        if is_joining && size % 2 == 0 && up < size && up == size - minority(size) {
+            let replace_us = REPLACE_US.min(cx.settings.evict_after_s.saturating_mul(1_000_000));
+            let is_dead = |peer: &Peer| !peer.is_up && cx.since(peer.heard_us) > replace_us;
+            let mut fulls = joint.members.iter_mut().filter(|member| member.role == Role::Full);
+            let dead = fulls.find(|member| peers.get(member.id).is_some_and(is_dead))?;
+            (dead.role, dead.since) = (Role::Leaving, self.next_wave);
         }
         let can_go_on = joint.spare(|_, member| peers.keeps_up(cx, member)).is_some();
         (can_go_on && joint.members.iter().any(Member::is_changing_sides)).then_some(joint.members)

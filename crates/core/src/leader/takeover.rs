@@ -19,15 +19,15 @@ use crate::follower::Follower;
 use crate::history::Moment;
 use crate::ingest;
 use crate::log::block::{Block, Chunk, Edict, Lineage, Term};
-use crate::log::election::{Campaign, Clocks, Tally};
+use crate::log::election::{Campaign, Clocks};
 use crate::log::recovery::{Recovered, recover};
-use crate::log::roster::{Mandate, Roster, Standing};
+use crate::log::roster::Roster;
+use crate::log::rules::Mandate;
 use crate::log::store::Store;
 use crate::timeout::Timeout;
 use crate::view::View;
 use crate::{Genesis, Micros, NodeId, Program, Wave};
 use bytes::Bytes;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use wavefront_graph::WaveTime;
 
@@ -167,8 +167,7 @@ impl Leader {
             return Err(format!("the disks that hold wave {next_wave}: it was saved, and too little of it is left"));
         }
         let Some(roster) = store.roster() else { return Err("a roster".into()) };
-        let witnesses = if mandate == Mandate::Suspects { campaign.steady() } else { BTreeSet::new() };
-        let roster = restamp(roster, term, next_wave, tally, &witnesses);
+        let roster = campaign.first_roster(roster, term, next_wave, mandate);
 
         let view = follower.outlook.as_ref().map(|outlook| outlook.view.clone());
         let (mut peers, election_us) = (Peers::default(), cx.since(tally.since_us));
@@ -195,7 +194,7 @@ impl Leader {
             "elected",
             format!("round {}, from wave {next_wave}, saved {saved}, checkpoint {checkpoint}", term.round()),
         );
-        if mandate == Mandate::Suspects {
+        if mandate != Mandate::Voters {
             cx.debug("elected_by_restarted_nodes", String::new());
         }
         Ok(leader)
@@ -287,19 +286,4 @@ impl Leader {
         blocks.into_iter().for_each(|block| leader.append(cx, block.clone(), vec![block.batches]));
         Ok(leader)
     }
-}
-
-/// The roster under a new term. Changes that were under way start again, since their waves may have been cut off.
-fn restamp(roster: &Roster, term: Term, next_wave: Wave, tally: &Tally, witnesses: &BTreeSet<NodeId>) -> Roster {
-    let mut roster = Roster { version: (term, 0), ..roster.clone() };
-    for member in &mut roster.members {
-        member.since = next_wave;
-        if let Some(said) = tally.promised.get(&member.id).filter(|said| said.incarnation != member.incarnation) {
-            (member.incarnation, member.standing) = (said.incarnation, Standing::Returning);
-        }
-        if member.standing == Standing::Returning && witnesses.contains(&member.id) {
-            member.standing = Standing::Witness;
-        }
-    }
-    roster
 }

@@ -272,7 +272,7 @@ impl Leader {
             Command::CommitSink { sink, wave } => self.decree(draft, Edict::CommitSink { sink, wave }),
             Command::DropSink { sink } => self.decree(draft, Edict::DropSink { sink }),
             Command::Drain { node } => self.membership.drain(&self.peers, &node, draft.receipt.wave)?,
-            Command::ConfirmGraph { .. } | Command::Vouch => {}
+            Command::ConfirmGraph { .. } | Command::Vouch | Command::Recover { .. } => {}
         }
         Ok(())
     }

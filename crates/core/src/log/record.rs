@@ -2,8 +2,9 @@
 //! `magic(3) version(1) length(4) crc32c(4) postcard(Record)`.
 
 use super::block::Term;
+use super::chain::Chain;
 use super::piece::Piece;
-use super::roster::Roster;
+use super::roster::{Member, Roster, RosterVersion};
 use crate::vault::Scrap;
 use crate::{StartError, Wave};
 use serde::{Deserialize, Serialize};
@@ -11,19 +12,50 @@ use std::ops::Range;
 use std::sync::Arc;
 
 const MAGIC: [u8; 3] = *b"\xF7WF";
-const VERSION: u8 = 1;
-const HEADER_BYTES: usize = 12;
+const VERSION: u8 = 2;
+pub const HEADER_BYTES: usize = 12;
 
 #[derive(Serialize, Deserialize)]
-pub struct Record {
+pub struct Record<R = Arc<Roster>> {
     pub promised: Term,
     /// The latest checkpoint known to be saved.
     pub checkpoint: Wave,
     pub damaged: bool,
     /// The cluster's name and roster: in a segment's first record, and after a change.
-    pub identity: Option<(String, Arc<Roster>)>,
+    pub identity: Option<(String, R)>,
     pub pieces: Vec<Piece>,
     pub scraps: Vec<Scrap>,
+}
+
+/// A roster of format 1.
+#[derive(Deserialize)]
+struct Unchained {
+    cluster: u64,
+    version: RosterVersion,
+    era: u64,
+    positions_since: Wave,
+    members: Vec<Member>,
+    evicted: Vec<Arc<str>>,
+}
+
+impl From<Record<Unchained>> for Record {
+    fn from(Record { promised, checkpoint, damaged, identity, pieces, scraps }: Record<Unchained>) -> Self {
+        let identity =
+            identity.map(|(name, Unchained { cluster, version, era, positions_since, members, evicted })| {
+                (
+                    name,
+                    Arc::new(Roster {
+                        cluster,
+                        version,
+                        chain: Chain::unlinked(era),
+                        positions_since,
+                        members,
+                        evicted,
+                    }),
+                )
+            });
+        Self { promised, checkpoint, damaged, identity, pieces, scraps }
+    }
 }
 
 pub enum Found {
@@ -40,15 +72,19 @@ impl Record {
 
     pub fn encode(&self) -> Vec<u8> {
         let payloads = self.pieces.iter().map(|piece| &piece.bytes).chain(self.scraps.iter().map(|scrap| &scrap.bytes));
-        let mut bytes = Vec::with_capacity(256 + payloads.map(|bytes| bytes.len() + 48).sum::<usize>());
-        bytes.extend(MAGIC.into_iter().chain([VERSION]).chain([0; 8]));
-        let mut bytes = crate::encode_onto(self, bytes);
-        let len = u32::try_from(bytes.len() - HEADER_BYTES).expect("the store's queue is bounded");
-        bytes[4..8].copy_from_slice(&len.to_le_bytes());
-        let checksum = checksum(&bytes[..8], &bytes[HEADER_BYTES..]);
-        bytes[8..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
-        bytes
+        frame(self, payloads.map(|bytes| bytes.len() + 48).sum())
     }
+}
+
+pub fn frame(body: &impl Serialize, payload_bytes: usize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(256 + payload_bytes);
+    bytes.extend(MAGIC.into_iter().chain([VERSION]).chain([0; 8]));
+    let mut bytes = crate::encode_onto(body, bytes);
+    let len = u32::try_from(bytes.len() - HEADER_BYTES).expect("the store's queue is bounded");
+    bytes[4..8].copy_from_slice(&len.to_le_bytes());
+    let checksum = checksum(&bytes[..8], &bytes[HEADER_BYTES..]);
+    bytes[8..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
+    bytes
 }
 
 fn checksum(header: &[u8], body: &[u8]) -> u32 {
@@ -56,7 +92,7 @@ fn checksum(header: &[u8], body: &[u8]) -> u32 {
 }
 
 /// The version and the body of the intact record at the start of these bytes.
-fn frame(bytes: &[u8]) -> Option<(u8, &[u8])> {
+pub fn unframe(bytes: &[u8]) -> Option<(u8, &[u8])> {
     let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>().filter(|(header, _)| header[..3] == MAGIC)?;
     let word = |at: usize| u32::from_le_bytes([header[at], header[at + 1], header[at + 2], header[at + 3]]);
     let body = rest.get(..word(4) as usize)?;
@@ -66,15 +102,17 @@ fn frame(bytes: &[u8]) -> Option<(u8, &[u8])> {
 pub fn scan(bytes: &[u8]) -> impl Iterator<Item = Result<Found, StartError>> {
     let mut offset = 0;
     std::iter::from_fn(move || {
-        let (start, (version, body)) = (offset..bytes.len()).find_map(|at| Some((at, frame(&bytes[at..])?)))?;
+        let (start, (version, body)) = (offset..bytes.len()).find_map(|at| Some((at, unframe(&bytes[at..])?)))?;
         if std::mem::replace(&mut offset, start) != start {
             return Some(Ok(Found::Damage));
         }
         offset += HEADER_BYTES + body.len();
-        if version != VERSION {
-            return Some(Err(StartError::UnknownFormat(version)));
-        }
-        let record = postcard::from_bytes(body).ok().filter(Record::is_possible);
+        let record = match version {
+            1 => postcard::from_bytes::<Record<Unchained>>(body).map(Record::from),
+            VERSION => postcard::from_bytes(body),
+            _ => return Some(Err(StartError::UnknownFormat(version))),
+        };
+        let record = record.ok().filter(Record::is_possible);
         Some(Ok(record.map_or(Found::Damage, |record| Found::Record(start..offset, record))))
     })
 }
@@ -85,8 +123,14 @@ mod tests {
     use proptest::prelude::*;
 
     fn record(checkpoint: Wave) -> Vec<u8> {
-        Record { promised: Term::default(), checkpoint, damaged: false, identity: None, pieces: vec![], scraps: vec![] }
-            .encode()
+        <Record>::encode(&Record {
+            promised: Term::default(),
+            checkpoint,
+            damaged: false,
+            identity: None,
+            pieces: vec![],
+            scraps: vec![],
+        })
     }
 
     fn read(bytes: &[u8]) -> Vec<Option<Wave>> {

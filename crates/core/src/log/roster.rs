@@ -1,14 +1,14 @@
 //! Who belongs to the cluster, and how many of them it takes to save a block or elect a leader.
 
 use super::block::Term;
+use super::chain::Chain;
+use super::rules::{Census, Mandate, continues, holders_needed, mandate};
+pub use super::rules::{Incarnation, minority};
 use crate::{NodeId, Profile, Wave};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 pub const MEMBERS_MAX: usize = 4096;
-
-/// A random number for one run of a node. What a node promised in an earlier run, its disk may have forgotten.
-pub type Incarnation = u64;
 
 pub type RosterVersion = (Term, u64);
 
@@ -17,8 +17,8 @@ pub struct Roster {
     /// Drawn at the founding. Never 0.
     pub cluster: u64,
     pub version: RosterVersion,
-    /// How often the sides have changed. Each change waits until the one before is settled.
-    pub era: u64,
+    /// The changes of the sides so far.
+    pub chain: Chain,
     /// The first wave from which the members have had their present positions, and so the same piece of each block.
     pub positions_since: Wave,
     /// In order of id.
@@ -72,26 +72,6 @@ pub struct Testimony {
     pub vouched: bool,
 }
 
-/// What an election rests on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Mandate {
-    None,
-    /// Everyone answered, or an operator vouched for enough disks.
-    Suspects,
-    /// A majority of voters that never restarted.
-    Voters,
-}
-
-/// Whether a roster of this era was replaced by a settled one, as a roster of the other era proves.
-pub fn is_outgrown(era: u64, other: u64) -> bool {
-    era.saturating_add(2) <= other
-}
-
-/// How many of `n` nodes may be lost.
-pub fn minority(n: usize) -> usize {
-    n.saturating_sub(1) / 2
-}
-
 /// No code for `n` nodes has a larger `k`.
 pub fn widest_k(n: usize) -> usize {
     bolder_k(k_for(n, n))
@@ -104,10 +84,6 @@ pub fn bolder_k(k: usize) -> usize {
 
 fn k_for(n: usize, prompt: usize) -> usize {
     (prompt.saturating_sub(minority(n)) / 2).max(n - 2 * minority(n))
-}
-
-fn holders_needed(n: usize, k: usize) -> usize {
-    (k + minority(n)).max(n - minority(n))
 }
 
 impl Member {
@@ -130,11 +106,27 @@ impl Member {
     }
 
     pub fn counts(&self, incarnation: Incarnation) -> bool {
-        self.incarnation == incarnation && self.standing != Standing::Returning
+        continues(self.incarnation, incarnation) && self.standing != Standing::Returning
+    }
+
+    pub fn votes(&self, incarnation: Incarnation) -> bool {
+        continues(self.incarnation, incarnation) && self.standing == Standing::Voter
+    }
+
+    /// Notes another run of the node. It keeps its standing only if its anchor has verified it.
+    pub fn restart(&mut self, incarnation: Incarnation, next_wave: Wave) {
+        if !continues(std::mem::replace(&mut self.incarnation, incarnation), incarnation) {
+            (self.standing, self.since) = (Standing::Returning, next_wave);
+        }
     }
 
     pub fn is_staying(&self) -> bool {
         matches!(self.role, Role::Full | Role::Joining) && !self.draining
+    }
+
+    /// Whether it is on the old side, and on the new.
+    fn sides(&self) -> [bool; 2] {
+        [Role::Leaving, Role::Joining].map(|only_here| self.role == Role::Full || self.role == only_here)
     }
 
     pub fn is_changing_sides(&self) -> bool {
@@ -170,8 +162,8 @@ impl Roster {
         let mut sides = [(0, 0); 2];
         for (position, member) in self.members.iter().enumerate() {
             let passes = usize::from(test(position, member));
-            for (side, only_here) in sides.iter_mut().zip([Role::Leaving, Role::Joining]) {
-                if member.role == Role::Full || member.role == only_here {
+            for (side, is_on) in sides.iter_mut().zip(member.sides()) {
+                if is_on {
                     *side = (side.0 + 1, side.1 + passes);
                 }
             }
@@ -206,28 +198,23 @@ impl Roster {
         old.min(new)
     }
 
-    /// Whether a block that these nodes cannot rebuild was surely never saved.
-    pub fn mandate(&self, testimony: impl Fn(NodeId) -> Option<Testimony>) -> Mandate {
-        let is_voter = |member: &Member, said: Testimony| {
-            member.incarnation == said.incarnation && member.standing == Standing::Voter
-        };
-        let count = |test: &dyn Fn(&Member, Testimony) -> bool| {
-            self.sides(|_, member| testimony(member.id).is_some_and(|said| test(member, said)))
-        };
-        if count(&is_voter).iter().all(|&(n, voters)| n - voters <= minority(n)) {
-            return Mandate::Voters;
+    /// What these answers amount to, if at most `old_images` machines have gone back to old images.
+    pub fn mandate(&self, old_images: Option<usize>, testimony: impl Fn(NodeId) -> Option<Testimony>) -> Mandate {
+        let mut sides = [Census::default(); 2];
+        for member in &self.members {
+            let said = testimony(member.id);
+            for side in sides.iter_mut().zip(member.sides()).filter_map(|(side, is_on)| is_on.then_some(side)) {
+                side.members += 1;
+                match said {
+                    None => {}
+                    Some(said) if member.votes(said.incarnation) => side.voters += 1,
+                    Some(said) if said.vouched => side.vouched += 1,
+                    Some(said) if said.damaged => side.damaged += 1,
+                    Some(_) => side.unverified += 1,
+                }
+            }
         }
-        let answered = count(&|_, _| true);
-        let suspects = count(&|member, said| !is_voter(member, said) && !said.vouched);
-        let damaged = count(&|member, said| !is_voter(member, said) && said.damaged);
-        let is_sure = |side: usize| {
-            let ((n, answered), f) = (answered[side], minority(answered[side].0));
-            n - answered + suspects[side].1.min(f).max(damaged[side].1) <= f
-        };
-        // Suspects are believed because no rival can be at work unheard, so both sides must be heard in full.
-        let is_heard = answered.iter().all(|(n, answered)| n == answered);
-        let is_vouched = count(&|_, said| said.vouched) != count(&|_, _| false);
-        if is_sure(0) && is_sure(1) && (is_heard || is_vouched) { Mandate::Suspects } else { Mandate::None }
+        mandate(sides, old_images)
     }
 }
 
@@ -249,30 +236,11 @@ mod tests {
         Roster {
             cluster: 1,
             version: RosterVersion::default(),
-            era: 0,
+            chain: Chain::default(),
             positions_since: 0,
             evicted: vec![],
             members: (0..).zip(roles).map(member).collect(),
         }
-    }
-
-    /// One letter a node: silent (`-`), voter, restarted, damaged or vouched for (`o`).
-    fn mandate(answers: &str) -> Mandate {
-        roster(&vec![Role::Full; answers.len()]).mandate(|id| {
-            let letter = answers.as_bytes()[id.0 as usize];
-            let incarnation = if letter == b'v' { 1 } else { 2 };
-            (letter != b'-').then_some(Testimony { incarnation, damaged: letter == b'd', vouched: letter == b'o' })
-        })
-    }
-
-    #[test]
-    fn restarted_nodes_prove_nothing_unless_all_answer() {
-        assert_eq!(mandate("vvv--"), Mandate::Voters);
-        assert_eq!(mandate("vvr--"), Mandate::None);
-        assert_eq!(mandate("rrrr-"), Mandate::None);
-        assert_eq!(mandate("rrrdd"), Mandate::Suspects);
-        assert_eq!(mandate("vvddd"), Mandate::None);
-        assert_eq!(mandate("ooor-"), Mandate::Suspects);
     }
 
     #[test]

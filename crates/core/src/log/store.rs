@@ -1,5 +1,6 @@
 //! A node's share of the log: its promise, the roster and its pieces. Nothing is confirmed before it is synced.
 
+mod opening;
 mod reads;
 mod stored;
 
@@ -8,10 +9,10 @@ pub use stored::Stored;
 use super::block::{Lineage, Term};
 use super::piece::Piece;
 use super::record::Record;
-use super::roster::{Member, Roster, RosterVersion, Standing, Testimony};
+use super::roster::{Incarnation, Roster, RosterVersion, Testimony};
 use crate::context::Context;
 use crate::vault::{Locker, Scrap};
-use crate::{DiskOp, DiskRange, Micros, NodeId, Output, StartError, Wave};
+use crate::{Config, DiskOp, DiskRange, Micros, NodeId, Output, StartError, Wave};
 use bytes::Bytes;
 use reads::Reading;
 use std::collections::BTreeMap;
@@ -73,17 +74,12 @@ pub struct Store {
 }
 
 impl Store {
-    pub fn new(mut state: Stored, cluster: &str) -> Result<Self, StartError> {
-        match &state.identity {
-            Some((found, _)) if found != cluster => {
-                return Err(StartError::OtherCluster { found: found.clone(), expected: cluster.into() });
-            }
-            Some(_) => state.damaged |= state.damage_through > state.checkpoint,
-            None => state.damaged = true,
-        }
+    /// Sets the incarnation in `cx` if the anchors verify this run.
+    pub fn new(cx: &mut Context, config: &Config, mut state: Stored) -> Result<Self, StartError> {
+        state.open(cx, config)?;
         Ok(Self {
             state,
-            cluster: cluster.into(),
+            cluster: config.cluster.clone(),
             vouched: false,
             // What was read may have come from the page cache, so it is written again before it is relied on.
             synced: Synced::default(),
@@ -131,8 +127,7 @@ impl Store {
         if self.roster().is_some_and(|own| own.version >= roster.version) {
             return;
         }
-        let is_voter = |me: &Member| me.incarnation == cx.incarnation && me.standing == Standing::Voter;
-        if roster.member(cx.me).is_some_and(is_voter) {
+        if roster.member(cx.me).is_some_and(|me| me.votes(cx.incarnation)) {
             (self.state.damaged, self.vouched) = (false, false);
             self.first_vote.get_or_insert(roster.version);
         }
@@ -146,11 +141,13 @@ impl Store {
     }
 
     pub fn testimony(&self, cx: &Context) -> Testimony {
-        Testimony { incarnation: cx.incarnation, damaged: self.state.damaged && !self.vouched, vouched: self.vouched }
+        Testimony { incarnation: cx.incarnation, damaged: self.state.damaged, vouched: self.vouched }
     }
 
-    pub fn vouch(&mut self) {
-        self.vouched = true;
+    pub fn vouch(&mut self, cx: &mut Context, incarnation: Incarnation) {
+        if incarnation == cx.incarnation && !std::mem::replace(&mut self.vouched, true) {
+            cx.warn("vouched", "an operator has vouched for this node's disk".into());
+        }
     }
 
     pub fn pieces_after(&self, wave: Wave) -> impl Iterator<Item = &Piece> {
@@ -223,14 +220,17 @@ impl Store {
         let record = Record { promised, checkpoint, damaged, identity, pieces, scraps };
         let bytes = Bytes::from(record.encode());
         self.queue_bytes = 0;
+        let at = DiskRange { segment, offset: self.offset, len: bytes.len() as u64 };
+        let known = self.state.identity.as_ref().map(|(_, roster)| &**roster);
+        let anchor = self.state.anchors.write(cx, (&self.cluster, known), (at, &record, &bytes));
         self.appending = Some(Appending {
-            at: DiskRange { segment, offset: self.offset, len: bytes.len() as u64 },
+            at,
             since_us: cx.mono_us(),
             record,
             acks: take(&mut self.queued_acks),
             synced: Synced { promised, roster, is_sound: !damaged, checkpoint },
         });
-        cx.output(Output::Disk(DiskOp::Append { segment, offset: self.offset, bytes }));
+        cx.output(Output::Disk(DiskOp::Append { segment, offset: self.offset, bytes, anchor }));
     }
 
     /// Gives the attempts that are now synced, each with its term.
@@ -252,6 +252,7 @@ impl Store {
         self.shed_due_us = None;
         self.shedding_helps |= self.shed_us.take().is_some_and(|shed_us| cx.since(shed_us) < RELIEF_US);
         (self.offset, self.synced) = (at.offset + at.len, synced);
+        self.state.anchors.on_synced();
         self.state.take_stock(at, &record);
         self.state.locker.on_synced(cx);
         acks

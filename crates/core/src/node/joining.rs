@@ -1,14 +1,45 @@
 //! How a node finds its cluster and is taken in, also one whose roster is long out of date.
 
 use super::Node;
-use crate::log::roster::{Roster, is_outgrown};
+use crate::context::Context;
+use crate::log::roster::Roster;
+use crate::log::store::Store;
 use crate::program::check_code;
 use crate::wire::{Hello, Message};
-use crate::{Micros, NodeId, Output, Wave};
+use crate::{Config, Genesis, Micros, NodeId, Output, StartError, Wave};
 use rand::seq::IndexedRandom;
 use std::sync::Arc;
 
 const HELLO_US: Micros = 300_000;
+const OLD_CONTACTS_MAX: usize = 8;
+const FORK_WARNING_US: Micros = 10_000_000;
+const RAN_BY_ITSELF: &str = "the data folder comes from an old copy of the cluster, which had other members and has run by \
+                             itself since: what it acknowledged is not in the cluster's log; move the folder and its \
+                             anchor away, and join again";
+
+/// Gives the nodes to greet, and the genesis if this node may indeed found a cluster.
+pub(super) fn start(
+    cx: &mut Context,
+    config: &Config,
+    store: &Store,
+    genesis: Option<Genesis>,
+) -> Result<(Vec<NodeId>, Option<Genesis>), StartError> {
+    let old = store.old_addresses().filter(|&address| *address != *config.profile.address).take(OLD_CONTACTS_MAX);
+    let join: Vec<NodeId> = config.join.iter().map(String::as_str).chain(old).map(|it| cx.post.learn(it)).collect();
+    let restores = genesis.as_ref().is_some_and(|genesis| genesis.past.is_some());
+    let has_data = store.roster().is_some() || store.old_addresses().next().is_some();
+    // The leader calls its members, so one that had company need not know where they are.
+    let is_stranded = join.is_empty() && store.lost_tie().is_none_or(|tie| tie.is_alone);
+    match store.roster() {
+        _ if restores && has_data => return Err(StartError::RestoreOverData),
+        Some(roster) => cx.post.learn_roster(roster),
+        None if genesis.is_none() && is_stranded => return Err(StartError::NothingToJoin),
+        None if genesis.is_none() || restores || !store.has_files() => return Ok((join, genesis)),
+        None if is_stranded => return Err(StartError::FoundedBefore),
+        None => cx.warn("not_founding", StartError::FoundedBefore.to_string()),
+    }
+    Ok((join, None))
+}
 
 impl Node {
     /// Asks to be taken in, until a leader's roster describes this node as it is.
@@ -31,21 +62,21 @@ impl Node {
         let me = self.store.roster().and_then(|roster| roster.member(self.cx.me));
         let is_leaving = me.is_some_and(|me| me.draining);
         let (profile, incarnation, code) = (self.cx.profile.clone(), self.cx.incarnation, self.cx.kinds.code_ids());
-        Hello {
-            profile,
-            incarnation,
-            code,
-            has_roster: self.store.roster().is_some(),
-            is_leaving,
-            is_forwarded: false,
-            wall_ms: self.cx.now.wall_ms,
-        }
+        let (has_roster, had_roster) = (self.store.roster().is_some(), self.store.lost_tie().is_some());
+        let wall_ms = self.cx.now.wall_ms;
+        Hello { profile, incarnation, code, has_roster, had_roster, is_leaving, is_forwarded: false, wall_ms }
     }
 
     pub(super) fn on_hello(&mut self, hello: Hello) {
         let (node, leader) = (self.cx.post.learn(&hello.profile.address), self.heard_leader());
         // The cluster exists already: this node was its founder, and has lost its disk.
-        self.founding.take_if(|_| hello.has_roster);
+        if self.founding.take_if(|founding| founding.gives_way_to(&hello)).is_some() {
+            let name = &hello.profile.name;
+            let text = format!(
+                "{name} belongs to a cluster, which this node joins; to start anew, remove every node's data folder and the anchor beside it"
+            );
+            self.cx.warn("not_founding", text);
+        }
         let founded = self.founding.as_ref().map(|founding| &founding.genesis.program);
         let program = founded.or(self.leader.as_ref().map(|leader| leader.program()));
         let program = program.or(self.follower.current().map(|outlook| &outlook.program));
@@ -70,21 +101,40 @@ impl Node {
         }
     }
 
-    pub(super) fn on_outgrown(&mut self, roster: Arc<Roster>, checkpoint: Wave) {
-        let Some(own) = self.store.roster().filter(|own| is_outgrown(own.era, roster.era)) else { return };
+    pub(super) fn on_outgrown(&mut self, from: NodeId, roster: Arc<Roster>, checkpoint: Wave) {
+        let Some(own) = self.store.roster() else { return };
+        if let Some(is_later) = own.chain.fork_from(&roster.chain) {
+            if !is_later {
+                self.cx.send(from, Message::Outgrown { roster: own.clone(), checkpoint: self.store.checkpoint() });
+            }
+            return self.on_fork(&roster, is_later);
+        }
+        if !own.chain.era().is_outgrown_by(roster.chain.era()) {
+            return;
+        }
         // The other roster rests on a checkpoint that is later than all that was rightly saved under this one.
         let has_led = self.follower.leader.is_some_and(|(leader, _)| leader == self.cx.me);
         let saved = self.store.checkpoint().max(if has_led { self.follower.marks.saved } else { 0 });
         if own.version > roster.version || saved > checkpoint {
-            let reason = "the data folder is an old copy from when the cluster had other members, and has run by itself \
-                          since: what it acknowledged is not in the cluster's log; empty the folder, and join again";
-            return self.cx.output(Output::Halt(Err(reason.into())));
+            return self.cx.output(Output::Halt(Err(RAN_BY_ITSELF.into())));
         }
         // A node that was drained keeps the roster that says so, or it would join again.
         if roster.member(self.cx.me).is_some() || own.member(self.cx.me).is_none_or(|me| !me.draining) {
             self.cx.debug("roster_outgrown", String::new());
             self.step_down("the cluster has other members by now");
             self.store.adopt(&mut self.cx, roster, checkpoint);
+        }
+    }
+
+    /// Neither side of a fork ever follows the other. The later one began with disks that had forgotten the earlier.
+    /// Clocks tell which that is, and may be wrong, so a node whose side works and that the other can spare goes on.
+    fn on_fork(&mut self, other: &Roster, is_later: bool) {
+        if is_later && (other.member(self.cx.me).is_some() || !self.succession.has_leader) {
+            self.cx.output(Output::Halt(Err(RAN_BY_ITSELF.into())));
+        } else if self.cx.mono_us() >= self.fork_warning_us {
+            self.fork_warning_us = self.cx.mono_us() + FORK_WARNING_US;
+            let names: Vec<_> = other.members.iter().map(|member| member.profile.name.as_str()).collect();
+            self.cx.warn("fork_found", format!("old copies have made a second cluster, of {}", names.join(", ")));
         }
     }
 }

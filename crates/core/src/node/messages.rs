@@ -5,7 +5,7 @@ use crate::log::block::Term;
 use crate::post::Packet;
 use crate::succession::Succession;
 use crate::vault::VaultMessage;
-use crate::wire::{Answer, Consumer, Message, Order, Producer, Promise, Pull, Stream, Way};
+use crate::wire::{Answer, Consumer, Hello, Message, Order, Producer, Promise, Pull, Stream, Way};
 use crate::{NodeId, Output};
 use bytes::Bytes;
 
@@ -18,6 +18,8 @@ impl Node {
         self.cx.post.links.on_packet(from, packet.serial, self.cx.now.mono_us);
         let is_foreign = self.cx.post.is_foreign(&packet);
         let (is_behind, is_ahead) = (self.cx.post.is_outgrown(&packet), self.cx.post.is_outgrown_by(&packet));
+        let is_behind =
+            is_behind || self.store.lost_tie().is_some_and(|it| it.has_outgrown(packet.cluster, packet.era));
         let mut is_unheard = false;
         for message in packet.messages {
             match message {
@@ -27,6 +29,8 @@ impl Node {
                 }
                 Message::Reject(_) => self.on_message(from, message),
                 _ if is_foreign => {}
+                // It learns of the members first, or that it is of a fork.
+                Message::Hello(Hello { is_leaving: false, .. }) if is_behind => is_unheard = true,
                 Message::Hello(_) | Message::Farewell { .. } | Message::Outgrown { .. } => {
                     self.on_message(from, message)
                 }
@@ -54,7 +58,7 @@ impl Node {
             }
             Message::Farewell { incarnation } if incarnation == cx.incarnation => cx.output(Output::Halt(Ok(()))),
             Message::Reject(_) | Message::Farewell { .. } | Message::Sounding => {}
-            Message::Outgrown { roster, checkpoint } => self.on_outgrown(roster, checkpoint),
+            Message::Outgrown { roster, checkpoint } => self.on_outgrown(from, roster, checkpoint),
 
             Message::Probe { token, rank, roster } => {
                 self.founding = None;
@@ -67,6 +71,17 @@ impl Node {
                 }
             }
             Message::Promise(promise) => self.on_promise(from, promise),
+            Message::Fence { roster, checkpoint, within_us } => {
+                if self.heed(from, roster.version.0) {
+                    self.vote(|succession, voter| succession.on_fence(voter, from, roster, checkpoint, within_us));
+                }
+            }
+            Message::Fenced(term, incarnation) => {
+                if let Some(leader) = self.vote(|it, voter| it.on_fenced(voter, from, term, incarnation)) {
+                    self.lead(leader);
+                }
+            }
+            Message::Vouch(incarnation) => self.store.vouch(cx, incarnation),
             Message::Outranked(term) => {
                 if self.leader.as_ref().is_some_and(|leader| leader.term < term) {
                     self.heed(from, term);

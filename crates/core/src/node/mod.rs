@@ -50,6 +50,7 @@ pub struct Node {
     inquiries: Inquiries,
     tick_us: Micros,
     hello_us: Micros,
+    fork_warning_us: Micros,
 }
 
 impl Node {
@@ -61,14 +62,9 @@ impl Node {
         genesis: Option<Genesis>,
         now: Now,
     ) -> Result<Self, StartError> {
-        let (mut cx, mut store) = (Context::new(&config, kinds, now), Store::new(stored, &config.cluster)?);
-        let join: Vec<NodeId> = config.join.iter().map(|address| cx.post.learn(address)).collect();
-        match store.roster() {
-            Some(_) if genesis.as_ref().is_some_and(|it| it.past.is_some()) => return Err(StartError::RestoreOverData),
-            Some(roster) => cx.post.learn_roster(roster),
-            None if genesis.is_none() && join.is_empty() => return Err(StartError::NothingToJoin),
-            None => {}
-        }
+        let mut cx = Context::new(&config, kinds, now);
+        let mut store = Store::new(&mut cx, &config, stored)?;
+        let (join, genesis) = joining::start(&mut cx, &config, &store, genesis)?;
         let follower = Follower::default();
         let succession = Succession::new(&mut Voter { cx: &mut cx, store: &mut store, follower: &follower });
         let (founding, leader, gateway, cells, heads, sinks, inquiries) = Default::default();
@@ -89,8 +85,8 @@ impl Node {
             inquiries,
             tick_us,
             hello_us,
+            fork_warning_us: 0,
         };
-        let genesis = genesis.filter(|_| node.store.roster().is_none());
         node.founding = genesis.map(|genesis| Founding::new(&node.cx, genesis, node.hello()));
         Ok(node)
     }
@@ -238,9 +234,13 @@ impl Node {
     }
 
     fn on_request(&mut self, id: RequestId, request: Request) {
-        if matches!(request, Request::Command(Command::Vouch)) {
-            self.cx.warn("vouched", "an operator has vouched for this node's disk".into());
-            self.store.vouch();
+        if let Request::Command(command @ (Command::Vouch | Command::Recover { .. })) = &request {
+            match command {
+                Command::Recover { nodes, accepts_loss } => {
+                    self.vote(|it, voter| it.recover(voter, nodes, *accepts_loss))
+                }
+                _ => self.cx.send(self.cx.me, Message::Vouch(self.cx.incarnation)),
+            }
             return self.cx.reply(id, Reply::Done);
         }
         if let Some(refusal) = self.cut_off() {

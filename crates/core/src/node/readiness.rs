@@ -53,6 +53,7 @@ impl Node {
             name: self.cx.profile.name.clone(),
             ready: waiting_for.is_none(),
             waiting_for,
+            stall: self.store.roster().and_then(|roster| self.succession.stall(&self.cx, roster)),
             saved_wave: marks.saved,
             checkpoint_wave: marks.checkpoint,
             history_wave: marks.history,

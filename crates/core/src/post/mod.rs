@@ -11,7 +11,8 @@ pub use groups::Groups;
 pub use nesting::nested;
 pub use packet::{Packet, describe_packet};
 
-use crate::log::roster::{Roster, is_outgrown};
+use crate::log::chain::Era;
+use crate::log::roster::Roster;
 use crate::recent::Recent;
 use crate::timeout::{Slack, Timeout};
 use crate::wire::{Envelope, Hold, Message, Order};
@@ -80,7 +81,7 @@ pub struct Post {
     address: Arc<str>,
     name: u32,
     cluster: u64,
-    era: u64,
+    era: Era,
     directory: BTreeMap<NodeId, Arc<str>>,
     outbox: Outbox,
     /// What the node says to itself takes the same path through the code, without the wire.
@@ -110,7 +111,7 @@ impl Post {
             address,
             name,
             cluster: 0,
-            era: 0,
+            era: Era::default(),
             directory,
             outbox,
             local,
@@ -134,7 +135,7 @@ impl Post {
 
     pub fn learn_roster(&mut self, roster: &Roster) {
         self.slack = Slack::new(roster.members.len(), self.patient_from_nodes);
-        (self.cluster, self.era) = (roster.cluster, roster.era);
+        (self.cluster, self.era) = (roster.cluster, roster.chain.era());
         self.directory.extend(roster.members.iter().map(|member| (member.id, member.profile.address.clone())));
     }
 
@@ -143,11 +144,11 @@ impl Post {
     }
 
     pub fn is_outgrown(&self, packet: &Packet) -> bool {
-        packet.cluster != 0 && is_outgrown(packet.era, self.era)
+        packet.cluster != 0 && packet.era.is_outgrown_by(self.era)
     }
 
     pub fn is_outgrown_by(&self, packet: &Packet) -> bool {
-        self.cluster != 0 && is_outgrown(self.era, packet.era)
+        self.cluster != 0 && packet.cluster != 0 && self.era.is_outgrown_by(packet.era)
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {

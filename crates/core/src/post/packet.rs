@@ -1,5 +1,6 @@
 //! A packet's bytes. Large payloads follow the rest as they are, so neither end copies them.
 
+use crate::Era;
 use crate::vault::VaultMessage;
 use crate::wire::{Appeal, CellState, Flow, Message, Order, Question, ToHead};
 use bytes::Bytes;
@@ -15,7 +16,7 @@ pub struct Packet<'a> {
     /// The roster's cluster number, or 0 from a node that has no roster.
     pub cluster: u64,
     /// The era of that roster.
-    pub era: u64,
+    pub era: Era,
     /// Counts the sender's packets to this receiver.
     pub serial: u64,
     pub sender: &'a str,

@@ -1,8 +1,10 @@
 //! The disk's two threads: one appends, and one reads and deletes, so that an append waits for nothing else.
 
+mod anchors;
 mod appender;
 mod folder;
 
+pub use anchors::{Anchors, default_anchor};
 pub use folder::Folder;
 
 use crate::mailbox::{Mailbox, Message};
@@ -12,12 +14,13 @@ use bytes::Bytes;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
-use wavefront_core::{DiskOp, Input};
+use wavefront_core::{AnchorWrite, DiskOp, Input};
 
 struct Append {
     segment: u64,
     offset: u64,
     bytes: Bytes,
+    anchor: AnchorWrite,
 }
 
 type Errand = Box<dyn FnOnce(&Folder) + Send>;
@@ -31,12 +34,14 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn new(folder: Folder, mailbox: Arc<Mailbox>) -> io::Result<Self> {
+    pub fn new(folder: Folder, mut anchors: Anchors, mailbox: Arc<Mailbox>) -> io::Result<Self> {
         let folder = Arc::new(folder);
         let (mut appender, answers) = (Appender::new(folder.clone()), mailbox.clone());
-        let appends = serve("disk-append", move |Append { segment, offset, bytes }| {
+        let appends = serve("disk-append", move |Append { segment, offset, bytes, anchor }| {
             let outcome = appender.append(segment, offset, &bytes);
             let outcome = outcome.map_err(|error| format!("cannot write segment {segment}: {error}"));
+            let outcome = outcome
+                .and_then(|()| anchors.write(&anchor).map_err(|error| format!("cannot write the anchor: {error}")));
             answers.send(Message::Input(Input::Appended(outcome)));
         })?;
         Ok(Self { folder, mailbox, appends, errands: None })
@@ -45,8 +50,8 @@ impl Disk {
     /// Fails only if a thread cannot be started. The disk's own errors go to the node.
     pub fn submit(&mut self, operation: DiskOp) -> io::Result<()> {
         match operation {
-            DiskOp::Append { segment, offset, bytes } => {
-                self.appends.send(Append { segment, offset, bytes }).map_err(io::Error::other)
+            DiskOp::Append { segment, offset, bytes, anchor } => {
+                self.appends.send(Append { segment, offset, bytes, anchor }).map_err(io::Error::other)
             }
             DiskOp::Read { token, ranges } => {
                 let mailbox = self.mailbox.clone();
@@ -91,13 +96,14 @@ mod tests {
     use wavefront_core::DiskRange;
 
     fn append(segment: u64, offset: u64, bytes: &'static [u8]) -> DiskOp {
-        DiskOp::Append { segment, offset, bytes: bytes.into() }
+        DiskOp::Append { segment, offset, bytes: bytes.into(), anchor: AnchorWrite::default() }
     }
 
     #[test]
     fn appended_bytes_are_read_back_until_deleted() {
         let (dir, mut reader) = (tempfile::tempdir().unwrap(), Reader::new());
-        let mut disk = Disk::new(Folder::lock(dir.path()).unwrap(), reader.mailbox.clone()).unwrap();
+        let mut disk =
+            Disk::new(Folder::lock(dir.path()).unwrap(), Anchors::default(), reader.mailbox.clone()).unwrap();
         for operation in [append(1, 0, b"one"), append(2, 0, b"two"), append(2, 3, b"three")] {
             disk.submit(operation).unwrap();
             assert!(matches!(reader.next_input(), Input::Appended(Ok(()))));
@@ -113,7 +119,8 @@ mod tests {
     #[test]
     fn a_failed_append_is_reported_and_a_later_one_works() {
         let (dir, mut reader) = (tempfile::tempdir().unwrap(), Reader::new());
-        let mut disk = Disk::new(Folder::lock(dir.path()).unwrap(), reader.mailbox.clone()).unwrap();
+        let mut disk =
+            Disk::new(Folder::lock(dir.path()).unwrap(), Anchors::default(), reader.mailbox.clone()).unwrap();
         std::fs::create_dir(disk.folder.path_of(1)).unwrap();
         disk.submit(append(1, 0, b"lost")).unwrap();
         assert!(matches!(reader.next_input(), Input::Appended(Err(cause)) if cause.contains("segment 1")));

@@ -36,6 +36,13 @@ struct DrainJson {
     node: String,
 }
 
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct RecoverJson {
+    nodes: Option<Vec<String>>,
+    accept_loss: bool,
+}
+
 pub async fn status(State(handle): State<Handle>) -> ApiResult {
     let status = in_time(handle.status()).await?;
     let resident_bytes = process::resident_bytes().unwrap_or(0);
@@ -68,8 +75,11 @@ pub async fn drain(State(handle): State<Handle>, body: Body) -> ApiResult {
     done(handle.command(Command::Drain { node }).await)
 }
 
-pub async fn recover(State(handle): State<Handle>) -> ApiResult {
-    done(in_time(handle.command(Command::Vouch)).await)
+pub async fn recover(State(handle): State<Handle>, body: Body) -> ApiResult {
+    let body = read_body(body).await?;
+    let RecoverJson { nodes, accept_loss } = if body.is_empty() { RecoverJson::default() } else { parse_body(&body)? };
+    let command = nodes.map_or(Command::Vouch, |nodes| Command::Recover { nodes, accepts_loss: accept_loss });
+    done(in_time(handle.command(command)).await)
 }
 
 fn done(outcome: Result<(), Refusal>) -> ApiResult {

@@ -34,13 +34,16 @@ pub struct Fault {
     /// Lets the fault take more disks than the promises cover. The cluster may then stall, but never be wrong.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub beyond_minority: bool,
+    /// A wipe or a rollback takes the anchors along, as when the whole machine is set up anew or from an image.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub with_anchors: bool,
 }
 
 impl Fault {
     /// A fault that strikes once and is for good.
     pub fn new(at: f64, action: Action, nodes: Target) -> Self {
         let (on, count, from, lasts, every, by) = (None, None, None, None, None, None);
-        Self { at, on, action, nodes, count, from, lasts, every, by, beyond_minority: false }
+        Self { at, on, action, nodes, count, from, lasts, every, by, beyond_minority: false, with_anchors: false }
     }
 
     pub fn lasting(self, seconds: f64) -> Self {
@@ -90,6 +93,8 @@ pub enum Action {
     Drain,
     /// The operator vouches for those of the target's disks that deserve it.
     Vouch,
+    /// The process dies and comes back with an older copy of its data folder. The machine stays up.
+    OldCopy,
 }
 
 impl Action {
@@ -102,16 +107,16 @@ impl Action {
     };
 
     pub(crate) fn loses_disk(self) -> bool {
-        matches!(self, Self::Wipe | Self::Rollback | Self::Corrupt | Self::Destroy | Self::Replace)
+        matches!(self, Self::Wipe | Self::Rollback | Self::OldCopy | Self::Corrupt | Self::Destroy | Self::Replace)
     }
 
     /// Whether the damaged disk can pass for a sound one.
     pub(crate) fn deceives(self) -> bool {
-        matches!(self, Self::Rollback | Self::Corrupt)
+        matches!(self, Self::Rollback | Self::OldCopy | Self::Corrupt)
     }
 
     pub(crate) fn stops_process(self) -> bool {
-        matches!(self, Self::Kill | Self::Wipe) || self.cuts_power()
+        matches!(self, Self::Kill | Self::Wipe | Self::OldCopy) || self.cuts_power()
     }
 
     pub(crate) fn cuts_power(self) -> bool {

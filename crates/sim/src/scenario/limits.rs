@@ -103,6 +103,9 @@ impl Scenario {
         if fault.from.is_some() && !fault.action.is_network() {
             return Err("`from` goes only with faults of the network".into());
         }
+        if fault.with_anchors && !matches!(fault.action, Action::Wipe | Action::Rollback) {
+            return Err("`with_anchors` goes only with wipe and rollback".into());
+        }
         if fault.lasts.is_some() && fault.action.is_instant() {
             return Err("this fault has no end, so it takes no `for`".into());
         }

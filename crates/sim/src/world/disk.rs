@@ -3,6 +3,7 @@
 //! What a finished append wrote stays, unless a fault of the scenario takes the disk. An unfinished append may be cut
 //! anywhere, and after a power loss it may also have holes. A deletion is safe only once a later append has finished.
 
+use super::anchors::Anchors;
 use crate::random::Random;
 use bytes::Bytes;
 use rand::Rng;
@@ -22,8 +23,15 @@ pub(crate) struct Disk {
     segments: Segments,
     unfinished: Option<Append>,
     unsynced_deletions: Segments,
-    /// Each with the size of the roster at its time.
-    backups: VecDeque<(usize, Segments)>,
+    backups: VecDeque<Backup>,
+    pub anchors: Anchors,
+}
+
+struct Backup {
+    /// The size of the roster at its time.
+    members: usize,
+    segments: Segments,
+    anchors: Anchors,
 }
 
 struct Append {
@@ -50,6 +58,7 @@ impl Disk {
         if let Some(append) = self.unfinished.take() {
             self.write(&append, &append.bytes);
             self.unsynced_deletions.clear();
+            self.anchors.on_synced();
         }
     }
 
@@ -59,7 +68,10 @@ impl Disk {
         match random.random_range(0..3) {
             0 => {}
             1 => self.write(&append, &append.bytes[..random.random_range(0..=append.bytes.len())]),
-            _ => self.write(&append, &append.bytes),
+            _ => {
+                self.write(&append, &append.bytes);
+                self.anchors.on_interrupted(random);
+            }
         }
     }
 
@@ -72,6 +84,7 @@ impl Disk {
             self.write(&append, &holed);
         }
         self.abort_append(random);
+        self.anchors.lose_power();
         for (segment, content) in std::mem::take(&mut self.unsynced_deletions) {
             if random.random() {
                 self.segments.entry(segment).or_insert(content);
@@ -120,13 +133,20 @@ impl Disk {
         if self.backups.len() == BACKUPS_MAX {
             self.backups.pop_front();
         }
-        self.backups.push_back((members, self.segments.clone()));
+        self.backups.push_back(Backup { members, segments: self.segments.clone(), anchors: self.anchors.clone() });
     }
 
-    /// To a copy from a time with such a number of members, or else to the empty disk.
-    pub fn roll_back(&mut self, random: &mut Random, fits: impl Fn(usize) -> bool) {
-        let copies = self.backups.iter().filter(|(members, _)| fits(*members));
-        self.segments = copies.choose(random).map(|(_, segments)| segments.clone()).unwrap_or_default();
+    /// To a copy that fits, or else to the empty disk. `fits` is told the number of members at the copy's time, and
+    /// whether the anchors would miss that it is old.
+    pub fn roll_back(&mut self, random: &mut Random, with_anchors: bool, fits: impl Fn(usize, bool) -> bool) {
+        let escapes = |copy: &Backup| with_anchors || !self.anchors.are_past(&copy.anchors);
+        let copy = self.backups.iter().filter(|copy| fits(copy.members, escapes(copy))).choose(random);
+        self.segments = copy.map(|copy| copy.segments.clone()).unwrap_or_default();
+        self.unsynced_deletions.clear();
+        if with_anchors {
+            self.anchors = copy.map(|copy| copy.anchors.clone()).unwrap_or_default();
+            self.anchors.lose_power();
+        }
     }
 
     /// Flips a few bits, half of them in the newest segment, whose records matter most.
@@ -177,7 +197,7 @@ mod tests {
         disk.back_up(3);
         disk.begin_append(1, 3, Bytes::from_static(b"new")).unwrap();
         disk.finish_append();
-        disk.roll_back(&mut stream(0, "test", 0), |_| true);
+        disk.roll_back(&mut stream(0, "test", 0), false, |_, _| true);
         assert_eq!(disk.segments().collect::<Vec<_>>(), [(1, Bytes::from_static(b"old"))]);
     }
 

@@ -8,7 +8,7 @@ use crate::random::{Random, stream};
 use crate::scenario::{Action, Count, Fault, node_name};
 use crate::time::{Micros, from_seconds};
 use crate::trace::{Actor, Kind};
-use wavefront_core::{Command, Input};
+use wavefront_core::{Command, Input, rules};
 
 const SLOW_FACTOR: f64 = 50.0;
 const LOSSY_SHARE: f64 = 0.2;
@@ -133,13 +133,13 @@ impl World<'_> {
             self.kill(node);
         }
         match cut.action {
-            Action::Wipe => self.machines[node].disk.wipe(),
-            Action::Rollback => {
-                let (machine, lost) = (&mut self.machines[node], self.health.lost_disks());
-                machine.is_outgrown = fault.beyond_minority;
-                // Before the founding there is no roster to return to.
-                machine.disk.roll_back(random, |members| (members == 0 || 2 * lost < members) != fault.beyond_minority);
+            Action::Wipe => {
+                self.machines[node].disk.wipe();
+                if fault.with_anchors {
+                    self.machines[node].disk.anchors = Default::default();
+                }
             }
+            Action::Rollback | Action::OldCopy => self.roll_back(fault, node, random),
             Action::Corrupt => self.machines[node].disk.flip_bits(random),
             Action::Destroy | Action::Replace => self.machines[node].retired = true,
             Action::Reset => self.reset_connections(cut, node),
@@ -148,6 +148,21 @@ impl World<'_> {
             Action::Vouch => self.vouch(node),
             _ => {}
         }
+    }
+
+    /// A copy that the anchors know to be old may be of any time. One that escapes them is within what the promises
+    /// assume, unless the fault says otherwise.
+    fn roll_back(&mut self, fault: &Fault, node: usize, random: &mut Random) {
+        let (lost, old_images) = (self.health.lost_disks(), self.scenario.settings.old_images_max);
+        let is_fair = |members| 2 * lost < members && lost <= rules::old_images_max(members, old_images);
+        let is_fair_now = is_fair(self.health.members().max(2 * lost + 1));
+        let machine = &mut self.machines[node];
+        machine.is_outgrown = fault.beyond_minority;
+        machine.disk.roll_back(random, fault.with_anchors, |members, escapes| match fault.beyond_minority {
+            true => members > 0 && !is_fair(members),
+            // Before the founding there is no roster to return to.
+            false => members == 0 || !escapes || fault.action == Action::OldCopy || (is_fair(members) && is_fair_now),
+        });
     }
 
     pub(super) fn vouch(&mut self, node: usize) {

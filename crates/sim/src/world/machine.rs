@@ -10,7 +10,7 @@ use crate::time::{MILLISECOND, Micros, SECOND, unix_ms};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use std::sync::Arc;
-use wavefront_core::{Config, Genesis, Node, NodeId, Now, Profile, StartError, Status, Stored};
+use wavefront_core::{Config, Genesis, Node, NodeId, Now, Profile, StartError, Status};
 
 /// How many addresses a founding node, and a later one, is told to join.
 const FIRST_JOIN_ADDRESSES: usize = 3;
@@ -146,10 +146,11 @@ impl World<'_> {
         let profile = Profile { http: format!("{name}.sim:8000"), name, address, zone };
         let settings = self.scenario.settings.clone();
         let config = Config { cluster: "sim".into(), profile, join, seed: self.random.random(), settings };
-        let mut stored = Stored::default();
+        let mut stored = machine.disk.anchors.open();
         for (segment, bytes) in machine.disk.segments() {
-            // The real driver writes its files ahead with zeros.
-            let padding = vec![0; self.random.random_range(0..2) * self.random.random_range(0..64)];
+            // The real driver writes its files ahead with zeros, as many at each start.
+            let mut random = crate::random::stream(self.seed, "zeros", segment << 16 | node as u64);
+            let padding = vec![0; random.random_range(0..2) * random.random_range(0..64)];
             stored.load(segment, [bytes, padding.into()].concat().into())?;
         }
         let genesis = (node == 0 && machine.run == 0).then(|| {

@@ -1,6 +1,7 @@
 //! One run: machines, their network and their clients on one thread and one clock.
 
 mod agenda;
+mod anchors;
 mod clocks;
 mod disk;
 #[expect(dead_code, reason = "it only measures until the checks go by it")]

@@ -43,7 +43,8 @@ impl World<'_> {
         let now = self.stage.now;
         self.stage.after(POLL_INTERVAL, Due::Poll);
         self.observe();
-        let rolls_back = || self.scenario.faults.iter().any(|fault| fault.action == Action::Rollback);
+        let rolls_back =
+            || self.scenario.faults.iter().any(|fault| matches!(fault.action, Action::Rollback | Action::OldCopy));
         if now.is_multiple_of(BACKUP_INTERVAL) && rolls_back() {
             let members = self.health.members();
             self.machines.iter_mut().for_each(|machine| machine.disk.back_up(members));

@@ -253,7 +253,8 @@ impl World<'_> {
         let (actor, machine) = (Actor::Node(node), &mut self.machines[node]);
         let run = machine.run;
         match op {
-            DiskOp::Append { segment, offset, bytes } => {
+            DiskOp::Append { segment, offset, bytes, anchor } => {
+                machine.disk.anchors.on_append(anchor);
                 self.stage.record(actor, Kind::Disk, [segment << 40 ^ offset, xxh3_64(&bytes)], || {
                     format!("append: {} bytes to segment {segment} at {offset}", bytes.len())
                 });
@@ -284,6 +285,7 @@ impl World<'_> {
             return;
         }
         let outcome = if machine.condition.disk_full {
+            machine.disk.anchors.on_failed();
             machine.disk.abort_append(&mut self.random);
             Err("no space left on device".to_string())
         } else {
@@ -365,6 +367,7 @@ impl World<'_> {
                 self.stage.note("operator_emptied_folder", || format!("n{node}: {cause}"));
                 self.kill(node);
                 self.machines[node].disk.wipe();
+                self.machines[node].disk.anchors = Default::default();
                 self.apply_faults();
             }
             Err(cause) => self.stage.violate(Promise::Running, format!("n{node} halted: {cause}")),

@@ -73,7 +73,7 @@ enum Command {
     Status(status::Args),
     /// Move all work off a node, and take it out of the cluster
     Drain(drain::Args),
-    /// Vouch for a node's disk, so that a cluster can restart without its missing nodes
+    /// Say why a cluster cannot restart and what is at risk, and let it go on without its missing nodes
     Recover(recover::Args),
 }
 

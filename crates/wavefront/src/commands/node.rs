@@ -21,6 +21,9 @@ pub struct Args {
     /// The folder for this node's data
     #[arg(long)]
     dir: PathBuf,
+    /// The file by which an old copy of the data folder is known; keep it out of that folder's copies [default: DIR.anchor]
+    #[arg(long, value_name = "FILE")]
+    anchor: Option<PathBuf>,
     /// The node's name in the status [default: its advertised address]
     #[arg(long, value_parser = label)]
     name: Option<String>,
@@ -48,7 +51,7 @@ pub struct Args {
     /// Nodes and data folders of a cluster with another name are refused
     #[arg(long, default_value = DEFAULT_CLUSTER, value_parser = label)]
     cluster: String,
-    /// Found a new cluster if the folder is empty; give this to one node, once
+    /// Found a new cluster if the folder is empty and has no anchor; give this to one node
     #[arg(long)]
     found: bool,
     /// The new cluster's graph [default: this program's own]
@@ -139,6 +142,7 @@ impl Args {
             },
             settings: super::settings::parse(&self.set)?,
             dir: self.dir.clone(),
+            anchor: self.anchor.clone(),
             listen_peers,
             listen_clients,
             protection: match &self.tls {

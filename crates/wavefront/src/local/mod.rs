@@ -52,6 +52,11 @@ impl LocalCluster {
             "{} holds a cluster already: restore into an empty folder, or restart it without --restore",
             dir.display()
         );
+        ensure!(
+            !with_data.is_empty() || launch.restore.is_some() || machine.is_some() || !has_anchors(&dir, launch.nodes),
+            "{} held a cluster whose data is gone: restore a backup, or remove the whole folder to start anew",
+            dir.display()
+        );
         // A program's own graph cannot be left off its command line, and changes with the program.
         let graph_digest = launch.graph_digest.filter(|_| with_data.is_empty() || launch.graph.is_some());
         let layout = Layout::claim(&dir, launch.nodes, graph_digest, !with_data.is_empty(), machine)?;
@@ -182,6 +187,11 @@ fn lock(dir: &Path) -> Result<(PathBuf, File)> {
         bail!("a cluster is already running in {}: stop it, or use another folder", dir.display());
     }
     Ok((absolute, file))
+}
+
+fn has_anchors(dir: &Path, nodes: usize) -> bool {
+    let anchors = (0..nodes).filter_map(|index| wavefront_node::default_anchor(&dir.join(format!("n{index}"))).ok());
+    anchors.filter_map(|anchor| anchor.metadata().ok()).any(|anchor| anchor.len() > 0)
 }
 
 fn nodes_with_data(dir: &Path) -> Result<Vec<usize>> {

@@ -1,5 +1,6 @@
 //! What is on a node's disk, as far as it is kept in memory. It is rebuilt from the segments at each start.
 
+use crate::log::anchor::Anchors;
 use crate::log::block::Term;
 use crate::log::index::{Entry, Index};
 use crate::log::piece::Piece;
@@ -29,9 +30,17 @@ pub struct Stored {
     pub(super) inventory: Inventory,
     /// The segment that the next record goes to.
     pub(super) segment: u64,
+    pub(super) anchors: Anchors,
+    /// The roster in the folder, if the anchors show it to be outgrown.
+    pub(super) acquaintances: Option<Arc<Roster>>,
 }
 
 impl Stored {
+    /// Takes what each anchor was last written with, or no bytes. That in memory must be of this boot of the machine.
+    pub fn anchored(in_memory: &[u8], on_disk: &[u8]) -> Self {
+        Self { anchors: Anchors::read(in_memory, on_disk), ..Self::default() }
+    }
+
     /// Call this for each segment, in rising order.
     pub fn load(&mut self, segment: u64, bytes: Bytes) -> Result<(), StartError> {
         self.segment = segment + 1;
@@ -49,6 +58,7 @@ impl Stored {
                 self.damage_through = piece.wave;
             }
             let at = DiskRange { segment, offset: range.start as u64, len: range.len() as u64 };
+            self.anchors.on_loaded(at, &record, &bytes[range]);
             self.take_stock(at, &record);
             self.advance_checkpoint(record.checkpoint);
             record.pieces.into_iter().for_each(|piece| self.remember(piece));

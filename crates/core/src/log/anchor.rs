@@ -1,0 +1,183 @@
+//! Anchors: notes outside the data folder of how far it had got, by which an old copy is known to be old.
+//!
+//! One is kept in the machine's memory and written after every sync, before anyone hears of that. A folder that has all
+//! that it names has lost nothing, so the restarted node is *verified*. One is kept on disk and written now and then. It
+//! outlasts a power cut, but can only show that a folder is old.
+
+use super::chain::Era;
+use super::record::{self, Record};
+use super::roster::Roster;
+use super::rules::{Incarnation, continues};
+use crate::context::Context;
+use crate::{AnchorWrite, Config, DiskRange, Micros, NodeId, Wave};
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The time between two anchors on disk. Each costs a sync, so the nodes should not all pay in the same wave.
+const DURABLE_US: std::ops::Range<Micros> = 1_000_000..3_000_000;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Anchor {
+    cluster_name: String,
+    node: NodeId,
+    incarnation: Incarnation,
+    tie: Option<Tie>,
+    /// The newest segment, and those that an election may need.
+    seals: BTreeMap<u64, Seal>,
+}
+
+/// The cluster that a node belongs to, as it last knew it.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Tie {
+    pub cluster: u64,
+    pub era: Era,
+    pub is_alone: bool,
+}
+
+impl Tie {
+    fn of(roster: &Roster) -> Self {
+        Self { cluster: roster.cluster, era: roster.chain.era(), is_alone: roster.members.len() == 1 }
+    }
+
+    pub fn has_outgrown(&self, cluster: u64, era: Era) -> bool {
+        cluster == self.cluster && era.is_outgrown_by(self.era)
+    }
+}
+
+/// Stands for a segment's records up to some point.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Seal {
+    end: u64,
+    hash: u32,
+    /// Once a checkpoint of this wave is saved, the segment may be deleted.
+    last_wave: Wave,
+}
+
+impl Seal {
+    fn extended(self, at: DiskRange, record: &Record, bytes: &[u8]) -> Self {
+        let waves = record.pieces.iter().map(|piece| piece.wave).chain(record.scraps.iter().map(|it| it.key.until));
+        // A record's header holds its checksum.
+        let hash = crc32c::crc32c_append(self.hash, &bytes[..record::HEADER_BYTES]);
+        Self { end: at.offset + at.len, hash, last_wave: waves.fold(self.last_wave, Wave::max) }
+    }
+}
+
+/// An anchor from an earlier run, with the seals that the folder has yet to match.
+struct Claim {
+    anchor: Anchor,
+    open: BTreeMap<u64, Seal>,
+}
+
+impl Claim {
+    fn read(bytes: &[u8]) -> Option<Self> {
+        let anchor: Anchor = postcard::from_bytes(record::unframe(bytes)?.1).ok()?;
+        Some(Self { open: anchor.seals.clone(), anchor })
+    }
+
+    fn newest(&self) -> u64 {
+        self.anchor.seals.keys().next_back().copied().unwrap_or(0)
+    }
+
+    fn convicts(&self, folder: &BTreeMap<u64, Seal>, checkpoint: Wave) -> bool {
+        let was_deleted = |(segment, seal): (&u64, &Seal)| {
+            seal.last_wave <= checkpoint && folder.range(segment..).next().is_some_and(|(next, _)| next != segment)
+        };
+        !self.open.iter().all(was_deleted)
+    }
+}
+
+/// What the anchors say of the folder.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Verdict {
+    /// It holds all that this run synced.
+    Verified(Incarnation),
+    Unknown,
+    Old,
+}
+
+#[derive(Default)]
+pub struct Anchors {
+    in_memory: Option<Claim>,
+    on_disk: Option<Claim>,
+    /// Kept while the node has no roster.
+    pub tie: Option<Tie>,
+    seals: BTreeMap<u64, Seal>,
+    /// The tie in the anchor on disk, and when that is next written.
+    durable: (Option<Tie>, Micros),
+    appending: Option<Appending>,
+}
+
+struct Appending {
+    anchor: Anchor,
+    durable_us: Option<Micros>,
+}
+
+impl Anchors {
+    pub fn read(in_memory: &[u8], on_disk: &[u8]) -> Self {
+        Self { in_memory: Claim::read(in_memory), on_disk: Claim::read(on_disk), ..Self::default() }
+    }
+
+    pub fn on_loaded(&mut self, at: DiskRange, record: &Record, bytes: &[u8]) {
+        let seal = self.seals.entry(at.segment).or_default();
+        *seal = seal.extended(at, record, bytes);
+        for claim in self.in_memory.iter_mut().chain(&mut self.on_disk) {
+            if claim.open.get(&at.segment) == Some(seal) {
+                claim.open.remove(&at.segment);
+            }
+        }
+    }
+
+    /// Call this once the folder is loaded. It raises `segment` past all that the anchors name, so that no older copy
+    /// can look newer than what is written from now on.
+    pub fn judge(&mut self, cx: &Context, config: &Config, checkpoint: Wave, segment: &mut u64) -> Verdict {
+        let is_own = |claim: &Claim| claim.anchor.cluster_name == config.cluster && claim.anchor.node == cx.me;
+        let (in_memory, on_disk) = (self.in_memory.take().filter(is_own), self.on_disk.take().filter(is_own));
+        let claims = || in_memory.iter().chain(&on_disk);
+        self.tie = claims().filter_map(|claim| claim.anchor.tie).max_by_key(|tie| tie.era.number);
+        *segment = claims().map(|claim| claim.newest().saturating_add(1)).fold(*segment, u64::max);
+        if crate::planted!(cx, DiskAnchorIgnored) && in_memory.is_none() {
+            self.tie = None;
+            return Verdict::Unknown;
+        }
+        // Each run's first anchor goes to disk, so that one tells if a run has passed the other by.
+        let is_latest = |claim: &&Claim| {
+            on_disk.as_ref().is_none_or(|other| continues(other.anchor.incarnation, claim.anchor.incarnation))
+        };
+        match in_memory.as_ref().filter(is_latest) {
+            Some(claim) if crate::planted!(cx, AnyFolderVerified) => Verdict::Verified(claim.anchor.incarnation),
+            _ if claims().any(|claim| claim.convicts(&self.seals, checkpoint)) => Verdict::Old,
+            Some(claim) if !claim.open.contains_key(&claim.newest()) => Verdict::Verified(claim.anchor.incarnation),
+            _ => Verdict::Unknown,
+        }
+    }
+
+    /// The anchor that goes with this append.
+    pub fn write(
+        &mut self,
+        cx: &mut Context,
+        (cluster_name, roster): (&str, Option<&Roster>),
+        (at, record, bytes): (DiskRange, &Record, &[u8]),
+    ) -> AnchorWrite {
+        self.seals.retain(|&segment, seal| segment == at.segment || seal.last_wave > record.checkpoint);
+        let mut seals = self.seals.clone();
+        let seal = seals.entry(at.segment).or_default();
+        *seal = seal.extended(at, record, bytes);
+        let tie = roster.map(Tie::of).or(self.tie);
+        let anchor = Anchor { cluster_name: cluster_name.into(), node: cx.me, incarnation: cx.incarnation, tie, seals };
+        // A change of the members rests only on nodes that cannot forget it.
+        let is_durable = tie != self.durable.0 || cx.mono_us() >= self.durable.1;
+        let durable_us = is_durable.then(|| cx.mono_us() + cx.rng.random_range(DURABLE_US));
+        let is_skipped = crate::planted!(cx, AnchorLags) && !is_durable;
+        let bytes = if is_skipped { Default::default() } else { record::frame(&anchor, 0).into() };
+        self.appending = Some(Appending { anchor, durable_us });
+        AnchorWrite { bytes, is_durable }
+    }
+
+    pub fn on_synced(&mut self) {
+        if let Some(Appending { anchor, durable_us }) = self.appending.take() {
+            self.durable = durable_us.map_or(self.durable, |due_us| (anchor.tie, due_us));
+            (self.tie, self.seals) = (anchor.tie, anchor.seals);
+        }
+    }
+}

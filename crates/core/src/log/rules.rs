@@ -1,0 +1,137 @@
+//! How many nodes it takes to save a block or elect a leader. The node and its model share these functions.
+//! `journal/anchors-and-the-restart-rule.md` has the argument.
+
+/// One run of a node: a random number. What a node promised in an earlier run, its disk may have forgotten, unless
+/// an anchor has verified the restart. Then the two runs share their high bits.
+pub type Incarnation = u64;
+
+const RUN_BITS: u32 = 24;
+
+/// Whether each of these runs remembers all that the other has synced.
+pub fn continues(a: Incarnation, b: Incarnation) -> bool {
+    (a ^ b) >> RUN_BITS == 0
+}
+
+/// Another run that [`continues`] this one.
+pub fn successor(earlier: Incarnation, entropy: u64) -> Incarnation {
+    earlier ^ (entropy >> (u64::BITS - RUN_BITS)).max(1)
+}
+
+/// How many of `n` nodes may be lost.
+pub fn minority(n: usize) -> usize {
+    n.saturating_sub(1) / 2
+}
+
+/// How many of `n` nodes must sync a block of which any `k` pieces rebuild it.
+pub fn holders_needed(n: usize, k: usize) -> usize {
+    (k + minority(n)).max(n - minority(n))
+}
+
+/// How many of `n` machines are taken to go back to old images at once, anchors and all. By default it leaves room
+/// for a tenth of them to stay dead after a power cut.
+pub fn old_images_max(n: usize, setting: Option<usize>) -> usize {
+    setting.unwrap_or(minority(n).saturating_sub(n / 10)).min(minority(n))
+}
+
+/// The members on one side of a roster, by what they told a candidate. Those in no other field were silent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Census {
+    pub members: usize,
+    /// The roster lists the run that answered as a voter.
+    pub voters: usize,
+    /// No voters, but an operator says that their disks have lost nothing.
+    pub vouched: usize,
+    /// No voters, and they cannot know whether their disks have lost something.
+    pub unverified: usize,
+    /// No voters, and they know that their disks have lost something.
+    pub damaged: usize,
+}
+
+impl Census {
+    pub fn silent(&self) -> usize {
+        self.members - self.voters - self.vouched - self.unverified - self.damaged
+    }
+
+    /// The most members whose promises and pieces the candidate may not have heard of.
+    pub fn doubt(&self, old_images: Option<usize>) -> usize {
+        let unnoticed = self.unverified.min(old_images_max(self.members, old_images));
+        self.silent() + self.damaged + unnoticed.min(minority(self.members).saturating_sub(self.damaged))
+    }
+}
+
+/// What an election rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mandate {
+    None,
+    /// Enough answered to find the log, but a rival may be at work unheard, with promises that a disk has forgotten.
+    /// So a fence comes first: as many sync a roster that names the runs that promised.
+    Most,
+    /// Everyone answered, so there is no rival.
+    Everyone,
+    /// A majority of voters, which forget nothing.
+    Voters,
+}
+
+/// Whether a block that these nodes cannot rebuild was surely never saved. The sides differ only in a joint roster.
+pub fn mandate([old, new]: [Census; 2], old_images: Option<usize>) -> Mandate {
+    let both = |test: fn(Census) -> bool| test(old) && test(new);
+    // The old side has all that was saved so far. The new one need only show that no later roster has saved more.
+    let is_sure =
+        old.doubt(old_images) <= minority(old.members) && new.doubt(old_images) < new.members - minority(new.members);
+    if both(|side| side.members - side.voters <= minority(side.members)) {
+        Mandate::Voters
+    } else if !is_sure || !both(|side| side.silent() <= minority(side.members)) {
+        Mandate::None
+    } else if both(|side| side.silent() == 0) {
+        Mandate::Everyone
+    } else {
+        Mandate::Most
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One letter a node: silent (`-`), voter, restarted, damaged or vouched for (`o`).
+    fn census(answers: &str) -> Census {
+        let [voters, vouched, unverified, damaged] = ['v', 'o', 'r', 'd'].map(|it| answers.matches(it).count());
+        Census { members: answers.len(), voters, vouched, unverified, damaged }
+    }
+
+    fn plain(answers: &str) -> Mandate {
+        mandate([census(answers); 2], None)
+    }
+
+    #[test]
+    fn under_ten_nodes_restarted_ones_prove_nothing_unless_all_answer() {
+        assert_eq!(plain("vvv--"), Mandate::Voters);
+        assert_eq!(plain("vvr--"), Mandate::None);
+        assert_eq!(plain("rrrrrrrr-"), Mandate::None);
+        assert_eq!(plain("rrrdd"), Mandate::Everyone);
+        assert_eq!(plain("vvddd"), Mandate::None);
+        assert_eq!(plain("ooor-"), Mandate::Most);
+    }
+
+    #[test]
+    fn a_tenth_may_stay_dead_after_a_power_cut() {
+        let after_cut = |dead: usize| [Census { members: 150, unverified: 150 - dead, ..Census::default() }; 2];
+        assert_eq!(mandate(after_cut(15), None), Mandate::Most);
+        assert_eq!(mandate(after_cut(16), None), Mandate::None);
+        assert_eq!(mandate(after_cut(1), Some(74)), Mandate::None);
+    }
+
+    #[test]
+    fn a_begun_eviction_leaves_room_for_the_old_minority() {
+        assert_eq!(mandate([census("vvvvddd"), census("vvvddd")], None), Mandate::Everyone);
+        assert_eq!(mandate([census("vvvvddd"), census("vvddd")], None), Mandate::None);
+    }
+
+    #[test]
+    fn a_verified_run_is_another_run() {
+        for entropy in [0, 1, u64::MAX] {
+            assert!(successor(7, entropy) != 7 && continues(7, successor(7, entropy)));
+        }
+        assert!(!continues(7, 7 | 1 << RUN_BITS));
+    }
+}

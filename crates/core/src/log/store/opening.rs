@@ -1,0 +1,53 @@
+//! How far a node believes the folder that it starts on.
+
+use super::{Store, Stored};
+use crate::context::Context;
+use crate::log::anchor::{Tie, Verdict};
+use crate::log::rules::successor;
+use crate::{Config, StartError};
+use rand::Rng;
+
+impl Stored {
+    pub(super) fn open(&mut self, cx: &mut Context, config: &Config) -> Result<(), StartError> {
+        if let Some((found, _)) = self.identity.as_ref().filter(|(found, _)| *found != config.cluster) {
+            return Err(StartError::OtherCluster { found: found.clone(), expected: config.cluster.clone() });
+        }
+        let is_unreadable = self.damage_through > self.checkpoint;
+        match self.anchors.judge(cx, config, self.checkpoint, &mut self.segment) {
+            Verdict::Verified(earlier) if !is_unreadable => {
+                cx.incarnation = successor(earlier, cx.rng.random());
+                cx.info("restart_verified", "the data folder has all that this node ever synced".into());
+            }
+            Verdict::Old => {
+                let text = "the data folder has less than its anchor says, so this node catches up before it counts";
+                cx.warn("folder_is_old", text.into());
+                self.damaged = true;
+            }
+            _ => {}
+        }
+        // A roster from before the members changed is worse than none: its members might elect one of their own.
+        let tie = self.anchors.tie;
+        let outgrown =
+            self.identity.take_if(|(_, old)| tie.is_some_and(|tie| tie.has_outgrown(old.cluster, old.chain.era())));
+        self.acquaintances = outgrown.map(|(_, old)| old);
+        self.damaged |= is_unreadable || self.identity.is_none();
+        Ok(())
+    }
+}
+
+impl Store {
+    /// The cluster that the anchors place this node in, while it has no roster.
+    pub fn lost_tie(&self) -> Option<Tie> {
+        self.state.anchors.tie.filter(|_| self.roster().is_none())
+    }
+
+    /// Members from a roster that the folder has, and that is too old to believe.
+    pub fn old_addresses(&self) -> impl Iterator<Item = &str> {
+        self.state.acquaintances.iter().flat_map(|old| &old.members).map(|member| &*member.profile.address)
+    }
+
+    /// Whether there is a segment, be it empty or unreadable. Call it before the first append.
+    pub fn has_files(&self) -> bool {
+        self.state.segment > 0
+    }
+}
