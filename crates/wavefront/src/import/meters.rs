@@ -41,8 +41,8 @@ impl<'a> Meters<'a> {
             let lower = wanted.trim().to_lowercase();
             let hint = match self.signals.keys().filter(|other| other.to_lowercase() == lower).min() {
                 Some(other) => format!(", but it has {other:?}: letter case counts in names"),
-                None if told.is_some() => String::new(),
-                None => ": name this meter's with --source or --map METER=SOURCE, or choose others with --only".into(),
+                None if told.is_some() || name.trim().is_empty() => String::new(),
+                None => ": give this meter one with --source or --map, or leave it out with --only or --ignore".into(),
             };
             bail!("the graph has no source {}{hint}", excerpt(wanted));
         };

@@ -33,8 +33,10 @@ pub fn separator(text: &str) -> Option<u8> {
 
 pub fn read(text: &str, separator: u8, options: &Options, meters: &mut Meters, draft: &mut Draft) -> Result<()> {
     ensure!(options.interval_end.is_none(), "NEM12 gives its own intervals: leave out --interval-end");
+    // The format has points. Only a spreadsheet brings in commas.
+    let has_commas = separator != b',' && text.contains(',');
     let shown = || rows(text, separator).find_map(|row| row.cells().find_map(Decimal::shown_by));
-    let decimal = options.decimal.or((separator == b',').then_some(Decimal::Point)).or_else(shown);
+    let decimal = options.decimal.or((!has_commas).then_some(Decimal::Point)).or_else(shown);
     let numbers = Numbers::new(decimal, separator);
     let mut file = Nem12 { options, meters, numbers, created: 0, channel: None, days: HashMap::new() };
     let mut records = rows(text, separator).skip_while(|row| !matches!(row.cell(0), "100" | "200")).peekable();

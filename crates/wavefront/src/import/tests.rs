@@ -267,6 +267,7 @@ fn nem12_is_read_with_its_qualities_and_revisions() {
     ];
     means(NEM12, flags, &read);
     means(&NEM12.replace(',', ";").replace('.', ","), flags, &read);
+    means(&NEM12.replace(',', "\t").replace(".5", "0.500"), flags, &read);
     means(NEM12.split_once('\n').unwrap().1, flags, &read);
     means(
         NEM12,

@@ -1,0 +1,1 @@
+"""Real meter files, imported as they are. `checks/real-meters` fetches them and runs this."""
