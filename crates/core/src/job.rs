@@ -141,6 +141,14 @@ impl Default for Progress {
 }
 
 impl Progress {
+    /// Runs an author's code for this signal where the watchdog sees it.
+    pub(crate) fn watch<T>(&self, signal: SignalId, work: impl FnOnce() -> T) -> T {
+        self.reactor.store(signal.0, Relaxed);
+        let outcome = work();
+        self.reactor.store(u32::MAX, Relaxed);
+        outcome
+    }
+
     /// The reactor whose code runs at this moment, and in which wave.
     pub fn running(&self) -> Option<(SignalId, Wave)> {
         let reactor = self.reactor.load(Relaxed);

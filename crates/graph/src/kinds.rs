@@ -7,7 +7,8 @@ pub use identity::{Code, check_code};
 use crate::author::ports::Port;
 use crate::runner::{self, Migration, Recipe, Tuned};
 use crate::state::Codec;
-use crate::{Data, Error, Ports, Reactor, Result, ValueType};
+use crate::zones::{Rules, Zones};
+use crate::{Custom, Data, Error, Ports, Reactor, Result, Value, ValueType};
 use identity::{kind_entry, type_entry};
 use serde::de::DeserializeOwned;
 use std::any::TypeId;
@@ -26,11 +27,16 @@ struct Registry {
     types: BTreeMap<&'static str, ValueType>,
     /// Between Rust types: from, to.
     migrations: Vec<(TypeId, TypeId, Migration)>,
+    /// Between value types, by their names: from, to.
+    conversions: BTreeMap<(&'static str, &'static str), Conversion>,
+    zones: Zones,
     /// The names of the code that came with Wavefront and was not replaced, as in [`Kinds::code_ids`].
     built_in: BTreeSet<String>,
     /// Every hello between nodes carries these.
     code_ids: OnceLock<Vec<(String, u64)>>,
 }
+
+type Conversion = Arc<dyn Fn(&Value) -> Result<Value> + Send + Sync>;
 
 /// One Rust type under one name.
 #[derive(Clone)]
@@ -88,6 +94,33 @@ impl Kinds {
         let migration = (TypeId::of::<Old>(), TypeId::of::<New>(), runner::migration(convert));
         self.edit().migrations.push(migration);
         self
+    }
+
+    /// Lets a signal keep its value when a change of the graph gives it the type `New` in place of `Old`. Adds both
+    /// types, which must have different names. An error or a panic refuses the change.
+    #[must_use]
+    pub fn type_migration<Old: Custom, New: Custom>(self, convert: fn(Old) -> Result<New>) -> Self {
+        assert_ne!(Old::NAME, New::NAME, "the new type needs a name of its own");
+        let conversion = move |value: &Value| runner::guarded(|| convert(Old::from_value(value)?)?.into_value());
+        let mut kinds = self.value_type::<Old>().value_type::<New>();
+        kinds.edit().conversions.insert((Old::NAME, New::NAME), Arc::new(conversion));
+        kinds
+    }
+
+    /// Adds rules for a time zone, from a TZif file such as those in `/usr/share/zoneinfo`. They count if `version`
+    /// sorts after that of the bundled IANA database, as `2027a` does after `2026c`.
+    #[must_use]
+    pub fn time_zone(mut self, name: &str, version: &str, tzif: &[u8]) -> Self {
+        self.edit().zones.insert(name.to_ascii_lowercase(), Rules::new(name, version, tzif.to_vec().into()));
+        self
+    }
+
+    pub(crate) fn zones(&self) -> &Zones {
+        &self.0.zones
+    }
+
+    pub(crate) fn conversion(&self, from: ValueType, to: ValueType) -> Option<&Conversion> {
+        self.0.conversions.get(&(from.name(), to.name()))
     }
 
     fn edit(&mut self) -> &mut Registry {

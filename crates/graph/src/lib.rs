@@ -46,6 +46,7 @@ pub mod standard;
 mod state;
 mod time;
 mod value;
+mod zones;
 
 #[doc(hidden)]
 pub use append::append;
@@ -64,7 +65,7 @@ pub use exact::{ExactSum, FloatSum, IntSum, Number};
 pub use folded::{Folded, IdRuns};
 pub use graph::change::ChangePlan;
 #[doc(hidden)]
-pub use graph::codec::FoldedGraph;
+pub use graph::codec::{Extras, FoldedGraph};
 pub use graph::pattern::pattern_matches;
 #[doc(hidden)]
 pub use graph::tables::Lists;

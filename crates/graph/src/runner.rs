@@ -124,11 +124,10 @@ impl<'a> Stored<'a> {
     }
 
     fn load<R: Reactor>(&self, codec: Codec) -> Result<R> {
-        if self.version == R::VERSION {
-            return codec.load(&self.form, self.bytes);
+        if self.version != R::VERSION {
+            return Err(Error::new(format!("it is of version {}, not {}: {NEW_KIND}", self.version, R::VERSION)));
         }
-        let refusal = || Err(Error::new(format!("it is of version {}, not {}: {NEW_KIND}", self.version, R::VERSION)));
-        R::upgrade(self.version, self.bytes).unwrap_or_else(refusal)
+        codec.load(&self.form, self.bytes)
     }
 }
 

@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use std::path::Path;
 use std::process::ExitCode;
-use wavefront_graph::{Data, Graph, GraphSpec, Kinds, Reactor};
+use wavefront_graph::{Custom, Data, Graph, GraphSpec, Kinds, Reactor};
 
 /// The whole `wavefront` command line, with this program's own reactor kinds and graph.
 #[must_use = "nothing runs until `main` is called"]
@@ -38,6 +38,11 @@ impl App {
     /// Keeps a reactor's state when a change of the graph gives it the kind `New` in place of `Old`.
     pub fn migration<Old: Reactor, New: Reactor>(self, convert: fn(Old) -> crate::Result<New>) -> Self {
         Self { kinds: self.kinds.migration(convert), ..self }
+    }
+
+    /// Keeps a signal's value when a change of the graph gives it the type `New` in place of `Old`.
+    pub fn type_migration<Old: Custom, New: Custom>(self, convert: fn(Old) -> crate::Result<New>) -> Self {
+        Self { kinds: self.kinds.type_migration(convert), ..self }
     }
 
     /// Adds a type for sources that no kind mentions.

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode, Stdio};
 use wavefront::local::ClusterFile;
-use wavefront::{App, Custom, Input, Level, Reactor, Result, View, Wave};
+use wavefront::{App, Custom, Error, Input, Level, Reactor, Result, View, Wave};
 
 /// A state that takes in updates, and shows a number.
 trait Memory: Default + Serialize + DeserializeOwned + Send + 'static {
@@ -134,6 +134,20 @@ impl Custom for OrderInEuros {
 }
 
 #[derive(Default, Serialize, Deserialize)]
+struct Priced {
+    amount: i64,
+    currency: String,
+}
+
+impl Custom for Priced {
+    const NAME: &str = "priced";
+}
+
+fn price(Order { cents }: Order) -> Result<Priced> {
+    if cents < 0 { Err(Error::new("a credit")) } else { Ok(Priced { amount: cents, currency: "EUR".into() }) }
+}
+
+#[derive(Default, Serialize, Deserialize)]
 struct Ratio {
     of_itself: f64,
 }
@@ -168,7 +182,7 @@ fn program() -> App {
         .kind::<Keeps<Dives>>("dives")
         .kind::<Keeps<Sinks>>("sinks")
         .kind::<Divides>("divides");
-    let app = if build == "euros" { app.value_type::<OrderInEuros>() } else { app.value_type::<Order>() };
+    let app = if build == "euros" { app.value_type::<OrderInEuros>() } else { app.type_migration(price) };
     match &*build {
         "unsigned" => app.kind::<Keeps<Unsigned>>("account"),
         "swapped" => app.kind::<Keeps<Swapped>>("account"),
@@ -237,6 +251,28 @@ fn changed_code_is_refused_by_name() {
     assert_eq!(cluster.node(2).values("*"), values);
 }
 
+fn a_type_is_migrated_in_one_wave() {
+    let cluster = cluster_of(&[]);
+    let (node, graph) = (cluster.node(0), json!({"graph": {"sources": [{"name": "order", "type": "priced"}]}}));
+    let apply = || node.call("POST", "/v1/graph", &graph.to_string());
+    node.write(1, "order", json!({"cents": -5}));
+    let (status, refusal) = apply();
+    let message = refusal["message"].as_str().unwrap_or_default();
+    assert!(status == 400 && message.contains("\"order\"") && message.contains("a credit"), "{refusal}");
+
+    let before = node.write(2, "order", json!({"cents": 5}));
+    back_up(&cluster);
+    let mut live = cluster.node(1).subscribe(&format!("signals=order&after={before}"));
+    let (status, report) = apply();
+    assert_eq!((status, &report["plan"]["migrated"]), (200, &json!(["order"])), "{report}");
+    let converted = json!({"order": {"amount": 5, "currency": "EUR"}});
+    for frame in [live.frame(), cluster.node(2).subscribe(&format!("signals=order&after={before}")).frame()] {
+        assert_eq!((&frame["wave"], &frame["values"]), (&report["wave"], &converted));
+    }
+    assert_eq!(node.get(&format!("/v1/read?signals=order&wave={before}"))["values"]["order"], json!({"cents": 5}));
+    assert_eq!(node.try_write(3, json!([{"source": "order", "value": {"cents": 5}}])).0, 400);
+}
+
 fn awkward_states_work_or_fail_alone() {
     let broken = [
         ("chain", 1_000_000, "levels deep"),
@@ -279,6 +315,7 @@ fn main() -> ExitCode {
     }
     std::thread::scope(|scope| {
         scope.spawn(changed_code_is_refused_by_name);
+        scope.spawn(a_type_is_migrated_in_one_wave);
         scope.spawn(awkward_states_work_or_fail_alone);
     });
     ExitCode::SUCCESS

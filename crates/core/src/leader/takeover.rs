@@ -227,6 +227,9 @@ impl Leader {
                 .inspect_err(|cause| cx.output(crate::Output::Halt(Err(cause.clone()))))?,
         };
         latest.program.complete(&program);
+        for zone in program.graph().outdated_zones() {
+            cx.warn("zone_outdated", format!("this program has newer rules for {zone}: apply the graph again"));
+        }
         let (mut ledger, shards) = (Ledger::decode(&latest.ledger)?, latest.intakes.len());
         let (term, mut lineage) = (roster.version.0, latest.lineage.clone());
         for block in &blocks {

@@ -25,6 +25,8 @@ pub struct Bridge {
     fresh: Vec<SignalId>,
     /// Those whose state is converted to another kind's, rising.
     migrated: Vec<SignalId>,
+    /// Those whose value is converted to another type, rising.
+    converted: Vec<SignalId>,
 }
 
 /// A job: makes the next program, and tries it on the latest checkpoint.
@@ -101,8 +103,12 @@ impl Bridge {
                 None => fresh.push(signal),
             }
         }
-        let migrated = migrated.iter().filter_map(|name| new.graph.find(name)).collect();
-        Self { packed: new.pack(), old, new, heirs, fresh, migrated }
+        let migrated: Vec<_> = migrated.iter().filter_map(|name| new.graph.find(name)).collect();
+        let is_converted = |&signal: &SignalId| {
+            new.graph.predecessor(signal, &old.graph).is_some_and(|was| new.graph.converts(signal, &old.graph, was))
+        };
+        let converted = migrated.iter().copied().filter(is_converted).collect();
+        Self { packed: new.pack(), old, new, heirs, fresh, migrated, converted }
     }
 
     pub fn keeps_state(&self, name: &str) -> bool {
@@ -117,7 +123,13 @@ impl Bridge {
         for (id, state) in (0..).zip(cells) {
             for (signal, state) in cell::unpack(state)? {
                 if let Some(heir) = self.heirs[signal.index()].filter(|_| self.old.cell_of(signal) == id) {
-                    known[heir.index()] = Some(state);
+                    known[heir.index()] = Some(match self.converted.binary_search(&heir) {
+                        Ok(_) => {
+                            let carry = || graph.carry_state(heir, &self.old.graph, signal, state);
+                            progress.watch(heir, carry).map_err(|error| error.to_string())?
+                        }
+                        Err(_) => state,
+                    });
                 }
             }
         }
@@ -148,7 +160,9 @@ impl Bridge {
             state if graph.is_source(signal) || self.new.cell_of(signal) as usize == id => (signal, state.clone()),
             import => (signal, SignalState { value: import.value.clone(), state: vec![], trail: 0 }),
         };
-        let fresh = self.fresh.iter().copied().filter(|&signal| self.new.cell_of(signal) as usize == id);
+        // Sinks must hear of a converted value, as of a new signal.
+        let fresh =
+            self.fresh.iter().chain(&self.converted).copied().filter(|&signal| self.new.cell_of(signal) as usize == id);
         cell::pack_with_fresh(&held.into_iter().map(state_of).collect::<Vec<_>>(), &fresh.collect::<Vec<_>>())
     }
 
@@ -160,7 +174,9 @@ impl Bridge {
                 let before = self.old.routes[run.route as usize].sources()[update.place];
                 let source = self.heirs[before.index()].map_or_else(|| new.source(old.name(before)), Ok);
                 let source = source.map_err(|error| error.to_string())?;
-                let value = new.admit(source, update.value).map_err(|error| error.to_string())?;
+                let value =
+                    new.carry_value(source, old, before, update.value).and_then(|value| new.admit(source, value));
+                let value = value.map_err(|error| error.to_string())?;
                 updates.push(Update { source, key: update.key, value, at_ms: update.at_ms, revision: update.revision });
             }
         }

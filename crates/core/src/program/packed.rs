@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 use std::sync::Arc;
-use wavefront_graph::{Code, FoldedGraph, Graph, Kinds};
+use wavefront_graph::{Code, Extras, FoldedGraph, Graph, Kinds};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Begins the bytes, before their checksum. Without it they are of the first form: a zstd frame of the graph and its cut.
@@ -23,8 +23,9 @@ pub struct PackedProgram {
 
 impl Program {
     pub(crate) fn pack(&self) -> PackedProgram {
-        let plain =
-            crate::encode(&(self.graph.fold(), self.nodes, &self.removed, &self.cells, &self.routes, &self.index));
+        let graph = self.graph.fold();
+        let mut plain = crate::encode(&(&graph, self.nodes, &self.removed, &self.cells, &self.routes, &self.index));
+        graph.extras.append_to(&mut plain);
         let frame = zstd::bulk::compress(&plain, 0).expect("there is memory for it");
         let compressed = [FOLDED, &xxh3_64(&frame).to_le_bytes(), &frame].concat().into();
         PackedProgram { epoch: self.epoch, code: self.graph.code_ids(), compressed }
@@ -55,8 +56,9 @@ impl PackedProgram {
         let Some(checked) = self.compressed.strip_prefix(FOLDED) else { return self.unpack_first_form(kinds) };
         let frame = checked.split_first_chunk().filter(|(sum, frame)| xxh3_64(frame).to_le_bytes() == **sum);
         let plain = decompress(frame.ok_or_else(damaged)?.1)?;
-        let (graph, nodes, removed, cells, routes, index): (FoldedGraph, _, _, _, _, _) =
-            postcard::from_bytes(&plain).map_err(|_| damaged())?;
+        let ((mut graph, nodes, removed, cells, routes, index), rest): ((FoldedGraph, _, _, _, _, _), _) =
+            postcard::take_from_bytes(&plain).map_err(|_| damaged())?;
+        graph.extras = Extras::read(rest).map_err(|error| error.to_string())?;
         let graph = match kinds.check_stored(&self.code) {
             Ok(()) => graph.open(kinds),
             Err(_) => Graph::decode(&graph.encode(), kinds),

@@ -76,3 +76,20 @@ fn a_stored_program_opens() {
     assert_eq!(program.batch("writer", 1, &updates).entry, made.program.batch("writer", 1, &updates).entry);
     assert_eq!((program.graph_id(), program.cell_of(updates[0].source)), (made.program.graph_id(), 0));
 }
+
+/// Format 1 had the version of the time zone database in the hashes of the calendar's kinds, and no rules.
+#[test]
+fn a_program_from_another_time_zone_database_opens_and_gets_rules() {
+    let spec = r#"{"reactors": [{"name": "price", "kind": "tariff", "params": {"zone": "Europe/Oslo", "price": 1}}]}"#;
+    let graph = Graph::new(&GraphSpec::from_json(spec).unwrap(), &Kinds::standard()).unwrap();
+    let plain = crate::encode(&(graph.encode_as_written(), plan::cut(&graph, 1), 1_usize, Vec::<String>::new()));
+    let code = vec![("kind tariff", 2025_u64), ("type int", 0)];
+    let stored = crate::encode(&(0_u64, code, zstd::bulk::compress(&plain, 0).unwrap()));
+    let mut packed: PackedProgram = postcard::from_bytes(&stored).unwrap();
+    packed.complete(&packed.unpack(graph.kinds()).unwrap());
+
+    let newer = Kinds::standard().time_zone("Europe/Oslo", "9999a", b"never read");
+    let reopened = packed.unpack(&newer).unwrap();
+    assert_eq!(reopened.graph.encode(), graph.encode());
+    assert_eq!(reopened.graph.outdated_zones().len(), 1);
+}

@@ -35,12 +35,6 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
     fn cost_ns(_params: &Self::Params, inputs: usize) -> u64 {
         40 + 4 * inputs as u64
     }
-
-    /// Lets a standard kind read what an earlier release of Wavefront saved, in postcard, under a lower `VERSION`.
-    #[doc(hidden)]
-    fn upgrade(_version: u32, _state: &[u8]) -> Option<Result<Self>> {
-        None
-    }
 }
 
 /// The wave in which a reactor runs, and the reactor's params.

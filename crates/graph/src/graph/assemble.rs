@@ -6,6 +6,7 @@ use super::section::{FoldedSection, SECTION_LEN, Sheet, add_run};
 use super::{Graph, Setup, Signals, SourceSetup, limits, order};
 use crate::error::excerpt;
 use crate::kinds::Kind;
+use crate::zones::{Atlas, Zones};
 use crate::{Error, GraphError, Kinds, Merge, ReactorSpec, Result, SignalId, SourceSpec, Value, ValueType};
 use bytes::Bytes;
 use std::borrow::Borrow;
@@ -17,8 +18,10 @@ pub(crate) fn from_entries(
     sources: impl ExactSizeIterator<Item = Result<impl Borrow<SourceSpec>, GraphError>>,
     reactors: impl ExactSizeIterator<Item = Result<impl Borrow<ReactorSpec>, GraphError>>,
     kinds: &Kinds,
+    zones_in_force: Zones,
 ) -> Result<Graph, GraphError> {
-    let mut assembly = Assembly::new(kinds, sources.len() + reactors.len())?;
+    let atlas = Atlas::after(kinds.zones(), zones_in_force);
+    let mut assembly = Assembly::new(kinds, atlas, sources.len() + reactors.len())?;
     let mut source_setups = BTreeMap::new();
     for source in sources {
         let source = source?;
@@ -47,6 +50,7 @@ pub(crate) fn from_entries(
 /// Takes all sources, then the reactors, each after its inputs.
 pub(super) struct Assembly<'a> {
     kinds: &'a Kinds,
+    atlas: Atlas,
     register: Register,
     sources: usize,
     source_setups: Vec<SourceSetup>,
@@ -65,13 +69,14 @@ pub(super) struct Assembly<'a> {
 }
 
 impl<'a> Assembly<'a> {
-    pub fn new(kinds: &'a Kinds, signals: usize) -> Result<Self, GraphError> {
+    pub fn new(kinds: &'a Kinds, atlas: Atlas, signals: usize) -> Result<Self, GraphError> {
         if signals > limits::SIGNALS_MAX {
             let limit = limits::SIGNALS_MAX;
             return Err(GraphError::new(format!("the graph has {signals} signals, over the limit of {limit}")));
         }
         Ok(Self {
             kinds,
+            atlas,
             register: Register::with_capacity(signals),
             sources: 0,
             source_setups: Vec::new(),
@@ -174,7 +179,7 @@ impl<'a> Assembly<'a> {
         if let Some(&setup) = known.get(params) {
             return Ok(setup);
         }
-        let (setup, place) = (Setup::tuned(self.kinds, kind, params)?, self.setups.len() as u32);
+        let (setup, place) = (Setup::tuned(self.kinds, &mut self.atlas, kind, params)?, self.setups.len() as u32);
         known.insert(setup.params.clone(), place);
         self.setups.push(setup);
         Ok(place)
@@ -192,10 +197,10 @@ impl<'a> Assembly<'a> {
         if !self.runs.is_empty() {
             self.close_section();
         }
-        let Self { kinds, register, sources, source_setups, setups, sections, .. } = self;
+        let Self { kinds, atlas, register, sources, source_setups, setups, sections, .. } = self;
         let directory = Directory::new(register.names.packed(), &register.hashes);
         let signals = Signals { len: register.len(), sources, sections, directory };
-        Ok(Graph::of(kinds, source_setups, setups, signals))
+        Ok(Graph::of(kinds, atlas.into_used(), source_setups, setups, signals))
     }
 }
 

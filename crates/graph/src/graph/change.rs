@@ -1,6 +1,7 @@
 //! What it takes to go from one graph to another. Signals are matched by name.
 
-use crate::{Graph, SignalId};
+use super::Setup;
+use crate::{Graph, GraphError, SignalId, SignalState, Value};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -11,11 +12,11 @@ pub struct ChangePlan {
     pub removed: Vec<String>,
     /// Their kind, type or merge differs, so they start afresh.
     pub replaced: Vec<String>,
-    /// Their kind differs, and a [migration](crate::Kinds::migration) converts their state.
+    /// Their kind or type differs, and a [migration](crate::Kinds::migration) converts their state.
     pub migrated: Vec<String>,
     /// Their inputs differ. They keep their state.
     pub rewired: Vec<String>,
-    /// Their params or `initial` differ. They keep their state.
+    /// Their params, the rules of their time zones or `initial` differ. They keep their state.
     pub retuned: Vec<String>,
     /// Those of `removed` and `replaced` that have state to lose: sources, and reactors that save any field.
     pub drops_state: Vec<String>,
@@ -37,7 +38,7 @@ impl Graph {
             }
             let is_retuned = match new.is_source(id) {
                 true => self.initial(old) != new.initial(id),
-                false => self.setup(old).params != new.setup(id).params,
+                false => tuning(self.setup(old)) != tuning(new.setup(id)),
             };
             plan.retuned.extend(is_retuned.then(name));
         }
@@ -51,13 +52,47 @@ impl Graph {
 
     /// The signal of the `old` graph whose saved state [`Engine::new`](crate::Engine::new) takes for this one.
     pub fn predecessor(&self, id: SignalId, old: &Graph) -> Option<SignalId> {
-        let migrates = |shape| !self.is_source(id) && self.setup(id).migration_from(shape).is_some();
-        old.find(self.name(id)).filter(|&found| old.shape(found) == self.shape(id) || migrates(old.shape(found)))
+        let migrates = |found| match self.is_source(id) {
+            true => old.is_source(found) && self.converts(id, old, found),
+            false => self.setup(id).migration_from(old.shape(found)).is_some(),
+        };
+        old.find(self.name(id)).filter(|&found| old.shape(found) == self.shape(id) || migrates(found))
+    }
+
+    /// Whether a [migration](crate::Kinds::type_migration) converts the values of the signal that this one `was`.
+    pub fn converts(&self, id: SignalId, old: &Graph, was: SignalId) -> bool {
+        self.kinds.conversion(old.value_type(was), self.value_type(id)).is_some()
+    }
+
+    /// A value of the signal that this one `was`, in this one's type.
+    pub fn carry_value(&self, id: SignalId, old: &Graph, was: SignalId, value: Value) -> Result<Value, GraphError> {
+        let value_type = self.value_type(id);
+        let conversion = self.kinds.conversion(old.value_type(was), value_type).filter(|_| !value.is_error());
+        let Some(convert) = conversion else { return Ok(value) };
+        convert(&value).map_err(|error| {
+            let problem = format!("the migration to type {} failed: {error}", value_type.name());
+            GraphError::about(self.role(id), self.name(id), problem)
+        })
+    }
+
+    /// As [`carry_value`](Self::carry_value), for all values in a saved state.
+    pub fn carry_state(
+        &self,
+        id: SignalId,
+        old: &Graph,
+        was: SignalId,
+        state: SignalState,
+    ) -> Result<SignalState, GraphError> {
+        Ok(SignalState { value: self.carry_value(id, old, was, state.value)?, ..state })
     }
 
     fn input_names(&self, id: SignalId) -> impl Iterator<Item = &str> {
         self.inputs(id).iter().map(|&input| self.name(input))
     }
+}
+
+fn tuning(setup: &Setup) -> (&str, u32) {
+    (&setup.params, setup.zone_updates)
 }
 
 impl ChangePlan {

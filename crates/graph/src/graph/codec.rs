@@ -4,6 +4,7 @@ use super::assemble::Assembly;
 use super::packed::{NameReader, read_inputs};
 use super::section::{FoldedSection, add_run, each_setup};
 use super::{Setup, Signals, SourceSetup};
+use crate::zones::{Atlas, Zones};
 use crate::{Error, Graph, GraphError, Kinds, Merge, Value};
 use serde::{Deserialize, Serialize};
 
@@ -32,23 +33,59 @@ pub struct FoldedGraph {
     /// Each with its kind's name and hash, and its params.
     setups: Vec<(String, u32, String)>,
     signals: Signals,
+    /// They are stored after all that format 1 stored.
+    #[serde(skip)]
+    pub extras: Extras,
+}
+
+/// What format 1 did not have. With nothing in it, it takes no bytes.
+#[derive(Default)]
+pub struct Extras {
+    zones: Zones,
+}
+
+/// Stored, so variants may only be appended.
+#[derive(Serialize, Deserialize)]
+enum Extra {
+    Zones(Zones),
+}
+
+impl Extras {
+    pub fn append_to(&self, out: &mut Vec<u8>) {
+        for extra in [(!self.zones.is_empty()).then(|| Extra::Zones(self.zones.clone()))].iter().flatten() {
+            crate::append::append(out, extra).expect("text and numbers encode");
+        }
+    }
+
+    pub fn read(mut bytes: &[u8]) -> Result<Self, GraphError> {
+        let mut extras = Self::default();
+        while !bytes.is_empty() {
+            let extra;
+            (extra, bytes) = postcard::take_from_bytes(bytes).map_err(|_| damaged())?;
+            match extra {
+                Extra::Zones(zones) => extras.zones = zones,
+            }
+        }
+        Ok(extras)
+    }
 }
 
 impl FoldedGraph {
     /// The kinds must have the graph's [code](Graph::code_ids). For any others, decode its encoding.
     pub fn open(self, kinds: &Kinds) -> Result<Graph, GraphError> {
+        let mut atlas = Atlas::pinned(kinds.zones(), self.extras.zones);
         let source_setup =
             |(type_name, merge, initial): (String, _, _)| SourceSetup::new(kinds, &type_name, merge, Some(initial));
         let setup = |(name, hash, params): (String, u32, String)| {
             // Forms with the same types differ in their params, and the first that took them was chosen.
             let forms = kinds.forms(&name)?.iter().filter(|form| form.hash() == hash);
-            let tuned = forms.map(|form| Setup::tuned(kinds, form, &params)).reduce(Result::or);
+            let tuned = forms.map(|form| Setup::tuned(kinds, &mut atlas, form, &params)).reduce(Result::or);
             tuned.unwrap_or_else(|| Err(Error::new(format!("{name} has other types"))))
         };
         let refusal = |problem| GraphError::new(format!("the graph does not suit this program: {problem}"));
         let source_setups = self.source_setups.into_iter().map(source_setup).collect::<Result<_, _>>();
         let setups = self.setups.into_iter().map(setup).collect::<Result<_, _>>();
-        Ok(Graph::of(kinds, source_setups.map_err(refusal)?, setups.map_err(refusal)?, self.signals))
+        Ok(Graph::of(kinds, atlas.into_used(), source_setups.map_err(refusal)?, setups.map_err(refusal)?, self.signals))
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -71,7 +108,9 @@ impl FoldedGraph {
             names: &names,
             inputs: &inputs,
         };
-        postcard::to_stdvec(&encoded).expect("text and numbers encode")
+        let mut bytes = postcard::to_stdvec(&encoded).expect("text and numbers encode");
+        self.extras.append_to(&mut bytes);
+        bytes
     }
 }
 
@@ -83,6 +122,7 @@ impl Graph {
             source_setups: self.source_setups.iter().map(source_setup).collect(),
             setups: self.setups.iter().map(|it| (it.kind.name.clone(), it.kind_hash, it.params.to_string())).collect(),
             signals: self.signals.clone(),
+            extras: Extras { zones: self.zones.clone() },
         }
     }
 
@@ -90,14 +130,22 @@ impl Graph {
         self.fold().encode()
     }
 
+    /// Without the rules of its time zones, so that every program makes the same of one graph file.
+    pub fn encode_as_written(&self) -> Vec<u8> {
+        let mut folded = self.fold();
+        folded.extras.zones.clear();
+        folded.encode()
+    }
+
     /// Checks the graph again, against this program's kinds. Signals keep their ids.
     pub fn decode(bytes: &[u8], kinds: &Kinds) -> Result<Self, GraphError> {
         let (mut encoded, rest): (Encoded, _) = postcard::take_from_bytes(bytes).map_err(|_| damaged())?;
         let signals = encoded.runs.iter().map(|&(_, len)| len as usize).sum();
-        if encoded.format != FORMAT || encoded.sources > signals || signals > encoded.names.len() || !rest.is_empty() {
+        if encoded.format != FORMAT || encoded.sources > signals || signals > encoded.names.len() {
             return Err(damaged());
         }
-        let mut assembly = Assembly::new(kinds, signals)?;
+        let extras = Extras::read(rest)?;
+        let mut assembly = Assembly::new(kinds, Atlas::pinned(kinds.zones(), extras.zones), signals)?;
         let source_setups = encoded.source_setups.len() as u32;
         for (type_name, merge, initial) in encoded.source_setups {
             let refusal = |problem| GraphError::new(format!("a source does not suit this program: {problem}"));

@@ -16,6 +16,7 @@ pub(crate) mod tables;
 
 pub(crate) use setup::{Setup, SourceSetup};
 
+use crate::zones::{Atlas, Zones};
 use crate::{GraphError, GraphSpec, Kinds, Merge, ReactorSpec, SignalId, SourceSpec, Value, ValueType};
 use directory::Directory;
 use packed::{NameReader, read_inputs};
@@ -34,6 +35,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 /// Sources keep the order of the spec. So do reactors, except that each comes after its inputs.
 pub struct Graph {
     kinds: Kinds,
+    zones: Zones,
     source_setups: Vec<SourceSetup>,
     has_only_int_sources: bool,
     setups: Vec<Setup>,
@@ -59,13 +61,36 @@ struct Readers {
 impl Graph {
     /// Checks a spec. An error names the signal at fault, and its line if the spec was read from text.
     pub fn new(spec: &GraphSpec, kinds: &Kinds) -> Result<Self, GraphError> {
-        assemble::from_entries(spec.sources.iter().map(Ok), spec.reactors.iter().map(Ok), kinds)
+        Self::with_zones(spec, kinds, Zones::new())
+    }
+
+    /// As [`Graph::new`], for a graph that is to replace this one. Time zones keep their rules, unless this program
+    /// has newer ones.
+    pub fn successor(&self, spec: &GraphSpec) -> Result<Self, GraphError> {
+        Self::with_zones(spec, &self.kinds, self.zones.clone())
+    }
+
+    fn with_zones(spec: &GraphSpec, kinds: &Kinds, zones: Zones) -> Result<Self, GraphError> {
+        assemble::from_entries(spec.sources.iter().map(Ok), spec.reactors.iter().map(Ok), kinds, zones)
             .map_err(|error| spec.origin.locate(error))
     }
 
-    fn of(kinds: &Kinds, source_setups: Vec<SourceSetup>, setups: Vec<Setup>, signals: Signals) -> Self {
+    /// The time zones whose rules a [successor](Self::successor) would update.
+    pub fn outdated_zones(&self) -> Vec<String> {
+        Atlas::after(self.kinds.zones(), self.zones.clone()).outdated()
+    }
+
+    fn of(kinds: &Kinds, zones: Zones, source_setups: Vec<SourceSetup>, setups: Vec<Setup>, signals: Signals) -> Self {
         let has_only_int_sources = source_setups.iter().all(|setup| setup.value_type.name() == "int");
-        Self { kinds: kinds.clone(), source_setups, has_only_int_sources, setups, signals, readers: OnceLock::new() }
+        Self {
+            kinds: kinds.clone(),
+            zones,
+            source_setups,
+            has_only_int_sources,
+            setups,
+            signals,
+            readers: OnceLock::new(),
+        }
     }
 
     /// The number of signals.
@@ -303,7 +328,8 @@ impl Graph {
 
     /// A hash of a reactor's kind, params and inputs, which means the same in another graph.
     pub(crate) fn wiring(&self, reactor: SignalId) -> u32 {
-        let params = xxh3_64_with_seed(self.setup(reactor).params.as_bytes(), self.shape(reactor));
+        let Setup { params, zone_updates, .. } = self.setup(reactor);
+        let params = xxh3_64_with_seed(params.as_bytes(), self.shape(reactor) ^ u64::from(*zone_updates) << 32);
         let add = |hash, &input| xxh3_64_with_seed(self.name(input).as_bytes(), hash ^ self.shape(input));
         self.inputs(reactor).iter().fold(params, add) as u32
     }

@@ -3,7 +3,8 @@
 use super::limits;
 use crate::error::excerpt;
 use crate::kinds::Kind;
-use crate::runner::{Migration, Recipe};
+use crate::runner::{Migration, Recipe, guarded};
+use crate::zones::Atlas;
 use crate::{Data, Error, Kinds, Merge, Result, Value, ValueType};
 use std::sync::Arc;
 
@@ -41,16 +42,19 @@ pub(crate) struct Setup {
     pub recipe: Arc<dyn Recipe>,
     /// From the other kinds with these hashes.
     pub migrations: Vec<(u32, Migration)>,
+    /// Changes with the rules of the time zones in its params.
+    pub zone_updates: u32,
 }
 
 impl Setup {
     pub fn new(kind: Arc<Kind>, params: &str, recipe: Arc<dyn Recipe>) -> Self {
-        Self { kind_hash: kind.hash(), kind, params: params.into(), recipe, migrations: Vec::new() }
+        Self { kind_hash: kind.hash(), kind, params: params.into(), recipe, migrations: Vec::new(), zone_updates: 0 }
     }
 
-    pub fn tuned(kinds: &Kinds, kind: &Arc<Kind>, params: &str) -> Result<Self> {
-        let recipe = (kind.tune)(&serde_json::from_str(params)?, kind.codec)?;
-        Ok(Self { migrations: kinds.migrations_to(kind), ..Self::new(kind.clone(), params, recipe) })
+    pub fn tuned(kinds: &Kinds, atlas: &mut Atlas, kind: &Arc<Kind>, params: &str) -> Result<Self> {
+        let json = serde_json::from_str(params)?;
+        let (recipe, zone_updates) = atlas.open(|| guarded(|| (kind.tune)(&json, kind.codec)));
+        Ok(Self { migrations: kinds.migrations_to(kind), zone_updates, ..Self::new(kind.clone(), params, recipe?) })
     }
 
     pub fn migration_from(&self, shape: u64) -> Option<&Migration> {

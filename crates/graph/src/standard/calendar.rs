@@ -1,15 +1,15 @@
-//! Local time. The zone data is the build's own, never the machine's, so that all copies of a reactor agree.
+//! Local time. A zone's rules are the graph's own, never the machine's, so that all copies of a reactor agree.
 
 use crate::{Error, Result};
 use jiff::civil::DateTime;
-use jiff::tz::{TimeZone, TimeZoneDatabase};
+use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
 use serde::{Deserialize, Serialize};
 use std::str::FromStr;
 
 pub(super) const MINUTE_MS: u64 = 60_000;
 
-/// A time zone by its IANA name, such as `Europe/Oslo`.
+/// A time zone by its IANA name, such as `Europe/Oslo`. Only in params does it have the rules that all nodes agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Zone(TimeZone);
@@ -43,8 +43,7 @@ impl FromStr for Zone {
     type Err = Error;
 
     fn from_str(name: &str) -> Result<Self> {
-        let zone = TimeZoneDatabase::bundled().get(name).ok().filter(|zone| zone.iana_name().is_some());
-        zone.map(Self).ok_or_else(|| Error::new(format!("unknown time zone {name:?}: use a name like \"Europe/Oslo\"")))
+        crate::zones::find(name).map(Self)
     }
 }
 

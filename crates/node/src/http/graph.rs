@@ -8,7 +8,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use wavefront_core::{Apply, Program, Refusal, Wave};
-use wavefront_graph::{ChangePlan, Graph, GraphSpec};
+use wavefront_graph::{ChangePlan, GraphSpec};
 
 const GRAPH_BYTES_MAX: usize = 256 << 20;
 
@@ -67,9 +67,8 @@ fn plan(program: &Program, body: &[u8]) -> Result<(ChangeReport, Option<Apply>),
         Ok(text) => GraphSpec::from_toml(&text),
         Err(_) => GraphSpec::from_json(graph.get()),
     };
-    let graph = spec
-        .and_then(|spec| Graph::new(&spec, program.graph().kinds()))
-        .map_err(|error| Refusal::Invalid(error.to_string()))?;
+    let graph =
+        spec.and_then(|spec| program.graph().successor(&spec)).map_err(|error| Refusal::Invalid(error.to_string()))?;
     // Whatever is applied, it is the plan that is reported.
     let apply = Apply::new(&graph, base.or(Some(program.graph_id())), drop_state);
     let plan = program.graph().plan_change(&graph);

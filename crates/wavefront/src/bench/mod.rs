@@ -140,7 +140,10 @@ pub fn run(
     let control = runtime()?;
     let client = control.block_on(connect(&entry, &addresses, true))?;
     let (graph, graph_number) = control.block_on(client.graph(kinds))?;
-    ensure!(wanted.is_none_or(|wanted| wanted.encode() == graph.encode()), "the cluster runs another graph");
+    ensure!(
+        wanted.is_none_or(|wanted| wanted.encode_as_written() == graph.encode_as_written()),
+        "the cluster runs another graph"
+    );
     let targets = Targets::find(traffic, &graph)?;
     let schedule = Schedule::aimed(traffic, &targets)?;
     ensure!(schedule.update_count() > 0, "the traffic has no batches");
