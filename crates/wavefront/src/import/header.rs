@@ -43,10 +43,6 @@ impl Role {
             _ => return None,
         })
     }
-
-    fn is_time(self) -> bool {
-        matches!(self, Self::Time | Self::Date | Self::Hour | Self::End | Self::AtMs)
-    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,6 +55,10 @@ enum Column {
 }
 
 impl Column {
+    fn is_time(self) -> bool {
+        matches!(self, Self::Of(Role::Time | Role::Date | Role::Hour | Role::End | Role::AtMs))
+    }
+
     fn named(name: &str, options: &Options) -> Self {
         let is_meant =
             |told: &String| told == name || !simplified(name).is_empty() && simplified(told) == simplified(name);
@@ -99,20 +99,24 @@ pub struct Header {
 impl Header {
     pub fn find(text: &str, options: &Options) -> Result<Self> {
         let candidates = SEPARATORS.into_iter().flat_map(|separator| {
-            rows(text, separator).take(TITLE_ROWS_MAX).map(move |row| Self::new(separator, row, options))
+            let followers = rows(text, separator).skip(1).map(Some).chain([None]);
+            let pairs = rows(text, separator).zip(followers).take(TITLE_ROWS_MAX);
+            pairs.map(move |(row, next)| (Self::new(separator, row, options), next))
         });
-        // A title may well hold a word like "date", but the header holds more such words, or more columns.
-        let likeness = |header: &Self| {
-            let roles = header.columns.iter().filter(|column| matches!(column, Column::Of(_))).count();
-            (header.has(Role::Value), roles + header.readings.len(), Reverse(header.row.line))
+        // A title may hold a word like "date" too. Among equals the first is taken, so that in files that were joined
+        // a later header with other columns is refused, and does not turn the rows above it into titles.
+        let likeness = |(header, next): &(Self, Option<Row>)| {
+            let is_certain = header.has(Role::Value) && (header.has(Role::Source) || header.is_dated());
+            let is_above_time = next.as_ref().is_some_and(|next| header.has_time_in(next));
+            (is_certain, is_certain || is_above_time, Reverse(header.row.line), header.columns.len())
         };
-        let is_header = |header: &Self| {
+        let is_header = |(header, _): &(Self, _)| {
             let is_told = |(name, _): &(String, _)| header.row.cells().any(|cell| simplified(cell) == simplified(name));
             let names_meters = header.has(Role::Source) || header.has(Role::Key) || options.source.is_some();
             options.column.iter().all(is_told)
                 && (header.has(Role::Value) && names_meters || header.is_dated() && header.row.cells().count() > 1)
         };
-        let header = candidates.filter(is_header).max_by_key(likeness).context(
+        let (header, _) = candidates.filter(is_header).max_by_key(likeness).context(
             "there is no header that names the columns: begin with a row such as source,key,value,time, \
              or say what the file's own columns hold, as in --column Horodate=time --column Valeur=value --source NAME",
         )?;
@@ -182,7 +186,11 @@ impl Header {
     }
 
     pub fn is_dated(&self) -> bool {
-        self.columns.iter().any(|column| matches!(column, Column::Of(role) if role.is_time()))
+        self.columns.iter().any(|column| column.is_time())
+    }
+
+    fn has_time_in(&self, row: &Row) -> bool {
+        self.columns.iter().zip(row.cells()).any(|(column, cell)| column.is_time() && cell.contains(char::is_numeric))
     }
 
     /// The column that has the time, or the time of day if another has the date.
@@ -192,7 +200,10 @@ impl Header {
 
     /// Refuses a row of which something that matters may be left out.
     pub fn check(&self, row: &Row) -> Result<()> {
-        let mut unread = self.unread.iter().copied().chain(self.columns.len()..row.cells().count());
+        // An end beside a start adds nothing, provided that it is a time.
+        let is_no_time = |&place: &usize| !row.cell(place).contains(':') && row.cell(place).len() < "20270105".len();
+        let odd_end = self.place(Role::End).filter(|_| self.clock() != Some(Role::End)).filter(is_no_time);
+        let mut unread = self.unread.iter().copied().chain(odd_end).chain(self.columns.len()..row.cells().count());
         let Some(place) = unread.find(|&place| !row.cell(place).is_empty()) else { return Ok(()) };
         match self.row.cell(place) {
             "" => bail!(

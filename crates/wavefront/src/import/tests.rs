@@ -233,6 +233,13 @@ fn each_meter_or_each_time_of_day_may_have_a_column() {
 }
 
 #[test]
+fn joined_files_with_other_columns_are_refused() {
+    is_refused("source,value\ntx,1\nsource,key,value\ntx,1,2", "", "line 3");
+    is_refused("time,m/A\n2027-01-05,1\ntime,m/B,m/A\n2027-01-06,2,3", UTC, "line 3");
+    is_refused("source,time,to,value\nlive,2027-01-05,m/B,1", UTC, "the column \"to\"");
+}
+
+#[test]
 fn of_rows_with_one_identity_the_best_stands_but_events_all_count() {
     let file = "source,time,value,quality\nlive,2027-01-05,1,\nlive,2027-01-05,2,actual\nlive,2027-01-05,3,estimate";
     means(file, UTC, &["live 0 2 2027-01-05 00:00", "2 superseded"]);
