@@ -631,6 +631,9 @@ components:
             properties:
               reactor: {type: string}
               from_wave: {$ref: "#/components/schemas/Count"}
+              withheld_through_wave:
+                type: [integer, "null"]
+                description: If set, the waves from `from_wave` up to this one cannot be had of signals that depend on the reactor.
               cause: {type: string}
         usage:
           description: The bytes that this node holds in memory and on disk.

@@ -41,6 +41,10 @@ pub enum Bug {
     DiskAnchorIgnored,
     /// Restarted nodes count at once though some members are unheard.
     NoFence,
+    /// A runner releases a wave without its twin's word.
+    TwinNotAwaited,
+    /// A leader takes the runners that it knows for all that ever ran a wave.
+    EarlierRunnersForgotten,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::job::Task;
-use crate::log::block::{Quarantine, Term};
+use crate::log::block::Term;
 use crate::log::store::Store;
 use crate::post::{Lane, Route};
 use crate::program::PackedProgram;
@@ -34,7 +34,6 @@ pub struct Follower {
     /// When the program may be asked for again, and how often it has been.
     program_asked: (Micros, u32),
     pub marks: Marks,
-    saved_quarantines: Vec<Quarantine>,
     /// When the saved wave last rose.
     pub saved_us: Micros,
     /// The latest beat's `sent_us`, and when it came.
@@ -74,8 +73,8 @@ impl Follower {
         self.marks.raise(beat.marks);
         self.time.on_beat(cx, beat.clock, beat.ahead_ms);
         self.symptoms.on_beat(beat.serial);
-        // Frames of an older term must not be released by a newer term's progress.
-        if let Some(outlook) = self.outlook.as_mut().filter(|outlook| outlook.view.term == term) {
+        // Frames of an older term must not be released by a newer term's progress, nor any past a quarantine.
+        if let Some(outlook) = self.outlook.as_mut().filter(|it| it.view.term == term && it.view.covers(&self.marks)) {
             outlook.marks = self.marks;
         }
         if beat.sent_us > self.echo.0 {
@@ -87,14 +86,6 @@ impl Follower {
     pub fn on_view(&mut self, view: Arc<View>) {
         if self.view.as_ref().is_none_or(|own| (own.term, own.version) < (view.term, view.version)) {
             self.view = Some(view);
-        }
-    }
-
-    /// The saved ones only ever grow in number, so a shorter list is an older one.
-    pub fn on_saved_quarantines(&mut self, quarantines: Vec<Quarantine>) {
-        if quarantines.len() > self.saved_quarantines.len() {
-            self.outlook.iter_mut().for_each(|outlook| outlook.saved_quarantines.clone_from(&quarantines));
-            self.saved_quarantines = quarantines;
         }
     }
 
@@ -140,7 +131,10 @@ impl Follower {
 
     /// Gives the outlook of the newest view, if that is not yet in force and its program is here.
     pub fn next_outlook(&mut self, cx: &mut Context) -> Option<Outlook> {
-        let view = self.view.as_ref().filter(|view| self.leader == Some((view.leader, view.term)))?;
+        let view = self
+            .view
+            .as_ref()
+            .filter(|view| self.leader == Some((view.leader, view.term)) && view.covers(&self.marks))?;
         if self.outlook.as_ref().is_some_and(|outlook| Arc::ptr_eq(&outlook.view, view)) {
             return None;
         }
@@ -152,8 +146,7 @@ impl Follower {
             self.program_asked = (cx.mono_us() + (PROGRAM_AGAIN_US << requests.min(3)), requests + 1);
             self.appeal(cx, Appeal::WantProgram);
         }
-        let saved_quarantines = self.saved_quarantines.clone();
-        Some(Outlook { view: view.clone(), program: program?, marks: self.marks, saved_quarantines })
+        Some(Outlook { view: view.clone(), program: program?, marks: self.marks })
     }
 
     pub fn on_synced(&mut self, cx: &Context, attempts: impl IntoIterator<Item = (Term, u64)>) {

@@ -17,6 +17,9 @@ use wavefront_graph::{Kinds, SignalId};
 /// What a job costs in the simulator before it does anything.
 const OVERHEAD_NS: u64 = 5_000;
 
+/// A wave that clients may have seen is given up only after this many times `reactor_timeout_ms`.
+const PATIENCE: u64 = 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct JobId(pub u64);
 
@@ -77,6 +80,11 @@ impl Job {
     /// Whether it is brief, runs no reactor, and holds up every write. Then it should not wait behind other jobs.
     pub fn is_urgent(&self) -> bool {
         matches!(*self.task, Task::Assemble(_))
+    }
+
+    /// How many times `reactor_timeout_ms` its reactors may take.
+    pub fn patience(&self) -> u64 {
+        if matches!(*self.task, Task::Run(Run { is_patient: true, .. }) | Task::Study(_)) { PATIENCE } else { 1 }
     }
 
     pub fn progress(&self) -> Arc<Progress> {

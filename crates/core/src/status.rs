@@ -61,9 +61,10 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, outlook: Option<&Outl
     let mut nodes: Vec<NodeStatus> = roster.members.iter().map(node).collect();
     nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
     let quarantined = outlook.into_iter().flat_map(|Outlook { view, .. }| {
-        view.quarantines.iter().filter(|quarantine| !quarantine.is_lifted).map(|quarantine| QuarantineStatus {
+        view.quarantines.iter().filter(|quarantine| !quarantine.is_lifted()).map(|quarantine| QuarantineStatus {
             reactor: quarantine.reactor.clone(),
             from_wave: quarantine.from,
+            withheld_through_wave: quarantine.is_withheld().then_some(quarantine.logged),
             cause: quarantine.cause.clone(),
         })
     });

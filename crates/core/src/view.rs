@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::ingest::Shard;
-use crate::log::block::{Lineage, Quarantine, Term};
+use crate::log::block::{Lineage, Quarantine, Term, rewinds};
 use crate::plan::CellId;
 use crate::wire::{Appeal, CellState, Message, Producer};
 use crate::{NodeId, Program, Wave};
@@ -28,6 +28,8 @@ pub struct View {
     pub unfit_relays: Vec<NodeId>,
     /// The runners of each cell: the program's cells, and then the intake of each ingest shard.
     pub seats: Vec<Vec<NodeId>>,
+    /// Whether runners whose outputs are compared must wait for a twin. If not, the cluster has room for none.
+    pub is_paired: bool,
     pub quarantines: Vec<Quarantine>,
     /// Runners that started from an earlier checkpoint start again, because twins have disagreed.
     pub resync: Wave,
@@ -51,11 +53,22 @@ pub struct Warnings {
 pub struct Course {
     pub term: Term,
     pub generation: u32,
+    /// How many quarantines have had waves run again.
+    pub rewinds: u32,
 }
 
 impl View {
     pub fn course(&self) -> Course {
-        Course { term: self.term, generation: crate::program::generation(self.epoch) }
+        Course {
+            term: self.term,
+            generation: crate::program::generation(self.epoch),
+            rewinds: rewinds(&self.quarantines),
+        }
+    }
+
+    /// Whether it has every quarantine of the waves that the marks call saved. No wave may be served without them.
+    pub fn covers(&self, marks: &Marks) -> bool {
+        self.quarantines.len() >= marks.quarantines
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
@@ -80,20 +93,9 @@ pub struct Outlook {
     pub view: Arc<View>,
     pub program: Arc<Program>,
     pub marks: Marks,
-    /// As the leader gave them with a checkpoint's place. The view may be older or newer.
-    pub saved_quarantines: Vec<Quarantine>,
 }
 
 impl Outlook {
-    /// Those that old waves must be run with.
-    pub fn past_quarantines(&self) -> Vec<Quarantine> {
-        let in_view = &self.view.quarantines;
-        let is_missed = |saved: &&Quarantine| {
-            !in_view.iter().any(|known| (known.from, &known.reactor) == (saved.from, &saved.reactor))
-        };
-        in_view.iter().chain(self.saved_quarantines.iter().filter(is_missed)).cloned().collect()
-    }
-
     pub fn shards(&self) -> usize {
         self.view.seats.len() - self.program.cells.len()
     }
@@ -126,19 +128,25 @@ impl Outlook {
     }
 }
 
-/// `history <= checkpoint <= saved`. None of them ever falls within a term.
+/// `history <= checkpoint <= released <= saved`. None of them ever falls within a term.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Marks {
     /// The oldest wave that a sink can resume after.
     pub history: Wave,
     pub checkpoint: Wave,
+    /// Every cell has let go of the waves up to here, so a replay of them is not the first to give their values.
+    pub released: Wave,
     pub saved: Wave,
+    /// How many quarantines are saved.
+    pub quarantines: usize,
 }
 
 impl Marks {
     pub fn raise(&mut self, other: Self) {
         self.history = self.history.max(other.history);
         self.checkpoint = self.checkpoint.max(other.checkpoint);
+        self.released = self.released.max(other.released);
         self.saved = self.saved.max(other.saved);
+        self.quarantines = self.quarantines.max(other.quarantines);
     }
 }

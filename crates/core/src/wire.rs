@@ -2,7 +2,7 @@
 
 use crate::checkpoint::Bookmark;
 use crate::ingest::{Shard, Stamp};
-use crate::log::block::{Quarantine, Term};
+use crate::log::block::Term;
 use crate::log::holdings::Holdings;
 use crate::log::piece::Piece;
 use crate::log::roster::{Incarnation, Roster, RosterVersion, Testimony};
@@ -144,13 +144,7 @@ pub enum Order {
         attempt: u64,
     },
     /// The state of a cell at the latest checkpoint.
-    Seed {
-        generation: u32,
-        cell: CellId,
-        wave: Wave,
-        time_ms: u64,
-        state: CellState,
-    },
+    Seed(Seed),
     Answers {
         ticket: u64,
         answers: Vec<Answer>,
@@ -160,12 +154,6 @@ pub enum Order {
         ticket: u64,
     },
     Resign,
-    /// [`Answer::Located`], once any quarantine is saved. The node may have missed the view that names it.
-    Located {
-        ticket: u64,
-        bookmark: Bookmark,
-        quarantines: Vec<Quarantine>,
-    },
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -174,7 +162,7 @@ pub enum Appeal {
     WantProgram,
     /// Whether the node can run the program of this epoch.
     Fit(u64, Result<(), String>),
-    WantSeed(CellId),
+    WantSeed(CellId, Incarnation),
     Offer(Offer),
     /// The head on this node reaches too few nodes to save a parcel.
     Stranded,
@@ -201,6 +189,17 @@ pub enum Appeal {
         base: Wave,
         trails: Bytes,
     },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Seed {
+    pub generation: u32,
+    pub cell: CellId,
+    pub wave: Wave,
+    pub time_ms: u64,
+    pub state: CellState,
+    /// Its reactors get longer up to this wave. A runner that has run out of time there starts again for that.
+    pub patient_through: Wave,
 }
 
 /// Some of a cell's large state.
@@ -337,7 +336,13 @@ pub struct Report {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RunnerReport {
     pub cell: CellId,
+    /// The last wave that it has run, and the last that it has let its consumers have.
     pub wave: Wave,
+    pub released: Wave,
+    /// Whether it waits for a twin before it does.
+    pub is_paired: bool,
+    /// For how long its present job has run.
+    pub busy_us: Micros,
     /// For one wave: the time spent running it, and that with the wait for a thread.
     pub work_us: Micros,
     pub turnaround_us: Micros,
@@ -347,12 +352,28 @@ pub struct RunnerReport {
     pub unsaved: wavefront_graph::Unsaved,
 }
 
-/// A runner's word that it will never finish this wave.
+/// A runner's word that it will never release this wave.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Stuck {
     pub reactor: SignalId,
     pub wave: Wave,
-    pub cause: String,
+    pub failure: Failure,
+    /// No earlier runner in its process has run that wave to its end.
+    pub is_first: bool,
+}
+
+impl Stuck {
+    pub fn is_worth_retrying(&self) -> bool {
+        matches!(self.failure, Failure::Unfinished { was_patient: false, .. })
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum Failure {
+    /// The reactor did not return, so no twin has this runner's outputs either.
+    Unfinished { cause: String, was_patient: bool },
+    /// A twin gave it another value.
+    Disagreed,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -12,7 +12,11 @@ use wavefront_core::Progress;
 use wavefront_graph::{GraphSpec, Kinds, Level, Reactor, ReactorSpec, Result, SignalId, View, Wave};
 
 pub(crate) const PANICS: &str = "sim_panics";
-pub(crate) const HANGS: &str = "sim_hangs";
+const HANGS: &str = "sim_hangs";
+const DIFFERS: &str = "sim_differs";
+const LINGERS: &str = "sim_lingers";
+/// The kinds that a cluster is right to quarantine.
+pub(crate) const STOPPABLE: [&str; 3] = [HANGS, DIFFERS, LINGERS];
 
 /// Counts its runs, and panics after counting if its input is a multiple of 5.
 #[derive(Default, Serialize, Deserialize)]
@@ -40,35 +44,96 @@ impl Reactor for Panics {
 struct Hangs;
 
 #[derive(Deserialize)]
-struct HangsParams {
+struct Onset {
     from_ms: u64,
 }
 
 impl Reactor for Hangs {
     type Inputs = Level<i64>;
     type Output = i64;
-    type Params = HangsParams;
+    type Params = Onset;
 
-    fn react(&mut self, input: View<Self::Inputs>, wave: &mut Wave<HangsParams>) -> Result<i64> {
+    fn react(&mut self, input: View<Self::Inputs>, wave: &mut Wave<Onset>) -> Result<i64> {
         let from_ms = wave.params().from_ms;
         if wave.time_ms() < from_ms {
             wave.wake_at(from_ms);
-        } else if HUNG.get().is_none() {
-            // A simulation cannot afford a real endless loop. The job's result is thrown away instead.
-            HUNG.set(JOB.with_borrow(|job| job.as_ref()?.running()));
+        } else {
+            hang();
         }
         input.value()
     }
 }
 
+/// Repeats its input until a given time, and from then on adds a number that differs from machine to machine.
+#[derive(Default, Serialize, Deserialize)]
+struct Differs;
+
+impl Reactor for Differs {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = Onset;
+
+    fn react(&mut self, input: View<Self::Inputs>, wave: &mut Wave<Onset>) -> Result<i64> {
+        let from_ms = wave.params().from_ms;
+        if wave.time_ms() < from_ms {
+            wave.wake_at(from_ms);
+            return input.value();
+        }
+        Ok(input
+            .value()
+            .unwrap_or(0)
+            .wrapping_add(JOB.with_borrow(|job| job.as_ref().map_or(0, |job| 1 + job.node as i64))))
+    }
+}
+
+/// Repeats its input, but is slow over the waves from before its process began, as on a machine that is busy starting.
+#[derive(Default, Serialize, Deserialize)]
+struct Lingers;
+
+#[derive(Deserialize)]
+struct Slowness {
+    /// How many times the time-out it then takes.
+    timeouts: u64,
+}
+
+impl Reactor for Lingers {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = Slowness;
+
+    fn react(&mut self, input: View<Self::Inputs>, wave: &mut Wave<Slowness>) -> Result<i64> {
+        let is_too_slow = |job: &Setting| {
+            (1..job.started_ms.unwrap_or(0)).contains(&wave.time_ms()) && wave.params().timeouts > job.patience
+        };
+        if JOB.with_borrow(|job| job.as_ref().is_some_and(is_too_slow)) {
+            hang();
+        }
+        input.value()
+    }
+}
+
+/// Where a job runs.
+pub(crate) struct Setting {
+    pub progress: Arc<Progress>,
+    pub node: usize,
+    /// When the process began, as Unix time, if its machine is still busy starting.
+    pub started_ms: Option<u64>,
+    pub patience: u64,
+}
+
 thread_local! {
-    static JOB: RefCell<Option<Arc<Progress>>> = const { RefCell::new(None) };
+    static JOB: RefCell<Option<Setting>> = const { RefCell::new(None) };
     static HUNG: Cell<Option<(SignalId, u64)>> = const { Cell::new(None) };
 }
 
-/// Runs a job, and tells in which reactor and wave it would have stopped for ever, as a watchdog would see it.
-pub(crate) fn watch_for_hangs<T>(progress: Arc<Progress>, job: impl FnOnce() -> T) -> (T, Option<(SignalId, u64)>) {
-    JOB.set(Some(progress));
+/// A simulation cannot afford a real endless loop. The job's result is thrown away instead.
+fn hang() {
+    HUNG.set(HUNG.get().or(JOB.with_borrow(|job| job.as_ref()?.progress.running())));
+}
+
+/// Runs a job, and tells in which reactor and wave a watchdog would have stopped it.
+pub(crate) fn watch_for_hangs<T>(setting: Setting, job: impl FnOnce() -> T) -> (T, Option<(SignalId, u64)>) {
+    JOB.set(Some(setting));
     HUNG.set(None);
     let done = job();
     JOB.set(None);
@@ -78,9 +143,11 @@ pub(crate) fn watch_for_hangs<T>(progress: Arc<Progress>, job: impl FnOnce() -> 
 /// Each hostile reactor reads a source, and is itself read together with another, so that its errors travel.
 pub(crate) fn add(plan: &GraphPlan, spec: &mut GraphSpec, kinds: Kinds, random: &mut Random) -> Kinds {
     let panics = std::iter::repeat_n((PANICS, json!(null)), plan.panicking);
-    let hangs = plan.hanging_at.iter().map(|&at| (HANGS, json!({"from_ms": unix_ms(from_seconds(at))})));
+    let from = |kind| move |&at: &f64| (kind, json!({"from_ms": unix_ms(from_seconds(at))}));
+    let (hangs, differs) = (plan.hanging_at.iter().map(from(HANGS)), plan.differing_at.iter().map(from(DIFFERS)));
+    let lingers = plan.slow_replays.iter().map(|timeouts| (LINGERS, json!({"timeouts": timeouts})));
     let sources: Vec<_> = spec.sources.iter().filter(|source| source.value_type == "int").collect();
-    for (number, (kind, params)) in panics.chain(hangs).enumerate() {
+    for (number, (kind, params)) in panics.chain(hangs).chain(differs).chain(lingers).enumerate() {
         let (Some(first), Some(second)) = (sources.choose(random), sources.choose(random)) else { break };
         let name = format!("sim/hostile/{number}");
         let inputs = vec![name.clone(), second.name.clone()];
@@ -92,5 +159,5 @@ pub(crate) fn add(plan: &GraphPlan, spec: &mut GraphSpec, kinds: Kinds, random: 
         });
         spec.reactors.push(ReactorSpec { name, kind: kind.into(), inputs: vec![first.name.clone()], params });
     }
-    kinds.kind::<Panics>(PANICS).kind::<Hangs>(HANGS)
+    kinds.kind::<Panics>(PANICS).kind::<Hangs>(HANGS).kind::<Differs>(DIFFERS).kind::<Lingers>(LINGERS)
 }

@@ -81,6 +81,16 @@ fn a_lossy_node_that_every_quorum_needs_can_be_drained() {
     }
 }
 
+#[test]
+fn one_fault_beside_an_unruly_reactor_costs_no_wave_and_a_slow_replay_no_quarantine() {
+    for (case, avoided) in
+        [("hang-and-partition", "waves_withheld"), ("twins-disagree", "waves_withheld"), ("slow-replay", "quarantined")]
+    {
+        let scenario = Scenario::load(&folder("cases").join(format!("{case}.toml"))).unwrap();
+        assert!(!simulation().scenario(scenario).check(3..9).reached.contains_key(avoided), "{case}");
+    }
+}
+
 /// Each case, and the counters that show that it did what its name says.
 macro_rules! cases {
     ($($name:ident: $counters:expr,)*) => {$(
@@ -103,7 +113,9 @@ cases! {
     drain_and_join: ["fault_join", "node_drained"],
     drained_far_down_with_shards: ["node_drained", "history_backfilled", "replay"],
     grown_from_one_node: ["graph_recut"],
+    hang_and_partition: ["reactor_hung", "quarantined", "elected"],
     history_under_faults: ["wave_explained", "last_change_explained", "archive_paged", "gathered_from_all"],
+    hopeless_replay: ["runner_given_longer", "withheld_waves_refused"],
     hostile_reactors: ["reactor_hung"],
     leader_clock_jumps: ["fault_clock_jump"],
     majority_destroyed: ["ended_beyond_minority"],
@@ -114,6 +126,8 @@ cases! {
     restart_with_a_member_gone: ["operator_vouched"],
     rolling_restart: ["fault_kill", "elected"],
     sick_leader: ["fault_disk_full", "fault_slow"],
+    slow_replay: ["runner_given_longer"],
     slow_takeover: ["elected"],
+    twins_disagree: ["twins_disagree", "quarantined"],
     zone_outage: ["ended_with_minority_broken"],
 }

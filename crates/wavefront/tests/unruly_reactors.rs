@@ -1,4 +1,4 @@
-//! Reactors that panic, loop, overflow their stack or abort take down their own values, and no node.
+//! Reactors that panic, loop, overflow their stack, abort or are not deterministic take down their own values, and no node.
 
 mod common;
 
@@ -25,6 +25,7 @@ impl Reactor for Unruly {
             },
             3 => Ok(recurse(0)),
             4 => std::process::abort(),
+            5 => Ok(std::process::id().into()),
             other => Ok(other),
         }
     }
@@ -40,20 +41,22 @@ fn main() -> ExitCode {
     if std::env::args().nth(1).as_deref() == Some("node") {
         return App::new().kind::<Unruly>("unruly").main();
     }
-    let sources: Vec<_> = (0..=4).map(|n| json!({"name": format!("order/{n}")})).collect();
+    let sources: Vec<_> = (0..=5).map(|n| json!({"name": format!("order/{n}")})).collect();
     let reactor = |n| json!({"name": format!("out/{n}"), "kind": "unruly", "inputs": [format!("order/{n}")]});
-    let graph = json!({"sources": sources, "reactors": (0..=4).map(reactor).collect::<Value>()});
+    let graph = json!({"sources": sources, "reactors": (0..=5).map(reactor).collect::<Value>()});
     let mut cluster = Cluster::of(std::env::current_exe().unwrap(), 3, Some(&graph), &["reactor_timeout_ms=2000"]);
 
-    for (order, cause) in [(1, "as ordered"), (2, "more than 2000 ms"), (3, "overflowed its stack"), (4, "abort")] {
+    for (order, cause) in
+        [(1, "as ordered"), (2, "more than 2000 ms"), (3, "overflowed its stack"), (4, "abort"), (5, "twins disagreed")]
+    {
         cluster.node(0).write(order, &format!("order/{order}"), order);
         let value = cluster.node(1).values("out/*")[format!("out/{order}")].take();
         assert!(value["error"].as_str().is_some_and(|error| error.contains(cause)), "expected {cause}, got {value}");
     }
-    cluster.node(2).write(5, "order/0", 42);
+    cluster.node(2).write(6, "order/0", 42);
     assert_eq!(cluster.node(0).values("out/0"), json!({"out/0": 42}));
     let quarantined = || Some(cluster.node(0).get("/v1/status")["quarantined"].as_array()?.len());
-    eventually("the status to name three reactors", || quarantined().filter(|&count| count == 3));
+    eventually("the status to name four reactors", || quarantined().filter(|&count| count == 4));
 
     // A change that adds a reader of a fatal order is refused, and one that removes a reactor ends its quarantine.
     for (order, cause) in [(2, "more than 2000 ms"), (3, "overflowed its stack"), (4, "abort")] {

@@ -36,6 +36,9 @@ pub struct Settings {
     pub runners: usize,
     /// Whether a runner listens to one runner of each cell upstream, and to the others only on silence.
     pub paired_lanes: bool,
+    /// Whether twins also compare the outputs of cells with only standard kinds. That catches a faulty processor before
+    /// a sink sees its work. It is off as each hop then waits for the slower twin; see `journal/twins-that-disagree.md`.
+    pub compare_standard_kinds: bool,
     /// Whether cells run a wave while it is being saved, rather than afterwards.
     pub speculate: bool,
     /// Closes waves at this fixed pace instead of by load.
@@ -82,6 +85,7 @@ impl Default for Settings {
         Self {
             runners: 2,
             paired_lanes: false,
+            compare_standard_kinds: false,
             speculate: true,
             fixed_tick_us: None,
             relay_from_nodes: 256,

@@ -84,6 +84,8 @@ pub struct NodeStatus {
 pub struct QuarantineStatus {
     pub reactor: String,
     pub from_wave: Wave,
+    /// What depends on the reactor cannot be had for the waves up to this one, which clients may have seen otherwise.
+    pub withheld_through_wave: Option<Wave>,
     pub cause: String,
 }
 

@@ -26,6 +26,8 @@ pub struct Cell {
     parts: Vec<Vec<u8>>,
     /// Signals that a change of the graph brought. The next wave reports them, changed or not.
     fresh: Vec<SignalId>,
+    /// Whether it runs any code that did not come with Wavefront.
+    pub has_own_kinds: bool,
 }
 
 type States = Vec<(SignalId, SignalState)>;
@@ -58,6 +60,8 @@ impl Cell {
         let routes = routes.into_iter().map(|route| (route.into(), slots(route))).collect();
         let part_for = |cell| part.downstream.binary_search(cell).expect("a reader's cell is downstream");
         let reactors = owned.iter().filter(|&&signal| !program.graph().is_source(signal));
+        let own_kinds = program.graph().own_kinds();
+        let has_own_kinds = reactors.clone().any(|&reactor| own_kinds.contains(program.graph().kind(reactor)));
         let exported = reactors.zip(&readers).filter(|(_, cells)| !cells.is_empty());
         let exports = exported.map(|(&reactor, cells)| (reactor, cells.iter().map(part_for).collect())).collect();
         Ok(Self {
@@ -68,6 +72,7 @@ impl Cell {
             exports,
             parts: vec![vec![]; part.downstream.len() + 2],
             fresh,
+            has_own_kinds,
         })
     }
 

@@ -9,21 +9,24 @@ pub mod record;
 pub mod run;
 mod runner;
 pub mod shares;
+mod twins;
 
 use crate::context::Context;
 use crate::ingest::intake::Answers;
 use crate::job::JobId;
+use crate::log::block::Quarantine;
 use crate::plan::CellId;
 use crate::post::{Lane, Route};
+use crate::program::generation;
 use crate::vault::Key;
 use crate::view::Outlook;
-use crate::wire::CellState;
-use crate::wire::{Appeal, Flow, Message, Producer, Pull, RunnerReport, Stream, Stuck};
-use crate::{Micros, NodeId, Usage, Wave};
+use crate::wire::{Appeal, Flow, Message, Producer, Pull, RunnerReport, Seed, Stream};
+use crate::{Micros, NodeId, Program, Usage, Wave};
 
 use run::Ran;
 use runner::Runner;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use wavefront_graph::SignalId;
 
 const SEED_AGAIN_US: Micros = 500_000;
 /// Pulls can outrun the view or the seed that lets this node answer them. The consumer repeats one that is dropped.
@@ -36,12 +39,33 @@ pub struct Cells {
     /// Cells whose state was asked for, and when.
     seeding: BTreeMap<CellId, Micros>,
     parked: VecDeque<(Micros, NodeId, Stream, Pull)>,
+    /// By epoch and cell, the last wave that an earlier runner in this process has run.
+    computed: BTreeMap<(u64, CellId), Wave>,
+}
+
+/// The cells that may have run waves that would differ with this quarantine.
+fn rewound(program: &Program, quarantine: &Quarantine) -> BTreeSet<CellId> {
+    let mut found = Vec::from_iter(program.graph().find(&quarantine.reactor).map(|reactor| program.cell_of(reactor)));
+    let mut cells = BTreeSet::new();
+    while let Some(cell) = found.pop() {
+        if cells.insert(cell) && quarantine.is_withheld() {
+            found.extend(&program.cells[cell as usize].downstream);
+        }
+    }
+    cells
 }
 
 impl Cells {
     pub fn on_outlook(&mut self, cx: &mut Context, old: Option<&Outlook>, new: &Outlook) {
         let seated: Vec<CellId> = new.view.cells_on(cx.me).collect();
         let is_same_course = old.is_some_and(|old| old.view.course() == new.view.course());
+        self.remember_progress();
+        // A new program may be lost with its leader, and the last one then runs again.
+        self.computed.retain(|&(epoch, _), _| generation(epoch) + 1 >= new.program.generation());
+        let rewinds = new.view.quarantines.iter().filter(|quarantine| quarantine.rewinds());
+        for quarantine in rewinds.skip(old.map_or(0, |old| old.view.course().rewinds as usize)) {
+            self.rewind(new, quarantine);
+        }
         self.runners.retain(|_, _| old.is_some_and(|old| old.view.epoch == new.view.epoch));
         self.seeding.retain(|cell, _| is_same_course && seated.contains(cell));
         self.runners.retain(|cell, runner| {
@@ -50,7 +74,8 @@ impl Cells {
                 cx.debug("runner_rolled_back", format!("cell {cell} from wave {}", runner.taken));
             }
             // It could not give a runner that starts from the new leader's checkpoint the frames since.
-            let is_ahead = !is_same_course && runner.base > new.view.first_checkpoint;
+            let is_ahead =
+                old.is_none_or(|old| old.view.term != new.view.term) && runner.base > new.view.first_checkpoint;
             seated.contains(cell) && !is_ahead && (is_on_course || crate::planted!(cx, NoRollback))
         });
         for cell in seated {
@@ -63,25 +88,44 @@ impl Cells {
         self.unpark(cx, new);
     }
 
+    /// Must be called before any runner is dropped.
+    fn remember_progress(&mut self) {
+        for (&cell, runner) in &self.runners {
+            let computed = self.computed.entry((runner.epoch, cell)).or_default();
+            *computed = runner.computed().max(*computed);
+        }
+    }
+
+    fn rewind(&mut self, outlook: &Outlook, quarantine: &Quarantine) {
+        for cell in rewound(&outlook.program, quarantine) {
+            self.runners.retain(|&own, runner| own != cell || runner.taken < quarantine.from);
+            // Those waves never left the cell.
+            if let Some(computed) =
+                self.computed.get_mut(&(outlook.view.epoch, cell)).filter(|_| !quarantine.is_withheld())
+            {
+                *computed = (quarantine.from - 1).min(*computed);
+            }
+        }
+    }
+
     fn ask_for_seed(&mut self, cx: &mut Context, outlook: &Outlook, cell: CellId) {
         self.seeding.insert(cell, cx.mono_us());
         // Both ways through the relays, since a node may be up by those alone.
-        let appeal = Message::ToLeader(outlook.view.term, Appeal::WantSeed(cell));
+        let appeal = Message::ToLeader(outlook.view.term, Appeal::WantSeed(cell, cx.incarnation));
         cx.post.send_by(Route::FanIn(Lane::Both), outlook.view.leader, appeal);
     }
 
-    pub fn on_seed(
-        &mut self,
-        cx: &mut Context,
-        outlook: &Outlook,
-        cell: CellId,
-        wave: Wave,
-        time_ms: u64,
-        state: CellState,
-    ) {
-        if self.seeding.remove(&cell).is_some() {
-            cx.debug("runner_started", format!("cell {cell} from wave {wave}"));
-            self.runners.insert(cell, Runner::new(cx, outlook, cell, wave, time_ms, state));
+    pub fn on_seed(&mut self, cx: &mut Context, outlook: &Outlook, seed: Seed) {
+        let cell = seed.cell;
+        let is_retry = self.runners.get(&cell).is_some_and(|runner| runner.retries_with(&seed));
+        if self.seeding.remove(&cell).is_some() || is_retry {
+            cx.debug(
+                if is_retry { "runner_given_longer" } else { "runner_started" },
+                format!("cell {cell} from wave {}", seed.wave),
+            );
+            self.remember_progress();
+            let computed_before = self.computed.get(&(outlook.view.epoch, cell)).copied().unwrap_or(0);
+            self.runners.insert(cell, Runner::new(cx, outlook, seed, computed_before));
             self.unpark(cx, outlook);
         }
     }
@@ -111,7 +155,7 @@ impl Cells {
 
     pub fn on_stop(&mut self, from: NodeId, stopped: Stream) {
         if let Some(runner) = self.producer(stopped) {
-            runner.outlet.retain_pullers(|node, stream| (node, stream) != (from, stopped));
+            runner.on_stop(from, stopped);
         }
     }
 
@@ -141,9 +185,9 @@ impl Cells {
         self.runners.values().any(|runner| runner.has_job(job))
     }
 
-    pub fn on_stuck(&mut self, cx: &mut Context, job: JobId, stuck: Stuck) {
+    pub fn on_stuck(&mut self, cx: &Context, job: JobId, reactor: SignalId, wave: Wave, cause: String) {
         if let Some(runner) = self.runners.values_mut().find(|runner| runner.has_job(job)) {
-            runner.stop(cx, Some(stuck));
+            runner.on_stuck(cx, reactor, wave, cause);
         }
     }
 
@@ -152,15 +196,18 @@ impl Cells {
         let late = self.seeding.iter().filter(|(_, asked_us)| cx.since(**asked_us) > SEED_AGAIN_US);
         let mut unseeded: Vec<CellId> = late.map(|(&cell, _)| cell).collect();
         let history_bytes = cx.settings.history_memory_bytes / self.runners.len().max(1);
-        self.runners.retain(|&cell, runner| {
+        for (&cell, runner) in &mut self.runners {
             let reason = runner.reason_to_restart(cx, outlook);
             match reason {
                 Some(reason) => cx.debug(reason, format!("cell {cell} at wave {}", runner.taken)),
                 None => runner.tick(cx, outlook, history_bytes),
             }
             unseeded.extend(reason.and(Some(cell)));
-            reason.is_none()
-        });
+        }
+        if !unseeded.is_empty() {
+            self.remember_progress();
+            self.runners.retain(|cell, _| !unseeded.contains(cell));
+        }
         unseeded.into_iter().for_each(|cell| self.ask_for_seed(cx, outlook, cell));
     }
 

@@ -93,11 +93,6 @@ impl Outlet {
         Self { floor, is_hub, records: VecDeque::new(), bytes: 0, pullers: BTreeMap::new(), is_dirty: false }
     }
 
-    /// Drops all records, for new ones after `floor`. Pullers keep their places.
-    pub fn restart(&mut self, floor: Wave) {
-        (self.floor, self.records, self.bytes) = (floor, VecDeque::new(), 0);
-    }
-
     pub fn last(&self) -> Wave {
         self.floor + self.records.len() as Wave
     }
@@ -219,7 +214,7 @@ mod tests {
 
     /// How many frames these consumers get together.
     fn pull(cx: &mut Context, outlet: &mut Outlet, consumers: u32, after: Wave) -> usize {
-        let course = Course { term: Default::default(), generation: 0 };
+        let course = Course { term: Default::default(), generation: 0, rewinds: 0 };
         let pull = Pull { after: Some(after), signals: None, is_crowded: false, way: Way::Usual, is_probe: false };
         for consumer in (0..consumers).map(Consumer::Cell) {
             let stream = Stream { course, producer: Producer::Log, consumer };

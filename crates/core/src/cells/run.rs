@@ -23,6 +23,7 @@ pub struct Run {
     pub waves: Vec<(Slice, Vec<Bytes>)>,
     /// If the twins take turns at saving the state: this one's seat, and how many there are.
     pub turns: Option<(usize, usize)>,
+    pub is_patient: bool,
 }
 
 pub enum Body {
@@ -43,7 +44,7 @@ pub struct Ran {
 
 impl Run {
     pub fn run(self, progress: &Progress, work_ns: &mut u64) -> Result<Ran, String> {
-        let Self { program, id, body, first, waves, turns } = self;
+        let Self { program, id, body, first, waves, turns, .. } = self;
         let body = match (body, id.checked_sub(program.cells.len() as CellId)) {
             (Body::Saved(state), None) => Body::Reactors(Box::new(Cell::restore(&program, id, &state, progress)?)),
             (Body::Saved(state), Some(shard)) => Body::Intake(Box::new(Intake::restore(shard, &state)?)),

@@ -5,6 +5,7 @@ use super::inlet::Inlet;
 use super::outlet::{Outlet, Want};
 use super::run::{Body, Ran, Run};
 use super::shares;
+use super::twins::{Computed, Twins};
 use crate::context::Context;
 use crate::ingest::intake::Answers;
 use crate::job::{JobId, Task};
@@ -16,7 +17,7 @@ use crate::timeout::Timeout;
 use crate::vault::{Errand, Key};
 use crate::view::Outlook;
 use crate::wire::CellState;
-use crate::wire::{Consumer, Flow, Producer, Pull, RunnerReport, Slice, Stream, Stuck};
+use crate::wire::{Consumer, Failure, Flow, Producer, Pull, RunnerReport, Seed, Slice, Stream, Stuck};
 use crate::{Micros, NodeId, Output, Wave};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -32,16 +33,22 @@ const JOB_US_LEAP: Micros = 20_000;
 const ASTRAY: Timeout = Timeout::round_trip(500_000);
 const HELD_UP_MS: u64 = 450;
 const UNSAVED_REPORTED_MAX: usize = 16;
+/// A twin that is this far behind the checkpoint can still compare its outputs.
+const GRACE_MS: u64 = 1000;
 const SNAPSHOTS_MAX: usize = 4096;
-/// A runner that gave up tries again after this, in case the cause was its machine.
+/// A runner that gave up tries again after this, if the leader has come to no verdict.
 const STUCK_US: Micros = 10_000_000;
 
 pub struct Runner {
     id: CellId,
+    pub epoch: u64,
     /// The checkpoint that it started from.
     pub base: Wave,
     /// The last wave that was handed to a job.
     pub taken: Wave,
+    /// The last wave that an earlier runner in this process has run.
+    computed_before: Wave,
+    patient_through: Wave,
     time: WaveTime,
     state: State,
     /// When it last began to fetch something.
@@ -52,12 +59,21 @@ pub struct Runner {
     /// The log's first, then one for each cell upstream and for each intake.
     inlets: Vec<Inlet>,
     pub outlet: Outlet,
-    /// Watches that wait for the cell to come back from a job.
-    snapshots: Vec<(NodeId, Stream, Arc<[SignalId]>, Pull)>,
+    twins: Twins,
+    snapshots: Vec<Snapshot>,
     /// Its place among the cell's runners.
     seat: usize,
     work_us: Micros,
     turnaround_us: Micros,
+}
+
+/// A watch that waits for the cell to come back from a job, and then for the wave of its values to be released.
+struct Snapshot {
+    node: NodeId,
+    stream: Stream,
+    signals: Arc<[SignalId]>,
+    pull: Pull,
+    values: Option<(Wave, Slice)>,
 }
 
 enum State {
@@ -84,11 +100,15 @@ fn is_hub(outlook: &Outlook, producer: Producer) -> bool {
 }
 
 impl Runner {
-    pub fn new(cx: &Context, outlook: &Outlook, id: CellId, base: Wave, time_ms: u64, state: CellState) -> Self {
+    pub fn new(cx: &Context, outlook: &Outlook, seed: Seed, computed_before: Wave) -> Self {
+        let Seed { cell: id, wave: base, time_ms, state, patient_through, .. } = seed;
         let mut runner = Self {
             id,
             base,
+            epoch: outlook.view.epoch,
             taken: base,
+            computed_before,
+            patient_through,
             time: WaveTime { time_ms, clocks: None },
             handover: Handover::new(id, base, &state),
             unsaved: vec![],
@@ -97,9 +117,9 @@ impl Runner {
                 CellState::Away(label, _) => State::Seeding(Errand::new(vec![label])),
             },
             sought_us: cx.mono_us(),
-
             inlets: vec![],
             outlet: Outlet::new(base, is_hub(outlook, Producer::Cell(id))),
+            twins: Twins::new(id, base),
             snapshots: vec![],
             seat: 0,
             work_us: 0,
@@ -132,10 +152,24 @@ impl Runner {
             inlet.aim(view.producers(&inlet.stream.producer), lane.filter(|_| is_paired));
         }
         self.outlet.retain_pullers(|node, stream| stream.course == course && view.is_up(node));
+        self.twins.follow(cx, outlook);
+    }
+
+    /// The last wave that it has run to its end.
+    pub fn computed(&self) -> Wave {
+        self.twins.computed()
+    }
+
+    pub fn on_stop(&mut self, from: NodeId, stopped: Stream) {
+        for outlet in [&mut self.outlet, &mut self.twins.outlet] {
+            outlet.retain_pullers(|node, stream| (node, stream) != (from, stopped));
+        }
     }
 
     pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, stream: Stream, flow: Flow) {
-        if let Ok(position) = self.inlets.binary_search_by_key(&stream.producer, |inlet| inlet.stream.producer)
+        if stream.producer == Producer::Cell(self.id) {
+            self.twins.on_flow(cx, from, stream, flow);
+        } else if let Ok(position) = self.inlets.binary_search_by_key(&stream.producer, |inlet| inlet.stream.producer)
             && self.inlets[position].stream == stream
         {
             self.inlets[position].on_flow(cx, from, flow);
@@ -144,6 +178,9 @@ impl Runner {
 
     pub fn on_pull(&mut self, cx: &mut Context, outlook: &Outlook, from: NodeId, stream: Stream, pull: Pull) {
         match (stream.consumer, pull.after, pull.signals.clone()) {
+            (Consumer::Cell(twin), Some(after), _) if twin == self.id => {
+                self.twins.on_pull(cx, from, stream, after, &pull)
+            }
             (Consumer::Cell(consumer), Some(after), _) => {
                 let own = outlook.program.cells.get(self.id as usize);
                 if let Ok(part) = own.map_or(Ok(consumer as usize), |own| own.downstream.binary_search(&consumer)) {
@@ -154,7 +191,8 @@ impl Runner {
                 self.outlet.on_pull(cx, from, stream, Want::signals(&outlook.program, &signals), after, &pull);
             }
             (_, None, Some(signals)) if self.snapshots.len() < SNAPSHOTS_MAX => {
-                self.snapshots.push((from, stream, signals, Pull { is_probe: false, ..pull }))
+                let pull = Pull { is_probe: false, ..pull };
+                self.snapshots.push(Snapshot { node: from, stream, signals, pull, values: None })
             }
             _ => {}
         }
@@ -187,6 +225,9 @@ impl Runner {
             self.work_us = blend(self.work_us, took_us);
             self.turnaround_us = blend(self.turnaround_us, cx.since(since_us));
         }
+        if matches!(&body, Body::Reactors(cell) if cell.has_own_kinds || cx.settings.compare_standard_kinds) {
+            self.twins.compare_from_now_on(cx, outlook);
+        }
         self.state = State::Idle(body);
         if !unsaved.is_empty() {
             self.unsaved = unsaved;
@@ -194,22 +235,59 @@ impl Runner {
         let graph = outlook.program.graph();
         self.unsaved.retain(|(reactor, _)| !is_quarantined(&outlook.view.quarantines, graph.name(*reactor)));
         self.time = records.last().map_or(self.time, |record| record.time);
-        records.into_iter().for_each(|record| self.outlet.push(record));
         self.handover.send(cx, outlook, true);
-        states.into_iter().for_each(|(wave, saved)| self.handover.push(cx, outlook, wave, saved));
+        let mut states = states.into_iter().peekable();
+        for (wave, record) in (self.computed() + 1..).zip(records) {
+            let state = states.next_if(|(saved_after, _)| *saved_after == wave).map(|(_, state)| state);
+            self.twins.push(Computed { record, state });
+        }
+        self.release(cx, outlook);
         answers
     }
 
-    pub fn stop(&mut self, cx: &Context, stuck: Option<Stuck>) {
+    fn release(&mut self, cx: &mut Context, outlook: &Outlook) {
+        while self.stuck().is_none_or(|stuck| stuck.failure != Failure::Disagreed)
+            && let Some(released) = self.twins.release()
+        {
+            let wave = self.outlet.last() + 1;
+            match released {
+                Ok(Computed { record, state }) => {
+                    self.outlet.push(record);
+                    state.into_iter().for_each(|state| self.handover.push(cx, outlook, wave, state));
+                }
+                Err(reactor) => {
+                    cx.warn("twins_disagree", format!("{} in wave {wave}", outlook.program.graph().name(reactor)));
+                    self.give_up(cx, reactor, wave, Failure::Disagreed);
+                }
+            }
+        }
+    }
+
+    pub fn on_stuck(&mut self, cx: &Context, reactor: SignalId, wave: Wave, cause: String) {
+        let was_patient = self.computed() < self.patient_through;
+        self.give_up(cx, reactor, wave, Failure::Unfinished { cause, was_patient });
+    }
+
+    fn give_up(&mut self, cx: &Context, reactor: SignalId, wave: Wave, failure: Failure) {
+        self.stop(cx, Some(Stuck { reactor, wave, failure, is_first: self.computed_before < wave }));
+    }
+
+    fn stuck(&self) -> Option<&Stuck> {
+        if let State::Stopped { stuck, .. } = &self.state { stuck.as_ref() } else { None }
+    }
+
+    /// Whether the seed would give its reactors longer than they had.
+    pub fn retries_with(&self, seed: &Seed) -> bool {
+        self.stuck().is_some_and(|stuck| stuck.is_worth_retrying() && stuck.wave <= seed.patient_through)
+    }
+
+    fn stop(&mut self, cx: &Context, stuck: Option<Stuck>) {
         self.state = State::Stopped { stuck, since_us: cx.mono_us() };
     }
 
     /// Why this runner should make way for a new one from the latest checkpoint, if it should.
     pub fn reason_to_restart(&self, cx: &Context, outlook: &Outlook) -> Option<&'static str> {
-        let is_freed = |stuck: &Stuck| {
-            let is_quarantined = is_quarantined(&outlook.view.quarantines, outlook.program.graph().name(stuck.reactor));
-            is_quarantined || outlook.marks.checkpoint >= stuck.wave
-        };
+        let is_freed = |stuck: &Stuck| outlook.marks.checkpoint >= stuck.wave;
         let is_astray = cx.is_past(self.sought_us, ASTRAY);
         match &self.state {
             State::Stopped { stuck, since_us } => {
@@ -222,7 +300,9 @@ impl Runner {
             State::Seeding(_) if is_astray && self.base < outlook.marks.checkpoint => Some("runner_left_behind"),
             State::Loading(run, _) if is_astray && run.first <= outlook.marks.checkpoint => Some("runner_left_behind"),
             _ if self.base < outlook.view.resync => Some("runner_resynced"),
-            _ => self.inlets.iter().any(Inlet::is_gone).then_some("runner_left_behind"),
+            _ => {
+                (self.inlets.iter().any(Inlet::is_gone) || self.twins.is_left_behind()).then_some("runner_left_behind")
+            }
         }
     }
 
@@ -242,24 +322,16 @@ impl Runner {
             let is_owed = is_intake(inlet) && inlet.received().map(|wave| wave + 1) < usual;
             inlet.tick(cx, is_owed);
         }
-        self.outlet.trim(
-            outlook.marks.checkpoint,
-            history_bytes,
-            self.time.time_ms.saturating_sub(cx.settings.history_s * 1000),
-        );
+        self.twins.tick(cx);
+        for (outlet, kept_ms) in [(&mut self.outlet, cx.settings.history_s * 1000), (&mut self.twins.outlet, GRACE_MS)]
+        {
+            outlet.trim(outlook.marks.checkpoint, history_bytes, self.time.time_ms.saturating_sub(kept_ms));
+        }
     }
 
     pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) {
-        if let State::Idle(Body::Reactors(cell)) = &self.state {
-            for (node, stream, signals, pull) in self.snapshots.drain(..) {
-                let (wave, mut bytes) = (self.outlet.last(), vec![]);
-                let values = signals.iter().filter_map(|&signal| Some((signal, cell.value(signal)?)));
-                values.for_each(|(signal, value)| codec::put_change(&mut bytes, signal, value));
-                let values = Slice { time: self.time, checkpoint: false, bytes: bytes.into() };
-                self.outlet.answer(cx, node, stream, &pull, Flow::Values { wave, values });
-                self.outlet.on_pull(cx, node, stream, Want::signals(&outlook.program, &signals), wave, &pull);
-            }
-        }
+        self.release(cx, outlook);
+        self.serve_snapshots(cx, outlook);
         let has_twin = outlook.view.seats.get(self.id as usize).is_some_and(|seats| seats.len() > 1);
         let lane = match outlook.shard(self.id) {
             // Shares are too large to send twice.
@@ -271,7 +343,29 @@ impl Runner {
         self.fetch(cx);
         self.dispatch(cx, outlook);
         self.fetch(cx);
-        Inlet::flush_all(cx, &mut self.inlets);
+        self.twins.flush(cx);
+        // The leader takes a pull for a sign that a runner has started again.
+        if self.stuck().is_none() {
+            Inlet::flush_all(cx, &mut self.inlets);
+        }
+    }
+
+    fn serve_snapshots(&mut self, cx: &mut Context, outlook: &Outlook) {
+        if let State::Idle(Body::Reactors(cell)) = &self.state {
+            for snapshot in self.snapshots.iter_mut().filter(|snapshot| snapshot.values.is_none()) {
+                let mut bytes = vec![];
+                let values = snapshot.signals.iter().filter_map(|&signal| Some((signal, cell.value(signal)?)));
+                values.for_each(|(signal, value)| codec::put_change(&mut bytes, signal, value));
+                let values = Slice { time: self.time, checkpoint: false, bytes: bytes.into() };
+                snapshot.values = Some((self.twins.computed(), values));
+            }
+        }
+        self.snapshots.retain_mut(|Snapshot { node, stream, signals, pull, values }| {
+            let Some((wave, values)) = values.take_if(|(wave, _)| *wave <= self.outlet.last()) else { return true };
+            self.outlet.answer(cx, *node, *stream, pull, Flow::Values { wave, values });
+            self.outlet.on_pull(cx, *node, *stream, Want::signals(&outlook.program, signals), wave, pull);
+            false
+        });
     }
 
     /// How many waves could run now. This is the whole rule against glitches.
@@ -295,7 +389,8 @@ impl Runner {
         let State::Idle(body) = self.take_state() else { unreachable!("it was idle above") };
         let seats = outlook.view.seats[self.id as usize].len();
         let turns = self.handover.is_shared(cx, outlook).then_some((self.seat, seats));
-        let run = Run { program: outlook.program.clone(), id: self.id, body, first: self.taken + 1, waves, turns };
+        let (first, is_patient) = (self.taken + 1, self.taken < self.patient_through);
+        let run = Run { program: outlook.program.clone(), id: self.id, body, first, waves, turns, is_patient };
         self.taken += count as Wave;
         match outlook.shard(self.id) {
             None => self.start(cx, run),
@@ -331,19 +426,21 @@ impl Runner {
 
     pub fn report(&self, cx: &Context) -> RunnerReport {
         let Self { id: cell, work_us, turnaround_us, .. } = *self;
-        let stuck = if let State::Stopped { stuck, .. } = &self.state { stuck.clone() } else { None };
         RunnerReport {
             cell,
-            wave: self.outlet.last(),
+            wave: self.computed(),
+            released: self.outlet.last(),
+            is_paired: self.twins.is_paired(),
+            busy_us: if let State::Busy { since_us, .. } = self.state { cx.since(since_us) } else { 0 },
             work_us,
             turnaround_us,
             backlog: self.runnable(cx) as u64,
-            stuck,
             unsaved: self.unsaved.iter().take(UNSAVED_REPORTED_MAX).cloned().collect(),
+            stuck: self.stuck().cloned(),
         }
     }
 
     pub fn queued_bytes(&self) -> usize {
-        self.inlets.iter().map(Inlet::bytes).sum()
+        self.inlets.iter().map(Inlet::bytes).sum::<usize>() + self.twins.queued_bytes()
     }
 }

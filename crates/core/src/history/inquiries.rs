@@ -4,6 +4,7 @@ use super::explain::{Explainer, Explanation, Search};
 use super::export::{Cursor, Page, Pager};
 use super::playback::{Playback, Scope};
 use super::study::{Studied, Study, Subject, Yield};
+use super::withheld::Withheld;
 use crate::checkpoint::Bookmark;
 use crate::context::Context;
 use crate::gateway::Asker;
@@ -303,7 +304,13 @@ impl Case {
 
     fn on_studied(&mut self, around: &mut Surroundings, studied: Studied) -> Step {
         match (studied?, &self.goal) {
-            ((_, Yield::Explanation(explanation)), _) => Ok(Some(Finding::Explanation(explanation.into()))),
+            ((_, Yield::Explanation(explanation)), goal) => {
+                if let Goal::Explain { signal, wave } = goal {
+                    let signals = around.outlook.program.graph().find(signal);
+                    Withheld::default().check(around.outlook, signals.as_slice(), *wave, false)?;
+                }
+                Ok(Some(Finding::Explanation(explanation.into())))
+            }
             ((_, Yield::Page(page)), _) => Ok(Some(Finding::Page(page))),
             ((_, Yield::LastChange(Some(wave))), Goal::Search { signal, .. }) => {
                 self.pursue(around, Goal::Explain { signal: signal.clone(), wave })

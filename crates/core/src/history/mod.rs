@@ -15,6 +15,7 @@ pub(crate) mod restore;
 pub(crate) mod study;
 mod verify;
 mod what_if;
+pub(crate) mod withheld;
 
 pub use archive::{Archive, ArchiveError, Moment};
 pub use explain::{Account, Explanation, Steady, Written};

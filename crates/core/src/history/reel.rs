@@ -89,7 +89,7 @@ impl Reel {
     }
 
     fn ask(&mut self, cx: &mut Context, outlook: &Outlook) {
-        let last = self.last.min(outlook.marks.saved).min(self.read + HAUL_WAVES_MAX);
+        let last = self.last.min(outlook.marks.released).min(self.read + HAUL_WAVES_MAX);
         if self.gather.is_none() && self.read < last {
             self.gather = Some(Gather::start(cx, &outlook.view, self.read + 1, last));
         }

@@ -17,6 +17,8 @@ pub struct Study {
     pub reel: Reel,
     /// The subject, or the job that has it.
     subject: Result<Box<Subject>, JobId>,
+    /// How many quarantines had withheld waves when it began to run.
+    withheld: Option<usize>,
 }
 
 pub enum Subject {
@@ -49,7 +51,7 @@ pub type Studied = Result<(Box<Subject>, Yield), Refusal>;
 impl Study {
     /// Reads the waves in `after + 1..=last`.
     pub fn new(subject: Subject, after: Wave, last: Wave) -> Self {
-        Self { reel: Reel::new(after, last), subject: Ok(Box::new(subject)) }
+        Self { reel: Reel::new(after, last), subject: Ok(Box::new(subject)), withheld: None }
     }
 
     pub fn job(&self) -> Option<JobId> {
@@ -68,12 +70,24 @@ impl Study {
 
     pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) -> Result<(), Refusal> {
         let Ok(subject) = &self.subject else { return Ok(()) };
+        let withheld = outlook.view.quarantines.iter().filter(|quarantine| quarantine.is_withheld()).count();
+        if *self.withheld.get_or_insert(withheld) != withheld {
+            return Err(Refusal::Unavailable(
+                "a reactor was quarantined in waves that may have been run already".into(),
+            ));
+        }
+        // An export begins with the quarantines, and this node has all of them once it knows of the last checkpoint.
+        if matches!(**subject, Subject::Export(Pager { ends: Some((_, last)), .. }) if last.wave > outlook.marks.checkpoint)
+        {
+            return Ok(());
+        }
         let is_hungry = subject.is_hungry();
         let haul = if is_hungry { self.reel.poll(cx, outlook)? } else { None };
         if (haul.is_some() || !is_hungry)
             && let Ok(subject) = std::mem::replace(&mut self.subject, Err(JobId(0)))
         {
-            self.subject = Err(cx.work(Task::Study(Stint { subject, haul, quarantines: outlook.past_quarantines() })));
+            self.subject =
+                Err(cx.work(Task::Study(Stint { subject, haul, quarantines: outlook.view.quarantines.clone() })));
         }
         Ok(())
     }

@@ -52,7 +52,9 @@ impl Leader {
         let marks = Marks {
             history: self.checkpoints.history(),
             checkpoint: self.checkpoints.saved(),
+            released: self.released(),
             saved: self.saver.saved,
+            quarantines: self.ledger.quarantines.partition_point(|quarantine| quarantine.logged <= self.saver.saved),
         };
         let (sent_us, next_us) = (cx.mono_us(), self.beat_us.saturating_sub(cx.mono_us()) + self.start_up_us(cx));
         let (clock, round_trip_us) = (self.clock.read(cx), self.peers.round_trip_max_us());

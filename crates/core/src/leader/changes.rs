@@ -8,6 +8,7 @@ use super::Leader;
 use super::ledger::Ledger;
 use super::quarantine::Inspector;
 use super::seating::Seating;
+use super::seeding::Seeding;
 use crate::cells::outlet::Outlet;
 use crate::checkpoint::Checkpoint;
 use crate::context::Context;
@@ -136,7 +137,7 @@ impl Leader {
         self.changes.enter(cx, Stage::Preparing(job));
     }
 
-    fn cluster_size(&self) -> usize {
+    pub(super) fn cluster_size(&self) -> usize {
         let members = self.membership.roster.members.iter();
         members.filter(|member| member.role != Role::Leaving && !member.draining).count().max(1)
     }
@@ -269,7 +270,8 @@ impl Leader {
         self.ledger.lift_quarantines(&bridge);
         (self.blocks, self.block_bytes, self.shares) = (Default::default(), 0, Outlet::new(self.last, true));
         self.seating = Seating::new(cx, &program, shards, vec![], take(&mut self.seating.keepers));
-        self.inspector = Inspector::new(&program);
+        self.inspector = Inspector::new(&program, &[]);
+        self.seeding = Seeding::new(cx, &program, &[]);
         self.pace.restart(cells + shards, self.last);
         self.peers.excuse_hold(cx, self.changes.since_us);
         self.peers.forget_runners();

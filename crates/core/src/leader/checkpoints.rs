@@ -123,6 +123,24 @@ impl Checkpoints {
         matches!(self.stage, Stage::Idle)
     }
 
+    /// The wave of the latest that has all its states. No quarantine can reach back past it.
+    pub fn collected(&self) -> Wave {
+        if matches!(self.stage, Stage::Idle | Stage::Collecting { .. }) {
+            self.latest.wave
+        } else {
+            self.latest.wave.max(self.started.0)
+        }
+    }
+
+    /// The wave of the last that was begun.
+    pub fn started(&self) -> Wave {
+        self.started.0
+    }
+
+    pub fn is_collecting(&self) -> bool {
+        matches!(self.stage, Stage::Collecting { .. })
+    }
+
     pub fn has_chunks(&self) -> bool {
         matches!(self.stage, Stage::Writing { .. })
     }

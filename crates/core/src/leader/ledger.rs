@@ -155,6 +155,7 @@ impl Ledger {
             Edict::Clocks(_) => {}
             Edict::DropSink { sink } => _ = self.sinks.remove(sink),
             Edict::Quarantine(quarantine) => self.quarantines.push(quarantine.clone()),
+            Edict::Enrol(_) => {}
         }
     }
 
@@ -166,19 +167,19 @@ impl Ledger {
         block.edicts.iter().for_each(|edict| self.enact(edict));
     }
 
-    /// A quarantine that reaches back changes waves that may be saved already, so it waits until it is saved itself.
-    pub fn quarantines_in_force(&self, saved: Wave) -> Vec<Quarantine> {
-        let is_in_force = |quarantine: &&Quarantine| quarantine.from == quarantine.logged || quarantine.logged <= saved;
-        self.quarantines.iter().filter(is_in_force).cloned().collect()
+    /// A quarantine that rewinds changes waves that may be saved already, so it waits until it is saved itself.
+    pub fn quarantines_in_force(&self, saved: Wave) -> &[Quarantine] {
+        &self.quarantines[..self.quarantines.len() - usize::from(self.pending_rewind(saved).is_some())]
     }
 
-    pub fn saved_quarantines(&self, saved: Wave) -> Vec<Quarantine> {
-        self.quarantines.iter().filter(|quarantine| quarantine.logged <= saved).cloned().collect()
+    /// No further quarantine is logged until this one is saved.
+    pub fn pending_rewind(&self, saved: Wave) -> Option<&Quarantine> {
+        self.quarantines.last().filter(|quarantine| quarantine.rewinds() && quarantine.logged > saved)
     }
 
     /// A quarantine is part of a reactor's state, and goes where that goes.
     pub fn lift_quarantines(&mut self, bridge: &Bridge) {
-        self.quarantines.iter_mut().for_each(|known| known.is_lifted |= !bridge.keeps_state(&known.reactor));
+        self.quarantines.iter_mut().filter(|known| !bridge.keeps_state(&known.reactor)).for_each(Quarantine::lift);
     }
 
     pub fn without_writers(self) -> Self {

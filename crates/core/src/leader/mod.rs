@@ -7,6 +7,7 @@ mod beats;
 mod changes;
 mod checkpoints;
 mod clock;
+mod enrolment;
 mod fitness;
 mod handouts;
 pub mod ledger;
@@ -20,6 +21,7 @@ mod refill;
 mod resignation;
 mod saver;
 mod seating;
+mod seeding;
 mod takeover;
 mod views;
 mod waves;
@@ -31,11 +33,11 @@ use crate::checkpoint::Checkpoint;
 use crate::context::Context;
 use crate::ingest::Stamp;
 use crate::job::JobId;
-use crate::log::block::{Block, Lineage, Term};
+use crate::log::block::{Block, Lineage, Term, rewinds};
 use crate::log::piece::Piece;
 use crate::log::roster::Member;
 use crate::plan::CellId;
-use crate::post::{Lane, Route};
+use crate::post::Lane;
 use crate::view::Course;
 use crate::wire::{Appeal, Consumer, Hello, Message, Order, Pull, Question, Report, Stream};
 use crate::wire::{CellState, StatePart};
@@ -76,6 +78,7 @@ pub struct Leader {
     pulse: resignation::Pulse,
     reason_to_resign: Option<&'static str>,
     seating: seating::Seating,
+    seeding: seeding::Seeding,
     inspector: quarantine::Inspector,
     backfill: backfill::Backfill,
     told: views::Told,
@@ -100,7 +103,8 @@ impl Leader {
     }
 
     pub fn course(&self) -> Course {
-        Course { term: self.term, generation: self.program.generation() }
+        let rewinds = rewinds(self.ledger.quarantines_in_force(self.saver.saved));
+        Course { term: self.term, generation: self.program.generation(), rewinds }
     }
 
     fn shards(&self) -> usize {
@@ -129,13 +133,7 @@ impl Leader {
         match appeal {
             Appeal::Report(report) => self.on_report(cx, from, report),
             Appeal::WantProgram => self.handouts.owe(&latest.program, [from]),
-            Appeal::WantSeed(cell) => {
-                if let Some(state) = latest.state(cell) {
-                    let (generation, wave, time_ms) = (self.program.generation(), latest.wave, latest.time_ms);
-                    let seed = Message::FromLeader(self.term, Order::Seed { generation, cell, wave, time_ms, state });
-                    cx.post.send_by(Route::FanOut(Lane::Both), from, seed);
-                }
-            }
+            Appeal::WantSeed(cell, process) => self.on_want_seed(cx, from, cell, process),
             Appeal::Offer(offer) => self.offers.push(from, offer, self.stamp()),
             Appeal::Stranded => self.fitness.on_stranded(cx, &mut self.peers, from, self.saver.waiting_us(cx)),
             Appeal::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
@@ -187,6 +185,7 @@ impl Leader {
         if report.generation != Some(self.program.generation()) {
             report.runners.clear();
         }
+        self.inspector.on_report(self.peers.get(from), &report);
         let before = self.saver.saved;
         self.membership.on_answer(from, report.incarnation);
         self.saver.on_report(cx, &self.peers, from, &report);
@@ -211,7 +210,9 @@ impl Leader {
     }
 
     pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, pull: Pull) {
-        if let (Consumer::Cell(cell), Some(after)) = (stream.consumer, pull.after) {
+        if let (Consumer::Cell(cell), Some(after)) = (stream.consumer, pull.after)
+            && self.admits_pull(cx, from, cell)
+        {
             self.shares.on_pull(cx, from, stream, Want::Part(cell as usize), after, &pull);
         }
     }
@@ -253,6 +254,7 @@ impl Leader {
         self.fitness.tick(cx, &mut self.peers, &self.pace, &self.seating.seats, self.program.cells.len());
         self.checkpoints.tick(cx);
         self.review_change(cx);
+        self.send_seeds(cx);
         let oldest_ms = self.time_ms.saturating_sub(cx.settings.history_s * 1000);
         self.checkpoints.pin(self.ledger.sinks.values().copied().min(), self.last, self.saver.saved);
         self.checkpoints.expire(oldest_ms, self.dropped_through);

@@ -29,7 +29,7 @@ pub struct Pace {
     pub work_us: Micros,
     /// The latest waves, and when each was closed.
     closed: VecDeque<(Wave, Micros)>,
-    /// The wave of each cell's faster runner, when one last reported.
+    /// The last wave that each cell had released, when one of its runners last reported.
     reached: Vec<Wave>,
     reviewed_us: Micros,
     baselines_us: [Option<Micros>; 2],
@@ -72,8 +72,9 @@ impl Pace {
             // A slower twin is waited for a little, or it would fall behind for good and be no use in a failure.
             let needs_us = || runners().map(|runner| runner.turnaround_us * (10 + runner.backlog) / 8);
             let least_us = ahead.turnaround_us * (10 + ahead.backlog) / 8;
-            cells_us = cells_us.max(needs_us().max().unwrap_or(0).min(least_us * 3 / 2));
-            (work_us, *reached) = (work_us.max(ahead.work_us), ahead.wave);
+            let most_us = if ahead.is_paired { Micros::MAX } else { least_us * 3 / 2 };
+            cells_us = cells_us.max(needs_us().max().unwrap_or(0).min(most_us));
+            (work_us, *reached) = (work_us.max(ahead.work_us), runners().map(|it| it.released).fold(0, Wave::max));
         }
         let (nodes, direct) = (peers.up().count() as Micros, cx.settings.relay_from_nodes as Micros);
         let messages_us =
@@ -84,8 +85,12 @@ impl Pace {
             .fixed_tick_us
             .unwrap_or(cells_us.min(LAG_US_MAX).max(messages_us).max(queues_us))
             .max(if is_sharded { SHARDED_WAVE_US } else { 1 });
-        let slowest = self.reached.iter().copied().min().unwrap_or(0);
-        (self.work_us, self.has_room) = (work_us, self.lag_us(cx, slowest) < LAG_US_MAX);
+        (self.work_us, self.has_room) = (work_us, self.lag_us(cx, self.released()) < LAG_US_MAX);
+    }
+
+    /// The last wave that all cells have released.
+    pub fn released(&self) -> Wave {
+        self.reached.iter().copied().min().unwrap_or(0)
     }
 
     /// A long path is not overload, so only what a save takes beyond its best counts.

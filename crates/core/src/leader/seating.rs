@@ -53,7 +53,15 @@ impl Seating {
         cx.since(self.rebalanced_us) > REBALANCE_US || self.seats.iter().any(|seats| seats.len() > cx.settings.runners)
     }
 
-    pub fn review(&mut self, cx: &Context, roster: &Roster, peers: &Peers, pace: &Pace, fitness: &Fitness) {
+    pub fn review(
+        &mut self,
+        cx: &Context,
+        roster: &Roster,
+        peers: &Peers,
+        pace: &Pace,
+        fitness: &Fitness,
+        is_paired: bool,
+    ) {
         let rebalance = cx.since(self.rebalanced_us) > REBALANCE_US;
         if rebalance {
             self.rebalanced_us = cx.mono_us();
@@ -61,9 +69,13 @@ impl Seating {
         }
         let up: Vec<&Member> = roster.members.iter().filter(|member| peers.is_up(member.id)).collect();
         let round_trip_us = |member: &Member| peers.get(member.id).and_then(|peer| peer.round_trip_us).unwrap_or(0);
-        // Outputs stand still while a cell has only quiet runners, so it gets another before they are given up.
+        // Outputs stand still while a cell has too few runners that are not quiet, so it gets another before they are given up.
         let is_quiet = |node| peers.get(node).is_none_or(|peer| peer.is_quiet || !peer.is_up);
-        let shuns_quiet = self.seats.iter().any(|seats| seats.iter().all(|&node| is_quiet(node)))
+        let is_starved = |(cell, seats): (u32, &Vec<NodeId>)| {
+            let needs_two = seats.iter().any(|&node| peers.runner(node, cell).is_some_and(|runner| runner.is_paired));
+            seats.iter().filter(|&&node| !is_quiet(node)).count() <= usize::from(needs_two)
+        };
+        let shuns_quiet = (0..).zip(&self.seats).any(is_starved)
             && 2 * up.iter().filter(|member| is_quiet(member.id)).count() < up.len();
         let host = |member: &'_ Member| {
             (
@@ -75,13 +87,17 @@ impl Seating {
                     || (shuns_quiet && is_quiet(member.id)),
             )
         };
-        let hosts: Vec<Host> = up
+        let mut hosts: Vec<Host> = up
             .iter()
             .map(|member| {
                 let (id, round_trip_us, draining) = host(member);
                 Host { id, zone: &member.profile.zone, round_trip_us, is_leader: id == cx.me, draining }
             })
             .collect();
+        // An unwanted twin is better than none.
+        if is_paired && hosts.iter().filter(|host| !host.draining).count() < 2 {
+            hosts.iter_mut().for_each(|host| host.draining = false);
+        }
         let current: Vec<Vec<Seat>> = (0..)
             .zip(&self.seats)
             .map(|(cell, seats)| {

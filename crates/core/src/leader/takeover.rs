@@ -12,6 +12,7 @@ use super::quarantine::Inspector;
 use super::resignation::Pulse;
 use super::saver::Saver;
 use super::seating::Seating;
+use super::seeding::Seeding;
 use crate::cells::outlet::Outlet;
 use crate::checkpoint::Checkpoint;
 use crate::context::Context;
@@ -268,7 +269,8 @@ impl Leader {
             membership: Membership::new(roster, last + 1),
             peers,
             seating: Seating::new(cx, &program, shards, seats, keepers),
-            inspector: Inspector::new(&program),
+            seeding: Seeding::new(cx, &program, &blocks),
+            inspector: Inspector::new(&program, &blocks),
             backfill: Default::default(),
             fitness,
             pulse: Pulse::default(),

@@ -41,7 +41,9 @@ impl Leader {
         self.review_office(cx);
         let roster = &self.membership.roster;
         if std::mem::take(&mut self.peers.has_changed) {
-            self.seating.review(cx, roster, &self.peers, &self.pace, &self.fitness);
+            let is_paired = self.wants_pairs(cx);
+            self.seating.review(cx, roster, &self.peers, &self.pace, &self.fitness, is_paired);
+            self.seeding.is_stale = true;
             self.told.seated_us = Some(cx.mono_us());
         }
 
@@ -63,7 +65,8 @@ impl Leader {
             keepers: self.seating.keepers.clone(),
             unfit_relays,
             seats: self.seating.seats.clone(),
-            quarantines: self.ledger.quarantines_in_force(self.saver.saved),
+            is_paired: self.is_paired(cx),
+            quarantines: self.ledger.quarantines_in_force(self.saver.saved).to_vec(),
             resync: if self.checkpoints.latest.wave >= disagreement { disagreement } else { 0 },
             first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
             awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up),

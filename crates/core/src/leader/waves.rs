@@ -5,11 +5,12 @@ use super::ledger::{SINKS_MAX, Verdict};
 use super::pace::IDLE_WAVE_US;
 use super::saver::audience;
 use super::{Leader, quarantine};
+use crate::cells::outlet::Outlet;
 use crate::cells::record::Record;
 use crate::cells::shares;
 use crate::context::Context;
 use crate::job::JobId;
-use crate::log::block::{Block, Edict, Parcels, Quarantine};
+use crate::log::block::{Block, Edict, Parcels};
 use crate::post::{Lane, Route};
 use crate::program::batch;
 use crate::wire::{Answer, Message, Order, Question};
@@ -75,7 +76,12 @@ impl Leader {
         let is_asked = !self.desk.asked.is_empty()
             || !self.offers.is_empty()
             || self.desk.held.back().is_some_and(|held| held.0 > self.last);
-        let has_business = is_asked || self.checkpoints.has_chunks() || wants_checkpoint || self.is_change_due(cx);
+        let has_business = is_asked
+            || self.checkpoints.has_chunks()
+            || wants_checkpoint
+            || self.is_change_due(cx)
+            || self.seeding.wants_wave()
+            || self.inspector.has_news;
         // A parcel that just misses its wave would wait for a whole one.
         let gap_us = self.pace.gap_us * if self.offers.is_any_missing() { 5 } else { 4 } / 4;
         match cx.settings.fixed_tick_us {
@@ -96,13 +102,11 @@ impl Leader {
             let answers = self.answer(cx, &mut draft, question);
             self.desk.answer_after(receipt.wave, from, ticket, answers);
         }
-        let known = &self.ledger.quarantines;
-        if let Some(verdict) =
-            self.inspector.verdict(cx, &self.program, &self.peers, &self.seating.seats, known, receipt.wave)
-        {
+        if let Some(verdict) = self.verdict(cx, receipt.wave) {
             cx.warn("quarantined", format!("{}: {}", verdict.reactor, verdict.cause));
             self.decree(&mut draft, Edict::Quarantine(verdict));
         }
+        draft.edicts.extend(self.enrol(cx, receipt.wave));
         let offered = self.offers.take(receipt.wave, self.stamp());
         let bytes = draft.bytes + offered.iter().map(|(_, label)| label.len).sum::<usize>();
         if bytes > 0 {
@@ -176,12 +180,13 @@ impl Leader {
         let quarantines = self.ledger.quarantines_in_force(self.saver.saved);
         ready.take_if(|(wave, _)| quarantines.iter().any(|quarantine| quarantine.from == *wave));
         let undealt = self.blocks.partition_point(|block| block.wave <= self.shares.last());
-        for block in
-            self.blocks.range(undealt..).take_while(|block| cx.settings.speculate || block.wave <= self.saver.saved)
-        {
+        // No runner that has missed a quarantine gets as far as the wave that logs it.
+        let fence = self.ledger.pending_rewind(self.saver.saved).map_or(Wave::MAX, |quarantine| quarantine.logged - 1);
+        let last = if cx.settings.speculate { fence } else { fence.min(self.saver.saved) };
+        for block in self.blocks.range(undealt..).take_while(|block| block.wave <= last) {
             let shares = match ready.take_if(|(wave, _)| *wave == block.wave) {
                 Some((_, shares)) => shares,
-                None => shares::deal(&self.program, self.checkpoints.latest.intakes.len(), block, &quarantines),
+                None => shares::deal(&self.program, self.checkpoints.latest.intakes.len(), block, quarantines),
             };
             self.shares.push(shares);
         }
@@ -289,30 +294,22 @@ impl Leader {
             // A sink may wait for this on a node that hears the leader only through relays.
             let is_for_sink = matches!(answers[..], [Answer::Located(_) | Answer::Fresh { .. }]);
             let route = if is_for_sink { Route::FanOut(Lane::Both) } else { Route::Direct };
-            let order = if let [Answer::Located(bookmark)] = answers[..]
-                && let quarantines = self.ledger.saved_quarantines(saved)
-                && !quarantines.is_empty()
-            {
-                Order::Located { ticket, bookmark, quarantines }
-            } else {
-                Order::Answers { ticket, answers }
-            };
-            cx.post.send_by(route, node, Message::FromLeader(self.term, order));
+            cx.post.send_by(route, node, Message::FromLeader(self.term, Order::Answers { ticket, answers }));
         }
         if self.checkpoints.on_saved(cx, saved) {
             let checkpoint = self.checkpoints.latest.wave;
             self.membership.settled = checkpoint;
+            self.seeding.forget_before(checkpoint);
             self.review_membership(cx);
             while let Some(block) = self.blocks.pop_front_if(|block| block.wave <= checkpoint) {
                 self.block_bytes -= block.batches.len();
             }
         }
-        let reaches_back = |quarantine: &Quarantine| {
-            quarantine.from < quarantine.logged && (before + 1..=saved).contains(&quarantine.logged)
-        };
-        if self.ledger.quarantines.iter().any(reaches_back) {
-            self.shares.restart(self.checkpoints.latest.wave);
+        if self.ledger.pending_rewind(before).is_some_and(|quarantine| quarantine.logged <= saved) {
+            self.shares = Outlet::new(self.checkpoints.latest.wave, true);
+            self.publish(cx);
         }
+        self.send_seeds(cx);
         self.deal(cx, None);
         self.shares.trim(
             self.checkpoints.latest.wave,

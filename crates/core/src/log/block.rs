@@ -2,6 +2,8 @@
 
 use crate::Wave;
 use crate::ingest::Shard;
+use crate::log::roster::Incarnation;
+use crate::plan::CellId;
 use crate::vault::Label;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -75,23 +77,65 @@ pub enum Edict {
         sink: String,
     },
     Quarantine(Quarantine),
+    Enrol(Runners),
     /// Every block of format 2 has one.
     Clocks(Clocks),
+}
+
+/// The processes that may run a cell from this block on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Runners {
+    pub cell: CellId,
+    pub processes: Vec<Incarnation>,
+    /// If the cell's outputs are compared, none of them releases a wave without a twin.
+    pub are_paired: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quarantine {
     pub reactor: String,
-    /// The first wave in which the reactor is an error. For one that never finished a wave, it lies before `logged`.
+    /// The first wave in which the reactor is an error. For one that could not finish a wave, it lies before `logged`.
     pub from: Wave,
     pub logged: Wave,
     pub cause: String,
+    /// Format 1 has a bool here, which is the lowest bit.
+    flags: u8,
+}
+
+impl Quarantine {
+    const LIFTED: u8 = 1;
+    const WITHHELD: u8 = 2;
+
+    pub fn new(reactor: String, from: Wave, logged: Wave, cause: String, is_withheld: bool) -> Self {
+        Self { reactor, from, logged, cause, flags: if is_withheld { Self::WITHHELD } else { 0 } }
+    }
+
+    /// Whether waves must be run again for it.
+    pub fn rewinds(&self) -> bool {
+        self.from < self.logged
+    }
+
+    /// A client may have seen other values in `from..logged`, so nobody gets those waves of what depends on the reactor.
+    pub fn is_withheld(&self) -> bool {
+        self.flags & Self::WITHHELD != 0
+    }
+
     /// A change of the graph has since removed or replaced the reactor.
-    pub is_lifted: bool,
+    pub fn is_lifted(&self) -> bool {
+        self.flags & Self::LIFTED != 0
+    }
+
+    pub fn lift(&mut self) {
+        self.flags |= Self::LIFTED;
+    }
 }
 
 pub fn is_quarantined(quarantines: &[Quarantine], reactor: &str) -> bool {
-    quarantines.iter().any(|quarantine| quarantine.reactor == reactor && !quarantine.is_lifted)
+    quarantines.iter().any(|quarantine| quarantine.reactor == reactor && !quarantine.is_lifted())
+}
+
+pub fn rewinds<'a>(quarantines: impl IntoIterator<Item = &'a Quarantine>) -> u32 {
+    quarantines.into_iter().filter(|quarantine| quarantine.rewinds()).count() as u32
 }
 
 /// A part of a checkpoint. The parts come in order, in blocks of one origin.

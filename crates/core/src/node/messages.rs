@@ -5,7 +5,7 @@ use crate::log::block::Term;
 use crate::post::Packet;
 use crate::succession::Succession;
 use crate::vault::VaultMessage;
-use crate::wire::{Answer, Consumer, Hello, Message, Order, Producer, Promise, Pull, Stream, Way};
+use crate::wire::{Consumer, Hello, Message, Order, Producer, Promise, Pull, Stream, Way};
 use crate::{NodeId, Output};
 use bytes::Bytes;
 
@@ -217,16 +217,12 @@ impl Node {
                 self.store.accept(piece, attempt);
             }
             Order::Refill { pieces, scraps, attempt } => self.store.accept_refill(pieces, scraps, (term, attempt)),
-            Order::Seed { generation, cell, wave, time_ms, state } => {
-                if let Some(outlook) = self.follower.current().filter(|own| own.program.generation() == generation) {
-                    self.cells.on_seed(cx, outlook, cell, wave, time_ms, state);
+            Order::Seed(seed) => {
+                if let Some(outlook) = self.follower.current().filter(|it| it.program.generation() == seed.generation) {
+                    self.cells.on_seed(cx, outlook, seed);
                 }
             }
             Order::Answers { ticket, answers } => self.gateway.on_answers(cx, ticket, answers),
-            Order::Located { ticket, bookmark, quarantines } => {
-                self.follower.on_saved_quarantines(quarantines);
-                self.gateway.on_answers(cx, ticket, vec![Answer::Located(bookmark)]);
-            }
             Order::Working { ticket } => self.gateway.on_working(ticket),
             Order::Resign => {}
         }

@@ -20,7 +20,7 @@ use crate::log::store::Store;
 use crate::post::Groups;
 use crate::sinks::{Sinks, Surroundings, Wish};
 use crate::succession::{Succession, Voter};
-use crate::wire::{Message, Order, Question, Stuck};
+use crate::wire::{Message, Order, Question};
 use crate::*;
 use wavefront_graph::Kinds;
 
@@ -114,7 +114,7 @@ impl Node {
                 self.cx.warn("reactor_stuck", format!("{name} in wave {wave}: {cause}"));
                 self.on_studied(job, Err(Refusal::Unavailable(cause.clone())));
                 self.leader.iter_mut().for_each(|leader| leader.on_stuck(&mut self.cx, job, reactor, &cause));
-                self.cells.on_stuck(&mut self.cx, job, Stuck { reactor, wave, cause });
+                self.cells.on_stuck(&self.cx, job, reactor, wave, cause);
             }
             Input::Request { id, request } => self.on_request(id, request),
             Input::Cancel(id) => {

@@ -75,7 +75,7 @@ fn payloads(messages: &mut [Message], visit: &mut impl FnMut(&mut Bytes)) {
             Message::Vault(VaultMessage::Fetched { scraps, .. }) => {
                 scraps.iter_mut().for_each(|scrap| visit(&mut scrap.bytes))
             }
-            Message::FromLeader(_, Order::Seed { state: CellState::Here(state), .. })
+            Message::FromLeader(_, Order::Seed(crate::wire::Seed { state: CellState::Here(state), .. }))
             | Message::ToLeader(_, Appeal::State { state: CellState::Here(state), .. }) => visit(state),
             Message::Promise(promise) => promise.pieces.iter_mut().for_each(|piece| visit(&mut piece.bytes)),
             Message::Relay(envelope) => payloads(&mut envelope.messages, visit),

@@ -114,9 +114,8 @@ impl Sinks {
 
     pub fn on_studied(&mut self, around: &mut Surroundings, job: JobId, studied: Studied) {
         let Some((&token, watch)) = self.watches.iter_mut().find(|(_, watch)| watch.has_job(job)) else { return };
-        match studied {
-            Ok((subject, found)) => watch.on_studied(around, job, subject, found),
-            Err(refusal) => self.end(around.cx, token, Some(&refusal)),
+        if let Err(refusal) = studied.and_then(|(subject, found)| watch.on_studied(around, job, subject, found)) {
+            self.end(around.cx, token, Some(&refusal));
         }
     }
 

@@ -6,6 +6,7 @@ use crate::cells::inlet::Inlet;
 use crate::context::Context;
 use crate::gateway::{Asker, Gateway};
 use crate::history::study::{Subject, Yield};
+use crate::history::withheld::{self, Withheld};
 use crate::job::JobId;
 use crate::log::piece::Piece;
 use crate::plan::CellId;
@@ -38,6 +39,7 @@ pub struct Watch {
     since: Wave,
     until: Option<Wave>,
     phase: Phase,
+    withheld: Withheld,
     moved_us: Micros,
 }
 
@@ -80,6 +82,7 @@ impl Watch {
             position: None,
             fresh: None,
             phase,
+            withheld: Withheld::default(),
             moved_us,
         };
         match wish {
@@ -235,17 +238,32 @@ impl Watch {
         }
     }
 
-    pub fn on_studied(&mut self, around: &mut Surroundings, job: JobId, subject: Box<Subject>, found: Yield) {
-        let Phase::Replaying(lanes) = &mut self.phase else { return };
+    pub fn on_studied(
+        &mut self,
+        around: &mut Surroundings,
+        job: JobId,
+        subject: Box<Subject>,
+        found: Yield,
+    ) -> Result<(), Refusal> {
+        let Phase::Replaying(lanes) = &mut self.phase else { return Ok(()) };
         let frames = if let Yield::Frames(frames) = found { frames } else { vec![] };
         let frames = lanes.on_studied(job, subject, frames);
         self.moved_us = around.cx.mono_us();
         let has_emitted = !frames.is_empty();
-        frames.into_iter().for_each(|frame| self.emit(around.cx, frame));
+        if let Err(refusal) = frames.into_iter().try_for_each(|frame| self.offer(around, frame)) {
+            return self.refuse(around, refusal);
+        }
         // Runners keep at least the frames since the checkpoint.
         if has_emitted && self.position >= Some(around.outlook.marks.checkpoint) {
             self.go_live(around.outlook);
         }
+        Ok(())
+    }
+
+    fn offer(&mut self, around: &mut Surroundings, frame: Frame) -> Result<(), Refusal> {
+        self.withheld.check(around.outlook, &self.selection.signals, frame.wave, frame.snapshot)?;
+        self.emit(around.cx, frame);
+        Ok(())
     }
 
     fn emit(&mut self, cx: &mut Context, frame: Frame) {
@@ -271,8 +289,10 @@ impl Watch {
 
     pub fn flush(&mut self, around: &mut Surroundings) -> Result<(), Refusal> {
         let saved = if crate::planted!(around.cx, UnsavedWaveEmitted) { Wave::MAX } else { around.outlook.marks.saved };
-        while let Some(frame) = self.next_frame(saved) {
-            self.emit(around.cx, frame);
+        while let Some(frame) = self.next_frame(around.outlook, saved) {
+            if let Err(refusal) = self.offer(around, frame) {
+                return self.refuse(around, refusal);
+            }
         }
         if self
             .until
@@ -304,13 +324,14 @@ impl Watch {
         }
     }
 
-    fn next_frame(&mut self, saved: Wave) -> Option<Frame> {
+    fn next_frame(&mut self, outlook: &Outlook, saved: Wave) -> Option<Frame> {
         let Phase::Live(inlets) = &mut self.phase else { return None };
         let wave = match self.position {
             Some(position) => position + 1,
             // Each cell sent its values at a wave of its own. The frames since bring them all to the latest of those.
             None => {
-                inlets.iter().try_fold(self.fresh?.max(self.since + 1), |wave, inlet| Some(wave.max(inlet.front()?)))?
+                let oldest = self.fresh?.max(self.since + 1).max(withheld::end(outlook));
+                inlets.iter().try_fold(oldest, |wave, inlet| Some(wave.max(inlet.front()?)))?
             }
         };
         if wave > saved || inlets.is_empty() || inlets.iter().any(|inlet| inlet.received() < Some(wave)) {
@@ -363,6 +384,7 @@ mod tests {
                 since: 0,
                 until: None,
                 phase: Phase::Live(vec![]),
+                withheld: Withheld::default(),
                 moved_us: 0,
             };
             sinks.watches.insert(token, watch);

@@ -262,6 +262,11 @@ impl Graph {
         self.kinds.code_ids_of(&kinds, &types.map(ValueType::name).collect())
     }
 
+    /// The kinds in use that did not come with Wavefront.
+    pub fn own_kinds(&self) -> std::collections::BTreeSet<&str> {
+        self.setups.iter().map(|setup| setup.kind.name.as_str()).filter(|kind| !self.kinds.is_standard(kind)).collect()
+    }
+
     /// A spec from which [`Graph::new`] makes this graph again, with the same ids.
     pub fn to_spec(&self) -> GraphSpec {
         let mut spec = GraphSpec::default();

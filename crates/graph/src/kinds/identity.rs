@@ -23,6 +23,10 @@ impl Kinds {
         self.0.built_in.contains(name)
     }
 
+    pub(crate) fn is_standard(&self, kind: &str) -> bool {
+        self.is_built_in(&kind_entry(kind))
+    }
+
     fn all_code_ids(&self) -> &[(String, u64)] {
         self.0.code_ids.get_or_init(|| {
             let own_shape = |it: ValueType| (!self.is_built_in(&type_entry(it.name()))).then(|| it.shape());

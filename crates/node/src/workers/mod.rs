@@ -31,6 +31,11 @@ pub trait Work: Send + 'static {
 
     fn probe(&self) -> Self::Probe;
     fn run(self) -> Input;
+
+    /// How many times the time-out its reactors may take.
+    fn patience(&self) -> u64 {
+        1
+    }
 }
 
 /// A view of running work from outside.
@@ -45,6 +50,10 @@ impl Work for Job {
 
     fn probe(&self) -> Self::Probe {
         (self.id(), self.progress())
+    }
+
+    fn patience(&self) -> u64 {
+        Job::patience(self)
     }
 
     fn run(self) -> Input {
@@ -93,8 +102,8 @@ struct Worker<P> {
 
 /// What a worker shares with the watchdog.
 struct Desk<P> {
-    /// The running job and its serial number. Whoever takes it out reports on it: either done or stuck, never both.
-    job: Mutex<Option<(u64, P)>>,
+    /// The running job, with its serial number and patience. Whoever takes it out reports it as done or as stuck.
+    job: Mutex<Option<(u64, u64, P)>>,
     guard: Guard,
 }
 
@@ -167,7 +176,8 @@ impl<P: Probe> Worker<P> {
         let mut job = self.desk.job.lock();
         // Read first: after a crash, the reactor that runs no longer changes.
         let crash = self.desk.guard.crash();
-        let (serial, probe) = job.as_ref()?;
+        let (serial, patience, probe) = job.as_ref()?;
+        let timeout_us = timeout_us.saturating_mul(*patience);
         let (reactor, wave) = probe.running()?;
         let call = Some((*serial, reactor, wave));
         let before_us = std::mem::replace(&mut self.ran_us, guard::processor_time_us(&self.thread));
@@ -182,7 +192,7 @@ impl<P: Probe> Worker<P> {
             }
             None => return None,
         };
-        job.take().map(|(_, probe)| probe.stuck(reactor, wave, cause))
+        job.take().map(|(.., probe)| probe.stuck(reactor, wave, cause))
     }
 }
 
@@ -196,7 +206,7 @@ fn work<W: Work>(desk: &Desk<W::Probe>, queue: &Mutex<Queue<W>>, mailbox: &Mailb
     for serial in 0.. {
         let work = next.unwrap_or_else(|| wait_for_work(queue));
         let probe = work.probe();
-        *desk.job.lock() = Some((serial, probe.clone()));
+        *desk.job.lock() = Some((serial, work.patience(), probe.clone()));
         let done = desk.guard.protect(&|| probe.running().is_some(), || work.run());
         if desk.job.lock().take().is_none() {
             return;

@@ -2,6 +2,7 @@
 
 use super::determinism::{Shadows, differs};
 use super::ledger::{Ledger, Sighting};
+use super::withheld::Withheld;
 use crate::editions::Editions;
 use crate::report::{Promise, Violation};
 use crate::time::{Micros, seconds};
@@ -161,7 +162,9 @@ impl Auditor<'_> {
                     violation(Promise::ExactlyOnce, at, format!("wave {wave} saved a batch whose source was removed"))
                 })?;
             let updates = || updates.iter().flat_map(|updates| &**updates);
-            ledger.explanations.iter().try_for_each(|explained| explained.check_before(wave, &oracle))?;
+            let (graph, withheld) = (self.graph, Withheld::in_wave(ledger, self.graph, wave));
+            let explanations = || ledger.explanations.iter().filter(|it| !withheld.is_about(graph, it));
+            explanations().try_for_each(|explained| explained.check_before(wave, &oracle))?;
             let changed = if wave == 0 { Vec::new() } else { oracle.step(wave, time, updates()).to_vec() };
             let shadowed = shadows.step(wave, time, updates(), &oracle);
             shadowed.map_err(|message| violation(Promise::Deterministic, at, message))?;
@@ -173,9 +176,14 @@ impl Auditor<'_> {
             shown.sort_unstable();
             shown.dedup();
             for sighting in take_while(&mut sightings, |sighting| sighting.frame.wave == wave) {
-                self.compare(sighting, &shown, &oracle)?;
+                let shown_signals = sighting.frame.values.iter().map(|(signal, _)| *signal);
+                let mut signals = sighting.signals.iter().filter_map(|&it| self.renumber(it)).chain(shown_signals);
+                match signals.any(|signal| withheld.has(signal)) {
+                    true => withheld.check(sighting)?,
+                    false => self.compare(sighting, &shown, &oracle)?,
+                }
             }
-            for explained in &ledger.explanations {
+            for explained in explanations() {
                 explained.check_after(wave, &oracle, &changed, || self.written(batches))?;
             }
             let values = Values { wave, time_ms, oracle: &oracle };

@@ -1,6 +1,6 @@
 //! Finds the user's reactors that are not deterministic, by running further copies beside the oracle's.
 
-use crate::hostile::{HANGS, PANICS};
+use crate::hostile::{PANICS, STOPPABLE};
 use rustc_hash::FxHashMap;
 use wavefront_graph::{Graph, Instance, Kinds, Reading, Seen, SignalId, Update, Value, WaveTime};
 use wavefront_workload::Oracle;
@@ -24,7 +24,7 @@ const OTHER_OUTPUTS: &str = "look for a clock, entropy, a static, or a hash map"
 impl<'a> Shadows<'a> {
     pub fn new(graph: &'a Graph) -> Self {
         let standard = Kinds::standard();
-        let is_own = |kind: &str| !standard.names().chain([HANGS, PANICS]).any(|name| name == kind);
+        let is_own = |kind: &str| !standard.names().chain([PANICS]).chain(STOPPABLE).any(|name| name == kind);
         let reactors = graph.ids().filter(|&id| !graph.is_source(id) && is_own(graph.kind(id)));
         let copies = |reactor| Copies { reactor, plain: graph.instance(reactor), restored: graph.instance(reactor) };
         Self { graph, copies: reactors.map(copies).collect() }
@@ -43,11 +43,13 @@ impl<'a> Shadows<'a> {
 
     /// A real hang would have stopped the simulator, so any other reactor is there because its twins differed.
     pub fn on_quarantine(&self, reactor: SignalId, wave: u64) -> Result<(), String> {
-        if self.graph.kind(reactor) == HANGS {
+        if STOPPABLE.contains(&self.graph.kind(reactor)) {
             return Ok(());
         }
         let name = describe(self.graph, reactor);
-        Err(format!("{name} was quarantined in wave {wave}, as two copies saved different states: {OTHER_OUTPUTS}"))
+        Err(format!(
+            "{name} was quarantined in wave {wave}, as two copies gave different outputs or states: {OTHER_OUTPUTS}"
+        ))
     }
 
     pub fn start(&mut self, oracle: &Oracle) -> Result<(), String> {

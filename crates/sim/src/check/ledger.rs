@@ -7,6 +7,7 @@ use crate::report::Promise;
 use crate::time::{Micros, unix_ms};
 use crate::world::{Health, Stage};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
 use wavefront_core::{Frame, QuarantineStatus, Receipt, Settings, Wave};
@@ -59,6 +60,8 @@ pub(crate) struct Ledger {
     pub(super) times: BTreeMap<Wave, (u64, Micros)>,
     /// By reactor: the wave from which it is quarantined, and why.
     pub(super) quarantines: BTreeMap<String, (Wave, String)>,
+    /// The waves that a leader has set out to withhold.
+    pub withheld: Vec<RangeInclusive<Wave>>,
     /// Each receipt that named a newer wave than all before it, and when it came.
     newest_receipts: Vec<(Wave, Micros)>,
     history_ms: u64,
@@ -176,6 +179,9 @@ impl Ledger {
         let Some(wanted) = wanted else {
             return stage.violate(Promise::InOrder, format!("n{node} refused a snapshot as history that is gone"));
         };
+        if self.withheld.iter().any(|waves| *waves.end() == oldest && wanted < oldest) {
+            return stage.counters.add("withheld_waves_refused");
+        }
         let time_ms = self.times.range(..=wanted).next_back().map_or(unix_ms(0), |(_, &(time_ms, _))| time_ms);
         let age_ms = unix_ms(stage.now).saturating_sub(time_ms);
         if health.history_is_owed() && self.history_ms > 0 && (pinned || age_ms + TIME_ERROR_MS_MAX < self.history_ms) {
@@ -188,7 +194,7 @@ impl Ledger {
 
     /// The status is where users, too, learn from which wave on a reactor is an error.
     pub fn on_quarantines(&mut self, quarantines: &[QuarantineStatus]) {
-        for QuarantineStatus { reactor, from_wave, cause } in quarantines {
+        for QuarantineStatus { reactor, from_wave, cause, .. } in quarantines {
             self.quarantines.insert(reactor.clone(), (*from_wave, cause.clone()));
         }
     }

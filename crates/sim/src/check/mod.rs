@@ -10,6 +10,7 @@ mod determinism;
 mod history;
 mod ledger;
 mod time;
+mod withheld;
 
 pub use audit::Values;
 pub(crate) use audit::{Invariant, audit};

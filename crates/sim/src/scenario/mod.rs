@@ -46,6 +46,10 @@ pub struct GraphPlan {
     pub panicking: usize,
     /// Adds a reactor that loops for ever from each of these seconds on.
     pub hanging_at: Vec<f64>,
+    /// Adds a reactor that gives another value on each node from each of these seconds on.
+    pub differing_at: Vec<f64>,
+    /// Adds reactors that take these multiples of `reactor_timeout_ms` over waves from before their process began.
+    pub slow_replays: Vec<u64>,
     /// An operator applies these in turn, with leave to drop whatever state they drop.
     pub changes: Vec<GraphChange>,
 }
@@ -192,6 +196,8 @@ impl Default for GraphPlan {
             reactors: 100,
             panicking: 0,
             hanging_at: Vec::new(),
+            differing_at: Vec::new(),
+            slow_replays: Vec::new(),
             changes: Vec::new(),
         }
     }

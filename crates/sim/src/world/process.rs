@@ -6,13 +6,14 @@ use crate::clients::{Call, Response};
 use crate::hostile;
 use crate::report::Promise;
 use crate::scenario::node_name;
-use crate::time::{MILLISECOND, Micros, SECOND, from_millis};
+use crate::time::{MILLISECOND, Micros, SECOND, from_millis, unix_ms};
 use crate::trace::{Actor, Kind};
 use bytes::Bytes;
 use rand::Rng;
 use std::sync::Arc;
 use wavefront_core::{
-    DiskOp, Event, Input, Job, Level, Node, NodeId, Output, Program, Refusal, Reply, RequestId, describe_packet,
+    DiskOp, Event, Input, Job, Level, Node, NodeId, Output, Program, Refusal, Reply, RequestId, Settings,
+    describe_packet,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,6 +22,8 @@ const STEP_US: Micros = 4;
 const INPUT_US: Micros = 2;
 const OUTPUT_US: Micros = 3;
 const JOB_US: Micros = 10;
+/// For this long, the reactors of `slow_replays` are slow on a node that has started.
+const STARTING: Micros = 15 * SECOND;
 /// A disk that has been full for this long may give up old history to make room.
 const FULL_FOR_GOOD: Micros = 10 * SECOND;
 /// A node that does not read loses packets beyond this many, as its peers' drivers would drop them.
@@ -30,6 +33,7 @@ const IDLE_STEPS_MAX: u32 = 1_000;
 
 pub(super) struct Process {
     pub core: Node,
+    started: Micros,
     program: Option<Arc<Program>>,
     inbox: Vec<Input>,
     /// What it has cost to receive the packets among those.
@@ -49,9 +53,10 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub fn new(core: Node, cores: usize) -> Self {
+    pub fn new(core: Node, cores: usize, started: Micros) -> Self {
         Self {
             core,
+            started,
             program: None,
             inbox: Vec::new(),
             inbox_work: 0,
@@ -300,13 +305,18 @@ impl World<'_> {
     /// Runs the job at once, and reports it when a worker would have finished it.
     fn work(&mut self, node: usize, job: Job) {
         let (now, id, run) = (self.stage.now, job.id(), self.machines[node].run);
-        let (mut done, hang) = hostile::watch_for_hangs(job.progress(), || job.run());
+        let (patience, started) = (job.patience(), self.process(node).started);
+        let started_ms = (now < started + STARTING).then(|| unix_ms(started));
+        let setting = hostile::Setting { progress: job.progress(), node, started_ms, patience };
+        let (mut done, hang) = hostile::watch_for_hangs(setting, || job.run());
         let took = self.machines[node].condition.stretch(JOB_US + done.work_ns() / 1_000);
         self.stage.record(Actor::Node(node), Kind::Work, [took, hang.is_some().into()], || format!("job: {took} µs"));
         let (at, input) = if let Some((reactor, wave)) = hang {
-            let timeout = self.scenario.settings.reactor_timeout_ms * MILLISECOND;
+            let timeout = self.scenario.settings.reactor_timeout_ms * MILLISECOND * patience;
             self.stage.note("reactor_hung", || format!("in wave {wave} on n{node}"));
-            self.health.excuse_until(now + timeout);
+            // The default time-out fits in the promise of 2 s.
+            self.health
+                .excuse_until((now + timeout).saturating_sub(Settings::default().reactor_timeout_ms * MILLISECOND));
             (now + timeout, Input::Stuck { job: id, reactor, wave, cause: "it did not return in time".into() })
         } else {
             self.machines[node].load.busy += took;
@@ -352,6 +362,12 @@ impl World<'_> {
             && self.machines[node].full_since.is_some_and(|since| self.stage.now > since + FULL_FOR_GOOD)
         {
             self.health.history.on_lost(node);
+        }
+        if name == "waves_withheld"
+            && let Some((Ok(first), Ok(last))) =
+                detail.split_once(" to ").map(|(first, last)| (first.parse(), last.parse()))
+        {
+            self.ledger.withheld.push(first..=last);
         }
         if name == "bad_packet" {
             self.stage.violate(Promise::Running, format!("n{node} could not read a packet: {detail}"));

@@ -1,0 +1,50 @@
+//! What clients saw of waves that were later withheld. The oracle has the quarantine in them, and the clients must not.
+
+use super::Explained;
+use super::ledger::{Ledger, Sighting};
+use crate::report::{Promise, Violation};
+use crate::time::seconds;
+use std::collections::BTreeSet;
+use wavefront_core::Wave;
+use wavefront_graph::{Graph, SignalId, Value};
+
+#[derive(Default)]
+pub(super) struct Withheld<'a> {
+    /// The reactors that this wave is withheld for, and all downstream of them.
+    signals: BTreeSet<SignalId>,
+    causes: Vec<&'a str>,
+}
+
+impl<'a> Withheld<'a> {
+    pub fn in_wave(ledger: &'a Ledger, graph: &Graph, wave: Wave) -> Self {
+        let mut withheld = Self::default();
+        for (name, (from, cause)) in &ledger.quarantines {
+            if ledger.withheld.iter().any(|waves| waves.start() == from && (*from..*waves.end()).contains(&wave)) {
+                let mut found = Vec::from_iter(graph.find(name));
+                while let Some(signal) = found.pop() {
+                    found.extend(graph.readers(signal).iter().filter(|_| !withheld.has(signal)));
+                    withheld.signals.insert(signal);
+                }
+                withheld.causes.push(cause);
+            }
+        }
+        withheld
+    }
+
+    pub fn has(&self, signal: SignalId) -> bool {
+        self.signals.contains(&signal)
+    }
+
+    pub fn is_about(&self, graph: &Graph, explained: &Explained) -> bool {
+        !self.signals.is_empty() && graph.find(&explained.found.signal).is_some_and(|signal| self.has(signal))
+    }
+
+    pub fn check(&self, Sighting { at, client, frame, .. }: &Sighting) -> Result<(), Violation> {
+        let is_rewritten = |(signal, value): &&(SignalId, Value)| {
+            self.has(*signal) && matches!(value, Value::Error(error) if self.causes.iter().any(|it| error.contains(it)))
+        };
+        let Some((_, value)) = frame.values.iter().find(is_rewritten) else { return Ok(()) };
+        let message = format!("c{client} got {value:?} in wave {}, which others may have seen otherwise", frame.wave);
+        Err(Violation { promise: Promise::GlitchFree, at_s: seconds(*at), message })
+    }
+}
