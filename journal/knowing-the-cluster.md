@@ -39,7 +39,8 @@ Pinning makes a stranger harmless, but not an address that swallows packets. A c
 
 I first thought that this was all. But a load balancer is one address, and the clients' answer to a bad node is to go to another
 *address*: they stayed on the connection to the bad backend for ever. Now a failed call hangs up, and a write stream that gets nowhere
-is replaced, with twice the patience each time, so that a cluster that is only slow still gets its answers through.
+is replaced, with twice the patience each time, so that a cluster that is only slow still gets its answers through. That is only for
+addresses that no node advertises. At first it held for all, which would have met every election with a storm of handshakes.
 
 A pinned writer whose cluster was replaced would retry for ever in silence. Stopping at the first refusal would let one stale entry in
 a balancer kill it. It stops once every given address has been a stranger's, and nothing has served it, for 10 s.

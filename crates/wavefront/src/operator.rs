@@ -7,7 +7,7 @@ use ureq::http::Response;
 use ureq::tls::{PemItem, TlsConfig, parse_pem};
 use ureq::typestate::WithoutBody;
 use ureq::{Agent, Body, RequestBuilder};
-use wavefront_client::{Credentials, Options};
+use wavefront_client::{Client, Credentials, Options};
 use wavefront_node::{CLUSTER_KEY, ErrorBody, NodeReport};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -41,8 +41,19 @@ impl Remote {
         Self { cluster_id: self.cluster_id.or(cluster_id), ..self }
     }
 
-    pub fn client_options(&self) -> Options {
-        Options { credentials: self.credentials.clone(), ..Options::default() }
+    /// A client of this node's cluster, which gets there by these addresses.
+    pub async fn connect(&self, addresses: &[String], options: Options) -> Result<Client> {
+        let options = Options { credentials: self.credentials.clone(), ..options };
+        Ok(match &self.cluster_id {
+            Some(cluster_id) => Client::connect_to(cluster_id, addresses, options).await?,
+            None => Client::connect_with(addresses, options).await?,
+        })
+    }
+
+    /// What goes with every request.
+    pub fn headers(&self) -> impl Iterator<Item = (&'static str, &[u8])> {
+        let token = self.credentials.as_ref().map(|credentials| ("authorization", credentials.authorization()));
+        token.into_iter().chain(self.cluster_id.as_ref().map(|id| (CLUSTER_KEY, id.as_bytes())))
     }
 
     pub fn scheme(&self) -> &'static str {
@@ -129,9 +140,7 @@ impl Remote {
     }
 
     fn authorize<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
-        let token = self.credentials.as_ref().map(|credentials| ("authorization", credentials.authorization()));
-        let cluster = self.cluster_id.as_ref().map(|id| (CLUSTER_KEY, id.as_bytes()));
-        token.into_iter().chain(cluster).fold(request, |request, (name, value)| request.header(name, value))
+        self.headers().fold(request, |request, (name, value)| request.header(name, value))
     }
 }
 

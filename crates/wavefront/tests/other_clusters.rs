@@ -1,9 +1,10 @@
 //! Clients stay with their own cluster, whoever answers at an address, and work through a tunnel or a load balancer.
+//! Nodes likewise talk only to the node that they meant.
 
 mod common;
 
 use common::shell::Running;
-use common::{Cluster, Http, PATIENCE, WAVEFRONT, run};
+use common::{Cluster, Http, PATIENCE, WAVEFRONT, eventually, run};
 use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -19,14 +20,20 @@ struct Balancer {
     address: String,
     /// Connections from before its last rise carry nothing more.
     epoch: Arc<AtomicUsize>,
+    connections: Arc<AtomicUsize>,
 }
 
 impl Balancer {
     fn start(backends: &[&str], own: &Cluster, stranger: &Cluster) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let balancer = Self { address: listener.local_addr().unwrap().to_string(), epoch: Arc::default() };
-        let advertised: Vec<_> = own.nodes().iter().map(|node| node.http.clone()).collect();
-        let (stranger, epoch) = (stranger.node(0).0, balancer.epoch.clone());
+        let advertised = own.nodes().iter().map(|node| node.http.clone()).collect();
+        Self::at("127.0.0.1:0", backends, advertised, stranger.node(0).0)
+    }
+
+    fn at(address: &str, backends: &[&str], advertised: Vec<String>, stranger: String) -> Self {
+        let listener = TcpListener::bind(address).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let balancer = Self { address, epoch: Arc::default(), connections: Arc::default() };
+        let (epoch, connections) = (balancer.epoch.clone(), balancer.connections.clone());
         let copy = move |mut from: TcpStream, mut to: TcpStream| {
             let (born, mut buffer) = (epoch.load(SeqCst), vec![0; 1 << 16]);
             while let Ok(len @ 1..) = from.read(&mut buffer) {
@@ -42,6 +49,7 @@ impl Balancer {
         let backends: Vec<String> = backends.iter().map(ToString::to_string).collect();
         thread::spawn(move || {
             for (client, backend) in listener.incoming().flatten().zip(backends.iter().cycle()) {
+                connections.fetch_add(1, SeqCst);
                 let Ok(node) = TcpStream::connect(backend) else { continue };
                 for (from, to) in [(client.try_clone().unwrap(), node.try_clone().unwrap()), (node, client)] {
                     let copy = copy.clone();
@@ -117,9 +125,10 @@ fn a_client_whose_cluster_is_replaced_at_the_same_addresses_stops_and_says_so() 
         let (source, mut sink) = (client.source::<i64>("in/a").await.unwrap(), client.sink(["total"]));
         let (mut writer, node) = (client.writer(), cluster.nodes()[0].clone());
         cluster.kill(0);
-        std::fs::remove_dir_all(&node.dir).unwrap();
+        let (old, new) = (node.dir.to_str().unwrap(), cluster.dir.path().join("new"));
+        let command = node.command[1..].iter().map(|word| word.replace(old, new.to_str().unwrap()));
         let mut founder = Command::new(WAVEFRONT);
-        founder.args(&node.command[1..]).args(["--found", "--graph"]).arg(cluster.dir.path().join("graph.json"));
+        founder.args(command).args(["--found", "--graph"]).arg(cluster.dir.path().join("graph.json"));
         let _running = Running::start(&mut founder);
         assert_eq!(total(&cluster.node(0)), 0);
 
@@ -129,4 +138,24 @@ fn a_client_whose_cluster_is_replaced_at_the_same_addresses_stops_and_says_so() 
         assert!(matches!((frame, read), (Err(Error::OtherCluster(_)), Err(Error::OtherCluster(_)))));
         assert_eq!(total(&cluster.node(0)), 0);
     });
+}
+
+#[test]
+fn a_dead_nodes_address_that_leads_to_a_live_one_costs_that_no_connection() {
+    let mut cluster = Cluster::start(3);
+    let peer_address = |node: usize| {
+        let command = &cluster.nodes()[node].command;
+        command[command.iter().position(|word| word == "--listen").unwrap() + 1].clone()
+    };
+    let leader = cluster.leader();
+    let (dead, live) = ((leader + 1) % 3, (leader + 2) % 3);
+    let (stale, reached) = (peer_address(dead), peer_address(live));
+    let log = cluster.dir.path().join(format!("logs/n{leader}.log"));
+    let losses = || std::fs::read_to_string(&log).unwrap().lines().filter(|line| line.contains(&reached)).count();
+    let before = losses();
+    cluster.kill(dead);
+    let forward = Balancer::at(&stale, &[&reached], vec![], String::new());
+    eventually("some dials", || (forward.connections.load(SeqCst) >= 5).then_some(()));
+    cluster.node(live).write(1, "in/a", 1);
+    assert_eq!(losses(), before);
 }

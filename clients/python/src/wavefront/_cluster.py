@@ -59,6 +59,7 @@ class Cluster:
         self.routes = Routes(nodes)
         self._timeout_s = timeout_s
         self._survey_at = math.inf
+        self._advertised: set[str] = set()
         self._scouts: list[threading.Thread] = []
         self._lock = threading.Lock()
         self.retry(self._probe, deadline_after(timeout_s))
@@ -101,6 +102,10 @@ class Cluster:
                 return outcome
 
     def blame(self, node: str, failure: Failure) -> None:
+        is_refusal = failure.status is not None and not failure.is_overload
+        if failure.is_other_cluster or (is_refusal and node not in self._advertised):
+            # Behind a load balancer, only a new connection leads to another node.
+            self.transport.close()
         if failure.is_other_cluster:
             if self.routes.met_other_cluster(time.monotonic(), node):
                 raise OtherCluster(f"{node}: {failure}") from failure
@@ -132,6 +137,7 @@ class Cluster:
             self.transport.cluster_id = self.transport.cluster_id or status.get("cluster_id")
         self._check_cluster(status)
         members = [member for member in status["nodes"] if member["http"]]
+        self._advertised = {member["http"] for member in members}
         leader = next((member["http"] for member in members if member["name"] == status["leader"]), None)
         self.routes.learn(time.monotonic(), {member["http"]: member["up"] for member in members}, leader)
         self._survey_at = time.monotonic() + SURVEY_EVERY_S

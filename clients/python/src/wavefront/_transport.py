@@ -103,11 +103,7 @@ class Transport:
         body = _json(response)
         if "error" not in body or "message" not in body:
             raise Failure(f"its answer of {response.status} is not a Wavefront node's")
-        if response.status >= 500 or response.status == OTHER_CLUSTER:
-            # Behind a load balancer, only a new connection leads to another node.
-            self._pools.clear()
-            raise Failure(body["message"], response.status)
-        if response.status in (408, 429):
+        if response.status >= 500 or response.status in (408, OTHER_CLUSTER, 429):
             raise Failure(body["message"], response.status)
         raise refusal(body)
 

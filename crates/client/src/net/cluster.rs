@@ -1,5 +1,7 @@
 //! What a client's parts share: the nodes' addresses, their standing, and a clock.
 
+mod survey;
+
 use super::Options;
 use super::credentials::{Credentials, Stamp};
 use super::error::{Error, Failure};
@@ -8,15 +10,15 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use tonic::metadata::{Ascii, MetadataValue};
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Response, Status};
+use wavefront_proto::Nodes;
 use wavefront_proto::wavefront_client::WavefrontClient;
-use wavefront_proto::{ListNodesRequest, Nodes};
 
 pub type Stub = WavefrontClient<InterceptedService<Channel, Stamp>>;
 
@@ -28,13 +30,6 @@ const RESPONSE_BYTES_MAX: usize = 2 << 30;
 const CALL_PATIENCE_MIN: Duration = Duration::from_millis(350);
 const LARGE_CALL_PATIENCE_MIN: Duration = Duration::from_secs(3);
 const CALL_PAUSE: Duration = Duration::from_millis(20);
-const SURVEY_EVERY: Duration = Duration::from_secs(1);
-/// Blamed nodes that one survey asks whether they are well again.
-const PROBES_MAX: usize = 8;
-/// Advertised addresses that are tried at a time, until one has answered.
-const SCOUTS: usize = 3;
-/// A search for a ready node asks another this often, without waiting for the earlier ones.
-const SEARCH_STEP: Duration = Duration::from_millis(50);
 /// How long writers stay spread out after a node last called itself crowded.
 const SPREAD_US: Micros = 60_000_000;
 
@@ -57,6 +52,7 @@ pub struct State {
 struct Node {
     address: String,
     endpoint: Endpoint,
+    is_advertised: bool,
     /// For single calls. Each stream has a connection of its own, so that a slow one holds up no other.
     shared: Option<Stub>,
 }
@@ -78,7 +74,7 @@ impl Node {
             endpoint =
                 endpoint.tls_config(tls).map_err(|cause| Error::Invalid(format!("no TLS to {address}: {cause:?}")))?;
         }
-        Ok(Self { address, endpoint, shared: None })
+        Ok(Self { address, endpoint, is_advertised: false, shared: None })
     }
 }
 
@@ -95,7 +91,11 @@ impl State {
         self.nodes[node].shared.insert(stub).clone()
     }
 
-    /// Behind a load balancer, a new connection may lead to a better node.
+    /// Whether a new connection may lead to a better node. One to a node's own address would only cost it a handshake.
+    pub fn may_be_a_balancer(&self, node: NodeIndex) -> bool {
+        !self.nodes[node].is_advertised
+    }
+
     fn hang_up(&mut self, node: NodeIndex) {
         self.nodes[node].shared = None;
     }
@@ -125,6 +125,7 @@ impl State {
         let mut leader = None;
         for listed in &list.nodes {
             let Some(node) = self.find_or_add(&listed.address) else { continue };
+            self.nodes[node].is_advertised = true;
             if !listed.up && !self.routes.is_blamed(node) {
                 self.routes.handle_lost(now, node);
             }
@@ -161,7 +162,7 @@ impl Cluster {
         let mut state = State { routes, nodes, by_address, spread_until, credentials, cluster_id: None };
         cluster_id.map_or(Ok(()), |id| state.pin(id))?;
         let cluster = Arc::new(Self { started: Instant::now(), call_timeout, state: Mutex::new(state) });
-        let list = cluster.call(list_nodes).await?;
+        let list = cluster.call(survey::list_nodes).await?;
         if cluster_id.is_none() && !list.cluster_id.is_empty() {
             cluster.lock().pin(&list.cluster_id)?;
         }
@@ -169,10 +170,7 @@ impl Cluster {
             return Err(Error::OtherCluster("the node that answered does not tell its cluster's id".into()));
         }
         cluster.lock().learn(cluster.now(), &list);
-        // The first sinks stay where they start, so it is worth a moment to know whether they may use all nodes.
-        let scout = cluster.clone();
-        let _ = timeout(SEARCH_STEP, tokio::spawn(async move { scout.try_advertised(0).await })).await;
-        tokio::spawn(keep_surveying(Arc::downgrade(&cluster)));
+        survey::start(&cluster).await;
         Ok(cluster)
     }
 
@@ -228,6 +226,7 @@ impl Cluster {
                     (node, cause)
                 }
                 Some((node, Err(Failure::OtherCluster(cause)))) => {
+                    self.lock().hang_up(node);
                     if self.lock().routes.handle_other_cluster(self.now(), node) {
                         return Err(Error::OtherCluster(cause));
                     }
@@ -239,94 +238,14 @@ impl Cluster {
                     (node, "no answer".into())
                 }
             };
-            self.lock().hang_up(node);
+            if self.lock().may_be_a_balancer(node) {
+                self.lock().hang_up(node);
+            }
             if Instant::now() + CALL_PAUSE >= give_up_at {
                 return Err(Error::Unreachable(format!("{}: {cause}", self.lock().nodes[node].address)));
             }
             sleep(CALL_PAUSE).await;
         }
-    }
-
-    /// Asks ever more nodes until one says that it is ready.
-    pub async fn find_ready(&self) -> NodeIndex {
-        let (mut open, mut steps, mut turn) =
-            (FuturesUnordered::new(), interval(SEARCH_STEP), random() as u32 as usize);
-        steps.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
-            tokio::select! {
-                Some(ready) = open.next() => if let Some(node) = ready {
-                    return node;
-                },
-                _ = steps.tick() => {
-                    let state = &mut *self.lock();
-                    turn = (turn + 1) % state.routes.usable();
-                    let answer = timeout(SURVEY_EVERY, list_nodes(state.shared(turn)));
-                    open.push(answer.map(move |answer| matches!(answer, Ok(Ok(_))).then_some(turn)));
-                }
-            }
-        }
-    }
-
-    /// Lets the client use the addresses that nodes advertise, once one of them is seen to lead to its cluster.
-    async fn try_advertised(&self, turn: usize) {
-        let mut answers: FuturesUnordered<_> = {
-            let state = self.lock();
-            let untried = state.routes.usable()..state.nodes.len();
-            let some =
-                untried.clone().cycle().skip(turn * SCOUTS % untried.len().max(1)).take(SCOUTS.min(untried.len()));
-            let ask = |node| {
-                let mut stub = state.dial(node);
-                timeout(CONNECT_TIMEOUT, async move { stub.list_nodes(ListNodesRequest {}).await })
-            };
-            some.map(ask).collect()
-        };
-        while let Some(answer) = answers.next().await {
-            if matches!(answer, Ok(Ok(list)) if self.lock().is_own(list.get_ref())) {
-                return self.lock().routes.keep_to_given(false);
-            }
-        }
-    }
-
-    /// Learns the members and the leader from the node in use, and asks some blamed nodes whether they are well.
-    async fn survey(&self, turn: usize) {
-        let (in_use, asked) = {
-            let state = &mut *self.lock();
-            state.routes.set_spread(self.now() < state.spread_until);
-            let (in_use, count) = (state.routes.for_sink(0), state.routes.usable());
-            let others = (0..count).map(|at| (at + turn * PROBES_MAX) % count).filter(|&node| node != in_use);
-            let blamed: Vec<_> = others.filter(|&node| state.routes.is_blamed(node)).take(PROBES_MAX).collect();
-            (in_use, blamed.into_iter().chain([in_use]).map(|node| (node, state.shared(node))).collect::<Vec<_>>())
-        };
-        let ask = |(node, stub)| async move {
-            let outcome = timeout(SURVEY_EVERY, list_nodes(stub)).await;
-            let state = &mut *self.lock();
-            match outcome {
-                Ok(Ok(list)) if !state.is_own(list.get_ref()) => state.routes.handle_lost(self.now(), node),
-                Ok(Ok(list)) if node == in_use => state.learn(self.now(), list.get_ref()),
-                Ok(Ok(_)) => state.routes.handle_served(self.now(), node),
-                _ => {
-                    state.hang_up(node);
-                    if node == in_use {
-                        state.routes.handle_silence(self.now(), node);
-                    }
-                }
-            }
-        };
-        futures_util::future::join_all(asked.into_iter().map(ask)).await;
-    }
-}
-
-/// Fails unless the node is ready.
-async fn list_nodes(mut stub: Stub) -> Result<Response<Nodes>, Status> {
-    let list = stub.list_nodes(ListNodesRequest {}).await?;
-    if list.get_ref().ready { Ok(list) } else { Err(Status::unavailable("the node is not ready")) }
-}
-
-async fn keep_surveying(cluster: Weak<Cluster>) {
-    for turn in 0.. {
-        sleep(SURVEY_EVERY).await;
-        let Some(cluster) = cluster.upgrade() else { return };
-        tokio::join!(cluster.survey(turn), cluster.try_advertised(turn + 1));
     }
 }
 

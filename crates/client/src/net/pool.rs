@@ -273,7 +273,8 @@ impl<T> WriterPool<T> {
     fn drop_stuck_links(&mut self, now: Micros, state: &mut State) {
         let patience_us = state.routes.patience_us(now) << (1 + self.relinks.min(4));
         let is_stuck = |link: &Link| link.stuck_since.is_some_and(|since| since + patience_us <= now);
-        let stuck = self.links.iter().find(|&(&node, link)| state.routes.is_blamed(node) && is_stuck(link));
+        let is_doubted = |node| state.may_be_a_balancer(node) && state.routes.is_blamed(node);
+        let stuck = self.links.iter().find(|&(&node, link)| is_doubted(node) && is_stuck(link));
         if let Some((&node, _)) = stuck {
             self.relinks += 1;
             self.on_lost(now, state, node);

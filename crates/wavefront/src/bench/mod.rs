@@ -290,8 +290,7 @@ fn join<T>(outcome: std::thread::Result<T>) -> T {
 }
 
 async fn connect(entry: &Remote, addresses: &[String], spread: bool) -> Result<Client> {
-    let options = wavefront_client::Options { spread, call_timeout: STALL_MAX, ..entry.client_options() };
-    Ok(Client::connect_with(addresses, options).await?)
+    entry.connect(addresses, wavefront_client::Options { spread, call_timeout: STALL_MAX, ..Default::default() }).await
 }
 
 fn micros_since(start: Instant, at: Instant) -> u64 {

@@ -5,7 +5,7 @@ use crate::local::ClusterFile;
 use crate::operator::{self, Remote};
 use anyhow::{Context, Result, ensure};
 use std::path::{Path, PathBuf};
-use wavefront_client::{Client, Credentials};
+use wavefront_client::{Client, Credentials, Options};
 use wavefront_node::NodeReport;
 
 #[derive(clap::Args)]
@@ -29,15 +29,9 @@ impl Target {
     /// Does the work with a client that moves between the nodes.
     pub fn with_client<T>(self, work: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
         let nodes = self.nodes()?;
-        let options = nodes.first().map(Remote::client_options).unwrap_or_default();
-        let addresses = nodes.iter().map(|node| &node.http);
-        crate::runtime::runtime()?.block_on(async {
-            let client = match nodes.first().and_then(|node| node.cluster_id.as_ref()) {
-                Some(cluster_id) => Client::connect_to(cluster_id, addresses, options).await?,
-                None => Client::connect_with(addresses, options).await?,
-            };
-            work(client).await
-        })
+        let addresses: Vec<_> = nodes.iter().map(|node| node.http.clone()).collect();
+        let connecting = nodes.first().context("the cluster has no nodes")?.connect(&addresses, Options::default());
+        crate::runtime::runtime()?.block_on(async { work(connecting.await?).await })
     }
 
     pub fn nodes(&self) -> Result<Vec<Remote>> {

@@ -55,13 +55,11 @@ impl Session {
     async fn request(&self, node: NodeIndex, route: &str, body: Option<Bytes>) -> Result<Response<Incoming>> {
         let entry = &self.plan.load.entry;
         let url = format!("{}://{}/v1/{route}", entry.scheme(), self.plan.load.addresses[node]);
-        let mut head = match body {
+        let head = match body {
             Some(_) => Request::post(url).header("content-type", "application/json"),
             None => Request::get(url),
         };
-        if let Some(credentials) = &entry.credentials {
-            head = head.header("authorization", credentials.authorization());
-        }
+        let head = entry.headers().fold(head, |head, (name, value)| head.header(name, value));
         Ok(self.client.request(head.body(Full::new(body.unwrap_or_default()))?).await?)
     }
 }
