@@ -1,6 +1,4 @@
-//! Holds a cell's waves back until a twin has computed the same outputs.
-//!
-//! So a value leaves a cell only if two runners agree on it, and its readers may take either copy.
+//! Compares a cell's outputs with a twin's after they have left. Only a state waits for that.
 
 use super::handover::Saved;
 use super::inlet::Inlet;
@@ -19,7 +17,7 @@ use wavefront_graph::SignalId;
 pub struct Twins {
     cell: CellId,
     /// Whether the cell's outputs are compared wherever it has twins. This is known once it has been restored.
-    is_compared: bool,
+    pub is_compared: bool,
     /// The last wave that was let go, and those since.
     released: Wave,
     held: VecDeque<Computed>,
@@ -30,7 +28,7 @@ pub struct Twins {
 
 /// What came of one wave.
 pub struct Computed {
-    pub record: Record,
+    pub outputs: bytes::Bytes,
     pub state: Option<Saved>,
 }
 
@@ -76,19 +74,23 @@ impl Twins {
         }
     }
 
-    pub fn push(&mut self, computed: Computed) {
+    pub fn released(&self) -> Wave {
+        self.released
+    }
+
+    pub fn push(&mut self, record: &Record, state: Option<Saved>) {
+        let computed = Computed { outputs: record.bytes.slice_ref(record.changes(false)), state };
         if self.is_compared {
-            let Computed { record, .. } = &computed;
-            let bytes = record.bytes.slice_ref(record.changes(false));
+            let bytes = computed.outputs.clone();
             let ends = [bytes.len() as u32].into();
-            self.outlet.push(Record { time: record.time, checkpoint: false, bytes, ends });
+            self.outlet.push(Record { time: record.time, checkpoint: false, bytes, ends, basis: vec![] });
         }
         self.held.push_back(computed);
     }
 
     /// The next wave, once it may leave. An error names the first reactor to which a twin gave another value in it.
     pub fn release(&mut self) -> Option<Result<Computed, SignalId>> {
-        let own = self.held.front()?.record.changes(false);
+        let own = &self.held.front()?.outputs[..];
         if let Some(inlet) = &mut self.inlet {
             let theirs = inlet.pop()?.bytes;
             if let Some(reactor) = (own != theirs).then(|| first_difference(own, &theirs)).flatten() {
