@@ -465,5 +465,4 @@ pub struct Slice {
     pub time: wavefront_graph::WaveTime,
     pub checkpoint: bool,
     pub bytes: Bytes,
-    pub basis: Vec<crate::cells::basis::Basis>,
 }

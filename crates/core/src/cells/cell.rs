@@ -92,10 +92,6 @@ impl Cell {
         pack_with_fresh(&self.engine.trails().map(bare).collect::<Vec<_>>(), &[])
     }
 
-    pub fn output_hash(&self) -> u32 {
-        self.engine.trails().fold(0, |hash: u32, (_, trail)| hash.rotate_left(5) ^ trail)
-    }
-
     /// Runs one wave. `frames` has one from each cell upstream, and then a share from each ingest shard.
     pub fn step(
         &mut self,

@@ -1,7 +1,6 @@
 //! The runners on this node. Failover, migration, rollback and catching up are all one step: start a runner from the
 //! latest checkpoint and let it pull the waves since.
 
-pub mod basis;
 pub mod cell;
 mod handover;
 pub mod inlet;

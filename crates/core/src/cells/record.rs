@@ -8,7 +8,6 @@ pub struct Record {
     pub time: WaveTime,
     pub checkpoint: bool,
     pub bytes: Bytes,
-    pub basis: Vec<super::basis::Basis>,
     /// Where each part ends. Empty if all parts are.
     pub ends: Box<[u32]>,
 }
@@ -23,7 +22,7 @@ impl Record {
         };
         let ends =
             if parts.iter().all(Vec::is_empty) { [].into() } else { parts.iter_mut().map(&mut append).collect() };
-        Self { time, checkpoint: false, bytes: bytes.into(), ends, basis: vec![] }
+        Self { time, checkpoint: false, bytes: bytes.into(), ends }
     }
 
     pub fn part(&self, index: usize) -> Bytes {
@@ -32,7 +31,7 @@ impl Record {
     }
 
     pub fn slice(&self, bytes: Bytes) -> Slice {
-        Slice { time: self.time, checkpoint: self.checkpoint, bytes, basis: self.basis.clone() }
+        Slice { time: self.time, checkpoint: self.checkpoint, bytes }
     }
 
     /// The changes of a cell's reactors, and of its sources if they are wanted.

@@ -24,7 +24,6 @@ pub struct Run {
     /// If the twins take turns at saving the state: this one's seat, and how many there are.
     pub turns: Option<(usize, usize)>,
     pub is_patient: bool,
-    pub is_compared: bool,
 }
 
 pub enum Body {
@@ -45,7 +44,7 @@ pub struct Ran {
 
 impl Run {
     pub fn run(self, progress: &Progress, work_ns: &mut u64) -> Result<Ran, String> {
-        let Self { program, id, body, first, waves, turns, is_compared, .. } = self;
+        let Self { program, id, body, first, waves, turns, .. } = self;
         let body = match (body, id.checked_sub(program.cells.len() as CellId)) {
             (Body::Saved(state), None) => Body::Reactors(Box::new(Cell::restore(&program, id, &state, progress)?)),
             (Body::Saved(state), Some(shard)) => Body::Intake(Box::new(Intake::restore(shard, &state)?)),
@@ -56,11 +55,7 @@ impl Run {
         for (wave, (share, frames)) in (first..).zip(&waves) {
             match &mut ran.body {
                 Body::Reactors(cell) => {
-                    let before = is_compared.then(|| cell.output_hash());
-                    let mut record = cell.step(wave, share, frames, progress, work_ns);
-                    let own = before.map(|before| super::basis::Basis { cell: id, before, after: cell.output_hash() });
-                    record.basis = share.basis.iter().copied().chain(own).collect();
-                    ran.records.push(record);
+                    ran.records.push(cell.step(wave, share, frames, progress, work_ns));
                     match share.checkpoint.then(|| save(cell, wave, turns, progress)).transpose() {
                         Ok(saved) => ran.states.extend(saved.map(|saved| (wave, saved))),
                         Err(unsaved) => ran.unsaved = unsaved,

@@ -60,7 +60,6 @@ pub struct Runner {
     inlets: Vec<Inlet>,
     pub outlet: Outlet,
     twins: Twins,
-    footing: super::basis::Footing,
     snapshots: Vec<Snapshot>,
     /// Its place among the cell's runners.
     seat: usize,
@@ -121,7 +120,6 @@ impl Runner {
             inlets: vec![],
             outlet: Outlet::new(base, is_hub(outlook, Producer::Cell(id))),
             twins: Twins::new(id, base),
-            footing: Default::default(),
             snapshots: vec![],
             seat: 0,
             work_us: 0,
@@ -241,8 +239,7 @@ impl Runner {
         let mut states = states.into_iter().peekable();
         for (wave, record) in (self.computed() + 1..).zip(records) {
             let state = states.next_if(|(saved_after, _)| *saved_after == wave).map(|(_, state)| state);
-            self.twins.push(&record, state);
-            self.outlet.push(record);
+            self.twins.push(Computed { record, state });
         }
         self.release(cx, outlook);
         answers
@@ -252,9 +249,10 @@ impl Runner {
         while self.stuck().is_none_or(|stuck| stuck.failure != Failure::Disagreed)
             && let Some(released) = self.twins.release()
         {
-            let wave = self.twins.released() + Wave::from(released.is_err());
+            let wave = self.outlet.last() + 1;
             match released {
-                Ok(Computed { state, .. }) => {
+                Ok(Computed { record, state }) => {
+                    self.outlet.push(record);
                     state.into_iter().for_each(|state| self.handover.push(cx, outlook, wave, state));
                 }
                 Err(reactor) => {
@@ -271,10 +269,7 @@ impl Runner {
     }
 
     fn give_up(&mut self, cx: &Context, reactor: SignalId, wave: Wave, failure: Failure) {
-        self.stop(
-            cx,
-            Some(Stuck { reactor, wave, failure, is_first: self.computed_before.max(self.computed()) < wave }),
-        );
+        self.stop(cx, Some(Stuck { reactor, wave, failure, is_first: self.computed_before < wave }));
     }
 
     fn stuck(&self) -> Option<&Stuck> {
@@ -361,7 +356,7 @@ impl Runner {
                 let mut bytes = vec![];
                 let values = snapshot.signals.iter().filter_map(|&signal| Some((signal, cell.value(signal)?)));
                 values.for_each(|(signal, value)| codec::put_change(&mut bytes, signal, value));
-                let values = Slice { time: self.time, checkpoint: false, bytes: bytes.into(), basis: vec![] };
+                let values = Slice { time: self.time, checkpoint: false, bytes: bytes.into() };
                 snapshot.values = Some((self.twins.computed(), values));
             }
         }
@@ -389,31 +384,13 @@ impl Runner {
             return;
         }
         let Some((log, upstream)) = self.inlets.split_first_mut() else { return };
-        let mut waves: Vec<(Slice, Vec<Bytes>)> = vec![];
-        for share in (0..count).filter_map(|_| log.pop()) {
-            let frames: Vec<Slice> = upstream.iter_mut().filter_map(Inlet::pop).collect();
-            let Some(basis) = self.footing.step(frames.iter().map(|frame| &frame.basis)) else {
-                // The quarantine that follows starts it again.
-                self.taken += count as Wave;
-                self.state = State::Stopped { stuck: None, since_us: cx.mono_us() };
-                return cx.debug("copies_mixed", format!("cell {}", self.id));
-            };
-            waves.push((Slice { basis, ..share }, frames.into_iter().map(|frame| frame.bytes).collect()));
-        }
+        let mut frames = || upstream.iter_mut().filter_map(|inlet| Some(inlet.pop()?.bytes)).collect();
+        let waves: Vec<(Slice, Vec<Bytes>)> = (0..count).filter_map(|_| Some((log.pop()?, frames()))).collect();
         let State::Idle(body) = self.take_state() else { unreachable!("it was idle above") };
         let seats = outlook.view.seats[self.id as usize].len();
         let turns = self.handover.is_shared(cx, outlook).then_some((self.seat, seats));
         let (first, is_patient) = (self.taken + 1, self.taken < self.patient_through);
-        let run = Run {
-            program: outlook.program.clone(),
-            id: self.id,
-            body,
-            first,
-            waves,
-            turns,
-            is_patient,
-            is_compared: self.twins.is_compared,
-        };
+        let run = Run { program: outlook.program.clone(), id: self.id, body, first, waves, turns, is_patient };
         self.taken += count as Wave;
         match outlook.shard(self.id) {
             None => self.start(cx, run),
@@ -452,12 +429,8 @@ impl Runner {
         RunnerReport {
             cell,
             wave: self.computed(),
-            released: if self.stuck().is_some() && self.twins.is_paired() {
-                self.twins.released()
-            } else {
-                self.outlet.last()
-            },
-            is_paired: false,
+            released: self.outlet.last(),
+            is_paired: self.twins.is_paired(),
             busy_us: if let State::Busy { since_us, .. } = self.state { cx.since(since_us) } else { 0 },
             work_us,
             turnaround_us,

@@ -1,4 +1,6 @@
-//! Compares a cell's outputs with a twin's after they have left. Only a state waits for that.
+//! Holds a cell's waves back until a twin has computed the same outputs.
+//!
+//! So a value leaves a cell only if two runners agree on it, and its readers may take either copy.
 
 use super::handover::Saved;
 use super::inlet::Inlet;
@@ -17,7 +19,7 @@ use wavefront_graph::SignalId;
 pub struct Twins {
     cell: CellId,
     /// Whether the cell's outputs are compared wherever it has twins. This is known once it has been restored.
-    pub is_compared: bool,
+    is_compared: bool,
     /// The last wave that was let go, and those since.
     released: Wave,
     held: VecDeque<Computed>,
@@ -28,7 +30,7 @@ pub struct Twins {
 
 /// What came of one wave.
 pub struct Computed {
-    pub outputs: bytes::Bytes,
+    pub record: Record,
     pub state: Option<Saved>,
 }
 
@@ -74,23 +76,19 @@ impl Twins {
         }
     }
 
-    pub fn released(&self) -> Wave {
-        self.released
-    }
-
-    pub fn push(&mut self, record: &Record, state: Option<Saved>) {
-        let computed = Computed { outputs: record.bytes.slice_ref(record.changes(false)), state };
+    pub fn push(&mut self, computed: Computed) {
         if self.is_compared {
-            let bytes = computed.outputs.clone();
+            let Computed { record, .. } = &computed;
+            let bytes = record.bytes.slice_ref(record.changes(false));
             let ends = [bytes.len() as u32].into();
-            self.outlet.push(Record { time: record.time, checkpoint: false, bytes, ends, basis: vec![] });
+            self.outlet.push(Record { time: record.time, checkpoint: false, bytes, ends });
         }
         self.held.push_back(computed);
     }
 
     /// The next wave, once it may leave. An error names the first reactor to which a twin gave another value in it.
     pub fn release(&mut self) -> Option<Result<Computed, SignalId>> {
-        let own = &self.held.front()?.outputs[..];
+        let own = self.held.front()?.record.changes(false);
         if let Some(inlet) = &mut self.inlet {
             let theirs = inlet.pop()?.bytes;
             if let Some(reactor) = (own != theirs).then(|| first_difference(own, &theirs)).flatten() {

@@ -40,8 +40,6 @@ pub struct Watch {
     until: Option<Wave>,
     phase: Phase,
     withheld: Withheld,
-    /// `None` once it has been given two copies' outputs.
-    footing: Option<crate::cells::basis::Footing>,
     moved_us: Micros,
 }
 
@@ -85,7 +83,6 @@ impl Watch {
             fresh: None,
             phase,
             withheld: Withheld::default(),
-            footing: None,
             moved_us,
         };
         match wish {
@@ -142,7 +139,6 @@ impl Watch {
 
     fn go_live(&mut self, outlook: &Outlook) {
         (self.selection, self.since, self.until) = (self.selection.on(&outlook.program), outlook.view.since, None);
-        self.footing = Some(Default::default());
         // With no signal left, any cell can tell that the waves go on.
         let mut by_cell =
             BTreeMap::<CellId, Vec<SignalId>>::from_iter(self.selection.signals.is_empty().then_some((0, vec![])));
@@ -347,11 +343,6 @@ impl Watch {
                 slices.push(inlet.pop()?);
             }
         }
-        if self.position.is_some() {
-            let mut footing = self.footing.take()?;
-            footing.step(slices.iter().map(|slice| &slice.basis))?;
-            self.footing = Some(footing);
-        }
         Some(super::merge(&self.selection, self.since, wave, self.position.is_none(), slices))
     }
 
@@ -394,7 +385,6 @@ mod tests {
                 until: None,
                 phase: Phase::Live(vec![]),
                 withheld: Withheld::default(),
-                footing: None,
                 moved_us: 0,
             };
             sinks.watches.insert(token, watch);
