@@ -9,7 +9,7 @@ use serde_json::json;
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use wavefront_core::Progress;
-use wavefront_graph::{GraphSpec, Kinds, Level, Reactor, ReactorSpec, Result, SignalId, View, Wave};
+use wavefront_graph::{Graph, GraphSpec, Kinds, Level, Reactor, ReactorSpec, Result, SignalId, View, Wave};
 
 pub(crate) const PANICS: &str = "sim_panics";
 const HANGS: &str = "sim_hangs";
@@ -138,6 +138,13 @@ pub(crate) fn watch_for_hangs<T>(setting: Setting, job: impl FnOnce() -> T) -> (
     let done = job();
     JOB.set(None);
     (done, HUNG.take())
+}
+
+/// Whether any of these signals depends on a reactor that hangs.
+pub(crate) fn may_hang(graph: &Graph, signals: &[SignalId]) -> bool {
+    // Only its own reader reads a hostile reactor.
+    let hangs = |signal: SignalId| !graph.is_source(signal) && graph.kind(signal) == HANGS;
+    signals.iter().any(|&signal| hangs(signal) || graph.inputs(signal).iter().copied().any(hangs))
 }
 
 /// Each hostile reactor reads a source, and is itself read together with another, so that its errors travel.

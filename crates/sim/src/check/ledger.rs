@@ -45,7 +45,8 @@ pub(crate) struct Ledger {
     pub heard: Wave,
     /// When that was.
     pub heard_at: Micros,
-    pub last_receipt_at: Micros,
+    /// When the last reactor that hung runs out of time.
+    pub hang_ends_at: Micros,
     /// The longest that a healthy sink has waited for an acknowledged wave while progress was owed, and until when.
     pub sink_lag_max: (Micros, Micros),
     pub updates_saved: u64,
@@ -118,7 +119,6 @@ impl Ledger {
         self.clocks.on_receipt(stage, batch.made_at, receipt.wave, receipt.time_ms);
         batch.receipt = Some(receipt);
         self.updates_saved += batch.updates.len() as u64;
-        self.last_receipt_at = stage.now;
         if self.newest_receipts.last().is_none_or(|&(wave, _)| wave < receipt.wave) {
             self.newest_receipts.push((receipt.wave, stage.now));
         }

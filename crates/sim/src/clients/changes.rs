@@ -80,7 +80,7 @@ impl Clients<'_> {
 
     fn any_node(&mut self, desk: &Desk) -> usize {
         let any = self.random.random_range(0..desk.health.node_count());
-        if self.random.random() { any } else { desk.health.best_node(&mut self.random) }
+        if self.random.random() { any } else { self.serving_node(desk) }
     }
 
     /// A batch is sent until its source is there to take it. Saved ones are sent again, be it there or not.

@@ -3,6 +3,7 @@
 //! Clients reach every machine that has power, whatever the faults between nodes.
 
 mod changes;
+mod guides;
 mod inquiries;
 mod sinks;
 mod visits;
@@ -47,9 +48,8 @@ struct Seat {
     routes: Routes,
     /// The earliest timer on the agenda.
     timer: Micros,
-    /// Set for the first sink and the first writer, which are led to good nodes so that the promises of progress
-    /// apply to them at all times. Holds the round for which the node was chosen, and the node.
-    guide: Option<(Option<u32>, usize)>,
+    /// The only node that it asks for now, if it is one of those that [`guides`] leads.
+    guided_to: Option<usize>,
 }
 
 struct OpenCall {
@@ -102,25 +102,15 @@ impl<'a> Clients<'a> {
         if !guided && self.random.random_bool(self.scenario.clients.at_leader) {
             routes.set_leader(desk.health.leader());
         }
-        self.seats.push(Seat { routes, timer: Micros::MAX, guide: guided.then_some((None, 0)) });
+        let guided_to = guided.then(|| self.serving_node(desk));
+        self.seats.push(Seat { routes, timer: Micros::MAX, guided_to });
         self.seats.len() - 1
     }
 
     pub fn add_node(&mut self) {
-        for seat in self.seats.iter_mut().filter(|seat| seat.guide.is_none()) {
+        for seat in self.seats.iter_mut().filter(|seat| seat.guided_to.is_none()) {
             seat.routes.add_node();
         }
-    }
-
-    /// The machine behind the node that a client's logic chose.
-    fn route(&mut self, desk: &Desk, client: usize, round: u32, chosen: usize) -> usize {
-        let Some((guided_round, node)) = &mut self.seats[client].guide else { return chosen };
-        if guided_round.replace(round) != Some(round) {
-            let is_good =
-                |&node: &usize| self.scenario.clients.at_leader == 1.0 && desk.health.good_since(node).is_some();
-            *node = desk.health.leader().filter(is_good).unwrap_or_else(|| desk.health.best_node(&mut self.random));
-        }
-        *node
     }
 
     fn is_storm_over(&self, desk: &Desk) -> bool {
@@ -190,6 +180,7 @@ impl<'a> Clients<'a> {
 
     /// The two promises that have a time limit.
     pub fn check_progress(&mut self, desk: &mut Desk) {
+        self.guide(desk);
         (0..self.sinks.len()).for_each(|sink| self.check_sink_lag(desk, sink));
         self.check_acknowledgements(desk);
     }
@@ -206,13 +197,8 @@ impl<'a> Clients<'a> {
         if !self.read_everything(desk) {
             return Some("no node has answered a read of all signals".into());
         }
-        self.sink_behind(false)
-    }
-
-    /// One that has yet to reach the final read's wave, among those that had to wait for history or among the others.
-    pub fn sink_behind(&self, has_waited: bool) -> Option<String> {
         let goal = self.final_read.wave();
-        let sink = self.sinks.iter().find(|sink| sink.has_waited() == has_waited && sink.logic.position() < goal)?;
+        let sink = self.sinks.iter().find(|sink| !sink.is_excused() && sink.logic.position() < goal)?;
         Some(format!("the sink c{} is at wave {:?}, not yet at {goal:?}", sink.client, sink.logic.position()))
     }
 }

@@ -3,6 +3,7 @@
 use super::visits::Visit;
 use super::{Call, Clients, Purpose, Response};
 use crate::check::LAG_MAX;
+use crate::hostile;
 use crate::report::Promise;
 use crate::time::{Micros, SECOND, seconds};
 use crate::world::{Desk, Due};
@@ -32,8 +33,6 @@ enum Wait {
     Excused,
     /// It has yet to catch up, and is owed each frame within 2 s of the last.
     Over,
-    /// The history was gone in the end. It starts from a snapshot, and is owed what any sink is.
-    InVain,
 }
 
 pub(super) struct Sink {
@@ -41,11 +40,12 @@ pub(super) struct Sink {
     pub logic: SinkLogic,
     habit: Habit,
     signals: Arc<[SignalId]>,
-    call: RequestId,
+    reads_a_hanging_reactor: bool,
+    pub call: RequestId,
     node: usize,
     expected: Expected,
-    /// Since when the sink has been with good nodes only, and has not been replaying by its own choice.
-    healthy_since: Micros,
+    /// Since when it has been owed its frames, as of the last check.
+    owed_since: Micros,
     replaying: bool,
     wait: Wait,
     /// The highest position that the cluster has confirmed, and the highest that it was sent.
@@ -82,8 +82,8 @@ impl Sink {
         matches!(self.wait, Wait::Excused | Wait::Over)
     }
 
-    pub fn has_waited(&self) -> bool {
-        self.wait != Wait::None
+    pub fn is_excused(&self) -> bool {
+        self.wait == Wait::Excused
     }
 
     fn name(&self) -> String {
@@ -117,11 +117,12 @@ impl Clients<'_> {
                 client,
                 logic: SinkLogic::new(0, (sink == 0).then_some(0)),
                 habit,
+                reads_a_hanging_reactor: hostile::may_hang(&self.setup.graph, &signals),
                 signals,
                 call: 0,
                 node: 0,
                 expected: Expected::after(0),
-                healthy_since: desk.stage.now,
+                owed_since: desk.stage.now,
                 replaying: false,
                 wait: Wait::None,
                 committed: None,
@@ -147,7 +148,7 @@ impl Clients<'_> {
         let client = sink.client;
         if let Some(&Purpose::Stream { round, .. }) = self.calls.get(&sink.call).map(|call| &call.purpose)
             && (sink.replaying || sink.is_catching_up())
-            && desk.health.good_since(sink.node).is_some()
+            && desk.health.duty.owed_by(sink.node).is_some()
         {
             // A working driver shows signs of life while old history is computed again.
             sink.logic.handle_working(now, round);
@@ -155,7 +156,7 @@ impl Clients<'_> {
         if let Some(subscription) = sink.logic.poll_subscribe(now, &mut self.seats[client].routes) {
             self.check_sink_lag(desk, index);
             self.cancel(desk, self.sinks[index].call);
-            let node = self.route(desk, client, subscription.round, subscription.node);
+            let node = self.seats[client].guided_to.unwrap_or(subscription.node);
             let sink = &mut self.sinks[index];
             let (start, expected) = sink.start(subscription.after, desk.ledger.heard);
             (sink.node, sink.expected) = (node, expected);
@@ -178,7 +179,7 @@ impl Clients<'_> {
                     let is_behind = frame.wave < desk.ledger.heard;
                     sink.replaying &= is_behind;
                     if sink.is_catching_up() {
-                        (sink.wait, sink.healthy_since) = (Wait::Over, now);
+                        (sink.wait, sink.owed_since) = (Wait::Over, now);
                     }
                     if !is_behind {
                         sink.wait = Wait::None;
@@ -193,16 +194,13 @@ impl Clients<'_> {
                 if sink.habit == Habit::Named {
                     sink.habit = Habit::Steady;
                 }
-                let has_waited = sink.has_waited();
                 self.restart_sink(desk, index, None);
-                self.sinks[index].wait = if has_waited { Wait::InVain } else { Wait::None };
             }
             Response::Reply(Reply::Refused(refusal @ (Refusal::Unavailable(_) | Refusal::Overloaded))) => {
                 let lacks_history =
                     matches!(refusal, Refusal::Unavailable(cause) if cause.contains("nodes that hold wave"));
-                if lacks_history && desk.health.excuses_wait_for_history(now) {
+                if lacks_history && desk.health.may_lack_history() {
                     sink.wait = Wait::Excused;
-                    desk.health.on_history_awaited(now);
                     desk.stage.counters.add("sink_awaited_history");
                 }
                 sink.logic.handle_refused(now, routes, round);
@@ -222,7 +220,7 @@ impl Clients<'_> {
         let sink = &mut self.sinks[index];
         sink.logic = SinkLogic::new(self.random.random(), after);
         sink.replaying = after.is_some() || sink.habit == Habit::Named;
-        (sink.wait, sink.healthy_since) = (Wait::None, desk.stage.now);
+        (sink.wait, sink.owed_since) = (Wait::None, desk.stage.now);
     }
 
     pub fn on_chore(&mut self, desk: &mut Desk, index: usize) {
@@ -261,21 +259,28 @@ impl Clients<'_> {
     }
 
     /// Since when the first sink has been owed its frames, as of the last check.
-    pub fn first_sink_owed_since(&self, desk: &Desk) -> Option<Micros> {
-        Some(desk.health.owed_since()?.max(self.sinks.first()?.healthy_since))
+    pub fn first_sink_owed_since(&self) -> Option<Micros> {
+        Some(self.sinks.first()?.owed_since)
     }
 
+    /// A sink is owed nothing while its node is not, while it replays by its own choice, while it waits for history
+    /// on an absent member, or while a reactor that its own signals depend on has yet to run out of time.
     pub(super) fn check_sink_lag(&mut self, desk: &mut Desk, index: usize) {
         let (now, sink) = (desk.stage.now, &mut self.sinks[index]);
-        let node_good_since =
-            desk.health.good_since(sink.node).filter(|_| !sink.replaying && sink.wait != Wait::Excused);
-        sink.healthy_since = sink.healthy_since.max(node_good_since.unwrap_or(now));
-        if sink.wait == Wait::Excused && !desk.health.excuses_wait_for_history(now) {
+        // No time that a guided sink spends on a failed node is excused, since its guide knows better.
+        let guided_to = self.seats[sink.client].guided_to;
+        let since = desk.health.duty.owed_by(guided_to.unwrap_or(sink.node));
+        let since = since.or(desk.health.duty.owed_since().filter(|_| guided_to.is_some()));
+        let since = since.filter(|_| !sink.replaying && sink.wait != Wait::Excused);
+        sink.owed_since = sink.owed_since.max(since.unwrap_or(now));
+        if sink.reads_a_hanging_reactor {
+            sink.owed_since = sink.owed_since.max(desk.ledger.hang_ends_at.min(now));
+        }
+        if sink.wait == Wait::Excused && !desk.health.may_lack_history() {
             sink.wait = Wait::Over;
         }
-        let Some(owed_since) = desk.health.owed_since() else { return };
         let Some((wave, acknowledged_at)) = desk.ledger.first_receipt_after(sink.logic.position()) else { return };
-        let lag = now.saturating_sub(acknowledged_at.max(owed_since).max(sink.healthy_since));
+        let lag = now - acknowledged_at.max(sink.owed_since);
         desk.ledger.sink_lag_max = desk.ledger.sink_lag_max.max((lag, now));
         if lag > LAG_MAX && desk.stage.violations.is_empty() {
             let message = format!(
@@ -283,7 +288,7 @@ impl Clients<'_> {
                 seconds(now - lag),
                 sink.client,
                 sink.node,
-                desk.health.describe()
+                desk.health.duty.describe()
             );
             desk.stage.violate(Promise::Timely, message);
         }

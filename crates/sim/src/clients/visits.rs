@@ -169,7 +169,7 @@ impl Clients<'_> {
     }
 
     pub fn drain(&mut self, desk: &mut Desk, node: usize) {
-        let via = desk.health.best_node(&mut self.random);
+        let via = self.serving_node(desk);
         let call = Call::Command(Command::Drain { node: node_name(node) });
         self.call(desk, VISITOR, via, call, Purpose::Visit(Visit::Drain(node)));
     }
@@ -184,7 +184,7 @@ impl Clients<'_> {
         }
         let signals: Arc<[SignalId]> = (0..self.setup.graph.len() as u32).map(SignalId).collect();
         let visit = Visit::Read { signals: signals.clone(), waves: (desk.ledger.heard, Wave::MAX), is_final: true };
-        let node = desk.health.best_node(&mut self.random);
+        let node = self.serving_node(desk);
         let call = self.call(desk, VISITOR, node, Call::Read { signals, at: None }, Purpose::Visit(visit));
         self.final_read = FinalRead::Asked { call, at: desk.stage.now };
         false

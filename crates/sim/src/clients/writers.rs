@@ -19,7 +19,7 @@ pub(super) struct Writer {
     pub logic: WriterLogic<Rc<[Update]>>,
     pipelined: bool,
     last_call: RequestId,
-    /// Since when the writer has had a batch open and, as far as a guide can tell, has asked only good nodes.
+    /// Since when the writer has had a batch open and no acknowledgement.
     waiting_since: Micros,
 }
 
@@ -66,7 +66,7 @@ impl Clients<'_> {
                 // As over HTTP, giving up on an attempt closes its connection.
                 self.cancel(desk, self.writers[writer].last_call);
             }
-            let node = self.route(desk, client, ticket.round, ticket.node);
+            let node = self.seats[client].guided_to.unwrap_or(ticket.node);
             let call = Call::Write { writer: self.writers[writer].name.clone(), seq: ticket.seq, updates };
             self.writers[writer].last_call = self.call(desk, client, node, call, Purpose::Write { writer, ticket });
         }
@@ -87,6 +87,7 @@ impl Clients<'_> {
         let answer = match response {
             Response::Reply(Reply::Saved(receipt @ Receipt { wave, time_ms, index })) => {
                 desk.ledger.on_receipt(desk.stage, desk.health, writer, seq, receipt);
+                self.writers[writer].waiting_since = desk.stage.now;
                 Answer::Saved(logic::Receipt { wave, time_ms, index })
             }
             Response::Reply(Reply::Refused(Refusal::AlreadySaved)) if desk.ledger.may_be_forgotten(writer, seq) => {
@@ -114,11 +115,12 @@ impl Clients<'_> {
     pub(super) fn check_acknowledgements(&mut self, desk: &mut Desk) {
         let now = desk.stage.now;
         let Some(writer) = self.writers.first_mut().filter(|writer| writer.logic.unsettled() > 0) else { return };
-        let Some((_, node)) = self.seats[writer.client].guide else { return };
-        writer.waiting_since = writer.waiting_since.max(desk.health.good_since(node).unwrap_or(now));
-        let owed_since = desk.health.owed_since().unwrap_or(now);
-        if now > writer.waiting_since.max(owed_since).max(desk.ledger.last_receipt_at) + SILENCE_MAX {
-            let message = format!("no write was acknowledged for 5 s, though {}", desk.health.describe());
+        let node = self.seats[writer.client].guided_to.expect("the first writer is guided");
+        let Some(owed_since) = desk.health.duty.owed_by(node) else { return };
+        writer.waiting_since = writer.waiting_since.max(owed_since);
+        if now > writer.waiting_since + SILENCE_MAX {
+            let message =
+                format!("no write was acknowledged by n{node} for 5 s, though {}", desk.health.duty.describe());
             desk.stage.violate(Promise::Timely, message);
         }
     }

@@ -27,6 +27,6 @@ impl World<'_> {
         let wrong = wrong().count();
         let are_all_heard = 2 * wrong < sound && sound == self.health.roster_size_max();
         self.ledger.clocks.may_lag |= wrong > 0 && 4 * wrong >= members && !are_all_heard;
-        self.ledger.clocks.on_clocks(self.stage.now, wrong == 0 && self.health.owed_since().is_some());
+        self.ledger.clocks.on_clocks(self.stage.now, wrong == 0 && self.health.duty.owed_since().is_some());
     }
 }

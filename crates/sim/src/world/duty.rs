@@ -5,18 +5,25 @@
 //! 2. The cluster owes service while the same working members all reach each other and are enough for the restart
 //!    rule of `docs/guarantees.md`. A majority with intact disks is always enough.
 //! 3. Then each working member that has its disk and reaches a majority owes service to its own clients.
+//! 4. The one exception is a reactor that is given longer than the default time-out, by the settings or because a client
+//!    may have seen its wave. It holds up its whole cell, and so nothing is owed.
 //!
 //! A node cannot talk itself out of any of this. Its word that it has caught up only ends [`CATCH_UP`] early.
 
-use crate::time::{Micros, SECOND};
+use crate::time::{MILLISECOND, Micros, SECOND};
 use wavefront_core::Settings;
 
 /// How long a node may take to count again, or for the first time, while it reaches a majority that saves waves.
 const CATCH_UP: Micros = 3 * SECOND;
 /// A leader dates an absence from the last answer that it got, which may be this much earlier.
-const EVICTION_MARGIN: Micros = SECOND;
+const EVICTION_MARGIN: Micros = 500 * MILLISECOND;
+/// A member that is silent for this long may be evicted in favour of a newcomer.
+const REPLACE_AFTER: Micros = 10 * SECOND;
 /// A roster of this size evicts nobody.
 const EVICT_TO_MIN: usize = 3;
+
+/// Temporary: to be deleted once a node gets around a broken link to the leader.
+pub(super) const DETOURS: bool = false;
 
 /// From the best to the worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +48,8 @@ enum Place {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Facts {
     pub works: bool,
+    /// Whether a reactor on it is being given longer than the default time-out.
+    pub overruns: bool,
     pub is_dark: bool,
     /// An operator is draining it, or the cluster has evicted it.
     pub is_leaving: bool,
@@ -48,9 +57,11 @@ pub(super) struct Facts {
     pub says_it_counts: bool,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Node {
     works: bool,
+    /// The working nodes to which its link does not work, in order.
+    broken: Vec<usize>,
     disk: Disk,
     place: Place,
     /// Since when it has been one of the working nodes that all reach each other.
@@ -63,8 +74,8 @@ struct Node {
     serves_since: Option<Micros>,
 }
 
-/// The members, as a set of nodes that reach each other finds them.
-#[derive(Default)]
+/// A roster's members, as some set of working nodes finds them.
+#[derive(Clone, Copy, Default)]
 struct Census {
     members: usize,
     silent: usize,
@@ -73,18 +84,30 @@ struct Census {
 }
 
 impl Census {
+    /// The disk is none if the member is silent.
+    fn add(&mut self, disk: Option<Disk>) {
+        self.members += 1;
+        self.silent += usize::from(disk.is_none());
+        self.unverified += usize::from(disk == Some(Disk::Unverified));
+        self.lost += usize::from(disk == Some(Disk::Lost));
+    }
+
     fn minority(&self) -> usize {
         self.members.saturating_sub(1) / 2
     }
 
-    fn has_majority(&self) -> bool {
+    fn is_majority(&self) -> bool {
+        self.silent <= self.minority()
+    }
+
+    fn is_majority_with_disks(&self) -> bool {
         self.silent + self.lost <= self.minority()
     }
 
     /// The restart rule. It is written out again here, so that a mistake in the node's own cannot hide.
-    fn needs_no_operator(&self) -> bool {
+    fn needs_no_operator(&self, old_images_max: Option<usize>) -> bool {
         let f = self.minority();
-        let r = f - (self.members / 10).min(f);
+        let r = old_images_max.unwrap_or(f - (self.members / 10).min(f));
         self.silent + self.lost + r.min(self.unverified).min(f.saturating_sub(self.lost)) <= f
     }
 }
@@ -93,15 +116,19 @@ impl Census {
 pub(crate) struct Duty {
     nodes: Vec<Node>,
     evict_after: Micros,
+    old_images_max: Option<usize>,
     assessed_at: Micros,
     owed_since: Option<Micros>,
     has_majority: bool,
-    needs_operator: bool,
+    /// Whether the connected nodes are a majority with their disks, and whether they are enough for the restart rule.
+    have_disks: bool,
+    are_enough: bool,
 }
 
 impl Duty {
     pub(super) fn new(settings: &Settings) -> Self {
-        Self { evict_after: settings.evict_after_s.saturating_mul(SECOND), ..Self::default() }
+        let evict_after = settings.evict_after_s.saturating_mul(SECOND).min(REPLACE_AFTER);
+        Self { evict_after, old_images_max: settings.old_images_max, ..Self::default() }
     }
 
     /// Since when the cluster has owed service, if it does now.
@@ -121,14 +148,34 @@ impl Duty {
 
     /// Whether a connected majority has its disks, but the restart rule does not let it believe that.
     pub(super) fn needs_operator(&self) -> bool {
-        self.needs_operator
+        self.have_disks && !self.are_enough
+    }
+
+    /// Whether it is for want of knowing who the members are that the connected nodes do not seem enough.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        !self.have_disks && self.count(|node| node.place == Place::Unsettled) > 0
+    }
+
+    /// Whether it can go on as things are, by itself or with an operator.
+    pub(super) fn can_recover(&self) -> bool {
+        self.have_disks
     }
 
     pub(super) fn is_in_touch(&self, node: usize) -> bool {
         self.nodes[node].in_touch_since.is_some()
     }
 
-    pub(super) fn is_connected(&self, node: usize) -> bool {
+    /// Higher for a node that is more likely to serve.
+    pub fn fitness(&self, node: usize) -> impl Ord + use<> {
+        let own = &self.nodes[node];
+        (own.serves_since.is_some(), own.in_touch_since.is_some(), own.works)
+    }
+
+    pub fn is_broken(&self, a: usize, b: usize) -> bool {
+        self.nodes[a].broken.binary_search(&b).is_ok()
+    }
+
+    pub fn is_connected(&self, node: usize) -> bool {
         self.nodes[node].connected_since.is_some()
     }
 
@@ -159,76 +206,93 @@ impl Duty {
             node.follow(facts, if is_saving { elapsed } else { 0 }, may_evict && is_overdue);
         }
         let working: Vec<usize> = (0..facts.len()).filter(|&node| facts[node].works).collect();
-        let mut broken = vec![Vec::new(); facts.len()];
         if let Some(is_broken) = is_broken {
             for &node in &working {
-                broken[node].extend(working.iter().filter(|&&other| is_broken(node, other)));
+                self.nodes[node].broken.extend(working.iter().filter(|&&other| is_broken(node, other)));
             }
         }
-        self.find_who_is_in_touch(now, &broken);
-        self.find_who_is_connected(now, &working, &broken);
+        self.find_who_is_in_touch(now);
+        self.find_who_is_connected(now, working);
         self.find_since_when_it_is_owed(now);
+        self.owed_since.take_if(|_| facts.iter().any(|facts| facts.overruns));
     }
 
-    fn find_who_is_in_touch(&mut self, now: Micros, broken: &[Vec<usize>]) {
+    fn find_who_is_in_touch(&mut self, now: Micros) {
         let among_all = self.census(|node| self.nodes[node].works);
         self.has_majority = false;
-        for (node, broken) in broken.iter().enumerate() {
-            let reaches = |other: usize| self.nodes[other].works && broken.binary_search(&other).is_err();
-            let census = if broken.is_empty() { &among_all } else { &self.census(reaches) };
+        for node in 0..self.nodes.len() {
+            let reaches = |other: usize| self.nodes[other].works && !self.is_broken(node, other);
+            let rosters = if self.nodes[node].broken.is_empty() { among_all } else { self.census(reaches) };
+            let facts_cut = self.nodes[node].broken.iter().any(|&far| {
+                self.census(|it| self.nodes[it].works && !self.is_broken(far, it)).iter().all(Census::is_majority)
+            });
             let own = &mut self.nodes[node];
-            let is_in_touch = own.works && census.silent <= census.minority();
-            self.has_majority |= own.works && census.has_majority();
+            let is_in_touch = own.works && rosters.iter().all(Census::is_majority) && (DETOURS || !facts_cut);
+            self.has_majority |= own.works && rosters.iter().all(Census::is_majority_with_disks);
             keep_since(&mut own.in_touch_since, is_in_touch, now);
             keep_since(&mut own.away_since, !is_in_touch, now);
             keep_since(&mut own.serves_since, is_in_touch && own.place == Place::Member && own.disk != Disk::Lost, now);
         }
     }
 
-    fn find_who_is_connected(&mut self, now: Micros, working: &[usize], broken: &[Vec<usize>]) {
-        let mut by_worth = working.to_vec();
-        by_worth.sort_by_key(|&node| (self.nodes[node].disk, self.nodes[node].connected_since.unwrap_or(now)));
-        let mut connected = clique(&by_worth, broken);
-        if !self.census(|node| connected[node]).needs_no_operator() {
+    fn find_who_is_connected(&mut self, now: Micros, mut working: Vec<usize>) {
+        working.sort_by_key(|&node| (self.nodes[node].disk, self.nodes[node].connected_since.unwrap_or(now)));
+        let mut connected = self.clique(&working);
+        if !self.is_enough(|node| connected[node]) {
             // The largest group need not be the one that has the intact disks.
-            by_worth.retain(|&node| self.nodes[node].disk == Disk::Intact);
-            let intact = clique(&by_worth, broken);
-            if self.census(|node| intact[node]).needs_no_operator() {
+            working.retain(|&node| self.nodes[node].disk == Disk::Intact);
+            let intact = self.clique(&working);
+            if self.is_enough(|node| intact[node]) {
                 connected = intact;
             }
         }
-        let census = self.census(|node| connected[node]);
-        self.needs_operator = census.has_majority() && !census.needs_no_operator();
+        self.have_disks = self.census(|node| connected[node]).iter().all(Census::is_majority_with_disks);
+        self.are_enough = self.is_enough(|node| connected[node]);
         for (node, is_connected) in self.nodes.iter_mut().zip(connected) {
             keep_since(&mut node.connected_since, is_connected, now);
         }
+    }
+
+    /// For each node, whether it is left once those with the most broken links are dropped. Of equals, the last goes.
+    fn clique(&self, nodes: &[usize]) -> Vec<bool> {
+        let mut is_left = vec![false; self.nodes.len()];
+        nodes.iter().for_each(|&node| is_left[node] = true);
+        let count = |node: &Node| node.broken.iter().filter(|&&far| is_left[far]).count();
+        let mut counts: Vec<usize> = self.nodes.iter().map(count).collect();
+        while let Some(&worst) = nodes.iter().filter(|&&it| is_left[it] && counts[it] > 0).max_by_key(|&&it| counts[it])
+        {
+            is_left[worst] = false;
+            self.nodes[worst].broken.iter().for_each(|&far| counts[far] -= 1);
+        }
+        is_left
     }
 
     /// Majorities that take turns faster than anyone could elect a leader owe nothing, so it must be the same one.
     fn find_since_when_it_is_owed(&mut self, now: Micros) {
         let mut times: Vec<Micros> = self.nodes.iter().filter_map(|node| node.connected_since).collect();
         times.sort_unstable();
-        let were_enough = |time: Micros| {
-            self.census(|node| self.nodes[node].connected_since.is_some_and(|since| since <= time)).needs_no_operator()
-        };
+        let were_enough =
+            |time: Micros| self.is_enough(|node| self.nodes[node].connected_since.is_some_and(|since| since <= time));
         let since = times.get(times.partition_point(|&time| !were_enough(time)));
         self.owed_since = since.map(|&since| since.max(self.owed_since.unwrap_or(now)));
     }
 
-    fn census(&self, is_there: impl Fn(usize) -> bool) -> Census {
-        let mut census = Census::default();
+    fn is_enough(&self, is_there: impl Fn(usize) -> bool) -> bool {
+        self.census(is_there).iter().all(|roster| roster.needs_no_operator(self.old_images_max))
+    }
+
+    /// Of the two worst rosters that may be in force: with no unsettled node, and with those that are not well.
+    fn census(&self, is_there: impl Fn(usize) -> bool) -> [Census; 2] {
+        let mut rosters = [Census::default(); 2];
         for (index, node) in self.nodes.iter().enumerate() {
             let disk = is_there(index).then_some(node.disk);
-            // Whether or not it is in the roster, a node that is well can only help.
-            if node.place == Place::Outside || (node.place == Place::Unsettled && disk == Some(Disk::Intact)) {
-                continue;
+            match node.place {
+                Place::Member => rosters.iter_mut().for_each(|roster| roster.add(disk)),
+                Place::Unsettled if disk != Some(Disk::Intact) => rosters[1].add(disk),
+                _ => {}
             }
-            census.members += 1;
-            census.silent += usize::from(disk.is_none());
-            census.unverified += usize::from(disk == Some(Disk::Unverified));
-            census.lost += usize::from(disk == Some(Disk::Lost));
         }
-        census
+        rosters
     }
 
     fn count(&self, test: impl Fn(&Node) -> bool) -> usize {
@@ -261,6 +325,7 @@ impl Node {
     fn follow(&mut self, facts: &Facts, saving_for: Micros, may_be_evicted: bool) {
         let is_in_touch = facts.works && self.in_touch_since.is_some();
         self.works = facts.works;
+        self.broken.clear();
         self.catching_up_for = if is_in_touch { self.catching_up_for + saving_for } else { 0 };
         if facts.is_dark {
             self.disk = self.disk.max(Disk::Unverified);
@@ -270,25 +335,13 @@ impl Node {
         } else if facts.is_leaving || may_be_evicted || self.place == Place::Outside {
             self.place = Place::Unsettled;
         }
-        if is_in_touch && (facts.says_it_counts || self.catching_up_for >= CATCH_UP) {
+        if facts.says_it_counts || self.catching_up_for >= CATCH_UP {
             self.disk = Disk::Intact;
-            self.place = if facts.is_leaving { self.place } else { Place::Member };
+            self.place = if facts.is_leaving || may_be_evicted { self.place } else { Place::Member };
         }
     }
 }
 
 fn keep_since(since: &mut Option<Micros>, holds: bool, now: Micros) {
     *since = holds.then(|| since.unwrap_or(now));
-}
-
-/// For each node, whether it is left once those with the most broken links are dropped. Of equals, the last goes.
-fn clique(nodes: &[usize], broken: &[Vec<usize>]) -> Vec<bool> {
-    let mut is_left = vec![false; broken.len()];
-    nodes.iter().for_each(|&node| is_left[node] = true);
-    let mut counts: Vec<usize> = broken.iter().map(|far| far.iter().filter(|&&node| is_left[node]).count()).collect();
-    while let Some(&worst) = nodes.iter().filter(|&&it| is_left[it] && counts[it] > 0).max_by_key(|&&it| counts[it]) {
-        is_left[worst] = false;
-        broken[worst].iter().for_each(|&node| counts[node] -= 1);
-    }
-    is_left
 }

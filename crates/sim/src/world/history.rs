@@ -4,7 +4,6 @@
 //! disks, counted from the last moment at which every member said that it lacked nothing.
 
 use std::collections::BTreeSet;
-use wavefront_core::Micros;
 
 #[derive(Default)]
 pub(super) struct History {
@@ -14,8 +13,6 @@ pub(super) struct History {
     lost: BTreeSet<usize>,
     staying_min: usize,
     pub is_forfeit: bool,
-    /// When a sink last had to wait for an absent member.
-    pub awaited_at: Option<Micros>,
 }
 
 impl History {
@@ -35,11 +32,6 @@ impl History {
     pub fn is_out_of_reach(&self, absent: impl Iterator<Item = usize>) -> bool {
         self.is_forfeit
             || self.is_beyond_minority(self.lost.len() + absent.filter(|it| !self.lost.contains(it)).count())
-    }
-
-    /// Whether the node has lost its disk and is no `replica` yet.
-    pub fn is_refilling(&self, node: usize) -> bool {
-        self.lost.contains(&node) && !self.whole.contains(&node)
     }
 
     fn is_beyond_minority(&self, count: usize) -> bool {

@@ -9,6 +9,7 @@ use crate::speed::Load;
 use crate::time::{MILLISECOND, Micros, SECOND, unix_ms};
 use rand::Rng;
 use rand::seq::SliceRandom;
+use std::cmp::Reverse;
 use std::sync::Arc;
 use wavefront_core::{Config, Genesis, Node, NodeId, Now, Profile, StartError, Status};
 
@@ -167,7 +168,7 @@ impl World<'_> {
             others.truncate(FIRST_JOIN_ADDRESSES);
         } else {
             others.shuffle(&mut self.random);
-            others.sort_by_key(|&other| (self.health.good_since(other).is_none(), self.machines[other].retired));
+            others.sort_by_key(|&other| (Reverse(self.health.duty.fitness(other)), self.machines[other].retired));
         }
         let others = others.into_iter().filter(|&other| other != node).take(JOIN_ADDRESSES_MAX);
         others.map(|other| self.machines[other].address.to_string()).collect()

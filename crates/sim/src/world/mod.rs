@@ -4,7 +4,6 @@ mod agenda;
 mod anchors;
 mod clocks;
 mod disk;
-#[expect(dead_code, reason = "it only measures until the checks go by it")]
 mod duty;
 mod faults;
 mod health;

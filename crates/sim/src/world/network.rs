@@ -168,32 +168,10 @@ impl Network {
         sent + 1 < self.links[from][to].broken_at
     }
 
-    pub fn is_bad(&self, a: usize, b: usize) -> bool {
-        a != b && self.cuts.iter().any(|cut| cut.hits(a, b) || cut.hits(b, a))
-    }
-
     /// Whether the link is cut, clogged or very lossy, in either direction.
     pub fn is_broken(&self, a: usize, b: usize) -> bool {
         let breaks = |cut: &&Cut| cut.action != Action::Lossy || cut.share > LOSS_BORNE_MAX;
         a != b && self.cuts.iter().filter(breaks).any(|cut| cut.hits(a, b) || cut.hits(b, a))
-    }
-
-    /// Drops the nodes with the most bad links until all the others reach each other well.
-    pub fn well_connected(&self, mut nodes: Vec<usize>) -> Vec<usize> {
-        if self.cuts.is_empty() {
-            return nodes;
-        }
-        let is_bad = |a, b| self.is_bad(a, b);
-        let mut bad_links: Vec<usize> =
-            nodes.iter().map(|&a| nodes.iter().filter(|&&b| is_bad(a, b)).count()).collect();
-        while let Some(worst) = (0..nodes.len()).filter(|&i| bad_links[i] > 0).max_by_key(|&i| bad_links[i]) {
-            let dropped = nodes.remove(worst);
-            bad_links.remove(worst);
-            for (&node, count) in nodes.iter().zip(&mut bad_links) {
-                *count -= usize::from(is_bad(node, dropped));
-            }
-        }
-        nodes
     }
 }
 
@@ -223,12 +201,5 @@ mod tests {
             _ => panic!("the link is sound"),
         });
         assert!(arrivals.is_sorted());
-    }
-
-    #[test]
-    fn finds_the_larger_side_of_full_and_partial_partitions() {
-        let all = vec![0, 1, 2, 3, 4];
-        assert_eq!(network_with(Action::Partition, &[0, 2, 4], None).well_connected(all.clone()), [0, 2, 4]);
-        assert_eq!(network_with(Action::Partition, &[1], Some(&[2, 3])).well_connected(all), [0, 2, 3, 4]);
     }
 }

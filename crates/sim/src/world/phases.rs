@@ -1,6 +1,6 @@
 //! The course of a run, and the regular look at the nodes' status that drives it.
 
-use super::duty::Facts;
+use super::duty::{DETOURS, Disk, Facts};
 use super::machine::Condition;
 use super::{Due, World};
 use crate::report::Promise;
@@ -19,8 +19,6 @@ const RECOVERY_TIME_MAX: Micros = 60 * SECOND;
 const DOOMED_WATCH: Micros = 5 * SECOND;
 /// How often the operator looks whether the cluster waits for a node that will not come back.
 const OPERATOR_INTERVAL: Micros = 4 * SECOND;
-/// A sink that waits for history is refused at least this often.
-const AWAITING_GAP_MAX: Micros = 5 * SECOND;
 /// A machine that takes up to this many times as long over everything excuses nothing.
 const SLOWDOWN_BORNE_MAX: f64 = 10.0;
 /// Even an idle cluster makes a wave this often.
@@ -54,20 +52,19 @@ impl World<'_> {
             Phase::Storm
                 if now >= from_seconds(self.scenario.seconds) && self.faults.active.iter().all(|f| f.for_good) =>
             {
-                self.stage.note("calm_began", || self.health.describe());
+                self.stage.note("calm_began", || self.health.duty.describe());
                 self.phase = Phase::Calm { since: now };
             }
             Phase::Calm { since } => self.while_calm(since),
             _ => {}
         }
         if now.is_multiple_of(OPERATOR_INTERVAL) {
-            self.vouch_if_stuck();
-            self.give_up_on_absent_members();
+            self.vouch_if_needed();
             self.repeat_drains();
         }
         self.with_clients(|clients, desk| clients.check_progress(desk));
         if self.health.duty.has_majority() && !self.health.doomed {
-            let owed_since = self.with_clients(|clients, desk| clients.first_sink_owed_since(desk));
+            let owed_since = self.clients.first_sink_owed_since();
             self.coverage.sample(now, POLL_INTERVAL, !self.faults.active.is_empty(), owed_since);
         }
     }
@@ -79,7 +76,7 @@ impl World<'_> {
             self.schedule_faults();
             self.with_clients(|clients, desk| clients.start(desk));
         } else if self.stage.now > RECOVERY_TIME_MAX {
-            self.stage.violate(Promise::Recovers, format!("the cluster did not form: {}", self.health.describe()));
+            self.stage.violate(Promise::Recovers, format!("the cluster did not form: {}", self.health.duty.describe()));
         }
     }
 
@@ -90,14 +87,16 @@ impl World<'_> {
                 self.stage.note("ended_beyond_minority", String::new);
                 self.phase = Phase::Over;
             }
-        } else if !self.health.majority_is_possible() && !self.faults.active.is_empty() {
+        } else if !self.health.duty.can_recover() && !self.faults.active.is_empty() {
             // Faults that are for good may add up to a majority, which leaves nothing to check.
             self.end_faults(|_| true);
             self.phase = Phase::Calm { since: self.stage.now };
         } else if let Some(open) = self.unfinished_business() {
-            self.demand_recovery(since, since, &open);
-        } else if let Some(open) = self.unfinished_history() {
-            self.demand_recovery(since, self.health.history_excused_until(since), &open);
+            if waited > RECOVERY_TIME_MAX {
+                let message =
+                    format!("{} s after the last fault, {open}; {}", seconds(waited), self.health.duty.describe());
+                self.stage.violate(Promise::Recovers, message);
+            }
         } else {
             if !self.faults.active.is_empty() || self.machines.iter().any(|machine| machine.retired && machine.dark) {
                 self.stage.counters.add("ended_with_minority_broken");
@@ -106,30 +105,16 @@ impl World<'_> {
         }
     }
 
-    fn demand_recovery(&mut self, calm_since: Micros, owed_since: Micros, open: &str) {
-        if self.stage.now - owed_since > RECOVERY_TIME_MAX {
-            let waited = seconds(self.stage.now - calm_since);
-            let message = format!("{waited} s after the last fault, {open}; {}", self.health.describe());
-            self.stage.violate(Promise::Recovers, message);
-        }
-    }
-
-    fn nodes_that_must_recover(&self) -> Vec<usize> {
-        // Where the leader's side is not the sound one, a node that cannot hear it is still not expected to catch up.
-        // That holds only for a leader at work, which may have a majority of a roster that such nodes have left.
-        let is_at_work = self.health.owed_since().is_some() || self.stage.now - self.health.saved_at < SECOND;
-        let leader = self.health.leader().filter(|_| is_at_work);
-        let hears_leader = |node: usize| leader.is_none_or(|leader| !self.network.is_bad(node, leader));
-        (0..self.machines.len()).filter(|&node| self.health.is_sound(node) && hears_leader(node)).collect()
-    }
-
-    /// What is still open, of all that no wait for history can hold up.
+    /// What is still open on the nodes that reach a majority, or for the clients.
     fn unfinished_business(&mut self) -> Option<String> {
-        let sound = self.nodes_that_must_recover();
+        let in_touch: Vec<usize> = (0..self.machines.len())
+            .filter(|&node| self.health.duty.is_in_touch(node))
+            .filter(|&node| DETOURS || self.health.leader().is_none_or(|it| !self.network.is_broken(node, it)))
+            .collect();
         // A drain hands over to the nodes that stay. If all of those are broken, it must wait.
         let has_heir = (0..self.machines.len())
             .any(|node| self.health.is_sound(node) && !self.health.is_draining(node) && !self.health.is_outside(node));
-        for &node in &sound {
+        for &node in &in_touch {
             if self.health.is_draining(node) && has_heir {
                 return Some(format!("n{node} is still not drained"));
             } else if !self.health.is_counted(node) {
@@ -137,33 +122,18 @@ impl World<'_> {
             }
         }
         self.with_clients(|clients, desk| clients.unfinished_business(desk)).or_else(|| {
-            let unready = sound.into_iter().find(|&node| self.status(node).is_some_and(|status| !status.ready))?;
-            Some(format!("n{unready} is still not ready"))
-        })
-    }
-
-    fn unfinished_history(&mut self) -> Option<String> {
-        self.with_clients(|clients, _| clients.sink_behind(true)).or_else(|| {
-            let nodes = if self.health.may_lack_history() { vec![] } else { self.nodes_that_must_recover() };
-            nodes.into_iter().find_map(|node| {
+            in_touch.into_iter().find_map(|node| {
                 let status = self.status(node)?;
                 let is_replica = status.nodes.iter().any(|entry| entry.replica && entry.name == status.name);
-                (!is_replica).then(|| format!("n{node} still lacks its history, {:?}", status.missing_history))
+                if !status.ready {
+                    Some(format!("n{node} is still not ready"))
+                } else if !is_replica && !self.health.may_lack_history() {
+                    Some(format!("n{node} still lacks its history, {:?}", status.missing_history))
+                } else {
+                    None
+                }
             })
         })
-    }
-
-    /// A roster too small to evict a member waits for the history on it. If it is gone for good, the operator drains it.
-    fn give_up_on_absent_members(&mut self) {
-        let is_awaited = self.health.history.awaited_at.is_some_and(|at| self.stage.now - at <= AWAITING_GAP_MAX);
-        if is_awaited && self.health.members() <= 3 && matches!(self.phase, Phase::Calm { .. }) {
-            let is_down = |&node: &usize| self.health.is_listed_as_down(node);
-            for node in self.health.overdue(self.stage.now).filter(is_down).collect::<Vec<_>>() {
-                self.stage.note("operator_drained", || format!("n{node}"));
-                self.health.set_draining(node, true);
-                self.with_clients(|clients, desk| clients.drain(desk, node));
-            }
-        }
     }
 
     /// The request may have been lost, and a drained node that starts again joins again.
@@ -175,19 +145,24 @@ impl World<'_> {
         }
     }
 
-    /// After restarts, a cluster may need to hear from every member. If one is gone for good, only an operator can help.
-    fn vouch_if_stuck(&mut self) {
-        let is_gone = |node: usize| !self.health.is_sound(node) && !self.health.is_outside(node);
-        let stuck = self.health.owed_since().is_none() && !self.health.doomed;
-        if !stuck || !self.faults.active.iter().all(|f| f.for_good) || !(0..self.machines.len()).any(is_gone) {
+    /// Only where the restart rule needs it, and no fault's end is going to help.
+    fn vouch_if_needed(&mut self) {
+        let is_lasting = self.faults.active.iter().all(|fault| fault.for_good);
+        let is_in_doubt = self.faults.active.is_empty() && self.health.duty.is_in_doubt();
+        if !(self.health.duty.needs_operator() || is_in_doubt) || !is_lasting || self.is_saving() || self.health.doomed
+        {
             return;
         }
+        self.stage.note("operator_vouched", || self.health.duty.describe());
         for node in 0..self.machines.len() {
-            if self.health.is_sound(node) && !self.health.is_counted(node) && self.health.has_honest_disk(node) {
-                self.stage.note("operator_vouched", || format!("n{node}"));
+            if self.health.duty.is_connected(node) && self.health.duty.disk(node) == Disk::Unverified {
                 self.vouch(node);
             }
         }
+    }
+
+    fn is_saving(&self) -> bool {
+        self.stage.now - self.ledger.heard_at < WAVE_GAP_MAX
     }
 
     /// Asks the leader, the nodes whose votes do not count yet, and some of the others for their status.
@@ -230,35 +205,22 @@ impl World<'_> {
             let slowed_by = machine.condition.slowed_by.filter(|&factor| factor > SLOWDOWN_BORNE_MAX);
             let works =
                 machine.process.is_some() && Condition { slowed_by, ..machine.condition } == Condition::default();
-            Facts { works, is_dark: machine.dark, ..self.health.facts(node) }
+            let overruns = machine.process.as_ref().is_some_and(|process| self.stage.now < process.overruns_until);
+            Facts { works, overruns, is_dark: machine.dark, ..self.health.facts(node, machine.process.is_some()) }
         });
         let facts: Vec<Facts> = facts.collect();
-        let is_saving = self.stage.now - self.ledger.heard_at < WAVE_GAP_MAX;
         let is_broken = (!self.network.cuts.is_empty()).then_some(|a, b| self.network.is_broken(a, b));
-        self.health.duty.reassess(self.stage.now, &facts, is_saving, is_broken);
+        self.health.duty.reassess(self.stage.now, &facts, self.is_saving(), is_broken);
     }
 
     pub(super) fn reassess(&mut self) {
-        let machines = &self.machines;
-        let is_well =
-            |&node: &usize| machines[node].process.is_some() && machines[node].condition == Condition::default();
-        let well: Vec<usize> = (0..machines.len()).filter(is_well).collect();
-        // Either end of a bad link may count as the sound one. The leader's does, if that leaves it a majority.
-        let leader = self.health.leader().filter(|leader| well.contains(leader));
-        let with_leader =
-            leader.map(|leader| well.iter().copied().filter(|&node| !self.network.is_bad(node, leader)).collect());
-        let sound = with_leader
-            .map(|nodes| self.network.well_connected(nodes))
-            .filter(|nodes| {
-                2 * nodes.iter().filter(|&&node| self.health.is_counted(node)).count() > self.health.roster_size_max()
-            })
-            .unwrap_or_else(|| self.network.well_connected(well));
-        let owed = self.health.owed_since().is_some();
-        self.health.reassess(self.stage.now, machines.iter().map(|machine| machine.process.is_some()), &sound);
+        let was_owed = self.health.duty.owed_since().is_some();
         self.reassess_duty();
-        if owed != self.health.owed_since().is_some() && self.phase != Phase::Forming {
-            self.stage.note(if owed { "majority_lost" } else { "majority_back" }, || self.health.describe());
+        let machines = &self.machines;
+        self.health.reassess(self.stage.now, machines.iter().map(|machine| machine.process.is_some()));
+        if was_owed != self.health.duty.owed_since().is_some() && self.phase != Phase::Forming {
+            self.stage.note(if was_owed { "majority_lost" } else { "majority_back" }, || self.health.duty.describe());
         }
-        self.judge_clocks(sound.len());
+        self.judge_clocks((0..self.machines.len()).filter(|&node| self.health.is_sound(node)).count());
     }
 }

@@ -34,6 +34,8 @@ const IDLE_STEPS_MAX: u32 = 1_000;
 pub(super) struct Process {
     pub core: Node,
     started: Micros,
+    /// Until when it lets a reactor run for longer than the default time-out.
+    pub overruns_until: Micros,
     program: Option<Arc<Program>>,
     inbox: Vec<Input>,
     /// What it has cost to receive the packets among those.
@@ -57,6 +59,7 @@ impl Process {
         Self {
             core,
             started,
+            overruns_until: 0,
             program: None,
             inbox: Vec::new(),
             inbox_work: 0,
@@ -224,7 +227,7 @@ impl World<'_> {
     }
 
     pub(super) fn on_timed_out(&mut self, node: usize, peer: usize) {
-        if self.network.is_bad(node, peer) {
+        if self.network.is_broken(node, peer) {
             self.deliver(node, Input::PeerLost(self.machines[peer].id));
         }
     }
@@ -314,9 +317,11 @@ impl World<'_> {
         let (at, input) = if let Some((reactor, wave)) = hang {
             let timeout = self.scenario.settings.reactor_timeout_ms * MILLISECOND * patience;
             self.stage.note("reactor_hung", || format!("in wave {wave} on n{node}"));
-            // The default time-out fits in the promise of 2 s.
-            self.health
-                .excuse_until((now + timeout).saturating_sub(Settings::default().reactor_timeout_ms * MILLISECOND));
+            let promised = Settings::default().reactor_timeout_ms * MILLISECOND;
+            self.ledger.hang_ends_at = now + timeout.min(promised);
+            if timeout > promised {
+                self.process(node).overruns_until = now + timeout;
+            }
             (now + timeout, Input::Stuck { job: id, reactor, wave, cause: "it did not return in time".into() })
         } else {
             self.machines[node].load.busy += took;
