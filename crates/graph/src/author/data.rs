@@ -17,6 +17,7 @@ pub trait Data: Sized + Default + 'static {
 }
 
 /// A value type of your own. Clients write and read it as JSON, and a source without `initial` starts from `Default`.
+/// To change its fields, see [`Kinds::type_migration`](crate::Kinds::type_migration).
 ///
 /// ```
 /// #[derive(Default, serde::Serialize, serde::Deserialize)]

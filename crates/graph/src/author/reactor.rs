@@ -18,8 +18,8 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
     /// The graph file's `params`, or `()`. They are no part of the state, so they can change while the state stays.
     type Params: DeserializeOwned + Send + Sync + 'static;
 
-    /// Raise it when the behaviour or the fields change. Programs that differ in it do not mix, and do not read each
-    /// other's state. To keep the state, see [`Kinds::migration`](crate::Kinds::migration).
+    /// Raise it when the behaviour changes. Programs that differ in it, or in the fields, do not mix, and do not read
+    /// each other's state. To keep the state, see [`Kinds::migration`](crate::Kinds::migration).
     const VERSION: u32 = 0;
 
     /// Runs once at the start, and then in each wave in which an input has an update or a wake-up is due.
