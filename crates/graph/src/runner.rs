@@ -146,7 +146,9 @@ impl<R: Reactor> Body for Typed<R> {
     fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome {
         let outcome = guarded(|| {
             let wave = &mut Wave { moment: call.moment, params: &*self.params, wake_ms };
-            Ok(match self.state.react(R::Inputs::view(call.wires), wave)?.into_value()? {
+            let output = self.state.react(R::Inputs::view(call.wires), wave)?;
+            let is_old = call.moment.time.clocks.is_none() && !call.moment.is_start;
+            Ok(match if is_old { output.into_old_value() } else { output.into_value() }? {
                 value if value == *call.shown => Outcome::Same,
                 Value::Int(int) => Outcome::Int(int),
                 value => call.give(Ok(value)),

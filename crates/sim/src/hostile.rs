@@ -14,9 +14,10 @@ use wavefront_graph::{Graph, GraphSpec, Kinds, Level, Reactor, ReactorSpec, Resu
 pub(crate) const PANICS: &str = "sim_panics";
 const HANGS: &str = "sim_hangs";
 const DIFFERS: &str = "sim_differs";
+const SPOILS: &str = "sim_spoils";
 const LINGERS: &str = "sim_lingers";
 /// The kinds that a cluster is right to quarantine.
-pub(crate) const STOPPABLE: [&str; 3] = [HANGS, DIFFERS, LINGERS];
+pub(crate) const STOPPABLE: [&str; 4] = [HANGS, DIFFERS, SPOILS, LINGERS];
 
 /// Counts its runs, and panics after counting if its input is a multiple of 5.
 #[derive(Default, Serialize, Deserialize)]
@@ -86,6 +87,39 @@ impl Reactor for Differs {
     }
 }
 
+/// Counts its runs in a state that postcard cannot read, and from a given time on in one that nothing can.
+#[derive(Default, Serialize, Deserialize)]
+struct Spoils {
+    count: Count,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(tag = "type")]
+enum Count {
+    #[default]
+    None,
+    Sound {
+        runs: i64,
+    },
+    #[serde(skip_deserializing)]
+    Spoilt {
+        runs: i64,
+    },
+}
+
+impl Reactor for Spoils {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = Onset;
+
+    fn react(&mut self, _: View<Self::Inputs>, wave: &mut Wave<Onset>) -> Result<i64> {
+        let runs = if let Count::Sound { runs } | Count::Spoilt { runs } = self.count { runs + 1 } else { 0 };
+        self.count =
+            if wave.time_ms() < wave.params().from_ms { Count::Sound { runs } } else { Count::Spoilt { runs } };
+        Ok(runs)
+    }
+}
+
 /// Repeats its input, but is slow over the waves from before its process began, as on a machine that is busy starting.
 #[derive(Default, Serialize, Deserialize)]
 struct Lingers;
@@ -152,9 +186,10 @@ pub(crate) fn add(plan: &GraphPlan, spec: &mut GraphSpec, kinds: Kinds, random: 
     let panics = std::iter::repeat_n((PANICS, json!(null)), plan.panicking);
     let from = |kind| move |&at: &f64| (kind, json!({"from_ms": unix_ms(from_seconds(at))}));
     let (hangs, differs) = (plan.hanging_at.iter().map(from(HANGS)), plan.differing_at.iter().map(from(DIFFERS)));
+    let spoils = plan.unsavable_at.iter().map(from(SPOILS));
     let lingers = plan.slow_replays.iter().map(|timeouts| (LINGERS, json!({"timeouts": timeouts})));
     let sources: Vec<_> = spec.sources.iter().filter(|source| source.value_type == "int").collect();
-    for (number, (kind, params)) in panics.chain(hangs).chain(differs).chain(lingers).enumerate() {
+    for (number, (kind, params)) in panics.chain(hangs).chain(differs).chain(lingers).chain(spoils).enumerate() {
         let (Some(first), Some(second)) = (sources.choose(random), sources.choose(random)) else { break };
         let name = format!("sim/hostile/{number}");
         let inputs = vec![name.clone(), second.name.clone()];
@@ -166,5 +201,6 @@ pub(crate) fn add(plan: &GraphPlan, spec: &mut GraphSpec, kinds: Kinds, random: 
         });
         spec.reactors.push(ReactorSpec { name, kind: kind.into(), inputs: vec![first.name.clone()], params });
     }
+    let kinds = kinds.kind::<Spoils>(SPOILS);
     kinds.kind::<Panics>(PANICS).kind::<Hangs>(HANGS).kind::<Differs>(DIFFERS).kind::<Lingers>(LINGERS)
 }

@@ -55,6 +55,17 @@ reactor!(Distinct { seen: HashMap<i64, ()> } |this, input| {
 
 reactor!(Punctual {} | _this, _input | SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64);
 
+#[derive(Serialize, Deserialize)]
+enum Secret {
+    #[serde(skip)]
+    Kept,
+}
+
+reactor!(Unsavable { secret: Option<Secret> } |this, input| {
+    this.secret = input.updates().next().map(|_| Secret::Kept);
+    input.value()?
+});
+
 fn simulation<R: Reactor>(scenario: &str) -> Simulation {
     let graph = r#"{"sources": [{"name": "meter"}],
                     "reactors": [{"name": "mine", "kind": "own", "inputs": ["meter"]},
@@ -107,6 +118,11 @@ fn assert_is_named<R: Reactor>(hint: &str) {
 #[test]
 fn state_that_is_not_saved_is_named() {
     assert_is_named::<Forgetful>("serde skips");
+}
+
+#[test]
+fn state_that_cannot_be_saved_is_named() {
+    assert_is_named::<Unsavable>("its state cannot be saved");
 }
 
 #[test]

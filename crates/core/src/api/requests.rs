@@ -32,6 +32,7 @@ pub enum Request {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Apply {
     pub(crate) graph: Bytes,
+    graph_id: u64,
     /// The [id](Program::graph_id) of the graph that the change was planned on. Any other refuses it.
     pub base: Option<u64>,
     /// Patterns of the signals whose state may be lost.
@@ -40,11 +41,11 @@ pub struct Apply {
 
 impl Apply {
     pub fn new(graph: &Graph, base: Option<u64>, drop_state: Vec<String>) -> Self {
-        Self { graph: graph.encode().into(), base, drop_state }
+        Self { graph: graph.encode().into(), graph_id: crate::program::graph_id(graph), base, drop_state }
     }
 
     pub fn graph_id(&self) -> u64 {
-        crate::program::graph_id(&self.graph)
+        self.graph_id
     }
 }
 

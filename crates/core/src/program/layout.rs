@@ -93,7 +93,7 @@ pub(super) fn lay_out(graph: &Graph, cut: &Cut) -> (Vec<Part>, Vec<Route>, Index
         route.cells.iter().for_each(|&cell| drafts[cell as usize].routes.push(index));
     }
     let index = Index {
-        graph_id: super::graph_id(&graph.encode()),
+        graph_id: super::graph_id(graph),
         cut_id: xxh3_64(&crate::encode(cut)),
         homes: cut.cell_of.chunks(PAGE_LEN).map(|page| Folded::new(&page.to_vec())).collect(),
         routings: stretches.iter().map(Folded::new).collect(),

@@ -84,6 +84,6 @@ pub(crate) fn generation(epoch: u64) -> u32 {
 }
 
 /// Short enough to be exact in any reader of JSON.
-pub(crate) fn graph_id(encoded: &[u8]) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(encoded) >> 11
+pub(crate) fn graph_id(graph: &Graph) -> u64 {
+    graph.digest() >> 11
 }

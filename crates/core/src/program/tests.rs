@@ -91,5 +91,6 @@ fn a_program_from_another_time_zone_database_opens_and_gets_rules() {
     let newer = Kinds::standard().time_zone("Europe/Oslo", "9999a", b"never read");
     let reopened = packed.unpack(&newer).unwrap();
     assert_eq!(reopened.graph.encode(), graph.encode());
+    assert_eq!(reopened.graph_id(), xxhash_rust::xxh3::xxh3_64(&graph.encode_as_written()) >> 11);
     assert_eq!(reopened.graph.outdated_zones().len(), 1);
 }

@@ -14,6 +14,12 @@ pub trait Data: Sized + Default + 'static {
 
     /// Fails on NaN and infinity.
     fn into_value(self) -> Result<Value>;
+
+    /// For a wave that was logged in format 1, which must replay as it was: NaN inside a `Custom` value was `null`.
+    #[doc(hidden)]
+    fn into_old_value(self) -> Result<Value> {
+        self.into_value()
+    }
 }
 
 /// A value type of your own. Clients write and read it as JSON, and a source without `initial` starts from `Default`.
@@ -169,5 +175,9 @@ impl<T: Custom> Data for T {
     fn into_value(self) -> Result<Value> {
         let text = serde_json::to_string(&self)?;
         if text.contains("null") && has_non_finite(&self)? { Err(not_finite()) } else { Ok(Value::Json(text.into())) }
+    }
+
+    fn into_old_value(self) -> Result<Value> {
+        Ok(Value::Json(serde_json::to_string(&self)?.into()))
     }
 }

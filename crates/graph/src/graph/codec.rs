@@ -137,6 +137,13 @@ impl Graph {
         folded.encode()
     }
 
+    /// A hash of the graph file, and of the updates of time zones' rules since the cluster first had those zones.
+    pub fn digest(&self) -> u64 {
+        let mut folded = self.fold();
+        folded.extras.zones.retain(|_, rules| rules.is_updated());
+        xxhash_rust::xxh3::xxh3_64(&folded.encode())
+    }
+
     /// Checks the graph again, against this program's kinds. Signals keep their ids.
     pub fn decode(bytes: &[u8], kinds: &Kinds) -> Result<Self, GraphError> {
         let (mut encoded, rest): (Encoded, _) = postcard::take_from_bytes(bytes).map_err(|_| damaged())?;

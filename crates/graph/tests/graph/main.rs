@@ -10,3 +10,4 @@ mod parts;
 mod readings;
 mod rig;
 mod sections;
+mod values;

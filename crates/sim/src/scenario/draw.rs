@@ -243,6 +243,9 @@ impl Draw {
                 self.pick(&[(0.1 * scenario.seconds, 0.9 * scenario.seconds), (fault_at - 0.2, fault_at)]);
             scenario.graph.differing_at.push(self.between(least, most));
         }
+        if self.percent(5) {
+            scenario.graph.unsavable_at.push(self.between(0.1 * scenario.seconds, 0.9 * scenario.seconds));
+        }
         if self.percent(6) {
             scenario.graph.slow_replays.push(self.pick(&[2, 2, 20]));
         }

@@ -48,6 +48,8 @@ pub struct GraphPlan {
     pub hanging_at: Vec<f64>,
     /// Adds a reactor that gives another value on each node from each of these seconds on.
     pub differing_at: Vec<f64>,
+    /// Adds a reactor whose state cannot be read back from each of these seconds on.
+    pub unsavable_at: Vec<f64>,
     /// Adds reactors that take these multiples of `reactor_timeout_ms` over waves from before their process began.
     pub slow_replays: Vec<u64>,
     /// An operator applies these in turn, with leave to drop whatever state they drop.
@@ -197,6 +199,7 @@ impl Default for GraphPlan {
             panicking: 0,
             hanging_at: Vec::new(),
             differing_at: Vec::new(),
+            unsavable_at: Vec::new(),
             slow_replays: Vec::new(),
             changes: Vec::new(),
         }

@@ -103,7 +103,7 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
         super::archive::read(backup, |archive| archive.restore(app.kinds(), 1))?;
     } else if is_founder && (args.graph.is_some() || app.own_graph().is_some() || !LocalCluster::is_in(&args.dir)) {
         let graph = app.load_graph(args.graph.as_deref())?;
-        graph_digest = Some(xxhash_rust::xxh3::xxh3_64(&graph.encode_as_written()));
+        graph_digest = Some(graph.digest());
     }
     if args.graph.is_none() && app.own_graph().is_some() && LocalCluster::is_in(&args.dir) {
         let _ = writeln!(
