@@ -3,11 +3,13 @@
 mod described;
 mod probe;
 mod shape;
+mod survey;
 #[cfg(test)]
 mod tests;
 mod tokens;
 
 pub(crate) use shape::Shape;
+pub(crate) use survey::has_non_finite;
 
 use crate::append::append;
 use crate::runner::guarded;
@@ -15,7 +17,7 @@ use crate::{Error, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use tokens::{Token, each_token};
+use survey::Survey;
 
 /// Free stack for work on a state that may nest. A node's threads for reactors have more, and a guard around it.
 const STACK_BYTES: usize = 24 << 20;
@@ -60,13 +62,10 @@ impl Codec {
     pub fn save<T: Serialize + DeserializeOwned>(self, state: &T, out: &mut Vec<u8>) -> Result<()> {
         let Some(shape) = self.shape else { return Ok(append(out, &(Form::Plain, state))?) };
         self.with_stack(|| {
-            let (start, mut skips_fields) = (out.len(), false);
-            each_token(state, false, |token| skips_fields |= matches!(token, Token::Skipped))?;
-            let (postcard, described) = (save_postcard::<T>, save_described::<T>);
-            let mut attempt = |save: fn(&T, [u8; 4], &mut Vec<u8>) -> Result<()>| {
-                save(state, shape, out).inspect_err(|_| out.truncate(start))
-            };
-            match (skips_fields, self.is_open) {
+            let (start, survey) = (out.len(), Survey::of(state)?);
+            let mut attempt = |form| save_as(form, state, survey, out).inspect_err(|_| out.truncate(start));
+            let (postcard, described) = (Form::Postcard(shape), Form::Described(shape));
+            match (survey.skips_fields, self.is_open) {
                 (true, _) => attempt(described),
                 (false, true) => attempt(described).or_else(|error| attempt(postcard).map_err(|_| error)),
                 (false, false) => attempt(postcard).or_else(|_| attempt(described)),
@@ -97,7 +96,7 @@ impl Codec {
             let state = std::mem::ManuallyDrop::new(std::mem::take(state));
             let _ = self.with_stack(|| {
                 guarded(|| {
-                    each_token(&*state, false, |_| {})?;
+                    Survey::of(&*state)?;
                     drop(std::mem::ManuallyDrop::into_inner(state));
                     Ok(())
                 })
@@ -110,28 +109,23 @@ impl Codec {
     }
 }
 
-fn save_postcard<T: Serialize + DeserializeOwned>(state: &T, shape: [u8; 4], out: &mut Vec<u8>) -> Result<()> {
-    append(out, &Form::Postcard(shape))?;
+/// Reading is not proof enough: an untagged enum, or one that skips a variant, may come back as another variant.
+fn save_as<T: Serialize + DeserializeOwned>(form: Form, state: &T, survey: Survey, out: &mut Vec<u8>) -> Result<()> {
+    append(out, &form)?;
     let start = out.len();
-    append(out, state)?;
-    load_postcard::<T>(&out[start..]).map(drop)
+    let copy: T = if let Form::Described(_) = form {
+        described::write(state, out)?;
+        described::read(&out[start..]).map_err(|fault| Error::new(format!("it does not read back: {fault}")))?.0
+    } else {
+        append(out, state)?;
+        load_postcard(&out[start..])?
+    };
+    if Survey::of(&copy)? == survey { Ok(()) } else { Err(Error::new("it reads back as another value")) }
 }
 
 fn load_postcard<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     let (state, rest) = postcard::take_from_bytes(bytes)?;
     rest.is_empty().then_some(state).ok_or_else(|| Error::new("it has more fields than the kind"))
-}
-
-/// An untagged enum may read back as another of its variants, so reading is not proof enough.
-fn save_described<T: Serialize + DeserializeOwned>(state: &T, shape: [u8; 4], out: &mut Vec<u8>) -> Result<()> {
-    append(out, &Form::Described(shape))?;
-    let start = out.len();
-    described::write(state, out)?;
-    let read = described::read::<T>(&out[start..]);
-    let (copy, _) = read.map_err(|fault| Error::new(format!("it does not read back: {fault}")))?;
-    let mut again = Vec::with_capacity(out.len() - start);
-    described::write(&copy, &mut again)?;
-    if again == out[start..] { Ok(()) } else { Err(Error::new("it reads back as another value")) }
 }
 
 /// A shape does not show the optional fields of a buffered type, and serde ignores a field that has gone.
@@ -142,15 +136,4 @@ fn load_described<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T> {
         Some(name) => Err(Error::new(format!("the kind no longer has `{name}`: {NEW_KIND}"))),
         None => Ok(state),
     }
-}
-
-/// Whether a value holds NaN or an infinity, which JSON would write as `null`.
-pub(crate) fn has_non_finite(value: &impl Serialize) -> Result<bool> {
-    let mut found = false;
-    each_token(value, true, |token| match token {
-        Token::F32(float) => found |= !float.is_finite(),
-        Token::F64(float) => found |= !float.is_finite(),
-        _ => {}
-    })?;
-    Ok(found)
 }

@@ -129,6 +129,19 @@ fn what_postcard_cannot_read_comes_back() {
     assert_comes_back((Sparse { first: vec![], second: vec![7] }, Sparse { first: vec![], second: vec![] }));
 }
 
+/// Serde counts a skipped variant when it writes a variant's number, but not when it reads one.
+#[test]
+fn an_enum_that_skips_a_variant_comes_back() {
+    types! { enum Mode { #[serde(skip)] _Scratch, Import, Export } }
+    assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&Mode::Import).unwrap()), Ok(Mode::Export));
+    assert_comes_back(Mode::Import);
+}
+
+#[test]
+fn a_hash_map_may_come_back_in_another_order() {
+    assert_comes_back((0..100).map(|key| (key, -key)).collect::<std::collections::HashMap<i32, i32>>());
+}
+
 #[test]
 fn random_json_comes_back() {
     fn draw(random: &mut impl Rng, depth: u32) -> Json {
