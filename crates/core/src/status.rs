@@ -1,6 +1,7 @@
 //! Describes the cluster from what this node knows.
 
 use crate::context::Context;
+use crate::log::block::{Quarantine, is_quarantined};
 use crate::log::roster::{Member, Role, Roster, Standing};
 use crate::view::Outlook;
 use crate::{NodeId, NodeStatus, QuarantineStatus, Status, Wave};
@@ -61,7 +62,11 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, outlook: Option<&Outl
     let mut nodes: Vec<NodeStatus> = roster.members.iter().map(node).collect();
     nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
     let quarantined = outlook.into_iter().flat_map(|Outlook { view, .. }| {
-        view.quarantines.iter().filter(|quarantine| !quarantine.is_lifted()).map(|quarantine| QuarantineStatus {
+        // A later quarantine of the same reactor reaches further back.
+        let stands = |&(place, it): &(usize, &Quarantine)| {
+            !it.is_lifted() && !is_quarantined(&view.quarantines[place + 1..], &it.reactor)
+        };
+        view.quarantines.iter().enumerate().filter(stands).map(|(_, quarantine)| QuarantineStatus {
             reactor: quarantine.reactor.clone(),
             from_wave: quarantine.from,
             withheld_through_wave: quarantine.is_withheld().then_some(quarantine.logged),

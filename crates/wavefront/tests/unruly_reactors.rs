@@ -31,6 +31,41 @@ impl Reactor for Unruly {
     }
 }
 
+/// Adds the length of a file to its input. Twins agree on that, and a later replay may not.
+#[derive(Default, Serialize, Deserialize)]
+struct Peeks;
+
+#[derive(Deserialize)]
+struct File {
+    path: String,
+}
+
+impl Reactor for Peeks {
+    type Inputs = Input<i64>;
+    type Output = i64;
+    type Params = File;
+
+    fn react(&mut self, input: View<Self::Inputs>, wave: &mut Wave<File>) -> Result<i64> {
+        Ok(input.value()? + std::fs::metadata(&wave.params().path)?.len() as i64)
+    }
+}
+
+fn a_replay_that_differs_is_refused() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let graph = json!({"sources": [{"name": "in"}], "reactors": [
+        {"name": "peeks", "kind": "peeks", "inputs": ["in"], "params": {"path": file.path()}},
+        {"name": "plain", "kind": "sum", "inputs": ["in"]}]});
+    let cluster = Cluster::of(std::env::current_exe().unwrap(), 3, Some(&graph), &[]);
+    let (node, wave) = (cluster.node(0), cluster.node(0).write(1, "in", 7));
+    // A backup takes a checkpoint, which is the evidence.
+    node.download("/v1/backup");
+    let read = |signal: &str| node.call("GET", &format!("/v1/read?signals={signal}&wave={wave}"), "");
+    assert_eq!(read("peeks").1["values"], json!({"peeks": 7}));
+    std::fs::write(file.path(), "more").unwrap();
+    assert_eq!(read("peeks").1["error"], "history_gone");
+    assert_eq!(read("plain").1["values"], json!({"plain": 7}));
+}
+
 fn recurse(depth: i64) -> i64 {
     // It allocates, so that the overflow is likely to strike inside the allocator.
     let held = black_box(vec![depth]);
@@ -39,8 +74,9 @@ fn recurse(depth: i64) -> i64 {
 
 fn main() -> ExitCode {
     if std::env::args().nth(1).as_deref() == Some("node") {
-        return App::new().kind::<Unruly>("unruly").main();
+        return App::new().kind::<Unruly>("unruly").kind::<Peeks>("peeks").main();
     }
+    a_replay_that_differs_is_refused();
     let sources: Vec<_> = (0..=5).map(|n| json!({"name": format!("order/{n}")})).collect();
     let reactor = |n| json!({"name": format!("out/{n}"), "kind": "unruly", "inputs": [format!("order/{n}")]});
     let graph = json!({"sources": sources, "reactors": (0..=5).map(reactor).collect::<Value>()});

@@ -23,6 +23,7 @@ use crate::view::Outlook;
 use crate::wire::{Appeal, Flow, Message, Producer, Pull, RunnerReport, Seed, Stream};
 use crate::{Micros, NodeId, Program, Usage, Wave};
 
+use bytes::Bytes;
 use run::Ran;
 use runner::Runner;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -41,6 +42,8 @@ pub struct Cells {
     parked: VecDeque<(Micros, NodeId, Stream, Pull)>,
     /// By epoch and cell, the last wave that an earlier runner in this process has run.
     computed: BTreeMap<(u64, CellId), Wave>,
+    /// What runners had released that are starting again for a quarantine.
+    emitted: BTreeMap<CellId, BTreeMap<Wave, Bytes>>,
 }
 
 /// The cells that may have run waves that would differ with this quarantine.
@@ -62,10 +65,6 @@ impl Cells {
         self.remember_progress();
         // A new program may be lost with its leader, and the last one then runs again.
         self.computed.retain(|&(epoch, _), _| generation(epoch) + 1 >= new.program.generation());
-        let rewinds = new.view.quarantines.iter().filter(|quarantine| quarantine.rewinds());
-        for quarantine in rewinds.skip(old.map_or(0, |old| old.view.course().rewinds as usize)) {
-            self.rewind(new, quarantine);
-        }
         self.runners.retain(|_, _| old.is_some_and(|old| old.view.epoch == new.view.epoch));
         self.seeding.retain(|cell, _| is_same_course && seated.contains(cell));
         self.runners.retain(|cell, runner| {
@@ -78,6 +77,11 @@ impl Cells {
                 old.is_none_or(|old| old.view.term != new.view.term) && runner.base > new.view.first_checkpoint;
             seated.contains(cell) && !is_ahead && (is_on_course || crate::planted!(cx, NoRollback))
         });
+        self.emitted.retain(|cell, _| old.is_some_and(|old| old.view.epoch == new.view.epoch) && seated.contains(cell));
+        let rewinds = new.view.quarantines.iter().filter(|quarantine| quarantine.rewinds());
+        for quarantine in rewinds.skip(old.map_or(0, |old| old.view.course().rewinds as usize)) {
+            self.rewind(new, quarantine);
+        }
         for cell in seated {
             match self.runners.get_mut(&cell) {
                 Some(runner) => runner.follow(cx, new),
@@ -98,7 +102,14 @@ impl Cells {
 
     fn rewind(&mut self, outlook: &Outlook, quarantine: &Quarantine) {
         for cell in rewound(&outlook.program, quarantine) {
-            self.runners.retain(|&own, runner| own != cell || runner.taken < quarantine.from);
+            if let Some(runner) = self.runners.get_mut(&cell) {
+                runner.twins.emitted.retain(|&wave, _| wave < quarantine.from);
+                if runner.taken >= quarantine.from {
+                    self.emitted.insert(cell, std::mem::take(&mut runner.twins.emitted));
+                    self.runners.remove(&cell);
+                }
+            }
+            self.emitted.entry(cell).and_modify(|emitted| emitted.retain(|&wave, _| wave < quarantine.from));
             // Those waves never left the cell.
             if let Some(computed) =
                 self.computed.get_mut(&(outlook.view.epoch, cell)).filter(|_| !quarantine.is_withheld())
@@ -125,7 +136,9 @@ impl Cells {
             );
             self.remember_progress();
             let computed_before = self.computed.get(&(outlook.view.epoch, cell)).copied().unwrap_or(0);
-            self.runners.insert(cell, Runner::new(cx, outlook, seed, computed_before));
+            let mut runner = Runner::new(cx, outlook, seed, computed_before);
+            runner.twins.emitted = self.emitted.remove(&cell).unwrap_or_default();
+            self.runners.insert(cell, runner);
             self.unpark(cx, outlook);
         }
     }

@@ -59,7 +59,7 @@ pub struct Runner {
     /// The log's first, then one for each cell upstream and for each intake.
     inlets: Vec<Inlet>,
     pub outlet: Outlet,
-    twins: Twins,
+    pub twins: Twins,
     snapshots: Vec<Snapshot>,
     /// Its place among the cell's runners.
     seat: usize,
@@ -322,7 +322,7 @@ impl Runner {
             let is_owed = is_intake(inlet) && inlet.received().map(|wave| wave + 1) < usual;
             inlet.tick(cx, is_owed);
         }
-        self.twins.tick(cx);
+        self.twins.tick(cx, outlook.marks.checkpoint);
         for (outlet, kept_ms) in [(&mut self.outlet, cx.settings.history_s * 1000), (&mut self.twins.outlet, GRACE_MS)]
         {
             outlet.trim(outlook.marks.checkpoint, history_bytes, self.time.time_ms.saturating_sub(kept_ms));

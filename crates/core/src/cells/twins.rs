@@ -13,7 +13,8 @@ use crate::program::codec;
 use crate::view::Outlook;
 use crate::wire::{Consumer, Flow, Producer, Pull, Stream};
 use crate::{NodeId, Wave};
-use std::collections::VecDeque;
+use bytes::Bytes;
+use std::collections::{BTreeMap, VecDeque};
 use wavefront_graph::SignalId;
 
 pub struct Twins {
@@ -23,6 +24,9 @@ pub struct Twins {
     /// The last wave that was let go, and those since.
     released: Wave,
     held: VecDeque<Computed>,
+    /// The outputs that this process has released since the checkpoint, by wave. A runner that starts again for a
+    /// quarantine must repeat them, since its twin may now agree with it on others by chance.
+    pub emitted: BTreeMap<Wave, Bytes>,
     /// This runner's outputs, and the first copy of the others'. There is no inlet while it may release alone.
     pub outlet: Outlet,
     inlet: Option<Inlet>,
@@ -37,7 +41,15 @@ pub struct Computed {
 impl Twins {
     pub fn new(cell: CellId, base: Wave) -> Self {
         let outlet = Outlet::new(base, false);
-        Self { cell, is_compared: false, released: base, held: VecDeque::new(), outlet, inlet: None }
+        Self {
+            cell,
+            is_compared: false,
+            released: base,
+            held: VecDeque::new(),
+            emitted: BTreeMap::new(),
+            outlet,
+            inlet: None,
+        }
     }
 
     pub fn compare_from_now_on(&mut self, cx: &Context, outlook: &Outlook) {
@@ -86,14 +98,20 @@ impl Twins {
         self.held.push_back(computed);
     }
 
-    /// The next wave, once it may leave. An error names the first reactor to which a twin gave another value in it.
+    /// The next wave, once it may leave. An error names the first reactor that had another value in another copy.
     pub fn release(&mut self) -> Option<Result<Computed, SignalId>> {
-        let own = self.held.front()?.record.changes(false);
-        if let Some(inlet) = &mut self.inlet {
-            let theirs = inlet.pop()?.bytes;
-            if let Some(reactor) = (own != theirs).then(|| first_difference(own, &theirs)).flatten() {
+        let record = &self.held.front()?.record;
+        if self.is_compared {
+            let own = record.bytes.slice_ref(record.changes(false));
+            let theirs = match &mut self.inlet {
+                Some(inlet) => Some(inlet.pop()?.bytes),
+                None => None,
+            };
+            let mut others = theirs.iter().chain(self.emitted.get(&(self.released + 1))).filter(|&other| *other != own);
+            if let Some(reactor) = others.find_map(|other| first_difference(&own, other)) {
                 return Some(Err(reactor));
             }
+            self.emitted.insert(self.released + 1, own);
         }
         self.released += 1;
         self.held.pop_front().map(Ok)
@@ -104,7 +122,8 @@ impl Twins {
         self.inlet.as_ref().is_some_and(Inlet::is_gone)
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
+    pub fn tick(&mut self, cx: &mut Context, checkpoint: Wave) {
+        self.emitted = self.emitted.split_off(&(checkpoint + 1));
         self.inlet.iter_mut().for_each(|inlet| inlet.tick(cx, false));
     }
 

@@ -5,6 +5,7 @@
 
 mod archive;
 mod evaluator;
+pub(crate) mod examiner;
 mod explain;
 mod export;
 pub(crate) mod inquiries;
@@ -18,8 +19,9 @@ mod what_if;
 pub(crate) mod withheld;
 
 pub use archive::{Archive, ArchiveError, Moment};
+pub use examiner::Mismatch;
 pub use explain::{Account, Explanation, Steady, Written};
 pub use export::{Cursor, Page};
 pub use inquiries::{Finding, Inquiry};
-pub use verify::{Mismatch, Verdict};
+pub use verify::Verdict;
 pub use what_if::{Difference, Divergence, WhatIf};

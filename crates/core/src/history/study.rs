@@ -112,7 +112,7 @@ impl Stint {
         }
         let mut bench = Bench { quarantines: &self.quarantines, progress, work_ns: 0, budget_ns: STINT_NS };
         let found = match &mut *self.subject {
-            Subject::Frames(replay) => replay.run(blocks, &mut bench).map(Yield::Frames),
+            Subject::Frames(replay) => Ok(Yield::Frames(replay.run(blocks, &mut bench)?)),
             Subject::Explain(explainer) => {
                 explainer.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::Explanation))
             }

@@ -43,12 +43,12 @@ impl Lanes {
         };
         let (lanes, stretch) = (VecDeque::new(), stretch.max(STRETCH_WAVES_MIN));
         let mut lanes = Self { selection, lanes, stretch, sought, is_seeking: false };
-        lanes.add(cx, goal, bookmark, sought);
+        lanes.add(cx, outlook, goal, bookmark, sought);
         lanes
     }
 
-    fn add(&mut self, cx: &Context, goal: Goal, bookmark: Bookmark, after: Wave) {
-        let study = Replay::study(self.selection.clone(), goal, bookmark, &cx.kinds);
+    fn add(&mut self, cx: &Context, outlook: &Outlook, goal: Goal, bookmark: Bookmark, after: Wave) {
+        let study = Replay::study(outlook, self.selection.clone(), goal, bookmark, &cx.kinds);
         self.lanes.push_back(Lane { study, after, reached: after, waiting: vec![], waiting_bytes: 0 });
     }
 
@@ -64,10 +64,10 @@ impl Lanes {
         Some(wave)
     }
 
-    pub fn on_located(&mut self, cx: &mut Context, bookmark: Bookmark) {
+    pub fn on_located(&mut self, cx: &mut Context, outlook: &Outlook, bookmark: Bookmark) {
         if std::mem::take(&mut self.is_seeking) && self.lanes.back().is_some_and(|last| bookmark.wave > last.reached) {
             cx.debug("replay_split", format!("at wave {}", bookmark.wave));
-            self.add(cx, Goal::FramesAfter(bookmark.wave), bookmark, bookmark.wave);
+            self.add(cx, outlook, Goal::FramesAfter(bookmark.wave), bookmark, bookmark.wave);
         }
     }
 

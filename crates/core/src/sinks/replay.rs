@@ -1,17 +1,30 @@
 //! Old frames, computed again.
+//!
+//! A user's reactor may now give other values than it did. So its frames wait until the next checkpoint bears them out.
 
 use crate::checkpoint::Bookmark;
+use crate::history::examiner::Examiner;
 use crate::history::playback::{Bench, Playback, Scene, Scope};
 use crate::history::study::{Study, Subject};
 use crate::log::block::Block;
-use crate::{Frame, Selection, Wave};
+use crate::view::Outlook;
+use crate::{Frame, Refusal, Selection, Wave};
 use fixedbitset::FixedBitSet;
+use std::collections::VecDeque;
 use wavefront_graph::{Kinds, SignalId};
 
 pub struct Replay {
     pub playback: Playback,
     goal: Goal,
     wanted: Wanted,
+    examiner: Box<Examiner>,
+    /// The last checkpoint that there is to compare with, if it may be needed.
+    evidence: Wave,
+    /// For the program of this epoch, the replay's reactors of a user's kinds.
+    doubted: (Option<u64>, FixedBitSet),
+    /// Each with the wave up to which the replay must be borne out first.
+    waiting: VecDeque<(Wave, Frame)>,
+    has_snapshot: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -35,32 +48,77 @@ struct Wanted {
 }
 
 impl Replay {
-    pub fn study(selection: Selection, goal: Goal, bookmark: Bookmark, kinds: &Kinds) -> Study {
+    pub fn study(outlook: &Outlook, selection: Selection, goal: Goal, bookmark: Bookmark, kinds: &Kinds) -> Study {
+        let may_doubt = bookmark.since != outlook.view.since || !outlook.program.graph().own_kinds().is_empty();
+        let evidence = if may_doubt { outlook.marks.checkpoint } else { 0 };
         let (scope, known) = (Scope::Selected(selection.clone()), Some(selection.program.clone()));
-        let playback = Playback::new(bookmark, kinds.clone(), scope, known);
-        let last = if let Goal::SnapshotAt(wave) = goal { wave.max(bookmark.end) } else { Wave::MAX };
-        Study::new(Subject::Frames(Self { playback, goal, wanted: Wanted::new(selection) }), bookmark.wave, last)
+        let replay = Self {
+            playback: Playback::new(bookmark, kinds.clone(), scope, known),
+            goal,
+            wanted: Wanted::new(selection),
+            examiner: Examiner::after(bookmark.wave).into(),
+            evidence,
+            doubted: Default::default(),
+            waiting: VecDeque::new(),
+            has_snapshot: false,
+        };
+        let last = match goal {
+            Goal::SnapshotAt(wave) if wave > evidence => wave.max(bookmark.end),
+            _ => Wave::MAX,
+        };
+        Study::new(Subject::Frames(replay), bookmark.wave, last)
     }
 
-    pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Vec<Frame>, String> {
-        self.playback.feed(blocks)?;
+    pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Vec<Frame>, Refusal> {
+        self.playback.feed(blocks).map_err(Refusal::Invalid)?;
         let mut frames = vec![];
         loop {
             if let (Goal::SnapshotAt(wave), Some(scene)) = (self.goal, &self.playback.scene)
                 && scene.wave == wave
+                && !std::mem::replace(&mut self.has_snapshot, true)
             {
                 let selection = self.wanted.selection.on(&scene.program);
-                return Ok(vec![frame(&selection, scene, true, &selection.signals)]);
+                self.hold(frame(&selection, scene, true, &selection.signals));
             }
-            if !bench.has_time() {
+            while let Some((_, frame)) = self.waiting.pop_front_if(|(wave, _)| *wave <= self.examiner.compared) {
+                frames.push(frame);
+            }
+            let is_done = self.has_snapshot && self.waiting.is_empty();
+            if is_done || !bench.has_time() || !self.step(bench).map_err(Refusal::Invalid)? {
                 return Ok(frames);
             }
-            let Some((block, scene)) = self.playback.advance()? else { return Ok(frames) };
-            match self.goal {
-                Goal::FramesAfter(wave) if block.wave > wave => frames.push(self.wanted.step(&block, scene, bench)),
-                _ => scene.evaluator.step(&block, bench, |_| {}),
+            if !self.examiner.mismatches.is_empty() {
+                return Err(Refusal::HistoryGone { oldest: self.examiner.compared });
             }
         }
+    }
+
+    /// Runs the next wave, if it is here.
+    fn step(&mut self, bench: &mut Bench) -> Result<bool, String> {
+        let Some((block, scene)) = self.playback.advance()? else { return Ok(false) };
+        let frame = match self.goal {
+            Goal::FramesAfter(wave) if block.wave > wave => Some(self.wanted.step(&block, scene, bench)),
+            _ => {
+                scene.evaluator.step(&block, bench, |_| {});
+                None
+            }
+        };
+        let (epoch, doubted) = &mut self.doubted;
+        if self.evidence > 0 && epoch.replace(scene.program.epoch()) != Some(scene.program.epoch()) {
+            let (graph, own_kinds) = (scene.program.graph(), scene.program.graph().own_kinds());
+            let held = graph.ids().filter(|&signal| scene.evaluator.value(signal).is_some());
+            *doubted = held.filter(|&signal| own_kinds.contains(graph.kind(signal))).map(SignalId::index).collect();
+        }
+        if !doubted.is_empty() || !self.waiting.is_empty() {
+            self.examiner.on_block(block, scene, |signal| doubted.contains(signal.index()))?;
+        }
+        frame.into_iter().for_each(|frame| self.hold(frame));
+        Ok(true)
+    }
+
+    fn hold(&mut self, frame: Frame) {
+        let is_doubted = frame.wave <= self.evidence && !self.doubted.1.is_empty();
+        self.waiting.push_back((if is_doubted { frame.wave } else { 0 }, frame));
     }
 }
 

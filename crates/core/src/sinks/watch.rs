@@ -210,7 +210,7 @@ impl Watch {
             }
             (Answer::Located(bookmark), _) => {
                 if let Phase::Replaying(lanes) = &mut self.phase {
-                    lanes.on_located(around.cx, bookmark);
+                    lanes.on_located(around.cx, around.outlook, bookmark);
                 }
             }
             _ => {}

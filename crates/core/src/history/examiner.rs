@@ -1,0 +1,80 @@
+//! Compares a replay with what its cluster computed. Checkpoints are the evidence: each holds every signal's value, and
+//! for every reactor a running hash of all its outputs and their waves.
+
+use super::evaluator::States;
+use super::json;
+use super::playback::Scene;
+use crate::Wave;
+use crate::checkpoint::Checkpoint;
+use crate::log::block::Block;
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+use serde::Serialize;
+use wavefront_graph::{SignalId, Value};
+
+/// A signal that went otherwise than in the cluster, in some wave in `after + 1..=wave`.
+#[derive(Debug, Serialize)]
+pub struct Mismatch {
+    pub signal: String,
+    pub after: Wave,
+    pub wave: Wave,
+    /// The values after `wave`. They may be the same again.
+    #[serde(with = "json")]
+    pub recorded: Value,
+    #[serde(with = "json")]
+    pub replayed: Value,
+}
+
+#[derive(Default)]
+pub struct Examiner {
+    /// The replay's states where the cluster began its latest checkpoint, and the blocks with chunks since.
+    pending: Option<(Wave, States)>,
+    chunks: Vec<Block>,
+    pub compared: Wave,
+    pub checkpoints: u64,
+    pub mismatches: IndexMap<String, Mismatch, FxBuildHasher>,
+}
+
+impl Examiner {
+    pub fn after(wave: Wave) -> Self {
+        Self { compared: wave, ..Self::default() }
+    }
+
+    /// The scene has run the block.
+    pub fn on_block(
+        &mut self,
+        block: Block,
+        scene: &Scene,
+        is_wanted: impl Fn(SignalId) -> bool,
+    ) -> Result<(), String> {
+        if block.checkpoint {
+            (self.pending, self.chunks) = (Some((block.wave, scene.evaluator.states())), vec![]);
+        }
+        let (Some((wave, replayed)), Some(chunk)) = (&self.pending, &block.chunk) else { return Ok(()) };
+        let is_whole = chunk.is_last && chunk.checkpoint == *wave;
+        self.chunks.push(block);
+        if !is_whole {
+            return Ok(());
+        }
+        // At a change of the graph, the checkpoint holds what the next program took over.
+        let (checkpoint, graph) = (Checkpoint::require(*wave, &self.chunks)?, scene.program.graph());
+        let recorded = States::of(&checkpoint, &scene.program)?;
+        for signal in graph.ids().filter(|signal| is_wanted(*signal) && recorded.fresh.binary_search(signal).is_err()) {
+            // A change of the graph may have brought it into the replay's scope.
+            let Some(own) = replayed.get(graph, signal) else { continue };
+            let theirs =
+                recorded.get(graph, signal).ok_or_else(|| format!("the checkpoint of wave {wave} lacks a signal"))?;
+            if (&theirs.value, theirs.trail) != (&own.value, own.trail) {
+                self.mismatches.entry(graph.name(signal).into()).or_insert_with(|| Mismatch {
+                    signal: graph.name(signal).into(),
+                    after: self.compared,
+                    wave: *wave,
+                    recorded: theirs.value.clone(),
+                    replayed: own.value.clone(),
+                });
+            }
+        }
+        (self.compared, self.checkpoints) = (*wave, self.checkpoints + 1);
+        Ok(())
+    }
+}
