@@ -115,7 +115,7 @@ cases! {
     grown_from_one_node: ["graph_recut"],
     hang_and_partition: ["reactor_hung", "quarantined", "elected"],
     history_under_faults: ["wave_explained", "last_change_explained", "archive_paged", "gathered_from_all"],
-    hopeless_replay: ["runner_given_longer", "withheld_waves_refused"],
+    hopeless_replay: ["withheld_waves_refused"],
     hostile_reactors: ["reactor_hung"],
     leader_clock_jumps: ["fault_clock_jump"],
     majority_destroyed: ["ended_beyond_minority"],

@@ -185,11 +185,25 @@ impl Leader {
         }
     }
 
+    /// Where two that may have run the inherited waves are gone, a time-out could only end in another try.
+    fn patient_through(&self, cell: CellId) -> Wave {
+        let Seeding { inherited, patient, .. } = &self.seeding;
+        let is_seated = |process| {
+            self.seating.seats[cell as usize]
+                .iter()
+                .filter_map(|&node| self.peers.get(node))
+                .any(|peer| peer.incarnation == process)
+        };
+        let gone =
+            self.candidates(cell, *inherited).map_or(0, |it| it.processes.iter().filter(|it| !is_seated(it.0)).count());
+        patient.get(&cell).copied().unwrap_or(if gone > 1 { *inherited } else { 0 })
+    }
+
     fn send_seed(&self, cx: &mut Context, node: NodeId, cell: CellId) {
         let latest = &self.checkpoints.latest;
         if let Some(state) = latest.state(cell) {
             let (generation, wave, time_ms) = (self.program.generation(), latest.wave, latest.time_ms);
-            let patient_through = self.seeding.patient.get(&cell).copied().unwrap_or(0);
+            let patient_through = self.patient_through(cell);
             let seed = Order::Seed(Seed { generation, cell, wave, time_ms, state, patient_through });
             cx.post.send_by(Route::FanOut(Lane::Both), node, Message::FromLeader(self.term, seed));
         }
