@@ -185,7 +185,7 @@ impl Follower {
             is_damaged: !store.synced.is_sound,
             whole_through: gap.map_or(store.checkpoint(), |(first, _)| first - 1),
             gap: gap.filter(|_| store.has_room(cx)),
-            dropped_through: store.dropped_through,
+            disk: store.disk_report(cx),
         };
         self.appeal(cx, Appeal::Report(report));
     }

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 #[derive(Clone, Copy)]
 pub struct Disk {
     pub has_vote: bool,
+    pub is_failing: bool,
     /// The oldest wave of the history of which it lacks its share.
     pub first_gap: Option<Wave>,
 }
@@ -19,6 +20,7 @@ pub struct Disk {
 pub fn describe(cx: &Context, roster: &Roster, disk: Disk, outlook: Option<&Outlook>) -> Status {
     let is_up = |id| outlook.map_or(id == cx.me, |outlook| outlook.view.is_up(id));
     let warnings = outlook.map(|outlook| outlook.view.warnings.clone()).unwrap_or_default();
+    let is_failing = |id| if id == cx.me { disk.is_failing } else { warnings.failing_disks.contains(&id) };
     let is_voter = |member: &Member| {
         let is_current =
             outlook.is_some() && (member.id != cx.me || (member.incarnation == cx.incarnation && disk.has_vote));
@@ -51,9 +53,10 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, outlook: Option<&Outl
             zone: member.profile.zone.clone(),
             up: is_up(member.id),
             votes: votes(member),
-            replica: votes(member) && !is_refilling(member),
+            replica: votes(member) && !is_refilling(member) && !is_failing(member.id),
             keeper: outlook.is_some_and(|outlook| outlook.view.keepers.contains(&member.id)),
             draining: member.draining,
+            disk_failing: is_failing(member.id),
             clock_wrong: warnings.wrong_clocks.contains(&member.id),
             reactors,
             cells,
@@ -82,8 +85,10 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, outlook: Option<&Outl
         leader: outlook
             .and_then(|outlook| roster.member(outlook.view.leader))
             .map(|leader| leader.profile.name.clone()),
-        can_lose: roster.spare(|_, member| is_voter(member) && is_up(member.id)).unwrap_or(0),
+        can_lose: roster.spare(|_, member| is_voter(member) && is_up(member.id) && !is_failing(member.id)).unwrap_or(0),
         nodes,
+        sinks_at_risk: warnings.sinks_at_risk,
+        sinks_without_history: warnings.sinks_without_history,
         quarantined: quarantined.collect(),
         ..Status::default()
     }

@@ -46,6 +46,9 @@ pub struct View {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Warnings {
     pub wrong_clocks: BTreeSet<NodeId>,
+    pub failing_disks: BTreeSet<NodeId>,
+    pub sinks_at_risk: Vec<String>,
+    pub sinks_without_history: Vec<String>,
 }
 
 /// One program in one term. Cells' numbers, and frames, mean nothing in another.

@@ -330,7 +330,18 @@ pub struct Report {
     pub is_damaged: bool,
     pub whole_through: Wave,
     pub gap: Option<(Wave, Wave)>,
+    pub disk: DiskReport,
+}
+
+/// It changes with each segment at most.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct DiskReport {
+    /// The disk is filling, and would be better off without the waves up to this one.
+    pub crowded_through: Wave,
+    /// The waves up to this one are deleted, or about to be.
     pub dropped_through: Wave,
+    /// It has lately refused a write, or is frozen.
+    pub is_failing: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -57,6 +57,8 @@ pub enum Input {
         token: u64,
         chunks: Vec<Bytes>,
     },
+    /// The end of a [`DiskOp::Measure`], if it can be told.
+    Measured(Option<u64>),
     Done(Done),
     /// A reactor passed `reactor_timeout_ms` or tried to abort the process. Its job must never be reported done.
     Stuck {
@@ -113,6 +115,9 @@ pub enum DiskOp {
     Delete {
         segment: u64,
     },
+    /// Asks for the bytes that the segments take and those that are free beside them, after all deletions so far.
+    /// A disk without a limit need not answer.
+    Measure,
 }
 
 /// To be written over the start of the anchors after the append is synced, and before it is reported.

@@ -20,6 +20,12 @@ pub struct Status {
     pub history_wave: Wave,
     /// The first and last wave of the oldest run of history of which this node has yet to get its share.
     pub missing_history: Option<(Wave, Wave)>,
+    /// Named sinks whose history is the next to go, as the disks are filling. At most 100.
+    #[serde(default)]
+    pub sinks_at_risk: Vec<String>,
+    /// Named sinks that cannot resume, as their position is before `history_wave`. At most 100.
+    #[serde(default)]
+    pub sinks_without_history: Vec<String>,
     /// How many more nodes can be lost right now, disks and all, with the cluster going on.
     pub can_lose: usize,
     /// Wave time less the median of the nodes' clocks. It is 0 unless most clocks have jumped.
@@ -76,6 +82,9 @@ pub struct NodeStatus {
     /// Whether its clock is more than two seconds from the median.
     #[serde(default)]
     pub clock_wrong: bool,
+    /// Whether its disk has lately refused a write, or is frozen. It is then no replica.
+    #[serde(default)]
+    pub disk_failing: bool,
     pub reactors: usize,
     pub cells: Vec<u32>,
 }

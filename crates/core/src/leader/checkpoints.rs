@@ -342,10 +342,10 @@ impl Checkpoints {
         *next = named.min(*next);
     }
 
-    /// Lets go of history that is older than `time_ms` and that no named sink needs, or that a disk had no room for.
-    pub fn expire(&mut self, time_ms: u64, dropped_through: Wave) {
+    /// Lets go of history that is dropped, and of what no named sink needs if it is older than `time_ms` or crowds the disks.
+    pub fn expire(&mut self, time_ms: u64, crowded_through: Wave, dropped_through: Wave) {
         while let Some(next) = self.bookmarks.get(1) {
-            let is_unwanted = next.time_ms <= time_ms && next.wave <= self.pinned;
+            let is_unwanted = (next.time_ms <= time_ms || self.history() < crowded_through) && next.wave <= self.pinned;
             if !is_unwanted && self.history() >= dropped_through {
                 break;
             }

@@ -19,6 +19,7 @@ mod quarantine;
 pub mod recode;
 mod refill;
 mod resignation;
+mod retention;
 mod saver;
 mod seating;
 mod seeding;
@@ -89,8 +90,7 @@ pub struct Leader {
     written_us: Micros,
     /// Whether waves were saved that the nodes with sinks have not heard of.
     must_announce: bool,
-    /// The last wave that some disk had no room to keep.
-    dropped_through: Wave,
+    retention: retention::Retention,
     /// What its election took. Where disks or links are slow for all, it shows how slow.
     election_us: Micros,
     has_ticked: bool,
@@ -189,7 +189,7 @@ impl Leader {
         let before = self.saver.saved;
         self.membership.on_answer(from, report.incarnation);
         self.saver.on_report(cx, &self.peers, from, &report);
-        self.dropped_through = self.dropped_through.max(report.dropped_through);
+        self.retention.on_report(from, report.disk);
         let (roster, view, attempt) = (report.roster, report.view, report.synced_attempts.iter().copied().max());
         let is_new = self.peers.on_report(cx, from, report);
         if let Some(peer) = self.peers.get_mut(from) {
@@ -255,9 +255,7 @@ impl Leader {
         self.checkpoints.tick(cx);
         self.review_change(cx);
         self.send_seeds(cx);
-        let oldest_ms = self.time_ms.saturating_sub(cx.settings.history_s * 1000);
-        self.checkpoints.pin(self.ledger.sinks.values().copied().min(), self.last, self.saver.saved);
-        self.checkpoints.expire(oldest_ms, self.dropped_through);
+        self.review_history(cx);
         self.lineage.forget_before(self.checkpoints.history());
         self.review_membership(cx);
         self.peers.has_changed |= self.seating.is_due(cx);
@@ -268,7 +266,7 @@ impl Leader {
     fn mend_history(&mut self, cx: &mut Context) {
         if let Some(view) = &self.told.view {
             let lost = self.backfill.flush(cx, audience!(self), &mut self.saver, view, self.checkpoints.history());
-            self.dropped_through = self.dropped_through.max(lost.unwrap_or(0));
+            self.retention.on_lost(lost.unwrap_or(0));
         }
     }
 

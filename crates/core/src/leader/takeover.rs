@@ -282,7 +282,7 @@ impl Leader {
             called_us: 0,
             written_us: cx.mono_us(),
             must_announce: false,
-            dropped_through: 0,
+            retention: Default::default(),
             election_us: STARTING_US,
             has_ticked: false,
             backlog,

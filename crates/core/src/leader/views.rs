@@ -71,7 +71,12 @@ impl Leader {
             first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
             awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up),
             unheard: self.checkpoints.unheard.clone(),
-            warnings: Warnings { wrong_clocks: self.clock.wrong.clone() },
+            warnings: Warnings {
+                wrong_clocks: self.clock.wrong.clone(),
+                failing_disks: self.retention.failing_disks.clone(),
+                sinks_at_risk: self.retention.sinks_at_risk.clone(),
+                sinks_without_history: self.retention.sinks_without_history.clone(),
+            },
         };
         if told == Some(&view) {
             return;

@@ -172,6 +172,21 @@ impl Index {
         self.segments.values().map(|segment| segment.bytes).sum()
     }
 
+    /// The wave up to which segments must go for the rest to fit in so many bytes.
+    pub fn excess_through(&self, bytes_max: u64) -> Wave {
+        let mut bytes = self.bytes();
+        if bytes <= bytes_max {
+            return 0;
+        }
+        let mut segments: Vec<_> = self.segments.values().map(|segment| (segment.last_wave, segment.bytes)).collect();
+        segments.sort_unstable();
+        let makes_room = |&(_, freed): &(Wave, u64)| {
+            bytes -= freed;
+            bytes <= bytes_max
+        };
+        segments.into_iter().find(makes_room).map_or(0, |(last_wave, _)| last_wave)
+    }
+
     pub fn newest_segment(&self) -> Option<u64> {
         self.segments.iter().rev().find(|(_, segment)| segment.bytes > 0).map(|(&id, _)| id)
     }

@@ -1,5 +1,6 @@
 //! A node's share of the log: its promise, the roster and its pieces. Nothing is confirmed before it is synced.
 
+mod budget;
 mod opening;
 mod reads;
 mod stored;
@@ -13,6 +14,7 @@ use super::roster::{Incarnation, Roster, RosterVersion, Testimony};
 use crate::context::Context;
 use crate::vault::{Locker, Scrap};
 use crate::{Config, DiskOp, DiskRange, Micros, NodeId, Output, StartError, Wave};
+use budget::Budget;
 use bytes::Bytes;
 use reads::Reading;
 use std::collections::BTreeMap;
@@ -26,10 +28,6 @@ const REPAIR_RUN_WAVES: Wave = 128;
 const RETRY_AFTER_FAILURE_US: Micros = 100_000;
 /// A disk that was full is given no old history for this long.
 const SPARING_US: Micros = 10_000_000;
-/// A disk that has failed for this long may be full of history, and gives up its oldest segment.
-const SHED_AFTER_US: Micros = 15_000_000;
-/// A disk that works again this soon afterwards was indeed full. Next time it sheds at once.
-const RELIEF_US: Micros = 1_000_000;
 /// An append that takes longer than this is not waited for by a candidate.
 const STUCK_US: Micros = 500_000;
 
@@ -64,13 +62,8 @@ pub struct Store {
     queued_acks: Vec<(Term, u64)>,
     appending: Option<Appending>,
     failed_us: Option<Micros>,
-    /// While appends fail: when history is next given up.
-    shed_due_us: Option<Micros>,
-    shed_us: Option<Micros>,
-    shedding_helps: bool,
     reads: BTreeMap<u64, Reading>,
-    /// The last wave that was deleted to stay within the disk budget.
-    pub dropped_through: Wave,
+    budget: Budget,
 }
 
 impl Store {
@@ -90,11 +83,8 @@ impl Store {
             queued_acks: vec![],
             appending: None,
             failed_us: None,
-            shed_due_us: None,
-            shed_us: None,
-            shedding_helps: false,
             reads: BTreeMap::new(),
-            dropped_through: 0,
+            budget: Budget::default(),
         })
     }
 
@@ -203,7 +193,7 @@ impl Store {
     /// Whether something waits for a disk that hangs or fails.
     pub fn is_stuck(&self, cx: &Context) -> bool {
         let hangs = self.appending.as_ref().is_some_and(|append| cx.since(append.since_us) > STUCK_US);
-        hangs || (self.shed_due_us.is_some() && !self.is_current())
+        hangs || (self.budget.shed_due_us.is_some() && !self.is_current())
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
@@ -211,7 +201,7 @@ impl Store {
         if self.is_current() || self.appending.is_some() || self.failed_within(cx, RETRY_AFTER_FAILURE_US) {
             return;
         }
-        if self.offset >= cx.settings.segment_bytes {
+        if self.offset >= self.budget.segment_bytes(cx) {
             self.start_segment();
         }
         let Stored { promised, checkpoint, damaged, segment, .. } = self.state;
@@ -249,8 +239,7 @@ impl Store {
             self.shed(cx);
             return vec![];
         }
-        self.shed_due_us = None;
-        self.shedding_helps |= self.shed_us.take().is_some_and(|shed_us| cx.since(shed_us) < RELIEF_US);
+        self.budget.on_synced(cx);
         (self.offset, self.synced) = (at.offset + at.len, synced);
         self.state.anchors.on_synced();
         self.state.take_stock(at, &record);
@@ -258,49 +247,18 @@ impl Store {
         acks
     }
 
-    /// Most failures pass, or have other causes, and may strike all nodes at once. So history is the last thing to go.
-    fn shed(&mut self, cx: &mut Context) {
-        let due_us = *self.shed_due_us.get_or_insert(cx.mono_us() + SHED_AFTER_US);
-        if take(&mut self.shedding_helps) || cx.mono_us() >= due_us {
-            self.shed_due_us = Some(cx.mono_us() + SHED_AFTER_US);
-            if let Some(last_wave) = self.drop_segment(cx, Wave::MAX) {
-                cx.warn("history_shed", format!("this node deleted its history up to wave {last_wave} to make room"));
-                self.shed_us = Some(cx.mono_us());
-            }
-        }
-    }
-
     fn start_segment(&mut self) {
         (self.state.segment, self.offset) = (self.state.segment + 1, 0);
+        self.budget.measure_soon();
     }
 
     fn failed_within(&self, cx: &Context, span_us: Micros) -> bool {
         self.failed_us.is_some_and(|failed_us| cx.since(failed_us) < span_us)
     }
 
-    /// Deletes what lies before the history on offer, and what the disk budget has no room for.
-    pub fn trim(&mut self, cx: &mut Context, history: Wave) {
-        self.state.inventory.forget_through(history);
-        while self.drop_segment(cx, history).is_some() {}
-        while self.state.index.bytes() > cx.settings.history_disk_bytes {
-            let Some(last_wave) = self.drop_segment(cx, Wave::MAX) else { break };
-            self.dropped_through = self.dropped_through.max(last_wave);
-        }
-    }
-
-    fn drop_segment(&mut self, cx: &mut Context, through: Wave) -> Option<Wave> {
-        // The newest segment with a record holds the promise and the roster.
-        let newest = self.state.index.newest_segment()?;
-        let (segment, last_wave) = self.state.index.drop_segment(through.min(self.synced.checkpoint), newest)?;
-        cx.output(Output::Disk(DiskOp::Delete { segment }));
-        self.state.locker.forget(segment);
-        cx.debug("segment_deleted", String::new());
-        Some(last_wave)
-    }
-
     /// The first run of waves of the history on offer that this node has no useful piece of, or lacks parcels of.
     pub fn gap(&self, history: Wave) -> Option<(Wave, Wave)> {
-        let (first, last) = (history.max(self.dropped_through) + 1, self.checkpoint());
+        let (first, last) = (history.max(self.budget.dropped_through()) + 1, self.checkpoint());
         let Stored { index, inventory, .. } = &self.state;
         let gap_from = |first| index.gap(first, last).into_iter().chain(inventory.gap(first, last)).min();
         let (start, mut end) = gap_from(first)?;

@@ -106,6 +106,7 @@ impl Node {
                 self.store.on_read(&mut self.cx, token, &chunks);
                 self.store.locker().on_read(&mut self.cx, token, &chunks);
             }
+            Input::Measured(room) => self.store.on_measured(&self.cx, room),
             Input::Done(done) => self.on_done(done),
             Input::Stuck { job, reactor, wave, cause } => {
                 // The job may be of an earlier program.

@@ -41,7 +41,11 @@ impl Node {
     pub fn status(&self, now: Now) -> Status {
         let outlook = self.follower.current().filter(|_| self.succession.has_leader);
         let missing_history = self.store.gap(self.follower.marks.history);
-        let disk = status::Disk { has_vote: self.store.has_synced_vote(), first_gap: missing_history.map(|gap| gap.0) };
+        let disk = status::Disk {
+            has_vote: self.store.has_synced_vote(),
+            is_failing: self.store.disk_report(&self.cx).is_failing,
+            first_gap: missing_history.map(|gap| gap.0),
+        };
         let cluster =
             self.store.roster().map(|roster| status::describe(&self.cx, roster, disk, outlook)).unwrap_or_default();
         let (waiting_for, marks, mut usage) = (self.waiting_for(now), self.follower.marks, self.store.usage());

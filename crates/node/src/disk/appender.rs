@@ -39,7 +39,11 @@ impl Appender {
         // The file is put back only on success: after an error, nothing is known about its end.
         let mut open = match self.open.take() {
             Some(open) if open.segment == segment && open.end == offset => open,
-            _ => OpenSegment { segment, file: self.folder.open_at(segment, offset)?, end: offset, file_len: offset },
+            last => {
+                // On a small disk, the zeros of many small segments would add up.
+                let _ = last.map(|last| last.file.set_len(last.end));
+                OpenSegment { segment, file: self.folder.open_at(segment, offset)?, end: offset, file_len: offset }
+            }
         };
         open.file.write_all_at(bytes, offset)?;
         open.end += bytes.len() as u64;

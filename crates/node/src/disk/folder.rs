@@ -53,6 +53,14 @@ impl Folder {
         Ok(segments)
     }
 
+    /// The bytes that the segments take, and those that this user may still write beside them.
+    pub fn room(&self) -> io::Result<u64> {
+        let sizes = self.segments()?.into_iter().filter_map(|segment| fs::metadata(self.path_of(segment)).ok());
+        let (used, system) = (sizes.map(|file| file.len()).sum::<u64>(), rustix::fs::fstatvfs(&self.locked)?);
+        // Some file systems in user space do not say.
+        (system.f_blocks > 0).then(|| used + system.f_bavail * system.f_frsize).ok_or(ErrorKind::Unsupported.into())
+    }
+
     /// Syncs first: a process that was killed may have written bytes that the node is about to rely on.
     pub fn read_segment(&self, segment: u64) -> io::Result<Bytes> {
         let path = self.path_of(segment);

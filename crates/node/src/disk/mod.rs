@@ -63,6 +63,12 @@ impl Disk {
                     mailbox.send(Message::Input(Input::Read { token, chunks }));
                 }))
             }
+            DiskOp::Measure => {
+                let mailbox = self.mailbox.clone();
+                self.run_errand(Box::new(move |folder| {
+                    mailbox.send(Message::Input(Input::Measured(folder.room().ok())))
+                }))
+            }
             DiskOp::Delete { segment } => self.run_errand(Box::new(move |folder| {
                 if let Err(error) = folder.delete(segment) {
                     tracing::warn!(segment, %error, "cannot delete a segment");

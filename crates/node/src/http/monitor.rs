@@ -26,6 +26,7 @@ pub async fn readiness(State(handle): State<Handle>) -> ApiResult {
     Err(unavailable(match status.nodes.iter().find(|node| node.name == status.name) {
         _ if !status.ready => "this node is not in touch with a leader and a majority",
         Some(me) if me.draining => "this node is leaving the cluster",
+        Some(me) if me.disk_failing => "this node's disk is full, failing or frozen",
         Some(me) if me.replica => return Ok(json_response(to_json(&json!({ "cluster_id": cluster_id })))),
         _ => "this node's vote does not count yet",
     }))

@@ -4,6 +4,7 @@ use super::time::{TIME_ERROR_MS_MAX, Times};
 use super::{Explained, Exported};
 use crate::clients::FIRST_SINK;
 use crate::report::Promise;
+use crate::scenario::Scenario;
 use crate::time::{Micros, unix_ms};
 use crate::world::{Health, Stage};
 use std::collections::BTreeMap;
@@ -69,8 +70,9 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(settings: &Settings) -> Self {
-        let budget_may_bind = settings.history_disk_bytes < Settings::default().history_disk_bytes;
+    pub fn new(Scenario { settings, machines, .. }: &Scenario) -> Self {
+        let budget_may_bind =
+            machines.disk_kb.is_some() || settings.history_disk_bytes < Settings::default().history_disk_bytes;
         Self {
             history_ms: if budget_may_bind { 0 } else { settings.history_s.saturating_mul(1_000) },
             ..Self::default()
@@ -184,6 +186,9 @@ impl Ledger {
         }
         let time_ms = self.times.range(..=wanted).next_back().map_or(unix_ms(0), |(_, &(time_ms, _))| time_ms);
         let age_ms = unix_ms(stage.now).saturating_sub(time_ms);
+        if pinned && stage.counters.get("sink_history_gone") == 0 {
+            stage.violate(Promise::InOrder, format!("n{node} has lost a named sink's history, and no leader said so"));
+        }
         if health.history_is_owed() && self.history_ms > 0 && (pinned || age_ms + TIME_ERROR_MS_MAX < self.history_ms) {
             let whose = if pinned { ", which a named sink holds" } else { "" };
             let message =

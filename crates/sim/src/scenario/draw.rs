@@ -8,6 +8,7 @@
 
 mod clocks;
 mod cuts;
+mod disks;
 mod hardware;
 
 use super::{
@@ -40,6 +41,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("cut between two sets", 20, cuts::between_two_sets),
     ("cut of single links", 15, cuts::of_single_links),
     ("cut from the leader", 10, cuts::from_the_leader),
+    ("small disks", 8, disks::small),
     ("wrong clocks at the founding", 6, clocks::at_the_founding),
     ("wrong clocks across a restart", 5, clocks::across_a_restart),
 ];
@@ -190,6 +192,7 @@ impl Draw {
             cores: self.pick(&[1, 2, 4]),
             sync_ms: self.pick(&[[0.05, 0.1], [0.4, 1.0], [0.4, 1.0], [2.0, 25.0]]),
             disk_mb_s: self.pick(&[50, 500]),
+            disk_kb: None,
             takeover_ms: 0,
             skew_ms: self.pick(&[0, 20, 300]),
             drift_ppm: self.pick(&[0, 50, 1_000]),

@@ -153,6 +153,9 @@ pub struct Machines {
     /// Each disk operation takes a time from this range, and more for its size.
     pub sync_ms: [f64; 2],
     pub disk_mb_s: u64,
+    /// Each disk's size is from this range. Without it, disks have no limit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disk_kb: Option<[u64; 2]>,
     /// How long a node's own thread is busy once it has won an election.
     pub takeover_ms: u64,
     /// Each clock is off, and runs fast or slow, by up to this much.
@@ -232,6 +235,7 @@ impl Default for Machines {
             byte_ns: 0,
             sync_ms: [0.4, 1.0],
             disk_mb_s: 500,
+            disk_kb: None,
             takeover_ms: 0,
             skew_ms: 20,
             drift_ppm: 50,

@@ -20,6 +20,8 @@ type Segments = BTreeMap<u64, Rc<Vec<u8>>>;
 
 #[derive(Default)]
 pub(crate) struct Disk {
+    /// Its size in bytes, if that has a limit.
+    pub room: Option<u64>,
     segments: Segments,
     unfinished: Option<Append>,
     unsynced_deletions: Segments,
@@ -41,6 +43,10 @@ struct Append {
 }
 
 impl Disk {
+    pub fn of_size(room: Option<u64>) -> Self {
+        Self { room, ..Self::default() }
+    }
+
     /// Fails if the node breaks the rules of [`wavefront_core::DiskOp::Append`].
     pub fn begin_append(&mut self, segment: u64, offset: u64, bytes: Bytes) -> Result<(), String> {
         if self.unfinished.is_some() {
@@ -52,6 +58,18 @@ impl Disk {
         }
         self.unfinished = Some(Append { segment, offset: offset as usize, bytes });
         Ok(())
+    }
+
+    /// Whether the unfinished append has no room.
+    pub fn overflows(&self) -> bool {
+        let bytes =
+            self.segments.values().map(|content| content.len()).chain(self.unfinished.iter().map(|it| it.bytes.len()));
+        self.room.is_some_and(|room| bytes.sum::<usize>() as u64 > room)
+    }
+
+    pub fn refuse_append(&mut self) {
+        self.anchors.on_failed();
+        self.unfinished = None;
     }
 
     pub fn finish_append(&mut self) {

@@ -94,6 +94,11 @@ impl World<'_> {
             skew_ms: self.random.random_range(-skew..=skew),
             jump_ms: 0,
         };
+        let room = self
+            .scenario
+            .machines
+            .disk_kb
+            .map(|[least, most]| 1000 * self.random.random_range(least..=most.max(least)));
         let id = NodeId::of(&address);
         self.by_id.insert(id, node);
         self.machines.push(Machine {
@@ -101,7 +106,7 @@ impl World<'_> {
             address,
             zone: node % self.scenario.zones,
             clock,
-            disk: Disk::default(),
+            disk: Disk::of_size(room),
             load: Load::default(),
             process: None,
             run: 0,

@@ -144,7 +144,7 @@ impl<'a> World<'a> {
         let (agenda, counters, violations) = (Agenda::new(), Counters::default(), Vec::new());
         Self {
             stage: Stage { now: 0, agenda, trace, counters, violations },
-            ledger: Ledger::new(&scenario.settings),
+            ledger: Ledger::new(scenario),
             coverage: Coverage::default(),
             acting: None,
             seed,

@@ -257,7 +257,7 @@ impl World<'_> {
 
     fn use_disk(&mut self, node: usize, op: DiskOp) {
         let [least, most] = self.scenario.machines.sync_ms.map(from_millis);
-        let latency = self.random.random_range(least..=most);
+        let latency = if matches!(op, DiskOp::Measure) { least } else { self.random.random_range(least..=most) };
         let (actor, machine) = (Actor::Node(node), &mut self.machines[node]);
         let run = machine.run;
         match op {
@@ -279,6 +279,10 @@ impl World<'_> {
                 let transfer = size / self.scenario.machines.disk_mb_s;
                 self.stage.after(latency + transfer, Due::Input { node, run, input: Input::Read { token, chunks } });
             }
+            DiskOp::Measure if machine.disk.room.is_none() => {}
+            DiskOp::Measure => {
+                self.stage.after(latency, Due::Input { node, run, input: Input::Measured(machine.disk.room) })
+            }
             DiskOp::Delete { segment } => {
                 self.stage.record(actor, Kind::Disk, [segment, 0], || format!("delete: segment {segment}"));
                 machine.disk.delete(segment);
@@ -292,7 +296,11 @@ impl World<'_> {
             self.process(node).sync_is_stalled = true;
             return;
         }
-        let outcome = if machine.condition.disk_full {
+        let outcome = if machine.disk.overflows() {
+            self.stage.counters.add("disk_overflowed");
+            machine.disk.refuse_append();
+            Err("no space left on device".to_string())
+        } else if machine.condition.disk_full {
             machine.disk.anchors.on_failed();
             machine.disk.abort_append(&mut self.random);
             Err("no space left on device".to_string())

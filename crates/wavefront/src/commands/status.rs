@@ -79,7 +79,18 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
         }
         _ => Some(format!("Most clocks jumped {seconds} s ahead. Wave time follows if they stay so for a minute.")),
     };
-    [time, listed("Wrong clocks", nodes(|node| node.clock_wrong))].into_iter().flatten()
+    let sinks = |text, names: &[String]| listed(text, names.iter().map(String::as_str).collect());
+    [
+        time,
+        listed("Wrong clocks", nodes(|node| node.clock_wrong)),
+        sinks(
+            "The disks are filling, and these sinks will lose their history unless they commit",
+            &status.sinks_at_risk,
+        ),
+        sinks("These sinks have lost their history", &status.sinks_without_history),
+    ]
+    .into_iter()
+    .flatten()
 }
 
 fn print_nodes(out: &mut impl Write, status: &Status, nodes: Vec<&NodeStatus>) -> io::Result<()> {
@@ -110,6 +121,7 @@ fn state(node: &NodeStatus, status: &Status) -> &'static str {
     match node {
         _ if status.leader.is_none() && node.name != status.name => "unknown",
         NodeStatus { up: false, .. } => "down",
+        NodeStatus { disk_failing: true, .. } => "disk failing",
         NodeStatus { draining: true, .. } => "draining",
         _ if status.leader.as_ref() == Some(&node.name) => "leader",
         NodeStatus { replica: false, .. } if status.leader.is_some() => "catching up",

@@ -1,0 +1,126 @@
+//! Keeps a node's history within the space that its disk really has.
+//!
+//! As the disk fills, the node first asks the leader to let go of what no named sink needs, then of whatever is oldest.
+//! Only after that does it delete unasked. See `journal/small-disks.md`.
+
+use super::Store;
+use crate::context::Context;
+use crate::wire::DiskReport;
+use crate::{DiskOp, Micros, Output, Wave};
+
+/// Other programs may fill the disk too.
+const MEASURE_US: Micros = 1_000_000;
+/// History goes a segment at a time, so a small disk needs small ones.
+const SEGMENTS_MIN: u64 = 32;
+const SEGMENT_BYTES_MIN: u64 = 4 << 10;
+/// A disk that has failed for this long may be full in a way that no measure shows, and gives up its oldest segment.
+const SHED_AFTER_US: Micros = 15_000_000;
+/// A disk that works again this soon afterwards was indeed full. Next time it sheds at once.
+const RELIEF_US: Micros = 1_000_000;
+/// With a disk that takes this long, outputs could not keep their promise.
+const FROZEN_US: Micros = 1_000_000;
+
+#[derive(Default)]
+pub(super) struct Budget {
+    /// What the segments take and what is free beside them.
+    room: Option<u64>,
+    /// `Micros::MAX` while a measure is under way.
+    measure_due_us: Micros,
+    crowded_through: Wave,
+    doomed_through: Wave,
+    /// The last wave that was deleted, and the room at that time.
+    dropped: (Wave, u64),
+    /// While appends fail: when history is next given up.
+    pub shed_due_us: Option<Micros>,
+    shed_us: Option<Micros>,
+    shedding_helps: bool,
+}
+
+impl Budget {
+    fn limit(&self, cx: &Context) -> u64 {
+        self.room.map_or(u64::MAX, |room| room / 8 * 7).min(cx.settings.history_disk_bytes)
+    }
+
+    pub fn segment_bytes(&self, cx: &Context) -> u64 {
+        (self.limit(cx) / SEGMENTS_MIN).max(SEGMENT_BYTES_MIN).min(cx.settings.segment_bytes)
+    }
+
+    pub fn measure_soon(&mut self) {
+        if self.measure_due_us < Micros::MAX {
+            self.measure_due_us = 0;
+        }
+    }
+
+    pub fn on_synced(&mut self, cx: &Context) {
+        self.shed_due_us = None;
+        self.shedding_helps |= self.shed_us.take().is_some_and(|shed_us| cx.since(shed_us) < RELIEF_US);
+    }
+
+    /// The node has no room for the waves up to this one.
+    pub fn dropped_through(&self) -> Wave {
+        self.dropped.0.max(self.doomed_through)
+    }
+}
+
+impl Store {
+    pub fn on_measured(&mut self, cx: &Context, room: Option<u64>) {
+        (self.budget.room, self.budget.measure_due_us) = (room.or(self.budget.room), cx.mono_us() + MEASURE_US);
+    }
+
+    /// Deletes what lies before the history on offer, and what there is no room for.
+    pub fn trim(&mut self, cx: &mut Context, history: Wave) {
+        if cx.mono_us() >= self.budget.measure_due_us {
+            self.budget.measure_due_us = Micros::MAX;
+            cx.output(Output::Disk(DiskOp::Measure));
+        }
+        let limit = self.budget.limit(cx);
+        // With much more room than it had, the node takes its share back.
+        if self.has_room(cx) && limit / 2 > self.budget.dropped.1 {
+            self.budget.dropped = (0, 0);
+        }
+        self.state.inventory.forget_through(history);
+        while self.drop_segment(cx, history, limit).is_some() {}
+        let had_all = self.budget.dropped.0 <= history;
+        while self.state.index.bytes() > limit && self.drop_segment(cx, Wave::MAX, limit).is_some() {}
+        if had_all && self.budget.dropped.0 > history {
+            cx.warn(
+                "disk_small",
+                format!("this node has room for {limit} bytes, and leaves older history to the others"),
+            );
+        }
+        self.budget.crowded_through = self.state.index.excess_through(limit / 4 * 3);
+        self.budget.doomed_through = self.state.index.excess_through(limit / 8 * 7).min(self.synced.checkpoint);
+    }
+
+    /// Most failures pass, or have other causes, and may strike all nodes at once. So history is the last thing to go.
+    pub(super) fn shed(&mut self, cx: &mut Context) {
+        let due_us = *self.budget.shed_due_us.get_or_insert(cx.mono_us() + SHED_AFTER_US);
+        if std::mem::take(&mut self.budget.shedding_helps) || cx.mono_us() >= due_us {
+            self.budget.shed_due_us = Some(cx.mono_us() + SHED_AFTER_US);
+            if let Some(last_wave) = self.drop_segment(cx, Wave::MAX, 0) {
+                cx.warn("history_shed", format!("this node deleted its history up to wave {last_wave} to make room"));
+                self.budget.shed_us = Some(cx.mono_us());
+            }
+        }
+    }
+
+    fn drop_segment(&mut self, cx: &mut Context, through: Wave, room: u64) -> Option<Wave> {
+        // The newest segment with a record holds the promise and the roster.
+        let newest = self.state.index.newest_segment()?;
+        let (segment, last_wave) = self.state.index.drop_segment(through.min(self.synced.checkpoint), newest)?;
+        cx.output(Output::Disk(DiskOp::Delete { segment }));
+        self.state.locker.forget(segment);
+        cx.debug("segment_deleted", String::new());
+        self.budget.dropped = self.budget.dropped.max((last_wave, room));
+        Some(last_wave)
+    }
+
+    pub fn disk_report(&self, cx: &Context) -> DiskReport {
+        let is_frozen = self.appending.as_ref().is_some_and(|append| cx.since(append.since_us) > FROZEN_US);
+        DiskReport {
+            crowded_through: self.budget.crowded_through,
+            dropped_through: self.budget.dropped_through(),
+            is_failing: is_frozen || !self.has_room(cx),
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! Small, full and frozen disks, and what the status says of them.
+
+use wavefront_core::Status;
+use wavefront_graph::Kinds;
+use wavefront_sim::{Report, Scenario, Simulation, Watch};
+
+fn run(scenario: &str, seed: u64, until: Option<f64>) -> Report {
+    let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(scenario).unwrap());
+    let report = simulation.run(seed, Watch { until, ..Watch::default() }).unwrap();
+    assert_eq!(report.violations, [], "seed {seed}");
+    report
+}
+
+#[test]
+fn history_makes_room_for_writes_and_spares_a_named_sink_that_keeps_up() {
+    let scenario = r#"
+        seconds = 30
+        traffic = { updates_per_s = 2000, batch = 50 }
+        clients = { named = 1, rewinding = 1 }
+        machines = { disk_kb = [300, 400] }
+        fault = [{ at = 15, do = "kill", nodes = "leader", for = 2 }]"#;
+    for seed in 0..3 {
+        let counters = run(scenario, seed, None).counters;
+        assert!(counters.get("segment_deleted") > 100, "{counters:?}");
+        assert_eq!(["disk_overflowed", "sink_history_gone"].map(|name| counters.get(name)), [0, 0]);
+    }
+}
+
+#[test]
+fn a_full_or_frozen_disk_is_no_replica_and_is_not_counted_on() {
+    let scenario = r#"
+        seconds = 30
+        fault = [{ at = 3, do = "disk-full", nodes = "n3", for = 4 }, { at = 3, do = "disk-stall", nodes = "n4", for = 4 }]"#;
+    let failing = |status: &Status| -> Vec<String> {
+        assert!(status.nodes.iter().all(|node| node.replica != node.disk_failing));
+        status.nodes.iter().filter(|node| node.disk_failing).map(|node| node.name.clone()).collect()
+    };
+    for (until, names, can_lose) in [(5.0, &["n3", "n4"][..], 0), (20.0, &[], 2)] {
+        let statuses = run(scenario, 0, Some(until)).statuses;
+        assert_eq!(statuses.len(), 5);
+        for status in statuses {
+            assert_eq!(failing(&status), names);
+            assert_eq!(status.can_lose, can_lose);
+        }
+    }
+}
