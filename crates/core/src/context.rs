@@ -6,7 +6,7 @@ use crate::post::Post;
 use crate::timeout::Timeout;
 use crate::vault::Shelf;
 use crate::wire::Message;
-use crate::{Config, Event, Level, Micros, NodeId, Now, Output, Profile, Reply, RequestId, Settings};
+use crate::{Config, Event, Level, Micros, NodeId, Now, Output, Profile, Reply, RequestId, Settings, Wave};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use wavefront_graph::Kinds;
@@ -24,6 +24,8 @@ pub struct Context {
     pub outputs: Vec<Output>,
     /// A large cluster is starting, so until then the silence of a new producer shows no broken link.
     pub starting_until_us: Micros,
+    /// How many waves like the recent ones this node's disk has room for.
+    pub disk_waves: Wave,
     tokens: u64,
 }
 
@@ -44,6 +46,7 @@ impl Context {
             shelf: Shelf::default(),
             outputs: vec![],
             starting_until_us: 0,
+            disk_waves: Wave::MAX,
         }
     }
 

@@ -24,7 +24,7 @@ fn a_named_sink_is_warned_before_it_loses_its_history_and_told_afterwards() {
 
     let oldest = write_until("sinks_without_history")["history_wave"].as_u64().unwrap();
     assert!(oldest > wave);
-    assert_eq!(node.call("GET", "/v1/subscribe?signals=total&sink=slow", "").0, 410);
+    assert_eq!(node.call("GET", &format!("/v1/read?signals=total&wave={wave}"), "").0, 410);
     // Without writes the disks soon have room, and what is then offered is there.
     eventually("the oldest wave on offer", || {
         let oldest = node.get("/v1/status")["history_wave"].clone();

@@ -23,7 +23,7 @@ pub struct Status {
     /// Named sinks whose history is the next to go, as the disks are filling. At most 100.
     #[serde(default)]
     pub sinks_at_risk: Vec<String>,
-    /// Named sinks that cannot resume, as their position is before `history_wave`. At most 100.
+    /// Named sinks whose position is before `history_wave`. At most 100.
     #[serde(default)]
     pub sinks_without_history: Vec<String>,
     /// How many more nodes can be lost right now, disks and all, with the cluster going on.

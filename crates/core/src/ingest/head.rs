@@ -22,8 +22,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
 
-/// A parcel must be given its place within this many waves.
-const HORIZON_WAVES: Wave = 512;
+/// A parcel must be given its place within so many waves. Disks keep it until then, so small ones allow fewer.
+const HORIZON_WAVES: (Wave, Wave) = (32, 512);
 /// By then its gateways have asked again, or given up.
 const EXPIRY_US: Micros = 3_000_000;
 /// A parcel that was offered and has no wave after this may show that only relays reach the leader.
@@ -242,7 +242,8 @@ impl Head {
         let asked: Vec<Asked> = self.open.extract_if(.., |asked| asked.stamp == Stamp::of(roster, outlook)).collect();
         if !asked.is_empty() {
             let content = intake::wrap(asked.iter().map(|asked| (asked.epoch, &asked.entries)));
-            let deposit = deposit(cx, outlook.marks.saved + HORIZON_WAVES, content, true);
+            let horizon = (cx.disk_waves / 8).clamp(HORIZON_WAVES.0, HORIZON_WAVES.1);
+            let deposit = deposit(cx, outlook.marks.saved + horizon, content, true);
             let askers = asked.iter().map(|asked| asked.asker).collect();
             self.parcels.push_back(Parcel { deposit, askers, is_offered: false, outcome: None });
         }

@@ -157,6 +157,8 @@ impl Checkpoints {
         let is_long = self.work_since_us > WORK_US_MAX
             || wave - self.started.0 > WAVES_MAX
             || self.bytes_since > size.max(BYTES_MIN)
+            // History goes a checkpoint at a time, so a small disk needs several.
+            || (self.bytes_since > size && wave - self.started.0 > cx.disk_waves / 8)
             || since_us
                 > (if self.bytes_since > 0 { BUSY_US_MAX } else { IDLE_US_MAX }).min(cx.settings.history_s * 250_000);
         is_affordable && (is_long || self.wanted > self.started.0)

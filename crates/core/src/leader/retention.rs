@@ -78,7 +78,7 @@ impl Leader {
         for sink in newly(&mut retention.sinks_without_history, named(0..history)) {
             cx.warn(
                 "sink_history_gone",
-                format!("the sink {sink:?} cannot resume: history begins after wave {history}"),
+                format!("the sink {sink:?} is behind the history, which now begins after wave {history}"),
             );
         }
     }

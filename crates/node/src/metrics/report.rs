@@ -39,7 +39,11 @@ fn gauges(status: &Status) -> prometheus::Result<Registry> {
         ("nodes_spare", "How many more nodes can be lost, disks and all.", status.can_lose as u64),
         ("failing_disks", "Members whose disks refuse writes or are frozen.", count(|node| node.disk_failing)),
         ("sinks_at_risk", "Named sinks whose history is the next to go.", status.sinks_at_risk.len() as u64),
-        ("sinks_without_history", "Named sinks that cannot resume.", status.sinks_without_history.len() as u64),
+        (
+            "sinks_without_history",
+            "Named sinks that are behind the history.",
+            status.sinks_without_history.len() as u64,
+        ),
         ("wrong_clocks", "Members whose clocks are far from the median.", count(|node| node.clock_wrong)),
         ("cells", "Cells that the graph is cut into.", status.cells as u64),
         ("cells_without_twin", "Cells that run on fewer than two nodes.", status.cells_without_twin as u64),

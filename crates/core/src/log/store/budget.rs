@@ -5,6 +5,7 @@
 
 use super::Store;
 use crate::context::Context;
+use crate::view::Marks;
 use crate::wire::DiskReport;
 use crate::{DiskOp, Micros, Output, Wave};
 
@@ -13,6 +14,8 @@ const MEASURE_US: Micros = 1_000_000;
 /// History goes a segment at a time, so a small disk needs small ones.
 const SEGMENTS_MIN: u64 = 32;
 const SEGMENT_BYTES_MIN: u64 = 4 << 10;
+/// Fewer waves than this say little about the size of a wave, as a checkpoint is among them.
+const WAVES_MIN: Wave = 64;
 /// A disk that has failed for this long may be full in a way that no measure shows, and gives up its oldest segment.
 const SHED_AFTER_US: Micros = 15_000_000;
 /// A disk that works again this soon afterwards was indeed full. Next time it sheds at once.
@@ -68,7 +71,7 @@ impl Store {
     }
 
     /// Deletes what lies before the history on offer, and what there is no room for.
-    pub fn trim(&mut self, cx: &mut Context, history: Wave) {
+    pub fn trim(&mut self, cx: &mut Context, Marks { history, saved, .. }: Marks) {
         if cx.mono_us() >= self.budget.measure_due_us {
             self.budget.measure_due_us = Micros::MAX;
             cx.output(Output::Disk(DiskOp::Measure));
@@ -88,6 +91,8 @@ impl Store {
                 format!("this node has room for {limit} bytes, and leaves older history to the others"),
             );
         }
+        let held = saved.saturating_sub(history.max(self.budget.dropped.0)).max(WAVES_MIN);
+        cx.disk_waves = limit.saturating_mul(held) / self.state.index.bytes().max(1);
         self.budget.crowded_through = self.state.index.excess_through(limit / 4 * 3);
         self.budget.doomed_through = self.state.index.excess_through(limit / 8 * 7).min(self.synced.checkpoint);
     }
