@@ -172,6 +172,11 @@ impl Index {
         self.segments.values().map(|segment| segment.bytes).sum()
     }
 
+    /// Of the segments that hold a later wave.
+    pub fn bytes_after(&self, wave: Wave) -> u64 {
+        self.segments.values().filter(|segment| segment.last_wave > wave).map(|segment| segment.bytes).sum()
+    }
+
     /// The wave up to which segments must go for the rest to fit in so many bytes.
     pub fn excess_through(&self, bytes_max: u64) -> Wave {
         let mut bytes = self.bytes();

@@ -158,8 +158,8 @@ impl Store {
     }
 
     /// Queues old history. It all goes into one record, so a node that has a block has its parcels too.
-    pub fn accept_refill(&mut self, pieces: Vec<Piece>, scraps: Vec<Scrap>, ack: (Term, u64)) {
-        if self.queue_bytes <= QUEUE_BYTES_MAX {
+    pub fn accept_refill(&mut self, cx: &Context, pieces: Vec<Piece>, scraps: Vec<Scrap>, ack: (Term, u64)) {
+        if self.queue_bytes <= QUEUE_BYTES_MAX && self.has_room_for_refill(cx) {
             let payloads = pieces.iter().map(|piece| &piece.bytes).chain(scraps.iter().map(|scrap| &scrap.bytes));
             self.queue_bytes += payloads.map(Bytes::len).sum::<usize>();
             self.queued_acks.push(ack);
@@ -198,7 +198,11 @@ impl Store {
 
     pub fn flush(&mut self, cx: &mut Context) {
         let roster = self.roster_version();
-        if self.is_current() || self.appending.is_some() || self.failed_within(cx, RETRY_AFTER_FAILURE_US) {
+        if self.appending.is_some() || self.failed_within(cx, RETRY_AFTER_FAILURE_US) {
+            return;
+        }
+        self.keep_reserve(cx);
+        if self.is_current() && !self.must_record_checkpoint() {
             return;
         }
         if self.offset >= self.budget.segment_bytes(cx) {
@@ -227,10 +231,7 @@ impl Store {
     pub fn on_appended(&mut self, cx: &mut Context, outcome: Result<(), String>) -> Vec<(Term, u64)> {
         let Some(Appending { at, record, acks, synced, .. }) = self.appending.take() else { return vec![] };
         if let Err(error) = outcome {
-            if !self.failed_within(cx, SPARING_US) {
-                cx.warn("disk_failed", format!("this node acknowledges nothing until its disk works again: {error}"));
-            }
-            self.failed_us = Some(cx.mono_us());
+            self.on_failure(cx, &error);
             // After a failed sync the file's end is unknown, so nothing more goes there.
             if at.offset == 0 {
                 cx.output(Output::Disk(DiskOp::Delete { segment: at.segment }));
@@ -245,6 +246,13 @@ impl Store {
         self.state.take_stock(at, &record);
         self.state.locker.on_synced(cx);
         acks
+    }
+
+    fn on_failure(&mut self, cx: &mut Context, cause: &str) {
+        if !self.failed_within(cx, SPARING_US) {
+            cx.warn("disk_failed", format!("this node acknowledges nothing until its disk works again: {cause}"));
+        }
+        self.failed_us = Some(cx.mono_us());
     }
 
     fn start_segment(&mut self) {

@@ -216,7 +216,7 @@ impl Node {
                 }
                 self.store.accept(piece, attempt);
             }
-            Order::Refill { pieces, scraps, attempt } => self.store.accept_refill(pieces, scraps, (term, attempt)),
+            Order::Refill { pieces, scraps, attempt } => self.store.accept_refill(cx, pieces, scraps, (term, attempt)),
             Order::Seed(seed) => {
                 if let Some(outlook) = self.follower.current().filter(|it| it.program.generation() == seed.generation) {
                     self.cells.on_seed(cx, outlook, seed);

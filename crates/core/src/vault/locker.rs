@@ -67,6 +67,10 @@ impl Locker {
         self.queue.extend(scraps);
     }
 
+    pub fn drop_queue(&mut self) {
+        (self.queue, self.queued) = (vec![], vec![]);
+    }
+
     pub fn start_append(&mut self) -> Vec<Scrap> {
         self.appending = take(&mut self.queued);
         take(&mut self.queue)

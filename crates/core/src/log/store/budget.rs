@@ -37,11 +37,16 @@ pub(super) struct Budget {
     pub shed_due_us: Option<Micros>,
     shed_us: Option<Micros>,
     shedding_helps: bool,
+    has_warned: bool,
+    /// The pieces that last had no room, until some have.
+    refused_bytes: u64,
 }
 
 impl Budget {
     fn limit(&self, cx: &Context) -> u64 {
-        self.room.map_or(u64::MAX, |room| room / 8 * 7).min(cx.settings.history_disk_bytes)
+        self.room
+            .map_or(u64::MAX, |room| (room / 8 * 7).saturating_sub(self.refused_bytes))
+            .min(cx.settings.history_disk_bytes)
     }
 
     pub fn segment_bytes(&self, cx: &Context) -> u64 {
@@ -83,9 +88,8 @@ impl Store {
         }
         self.state.inventory.forget_through(history);
         while self.drop_segment(cx, history, limit).is_some() {}
-        let had_all = self.budget.dropped.0 <= history;
         while self.state.index.bytes() > limit && self.drop_segment(cx, Wave::MAX, limit).is_some() {}
-        if had_all && self.budget.dropped.0 > history {
+        if self.budget.dropped.0 > history && !std::mem::replace(&mut self.budget.has_warned, true) {
             cx.warn(
                 "disk_small",
                 format!("this node has room for {limit} bytes, and leaves older history to the others"),
@@ -95,6 +99,28 @@ impl Store {
         cx.disk_waves = limit.saturating_mul(held) / self.state.index.bytes().max(1);
         self.budget.crowded_through = self.state.index.excess_through(limit / 4 * 3);
         self.budget.doomed_through = self.state.index.excess_through(limit / 8 * 7).min(self.synced.checkpoint);
+    }
+
+    /// Drops the queued pieces if they would take the disk's last room. That is kept for the record of a later
+    /// checkpoint, without which nothing could be deleted.
+    pub(super) fn keep_reserve(&mut self, cx: &mut Context) {
+        let Some(room) = self.budget.room.filter(|_| self.queue_bytes > 0) else { return };
+        let bytes = self.queue_bytes as u64;
+        self.budget.refused_bytes = if self.state.index.bytes() + bytes > room / 16 * 15 { bytes } else { 0 };
+        if self.budget.refused_bytes > 0 {
+            self.on_failure(cx, "it has no room");
+            (self.queue, self.queued_acks, self.queue_bytes) = (vec![], vec![], 0);
+            self.state.locker.drop_queue();
+        }
+    }
+
+    pub(super) fn must_record_checkpoint(&self) -> bool {
+        self.budget.refused_bytes > 0 && self.synced.checkpoint < self.checkpoint()
+    }
+
+    /// Old history shares its segments with new waves, and so cannot be deleted before the next checkpoint.
+    pub(super) fn has_room_for_refill(&self, cx: &Context) -> bool {
+        self.state.index.bytes_after(self.synced.checkpoint) + (self.queue_bytes as u64) < self.budget.limit(cx) / 2
     }
 
     /// Most failures pass, or have other causes, and may strike all nodes at once. So history is the last thing to go.

@@ -3,7 +3,7 @@
 use super::Draw;
 use crate::scenario::{Scenario, Shape};
 
-/// A disk holds a few checkpoints, and some seconds of traffic.
+/// A disk holds a few checkpoints and rosters, and some seconds of traffic.
 pub(super) fn small(draw: &mut Draw, scenario: &mut Scenario) {
     if scenario.graph.shape == Shape::Halvard {
         return;
@@ -11,7 +11,8 @@ pub(super) fn small(draw: &mut Draw, scenario: &mut Scenario) {
     let traffic = &scenario.traffic;
     let storm_s = traffic.storm.as_ref().map_or(0.0, |storm| storm.lasts * storm.times);
     let bytes_per_s = traffic.updates_per_s * (10.0 + 200.0 / traffic.batch as f64);
-    let least = 64 + scenario.graph.reactors as u64 + (bytes_per_s * (4.0 + storm_s)) as u64 / 1000;
+    let least =
+        64 + (scenario.graph.reactors + 8 * scenario.nodes) as u64 + (bytes_per_s * (4.0 + storm_s)) as u64 / 1000;
     scenario.machines.disk_kb = Some([least, least * draw.pick(&[1, 1, 3])]);
     scenario.clients.named = draw.percent(70).into();
 }
