@@ -560,6 +560,7 @@ components:
       properties:
         wave: {$ref: "#/components/schemas/Count"}
         time_ms: {$ref: "#/components/schemas/Count"}
+        clock_ms: {$ref: "#/components/schemas/Count", description: "The median of the nodes' clocks, if it is not `time_ms`. Never in a snapshot."}
         snapshot: {type: boolean, default: false}
         values: {type: object, additionalProperties: {$ref: "#/components/schemas/Value"}}
         removed: {$ref: "#/components/schemas/Names", description: The signals that a change of the graph took away.}
@@ -618,6 +619,9 @@ components:
           description: The first and last of the oldest waves of which this node has yet to get its share.
           type: [array, "null"]
           items: {$ref: "#/components/schemas/Count"}
+        sinks_at_risk: {$ref: "#/components/schemas/Names", description: Named sinks whose history is the next to go.}
+        sinks_without_history: {$ref: "#/components/schemas/Names", description: Named sinks that are behind the history.}
+        time_ahead_ms: {type: integer, description: Wave time less the median of the nodes' clocks.}
         can_lose: {$ref: "#/components/schemas/Count", description: "How many more nodes can be lost, disks and all."}
         reactors: {$ref: "#/components/schemas/Count"}
         cells: {$ref: "#/components/schemas/Count"}
@@ -655,6 +659,8 @@ components:
         replica: {type: boolean, description: Whether its vote counts.}
         keeper: {type: boolean, description: Whether it stores whole blocks of the log.}
         draining: {type: boolean}
+        disk_failing: {type: boolean, description: "Whether its disk is full, failing or frozen."}
+        clock_wrong: {type: boolean, description: Whether its clock is more than two seconds from the median.}
         reactors: {$ref: "#/components/schemas/Count"}
         cells: {type: array, items: {$ref: "#/components/schemas/Count"}}
 

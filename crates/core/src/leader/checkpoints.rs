@@ -364,6 +364,11 @@ impl Checkpoints {
         found
     }
 
+    /// The wave of the first checkpoint that is not before this one.
+    pub fn first_from(&self, wave: Wave) -> Option<Wave> {
+        self.bookmarks.iter().map(|bookmark| bookmark.wave).find(|&own| own >= wave)
+    }
+
     pub fn locate(&self, wave: Wave) -> Option<Bookmark> {
         self.bookmarks.iter().rev().find(|bookmark| bookmark.wave <= wave).copied()
     }

@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Of the sinks that lose their history, so many are named at a time.
 const NAMED_MAX: usize = 100;
+/// A checkpoint frees the log before it. After fewer waves than this, it would take more room than it frees.
+const WAVES_MIN: Wave = 64;
 
 #[derive(Default)]
 pub struct Retention {
@@ -63,11 +65,11 @@ impl Leader {
         checkpoints.expire(oldest_ms, crowded, dropped.max(retention.lost_through));
 
         let history = checkpoints.history();
-        // This also asks for a checkpoint if the log since the last is what crowds the disks.
-        let safe = match crowded.min(self.last) {
-            crowded if crowded > history => checkpoints.seal(crowded).map_or(checkpoints.latest.wave, |it| it.wave),
-            _ => history,
-        };
+        let latest = checkpoints.latest.wave;
+        if crowded > latest && self.last > latest + WAVES_MIN {
+            checkpoints.seal(self.last);
+        }
+        let safe = if crowded > history { checkpoints.first_from(crowded).unwrap_or(latest) } else { history };
         let named = |waves: std::ops::Range<Wave>| -> Vec<String> {
             let within = sinks.iter().filter(|(_, wave)| waves.contains(wave));
             within.take(NAMED_MAX).map(|(name, _)| name.clone()).collect()

@@ -12,11 +12,14 @@ const OTHER_PAGES_MAX = 8;
 const QUARANTINES_MAX = 5;
 let last = null;
 
-function judge({ ready, nodes, can_lose, quarantined, cells_without_twin }) {
+function judge({ ready, nodes, can_lose, quarantined, cells_without_twin, sinks_at_risk, time_ahead_ms }) {
   const down = nodes.filter((node) => !node.up).length;
   if (!ready) return ["bad", "Not serving"];
   if (down) return ["warn", `Serving, with ${count(down, "node")} down`];
   if (quarantined.length) return ["warn", `Serving, with ${count(quarantined.length, "reactor")} stopped`];
+  if (nodes.some((node) => node.disk_failing)) return ["warn", "Serving, with a disk failing"];
+  if (sinks_at_risk.length) return ["warn", `Serving, with ${count(sinks_at_risk.length, "sink")} short of disk space`];
+  if (time_ahead_ms || nodes.some((node) => node.clock_wrong)) return ["warn", "Serving, with clocks that disagree"];
   if (nodes.some((node) => !node.replica)) return ["warn", "Serving, while nodes catch up"];
   if (nodes.length > 1 && cells_without_twin) return ["warn", `Serving, ${count(cells_without_twin, "cell")} with no twin`];
   return can_lose ? ["good", "Healthy"] : ["warn", "Serving, with no node to spare"];
