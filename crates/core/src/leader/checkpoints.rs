@@ -21,6 +21,8 @@ use std::mem::replace;
 const WORK_US_MAX: Micros = 250_000;
 const WAVES_MAX: Wave = 2048;
 const BYTES_MIN: usize = 1 << 20;
+/// About what a wave takes on a disk beside its batches.
+const RECORD_BYTES: usize = 128;
 const BUSY_US_MAX: Micros = 10_000_000;
 const IDLE_US_MAX: Micros = 60_000_000;
 // These bound what checkpoints cost.
@@ -154,11 +156,12 @@ impl Checkpoints {
         let (since_us, size) = (cx.since(self.started.1), self.latest.bytes());
         let is_affordable = since_us > SPACING_US_MIN.max((size / BYTES_PER_US_MAX) as Micros)
             || self.bytes_since > LOG_TO_SIZE_MAX * size.max(8 * BYTES_MIN);
+        let waves = wave - self.started.0;
         let is_long = self.work_since_us > WORK_US_MAX
-            || wave - self.started.0 > WAVES_MAX
+            || waves > WAVES_MAX
             || self.bytes_since > size.max(BYTES_MIN)
             // History goes a checkpoint at a time, so a small disk needs several.
-            || (self.bytes_since > size && wave - self.started.0 > cx.disk_waves / 8)
+            || (waves > cx.disk_waves / 8 && self.bytes_since + waves as usize * RECORD_BYTES > size)
             || since_us
                 > (if self.bytes_since > 0 { BUSY_US_MAX } else { IDLE_US_MAX }).min(cx.settings.history_s * 250_000);
         is_affordable && (is_long || self.wanted > self.started.0)
