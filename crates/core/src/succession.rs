@@ -351,6 +351,9 @@ impl Succession {
                     .collect(),
             }),
         };
+        if candidate != cx.me && matches!(answer, Message::Promise(_)) {
+            cx.debug("promised", String::new());
+        }
         cx.send(candidate, answer);
     }
 

@@ -91,6 +91,22 @@ fn one_fault_beside_an_unruly_reactor_costs_no_wave_and_a_slow_replay_no_quarant
     }
 }
 
+#[test]
+fn restarts_beside_a_dead_member_need_no_operator() {
+    let cases = [
+        ("one-dead-one-restart", "restart_verified"),
+        ("two-restart-beside-a-dead-one", "restart_verified"),
+        ("power-cut-with-one-dead", "fence_raised"),
+        ("joiner-beside-a-dead-member", "node_evicted"),
+    ];
+    for (name, counter) in cases {
+        let scenario = Scenario::load(&folder("cases").join(format!("{name}.toml"))).unwrap();
+        let sweep = simulation().scenario(scenario).check(0..2);
+        assert_reached(&sweep, &[counter]);
+        assert!(!sweep.reached.contains_key("vouched"), "{name}");
+    }
+}
+
 /// Each case, and the counters that show that it did what its name says.
 macro_rules! cases {
     ($($name:ident: $counters:expr,)*) => {$(
@@ -112,6 +128,8 @@ cases! {
     destroyed_in_roster_change: ["disk_lost_on_roster_changed"],
     drain_and_join: ["fault_join", "node_drained"],
     drained_far_down_with_shards: ["node_drained", "history_backfilled", "replay"],
+    eviction_meets_a_damaged_minority: ["folder_is_old", "elected_by_restarted_nodes"],
+    fork_overtakes_the_cluster: ["fork_found", "operator_emptied_folder"],
     grown_from_one_node: ["graph_recut"],
     hang_and_partition: ["reactor_hung", "quarantined", "elected"],
     history_under_faults: ["wave_explained", "last_change_explained", "archive_paged", "gathered_from_all"],

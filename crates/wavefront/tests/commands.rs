@@ -1,4 +1,4 @@
-//! `up`, `node`, `status`, `drain` and `recover`, as an operator runs them.
+//! `up`, `node`, `status` and `drain`, as an operator runs them.
 
 mod common;
 
@@ -150,20 +150,4 @@ fn a_drained_node_ends_and_the_rest_go_on() {
     eventually("n0 to be unlisted", || {
         (cluster.node(3).get("/v1/status")["nodes"].as_array()?.len() == 3).then_some(())
     });
-}
-
-#[test]
-fn a_restarted_majority_goes_on_once_it_is_vouched_for() {
-    let mut cluster = Cluster::start(3);
-    cluster.node(0).write(1, "in/a", 7);
-    (0..3).for_each(|node| cluster.kill(node));
-    (0..2).for_each(|node| cluster.restart(node).unwrap());
-    for node in [cluster.node(0), cluster.node(1)] {
-        node.get("/v1/status");
-        let recover = || wavefront(cluster.dir.path(), &format!("recover --http {}", node.0));
-        assert_fails(&mut recover(), "--disk-is-intact");
-        output(recover().arg("--disk-is-intact"));
-    }
-    cluster.node(1).write(2, "in/a", 1);
-    assert_eq!(cluster.node(0).values("total"), json!({"total": 8}));
 }

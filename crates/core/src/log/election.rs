@@ -225,6 +225,7 @@ impl Campaign {
         if let Phase::Pledging(term) = self.phase
             && store.synced.promised >= term
         {
+            cx.debug("pledged", format!("round {}", term.round()));
             self.tally.since_us = cx.mono_us();
             self.enter(cx, store, Phase::Collecting { term, enough_us: None });
         }

@@ -2,6 +2,7 @@
 
 #![allow(dead_code, reason = "each test file uses a part")]
 
+pub mod load;
 pub mod shell;
 
 use serde_json::{Value, json};

@@ -1,0 +1,85 @@
+//! Disks that go back in time, at the moments at which only the anchors or the fence stand in their way.
+
+use super::Draw;
+use crate::scenario::{Action, Count, Fault, Scenario, Target};
+use rand::seq::SliceRandom;
+
+/// A small cluster grows. Then its founders are cut off, and return to copies or to nothing.
+pub(super) fn into_a_small_roster(draw: &mut Draw, scenario: &mut Scenario) {
+    if scenario.nodes > 4 {
+        return;
+    }
+    let (grown_at, joiners) = (draw.between(2.1, 4.5), scenario.nodes + draw.pick(&[1, 2, 3]));
+    let (at, founders) = (draw.between(grown_at + 1.0, grown_at + 6.0), Vec::from_iter(0..scenario.nodes));
+    scenario.faults.retain(|fault| fault.at > at + 1.0);
+    scenario
+        .faults
+        .push(Fault { count: Some(Count::Exactly(joiners)), ..Fault::new(grown_at, Action::Join, Target::Any) });
+    let cut = Fault::new(at, Action::Partition, Target::Named(founders.clone()));
+    scenario.faults.push(cut.lasting(draw.between(1.5, 5.0)));
+    // One founder may miss the growth, and so believe in the small roster with an honest disk.
+    let is_one_stale = scenario.nodes > 2 && draw.percent(40);
+    if is_one_stale {
+        let cut = Fault::new(grown_at - 0.1, Action::Partition, Target::Named(vec![scenario.nodes - 1]));
+        scenario.faults.push(cut.lasting(at - grown_at + 0.2));
+    }
+    // Those that lose their anchors too stay a minority of the founders, since the promises assume that.
+    let mut unanchored = (scenario.nodes - 1) / 2;
+    for &founder in &founders[..scenario.nodes - usize::from(is_one_stale)] {
+        let action = draw.pick(&[Action::Rollback, Action::Rollback, Action::Rollback, Action::OldCopy, Action::Wipe]);
+        let with_anchors = unanchored > 0 && action != Action::OldCopy && draw.percent(40);
+        unanchored -= usize::from(with_anchors);
+        let loss = Fault::new(at, action, Target::Named(vec![founder])).lasting(draw.between(0.0, 0.5));
+        scenario.faults.push(Fault { with_anchors, ..loss });
+    }
+}
+
+/// Some nodes fall behind, others restart on old folders, and those that are left go away.
+pub(super) fn beside_laggards(draw: &mut Draw, scenario: &mut Scenario) {
+    for _ in 0..3 {
+        let (at, lag) = (draw.moment(scenario), draw.between(0.2, 0.6));
+        let minority = |at, action, nodes| Fault { count: Some(Count::Minority), ..Fault::new(at, action, nodes) };
+        scenario.faults.extend([
+            minority(at, Action::Partition, Target::Follower).lasting(lag + 0.01),
+            minority(at + lag, Action::OldCopy, Target::Unharmed).lasting(draw.between(0.0, 0.1)),
+            minority(at + lag, Action::Pause, Target::Unharmed).lasting(draw.between(1.0, 2.5)),
+        ]);
+    }
+}
+
+/// The drawn wipes and rollbacks take whole machines back, anchors and all.
+pub(super) fn of_whole_machines(_: &mut Draw, scenario: &mut Scenario) {
+    let grows = scenario.faults.iter().any(|fault| fault.action == Action::Join);
+    for fault in &mut scenario.faults {
+        // In a roster that has since grown, a wipe that follows a rollback would pass the minority unnoticed.
+        fault.with_anchors |= fault.action == Action::Rollback || (fault.action == Action::Wipe && !grows);
+    }
+}
+
+/// A candidate gets one promise and is cut off. The promiser forgets, and helps to elect a leader that the first
+/// cannot hear. Then the first reaches a node that missed that leader's blocks.
+pub(super) fn behind_an_unheard_rival(draw: &mut Draw, scenario: &mut Scenario) {
+    if scenario.nodes != 5 || scenario.links.delay_ms[1] > 10.0 {
+        return;
+    }
+    (scenario.settings.old_images_max, scenario.faults) = (Some(1), vec![]);
+    for round in 1..(scenario.seconds / 3.0) as u32 {
+        let (at, mut nodes) = (f64::from(round) * 3.0, Vec::from_iter(0..scenario.nodes));
+        nodes.shuffle(&mut draw.0);
+        let named = |range: std::ops::Range<usize>| Target::Named(nodes[range].to_vec());
+        let (forgetful, bystander, rest) = (named(0..1), named(1..2), named(2..5));
+        let on = |event: &str, action, nodes, from: Option<&Target>, lasts| Fault {
+            on: Some(event.into()),
+            from: from.cloned(),
+            ..Fault::new(at, action, nodes).lasting(lasts)
+        };
+        scenario.faults.extend([
+            Fault::new(at, Action::PowerLoss, Target::Leader).lasting(0.01),
+            on("pledged", Action::Partition, Target::Trigger, Some(&rest), 1.0),
+            on("pledged", Action::Clog, Target::Trigger, Some(&bystander), draw.between(0.45, 0.59)),
+            Fault { with_anchors: true, ..on("promised", Action::Rollback, forgetful, None, 0.001) },
+            on("elected", Action::Partition, Target::Trigger, Some(&bystander), 0.5),
+            Fault { lasts: None, ..on("elected", Action::Reset, Target::Trigger, Some(&bystander), 0.0) },
+        ]);
+    }
+}
