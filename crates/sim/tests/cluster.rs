@@ -97,7 +97,6 @@ fn restarts_beside_a_dead_member_need_no_operator() {
         ("one-dead-one-restart", "restart_verified"),
         ("two-restart-beside-a-dead-one", "restart_verified"),
         ("power-cut-with-one-dead", "fence_raised"),
-        ("joiner-beside-a-dead-member", "node_evicted"),
     ];
     for (name, counter) in cases {
         let scenario = Scenario::load(&folder("cases").join(format!("{name}.toml"))).unwrap();
@@ -105,6 +104,14 @@ fn restarts_beside_a_dead_member_need_no_operator() {
         assert_reached(&sweep, &[counter]);
         assert!(!sweep.reached.contains_key("vouched"), "{name}");
     }
+}
+
+#[test]
+fn a_newcomer_beside_a_dead_member_is_never_needed_for_a_majority() {
+    let scenario = Scenario::load(&folder("cases").join("joiner-beside-a-dead-member.toml")).unwrap();
+    let sweep = simulation().scenario(scenario).check(0..3);
+    assert_reached(&sweep, &["node_evicted"]);
+    assert!(!sweep.reached.contains_key("stepped_down"));
 }
 
 /// Each case, and the counters that show that it did what its name says.

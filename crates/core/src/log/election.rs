@@ -210,6 +210,7 @@ impl Campaign {
     pub fn prepare(&mut self, cx: &mut Context, store: &mut Store, own: Vec<Piece>, within_us: Micros) {
         let term = self.highest.max(store.promised()).next(cx.rng.random());
         store.promise(term);
+        cx.debug("pledged", format!("round {}", term.round()));
         (self.phase, self.within_us, self.deadline_us) = (Phase::Pledging(term), within_us, cx.mono_us() + SYNCING_US);
         (self.have, self.tally.pieces) = Holdings::of(store.checkpoint(), own);
         self.tally.saved = self.have.through;
@@ -225,7 +226,6 @@ impl Campaign {
         if let Phase::Pledging(term) = self.phase
             && store.synced.promised >= term
         {
-            cx.debug("pledged", format!("round {}", term.round()));
             self.tally.since_us = cx.mono_us();
             self.enter(cx, store, Phase::Collecting { term, enough_us: None });
         }

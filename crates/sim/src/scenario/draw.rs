@@ -40,7 +40,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("small machines", 25, hardware::small_machines),
     ("sites", 15, hardware::sites),
     ("unheard rival", 15, old_copies::behind_an_unheard_rival),
-    ("old copies of a small roster", 12, old_copies::into_a_small_roster),
+    ("old copies of a small roster", 15, old_copies::into_a_small_roster),
     ("old copies beside laggards", 8, old_copies::beside_laggards),
     ("old images of whole machines", 40, old_copies::of_whole_machines),
     ("cut between two sets", 20, cuts::between_two_sets),

@@ -156,12 +156,18 @@ impl World<'_> {
         let (lost, old_images) = (self.health.lost_disks(), self.scenario.settings.old_images_max);
         let is_fair = |members| 2 * lost < members && lost <= rules::old_images_max(members, old_images);
         let is_fair_now = is_fair(self.health.members().max(2 * lost + 1));
-        let machine = &mut self.machines[node];
-        machine.is_outgrown = fault.beyond_minority;
-        machine.disk.roll_back(random, fault.with_anchors, |members, escapes| match fault.beyond_minority {
-            true => members > 0 && !is_fair(members),
-            // Before the founding there is no roster to return to.
-            false => members == 0 || !escapes || fault.action == Action::OldCopy || (is_fair(members) && is_fair_now),
+        let connected = self.network.well_connected((0..self.machines.len()).collect());
+        for other in (0..self.machines.len()).filter(|other| *other == node || !connected.contains(other)) {
+            self.machines[other].is_outgrown |= fault.beyond_minority;
+        }
+        self.machines[node].disk.roll_back(random, fault.with_anchors, |members, escapes| {
+            match fault.beyond_minority {
+                true => members > 0 && !is_fair(members),
+                // Before the founding there is no roster to return to.
+                false => {
+                    members == 0 || !escapes || fault.action == Action::OldCopy || (is_fair(members) && is_fair_now)
+                }
+            }
         });
     }
 

@@ -33,7 +33,7 @@ pub(super) struct Machine {
     /// Whether packets to the machine vanish, rather than being refused.
     pub dark: bool,
     pub full_since: Option<Micros>,
-    /// Whether its disk went back to a roster in which it is no minority.
+    /// Whether it may be part of a fork: it was cut off, or yet to come, when a disk went back beyond the promises.
     pub is_outgrown: bool,
 }
 
@@ -114,7 +114,7 @@ impl World<'_> {
             retired: false,
             dark: false,
             full_since: None,
-            is_outgrown: false,
+            is_outgrown: self.machines.iter().any(|machine| machine.is_outgrown),
         });
         self.network.add_machine(node % self.scenario.zones);
         self.health.add_node();

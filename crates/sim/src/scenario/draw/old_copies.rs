@@ -9,9 +9,11 @@ pub(super) fn into_a_small_roster(draw: &mut Draw, scenario: &mut Scenario) {
     if scenario.nodes > 4 {
         return;
     }
-    let (grown_at, joiners) = (draw.between(2.1, 4.5), scenario.nodes + draw.pick(&[1, 2, 3]));
-    let (at, founders) = (draw.between(grown_at + 1.0, grown_at + 6.0), Vec::from_iter(0..scenario.nodes));
-    scenario.faults.retain(|fault| fault.at > at + 1.0);
+    let (grown_at, joiners) = (draw.between(4.1, 6.5), scenario.nodes + draw.pick(&[1, 2, 3]));
+    let (at, founders) = (draw.between(grown_at + 1.0, grown_at + 3.0), Vec::from_iter(0..scenario.nodes));
+    scenario.faults.retain(|fault| fault.at > at + 3.0);
+    // Some client is to ask a founder.
+    (scenario.traffic.writers, scenario.clients.at_leader) = (5, 0.0);
     scenario
         .faults
         .push(Fault { count: Some(Count::Exactly(joiners)), ..Fault::new(grown_at, Action::Join, Target::Any) });
@@ -63,6 +65,8 @@ pub(super) fn behind_an_unheard_rival(draw: &mut Draw, scenario: &mut Scenario) 
         return;
     }
     (scenario.settings.old_images_max, scenario.faults) = (Some(1), vec![]);
+    // What a new leader sends first then leaves after the fault that its election sets off.
+    scenario.machines.takeover_ms = 1;
     for round in 1..(scenario.seconds / 3.0) as u32 {
         let (at, mut nodes) = (f64::from(round) * 3.0, Vec::from_iter(0..scenario.nodes));
         nodes.shuffle(&mut draw.0);
@@ -79,7 +83,6 @@ pub(super) fn behind_an_unheard_rival(draw: &mut Draw, scenario: &mut Scenario) 
             on("pledged", Action::Clog, Target::Trigger, Some(&bystander), draw.between(0.45, 0.59)),
             Fault { with_anchors: true, ..on("promised", Action::Rollback, forgetful, None, 0.001) },
             on("elected", Action::Partition, Target::Trigger, Some(&bystander), 0.5),
-            Fault { lasts: None, ..on("elected", Action::Reset, Target::Trigger, Some(&bystander), 0.0) },
         ]);
     }
 }
