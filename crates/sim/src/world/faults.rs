@@ -44,7 +44,8 @@ impl World<'_> {
     pub(super) fn spring_traps(&mut self, node: usize, event: &str) {
         let faults = &self.scenario.faults;
         for index in self.faults.traps.extract_if(.., |&mut index| faults[index].on.as_deref() == Some(event)) {
-            self.stage.after(0, Due::Fault { index, trigger: Some(node) });
+            // What the node has sent in this step is then under way, and a reset loses it.
+            self.stage.after(1, Due::Fault { index, trigger: Some(node) });
         }
     }
 
@@ -156,8 +157,7 @@ impl World<'_> {
         let (lost, old_images) = (self.health.lost_disks(), self.scenario.settings.old_images_max);
         let is_fair = |members| 2 * lost < members && lost <= rules::old_images_max(members, old_images);
         let is_fair_now = is_fair(self.health.members().max(2 * lost + 1));
-        let connected = self.network.well_connected((0..self.machines.len()).collect());
-        for other in (0..self.machines.len()).filter(|other| *other == node || !connected.contains(other)) {
+        for other in (0..self.machines.len()).filter(|&other| other == node || !self.health.duty.is_connected(other)) {
             self.machines[other].is_outgrown |= fault.beyond_minority;
         }
         self.machines[node].disk.roll_back(random, fault.with_anchors, |members, escapes| {

@@ -65,8 +65,6 @@ pub(super) fn behind_an_unheard_rival(draw: &mut Draw, scenario: &mut Scenario) 
         return;
     }
     (scenario.settings.old_images_max, scenario.faults) = (Some(1), vec![]);
-    // What a new leader sends first then leaves after the fault that its election sets off.
-    scenario.machines.takeover_ms = 1;
     for round in 1..(scenario.seconds / 3.0) as u32 {
         let (at, mut nodes) = (f64::from(round) * 3.0, Vec::from_iter(0..scenario.nodes));
         nodes.shuffle(&mut draw.0);
@@ -82,7 +80,8 @@ pub(super) fn behind_an_unheard_rival(draw: &mut Draw, scenario: &mut Scenario) 
             on("pledged", Action::Partition, Target::Trigger, Some(&rest), 1.0),
             on("pledged", Action::Clog, Target::Trigger, Some(&bystander), draw.between(0.45, 0.59)),
             Fault { with_anchors: true, ..on("promised", Action::Rollback, forgetful, None, 0.001) },
-            on("elected", Action::Partition, Target::Trigger, Some(&bystander), 0.5),
+            Fault { lasts: None, ..on("elected", Action::Reset, bystander.clone(), Some(&Target::Unharmed), 0.0) },
+            on("elected", Action::Partition, bystander, Some(&Target::Unharmed), 0.6),
         ]);
     }
 }
