@@ -65,17 +65,19 @@ pub(super) fn behind_an_unheard_rival(draw: &mut Draw, scenario: &mut Scenario) 
         return;
     }
     (scenario.settings.old_images_max, scenario.faults) = (Some(1), vec![]);
+    let mut nodes = Vec::from_iter(0..scenario.nodes);
+    nodes[1..].shuffle(&mut draw.0);
+    let named = |range: std::ops::Range<usize>| Target::Named(nodes[range].to_vec());
     for round in 1..(scenario.seconds / 3.0) as u32 {
-        let (at, mut nodes) = (f64::from(round) * 3.0, Vec::from_iter(0..scenario.nodes));
-        nodes.shuffle(&mut draw.0);
-        let named = |range: std::ops::Range<usize>| Target::Named(nodes[range].to_vec());
-        let (forgetful, bystander, rest) = (named(0..1), named(1..2), named(2..5));
+        let (at, rest, bystander, forgetful) = (f64::from(round) * 3.0, named(0..3), named(3..4), named(4..5));
         let on = |event: &str, action, nodes, from: Option<&Target>, lasts| Fault {
             on: Some(event.into()),
             from: from.cloned(),
             ..Fault::new(at, action, nodes).lasting(lasts)
         };
         scenario.faults.extend([
+            // A node whose disk has just been full lets the others bid first.
+            Fault::new(at - 0.6, Action::DiskFull, named(3..5)).lasting(0.25),
             Fault::new(at, Action::PowerLoss, Target::Leader).lasting(0.01),
             on("pledged", Action::Partition, Target::Trigger, Some(&rest), 1.0),
             on("pledged", Action::Clog, Target::Trigger, Some(&bystander), draw.between(0.45, 0.59)),
