@@ -57,6 +57,7 @@ pub struct Succession {
     deferred: BTreeMap<NodeId, (Micros, u64, usize, RosterVersion)>,
     /// Each rival is yielded to once, since it may be unable to win.
     yielded: BTreeSet<NodeId>,
+    best_rival: Option<(usize, NodeId)>,
     /// Until then it asks for no promises, since a rival of better rank may be about to.
     held_until_us: Micros,
     /// What it tells a candidate once that is synced.
@@ -191,6 +192,7 @@ impl Succession {
         (self.bids, self.late_bids, self.was_promised_late, self.promises) = (0, 0, false, 0);
         (self.campaign, self.owed, self.obstacle, self.survey) = (None, None, None, None);
         self.yielded.clear();
+        self.best_rival = None;
     }
 
     pub fn on_peer_lost(&mut self, voter: &mut Voter, node: NodeId) {
@@ -238,6 +240,7 @@ impl Succession {
         cx.send(from, Message::Probed(Probed { token, testimony, promised, checkpoint, roster }));
 
         if from != cx.me && self.yielded.insert(from) {
+            self.best_rival = Some(self.best_rival.map_or((rank, from), |best| best.min((rank, from))));
             self.yield_to(voter, (rank, from));
         }
     }
@@ -261,7 +264,16 @@ impl Succession {
 
     pub fn on_probed(&mut self, voter: &mut Voter, from: NodeId, probed: Probed) {
         if let Some(campaign) = &mut self.campaign {
-            campaign.on_probed(voter.cx, voter.store, from, probed);
+            let was_ready = campaign.ready_us().is_some();
+            let mandate = campaign.on_probed(voter.cx, voter.store, from, probed);
+            // Restarted nodes all wait for the same last answers, so a rival of better rank needs its head start anew.
+            if let Some(ready_us) = campaign.ready_us().filter(|_| !was_ready && mandate != Mandate::Voters)
+                && self.best_rival.is_some_and(|rival| rival < (campaign.rank, voter.cx.me))
+            {
+                let turn_us = voter.cx.allow(TURN) * (campaign.rank.min(EAGER_RANKS) as Micros) / 2;
+                self.held_until_us = ready_us + YIELD_US + 2 * voter.store.sync_us + turn_us;
+                campaign.deadline_us = campaign.deadline_us.max(self.held_until_us + 1);
+            }
         }
     }
 

@@ -179,10 +179,10 @@ impl Campaign {
         self.tally.lost.insert(node);
     }
 
-    pub fn on_probed(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, probed: Probed) {
-        let Phase::Probing { token, enough_us } = &mut self.phase else { return };
+    pub fn on_probed(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, probed: Probed) -> Mandate {
+        let Phase::Probing { token, enough_us } = &mut self.phase else { return Mandate::None };
         if probed.token != *token {
-            return;
+            return Mandate::None;
         }
         if let Some(roster) = probed.roster {
             store.adopt(cx, roster, probed.checkpoint);
@@ -190,12 +190,14 @@ impl Campaign {
         self.highest = self.highest.max(probed.promised);
         self.probed.insert(from, probed.testimony);
         let roster = store.roster().filter(|roster| may_lead(roster, cx.me));
-        *enough_us = match roster.map_or(Mandate::None, |roster| self.probed.mandate(cx, roster)) {
+        let mandate = roster.map_or(Mandate::None, |roster| self.probed.mandate(cx, roster));
+        *enough_us = match mandate {
             Mandate::None => None,
             Mandate::Most => enough_us.or(Some(cx.mono_us() + cx.allow(STRAGGLERS))),
             Mandate::Everyone | Mandate::Voters => Some(cx.mono_us()),
         };
         self.deadline_us = self.deadline_us.max(enough_us.map_or(0, |enough_us| enough_us + 1));
+        mandate
     }
 
     /// If this bid needs promises from nearly everyone, how many rounds have had no winner. The slowest disk then sets the

@@ -54,6 +54,8 @@ pub struct Store {
     cluster: String,
     vouched: bool,
     pub synced: Synced,
+    /// What the last append took.
+    pub sync_us: Micros,
     /// The first roster in which this run of the node was a voter.
     first_vote: Option<RosterVersion>,
     offset: u64,
@@ -76,6 +78,7 @@ impl Store {
             vouched: false,
             // What was read may have come from the page cache, so it is written again before it is relied on.
             synced: Synced::default(),
+            sync_us: 0,
             first_vote: None,
             offset: 0,
             queue: vec![],
@@ -229,7 +232,7 @@ impl Store {
 
     /// Gives the attempts that are now synced, each with its term.
     pub fn on_appended(&mut self, cx: &mut Context, outcome: Result<(), String>) -> Vec<(Term, u64)> {
-        let Some(Appending { at, record, acks, synced, .. }) = self.appending.take() else { return vec![] };
+        let Some(Appending { at, since_us, record, acks, synced }) = self.appending.take() else { return vec![] };
         if let Err(error) = outcome {
             self.on_failure(cx, &error);
             // After a failed sync the file's end is unknown, so nothing more goes there.
@@ -242,6 +245,7 @@ impl Store {
         }
         self.budget.on_synced(cx);
         (self.offset, self.synced) = (at.offset + at.len, synced);
+        self.sync_us = cx.since(since_us);
         self.state.anchors.on_synced();
         self.state.take_stock(at, &record);
         self.state.locker.on_synced(cx);

@@ -346,6 +346,10 @@ impl World<'_> {
 
     pub(super) fn on_call(&mut self, node: usize, id: RequestId, call: Call) {
         let machine = &self.machines[node];
+        // What a fork tells its clients is beyond the promises. What it does to the real cluster is not.
+        if machine.is_outgrown {
+            return self.respond(id, Response::Lost);
+        }
         match machine
             .process
             .as_ref()
