@@ -1,19 +1,20 @@
 //! Runs one reactor on inputs that the caller supplies, with no engine.
 
 use crate::author::reactor::Moment;
-use crate::graph::Setup;
-use crate::live::{Board, Live, SlotNames, Wires};
+use crate::formula::Formula;
+use crate::graph::{Passing, Setup};
+use crate::live::{Board, Live, Role, SlotNames, Wires};
 use crate::runner::{Call, Outcome, Runner};
 use crate::time::BY_CLOCKS;
-use crate::{Graph, GraphError, Reading, SignalId, Value, WaveTime};
+use crate::{Change, Graph, GraphError, SetAside, SignalId, Value, WaveTime};
 
 /// One input in one wave.
 #[derive(Clone, Copy, Debug)]
 pub struct Seen<'a> {
     /// At the end of the wave.
     pub value: &'a Value,
-    /// A source's updates, in order. Ignored for a reactor, whose update is its value if that changed.
-    pub updates: &'a [Reading<Value>],
+    /// A source's updates and revisions, in order, or what a reactor has [passed on](Instance::passed_on).
+    pub changes: &'a [Change<Value>],
 }
 
 /// One reactor on its own. Call [`start`](Self::start) once, and then [`step`](Self::step) for each wave.
@@ -23,7 +24,10 @@ pub struct Instance {
     runner: Runner,
     board: Board,
     input_names: Vec<String>,
+    roles: Vec<Role>,
     slots: Vec<u32>,
+    passing: Passing,
+    passed: Vec<Change<Value>>,
     value: Value,
 }
 
@@ -31,22 +35,44 @@ impl Graph {
     /// # Panics
     /// If the signal is a source.
     pub fn instance(&self, reactor: SignalId) -> Instance {
-        let inputs = self.inputs(reactor).iter().map(|&input| (self.name(input).to_owned(), self.is_source(input)));
-        Instance::new(self.name(reactor), self.setup(reactor).clone(), self.wiring(reactor), inputs)
+        let (setup, inputs) = (self.setup(reactor), self.inputs(reactor));
+        let ports = setup.kind.ports_for(inputs.len()).expect("the graph is checked");
+        let inputs = inputs.iter().zip(ports).map(|(&input, port)| {
+            let formula = port.reads_past.then(|| Formula::of(self, input)).flatten();
+            (self.name(input).to_owned(), Role::of(self, input), formula)
+        });
+        let mut instance = Instance::new(self.name(reactor), setup.clone(), self.wiring(reactor), inputs);
+        (instance.passing, instance.board.room) = (self.passing(reactor), self.room());
+        instance
     }
 }
 
 impl Instance {
-    /// Each input is a name, and whether it is a source.
-    pub(crate) fn new(name: &str, setup: Setup, wiring: u32, inputs: impl Iterator<Item = (String, bool)>) -> Self {
-        let (input_names, inputs): (_, Vec<_>) =
-            inputs.map(|(name, is_source)| (name, Live::new(Value::Int(0), is_source))).unzip();
-        let (runner, slots) = (Runner::new(&setup, wiring), (0..inputs.len() as u32).collect());
+    /// Each input is a name, a role, and its formula if it is read over time.
+    pub(crate) fn new(
+        name: &str,
+        setup: Setup,
+        wiring: u32,
+        inputs: impl Iterator<Item = (String, Role, Option<Formula>)>,
+    ) -> Self {
+        let mut board = Board { room: crate::limits::room(1), ..Board::default() };
+        let (mut input_names, mut roles, mut slots) = (Vec::new(), Vec::new(), Vec::new());
+        for (slot, (name, role, formula)) in (0..).zip(inputs) {
+            board.signals.push(Live::new(Value::Int(0), role));
+            board.formulas.extend(formula.map(|formula| (slot, formula)));
+            input_names.push(name);
+            roles.push(role);
+            slots.push(slot);
+        }
+        let runner = Runner::new(&setup, wiring);
         Self {
             name: name.to_owned(),
             setup,
             runner,
-            board: Board { signals: inputs, ..Board::default() },
+            board,
+            roles,
+            passing: Passing { own: true, sources: false },
+            passed: Vec::new(),
             input_names,
             slots,
             value: Value::Error("not started".into()),
@@ -55,7 +81,7 @@ impl Instance {
 
     /// The evaluation before the first wave, on each input's first value.
     pub fn start<'a>(&mut self, values: impl IntoIterator<Item = &'a Value>) -> &Value {
-        self.load(values.into_iter().map(|value| Seen { value, updates: &[] }));
+        self.load(values.into_iter().map(|value| Seen { value, changes: &[] }), false);
         self.end_wave();
         self.run(&[], Moment::START);
         &self.value
@@ -69,7 +95,9 @@ impl Instance {
         time: impl Into<WaveTime>,
         inputs: impl IntoIterator<Item = Seen<'a>>,
     ) -> &Value {
-        let (time, changed) = (time.into(), self.load(inputs));
+        let time = time.into();
+        let changed = self.load(inputs, time.clocks.is_none());
+        self.passed.clear();
         let is_due =
             self.runner.wake_ms().is_some_and(|wake_ms| time.is_due(wake_ms)) || self.runner.is_stale(&self.value);
         if is_due || !changed.is_empty() {
@@ -80,18 +108,22 @@ impl Instance {
     }
 
     /// Gives the inputs that have news.
-    fn load<'a>(&mut self, inputs: impl IntoIterator<Item = Seen<'a>>) -> Vec<u32> {
+    fn load<'a>(&mut self, inputs: impl IntoIterator<Item = Seen<'a>>, has_old_rules: bool) -> Vec<u32> {
         let (mut changed, mut inputs) = (Vec::new(), inputs.into_iter());
         for &slot in &self.slots {
             let seen = inputs.next().unwrap_or_else(|| panic!("{} was given too few inputs", self.name));
             let live = &mut self.board.signals[slot as usize];
-            let updates = if live.is_source { seen.updates } else { &[] };
-            live.update_count = updates.len() as u32;
-            if live.set(seen.value.clone()) || live.update_count > 0 {
+            let role = self.roles[slot as usize];
+            live.role = if has_old_rules && role == Role::Increments { Role::Values } else { role };
+            if role.is_source() {
+                live.update_count = seen.changes.iter().filter(|change| change.is_new()).count() as u32;
+            }
+            if live.set(seen.value.clone()) || !seen.changes.is_empty() {
                 changed.push(slot);
             }
-            updates.iter().for_each(|reading| self.board.log(slot, reading.clone()));
+            seen.changes.iter().for_each(|change| _ = self.board.pass(slot, change.clone()));
         }
+        self.board.has_dates = !has_old_rules;
         assert!(inputs.next().is_none(), "{} was given too many inputs", self.name);
         changed
     }
@@ -99,7 +131,8 @@ impl Instance {
     fn run(&mut self, changed: &[u32], moment: Moment) {
         let (board, names, slots) = (&self.board, &self.input_names, &self.slots);
         let wires = Wires { board, names, slots, changed, first_edge: 0, has_errors: true };
-        let mut call = Call { wires, moment, shown: &self.value, other: None };
+        let passed = self.passing.open(&wires, moment, &mut self.passed);
+        let mut call = Call { wires, moment, shown: &self.value, other: None, passed };
         match self.runner.run(&mut call) {
             Outcome::Same => {}
             Outcome::Int(int) => self.value = Value::Int(int),
@@ -114,6 +147,15 @@ impl Instance {
 
     pub fn value(&self) -> &Value {
         &self.value
+    }
+
+    /// The dated changes that it passed on in the last step.
+    pub fn passed_on(&self) -> &[Change<Value>] {
+        &self.passed
+    }
+
+    pub fn set_aside(&self) -> Option<&SetAside> {
+        self.runner.set_aside()
     }
 
     /// The time, of waves or of the clocks, from which it wants to run without news.

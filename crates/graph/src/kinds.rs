@@ -46,6 +46,7 @@ pub(crate) struct Kind {
     pub version: u32,
     pub ports: Vec<Port>,
     pub output: ValueType,
+    pub has_increments: bool,
     pub codec: Codec,
     pub tune: fn(&serde_json::Value, Codec) -> Result<Arc<dyn Recipe>>,
 }
@@ -190,7 +191,16 @@ impl Kind {
         R::Inputs::describe(&mut ports);
         let tune = |json: &_, codec| Ok(Arc::new(Tuned::<R>::new(parse_params(json)?, codec)?) as Arc<dyn Recipe>);
         let (rust_type, version, output) = (TypeId::of::<R>(), R::VERSION, R::Output::TYPE);
-        Self { name: name.to_owned(), rust_type, version, ports, output, codec: Codec::of::<R>(), tune }
+        Self {
+            name: name.to_owned(),
+            rust_type,
+            version,
+            ports,
+            output,
+            has_increments: R::HAS_INCREMENTS,
+            codec: Codec::of::<R>(),
+            tune,
+        }
     }
 
     /// Of its inputs and its output.

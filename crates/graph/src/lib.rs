@@ -30,17 +30,21 @@
 //! [`Engine`], and checkers use [`Instance`].
 
 mod append;
+mod aside;
 mod author;
 mod dating;
 mod engine;
 mod error;
 mod exact;
 mod folded;
+mod formula;
 mod graph;
 mod instance;
 mod kinds;
 mod live;
+mod memory;
 mod runner;
+mod series;
 mod spec;
 pub mod standard;
 mod state;
@@ -50,11 +54,14 @@ mod zones;
 
 #[doc(hidden)]
 pub use append::append;
+pub use aside::{Aside, Cause, SetAside};
 pub use author::builder::{Feeds, GraphBuilder, Signal, WiresTo};
+pub use author::change::{Amount, Change};
 pub use author::data::{Custom, Data, ValueType};
 pub use author::harness::Harness;
+pub use author::history::{History, Shift};
 pub use author::per_input::PerInput;
-pub use author::ports::{Input, Inputs, Level, Levels, Ports, Tally, Updates, View, reads};
+pub use author::ports::{Input, Inputs, Level, Levels, Ports, Tally, Timeline, Updates, View, reads};
 pub use author::reactor::{Error, Reactor, Result, Wave};
 pub use author::view::{InputView, InputsView, Reading};
 pub use dating::check_at_ms;
@@ -74,6 +81,6 @@ pub use instance::{Instance, Seen};
 pub use kinds::Kinds;
 #[doc(hidden)]
 pub use kinds::{Code, check_code};
-pub use spec::{GraphSpec, Merge, Origin, ReactorSpec, SourceSpec};
+pub use spec::{GraphSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};
 pub use time::{Clocks, WaveTime};
 pub use value::{SignalId, Update, Value};

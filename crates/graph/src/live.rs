@@ -1,6 +1,8 @@
 //! A signal during a wave. The engine and a lone instance both fill these in, and views read them.
 
-use crate::{Reading, Value};
+use crate::formula::Formula;
+use crate::{Amount, Change, Graph, Merge, SignalId, Value};
+use std::collections::BTreeMap;
 
 const NONE: u32 = u32::MAX;
 
@@ -10,13 +12,50 @@ pub struct Board {
     pub signals: Vec<Live>,
     /// Each stands for sources that are read by the same lists of [`Tally`](crate::Tally).
     pub tallies: Vec<Tallied>,
-    /// The updates to those sources whose readers want each one, chained by source.
+    /// For each tally, the part of its sum that has dates.
+    pub amounts: Vec<Vec<Amount<i64>>>,
+    /// The changes of those sources whose readers want each one, and those that reactors pass on, chained by signal.
     pub log: Vec<Logged>,
+    /// False only if no date counts in this wave.
+    pub has_dates: bool,
+    /// By slot, for the inputs that are read over time.
+    pub(crate) formulas: BTreeMap<u32, Formula>,
+    /// See [`Wave::room`](crate::Wave::room).
+    pub room: usize,
 }
 
 pub struct Logged {
-    reading: Reading<Value>,
+    change: Change<Value>,
     next: u32,
+}
+
+/// What a signal's updates are.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    /// Those of a `last` or `sum_by_key` source.
+    Readings,
+    /// Those of a `sum` source.
+    Events,
+    /// A reactor's new values.
+    Values,
+    /// What a reactor passes on.
+    Increments,
+}
+
+impl Role {
+    pub fn of(graph: &Graph, id: SignalId) -> Self {
+        match graph.is_source(id) {
+            true if graph.merge(id) == Merge::Sum => Self::Events,
+            true => Self::Readings,
+            false if graph.setup(id).kind.has_increments => Self::Increments,
+            false => Self::Values,
+        }
+    }
+
+    #[inline]
+    pub fn is_source(self) -> bool {
+        matches!(self, Self::Readings | Self::Events)
+    }
 }
 
 /// Some updates of one wave. The sum is of ints and bools.
@@ -35,27 +74,54 @@ impl Tallied {
 }
 
 impl Board {
-    /// Keeps an update to a source for [`Board::readings`].
-    pub fn log(&mut self, slot: u32, reading: Reading<Value>) {
+    /// Keeps a change for [`Board::logged`].
+    pub fn log(&mut self, slot: u32, change: Change<Value>) {
         let (signal, place) = (&mut self.signals[slot as usize], self.log.len() as u32);
         match self.log.get_mut(signal.last_logged as usize) {
             Some(last) => last.next = place,
             None => signal.first_logged = place,
         }
         signal.last_logged = place;
-        self.log.push(Logged { reading, next: NONE });
+        self.log.push(Logged { change, next: NONE });
+    }
+
+    /// Keeps a change that a reactor passes on, and tells whether it is the first.
+    pub fn pass(&mut self, slot: u32, change: Change<Value>) -> bool {
+        let signal = &mut self.signals[slot as usize];
+        let is_first = signal.first_logged == NONE;
+        signal.update_count += u32::from(signal.role == Role::Increments && change.is_new());
+        self.has_dates = true;
+        self.log(slot, change);
+        is_first
+    }
+
+    /// Adds a reading's change to a tally. Neighbours with one date, as in most batches, make one amount.
+    #[inline(always)]
+    pub fn tally(&mut self, tally: u32, change: &Change<Value>) {
+        let (amounts, tally) = (&mut self.amounts[tally as usize], &mut self.tallies[tally as usize]);
+        let [old, new] = [&change.old, &change.new].map(|value| value.as_ref().map_or(0, as_int));
+        tally.count += u64::from(change.is_new());
+        tally.sum += i128::from(new) - i128::from(old);
+        let amount = |value, is_taken_back| Amount { at_ms: change.at_ms, value, is_taken_back };
+        let last = amounts.last_mut().filter(|last| last.at_ms == change.at_ms && !last.is_taken_back);
+        match (last, new.checked_sub(old)) {
+            (Some(last), Some(step)) if last.value.checked_add(step).is_some() => last.value += step,
+            (_, Some(step)) => amounts.push(amount(step, false)),
+            (_, None) => amounts.extend([amount(old, true), amount(new, false)]),
+        }
     }
 
     #[inline]
-    pub fn readings<'a>(&'a self, signal: &'a Live) -> impl Iterator<Item = Reading<&'a Value>> {
-        let is_own = !signal.is_source && signal.has_changed && !signal.value.is_error();
+    pub fn logged<'a>(&'a self, signal: &Live) -> impl Iterator<Item = &'a Change<Value>> + use<'a> {
         let next = |entry: &&Logged| self.log.get(entry.next as usize);
-        let logged = std::iter::successors(self.log.get(signal.first_logged as usize), next);
-        is_own.then(|| Reading::new(&signal.value)).into_iter().chain(logged.map(|Logged { reading, .. }| Reading {
-            value: &reading.value,
-            key: reading.key,
-            at_ms: reading.at_ms,
-        }))
+        std::iter::successors(self.log.get(signal.first_logged as usize), next).map(|entry| &entry.change)
+    }
+
+    /// The signal's own changes, unless its update is its new value.
+    #[inline]
+    pub fn changes<'a>(&'a self, signal: &Live) -> impl Iterator<Item = &'a Change<Value>> + use<'a> {
+        let is_logged = signal.role != Role::Values;
+        self.logged(signal).take_while(move |_| is_logged).filter(|change| change.origin.is_none())
     }
 
     #[inline]
@@ -69,7 +135,7 @@ impl Board {
     #[inline]
     pub fn update_sum(&self, slot: u32) -> i128 {
         match self.signals.get(slot as usize) {
-            Some(signal) if signal.is_source => self.logged_sum(signal),
+            Some(signal) if signal.role != Role::Values => self.logged_sum(signal),
             Some(signal) => i128::from(as_int(&signal.value) * i64::from(signal.has_changed)),
             None => self.tallies[slot as usize - self.signals.len()].sum,
         }
@@ -77,7 +143,8 @@ impl Board {
 
     #[inline(never)]
     fn logged_sum(&self, source: &Live) -> i128 {
-        self.readings(source).map(|reading| i128::from(as_int(reading.value))).sum()
+        let int = |value: &Option<Value>| i128::from(value.as_ref().map_or(0, as_int));
+        self.changes(source).map(|change| int(&change.new) - int(&change.old)).sum()
     }
 }
 
@@ -87,7 +154,7 @@ pub struct Live {
     pub update_count: u32,
     first_logged: u32,
     last_logged: u32,
-    pub is_source: bool,
+    pub role: Role,
     has_changed: bool,
     pub value: Value,
     /// Valid while `has_changed`.
@@ -95,9 +162,20 @@ pub struct Live {
 }
 
 impl Live {
-    pub fn new(value: Value, is_source: bool) -> Self {
+    pub fn new(value: Value, role: Role) -> Self {
         let (first_logged, last_logged, previous) = (NONE, NONE, Value::Int(0));
-        Self { update_count: 0, first_logged, last_logged, is_source, has_changed: false, value, previous }
+        Self { update_count: 0, first_logged, last_logged, role, has_changed: false, value, previous }
+    }
+
+    #[inline]
+    pub fn has_changed(&self) -> bool {
+        self.has_changed
+    }
+
+    /// The update of a reactor whose updates are its new values.
+    #[inline]
+    pub fn new_value(&self) -> Option<&Value> {
+        Some(&self.value).filter(|value| self.role == Role::Values && self.has_changed && !value.is_error())
     }
 
     #[inline]
@@ -110,7 +188,7 @@ impl Live {
         if self.value == value {
             return false;
         }
-        self.update_count |= u32::from(!self.is_source);
+        self.update_count |= u32::from(self.role == Role::Values);
         let replaced = std::mem::replace(&mut self.value, value);
         if !self.has_changed {
             (self.previous, self.has_changed) = (replaced, true);
@@ -126,7 +204,7 @@ impl Live {
         };
         *previous = std::mem::replace(value, int);
         self.has_changed = *previous != int;
-        self.update_count |= u32::from(self.has_changed & !self.is_source);
+        self.update_count |= u32::from(self.has_changed & (self.role == Role::Values));
         Some(self.has_changed)
     }
 
@@ -164,6 +242,18 @@ pub struct Wires<'a> {
 }
 
 impl Wires<'_> {
+    /// Copies the changes of the sources upstream, each marked with its source.
+    #[inline(never)]
+    pub(crate) fn pass_sources(&self, passed: &mut Vec<Change<Value>>) {
+        for slot in self.changed.iter().map(|&edge| self.slots[(edge - self.first_edge) as usize]) {
+            let signal = &self.board.signals[slot as usize];
+            let own = signal.role.is_source().then(|| crate::formula::name_hash(self.names.name(slot)));
+            let marked =
+                |change: &Change<Value>| Some(Change { origin: Some(change.origin.or(own)?), ..change.clone() });
+            passed.extend(self.board.logged(signal).filter_map(marked));
+        }
+    }
+
     /// Splits off the first inputs.
     #[inline]
     pub(crate) fn take(&mut self, count: usize) -> Self {

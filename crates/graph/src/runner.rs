@@ -1,12 +1,12 @@
 //! One reactor with its type erased: running it, catching its panics, and saving it.
 
 use crate::append::append;
-use crate::author::reactor::Moment;
+use crate::author::reactor::{Moment, Passed};
 use crate::error::excerpt;
 use crate::graph::Setup;
 use crate::live::Wires;
 use crate::state::{Codec, Form, NEW_KIND};
-use crate::{Data, Error, Ports, Reactor, Result, Value, Wave};
+use crate::{Data, Error, Ports, Reactor, Result, SetAside, Value, Wave};
 use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::cell::Cell;
@@ -30,6 +30,7 @@ pub(crate) trait Recipe: Send + Sync {
 pub(crate) trait Body: Send {
     fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome;
     fn save(&self, out: &mut Vec<u8>) -> Result<()>;
+    fn set_aside(&self) -> Option<&SetAside>;
 }
 
 /// One run of a reactor.
@@ -40,6 +41,8 @@ pub(crate) struct Call<'a> {
     pub shown: &'a Value,
     /// Filled in for [`Outcome::Other`].
     pub other: Option<Result<Value>>,
+    /// Takes what it passes on, if some reader needs that.
+    pub passed: Option<&'a mut Passed>,
 }
 
 /// It fits two registers. Passing a whole `Result<Value>` up took longer than most reactors do.
@@ -125,7 +128,8 @@ impl<'a> Stored<'a> {
 
     fn load<R: Reactor>(&self, codec: Codec) -> Result<R> {
         if self.version != R::VERSION {
-            return Err(Error::new(format!("it is of version {}, not {}: {NEW_KIND}", self.version, R::VERSION)));
+            let refusal = || Error::new(format!("it is of version {}, not {}: {NEW_KIND}", self.version, R::VERSION));
+            return R::upgrade(self.version, self.bytes).unwrap_or_else(|| Err(refusal()));
         }
         codec.load(&self.form, self.bytes)
     }
@@ -145,16 +149,20 @@ pub(crate) fn migration<Old: Reactor, New: Reactor>(convert: fn(Old) -> Result<N
 impl<R: Reactor> Body for Typed<R> {
     fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome {
         let outcome = guarded(|| {
-            let wave = &mut Wave { moment: call.moment, params: &*self.params, wake_ms };
+            let (passed, room) = (call.passed.take(), call.wires.board.room);
+            let wave = &mut Wave { moment: call.moment, params: &*self.params, wake_ms, passed, room };
             let output = self.state.react(R::Inputs::view(call.wires), wave)?;
-            let is_old = call.moment.time.clocks.is_none() && !call.moment.is_start;
-            Ok(match if is_old { output.into_old_value() } else { output.into_value() }? {
+            Ok(match if wave.has_old_rules() { output.into_old_value() } else { output.into_value() }? {
                 value if value == *call.shown => Outcome::Same,
                 Value::Int(int) => Outcome::Int(int),
                 value => call.give(Ok(value)),
             })
         });
         outcome.unwrap_or_else(|error| call.give(Err(error)))
+    }
+
+    fn set_aside(&self) -> Option<&SetAside> {
+        self.state.set_aside()
     }
 
     fn save(&self, out: &mut Vec<u8>) -> Result<()> {
@@ -229,6 +237,10 @@ impl Runner {
         out.truncate(start);
         append(out, &Form::Quarantined(cause)).expect("text encodes");
         outcome
+    }
+
+    pub fn set_aside(&self) -> Option<&SetAside> {
+        guarded(|| Ok(self.body.as_ref().ok().and_then(|body| body.set_aside()))).ok()?
     }
 
     pub fn wake_ms(&self) -> Option<u64> {

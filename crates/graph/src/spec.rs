@@ -32,6 +32,44 @@ pub struct SourceSpec {
     /// Null stands for 0, false or the type's default.
     #[serde(default, skip_serializing_if = "serde_json::Value::is_null")]
     pub initial: serde_json::Value,
+    /// These three are its [`SourceOptions`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub remember: Option<u32>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub ahead_ms: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub starts_empty: bool,
+}
+
+/// How a source treats readings, and the lack of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SourceOptions {
+    /// How many readings of each key it remembers. The default depends on the size of the graph.
+    pub remember: Option<u32>,
+    /// It takes readings this far in advance, and holds them until their time.
+    pub ahead_ms: u64,
+    /// It has no value until its first update.
+    pub starts_empty: bool,
+}
+
+impl SourceSpec {
+    /// With the default options.
+    pub fn new(name: impl Into<String>, value_type: &str, merge: Merge, initial: serde_json::Value) -> Self {
+        let (name, value_type) = (name.into(), value_type.to_owned());
+        Self { name, value_type, merge, initial, remember: None, ahead_ms: 0, starts_empty: false }
+    }
+
+    pub fn options(&self) -> SourceOptions {
+        SourceOptions { remember: self.remember, ahead_ms: self.ahead_ms, starts_empty: self.starts_empty }
+    }
+
+    pub fn set_options(&mut self, options: SourceOptions) {
+        SourceOptions { remember: self.remember, ahead_ms: self.ahead_ms, starts_empty: self.starts_empty } = options;
+    }
+}
+
+fn is_default<T: Default + PartialEq>(field: &T) -> bool {
+    *field == T::default()
 }
 
 fn int() -> String {

@@ -118,7 +118,7 @@ fn mutate(graph: &Graph, spec: &mut GraphSpec, new_name: String, random: &mut Ra
 }
 
 fn source(name: String) -> SourceSpec {
-    SourceSpec { name, value_type: "int".into(), merge: Merge::Sum, initial: 7.into() }
+    SourceSpec::new(name, "int", Merge::Sum, 7.into())
 }
 
 fn reactor(name: String, kind: &str, inputs: Vec<String>) -> ReactorSpec {

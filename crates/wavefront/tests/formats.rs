@@ -43,8 +43,8 @@ fn graph(rating: i64) -> Value {
 
 fn batch(seq: u64) -> Value {
     let mut updates: Vec<_> = (0..8).map(|key| json!({"source": "meter", "key": key, "value": seq})).collect();
-    // The fixture's three batches have times that only a repeat may still have.
-    let at_ms = if seq <= 3 { seq } else { wavefront_graph::limits::AT_MS_MIN };
+    // The fixture's three batches have times that only a repeat may still have. Later ones are dated after the upgrade.
+    let at_ms = if seq <= 3 { seq } else { jiff::Timestamp::now().as_millisecond() as u64 + 30_000 };
     updates
         .extend([json!({"source": "ratio", "value": 0.25, "at_ms": at_ms}), json!({"source": "open", "value": true})]);
     updates.into()

@@ -32,7 +32,7 @@ fn late_resent_and_future_readings_count_right_across_the_loss_of_the_leader() {
     write(1, &[(900, now_ms - 9000), (990, now_ms - 8000), (20, now_ms - 7000)]);
     cluster.kill(leader);
     write(2, &[(20, now_ms - 7000), (950, now_ms - 8500)]);
-    assert_eq!(node.values("meter,used,peak,bill"), json!({"meter": 20, "used": 120, "peak": 990, "bill": 5760}));
+    assert_eq!(node.values("meter,used,peak,bill"), json!({"meter": 20, "used": 120, "peak": 990, "bill": 5720}));
     write(3, &[(30, now_ms + 86_400_000), (40, now_ms - 6000)]);
     assert_eq!(node.values("meter,used"), json!({"meter": 40, "used": 140}));
 

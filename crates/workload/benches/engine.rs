@@ -13,6 +13,7 @@ const RUN_TIME: Duration = Duration::from_millis(600);
 /// The traffic is drawn beforehand, and played again and again.
 const UPDATES_DRAWN: usize = 2_000_000;
 const WAVES_DRAWN: usize = 1000;
+const START_MS: u64 = 1_800_000_000_000;
 
 fn main() {
     let chosen: Vec<_> = std::env::args().filter_map(|name| Shape::named(&name)).collect();
@@ -37,10 +38,14 @@ fn play(shape: Shape, load: f64, wave_ms: u64) {
     let (start, running) = (Instant::now(), AtomicU32::new(0));
     let (mut wave, mut updates) = (0, 0);
     for writes in waves.iter().cycle().take_while(|_| start.elapsed() < RUN_TIME) {
-        let at_ms = is_dated.then_some(wave * wave_ms);
-        writes.iter().for_each(|&(slot, key, value)| engine.write(slot, key.into(), Value::Int(value.into()), at_ms));
         (wave, updates) = (wave + 1, updates + writes.len() as u64);
-        engine.run(wave, wave * wave_ms, &running, &mut |id, value| _ = black_box((id, value)));
+        let time_ms = START_MS + wave * wave_ms;
+        let at_ms = is_dated.then_some(time_ms - wave_ms);
+        engine.begin(wave, time_ms);
+        for &(slot, key, value) in writes {
+            engine.write(slot, key.into(), Value::Int(value.into()), at_ms, 0);
+        }
+        engine.run(&running, &mut |id, value| _ = black_box((id, value)));
     }
     let ns = start.elapsed().as_nanos() as f64;
     let (saved, saving) = timed(|| engine.pack(&AtomicU32::new(0)).unwrap());

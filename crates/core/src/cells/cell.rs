@@ -3,6 +3,7 @@
 use super::record::Record;
 use crate::job::Progress;
 use crate::plan::CellId;
+use crate::program::codec::News;
 use crate::program::{Contents, batch, codec};
 use crate::wire::Slice;
 use crate::{Program, Wave};
@@ -102,17 +103,21 @@ impl Cell {
         work_ns: &mut u64,
     ) -> Record {
         let (upstream, shares) = frames.split_at(self.upstream.min(frames.len()));
+        self.engine.begin(wave, share.time);
         [&share.bytes].into_iter().chain(shares).for_each(|share| self.take_share(share));
-        for (signal, value) in upstream.iter().flat_map(|frame| codec::changes(frame)) {
+        for (signal, news) in upstream.iter().flat_map(|frame| codec::news(frame)) {
             let slot = self.engine.slot(signal).expect("a frame holds only what its cell reads");
-            self.engine.import(slot, value);
+            match news {
+                News::Value(value) => self.engine.import(slot, value),
+                News::Dated(change) => self.engine.import_change(slot, *change),
+            }
         }
         *work_ns += WORK_NS_PER_BYTE * frames.iter().chain([&share.bytes]).map(Bytes::len).sum::<usize>() as u64;
 
         let (graph, exports) = (self.program.graph(), &self.exports);
         let [downstream @ .., reactors, sources] = &mut self.parts[..] else { unreachable!("there are two at least") };
         progress.wave.store(wave, Relaxed);
-        self.engine.run(wave, share.time, &progress.reactor, &mut |signal, value| {
+        self.engine.run(&progress.reactor, &mut |signal, value| {
             if graph.is_source(signal) {
                 return codec::put_change(sources, signal, value);
             }
@@ -122,6 +127,11 @@ impl Cell {
                 codec::put_change(&mut downstream[part], signal, value);
             }
         });
+        for (signal, change) in self.engine.passed_on() {
+            for &part in exports.get(signal).into_iter().flatten() {
+                codec::put_dated(&mut downstream[part], *signal, change);
+            }
+        }
         while let Some(signal) = self.fresh.pop() {
             let value = self.engine.value(signal).expect("a cell's fresh signals are its own");
             codec::put_change(if graph.is_source(signal) { sources } else { reactors }, signal, value);
@@ -138,12 +148,13 @@ impl Cell {
             };
             let mut updates = batch::updates(run.updates);
             let mut ahead = updates.clone();
-            self.engine.warm(std::iter::from_fn(|| Some(slots[ahead.next_int()?.0])));
+            let ahead = std::iter::from_fn(|| ahead.next_int());
+            self.engine.warm(ahead.map(|(place, key, _, at_ms)| (slots[place], key, at_ms)));
             while let Some((place, key, int, at_ms)) = updates.next_int() {
                 self.engine.write_int(slots[place], key, int, at_ms);
             }
             for update in updates {
-                self.engine.write(slots[update.place], update.key, update.value, update.at_ms);
+                self.engine.write(slots[update.place], update.key, update.value, update.at_ms, update.revision);
             }
         }
     }

@@ -133,18 +133,19 @@ impl Evaluator {
             }
         }
         bench.work_ns += WORK_NS_PER_WAVE;
+        self.engine.begin(block.wave, block.time());
         for run in batch::entries(&block.batches).flat_map(|entry| batch::runs(entry.runs)) {
             let Some(slots) = self.feeds.get(run.route as usize).filter(|slots| !slots.is_empty()) else { continue };
             bench.work_ns += WORK_NS_PER_BYTE * run.updates.len() as u64;
             for update in batch::updates(run.updates) {
                 if let Some(slot) = slots[update.place] {
-                    self.engine.write(slot, update.key, update.value, update.at_ms);
+                    self.engine.write(slot, update.key, update.value, update.at_ms, update.revision);
                 }
             }
         }
         let graph = self.graph().clone();
         bench.progress.wave.store(block.wave, Relaxed);
-        self.engine.run(block.wave, block.time(), &bench.progress.reactor, &mut |signal, _| {
+        self.engine.run(&bench.progress.reactor, &mut |signal, _| {
             bench.work_ns += graph.cost_hint_ns(signal);
             changed(signal);
         });

@@ -2,7 +2,7 @@
 //! them, and a cell feeds them to its engine without building anything in between.
 
 use std::sync::Arc;
-use wavefront_graph::{SignalId, Value};
+use wavefront_graph::{Change, SignalId, Value};
 
 const TAG_BITS: u32 = 3;
 const INT: u64 = 0;
@@ -11,6 +11,8 @@ const FALSE: u64 = 2;
 const TRUE: u64 = 3;
 const JSON: u64 = 4;
 const ERROR: u64 = 5;
+/// Only between cells.
+const DATED: u64 = 6;
 
 #[inline]
 pub fn put_varint(out: &mut Vec<u8>, mut number: u64) {
@@ -65,6 +67,34 @@ pub fn put_change(out: &mut Vec<u8>, signal: SignalId, value: &Value) {
 pub fn changes(bytes: &[u8]) -> impl Iterator<Item = (SignalId, Value)> {
     let mut reader = Reader(bytes);
     std::iter::from_fn(move || reader.value().map(|(label, value)| (SignalId(label as u32), value)))
+}
+
+/// What a cell hears of a reactor upstream.
+pub enum News {
+    Value(Value),
+    /// A change that the reactor passes on.
+    Dated(Box<Change<Value>>),
+}
+
+pub fn put_dated(out: &mut Vec<u8>, signal: SignalId, change: &Change<Value>) {
+    put_varint(out, u64::from(signal.0) << TAG_BITS | DATED);
+    wavefront_graph::append(out, change).expect("numbers and values encode");
+}
+
+/// Reads what [`put_change`] and [`put_dated`] wrote.
+#[inline]
+pub fn news(bytes: &[u8]) -> impl Iterator<Item = (SignalId, News)> {
+    let mut reader = Reader(bytes);
+    std::iter::from_fn(move || {
+        if u64::from(*reader.0.first()?) % (1 << TAG_BITS) != DATED {
+            return reader.value().map(|(label, value)| (SignalId(label as u32), News::Value(value)));
+        }
+        let (signal, change) = (SignalId((reader.varint()? >> TAG_BITS) as u32), postcard::take_from_bytes(reader.0));
+        change.ok().map(|(change, rest)| {
+            reader.0 = rest;
+            (signal, News::Dated(change))
+        })
+    })
 }
 
 /// Copies the changes of the wanted signals as they are, and neighbours together.

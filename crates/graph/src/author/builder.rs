@@ -1,6 +1,8 @@
 //! Graphs written in Rust, where a wrong wire does not compile.
 
-use crate::{Data, Graph, GraphError, GraphSpec, Input, Inputs, Kinds, Merge, Reactor, ReactorSpec, SourceSpec};
+use crate::{
+    Data, Graph, GraphError, GraphSpec, Input, Inputs, Kinds, Merge, Reactor, ReactorSpec, SourceOptions, SourceSpec,
+};
 use serde::Serialize;
 use std::any::{TypeId, type_name};
 use std::marker::PhantomData;
@@ -85,14 +87,25 @@ impl GraphBuilder {
 
     /// A source that starts from 0, false or its type's default.
     pub fn source<T: Data>(&mut self, name: impl Into<String>, merge: Merge) -> Signal<T> {
-        self.source_from(name, merge, T::default())
+        self.source_with(name, merge, SourceOptions::default())
+    }
+
+    pub fn source_with<T: Data>(&mut self, name: impl Into<String>, merge: Merge, options: SourceOptions) -> Signal<T> {
+        let mut source = SourceSpec::new(name, T::TYPE.name(), merge, serde_json::Value::Null);
+        source.set_options(options);
+        self.add_source(source)
     }
 
     pub fn source_from<T: Data>(&mut self, name: impl Into<String>, merge: Merge, initial: T) -> Signal<T> {
         let name = name.into();
         let initial = initial.into_value().and_then(|value| Ok(serde_json::to_value(value.as_json())?));
         let initial = self.or_note(initial.map_err(|error| GraphError::about("source", &name, error)));
-        self.spec.sources.push(SourceSpec { name: name.clone(), value_type: T::TYPE.name().into(), merge, initial });
+        self.add_source(SourceSpec::new(name, T::TYPE.name(), merge, initial))
+    }
+
+    fn add_source<T>(&mut self, source: SourceSpec) -> Signal<T> {
+        let name = source.name.clone();
+        self.spec.sources.push(source);
         self.signal(name)
     }
 

@@ -1,8 +1,10 @@
 //! What the author of a reactor sees.
 
 pub mod builder;
+pub mod change;
 pub mod data;
 pub mod harness;
+pub mod history;
 pub mod per_input;
 pub mod ports;
 pub mod reactor;

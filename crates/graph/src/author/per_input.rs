@@ -1,10 +1,10 @@
 //! State that belongs to one input of a list.
 
 use super::ports::reads::EachInput;
+use crate::formula::name_hash;
 use crate::{Data, InputsView, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// A field for a reactor that keeps something for each input. It follows inputs by name when the graph changes.
 #[derive(Default, Serialize, Deserialize)]
@@ -19,9 +19,13 @@ impl<S: Clone + Default> PerInput<S> {
     pub fn of<T: Data, R: EachInput, P>(&mut self, inputs: &InputsView<T, R>, wave: &Wave<P>) -> &mut [S] {
         if wave.inputs_are_new() {
             let old: BTreeMap<_, _> = self.name_hashes.drain(..).zip(self.states.drain(..)).collect();
-            self.name_hashes.extend(inputs.iter().map(|input| xxh3_64(input.name().as_bytes()).to_le_bytes()));
+            self.name_hashes.extend(inputs.iter().map(|input| name_hash(input.name()).to_le_bytes()));
             self.states.extend(self.name_hashes.iter().map(|hash| old.get(hash).cloned().unwrap_or_default()));
         }
         &mut self.states
+    }
+
+    pub(crate) fn map<U>(self, convert: impl FnMut(S) -> U) -> PerInput<U> {
+        PerInput { name_hashes: self.name_hashes, states: self.states.into_iter().map(convert).collect() }
     }
 }

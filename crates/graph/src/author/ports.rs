@@ -11,6 +11,8 @@ pub struct Input<T, R = reads::All>(PhantomData<(T, R)>);
 pub struct Inputs<T, R = reads::All>(PhantomData<(T, R)>);
 /// One input, of which only the value is read.
 pub type Level<T> = Input<T, reads::ValueOnly>;
+/// One input whose value is read as of any time, with a [`History`](crate::History).
+pub type Timeline<T> = Input<T, reads::OverTime>;
 /// Inputs of which only the values are read.
 pub type Levels<T> = Inputs<T, reads::ValueOnly>;
 /// Inputs of which only the updates are read.
@@ -26,6 +28,7 @@ pub mod reads {
     pub trait Reads: 'static {
         const VALUE: bool;
         const EACH_UPDATE: bool;
+        const PAST: bool = false;
     }
 
     #[diagnostic::on_unimplemented(message = "this input's value is not available: declare it as `Input` or `Inputs`")]
@@ -58,6 +61,15 @@ pub mod reads {
         UpdatesOnly: false, true, [EachUpdate, Sum, EachInput];
         TallyOnly: false, false, [Sum];
     }
+
+    pub enum OverTime {}
+    impl Reads for OverTime {
+        const VALUE: bool = true;
+        const EACH_UPDATE: bool = false;
+        const PAST: bool = true;
+    }
+    impl Value for OverTime {}
+    impl EachInput for OverTime {}
 }
 
 /// One declared input or list of inputs.
@@ -67,13 +79,14 @@ pub struct Port {
     pub is_list: bool,
     pub reads_value: bool,
     pub reads_each_update: bool,
+    pub reads_past: bool,
 }
 
 impl Port {
     fn new<T: Data, R: Reads>(is_list: bool) -> Self {
         // The engine tallies ints only, so floats are summed from the updates themselves.
         let reads_each_update = R::EACH_UPDATE || (!R::VALUE && T::TYPE == f64::TYPE);
-        Self { value_type: T::TYPE, is_list, reads_value: R::VALUE, reads_each_update }
+        Self { value_type: T::TYPE, is_list, reads_value: R::VALUE, reads_each_update, reads_past: R::PAST }
     }
 
     /// Whether the engine may give it one tally in place of many sources.

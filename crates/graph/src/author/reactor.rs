@@ -1,7 +1,7 @@
 //! The trait that every reactor implements.
 
 use crate::time::BY_CLOCKS;
-use crate::{Data, Ports, View, WaveTime};
+use crate::{Aside, Cause, Change, Data, Ports, SetAside, Value, View, WaveTime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fmt;
@@ -22,7 +22,10 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
     /// each other's state. To keep the state, see [`Kinds::migration`](crate::Kinds::migration).
     const VERSION: u32 = 0;
 
-    /// Runs once at the start, and then in each wave in which an input has an update or a wake-up is due.
+    /// Whether its readers get what it [passes on](Wave::pass_on) as its updates, in place of its new values.
+    const HAS_INCREMENTS: bool = false;
+
+    /// Runs once at the start, and then in each wave in which an input has an update or a revision, or a wake-up is due.
     /// An error or a panic becomes the signal's value until the next run.
     fn react(&mut self, inputs: View<'_, Self::Inputs>, wave: &mut Wave<'_, Self::Params>) -> Result<Self::Output>;
 
@@ -35,6 +38,17 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
     fn cost_ns(_params: &Self::Params, inputs: usize) -> u64 {
         40 + 4 * inputs as u64
     }
+
+    /// The readings that it has [set aside](Wave::set_aside), for clients to list.
+    fn set_aside(&self) -> Option<&SetAside> {
+        None
+    }
+
+    /// Lets a standard kind read what an earlier release of Wavefront saved, in postcard, under a lower `VERSION`.
+    #[doc(hidden)]
+    fn upgrade(_version: u32, _state: &[u8]) -> Option<Result<Self>> {
+        None
+    }
 }
 
 /// The wave in which a reactor runs, and the reactor's params.
@@ -42,7 +56,12 @@ pub struct Wave<'a, P = ()> {
     pub(crate) moment: Moment,
     pub(crate) params: &'a P,
     pub(crate) wake_ms: &'a mut Option<u64>,
+    /// `None` if no reader needs it.
+    pub(crate) passed: Option<&'a mut Passed>,
+    pub(crate) room: usize,
 }
+
+pub(crate) type Passed = Vec<Change<Value>>;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Moment {
@@ -104,7 +123,43 @@ impl<'a, P> Wave<'a, P> {
     pub fn cancel_wake(&mut self) {
         *self.wake_ms = None;
     }
+
+    /// Whether some reader needs what [`pass_on`](Self::pass_on) is given.
+    #[inline]
+    pub fn is_passing_on(&self) -> bool {
+        self.passed.is_some()
+    }
+
+    /// Tells readers such as `so_far` when the output's growth took place. Pass on all of a wave's growth or none, in
+    /// the output's type. What does not fit a value is left out, and counts as of the wave.
+    pub fn pass_on<T: Data + Clone>(&mut self, change: impl Into<Change<T>>) {
+        if let Some(passed) = &mut self.passed {
+            passed.extend(change.into().try_map(|value| value.clone().into_value()));
+        }
+    }
+
+    /// How many past prices, amounts or periods one reactor should keep. It depends on the size of the graph.
+    #[inline]
+    pub fn room(&self) -> usize {
+        self.room
+    }
+
+    /// Lists a reading that the reactor cannot count, since it has forgotten what that needs.
+    pub fn set_aside(&self, list: &mut SetAside, key: u64, at_ms: u64, value: impl Data) {
+        /// The list takes a small part of the room.
+        const SHARE: usize = 128;
+        let value = value.into_value().unwrap_or_else(|error| Value::Error(error.cause));
+        list.push(Aside { wave: self.number(), key, at_ms, value, cause: Cause::Forgotten }, self.room / SHARE);
+    }
+
+    /// True in a wave that was logged in format 1, whose values must stay as that version computed them.
+    #[inline]
+    pub(crate) fn has_old_rules(&self) -> bool {
+        self.moment.time.clocks.is_none() && !self.moment.is_start
+    }
 }
+
+const MISSING: &str = "no value, for lack of a reading";
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -125,6 +180,16 @@ impl Error {
     #[cold]
     pub fn overflow() -> Self {
         Self::new("overflow: the result does not fit 64 bits")
+    }
+
+    /// There is no reading to show. Unlike other errors, `sum_known` leaves it out.
+    #[cold]
+    pub fn missing() -> Self {
+        Self::new(MISSING)
+    }
+
+    pub(crate) fn is_missing(value: &Value) -> bool {
+        matches!(value, Value::Error(cause) if cause.ends_with(MISSING))
     }
 
     pub(crate) fn passed_on(cause: Arc<str>) -> Self {

@@ -1,8 +1,9 @@
 //! What a reactor sees of its inputs in one wave.
 
 use super::ports::reads::{self, Reads};
-use crate::live::{Board, Live, SlotNames, Wires};
-use crate::{Data, Error, ExactSum, Number, Result, Value};
+use crate::formula::Formula;
+use crate::live::{Board, Live, Role, SlotNames, Wires};
+use crate::{Amount, Change, Data, Error, Number, Result, Value};
 use std::marker::PhantomData;
 
 /// An update with all that its writer said about it. A reactor's update has key 0 and no time.
@@ -19,7 +20,7 @@ impl<T> Reading<T> {
         Self { value, key: 0, at_ms: None }
     }
 
-    /// `at_ms`, unless it lies too far after the wave's time to be believed. Such a reading counts as undated.
+    /// `at_ms`, unless it lies more than a second after the wave's time.
     pub fn trusted_at_ms(&self, wave_time_ms: u64) -> Option<u64> {
         self.at_ms.filter(|&at_ms| at_ms <= wave_time_ms.saturating_add(crate::limits::CLOCK_LEAD_MS_MAX))
     }
@@ -47,7 +48,7 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         self.names.name(self.slot)
     }
 
-    /// How many updates it has in this wave. A reactor's change to an error counts as one.
+    /// How many updates it has in this wave. A revision is none, and a reactor's change to an error is one.
     #[inline]
     pub fn update_count(&self) -> u64 {
         self.signal.update_count.into()
@@ -77,7 +78,7 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         T::from_value(self.signal.previous())
     }
 
-    /// The values of this wave's updates, in the order written. A change to an error has none.
+    /// The values of this wave's updates, in the order written. A resend, a revision and a change to an error have none.
     pub fn updates(&self) -> impl Iterator<Item = T> + use<'a, T, R>
     where
         R: reads::EachUpdate,
@@ -90,16 +91,72 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     where
         R: reads::EachUpdate,
     {
-        self.board.readings(self.signal).map(|Reading { value, key, at_ms }| {
-            let value = T::from_value(value).unwrap_or_else(|error| panic!("an update does not read back: {error}"));
-            Reading { value, key, at_ms }
-        })
+        self.all_changes().filter_map(Change::into_reading)
     }
+
+    /// This wave's updates and revisions, in the order written.
+    pub fn changes(&self) -> impl Iterator<Item = Change<T>> + use<'a, T, R>
+    where
+        R: reads::EachUpdate,
+    {
+        let has_dates = self.board.has_dates;
+        self.all_changes().map(move |change| Change { at_ms: change.at_ms.filter(|_| has_dates), ..change })
+    }
+
+    /// With dates even in a wave of format 1, in which they do not count.
+    fn all_changes(&self) -> impl Iterator<Item = Change<T>> + use<'a, T, R> {
+        let own = self.signal.new_value().map(|value| Reading::new(read_back(T::from_value(value))).into());
+        own.into_iter().chain(self.board.changes(self.signal).map(typed))
+    }
+
+    /// What a running total has grown by in this wave, by date. It is empty unless some of that has a date.
+    pub fn growth(&self) -> impl Iterator<Item = Amount<T>> + use<'a, T, R> {
+        let (board, signal) = (self.board, self.signal);
+        let own = move || board.logged(signal).filter(|change| change.origin.is_none());
+        // A source's changes are kept only if some reader in the same engine asks for them.
+        let is_total = !signal.role.is_source() || (signal.role == Role::Events && R::EACH_UPDATE);
+        let is_dated = board.has_dates && is_total && own().any(|change| change.at_ms.is_some());
+        own().take_while(move |_| is_dated).map(typed).flat_map(Change::amounts)
+    }
+
+    /// Whether it has no value for lack of readings, as opposed to any other error.
+    pub fn is_missing(&self) -> bool {
+        Error::is_missing(&self.signal.value)
+    }
+
+    pub(crate) fn signal(&self) -> &'a Live {
+        self.signal
+    }
+
+    pub(crate) fn logged(&self) -> impl Iterator<Item = &'a Change<Value>> + use<'a, T, R> {
+        self.board.logged(self.signal)
+    }
+
+    #[inline]
+    pub(crate) fn formula(&self) -> Option<&'a Formula> {
+        self.board.formulas.get(&self.slot)
+    }
+}
+
+impl<T: Data> InputView<'_, T, reads::OverTime> {
+    /// The earliest time for which a later wave can change its value, given the time of this one.
+    #[inline]
+    pub fn open_from_ms(&self, wave_time_ms: u64) -> u64 {
+        self.formula().map_or(wave_time_ms, |formula| if formula.leaves().next().is_some() { 0 } else { u64::MAX })
+    }
+}
+
+fn typed<T: Data>(change: &Change<Value>) -> Change<T> {
+    read_back(change.try_map(T::from_value))
+}
+
+fn read_back<T>(read: Result<T>) -> T {
+    read.unwrap_or_else(|error| panic!("an update does not read back: {error}"))
 }
 
 fn check<R: Reads>(signal: &Live) -> Result<()> {
     match &signal.value {
-        Value::Error(cause) if R::VALUE || !signal.is_source => Err(Error::passed_on(cause.clone())),
+        Value::Error(cause) if R::VALUE || !signal.role.is_source() => Err(Error::passed_on(cause.clone())),
         _ => Ok(()),
     }
 }
@@ -137,7 +194,7 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         self.changed_slots().map(|slot| self.wires.board.update_count(slot)).sum()
     }
 
-    /// The exact sum of this wave's updates.
+    /// The exact sum of this wave's updates, and of what its revisions add.
     #[inline]
     pub fn update_sum(&self) -> T::Sum
     where
@@ -148,10 +205,53 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         T::sum_of_tally(|| self.changed_slots().map(|slot| self.wires.board.update_sum(slot)).sum()).unwrap_or_else(
             || {
                 let mut sum = T::Sum::default();
-                InputsView::<T>::new(self.wires).updates().for_each(|update| sum.add(update));
+                let changes = InputsView::<T>::new(self.wires).changes();
+                changes.flat_map(Change::amounts).for_each(|amount| amount.add_to(&mut sum));
                 sum
             },
         )
+    }
+
+    /// Visits the part of [`update_sum`](Self::update_sum) that has dates, and gives the sum of the rest.
+    /// Ints of one date may come as one amount.
+    #[inline]
+    pub fn split_sum(&self, mut dated: impl FnMut(Amount<T>)) -> T::Sum
+    where
+        T: Number,
+        R: reads::Sum,
+    {
+        let (board, mut sum) = (self.wires.board, self.update_sum());
+        if !board.has_dates {
+            return sum;
+        }
+        let mut each = |amount: Amount<T>| {
+            amount.undone().add_to(&mut sum);
+            dated(amount);
+        };
+        for slot in self.changed_slots().map(|slot| slot as usize) {
+            let Some(signal) = board.signals.get(slot) else {
+                for &Amount { at_ms, value, is_taken_back } in &board.amounts[slot - board.signals.len()] {
+                    each(Amount { at_ms, value: T::from_int(value), is_taken_back });
+                }
+                continue;
+            };
+            board
+                .changes(signal)
+                .filter(|it| it.at_ms.is_some())
+                .map(typed)
+                .flat_map(Change::amounts)
+                .for_each(&mut each);
+        }
+        sum
+    }
+
+    /// How many earlier updates this wave takes back with nothing in their place, as a `register` may.
+    #[inline]
+    pub fn withdrawn_count(&self) -> u64 {
+        let board = self.wires.board;
+        let signals =
+            self.changed_slots().take_while(|_| board.has_dates).filter_map(|at| board.signals.get(at as usize));
+        signals.flat_map(|signal| board.changes(signal)).filter(|change| change.new.is_none()).count() as u64
     }
 
     /// Passes on the first input's error, if any has one. See [`InputView::check`].
@@ -210,5 +310,13 @@ impl<'a, T: Data, R: reads::EachInput> InputsView<'a, T, R> {
         R: reads::EachUpdate,
     {
         self.changed().flat_map(|input| input.readings())
+    }
+
+    /// This wave's updates and revisions, input by input.
+    pub fn changes(&self) -> impl Iterator<Item = Change<T>> + use<'a, T, R>
+    where
+        R: reads::EachUpdate,
+    {
+        self.changed().flat_map(|input| input.changes())
     }
 }

@@ -1,24 +1,29 @@
 //! Lays out an engine for a part of a graph, and starts each signal from its saved state or from scratch.
 
-use super::{DateTable, Engine, Inlet, Marks, Owned, SignalState, Source};
+use super::source::Restored;
+use super::{Engine, Inlet, Marks, Owned, SignalState, Source};
 use crate::author::ports::Port;
 use crate::author::reactor::Moment;
+use crate::formula::Formula;
 use crate::graph::partition::{Classes, Partition};
 use crate::graph::tables::Lists;
-use crate::live::{Board, Live, Tallied};
+use crate::live::{Board, Live, Role, Tallied};
 use crate::runner::Runner;
-use crate::{Error, Graph, GraphError, Result, SignalId, Value};
+use crate::{Change, Error, Graph, GraphError, Result, SignalId, Value};
 use indexmap::IndexSet;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 type Saved<'a> = &'a mut dyn FnMut(SignalId) -> Option<SignalState>;
+/// By slot.
+type Pasts = BTreeMap<u32, Vec<Change<Value>>>;
 
 impl Engine {
     /// Holds the `owned` signals, every source that they read, and the values of the other reactors that they read.
     ///
-    /// `saved` is asked at most once for a signal. Without a saved state, a source starts from `initial` and a reactor
+    /// Without a saved state, a source starts from `initial` and a reactor
     /// is evaluated once with no updates. States may come from an older graph: a reactor whose inputs or params differ
     /// keeps its state and runs in the next wave. A state of another kind is migrated or refused.
     pub fn new(graph: Arc<Graph>, owned: &[SignalId], saved: Saved) -> Result<Self, GraphError> {
@@ -38,6 +43,7 @@ impl Engine {
         let owned = sorted(owned.to_vec());
         let mut engine = Self::lay_out(graph, &owned);
         let mut states: Vec<_> = engine.ids.iter().map(|&id| saved(id)).collect();
+        let pasts = engine.recall_pasts(&states, saved)?;
         engine.evaluate_unsaved_imports(&owned, &mut states, saved)?;
         for (slot, state) in states.into_iter().enumerate() {
             let id = engine.ids[slot];
@@ -47,7 +53,7 @@ impl Engine {
                 Some(import) if !is_owned => Ok(import.value),
                 _ => {
                     running.store(id.0, Ordering::Relaxed);
-                    let started = engine.start_reactor(slot, state);
+                    let started = engine.start_reactor(slot, state, &pasts);
                     running.store(u32::MAX, Ordering::Relaxed);
                     started
                 }
@@ -91,8 +97,9 @@ impl Engine {
         }
 
         let (mut edge_slots, mut edge_reactors, mut reactors) = (Vec::new(), Vec::new(), Vec::new());
+        let mut formulas = BTreeMap::new();
         for (place, &id) in owned_reactors.iter().enumerate() {
-            let wake_edge = edge_slots.len() as u32;
+            let (wake_edge, passing) = (edge_slots.len() as u32, graph.passing(id));
             let mut tallies = tallies_of.get(place).iter().map(|tally| ids.len() as u32 + tally);
             edge_slots.push(u32::MAX);
             for (input, port) in ported(&graph, id) {
@@ -103,9 +110,12 @@ impl Engine {
                 }
                 let slot = slot_of(input);
                 edge_slots.push(slot as u32);
+                if port.reads_past && !formulas.contains_key(&(slot as u32)) {
+                    formulas.extend(Formula::of(&graph, input).map(|formula| (slot as u32, formula)));
+                }
                 let Some(inlet) = inlets.get_mut(slot) else { continue };
                 inlet.is_watched = true;
-                inlet.is_logged |= port.reads_each_update;
+                inlet.is_logged |= port.reads_each_update || port.reads_past || passing.sources;
                 if port.reads_value && !sources[slot].is_read() {
                     sources[slot] = Source::new(graph.source_setup(input));
                 }
@@ -113,20 +123,29 @@ impl Engine {
             edge_reactors.resize(edge_slots.len(), place as u32);
             let runner = Runner::new(graph.setup(id), graph.wiring(id));
             let (slot, end_edge) = (slot_of(id) as u32, edge_slots.len() as u32);
-            reactors.push(Owned { runner, id, slot, wake_edge, end_edge, errors: 0, trail: 0 });
+            reactors.push(Owned { runner, id, slot, wake_edge, end_edge, errors: 0, trail: 0, passing });
         }
         let edges = edge_slots.iter().zip(0..).filter(|(slot, _)| **slot != u32::MAX);
-        let signals = ids.iter().map(|&id| Live::new(Value::Int(0), graph.is_source(id))).collect();
+        let signals: Vec<_> = ids.iter().map(|&id| Live::new(Value::Int(0), Role::of(&graph, id))).collect();
+        let incrementing =
+            (0..).zip(&signals).filter(|(_, it)| it.role == Role::Increments).map(|(slot, _)| slot).collect();
+        let (tallies, amounts) = (vec![Tallied::default(); roots.len()], vec![Vec::new(); roots.len()]);
         Self {
             readers: Lists::grouped(ids.len() + roots.len(), edges.map(|(&slot, edge)| (slot as usize, edge)), 0),
-            board: Board { signals, tallies: vec![Tallied::default(); roots.len()], log: Vec::new() },
+            board: Board { signals, tallies, amounts, formulas, room: graph.room(), ..Board::default() },
             written: Marks::new(sources.len()),
             marked: Marks::new(edge_slots.len()),
             wakes: BTreeSet::new(),
-            dates: DateTable::default(),
-            believed_ms: 0,
+            memories: Vec::new(),
+            held: BTreeSet::new(),
+            incrementing,
+            wave: 0,
+            time: Default::default(),
+            stamp: 1,
+            last_old_wave_ms: None,
+            passed_on: Vec::new(),
+            passed: Vec::new(),
             tallied: Vec::new(),
-            waiting: Vec::new(),
             touched: Vec::new(),
             changed_edges: Vec::new(),
             graph,
@@ -172,13 +191,39 @@ impl Engine {
         Ok(())
     }
 
+    /// For each input that a new reactor reads over time, all that the sources of its formula remember.
+    fn recall_pasts(&self, states: &[Option<SignalState>], saved: Saved) -> Result<Pasts, GraphError> {
+        let mut pasts = Pasts::new();
+        let new = self.reactors.iter().filter(|owned| states[owned.slot as usize].is_none());
+        let inputs = new.flat_map(|owned| &self.edge_slots[owned.wake_edge as usize + 1..owned.end_edge as usize]);
+        for (&slot, formula) in inputs.filter_map(|slot| self.board.formulas.get_key_value(slot)) {
+            let Entry::Vacant(past) = pasts.entry(slot) else { continue };
+            let past = past.insert(Vec::new());
+            for leaf in formula.leaves() {
+                let state = self.ids.get_index_of(&leaf.id).map_or_else(|| saved(leaf.id), |slot| states[slot].clone());
+                let Some(SignalState { value, state, .. }) = state else { continue };
+                let Restored { source, memory, .. } =
+                    Source::restore(self.graph.source_setup(leaf.id), true, &value, &state)
+                        .map_err(|error| refusal(&self.graph, leaf.id, &error))?;
+                let changes = memory.iter().flat_map(|memory| memory.recall()).chain(source.recall());
+                past.extend(changes.map(|change| Change { origin: Some(leaf.name_hash), ..change }));
+            }
+        }
+        Ok(pasts)
+    }
+
     fn start_source(&mut self, slot: usize, saved: Option<SignalState>) -> Result<Value> {
-        let source = &mut self.sources[slot];
-        let Some(saved) = saved.filter(|_| source.is_read()) else { return Ok(self.source_value(slot)) };
-        let dates;
-        (*source, dates) = Source::restore(self.graph.source_setup(self.ids[slot]), &saved.value, &saved.state)?;
-        if let Some(dates) = dates {
-            *self.dates.of(slot) = dates;
+        let Some(saved) = saved else { return Ok(self.source_value(slot)) };
+        let (setup, is_read) = (self.graph.source_setup(self.ids[slot]), self.sources[slot].is_read());
+        let Restored { source, memory, last_old_wave_ms } =
+            Source::restore(setup, is_read, &saved.value, &saved.state)?;
+        (self.sources[slot], self.last_old_wave_ms) = (source, self.last_old_wave_ms.max(last_old_wave_ms));
+        if let Some(memory) = memory {
+            self.held.extend(memory.due_ms().map(|due_ms| (due_ms, slot as u32)));
+            self.remembered(slot as u32).memory = memory;
+        }
+        if !is_read {
+            return Ok(self.source_value(slot));
         }
         // They differ when `initial` was changed, which then shows in the next wave.
         if self.source_value(slot) != saved.value {
@@ -187,10 +232,18 @@ impl Engine {
         Ok(saved.value)
     }
 
-    fn start_reactor(&mut self, slot: usize, saved: Option<SignalState>) -> Result<Value> {
+    fn start_reactor(&mut self, slot: usize, saved: Option<SignalState>, pasts: &Pasts) -> Result<Value> {
         let place = self.reactors.partition_point(|owned| (owned.slot as usize) < slot);
         let Some(saved) = saved else {
+            let Owned { wake_edge, end_edge, .. } = self.reactors[place];
+            let inputs = self.edge_slots[wake_edge as usize + 1..end_edge as usize].iter();
+            let pasts: Vec<_> = inputs.filter_map(|input| pasts.get_key_value(input)).collect();
+            for &(&input, past) in &pasts {
+                past.iter().for_each(|change| self.board.log(input, change.clone()));
+            }
             self.evaluate(place, Moment::START);
+            pasts.iter().for_each(|&(&input, _)| self.board.signals[input as usize].end_wave());
+            self.board.log.clear();
             return Ok(self.board.signals[slot].value.clone());
         };
         let reactor = &mut self.reactors[place];

@@ -11,20 +11,23 @@ mod build;
 mod marks;
 mod save;
 mod source;
+mod write;
 
 use crate::author::reactor::Moment;
+use crate::graph::Passing;
 use crate::graph::tables::Lists;
-use crate::live::{Board, SlotNames, Tallied, Wires, as_int};
+use crate::live::{Board, SlotNames, Tallied, Wires};
 use crate::runner::{Call, Outcome, Runner};
-use crate::{Graph, Reading, SignalId, Value, WaveTime, limits};
+use crate::{Change, Graph, SetAside, SignalId, Value, WaveTime};
 use indexmap::IndexSet;
 use marks::Marks;
 use rustc_hash::FxBuildHasher;
 pub use save::{SignalState, Unsaved};
-use source::{DateTable, Source};
+use source::Source;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use write::Remembered;
 
 /// Where one engine holds a signal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,8 +35,8 @@ pub struct Slot(u32);
 
 /// Holds the signals that it owns and those that its reactors read.
 ///
-/// For each wave, call [`write`](Self::write) and [`import`](Self::import) any number of times, and then
-/// [`run`](Self::run). Call [`save`](Self::save) only between waves.
+/// For each wave, call [`begin`](Self::begin), then [`write`](Self::write) and [`import`](Self::import) any number of
+/// times, and then [`run`](Self::run). Call [`save`](Self::save) only between waves.
 pub struct Engine {
     graph: Arc<Graph>,
     /// Rising, so sources come first. An id's index is its slot.
@@ -42,7 +45,11 @@ pub struct Engine {
     /// All three by source.
     inlets: Vec<Inlet>,
     sources: Vec<Source>,
-    dates: DateTable,
+    memories: Vec<Remembered>,
+    /// The times from which sources have held readings due, each with the source's slot.
+    held: BTreeSet<(u64, u32)>,
+    /// The slots of the reactors whose updates are increments.
+    incrementing: Vec<u32>,
     /// The owned ones, rising.
     reactors: Vec<Owned>,
     /// For each slot, the edges that read it.
@@ -52,18 +59,24 @@ pub struct Engine {
     edge_reactors: Vec<u32>,
     /// Times, each with a place in `reactors`.
     wakes: BTreeSet<(u64, u32)>,
-    /// Dates up to this one were believed in the last wave, and so will be in the next.
-    believed_ms: u64,
+    /// Of the open wave, or else the last.
+    wave: u64,
+    time: WaveTime,
+    /// That of an undated update, or 0 in a wave of format 1.
+    stamp: u64,
+    /// Until the first wave of format 2, the time of the last of format 1, if there was one.
+    last_old_wave_ms: Option<u64>,
+    passed_on: Vec<(SignalId, Change<Value>)>,
 
     // The rest is empty between waves, but for marks that a restore or a quarantine left.
     written: Marks,
     tallied: Vec<u32>,
     marked: Marks,
-    /// Updates dated after `believed_ms`, and all later ones of their sources. The wave's time decides on their dates.
-    waiting: Vec<(u32, Reading<Value>)>,
     /// The slots to clear when the wave ends.
     touched: Vec<u32>,
     changed_edges: Vec<u32>,
+    /// What the reactor that has just run passes on.
+    passed: Vec<Change<Value>>,
 }
 
 /// What is done with a source's updates.
@@ -88,6 +101,7 @@ struct Owned {
     /// How many of its inputs are errors.
     errors: u32,
     trail: u32,
+    passing: Passing,
 }
 
 impl Engine {
@@ -100,78 +114,7 @@ impl Engine {
         self.ids.get_index_of(&id).map(|slot| Slot(slot as u32))
     }
 
-    /// Adds an update to the next wave. The slot is a source's, and the value has passed [`Graph::admit`].
-    #[inline(always)]
-    pub fn write(&mut self, slot: Slot, key: u64, value: Value, at_ms: Option<u64>) {
-        match value {
-            Value::Int(int) => self.write_int(slot, key, int, at_ms),
-            value if self.count(slot.0, as_int(&value)).is_watched => {
-                self.write_reading(slot.0, Reading { value, key, at_ms })
-            }
-            _ => {}
-        }
-    }
-
-    /// [`write`](Self::write) without a [`Value`], whose trip through memory would stall each cache miss on the last.
-    #[inline(always)]
-    pub fn write_int(&mut self, Slot(slot): Slot, key: u64, int: i64, at_ms: Option<u64>) {
-        let inlet = self.count(slot, int);
-        if !inlet.is_watched {
-            return;
-        }
-        let source = &mut self.sources[slot as usize];
-        if inlet.is_logged || !source.can_merge_now(at_ms, self.believed_ms) {
-            self.write_reading(slot, Reading { value: Value::Int(int), key, at_ms });
-        } else if at_ms.is_none_or(|at_ms| source.takes(key, at_ms, self.dates.of(slot as usize))) {
-            source.merge_int(key, int);
-        }
-    }
-
-    /// Fetches what writing to these sources will touch. So short a loop keeps many cache misses under way at once.
-    #[inline]
-    pub fn warm(&self, slots: impl Iterator<Item = Slot>) {
-        let watched = slots.filter(|&Slot(slot)| self.inlets[slot as usize].is_watched);
-        std::hint::black_box(watched.fold(0, |any, Slot(slot)| any | self.sources[slot as usize].update_count));
-    }
-
-    #[inline(always)]
-    fn count(&mut self, slot: u32, int: i64) -> Inlet {
-        let inlet = self.inlets[slot as usize];
-        if let Some(tally) = self.board.tallies.get_mut(inlet.tally as usize) {
-            if tally.count == 0 {
-                self.tallied.push(inlet.tally);
-            }
-            tally.add(int);
-        }
-        if inlet.is_watched {
-            self.written.insert(slot);
-            self.sources[slot as usize].update_count += 1;
-        }
-        inlet
-    }
-
-    #[inline(never)]
-    fn write_reading(&mut self, slot: u32, reading: Reading<Value>) {
-        let source = &mut self.sources[slot as usize];
-        if source.can_merge_now(reading.at_ms, self.believed_ms) {
-            self.merge(slot as usize, &reading, reading.at_ms);
-        } else if source.is_read() {
-            source.is_waiting = true;
-            self.waiting.push((slot, reading.clone()));
-        }
-        if self.inlets[slot as usize].is_logged {
-            self.board.log(slot, reading);
-        }
-    }
-
-    fn merge(&mut self, slot: usize, reading: &Reading<Value>, believed_at_ms: Option<u64>) {
-        let source = &mut self.sources[slot];
-        if believed_at_ms.is_none_or(|at_ms| source.takes(reading.key, at_ms, self.dates.of(slot))) {
-            source.merge(reading.key, &reading.value);
-        }
-    }
-
-    /// Gives the value to which another engine's reactor changed in the next wave.
+    /// Gives the value to which another engine's reactor changed in the open wave.
     #[inline]
     pub fn import(&mut self, Slot(slot): Slot, value: Value) {
         debug_assert!(slot as usize >= self.sources.len(), "sources are written, not imported");
@@ -184,17 +127,11 @@ impl Engine {
         }
     }
 
-    /// Runs one wave, and reports each owned signal that changed, in rising order.
+    /// Runs the open wave, and reports each owned signal that changed, in rising order.
     /// `running` holds the id of the reactor at work, and `u32::MAX` afterwards.
-    pub fn run(
-        &mut self,
-        wave: u64,
-        time: impl Into<WaveTime>,
-        running: &AtomicU32,
-        changed: &mut dyn FnMut(SignalId, &Value),
-    ) {
-        let time = time.into();
-        self.settle_sources(time.time_ms, changed);
+    pub fn run(&mut self, running: &AtomicU32, changed: &mut dyn FnMut(SignalId, &Value)) {
+        let (wave, time) = (self.wave, self.time);
+        self.settle_sources(changed);
         for due in time.due() {
             for &(_, reactor) in self.wakes.range((*due.start(), 0)..=(*due.end(), u32::MAX)) {
                 self.marked.insert(self.reactors[reactor as usize].wake_edge);
@@ -213,20 +150,45 @@ impl Engine {
                 *trail = extend_trail(*trail, wave, value);
                 changed(id, value);
             }
+            if !self.passed.is_empty() {
+                self.pass_on(id, slot);
+            }
             floor = end_edge;
         }
         running.store(u32::MAX, Ordering::Relaxed);
         self.touched.drain(..).for_each(|slot| self.board.signals[slot as usize].end_wave());
+        if std::mem::take(&mut self.board.has_dates) {
+            self.tallied.iter().for_each(|&tally| self.board.amounts[tally as usize].clear());
+        }
         self.tallied.drain(..).for_each(|tally| self.board.tallies[tally as usize] = Tallied::default());
         self.board.log.clear();
     }
 
-    fn settle_sources(&mut self, time_ms: u64, changed: &mut dyn FnMut(SignalId, &Value)) {
-        for (slot, reading) in std::mem::take(&mut self.waiting) {
-            self.sources[slot as usize].is_waiting = false;
-            self.merge(slot as usize, &reading, reading.trusted_at_ms(time_ms));
+    #[inline(never)]
+    fn pass_on(&mut self, id: SignalId, slot: u32) {
+        self.announce(slot);
+        for change in self.passed.drain(..) {
+            self.board.pass(slot, change.clone());
+            self.passed_on.push((id, change));
         }
-        self.believed_ms = time_ms.saturating_add(limits::CLOCK_LEAD_MS_MAX);
+    }
+
+    /// The dated changes that owned reactors passed on in the last wave, for the engines that read those reactors.
+    pub fn passed_on(&self) -> &[(SignalId, Change<Value>)] {
+        &self.passed_on
+    }
+
+    /// What a source that is held, or a reactor that is owned, has set aside.
+    pub fn set_aside(&self, id: SignalId) -> Option<&SetAside> {
+        let Slot(slot) = self.slot(id)?;
+        let aside = match self.reactors.binary_search_by_key(&slot, |owned| owned.slot) {
+            Ok(place) => self.reactors[place].runner.set_aside(),
+            Err(_) => self.memories.get(slot as usize)?.memory.aside(),
+        };
+        aside.filter(|aside| aside.count > 0)
+    }
+
+    fn settle_sources(&mut self, changed: &mut dyn FnMut(SignalId, &Value)) {
         for &tally in &self.tallied {
             self.marked.insert_all(self.readers.get(self.ids.len() + tally as usize));
         }
@@ -249,10 +211,14 @@ impl Engine {
     }
 
     fn source_value(&self, slot: usize) -> Value {
+        let id = self.ids[slot];
         match self.sources[slot].value() {
             Some(Ok(value)) => value,
-            Some(Err(error)) => error.into_value(self.graph.name(self.ids[slot])),
-            None => self.graph.initial(self.ids[slot]).clone(),
+            Some(Err(error)) => error.into_value(self.graph.name(id)),
+            None if self.graph.source_setup(id).options.starts_empty => {
+                self.graph.source_setup(id).unwritten(self.graph.name(id))
+            }
+            None => self.graph.initial(id).clone(),
         }
     }
 
@@ -269,7 +235,8 @@ impl Engine {
             has_errors: reactor.errors > 0,
         };
         let (slot, old_wake_ms) = (reactor.slot as usize, reactor.runner.wake_ms());
-        let mut call = Call { wires, moment, shown: &self.board.signals[slot].value, other: None };
+        let passed = reactor.passing.open(&wires, moment, &mut self.passed);
+        let mut call = Call { wires, moment, shown: &self.board.signals[slot].value, other: None, passed };
         let outcome = reactor.runner.run(&mut call);
         if reactor.runner.wake_ms() != old_wake_ms {
             old_wake_ms.map(|wake_ms| self.wakes.remove(&(wake_ms, place as u32)));
@@ -278,7 +245,10 @@ impl Engine {
         match outcome {
             Outcome::Same => false,
             Outcome::Int(int) => self.set_int(slot, int),
-            Outcome::Other => self.set(slot, call.into_value(self.graph.name(self.ids[slot]))),
+            Outcome::Other => {
+                let value = call.into_value(self.graph.name(self.ids[slot]));
+                self.set(slot, value)
+            }
         }
     }
 

@@ -2,6 +2,7 @@
 
 use super::Engine;
 use crate::append::append;
+use crate::memory::Memory;
 use crate::{SignalId, Value};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::sync::Arc;
@@ -27,7 +28,8 @@ fn take_bytes<'de, D: Deserializer<'de>, B: From<bytes::Bytes>>(deserializer: D)
 }
 
 impl Engine {
-    /// Every signal that has a [`value`](Self::value) here, rising. Copies of a source save the same as its owner.
+    /// Every signal that has a [`value`](Self::value) here or remembers readings, rising. Copies of a source that
+    /// have its value save the same as its owner.
     /// A state that cannot be saved is given as a quarantine.
     pub fn save(&self) -> Vec<(SignalId, SignalState)> {
         self.save_watched(&AtomicU32::new(u32::MAX))
@@ -46,7 +48,7 @@ impl Engine {
     ///
     /// It fails if some state cannot be saved: an engine made from the bytes would not go on as this one does.
     pub fn pack(&self, running: &AtomicU32) -> Result<Vec<u8>, Unsaved> {
-        let count = self.ids.len() - self.sources.iter().filter(|source| !source.is_read()).count();
+        let count = self.ids.len() - (0..self.sources.len()).filter(|&slot| !self.saves_source(slot)).count();
         let mut out = Vec::with_capacity(32 * count);
         append(&mut out, &count).expect("a number encodes");
         let unsaved =
@@ -59,14 +61,24 @@ impl Engine {
         self.reactors.iter().map(|owned| (owned.id, owned.trail))
     }
 
+    fn memory(&self, slot: usize) -> Option<&Memory> {
+        self.memories.get(slot).map(|it| &it.memory).filter(|memory| !memory.is_blank())
+    }
+
+    fn saves_source(&self, slot: usize) -> bool {
+        self.sources[slot].is_read() || self.memory(slot).is_some() || self.last_old_wave_ms.is_some()
+    }
+
     fn each_saved(&self, running: &AtomicU32, mut each: impl FnMut(SignalId, SignalState<&Value, &[u8]>)) -> Unsaved {
         let (mut reactors, mut state, mut unsaved) = (self.reactors.iter().peekable(), Vec::new(), Vec::new());
         for (slot, &id) in self.ids.iter().enumerate() {
             let owned = reactors.next_if(|owned| owned.id == id);
             state.clear();
             match (self.sources.get(slot), owned) {
-                (Some(source), _) if !source.is_read() => continue,
-                (Some(source), _) => source.save(self.graph.source_setup(id), self.dates.get(slot), &mut state),
+                (Some(_), _) if !self.saves_source(slot) => continue,
+                (Some(source), _) => {
+                    source.save(self.graph.source_setup(id), self.memory(slot), self.last_old_wave_ms, &mut state)
+                }
                 (None, Some(owned)) => {
                     running.store(id.0, Relaxed);
                     unsaved.extend(owned.runner.save(self.graph.setup(id), &mut state).err().map(|cause| (id, cause)));

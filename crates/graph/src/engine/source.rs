@@ -2,7 +2,9 @@
 
 use crate::append::append;
 use crate::graph::SourceSetup;
-use crate::{Error, ExactSum, FloatSum, IntSum, Merge, Result, Value};
+use crate::memory::Memory;
+use crate::series::time_of;
+use crate::{Change, Error, ExactSum, FloatSum, IntSum, Merge, Result, Value};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
@@ -15,25 +17,28 @@ const ELSEWHERE: i32 = i32::MIN;
 /// In order of first use, which is the same for every copy of the source.
 type ByKey<T> = IndexMap<u64, T, FxBuildHasher>;
 
-/// An update of an int source usually touches only this one cache line.
-#[repr(align(64))]
+/// An update of an int source usually reads only the first cache line, and writes its date in the second.
+#[repr(C, align(128))]
 #[derive(Default)]
 pub(super) struct Source {
-    /// In this wave.
-    pub update_count: u32,
-    /// Some of this wave's updates wait for its time.
-    pub is_waiting: bool,
-    /// `None` if nobody here reads the value.
-    merge: Option<Merge>,
-    is_int: bool,
-    is_written: bool,
     /// The value of an int source.
     int: i128,
     flat: [i32; FLAT_KEYS],
     rest: Option<Box<Rest>>,
+    /// In this wave.
+    pub update_count: u32,
+    /// An undated update may not be the newest.
+    pub has_readings: bool,
+    /// `None` if nobody here reads the value.
+    merge: Option<Merge>,
+    is_int: bool,
+    is_written: bool,
+    /// The [stamp](crate::series::stamp) of the update that stands for each low key, or 0. A `last` source has one.
+    /// In format 1 it is the `at_ms` of the newest reading.
+    dates: [u64; FLAT_KEYS],
 }
 
-const _: () = assert!(size_of::<Source>() == 64);
+const _: () = assert!(size_of::<Source>() == 128);
 
 #[derive(Default)]
 struct Rest {
@@ -48,41 +53,41 @@ struct Rest {
 struct Keys {
     /// The latest update of each key that is not in the array. A float is held as its bits.
     latest: ByKey<i64>,
-    /// As [`Dates`], for the higher keys.
+    /// As [`Source::dates`], for the higher keys.
     dates: ByKey<u64>,
 }
 
-/// The time of the newest dated reading of each low key, or 0.
-#[repr(align(64))]
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Dates([u64; FLAT_KEYS]);
+/// All that format 1 saved. The dates have since moved to the [`Tail`].
+type Head = (Saved, Option<Keys>, Option<[u64; FLAT_KEYS]>);
 
-/// [`Dates`] by slot. They lie apart from the sources, so that they cost nothing until a reading has a date.
-#[derive(Default)]
-pub(super) struct DateTable(Vec<Dates>);
+#[derive(Serialize, Deserialize)]
+struct Tail<M> {
+    is_written: bool,
+    /// As in the engine.
+    last_old_wave_ms: Option<u64>,
+    /// The greatest date, and for each low key 0 or how far it lies before that, plus 1.
+    dates: (u64, Vec<u64>),
+    memory: Option<M>,
+}
 
-impl DateTable {
-    #[inline]
-    pub fn of(&mut self, slot: usize) -> &mut Dates {
-        if self.0.len() <= slot {
-            self.0.resize(slot + 1, Dates::default());
-        }
-        &mut self.0[slot]
-    }
-
-    pub fn get(&self, slot: usize) -> Option<&Dates> {
-        self.0.get(slot).filter(|&dates| *dates != Dates::default())
-    }
+pub(super) struct Restored {
+    pub source: Source,
+    pub memory: Option<Memory>,
+    pub last_old_wave_ms: Option<u64>,
 }
 
 /// Leaves `initial` out, so that it can change.
 #[derive(Serialize, Deserialize)]
 enum Saved {
-    Last { is_written: bool },
+    Last {
+        is_written: bool,
+    },
     IntSum(i128),
     IntByKey([i32; FLAT_KEYS]),
     FloatSum(Box<FloatSum>),
     FloatByKey,
+    /// Only its memory is kept.
+    Unread,
 }
 
 impl Source {
@@ -110,10 +115,11 @@ impl Source {
 
     /// Applies an update in wave order.
     pub fn merge(&mut self, key: u64, value: &Value) {
+        self.is_written = true;
         match (self.merge, value) {
             (None, _) => {}
             (_, &Value::Int(int)) => self.merge_int(key, int),
-            (Some(Merge::Last), _) => (self.rest().last, self.is_written) = (Some(value.clone()), true),
+            (Some(Merge::Last), _) => self.rest().last = Some(value.clone()),
             (Some(merge), &Value::Float(float)) => {
                 if merge == Merge::SumByKey {
                     let replaced = self.rest().keys.latest.insert(key, float.to_bits() as i64);
@@ -127,6 +133,7 @@ impl Source {
 
     #[inline]
     pub fn merge_int(&mut self, key: u64, int: i64) {
+        self.is_written = true;
         if self.merge == Some(Merge::SumByKey) {
             let replaced = match (flat_entry(&mut self.flat, key), i32::try_from(int)) {
                 (Some(flat), Ok(small)) if *flat != ELSEWHERE && small != ELSEWHERE => {
@@ -138,7 +145,7 @@ impl Source {
         } else if self.merge == Some(Merge::Sum) {
             self.int += i128::from(int);
         } else {
-            (self.int, self.is_written) = (int.into(), true);
+            self.int = int.into();
         }
     }
 
@@ -150,21 +157,64 @@ impl Source {
     }
 
     #[inline]
-    pub fn can_merge_now(&self, at_ms: Option<u64>, believed_ms: u64) -> bool {
-        !self.is_waiting && at_ms.is_none_or(|at_ms| at_ms <= believed_ms)
+    fn date(&mut self, key: u64) -> Option<&mut u64> {
+        match self.merge? {
+            Merge::SumByKey if key >= FLAT_KEYS as u64 => Some(self.high_date(key)),
+            Merge::SumByKey => Some(&mut self.dates[key as usize]),
+            Merge::Last => Some(&mut self.dates[0]),
+            Merge::Sum => None,
+        }
     }
 
-    /// Notes an update's believed date. False if it would replace one with a later date.
     #[inline]
-    pub fn takes(&mut self, key: u64, at_ms: u64, dates: &mut Dates) -> bool {
-        let key = match self.merge {
-            Some(Merge::SumByKey) => key,
-            Some(Merge::Last) => 0,
-            Some(Merge::Sum) | None => return true,
+    pub fn set_date(&mut self, key: u64, date: u64) {
+        if let Some(newest) = self.date(key) {
+            *newest = date;
+        }
+    }
+
+    /// Notes an update's date. False if it would replace one with a later date.
+    #[inline]
+    pub fn takes(&mut self, key: u64, date: u64) -> bool {
+        self.date(key).is_none_or(|newest| std::mem::replace(newest, date.max(*newest)) <= date)
+    }
+
+    /// The same for a reading. Of two at one time on a `last` source, that with the higher key stands.
+    #[inline]
+    pub fn takes_reading(&mut self, key: u64, date: u64, newest_key: &mut u64) -> bool {
+        self.has_readings = true;
+        if self.merge == Some(Merge::Last) && (date, key) >= (self.dates[0], *newest_key) {
+            (self.dates[0], *newest_key) = (date, key);
+            return true;
+        }
+        self.merge != Some(Merge::Last) && self.takes(key, date)
+    }
+
+    pub fn forget_dates(&mut self) {
+        self.dates = Default::default();
+        self.rest.iter_mut().for_each(|rest| rest.keys.dates.clear());
+    }
+
+    /// The update that stands for each key, unless it is a reading. What came before it is not known.
+    pub fn recall(&self) -> Vec<Change<Value>> {
+        let keys = self.rest.iter().map(|rest| &rest.keys);
+        let number = |bits| if self.is_int { Value::Int(bits) } else { Value::Float(float_of(bits)) };
+        let low = (0..).zip(self.flat).filter(|&(key, int)| int != ELSEWHERE && (int != 0 || self.dates[key] > 0));
+        let low = low.map(|(key, int)| (key as u64, int.into())).filter(|_| self.is_int);
+        let latest: Vec<_> = match self.merge {
+            Some(Merge::Last) => self.value().into_iter().flatten().map(|value| (0, value)).collect(),
+            _ => {
+                let high = keys.clone().flat_map(|keys| &keys.latest).map(|(&key, &bits)| (key, bits));
+                low.chain(high).map(|(key, bits)| (key, number(bits))).collect()
+            }
         };
-        let newest_ms = flat_entry(&mut dates.0, key).unwrap_or_else(|| self.high_date(key));
-        *newest_ms = at_ms.max(*newest_ms);
-        *newest_ms == at_ms
+        let date = |key| self.dates.get(key as usize).or_else(|| keys.clone().next()?.dates.get(&key)).copied();
+        let undated = latest.into_iter().map(|(key, value)| (key, value, date(key).unwrap_or(0)));
+        let change = |(key, value, date)| {
+            let at_ms = time_of(date);
+            Change { key, at_ms: Some(at_ms), old: None, new: Some(value), final_ms: at_ms, origin: None }
+        };
+        undated.filter(|&(.., date)| date % 2 == 1 || date == 0).map(change).collect()
     }
 
     #[inline(never)]
@@ -175,11 +225,14 @@ impl Source {
     /// The usual case of [`Source::value`].
     #[inline]
     pub fn int(&self) -> Option<i64> {
-        self.int.try_into().ok().filter(|_| self.is_int)
+        self.int.try_into().ok().filter(|_| self.is_int & self.is_written)
     }
 
-    /// `None` if it is not read.
+    /// `None` if it is not read, or was never written.
     pub fn value(&self) -> Option<Result<Value>> {
+        if !self.is_written {
+            return None;
+        }
         if self.is_int {
             return Some(IntSum::from(self.int).get().map(Value::Int));
         }
@@ -187,8 +240,9 @@ impl Source {
         last.clone().map(Ok).or_else(|| Some(floats.as_ref()?.get().map(Value::Float)))
     }
 
-    pub fn save(&self, setup: &SourceSetup, dates: Option<&Dates>, out: &mut Vec<u8>) {
+    pub fn save(&self, setup: &SourceSetup, memory: Option<&Memory>, last_old_wave_ms: Option<u64>, out: &mut Vec<u8>) {
         let saved = match (setup.merge, &setup.initial) {
+            _ if !self.is_read() => Saved::Unread,
             (Merge::Sum, &Value::Int(initial)) => Saved::IntSum(self.int - i128::from(initial)),
             (Merge::Sum, &Value::Float(initial)) => {
                 let mut sum = self.rest.as_ref().and_then(|rest| rest.floats.clone()).unwrap_or_default();
@@ -200,11 +254,34 @@ impl Source {
             _ => Saved::Last { is_written: self.is_written },
         };
         let keys = self.rest.as_ref().map(|rest| &rest.keys);
-        append(out, &(saved, keys, dates)).expect("numbers encode");
+        let newest = self.dates.iter().copied().max().unwrap_or(0);
+        let used = self.dates.iter().rposition(|&date| date > 0).map_or(0, |last| last + 1);
+        let ages = self.dates[..used].iter().map(|&date| if date == 0 { 0 } else { newest - date + 1 }).collect();
+        let is_written = self.is_written && self.is_read();
+        let tail = Tail { is_written, last_old_wave_ms, dates: (newest, ages), memory };
+        append(out, &(saved, keys, None::<()>, tail)).expect("numbers encode");
     }
 
-    pub fn restore(setup: &SourceSetup, value: &Value, bytes: &[u8]) -> Result<(Self, Option<Dates>)> {
-        let (saved, keys, dates): (Saved, Option<Keys>, _) = postcard::from_bytes(bytes)?;
+    /// Without `is_read`, only the memory is restored.
+    pub fn restore(setup: &SourceSetup, is_read: bool, value: &Value, bytes: &[u8]) -> Result<Restored> {
+        let ((saved, keys, mut dates), rest): (Head, _) = postcard::take_from_bytes(bytes)?;
+        let (mut is_written, mut last_old_wave_ms, mut memory) = (setup.merge != Merge::Last, Some(0), None::<Memory>);
+        if !rest.is_empty() {
+            let (newest, ages);
+            Tail { is_written, last_old_wave_ms, dates: (newest, ages), memory } = postcard::from_bytes(rest)?;
+            let date = |key| ages.get(key).filter(|&&age| age > 0).map_or(0, |age| newest.wrapping_sub(age - 1));
+            dates = Some(std::array::from_fn(date));
+        }
+        let mut source = if is_read { Self::of_saved(setup, value, saved, keys)? } else { Self::default() };
+        if is_read {
+            source.is_written |= is_written;
+            (source.dates, source.has_readings) =
+                (dates.unwrap_or_default(), memory.as_ref().is_some_and(Memory::has_readings));
+        }
+        Ok(Restored { source, memory, last_old_wave_ms })
+    }
+
+    fn of_saved(setup: &SourceSetup, value: &Value, saved: Saved, keys: Option<Keys>) -> Result<Self> {
         let latest = keys.iter().flat_map(|keys| keys.latest.values().copied());
         let mut source = Self::new(setup);
         match (setup.merge, source.is_int, saved) {
@@ -227,7 +304,7 @@ impl Source {
         if let Some(keys) = keys {
             source.rest().keys = keys;
         }
-        Ok((source, dates))
+        Ok(source)
     }
 }
 

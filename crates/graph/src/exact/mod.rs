@@ -16,6 +16,16 @@ pub trait Number: Data + Copy + PartialOrd + From<i8> + Serialize + DeserializeO
     const LEAST: Self;
     const GREATEST: Self;
 
+    /// Whether a sum that fits is never rounded.
+    const IS_EXACT: bool;
+
+    /// These two give `None` if the result does not fit.
+    fn minus(self, other: Self) -> Option<Self>;
+    fn times(self, other: Self) -> Option<Self>;
+    /// These two may round.
+    fn from_int(int: i64) -> Self;
+    fn to_float(self) -> f64;
+
     /// A total order, in which −0.0 is below 0.0.
     fn compare(self, other: Self) -> Ordering;
 
@@ -44,6 +54,24 @@ impl Number for i64 {
     type Sum = IntSum;
     const LEAST: Self = Self::MIN;
     const GREATEST: Self = Self::MAX;
+    const IS_EXACT: bool = true;
+
+    fn minus(self, other: Self) -> Option<Self> {
+        self.checked_sub(other)
+    }
+
+    fn times(self, other: Self) -> Option<Self> {
+        self.checked_mul(other)
+    }
+
+    #[inline]
+    fn from_int(int: i64) -> Self {
+        int
+    }
+
+    fn to_float(self) -> f64 {
+        self as f64
+    }
 
     #[inline]
     fn compare(self, other: Self) -> Ordering {
@@ -60,6 +88,23 @@ impl Number for f64 {
     type Sum = FloatSum;
     const LEAST: Self = Self::MIN;
     const GREATEST: Self = Self::MAX;
+    const IS_EXACT: bool = false;
+
+    fn minus(self, other: Self) -> Option<Self> {
+        Some(self - other).filter(|difference| difference.is_finite())
+    }
+
+    fn times(self, other: Self) -> Option<Self> {
+        Some(self * other).filter(|product| product.is_finite())
+    }
+
+    fn from_int(int: i64) -> Self {
+        int as f64
+    }
+
+    fn to_float(self) -> f64 {
+        self
+    }
 
     #[inline]
     fn compare(self, other: Self) -> Ordering {

@@ -3,7 +3,7 @@
 use super::directory::{Directory, Register};
 use super::packed::put_inputs;
 use super::section::{FoldedSection, SECTION_LEN, Sheet, add_run};
-use super::{Graph, Setup, Signals, SourceSetup, limits, order};
+use super::{Graph, Merging, Setup, Signals, SourceSetup, alarms, limits, order};
 use crate::error::excerpt;
 use crate::kinds::Kind;
 use crate::zones::{Atlas, Zones};
@@ -22,15 +22,19 @@ pub(crate) fn from_entries(
 ) -> Result<Graph, GraphError> {
     let atlas = Atlas::after(kinds.zones(), zones_in_force);
     let mut assembly = Assembly::new(kinds, atlas, sources.len() + reactors.len())?;
-    let mut source_setups = BTreeMap::new();
+    let (mut source_setups, mut unset) = (BTreeMap::new(), Vec::new());
     for source in sources {
         let source = source?;
-        let SourceSpec { name, value_type, merge, initial } = source.borrow();
-        let setup = match source_setups.entry((value_type.clone(), *merge as u8, initial.to_string())) {
+        let (SourceSpec { name, value_type, merge, initial, .. }, options) =
+            (source.borrow(), source.borrow().options());
+        if initial.is_null() && *merge != Merge::Sum && !options.starts_empty {
+            unset.push(SignalId(assembly.sources as u32));
+        }
+        let setup = match source_setups.entry((value_type.clone(), *merge as u8, initial.to_string(), options)) {
             Entry::Occupied(known) => *known.get(),
             Entry::Vacant(new) => {
                 let initial = (!initial.is_null()).then(|| Value::from_json(initial));
-                let setup = assembly.source_setup(value_type, *merge, initial);
+                let setup = assembly.source_setup(value_type, Merging { merge: *merge, options }, initial);
                 *new.insert(setup.map_err(|problem| GraphError::about("source", name, problem))?)
             }
         };
@@ -44,7 +48,8 @@ pub(crate) fn from_entries(
     listing.sort(assembly.register.len(), |listed, inputs| {
         assembly.reactor(&listed.name, &listed.kind, &listed.params, inputs)
     })?;
-    assembly.finish()
+    let graph = assembly.finish()?;
+    alarms::check(&graph, &unset).map(|()| graph)
 }
 
 /// Takes all sources, then the reactors, each after its inputs.
@@ -92,7 +97,7 @@ impl<'a> Assembly<'a> {
         })
     }
 
-    pub fn source_setup(&mut self, type_name: &str, merge: Merge, initial: Option<Value>) -> Result<u32> {
+    pub fn source_setup(&mut self, type_name: &str, merge: Merging, initial: Option<Value>) -> Result<u32> {
         self.source_setups.push(SourceSetup::new(self.kinds, type_name, merge, initial)?);
         Ok(self.source_setups.len() as u32 - 1)
     }

@@ -16,7 +16,7 @@ pub struct ChangePlan {
     pub migrated: Vec<String>,
     /// Their inputs differ. They keep their state.
     pub rewired: Vec<String>,
-    /// Their params, the rules of their time zones or `initial` differ. They keep their state.
+    /// Their params, the rules of their time zones, their options or `initial` differ. They keep their state.
     pub retuned: Vec<String>,
     /// Those of `removed` and `replaced` that have state to lose: sources, and reactors that save any field.
     pub drops_state: Vec<String>,
@@ -37,7 +37,7 @@ impl Graph {
                 plan.rewired.push(name());
             }
             let is_retuned = match new.is_source(id) {
-                true => self.initial(old) != new.initial(id),
+                true => (self.initial(old), self.options(old)) != (new.initial(id), new.options(id)),
                 false => tuning(self.setup(old)) != tuning(new.setup(id)),
             };
             plan.retuned.extend(is_retuned.then(name));

@@ -3,9 +3,9 @@
 use super::assemble::Assembly;
 use super::packed::{NameReader, read_inputs};
 use super::section::{FoldedSection, add_run, each_setup};
-use super::{Setup, Signals, SourceSetup};
+use super::{Merging, Setup, Signals, SourceSetup};
 use crate::zones::{Atlas, Zones};
-use crate::{Error, Graph, GraphError, Kinds, Merge, Value};
+use crate::{Error, Graph, GraphError, Kinds, Value};
 use serde::{Deserialize, Serialize};
 
 const FORMAT: u8 = 1;
@@ -15,7 +15,7 @@ struct Encoded<'a> {
     format: u8,
     sources: usize,
     #[serde(borrow)]
-    source_setups: Vec<(&'a str, Merge, Value)>,
+    source_setups: Vec<(&'a str, Merging, Value)>,
     /// Kinds and params.
     setups: Vec<(&'a str, &'a str)>,
     /// For each run of signals that are set up alike, the setup and the run's length.
@@ -29,7 +29,7 @@ struct Encoded<'a> {
 /// A graph that was checked, ready for use without a look at each signal. It must travel under a checksum.
 #[derive(Serialize, Deserialize)]
 pub struct FoldedGraph {
-    source_setups: Vec<(String, Merge, Value)>,
+    source_setups: Vec<(String, Merging, Value)>,
     /// Each with its kind's name and hash, and its params.
     setups: Vec<(String, u32, String)>,
     signals: Signals,
@@ -117,7 +117,7 @@ impl FoldedGraph {
 impl Graph {
     #[doc(hidden)]
     pub fn fold(&self) -> FoldedGraph {
-        let source_setup = |it: &SourceSetup| (it.value_type.name().to_owned(), it.merge, it.initial.clone());
+        let source_setup = |it: &SourceSetup| (it.value_type.name().to_owned(), it.merging(), it.initial.clone());
         FoldedGraph {
             source_setups: self.source_setups.iter().map(source_setup).collect(),
             setups: self.setups.iter().map(|it| (it.kind.name.clone(), it.kind_hash, it.params.to_string())).collect(),

@@ -9,10 +9,27 @@ pub const NAME_BYTES_MAX: usize = 1024;
 pub const NAMES_BYTES_MAX: usize = 2 << 30;
 /// Of one value of a [`Custom`](crate::Custom) type that a client writes, as JSON.
 pub const VALUE_BYTES_MAX: usize = 64 << 10;
-/// A reading dated further than this after its wave's time counts as undated.
+/// In a wave of format 1, a reading dated further than this after the wave's time counts as undated.
 pub const CLOCK_LEAD_MS_MAX: u64 = 1000;
 /// A client may date a reading from the year 2000 to 2200.
 pub const AT_MS_MIN: u64 = 946_684_800_000;
 pub const AT_MS_MAX: u64 = 7_258_118_400_000;
 /// A reading dated up to this far ahead of the clocks is due at once.
 pub const DUE_LEAD_MS: u64 = 60_000;
+/// A price is worked out as of a reading's time if it and all upstream of it are this many signals at most.
+pub const FORMULA_SIGNALS_MAX: usize = 32;
+
+/// How many readings of each key a source remembers by default, in a graph with this many sources.
+/// A small graph keeps a year of quarter hours, and 40,000 sources of five keys stay within what a change can carry.
+pub fn readings_remembered(sources: usize) -> u32 {
+    match sources {
+        ..=32 => 40_000,
+        33..=256 => 4000,
+        _ => (400_000 / sources).max(8) as u32,
+    }
+}
+
+/// See [`Wave::room`](crate::Wave::room).
+pub fn room(reactors: usize) -> usize {
+    (8_000_000 / reactors.max(1)).clamp(1024, 500_000)
+}

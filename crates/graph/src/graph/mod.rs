@@ -1,5 +1,6 @@
 //! A checked graph. It stays compressed, and opens section by section as its signals are used.
 
+mod alarms;
 pub(crate) mod assemble;
 pub mod change;
 pub mod codec;
@@ -8,22 +9,26 @@ pub mod limits;
 mod order;
 mod packed;
 pub(crate) mod partition;
+mod passing;
 pub mod pattern;
 mod section;
 mod select;
 mod setup;
 pub(crate) mod tables;
 
-pub(crate) use setup::{Setup, SourceSetup};
+pub(crate) use passing::Passing;
+pub(crate) use setup::{Merging, Setup, SourceSetup};
 
+use crate::memory::Rules;
 use crate::zones::{Atlas, Zones};
-use crate::{GraphError, GraphSpec, Kinds, Merge, ReactorSpec, SignalId, SourceSpec, Value, ValueType};
+use crate::{GraphError, GraphSpec, Kinds, Merge, ReactorSpec, SignalId, SourceOptions, SourceSpec, Value, ValueType};
 use directory::Directory;
-use packed::{NameReader, read_inputs};
+use packed::NameReader;
 use partition::{Classes, Partition};
 use section::{FoldedSection, SECTION_LEN, Section};
 use serde::{Deserialize, Serialize};
 use setup::admit;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -41,6 +46,7 @@ pub struct Graph {
     setups: Vec<Setup>,
     signals: Signals,
     readers: OnceLock<Readers>,
+    passing: OnceLock<BTreeMap<SignalId, Passing>>,
 }
 
 /// All that does not depend on the program's code.
@@ -90,6 +96,7 @@ impl Graph {
             setups,
             signals,
             readers: OnceLock::new(),
+            passing: OnceLock::new(),
         }
     }
 
@@ -209,6 +216,27 @@ impl Graph {
         &self.source_setup(source).initial
     }
 
+    /// # Panics
+    /// If the signal is a reactor.
+    pub fn options(&self, source: SignalId) -> SourceOptions {
+        self.source_setup(source).options
+    }
+
+    /// How many readings the source remembers of each key.
+    pub fn remember(&self, source: SignalId) -> u32 {
+        self.options(source).remember.unwrap_or_else(|| limits::readings_remembered(self.source_count()))
+    }
+
+    pub(crate) fn rules(&self, source: SignalId) -> Rules {
+        let (has_identity, ahead_ms) = (self.merge(source) != Merge::Sum, self.options(source).ahead_ms);
+        Rules { remember: self.remember(source), has_identity, ahead_ms }
+    }
+
+    /// See [`Wave::room`](crate::Wave::room).
+    pub fn room(&self) -> usize {
+        limits::room(self.len() - self.source_count())
+    }
+
     /// A guess at the time that one evaluation takes.
     pub fn cost_hint_ns(&self, id: SignalId) -> u64 {
         const SOURCE_NS: u64 = 10;
@@ -273,14 +301,11 @@ impl Graph {
         for id in self.ids() {
             let name = self.name(id).to_owned();
             if self.is_source(id) {
-                let SourceSetup { value_type, merge, initial } = self.source_setup(id);
+                let SourceSetup { value_type, merge, initial, options } = self.source_setup(id);
                 let initial = serde_json::to_value(initial.as_json()).expect("an admitted value is JSON");
-                spec.sources.push(SourceSpec {
-                    name,
-                    value_type: value_type.name().to_owned(),
-                    merge: *merge,
-                    initial,
-                });
+                let mut source = SourceSpec::new(name, value_type.name(), *merge, initial);
+                source.set_options(*options);
+                spec.sources.push(source);
             } else {
                 let inputs = self.inputs(id).iter().map(|&input| self.name(input).to_owned()).collect();
                 let params = serde_json::from_str(&self.setup(id).params).expect("params were written as JSON");
@@ -316,16 +341,12 @@ impl Graph {
     #[inline]
     fn all_readers(&self) -> &Readers {
         self.readers.get_or_init(|| {
-            let (mut partition, mut inputs) = (Partition::with_capacity(self.len()), Vec::new());
+            let (mut partition, mut reactor) = (Partition::with_capacity(self.len()), self.source_count() as u32);
             self.ids().for_each(|_| partition.push(0));
-            let mut reactor = self.source_count() as u32;
-            for sheet in self.signals.sections.iter().skip(self.source_count() / SECTION_LEN).map(FoldedSection::read) {
-                let mut bytes = &sheet.inputs[..];
-                while read_inputs(&mut bytes, reactor, &mut inputs).is_some() {
-                    inputs.drain(..).for_each(|input| partition.label_once(input.index(), reactor));
-                    reactor += 1;
-                }
-            }
+            self.each_reactor(|_, inputs| {
+                inputs.iter().for_each(|input| partition.label_once(input.index(), reactor));
+                reactor += 1;
+            });
             let Classes { class_of, labels, .. } = partition.finish();
             Readers { class_of, by_class: labels.map(SignalId) }
         })

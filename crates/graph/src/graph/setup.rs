@@ -5,7 +5,8 @@ use crate::error::excerpt;
 use crate::kinds::Kind;
 use crate::runner::{Migration, Recipe, guarded};
 use crate::zones::Atlas;
-use crate::{Data, Error, Kinds, Merge, Result, Value, ValueType};
+use crate::{Data, Error, Kinds, Merge, Result, SourceOptions, Value, ValueType};
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 #[derive(PartialEq)]
@@ -13,10 +14,19 @@ pub(crate) struct SourceSetup {
     pub value_type: ValueType,
     pub merge: Merge,
     pub initial: Value,
+    pub options: SourceOptions,
 }
 
 impl SourceSetup {
-    pub fn new(kinds: &Kinds, type_name: &str, merge: Merge, initial: Option<Value>) -> Result<Self> {
+    pub fn new(
+        kinds: &Kinds,
+        type_name: &str,
+        Merging { merge, options }: Merging,
+        initial: Option<Value>,
+    ) -> Result<Self> {
+        if options.remember == Some(0) || options.ahead_ms > limits::AT_MS_MAX {
+            return Err(Error::new("remember must be at least 1, and ahead_ms is in milliseconds"));
+        }
         let value_type = kinds.find_type(type_name)?;
         if merge != Merge::Last && value_type != i64::TYPE && value_type != f64::TYPE {
             return Err(Error::new(format!(
@@ -27,7 +37,55 @@ impl SourceSetup {
             Some(value) => admit(value_type, value).map_err(|problem| Error::new(format!("initial: {problem}")))?,
             None => value_type.default_value()?,
         };
-        Ok(Self { value_type, merge, initial })
+        Ok(Self { value_type, merge, initial, options })
+    }
+
+    pub fn merging(&self) -> Merging {
+        Merging { merge: self.merge, options: self.options }
+    }
+
+    /// The value of the source of this name before its first update.
+    pub fn unwritten(&self, name: &str) -> Value {
+        if self.options.starts_empty { Error::missing().into_value(name) } else { self.initial.clone() }
+    }
+}
+
+/// A merge with its options. Without any, it is stored as format 1 stored the merge.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(from = "StoredMerging", into = "StoredMerging")]
+pub(crate) struct Merging {
+    pub merge: Merge,
+    pub options: SourceOptions,
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredMerging {
+    Last,
+    Sum,
+    SumByKey,
+    With(Merge, SourceOptions),
+}
+
+impl From<Merging> for StoredMerging {
+    fn from(Merging { merge, options }: Merging) -> Self {
+        match merge {
+            _ if options != SourceOptions::default() => Self::With(merge, options),
+            Merge::Last => Self::Last,
+            Merge::Sum => Self::Sum,
+            Merge::SumByKey => Self::SumByKey,
+        }
+    }
+}
+
+impl From<StoredMerging> for Merging {
+    fn from(stored: StoredMerging) -> Self {
+        let plain = |merge| Self { merge, options: SourceOptions::default() };
+        match stored {
+            StoredMerging::Last => plain(Merge::Last),
+            StoredMerging::Sum => plain(Merge::Sum),
+            StoredMerging::SumByKey => plain(Merge::SumByKey),
+            StoredMerging::With(merge, options) => Self { merge, options },
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Kinds that remember every update. Each takes in a wave's updates before it looks at errors, so none is skipped.
 
-use crate::{Data, Error, ExactSum, Level, Levels, Number, Reactor, Result, Tally, View, Wave};
+use crate::{Amount, Data, Error, ExactSum, Levels, Number, Reactor, Result, Tally, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 
@@ -17,8 +17,14 @@ impl<N: Number> Reactor for Total<N> {
     type Params = ();
 
     #[inline]
-    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<N> {
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave) -> Result<N> {
         self.total.add_sum(&inputs.update_sum());
+        if wave.is_passing_on() {
+            let mut growth = Growing::new(wave);
+            let undated = inputs.split_sum(|amount| growth.add(amount));
+            growth.add_undated(|| undated.get().ok());
+            growth.pass_on(wave);
+        }
         inputs.check()?;
         self.total.get()
     }
@@ -39,32 +45,41 @@ impl<T: Data> Reactor for Count<T> {
 
     #[inline]
     fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
-        self.count = self.count.saturating_add(inputs.update_count());
+        self.count = self.count.saturating_add(inputs.update_count()).saturating_sub(inputs.withdrawn_count());
         i64::try_from(self.count).map_err(|_| Error::overflow())
     }
 }
 
-/// `bill`: the running sum of each update of the other inputs × the first input's value in the same wave.
-#[derive(Default, Serialize, Deserialize)]
-#[serde(bound = "")]
-pub struct Bill<N: Number = i64> {
-    owed: N::Sum,
-    /// The updates that wait for a price that is not an error.
-    unpriced: N::Sum,
+/// One wave's growth of a running total, on its way to the readers that want it by date.
+pub(super) struct Growing<N> {
+    /// `None` if there are no such readers.
+    amounts: Option<Vec<Amount<N>>>,
 }
 
-impl<N: Number> Reactor for Bill<N> {
-    type Inputs = (Level<N>, Tally<N>);
-    type Output = N;
-    type Params = ();
+impl<N: Number> Growing<N> {
+    #[inline]
+    pub fn new(wave: &Wave) -> Self {
+        Self { amounts: wave.is_passing_on().then(Vec::new) }
+    }
 
     #[inline]
-    fn react(&mut self, (price, meters): View<Self::Inputs>, _: &mut Wave) -> Result<N> {
-        self.unpriced.add_sum(&meters.update_sum());
-        let price = price.value()?;
-        self.owed.add_scaled(&std::mem::take(&mut self.unpriced), price);
-        meters.check()?;
-        self.owed.get()
+    pub fn add(&mut self, amount: Amount<N>) {
+        self.amounts.iter_mut().for_each(|amounts| amounts.push(amount));
+    }
+
+    #[inline]
+    pub fn add_undated(&mut self, value: impl FnOnce() -> Option<N>) {
+        if let Some(amounts) = &mut self.amounts {
+            amounts.extend(value().map(Amount::undated));
+        }
+    }
+
+    /// Without a date among them, the change of the value says it all.
+    #[inline]
+    pub fn pass_on(self, wave: &mut Wave) {
+        if let Some(amounts) = self.amounts.filter(|amounts| amounts.iter().any(|amount| amount.at_ms.is_some())) {
+            amounts.into_iter().for_each(|amount| wave.pass_on(amount));
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Local time. A zone's rules are the graph's own, never the machine's, so that all copies of a reactor agree.
 
 use crate::{Error, Result};
-use jiff::civil::DateTime;
+use jiff::civil::{Date, DateTime};
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
 use serde::{Deserialize, Serialize};
@@ -21,21 +21,43 @@ impl Zone {
 
     /// When the period that holds this moment ends, and the next begins.
     pub fn end_of(&self, period: Period, time_ms: u64) -> Result<u64> {
+        Ok(self.bounds(period, time_ms)?[1].max(time_ms + 1))
+    }
+
+    /// When the period that holds this moment began.
+    pub fn start_of(&self, period: Period, time_ms: u64) -> Result<u64> {
+        Ok(self.bounds(period, time_ms)?[0].min(time_ms))
+    }
+
+    fn bounds(&self, period: Period, time_ms: u64) -> Result<[u64; 2]> {
         let local = self.local_time(time_ms)?;
         // Short periods go by elapsed time, so that an hour which the clocks repeat is two periods.
-        let after_minutes = |minutes: u64| {
+        let of_minutes = |minutes: u64| {
             let into_ms = local.minute() as u64 % minutes * MINUTE_MS + time_ms % MINUTE_MS;
-            Ok(time_ms - into_ms + minutes * MINUTE_MS)
+            Ok([time_ms.saturating_sub(into_ms), time_ms + minutes * MINUTE_MS - into_ms])
         };
-        let next_date = match period {
-            Period::QuarterHour => return after_minutes(15),
-            Period::Hour => return after_minutes(60),
-            Period::Day => local.date().tomorrow()?,
-            Period::Week => local.date().checked_add((7 - local.weekday().to_monday_zero_offset()).days())?,
-            Period::Month => local.date().last_of_month().tomorrow()?,
+        let (today, monday) = (local.date(), local.date().checked_sub(local.weekday().to_monday_zero_offset().days())?);
+        let months_from = |day: u8| -> Result<_> {
+            let in_month = |months: i8| -> Result<_> {
+                let first = today.first_of_month().checked_add(months.months())?;
+                Ok(first.with().day(first.days_in_month().min(day as i8)).build()?)
+            };
+            let back = i8::from(today < in_month(0)?);
+            Ok([in_month(-back)?, in_month(1 - back)?])
         };
-        let end_ms = u64::try_from(self.0.to_timestamp(next_date.at(0, 0, 0, 0))?.as_millisecond())?;
-        Ok(end_ms.max(time_ms + 1))
+        let [first, next] = match period {
+            Period::QuarterHour => return of_minutes(15),
+            Period::HalfHour => return of_minutes(30),
+            Period::Hour => return of_minutes(60),
+            Period::Day => [today, today.tomorrow()?],
+            Period::Week => [monday, monday.checked_add(7.days())?],
+            Period::Month => months_from(1)?,
+            Period::MonthFrom(day) => months_from(day.0)?,
+            Period::Year => [today.first_of_year(), today.last_of_year().tomorrow()?],
+        };
+        let midnight =
+            |date: Date| self.0.to_timestamp(date.at(0, 0, 0, 0)).map(|it| it.as_millisecond().max(0) as u64);
+        Ok([midnight(first)?, midnight(next)?])
     }
 }
 
@@ -70,6 +92,23 @@ pub enum Period {
     Day,
     Week,
     Month,
+    HalfHour,
+    Year,
+    /// A month that begins on this day, or on the last if it has fewer.
+    MonthFrom(DayOfMonth),
+}
+
+/// From 1 to 31.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u8")]
+pub struct DayOfMonth(u8);
+
+impl TryFrom<u8> for DayOfMonth {
+    type Error = Error;
+
+    fn try_from(day: u8) -> Result<Self> {
+        (1..=31).contains(&day).then_some(Self(day)).ok_or_else(|| Error::new("days of the month run from 1 to 31"))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

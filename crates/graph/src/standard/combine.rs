@@ -1,6 +1,7 @@
 //! Functions of the inputs' present values. They save nothing: each keeps a cache, so as to visit only what changed.
 
-use crate::{Error, ExactSum, Levels, Number, Reactor, Result, View, Wave};
+use super::accumulate::Growing;
+use crate::{Amount, Error, ExactSum, Levels, Number, Reactor, Result, View, Wave};
 use serde::{Deserialize, Serialize};
 
 /// `sum`: of the inputs' values.
@@ -17,7 +18,10 @@ impl<N: Number> Reactor for Sum<N> {
     type Params = ();
 
     #[inline]
-    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<N> {
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave) -> Result<N> {
+        if wave.is_passing_on() {
+            pass_on_growth(&inputs, wave);
+        }
         let is_cached = self.cache.is_some();
         let sum = self.cache.get_or_insert_default();
         if is_cached {
@@ -31,6 +35,21 @@ impl<N: Number> Reactor for Sum<N> {
         inputs.check()?;
         sum.get()
     }
+}
+
+/// A sum of running totals grows when they do.
+#[inline(never)]
+fn pass_on_growth<N: Number>(inputs: &View<Levels<N>>, wave: &mut Wave) {
+    let mut growth = Growing::new(wave);
+    for input in inputs.changed() {
+        if input.growth().inspect(|&amount| growth.add(amount)).count() == 0
+            && let (Ok(before), Ok(now)) = (input.previous(), input.value())
+        {
+            growth.add(Amount::undated(before).undone());
+            growth.add(Amount::undated(now));
+        }
+    }
+    growth.pass_on(wave);
 }
 
 /// `linear`: (offset + Σ weight × value) / divisor. Ints round toward zero.

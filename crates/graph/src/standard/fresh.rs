@@ -14,9 +14,7 @@ const GAP_MS_MAX: u64 = 1000;
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub struct Fresh<T: Data = f64> {
-    /// Wave time less the outages.
-    uptime_ms: u64,
-    last_run_ms: u64,
+    uptime: Uptime,
     /// The uptime of each input's newest reading.
     heard_ms: PerInput<Option<u64>>,
     /// The entries of `heard_ms` that are still fresh, each with its input.
@@ -31,25 +29,50 @@ pub struct FreshParams {
     pub ms: u64,
 }
 
+/// Wave time less the cluster's outages.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Uptime {
+    now_ms: u64,
+    last_run_ms: u64,
+}
+
+impl Uptime {
+    /// `was_idle` tells that nothing was fresh, so that the reactor asked for no runs.
+    pub fn advance(&mut self, wave: &Wave<FreshParams>, was_idle: bool) {
+        let gap_ms = wave.time_ms().saturating_sub(std::mem::replace(&mut self.last_run_ms, wave.time_ms()));
+        if gap_ms <= GAP_MS_MAX || was_idle {
+            self.now_ms += gap_ms;
+        }
+    }
+
+    /// The uptime at which an update of this wave was taken.
+    pub fn at(&self, at_ms: Option<u64>, wave: &Wave<FreshParams>) -> Option<u64> {
+        self.now_ms.checked_sub(at_ms.map_or(0, |at_ms| wave.clock_ms().saturating_sub(at_ms)))
+    }
+
+    /// Tells whether what was heard then is still fresh, and if so asks for a run to look again.
+    pub fn wake_while_fresh(&self, heard_ms: u64, wave: &mut Wave<FreshParams>) -> bool {
+        let left_ms = wave.params().ms.saturating_sub(self.now_ms - heard_ms);
+        if left_ms > 0 {
+            wave.wake_at(wave.time_ms() + left_ms.min(TICK_MS));
+        }
+        left_ms > 0
+    }
+}
+
 impl<T: Data> Reactor for Fresh<T> {
     type Inputs = Updates<T>;
     type Output = i64;
     type Params = FreshParams;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<i64> {
-        let (now_ms, fresh_ms) = (wave.time_ms(), wave.params().ms);
         let heard_ms = self.heard_ms.of(&inputs, wave);
         let fresh = self.cache.get_or_insert_with(|| {
             heard_ms.iter().enumerate().filter_map(|(input, heard_ms)| Some(((*heard_ms)?, input))).collect()
         });
-        let gap_ms = now_ms.saturating_sub(std::mem::replace(&mut self.last_run_ms, now_ms));
-        if gap_ms <= GAP_MS_MAX || fresh.is_empty() {
-            self.uptime_ms += gap_ms;
-        }
+        self.uptime.advance(wave, fresh.is_empty());
         for input in inputs.changed() {
-            let ages_ms =
-                input.readings().map(|new| now_ms.saturating_sub(new.trusted_at_ms(now_ms).unwrap_or(now_ms)));
-            let newest_ms = ages_ms.min().and_then(|age_ms| self.uptime_ms.checked_sub(age_ms));
+            let newest_ms = input.readings().filter_map(|new| self.uptime.at(new.at_ms, wave)).max();
             let heard_ms = &mut heard_ms[input.index()];
             if newest_ms > *heard_ms {
                 heard_ms.map(|old_ms| fresh.remove(&(old_ms, input.index())));
@@ -58,12 +81,9 @@ impl<T: Data> Reactor for Fresh<T> {
             }
         }
         wave.cancel_wake();
-        while let Some(&(oldest_ms, input)) = fresh.first() {
-            let left_ms = fresh_ms.saturating_sub(self.uptime_ms - oldest_ms);
-            if left_ms > 0 {
-                wave.wake_at(now_ms + left_ms.min(TICK_MS));
-                break;
-            }
+        while let Some(&(oldest_ms, input)) = fresh.first()
+            && !self.uptime.wake_while_fresh(oldest_ms, wave)
+        {
             fresh.pop_first();
             heard_ms[input] = None;
         }

@@ -4,26 +4,36 @@
 //! are whole numbers, and otherwise the `f64` form.
 
 mod accumulate;
+mod bill;
 mod calendar;
 mod combine;
+mod energy;
 mod fresh;
+mod known;
+mod meters;
 mod peak;
 mod periods;
 mod register;
+mod stale;
 mod tariff;
 mod threshold;
 mod window;
 
-use crate::Kinds;
-pub use accumulate::{Bill, Count, Digest, DigestParams, Total};
-pub use calendar::{Day, Period, TimeOfDay, Zone};
+use crate::{Kinds, Result};
+pub use accumulate::{Count, Digest, DigestParams, Total};
+pub use bill::Bill;
+pub use calendar::{Day, DayOfMonth, Period, TimeOfDay, Zone};
 pub use combine::{Extreme, Linear, LinearParams, Max, Min, Sum};
+pub use energy::{Energy, EnergyParams};
 pub use fresh::{Fresh, FreshParams};
+pub use known::{CountKnown, SumKnown};
 pub use peak::{Peak, PeakParams};
-pub use periods::{Close, PeriodParams, SoFar, Statement};
+pub use periods::{Close, Closing, PeriodParams, SoFar, Statement};
 pub use register::{Register, RegisterParams};
+use serde::de::DeserializeOwned;
+pub use stale::{FreshKeys, FreshSum, Stale, StaleKeys};
 pub use tariff::{Rate, Tariff, TariffParams};
-pub use threshold::{Threshold, ThresholdParams};
+pub use threshold::{Limits, LowerLimit, Threshold, ThresholdParams};
 pub use window::{Window, WindowParams};
 
 pub(crate) fn register(kinds: Kinds) -> Kinds {
@@ -35,9 +45,20 @@ pub(crate) fn register(kinds: Kinds) -> Kinds {
     with_both_forms!(
         "sum" => Sum, "min" => Min, "max" => Max, "linear" => Linear, "threshold" => Threshold,
         "total" => Total, "count" => Count, "window" => Window, "bill" => Bill, "peak" => Peak,
-        "tariff" => Tariff, "close" => Close, "so_far" => SoFar
+        "tariff" => Tariff, "close" => Close, "so_far" => SoFar, "register" => Register, "sum_known" => SumKnown,
+        "fresh_sum" => FreshSum
     )
     .kind::<Digest>("digest")
-    .kind::<Register>("register")
+    .overload::<Threshold<i64, LowerLimit<i64>>>("threshold")
+    .overload::<Threshold<f64, LowerLimit<f64>>>("threshold")
     .kind::<Fresh>("fresh")
+    .kind::<FreshKeys>("fresh_keys")
+    .kind::<StaleKeys>("stale_keys")
+    .kind::<CountKnown>("count_known")
+    .kind::<Energy>("energy")
+}
+
+/// Reads the fields that a kind had in format 1.
+fn from_format_1<T: DeserializeOwned, R>(version: u32, state: &[u8], new: impl FnOnce(T) -> R) -> Option<Result<R>> {
+    (version == 0).then(|| Ok(new(postcard::from_bytes(state)?)))
 }

@@ -1,16 +1,25 @@
 //! The highest reading, wherever in its wave it came.
 
-use crate::{Number, Reactor, Result, Updates, View, Wave};
+use crate::formula::name_hash;
+use crate::{Change, Number, Reactor, Result, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, VecDeque};
 
 /// `peak`: the greatest update of any input, so far or in the last `ms`.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub struct Peak<N: Number = i64> {
-    /// The updates that no later one has matched, with their waves' times: oldest and highest first.
+    /// The final updates that no later one has matched, with their times: oldest and highest first.
     candidates: VecDeque<(u64, N)>,
+    /// The readings that can still be revised, oldest first, by the hash of their input's name and their key.
+    open: BTreeMap<(u64, u64), VecDeque<(u64, N)>>,
+    /// How many of those there are of each value and time, less some that have expired.
+    #[serde(skip)]
+    ranks: Option<Ranks<N>>,
 }
+
+type Ranks<N> = BTreeMap<(Ranked<N>, u64), u32>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields, bound = "N: Number")]
@@ -25,22 +34,112 @@ impl<N: Number> Reactor for Peak<N> {
     type Inputs = Updates<N>;
     type Output = N;
     type Params = PeakParams<N>;
+    const VERSION: u32 = 1;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Self::Params>) -> Result<N> {
         let (params, now_ms) = (wave.params(), wave.time_ms());
-        if let Some(highest) = inputs.updates().max_by(|a, b| a.compare(*b)) {
-            while self.candidates.pop_back_if(|(_, older)| older.compare(highest).is_le()).is_some() {}
-            self.candidates.push_back((now_ms, highest));
+        let expiry_ms = |at_ms: u64| params.ms.map(|ms| at_ms.saturating_add(ms));
+        let is_expired = |at_ms| expiry_ms(at_ms).is_some_and(|expiry_ms| expiry_ms <= now_ms);
+        if wave.inputs_are_new() {
+            self.ranks = None;
         }
-        if let Some(ms) = params.ms {
-            while self.candidates.pop_front_if(|(time_ms, _)| time_ms.saturating_add(ms) <= now_ms).is_some() {}
-            if let Some((time_ms, _)) = self.candidates.front() {
-                wave.wake_at(time_ms.saturating_add(ms));
+        for input in inputs.changed() {
+            for change in input.changes() {
+                match change {
+                    Change { at_ms: Some(at_ms), final_ms, .. } if final_ms < u64::MAX => {
+                        self.revise(name_hash(input.name()), at_ms, change, is_expired);
+                    }
+                    Change { at_ms, new, .. } => {
+                        new.into_iter().for_each(|new| self.settle(at_ms.unwrap_or(now_ms), new))
+                    }
+                }
             }
-        } else {
+        }
+        while self.candidates.pop_front_if(|&mut (at_ms, _)| is_expired(at_ms)).is_some() {}
+        if params.ms.is_none() {
             self.candidates.truncate(1);
         }
+        let ranks = Self::ranks(&mut self.ranks, &self.open);
+        while ranks.last_key_value().is_some_and(|(&(_, at_ms), _)| is_expired(at_ms)) {
+            ranks.pop_last();
+        }
+        let settled = self.candidates.front().map(|&(at_ms, value)| (Ranked(value), at_ms));
+        let peak = ranks.last_key_value().map(|(&peak, _)| peak).max(settled);
+        if let Some(expiry_ms) = peak.and_then(|(_, at_ms)| expiry_ms(at_ms)) {
+            wave.wake_at(expiry_ms);
+        }
         inputs.check()?;
-        Ok(self.candidates.front().map_or(params.empty, |&(_, peak)| peak))
+        Ok(peak.map_or(params.empty, |(Ranked(peak), _)| peak))
+    }
+
+    fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
+        super::from_format_1(version, state, |candidates| Self { candidates, ..Self::default() })
     }
 }
+
+impl<N: Number> Peak<N> {
+    /// Takes an update that will not change.
+    fn settle(&mut self, at_ms: u64, value: N) {
+        let place = self.candidates.partition_point(|&(time_ms, _)| time_ms <= at_ms);
+        let later = self.candidates.range(place.saturating_sub(1)..).find(|&&(time_ms, _)| time_ms >= at_ms);
+        if later.is_none_or(|&(_, later)| later.compare(value).is_lt()) {
+            let higher = self.candidates.partition_point(|&(_, older)| older.compare(value).is_gt());
+            self.candidates.drain(higher..place);
+            self.candidates.insert(higher, (at_ms, value));
+        }
+    }
+
+    fn revise(&mut self, input: u64, at_ms: u64, change: Change<N>, is_expired: impl Fn(u64) -> bool) {
+        let ranks = Self::ranks(&mut self.ranks, &self.open);
+        let readings = self.open.entry((input, change.key)).or_default();
+        let start = readings.partition_point(|&(time_ms, _)| time_ms < at_ms);
+        let is_old = |&(_, value): &(u64, N)| change.old.is_some_and(|old| old.compare(value).is_eq());
+        if let Some(place) = readings.range(start..).take_while(|it| it.0 == at_ms).position(is_old) {
+            readings.remove(start + place).into_iter().for_each(|old| unrank(ranks, old));
+        }
+        if let Some(new) = change.new {
+            readings.insert(start, (at_ms, new));
+            *ranks.entry((Ranked(new), at_ms)).or_default() += 1;
+        }
+        let closed = readings.partition_point(|&(at_ms, _)| at_ms < change.final_ms || is_expired(at_ms));
+        let closed: Vec<_> = readings.drain(..closed).inspect(|&closed| unrank(ranks, closed)).collect();
+        closed.into_iter().for_each(|(at_ms, value)| self.settle(at_ms, value));
+    }
+
+    fn ranks<'a>(cache: &'a mut Option<Ranks<N>>, open: &BTreeMap<(u64, u64), VecDeque<(u64, N)>>) -> &'a mut Ranks<N> {
+        cache.get_or_insert_with(|| {
+            let mut ranks = Ranks::new();
+            open.values().flatten().for_each(|&(at_ms, value)| *ranks.entry((Ranked(value), at_ms)).or_default() += 1);
+            ranks
+        })
+    }
+}
+
+fn unrank<N: Number>(ranks: &mut Ranks<N>, (at_ms, value): (u64, N)) {
+    if let Some(count @ 2..) = ranks.remove(&(Ranked(value), at_ms)) {
+        ranks.insert((Ranked(value), at_ms), count - 1);
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Ranked<N>(N);
+
+impl<N: Number> Ord for Ranked<N> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.0.compare(other.0)
+    }
+}
+
+impl<N: Number> PartialOrd for Ranked<N> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl<N: Number> PartialEq for Ranked<N> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl<N: Number> Eq for Ranked<N> {}

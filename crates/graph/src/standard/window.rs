@@ -1,10 +1,11 @@
 //! A sum over a sliding stretch of wave time.
 
-use crate::{ExactSum, Number, Reactor, Result, Tally, View, Wave};
+use crate::{Amount, ExactSum, Number, Reactor, Result, Tally, View, Wave};
 use bytes::{Buf, BufMut, BytesMut};
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 
-/// `window`: the sum of the inputs' updates from waves whose time is in (now − `ms`, now].
+/// `window`: the sum of the inputs' updates whose time is after now − `ms`.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub struct Window<N: Number = i64> {
@@ -15,6 +16,10 @@ pub struct Window<N: Number = i64> {
     /// The time from which the first entry counts.
     base_ms: u64,
     newest_ms: u64,
+    /// The sum of the readings of each time in the window, oldest first.
+    dated: VecDeque<(u64, N::Sum)>,
+    /// Readings before this time have left the window, and stay out if it is made longer.
+    first_ms: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,9 +32,16 @@ impl<N: Number> Reactor for Window<N> {
     type Inputs = Tally<N>;
     type Output = N;
     type Params = WindowParams;
+    const VERSION: u32 = 1;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<WindowParams>) -> Result<N> {
-        let sum = inputs.update_sum();
+        self.first_ms = self.first_ms.max((wave.time_ms() + 1).saturating_sub(wave.params().ms));
+        let sum = inputs.split_sum(|amount| self.add_dated(amount));
+        while let Some((_, sum)) = self.dated.pop_front_if(|(at_ms, _)| *at_ms < self.first_ms) {
+            self.total.remove_sum(&sum);
+        }
+        let dated_expiry_ms = self.dated.front().map(|(at_ms, _)| at_ms.saturating_add(wave.params().ms));
+        dated_expiry_ms.into_iter().for_each(|expiry_ms| wave.wake_at(expiry_ms));
         if sum != N::Sum::default() {
             let gap_ms = wave.time_ms().saturating_sub(self.newest_ms);
             postcard::to_io(&(gap_ms, &sum), (&mut self.waves).writer())?;
@@ -40,7 +52,7 @@ impl<N: Number> Reactor for Window<N> {
             let (gap_ms, rest) = postcard::take_from_bytes::<u64>(&self.waves)?;
             let expiry_ms = (self.base_ms + gap_ms).saturating_add(wave.params().ms);
             if expiry_ms > wave.time_ms() {
-                wave.wake_at(expiry_ms);
+                wave.wake_at(expiry_ms.min(dated_expiry_ms.unwrap_or(u64::MAX)));
                 break;
             }
             let (sum, rest) = postcard::take_from_bytes::<N::Sum>(rest)?;
@@ -50,5 +62,25 @@ impl<N: Number> Reactor for Window<N> {
         }
         inputs.check()?;
         self.total.get()
+    }
+
+    fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
+        let window = |(total, waves, base_ms, newest_ms)| Self { total, waves, base_ms, newest_ms, ..Self::default() };
+        super::from_format_1(version, state, window)
+    }
+}
+
+impl<N: Number> Window<N> {
+    fn add_dated(&mut self, amount: Amount<N>) {
+        let Some(at_ms) = amount.at_ms.filter(|&at_ms| at_ms >= self.first_ms) else { return };
+        let place = match self.dated.back() {
+            Some(&(newest_ms, _)) if newest_ms >= at_ms => self.dated.partition_point(|&(time_ms, _)| time_ms < at_ms),
+            _ => self.dated.len(),
+        };
+        if self.dated.get(place).is_none_or(|&(time_ms, _)| time_ms != at_ms) {
+            self.dated.insert(place, (at_ms, N::Sum::default()));
+        }
+        amount.add_to(&mut self.dated[place].1);
+        amount.add_to(&mut self.total);
     }
 }

@@ -131,7 +131,9 @@ impl Reactor for Watchdog {
 fn the_engine_tells_which_reactor_is_at_work() {
     let signals = [source("a", "last"), reactor("w", "watchdog", &["a"], json!({}))];
     let mut rig = Rig::of(graph(&Kinds::standard().kind::<Watchdog>("watchdog"), &signals).unwrap());
-    rig.write("a", 1).engine.run(1, 1, &RUNNING, &mut |_, _| {});
+    rig.engine.begin(1, 1);
+    rig.engine.write_int(rig.engine.slot(rig.id("a")).unwrap(), 0, 1, None);
+    rig.engine.run(&RUNNING, &mut |_, _| {});
     assert_eq!((rig.get("w"), RUNNING.load(Ordering::Relaxed)), (json!(1), u32::MAX));
 }
 

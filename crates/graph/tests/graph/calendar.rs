@@ -31,7 +31,10 @@ fn days_of_23_and_25_hours_bill_right() {
         ]);
         let start_ms = utc(midnight);
         (0..=hours).for_each(|hour| _ = rig.write("meter", 1).wave(start_ms + hour * HOUR_MS));
-        assert_eq!(rig.get("day"), json!({"start_ms": start_ms, "end_ms": start_ms + hours * HOUR_MS, "amount": owed}));
+        assert_eq!(
+            rig.get("day"),
+            json!({"start_ms": start_ms, "end_ms": start_ms + hours * HOUR_MS, "amount": owed, "revision": 0})
+        );
     }
 }
 
@@ -74,9 +77,15 @@ fn periods_end_on_the_local_calendar() {
         ("UTC", Period::QuarterHour, "2027-01-05T12:15", "2027-01-05T12:30"),
         ("Europe/Oslo", Period::Week, "2027-03-21T23:00", "2027-03-28T22:00"),
         ("Europe/Oslo", Period::Month, "2028-02-10T00:00", "2028-02-29T23:00"),
+        ("UTC", Period::HalfHour, "2027-01-05T12:15", "2027-01-05T12:30"),
+        ("Europe/Oslo", Period::Year, "2027-06-01T00:00", "2027-12-31T23:00"),
+        ("UTC", Period::MonthFrom(15.try_into().unwrap()), "2027-01-15T00:00", "2027-02-15T00:00"),
+        ("UTC", Period::MonthFrom(31.try_into().unwrap()), "2027-02-27T00:00", "2027-02-28T00:00"),
         // This midnight does not exist: the day begins at 01:00.
         ("America/Sao_Paulo", Period::Day, "2017-10-14T12:00", "2017-10-15T03:00"),
     ] {
-        assert_eq!(zone.parse::<Zone>().unwrap().end_of(period, utc(time)), Ok(utc(end)), "{zone} {period:?}");
+        let rules = zone.parse::<Zone>().unwrap();
+        assert_eq!(rules.end_of(period, utc(time)), Ok(utc(end)), "{zone} {period:?}");
+        assert_eq!(rules.start_of(period, utc(end) + 1), Ok(utc(end)), "{zone} {period:?}");
     }
 }

@@ -2,6 +2,7 @@
 
 mod authoring;
 mod calendar;
+mod cases;
 mod changes;
 mod contract;
 mod exact;

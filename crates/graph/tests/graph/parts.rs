@@ -4,17 +4,21 @@ use crate::rig::{Rig, graph, reactor, source};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
-use wavefront_graph::{Engine, Graph, Instance, Kinds, Reading, Seen, SignalId, Update, Value};
+use wavefront_graph::{
+    Change, Engine, Graph, Instance, Kinds, Reactor, Result, Seen, SignalId, Update, Updates, Value, View, Wave,
+};
 
 fn random_graph(random: &mut Random) -> Arc<Graph> {
     let mut signals = Vec::new();
     for name in 0..random.random_range(1..100) {
         let merge = ["last", "sum", "sum_by_key"].choose(random);
-        signals.push(json!({"name": name.to_string(), "merge": merge, "initial": random.random_range(-3..4)}));
+        let (initial, remember) = (random.random_range(-3..4), random.random_range(1..6));
+        signals.push(json!({"name": name.to_string(), "merge": merge, "initial": initial, "remember": remember}));
     }
     for _ in 0..random.random_range(1..60) {
         let count = *[1, 2, 3, 5, 70].choose(random).unwrap();
@@ -24,10 +28,12 @@ fn random_graph(random: &mut Random) -> Arc<Graph> {
             ("window", json!({"ms": 50})),
             ("peak", json!({"ms": 70})),
             ("fresh", json!({"ms": 90})),
+            ("fresh_sum", json!({"ms": 90})),
+            ("so_far", json!({"zone": "UTC", "period": "hour"})),
         ];
         let plain = ["sum", "min", "max", "total", "count", "bill", "digest", "register"].map(|kind| (kind, json!({})));
         let (kind, params) = [&kinds[..], &plain].concat().choose(random).unwrap().clone();
-        let count = if kind == "threshold" { 1 } else { count };
+        let count = if ["threshold", "so_far"].contains(&kind) { 1 } else { count };
         let inputs: Vec<_> = (0..count).map(|_| random.random_range(0..signals.len()).to_string()).collect();
         let inputs: Vec<_> = inputs.iter().map(String::as_str).collect();
         signals.push(reactor(&signals.len().to_string(), kind, &inputs, params));
@@ -39,39 +45,71 @@ fn random_updates(random: &mut Random, graph: &Graph, time_ms: u64) -> Vec<Updat
     let count = *[0, 1, 3, 40].choose(random).unwrap();
     let update = |_| Update {
         source: SignalId(random.random_range(0..graph.source_count() as u32)),
-        key: random.random_range(0..12),
+        key: *[0, 0, 0, 1, 7, 8, 11].choose(random).unwrap(),
         value: Value::Int(if random.random_ratio(1, 200) { random.random() } else { random.random_range(-9..10) }),
-        at_ms: random.random_ratio(1, 8).then(|| time_ms + random.random_range(0..3000) - 1000),
-        revision: 0,
+        at_ms: random.random_ratio(1, 3).then(|| (time_ms / 40 + random.random_range(0..8) - 6) * 40),
+        revision: random.random_range(0..2),
     };
     (0..count).map(update).collect()
 }
 
-type Changes = Vec<(SignalId, Value)>;
+/// Passes on its input's changes as they are.
+#[derive(Default, Serialize, Deserialize)]
+struct Echo;
 
-fn run(engine: &mut Engine, (wave, time_ms): (u64, u64), updates: &[Update], imports: &Changes) -> Changes {
+impl Reactor for Echo {
+    type Inputs = Updates<i64>;
+    type Output = i64;
+    type Params = ();
+    const HAS_INCREMENTS: bool = true;
+
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
+        inputs.changes().for_each(|change| wave.pass_on(change));
+        Ok(0)
+    }
+}
+
+/// Has the graph's sources, and then an echo of each.
+fn echoes(of: &Graph) -> Engine {
+    let sources = of.to_spec().sources;
+    let echoes = sources.iter().map(|it| reactor(&format!("echo {}", it.name), "echo", &[&it.name], json!({})));
+    let signals: Vec<_> = sources.iter().map(|source| json!(source)).chain(echoes).collect();
+    Rig::of(graph(&Kinds::standard().kind::<Echo>("echo"), &signals).unwrap()).engine
+}
+
+#[derive(Debug, Default, PartialEq)]
+struct News {
+    values: Vec<(SignalId, Value)>,
+    dated: Vec<(SignalId, Change<Value>)>,
+}
+
+/// Imports from `news`, and adds its own.
+fn run(engine: &mut Engine, (wave, time_ms): (u64, u64), updates: &[Update], mut news: News) -> News {
+    engine.begin(wave, time_ms);
     for update in updates {
         if let Some(slot) = engine.slot(update.source) {
-            engine.write(slot, update.key, update.value.clone(), update.at_ms);
+            engine.write(slot, update.key, update.value.clone(), update.at_ms, update.revision);
         }
     }
-    for (id, value) in imports {
+    for (id, value) in &news.values {
         if let Some(slot) = engine.slot(*id).filter(|_| !engine.graph().is_source(*id)) {
             engine.import(slot, value.clone());
         }
     }
-    let mut changes = Vec::new();
-    engine.run(wave, time_ms, &AtomicU32::new(0), &mut |id, value| changes.push((id, value.clone())));
-    changes
+    for (id, change) in &news.dated {
+        engine.slot(*id).into_iter().for_each(|slot| engine.import_change(slot, change.clone()));
+    }
+    engine.run(&AtomicU32::new(0), &mut |id, value| news.values.push((id, value.clone())));
+    news.dated.extend_from_slice(engine.passed_on());
+    news
 }
 
-fn check_instance(instance: &mut Instance, id: SignalId, whole: &Engine, (wave, time_ms): (u64, u64), all: &[Update]) {
-    let reading = |update: &Update| Reading { value: update.value.clone(), key: update.key, at_ms: update.at_ms };
+fn check_instance(instance: &mut Instance, id: SignalId, whole: &Engine, (wave, time_ms): (u64, u64), news: &News) {
     let inputs = whole.graph().inputs(id);
-    let updates: Vec<Vec<_>> =
-        inputs.iter().map(|&input| all.iter().filter(|u| u.source == input).map(reading).collect()).collect();
+    let of = |input| news.dated.iter().filter(|(id, _)| *id == input).map(|(_, change)| change.clone()).collect();
+    let changes: Vec<Vec<_>> = inputs.iter().copied().map(of).collect();
     let seen =
-        inputs.iter().zip(&updates).map(|(&input, updates)| Seen { value: whole.value(input).unwrap(), updates });
+        inputs.iter().zip(&changes).map(|(&input, changes)| Seen { value: whole.value(input).unwrap(), changes });
     // Restoring drops every cache, so this also checks incremental results against recomputed ones.
     instance.restore(&instance.save()).unwrap();
     assert_eq!(Some(instance.step(wave, time_ms, seen)), whole.value(id), "{}", whole.graph().kind(id));
@@ -84,22 +122,22 @@ fn parts_and_instances_agree_with_the_whole() {
         let graph = random_graph(random);
         let all: Vec<_> = graph.ids().collect();
         let start = |owned: &[SignalId]| Engine::new(graph.clone(), owned, &mut |_| None).unwrap();
-        let mut whole = start(&all);
+        let (mut whole, mut echoes) = (start(&all), echoes(&graph));
         let mut parts: Vec<_> = all.chunks(random.random_range(1..40)).map(|owned| (owned, start(owned))).collect();
         let mut instances: Vec<_> = all[graph.source_count()..].iter().map(|&id| (id, graph.instance(id))).collect();
         for (id, instance) in &mut instances {
             let values = graph.inputs(*id).iter().map(|&input| whole.value(input).unwrap());
             assert_eq!(Some(instance.start(values)), whole.value(*id), "seed {seed}");
         }
-        let mut time_ms = 10_000;
+        let mut time_ms = 3_599_500;
         for wave in 1..60 {
             time_ms += random.random_range(0..30);
             let updates = random_updates(random, &graph, time_ms);
-            let expected = run(&mut whole, (wave, time_ms), &updates, &Vec::new());
-            let (checkpoint, mut changes) = (BTreeMap::from_iter(whole.save()), Vec::new());
+            let mut expected = run(&mut whole, (wave, time_ms), &updates, News::default());
+            let (checkpoint, mut news) = (BTreeMap::from_iter(whole.save()), News::default());
             for (owned, part) in &mut parts {
-                changes.extend(run(part, (wave, time_ms), &updates, &changes));
-                for (id, state) in part.save() {
+                news = run(part, (wave, time_ms), &updates, news);
+                for (id, state) in part.save().into_iter().filter(|(id, _)| part.value(*id).is_some()) {
                     let is_import = !graph.is_source(id) && !owned.contains(&id);
                     assert!(
                         state.value == checkpoint[&id].value && (is_import || state == checkpoint[&id]),
@@ -112,14 +150,18 @@ fn parts_and_instances_agree_with_the_whole() {
                     *part = Engine::new(graph.clone(), owned, &mut |id| saved.get(&id).cloned()).unwrap();
                 }
             }
-            assert_eq!(changes, expected, "seed {seed}");
+            assert_eq!(news.values, expected.values, "seed {seed}");
+            let echoed = run(&mut echoes, (wave, time_ms), &updates, News::default()).dated.into_iter();
+            expected
+                .dated
+                .extend(echoed.map(|(echo, change)| (SignalId(echo.0 - graph.source_count() as u32), change)));
             assert!(
                 parts
                     .iter()
                     .all(|(_, part)| part.pack(&AtomicU32::new(0)) == Ok(postcard::to_stdvec(&part.save()).unwrap()))
             );
             for (id, instance) in &mut instances {
-                check_instance(instance, *id, &whole, (wave, time_ms), &updates);
+                check_instance(instance, *id, &whole, (wave, time_ms), &expected);
                 assert_eq!(instance.save(), checkpoint[id].state, "seed {seed}");
             }
         }
@@ -135,8 +177,7 @@ fn keys_keep_ints_of_every_width_through_failover() {
         for wave in 1..20 {
             let (key, int) = (random.random_range(6..10), *ints.choose(random).unwrap());
             latest.insert(key, int);
-            rig.engine.write(rig.engine.slot(SignalId(0)).unwrap(), key, Value::Int(int), None);
-            assert_eq!(rig.wave(wave).get("a"), latest.values().sum::<i64>());
+            assert_eq!(rig.reading("a", key, int, None).wave(wave).get("a"), latest.values().sum::<i64>());
             rig.switch_to(rig.engine.graph().clone());
         }
     }
@@ -148,6 +189,6 @@ fn a_source_of_which_only_updates_are_read_leaves_no_state() {
     let mut part =
         Engine::new(Arc::new(graph(&Kinds::standard(), &signals).unwrap()), &[SignalId(1)], &mut |_| None).unwrap();
     let update = Update { source: SignalId(0), key: 99, value: Value::Int(4), at_ms: None, revision: 0 };
-    assert_eq!(run(&mut part, (1, 1), &[update], &Vec::new()), [(SignalId(1), Value::Int(4))]);
+    assert_eq!(run(&mut part, (1, 1), &[update], News::default()).values, [(SignalId(1), Value::Int(4))]);
     assert_eq!((part.value(SignalId(0)), part.save().len()), (None, 1));
 }

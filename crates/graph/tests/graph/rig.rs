@@ -4,7 +4,7 @@ use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
-use wavefront_graph::{Engine, Graph, GraphError, GraphSpec, Kinds, SignalId, Value};
+use wavefront_graph::{Engine, Graph, GraphError, GraphSpec, Kinds, SignalId, Update, Value, WaveTime};
 
 pub fn source(name: &str, merge: &str) -> Json {
     json!({"name": name, "merge": merge})
@@ -25,6 +25,8 @@ pub struct Rig {
     pub engine: Engine,
     pub changed: Vec<String>,
     wave: u64,
+    /// For the next wave.
+    pub updates: Vec<Update>,
 }
 
 impl Rig {
@@ -35,7 +37,7 @@ impl Rig {
     pub fn of(graph: impl Into<Arc<Graph>>) -> Self {
         let graph = graph.into();
         let all: Vec<_> = graph.ids().collect();
-        Self { engine: Engine::new(graph, &all, &mut |_| None).unwrap(), changed: vec![], wave: 0 }
+        Self { engine: Engine::new(graph, &all, &mut |_| None).unwrap(), changed: vec![], wave: 0, updates: vec![] }
     }
 
     pub fn id(&self, name: &str) -> SignalId {
@@ -48,24 +50,34 @@ impl Rig {
 
     pub fn reading(&mut self, name: &str, key: u64, value: impl Into<Json>, at_ms: Option<u64>) -> &mut Self {
         let value = self.engine.graph().admit(self.id(name), Value::from_json(&value.into())).unwrap();
-        self.engine.write(self.engine.slot(self.id(name)).unwrap(), key, value, at_ms);
+        self.updates.push(Update { source: self.id(name), key, value, at_ms, revision: 0 });
+        self
+    }
+
+    /// Sets that of the last reading.
+    pub fn revision(&mut self, revision: u64) -> &mut Self {
+        self.updates.last_mut().unwrap().revision = revision;
         self
     }
 
     /// Runs a wave and then fails over, so every test also covers saving and restoring.
-    pub fn wave(&mut self, time_ms: u64) -> &mut Self {
-        self.wave_without_failover(time_ms);
+    pub fn wave(&mut self, time: impl Into<WaveTime>) -> &mut Self {
+        self.wave_without_failover(time);
         let saved = self.engine.save();
         self.switch_to(self.engine.graph().clone());
         assert_eq!(self.engine.save(), saved);
         self
     }
 
-    pub fn wave_without_failover(&mut self, time_ms: u64) -> &mut Self {
+    pub fn wave_without_failover(&mut self, time: impl Into<WaveTime>) -> &mut Self {
         let (graph, changed) = (self.engine.graph().clone(), &mut self.changed);
         changed.clear();
         self.wave += 1;
-        self.engine.run(self.wave, time_ms, &AtomicU32::new(0), &mut |id, _| changed.push(graph.name(id).into()));
+        self.engine.begin(self.wave, time);
+        for Update { source, key, value, at_ms, revision } in self.updates.drain(..) {
+            self.engine.write(self.engine.slot(source).unwrap(), key, value, at_ms, revision);
+        }
+        self.engine.run(&AtomicU32::new(0), &mut |id, _| changed.push(graph.name(id).into()));
         self
     }
 

@@ -26,7 +26,7 @@ fn kind(reactor: usize) -> &'static str {
 }
 
 fn spec(sources: usize, signals: usize) -> GraphSpec {
-    let source = |n| SourceSpec { name: name(n), value_type: "int".into(), merge: merge(n), initial: Value::Null };
+    let source = |n| SourceSpec::new(name(n), "int", merge(n), Value::Null);
     let reactor = |n| ReactorSpec {
         name: name(n),
         kind: kind(n).into(),

@@ -36,7 +36,7 @@ fn infinity_inside_a_value_is_an_error_except_in_waves_that_emitted_null() {
     let output = |input: f64, time: WaveTime| {
         let mut instance = graph.instance(graph.find("out").unwrap());
         instance.start([&Value::Float(1.0)]);
-        instance.step(1, time, [Seen { value: &Value::Float(input), updates: &[] }]).to_string()
+        instance.step(1, time, [Seen { value: &Value::Float(input), changes: &[] }]).to_string()
     };
     assert_eq!(output(2.0, new), r#"{"ratios":[0.5],"note":null}"#);
     assert_eq!(output(0.0, new), r#"{"error":"out: NaN and infinity are not values"}"#);

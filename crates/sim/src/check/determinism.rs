@@ -2,7 +2,7 @@
 
 use crate::hostile::{PANICS, STOPPABLE};
 use rustc_hash::FxHashMap;
-use wavefront_graph::{Graph, Instance, Kinds, Reading, Seen, SignalId, Update, Value, WaveTime};
+use wavefront_graph::{Change, Graph, Instance, Kinds, Reading, Seen, SignalId, Update, Value, WaveTime};
 use wavefront_workload::Oracle;
 
 /// Two copies of one reactor. They get what the oracle's copy gets, so they must give what it gives.
@@ -77,15 +77,15 @@ impl<'a> Shadows<'a> {
             return Ok(());
         }
         let value = |signal| oracle.value(signal).clone();
-        let mut readings = FxHashMap::<SignalId, Vec<Reading<Value>>>::default();
+        let mut readings = FxHashMap::<SignalId, Vec<Change<Value>>>::default();
         for Update { source, key, value, at_ms, .. } in updates.cloned() {
-            readings.entry(source).or_default().push(Reading { key, value, at_ms });
+            readings.entry(source).or_default().push(Reading { key, value, at_ms }.into());
         }
         for Copies { reactor, plain, restored } in &mut self.copies {
             let (inputs, expected) = (self.graph.inputs(*reactor), value(*reactor));
             let values: Vec<Value> = inputs.iter().map(|&input| value(input)).collect();
             let updates_of = |input| readings.get(input).map_or(&[][..], Vec::as_slice);
-            let seen = || inputs.iter().zip(&values).map(|(input, value)| Seen { value, updates: updates_of(input) });
+            let seen = || inputs.iter().zip(&values).map(|(input, value)| Seen { value, changes: updates_of(input) });
             if *plain.step(wave, time, seen()) != expected {
                 return Err(differs(self.graph, *reactor, wave, &expected, plain.value()));
             }

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use wavefront_graph::{Graph, Instance, Reading, Seen, SignalId, Update, Value, WaveTime};
+use wavefront_graph::{Change, Graph, Instance, Reading, Seen, SignalId, Update, Value, WaveTime};
 
 /// Fewer are not worth waking other threads for.
 const PARALLEL_BATCHES_MIN: usize = 256;
@@ -33,7 +33,7 @@ pub struct Oracle {
     /// One bit for each signal: whether it is a reactor that can change without news.
     timed: Vec<u64>,
     /// This wave's updates, for those sources that an [`Instance`] reads.
-    readings: FxHashMap<SignalId, Vec<Reading<Value>>>,
+    readings: FxHashMap<SignalId, Vec<Change<Value>>>,
     /// By reactor, once a wave has needed them: the most reactors on a path to it.
     levels: Vec<u32>,
     written: Vec<SignalId>,
@@ -69,7 +69,7 @@ impl Reactor {
         graph: &Graph,
         id: SignalId,
         signals: &Signals,
-        readings: &FxHashMap<SignalId, Vec<Reading<Value>>>,
+        readings: &FxHashMap<SignalId, Vec<Change<Value>>>,
         wave: u64,
         time: WaveTime,
     ) -> Value {
@@ -79,7 +79,7 @@ impl Reactor {
             Self::Foreign(instance) => {
                 let see = |input: &SignalId| Seen {
                     value: &signals.values[input.index()],
-                    updates: readings.get(input).map_or(&[], Vec::as_slice),
+                    changes: readings.get(input).map_or(&[], Vec::as_slice),
                 };
                 instance.step(wave, time, graph.inputs(id).iter().map(see)).clone()
             }
@@ -178,7 +178,7 @@ impl Oracle {
         if !self.readings.is_empty()
             && let Some(readings) = self.readings.get_mut(&update.source)
         {
-            readings.push(Reading { value: update.value.clone(), key: update.key, at_ms: update.at_ms });
+            readings.push(Reading { value: update.value.clone(), key: update.key, at_ms: update.at_ms }.into());
         }
     }
 

@@ -131,7 +131,7 @@ struct Draft(GraphSpec);
 impl Draft {
     fn source(&mut self, name: impl Into<String>, merge: Merge) -> String {
         let name = name.into();
-        self.0.sources.push(SourceSpec { name: name.clone(), value_type: "int".into(), merge, initial: 0.into() });
+        self.0.sources.push(SourceSpec::new(name.clone(), "int", merge, 0.into()));
         name
     }
 

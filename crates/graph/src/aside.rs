@@ -1,0 +1,44 @@
+//! Readings that could not be counted.
+
+use crate::Value;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// The readings that one signal has set aside.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SetAside {
+    /// Of all time.
+    pub count: u64,
+    /// The latest, oldest first.
+    pub readings: VecDeque<Aside>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Aside {
+    pub wave: u64,
+    pub key: u64,
+    pub at_ms: u64,
+    pub value: Value,
+    pub cause: Cause,
+}
+
+/// Stored, so variants may only be appended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// It is dated further ahead of the clocks than its source takes.
+    TooFarAhead,
+    /// Counting it rightly needs readings or prices that are no longer remembered.
+    Forgotten,
+}
+
+impl SetAside {
+    const LISTED_MAX: usize = 1000;
+
+    /// Counts it, and lists it in place of the oldest once there are `room`.
+    pub(crate) fn push(&mut self, aside: Aside, room: usize) {
+        self.count += 1;
+        self.readings.push_back(aside);
+        self.readings.drain(..self.readings.len().saturating_sub(room.min(Self::LISTED_MAX)));
+    }
+}

@@ -1,0 +1,89 @@
+//! Dated changes that can be taken back, as sources make them and accumulators pass them on.
+
+use crate::{Data, ExactSum, Number, Reading, Result};
+use serde::{Deserialize, Serialize};
+
+/// An update, a new reading, or another value for a reading that was seen before.
+///
+/// To follow an input in any order of arrival, undo `old` and apply `new`, both as of `at_ms`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Change<T> {
+    pub key: u64,
+    /// `None` for an undated update, which belongs to its wave's time.
+    pub at_ms: Option<u64>,
+    /// The value that is taken back.
+    pub old: Option<T>,
+    /// A source's changes always have one.
+    pub new: Option<T>,
+    /// Nothing of this key that is dated before this time will change again, so it need not be remembered.
+    /// It is `u64::MAX` for an update that has no identity.
+    pub final_ms: u64,
+    /// A hash of the name of a source further upstream, if the change is that source's and only passes through.
+    #[doc(hidden)]
+    pub origin: Option<u64>,
+}
+
+/// An update without identity.
+impl<T> From<Reading<T>> for Change<T> {
+    fn from(Reading { value, key, at_ms }: Reading<T>) -> Self {
+        Self { key, at_ms, old: None, new: Some(value), final_ms: u64::MAX, origin: None }
+    }
+}
+
+impl<T> Change<T> {
+    /// The update, unless this changes an earlier one.
+    pub fn into_reading(self) -> Option<Reading<T>> {
+        let Self { key, at_ms, old: None, new: Some(value), .. } = self else { return None };
+        Some(Reading { value, key, at_ms })
+    }
+
+    pub(crate) fn is_new(&self) -> bool {
+        self.old.is_none() && self.origin.is_none()
+    }
+
+    #[inline]
+    pub(crate) fn try_map<'a, U>(&'a self, convert: impl Fn(&'a T) -> Result<U>) -> Result<Change<U>> {
+        let (old, new) = (self.old.as_ref().map(&convert).transpose()?, self.new.as_ref().map(&convert).transpose()?);
+        Ok(Change { key: self.key, at_ms: self.at_ms, old, new, final_ms: self.final_ms, origin: self.origin })
+    }
+
+    /// What it does to a sum.
+    pub fn amounts(self) -> impl Iterator<Item = Amount<T>> {
+        let amount = move |is_taken_back| move |value| Amount { at_ms: self.at_ms, value, is_taken_back };
+        self.old.map(amount(true)).into_iter().chain(self.new.map(amount(false)))
+    }
+}
+
+/// A term that joins a sum or leaves it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Amount<N> {
+    pub at_ms: Option<u64>,
+    pub value: N,
+    pub is_taken_back: bool,
+}
+
+impl<N: Data> Amount<N> {
+    /// With its sign turned.
+    #[must_use]
+    pub fn undone(self) -> Self {
+        Self { is_taken_back: !self.is_taken_back, ..self }
+    }
+}
+
+impl<N: Number> Amount<N> {
+    pub fn undated(value: N) -> Self {
+        Self { at_ms: None, value, is_taken_back: false }
+    }
+
+    #[inline]
+    pub fn add_to(self, sum: &mut N::Sum) {
+        if self.is_taken_back { sum.remove(self.value) } else { sum.add(self.value) }
+    }
+}
+
+impl<N> From<Amount<N>> for Change<N> {
+    fn from(Amount { at_ms, value, is_taken_back }: Amount<N>) -> Self {
+        let (old, new) = if is_taken_back { (Some(value), None) } else { (None, Some(value)) };
+        Self { key: 0, at_ms, old, new, final_ms: u64::MAX, origin: None }
+    }
+}

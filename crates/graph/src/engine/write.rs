@@ -1,0 +1,196 @@
+//! Takes a wave's updates to sources. An undated int goes a short way of its own, since most updates are such.
+
+use super::{Engine, Inlet, Slot};
+use crate::live::{Role, as_int};
+use crate::memory::{Dated, Memory, Rules, Taken};
+use crate::series::stamp;
+use crate::{Change, Reading, Value, WaveTime, limits};
+
+/// A source's memory, on a cache line with all else that a reading needs.
+#[repr(align(64))]
+#[derive(Default)]
+pub(super) struct Remembered {
+    pub memory: Memory,
+    /// Filled in at the first reading.
+    rules: Rules,
+}
+
+impl Engine {
+    /// Opens a wave, and lets in the held readings whose time has come.
+    pub fn begin(&mut self, wave: u64, time: impl Into<WaveTime>) {
+        (self.wave, self.time) = (wave, time.into());
+        self.passed_on.clear();
+        let has_old_rules = self.time.clocks.is_none();
+        if has_old_rules != (self.stamp == 0) {
+            let role = if has_old_rules { Role::Values } else { Role::Increments };
+            self.incrementing.iter().for_each(|&slot| self.board.signals[slot as usize].role = role);
+        }
+        if has_old_rules {
+            return (self.stamp, self.last_old_wave_ms) = (0, Some(self.time.time_ms));
+        }
+        self.stamp = stamp(None, self.time.time_ms);
+        if let Some(last_ms) = self.last_old_wave_ms.take() {
+            self.leave_old_rules(last_ms);
+        }
+        let clock_ms = self.time.clock_ms();
+        while self.held.first().is_some_and(|&(due_ms, _)| due_ms <= clock_ms)
+            && let Some((_, slot)) = self.held.pop_first()
+        {
+            self.remembered(slot).memory.release(clock_ms).into_iter().for_each(|due| self.write_dated(slot, due));
+            let due_ms = self.remembered(slot).memory.due_ms();
+            self.held.extend(due_ms.map(|due_ms| (due_ms, slot)));
+        }
+    }
+
+    /// Format 1 kept no readings, so any that it may have counted is forgotten. `last_ms` is 0 if it is not known.
+    #[cold]
+    fn leave_old_rules(&mut self, last_ms: u64) {
+        let first_ms = if last_ms == 0 { self.time.time_ms } else { last_ms + limits::CLOCK_LEAD_MS_MAX + 1 };
+        for slot in 0..self.sources.len() {
+            self.sources[slot].forget_dates();
+            self.remembered(slot as u32).memory.first_ms = first_ms;
+        }
+    }
+
+    /// Adds an update to the open wave. The slot is a source's, and the value has passed [`Graph::admit`].
+    ///
+    /// [`Graph::admit`]: crate::Graph::admit
+    #[inline(always)]
+    pub fn write(&mut self, slot: Slot, key: u64, value: Value, at_ms: Option<u64>, revision: u64) {
+        match (value, at_ms) {
+            (value, Some(at_ms)) => self.write_dated(slot.0, Dated { key, at_ms, value, revision }),
+            (Value::Int(int), None) => self.write_int(slot, key, int, None),
+            (value, None) if self.count(slot.0, as_int(&value)).is_watched => {
+                self.write_plain(slot.0, Reading { value, key, at_ms })
+            }
+            _ => {}
+        }
+    }
+
+    /// [`write`](Self::write) without a [`Value`], whose trip through memory would stall each cache miss on the last.
+    #[inline(always)]
+    pub fn write_int(&mut self, Slot(slot): Slot, key: u64, int: i64, at_ms: Option<u64>) {
+        if let Some(at_ms) = at_ms {
+            return self.write_dated_int(slot, key, int, at_ms);
+        }
+        let inlet = self.count(slot, int);
+        if !inlet.is_watched {
+            return;
+        }
+        let source = &mut self.sources[slot as usize];
+        if inlet.is_logged || source.has_readings || self.stamp == 0 {
+            self.write_plain(slot, Reading { value: Value::Int(int), key, at_ms: None });
+        } else {
+            source.merge_int(key, int);
+            source.set_date(key, self.stamp);
+        }
+    }
+
+    /// Fetches what updates with these slots, keys and dates will touch. So short a loop keeps many cache misses going.
+    #[inline]
+    pub fn warm(&self, writes: impl Iterator<Item = (Slot, u64, Option<u64>)>) {
+        let touch = |(Slot(slot), key, at_ms): (_, _, Option<u64>)| {
+            let source = self.inlets[slot as usize].is_watched.then(|| self.sources[slot as usize].update_count);
+            u64::from(source.unwrap_or(0))
+                | at_ms.and_then(|_| self.memories.get(slot as usize)).map_or(0, |it| it.memory.warm(key))
+        };
+        std::hint::black_box(writes.map(touch).fold(0, |any, bits| any | bits));
+    }
+
+    #[inline(always)]
+    fn count(&mut self, slot: u32, int: i64) -> Inlet {
+        let inlet = self.inlets[slot as usize];
+        if let Some(tally) = self.board.tallies.get_mut(inlet.tally as usize) {
+            if tally.count == 0 {
+                self.tallied.push(inlet.tally);
+            }
+            tally.add(int);
+        }
+        if inlet.is_watched {
+            self.written.insert(slot);
+            self.sources[slot as usize].update_count += 1;
+        }
+        inlet
+    }
+
+    /// An update without identity, which is counted already: an undated one, or any in a wave of format 1.
+    #[inline(never)]
+    fn write_plain(&mut self, slot: u32, update: Reading<Value>) {
+        let source = &mut self.sources[slot as usize];
+        let date = if self.stamp == 0 { update.trusted_at_ms(self.time.time_ms) } else { Some(self.stamp) };
+        if date.is_none_or(|date| source.takes(update.key, date)) {
+            source.merge(update.key, &update.value);
+        }
+        if self.inlets[slot as usize].is_logged {
+            self.board.log(slot, update.into());
+        }
+    }
+
+    #[inline(never)]
+    fn write_dated_int(&mut self, slot: u32, key: u64, int: i64, at_ms: u64) {
+        self.take_reading(slot, Dated { key, at_ms, value: Value::Int(int), revision: 0 });
+    }
+
+    #[inline(never)]
+    fn write_dated(&mut self, slot: u32, reading: Dated) {
+        self.take_reading(slot, reading);
+    }
+
+    #[inline(always)]
+    fn take_reading(&mut self, slot: u32, reading: Dated) {
+        let Dated { key, at_ms, .. } = reading;
+        if self.stamp == 0 {
+            if self.count(slot, as_int(&reading.value)).is_watched {
+                self.write_plain(slot, Reading { value: reading.value, key, at_ms: Some(at_ms) });
+            }
+            return;
+        }
+        if self.remembered(slot).rules.remember == 0 {
+            self.memories[slot as usize].rules = self.graph.rules(self.ids[slot as usize]);
+        }
+        let Remembered { memory, rules } = &mut self.memories[slot as usize];
+        let change = match memory.take(reading, *rules, self.wave, self.time.clock_ms()) {
+            Taken::Changed(change) => change,
+            Taken::Held => return self.held.extend([(at_ms, slot)]),
+            Taken::Nothing => return,
+        };
+        self.board.has_dates = true;
+        let inlet = self.inlets[slot as usize];
+        if let Some(tally) = self.board.tallies.get(inlet.tally as usize) {
+            if tally.count == 0 {
+                self.tallied.push(inlet.tally);
+            }
+            self.board.tally(inlet.tally, &change);
+        }
+        if !inlet.is_watched {
+            return;
+        }
+        self.written.insert(slot);
+        let source = &mut self.sources[slot as usize];
+        source.update_count += u32::from(change.is_new());
+        if let Some(value) = &change.new
+            && source.takes_reading(key, stamp(Some(at_ms), 0), &mut memory.newest_key)
+        {
+            source.merge(key, value);
+        }
+        if inlet.is_logged {
+            self.board.log(slot, change);
+        }
+    }
+
+    /// The table costs nothing until a reading has a date.
+    #[inline]
+    pub(super) fn remembered(&mut self, slot: u32) -> &mut Remembered {
+        if self.memories.is_empty() {
+            self.memories.resize_with(self.sources.len(), Remembered::default);
+        }
+        &mut self.memories[slot as usize]
+    }
+
+    /// Gives a change that another engine's reactor [passed on](Self::passed_on) in the open wave.
+    pub fn import_change(&mut self, Slot(slot): Slot, change: Change<Value>) {
+        if self.board.pass(slot, change) {
+            self.announce(slot);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! A signal as a function of time and of sources, so that it can be worked out as of any time.
+
+use crate::author::reactor::Moment;
+use crate::graph::{Setup, SourceSetup};
+use crate::live::{Board, Live, Role, SlotNames, Wires};
+use crate::runner::{Call, Outcome, Runner};
+use crate::{Graph, Merge, SignalId, Value};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A signal and all upstream of it, each after its inputs.
+#[derive(Clone, Default)]
+pub(crate) struct Formula(Vec<(String, Term)>);
+
+#[derive(Clone)]
+enum Term {
+    Source(Leaf),
+    /// With the places of its inputs.
+    Reactor(Setup, Vec<u32>),
+}
+
+#[derive(Clone)]
+pub(crate) struct Leaf {
+    pub id: SignalId,
+    pub name_hash: u64,
+    pub merge: Merge,
+    pub initial: Value,
+    /// The value before the first update.
+    pub unwritten: Value,
+}
+
+pub(crate) fn name_hash(name: &str) -> u64 {
+    xxh3_64(name.as_bytes())
+}
+
+impl Formula {
+    /// `None` unless the signal is a source with readings, or stateless over such sources.
+    pub fn of(graph: &Graph, signal: SignalId) -> Option<Self> {
+        let mut formula = Self::default();
+        (graph.is_source(signal) || graph.passing(signal).sources).then(|| formula.add(graph, signal))??;
+        Some(formula)
+    }
+
+    pub fn of_source(name: &str, setup: &SourceSetup) -> Self {
+        Self(vec![(name.to_owned(), Term::Source(Leaf::new(SignalId(0), name, setup)))])
+    }
+
+    fn add(&mut self, graph: &Graph, id: SignalId) -> Option<u32> {
+        let term = if graph.is_source(id) {
+            let setup = Some(graph.source_setup(id)).filter(|setup| setup.merge != Merge::Sum)?;
+            Term::Source(Leaf::new(id, graph.name(id), setup))
+        } else {
+            let inputs = graph.inputs(id).iter().map(|&input| self.add(graph, input)).collect::<Option<_>>()?;
+            Term::Reactor(graph.setup(id).clone(), inputs)
+        };
+        self.0.push((graph.name(id).to_owned(), term));
+        Some(self.0.len() as u32 - 1)
+    }
+
+    pub fn leaves(&self) -> impl Iterator<Item = &Leaf> {
+        self.0.iter().filter_map(|(_, term)| if let Term::Source(leaf) = term { Some(leaf) } else { None })
+    }
+
+    pub fn leaf(&self, name_hash: u64) -> Option<&Leaf> {
+        self.leaves().find(|leaf| leaf.name_hash == name_hash)
+    }
+
+    /// The signal itself, if it is a source.
+    pub fn only_leaf(&self) -> Option<&Leaf> {
+        self.leaves().next().filter(|_| self.0.len() == 1)
+    }
+
+    /// Runs each reactor afresh, at that time and with no updates.
+    pub fn at(&self, at_ms: u64, value_of: impl Fn(&Leaf) -> Option<Value>) -> Option<Value> {
+        let (mut board, unset) = (Board::default(), Value::Int(0));
+        for (name, term) in &self.0 {
+            board.signals.push(match term {
+                Term::Source(leaf) => Live::new(value_of(leaf)?, Role::Readings),
+                Term::Reactor(setup, slots) => {
+                    let wires =
+                        Wires { board: &board, names: self, slots, changed: &[], first_edge: 0, has_errors: true };
+                    let moment = Moment { inputs_are_new: true, ..Moment::wave(0, at_ms.into()) };
+                    let mut call = Call { wires, moment, shown: &unset, other: None, passed: None };
+                    let value = match Runner::new(setup, 0).run(&mut call) {
+                        Outcome::Same => unset.clone(),
+                        Outcome::Int(int) => Value::Int(int),
+                        Outcome::Other => call.into_value(name),
+                    };
+                    Live::new(value, Role::Values)
+                }
+            });
+        }
+        Some(board.signals.pop()?.value)
+    }
+}
+
+impl Leaf {
+    fn new(id: SignalId, name: &str, setup: &SourceSetup) -> Self {
+        let (merge, initial) = (setup.merge, setup.initial.clone());
+        Self { id, name_hash: name_hash(name), merge, initial, unwritten: setup.unwritten(name) }
+    }
+}
+
+impl SlotNames for Formula {
+    fn name(&self, slot: u32) -> &str {
+        &self.0[slot as usize].0
+    }
+}

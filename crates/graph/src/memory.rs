@@ -1,0 +1,167 @@
+//! What a source remembers of its readings, by which it tells a new one from a resend and a revision.
+//!
+//! It depends on the source's own updates and the waves' times alone, so every copy of the source decides alike.
+
+use crate::limits::DUE_LEAD_MS;
+use crate::series::Series;
+use crate::{Aside, Cause, Change, SetAside, Value};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Keys below this index a vector.
+const LOW_KEYS: u64 = 8;
+
+/// A dated update.
+#[derive(Clone)]
+pub(crate) struct Dated {
+    pub key: u64,
+    pub at_ms: u64,
+    pub value: Value,
+    pub revision: u64,
+}
+
+/// What a source's setup says about its readings.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Rules {
+    pub remember: u32,
+    /// False for a `sum` source, whose updates are events.
+    pub has_identity: bool,
+    pub ahead_ms: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Memory {
+    low: Vec<Series>,
+    /// Readings before this time count as forgotten, whatever their key.
+    pub first_ms: u64,
+    /// Of the reading that gives a `last` source its value.
+    pub newest_key: u64,
+    rare: Option<Box<Rare>>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Rare {
+    high: BTreeMap<u64, Series>,
+    /// The values and revisions that wait for their time, by time and key. Only events are ever several.
+    held: BTreeMap<(u64, u64), Vec<(Value, u64)>>,
+    aside: SetAside,
+}
+
+pub(crate) enum Taken {
+    Changed(Change<Value>),
+    /// It waits for its time.
+    Held,
+    /// It was known, or is set aside.
+    Nothing,
+}
+
+impl Memory {
+    pub fn is_blank(&self) -> bool {
+        !self.has_readings() && self.first_ms == 0
+    }
+
+    pub fn has_readings(&self) -> bool {
+        !self.low.is_empty() || self.rare.is_some()
+    }
+
+    #[inline(always)]
+    pub fn take(&mut self, mut reading: Dated, rules: Rules, wave: u64, clock_ms: u64) -> Taken {
+        let lead_ms = reading.at_ms.saturating_sub(clock_ms);
+        if lead_ms > DUE_LEAD_MS.max(rules.ahead_ms) {
+            return self.set_aside(reading, Cause::TooFarAhead, rules, wave);
+        }
+        if reading.at_ms < self.first_ms {
+            return self.set_aside(reading, Cause::Forgotten, rules, wave);
+        }
+        if rules.has_identity && self.rare.is_some() {
+            self.merge_with_held(&mut reading);
+        }
+        let Dated { key, at_ms, revision, .. } = reading;
+        if lead_ms > DUE_LEAD_MS {
+            self.rare().held.entry((at_ms, key)).or_default().push((reading.value, revision));
+            return Taken::Held;
+        }
+        let (mut old, mut final_ms) = (None, u64::MAX);
+        if rules.has_identity {
+            let series = self.series(key);
+            if at_ms < series.first() {
+                return self.set_aside(reading, Cause::Forgotten, rules, wave);
+            }
+            match series.get(at_ms) {
+                Some((_, standing)) if standing > revision => return Taken::Nothing,
+                known => old = known.map(|(value, _)| value),
+            }
+            series.set(at_ms, &reading.value, revision, rules.remember as usize);
+            if old.as_ref() == Some(&reading.value) {
+                return Taken::Nothing;
+            }
+            final_ms = series.first();
+        }
+        Taken::Changed(Change { key, at_ms: Some(at_ms), old, new: Some(reading.value), final_ms, origin: None })
+    }
+
+    #[inline]
+    fn series(&mut self, key: u64) -> &mut Series {
+        if key >= LOW_KEYS {
+            return self.rare().high.entry(key).or_default();
+        }
+        if self.low.len() <= key as usize {
+            self.low.resize_with(key as usize + 1, Series::default);
+        }
+        &mut self.low[key as usize]
+    }
+
+    /// Fetches what a new reading of this key will touch.
+    #[inline]
+    pub fn warm(&self, key: u64) -> u64 {
+        self.low.get(key as usize).and_then(Series::newest).unwrap_or(0)
+    }
+
+    fn rare(&mut self) -> &mut Rare {
+        self.rare.get_or_insert_default()
+    }
+
+    #[cold]
+    fn merge_with_held(&mut self, reading: &mut Dated) {
+        let held = self.rare().held.remove(&(reading.at_ms, reading.key)).into_iter().flatten();
+        if let Some(standing) = held.into_iter().find(|&(_, revision)| revision > reading.revision) {
+            (reading.value, reading.revision) = standing;
+        }
+    }
+
+    #[cold]
+    fn set_aside(&mut self, Dated { key, at_ms, value, .. }: Dated, cause: Cause, rules: Rules, wave: u64) -> Taken {
+        self.rare().aside.push(Aside { wave, key, at_ms, value, cause }, rules.remember as usize);
+        Taken::Nothing
+    }
+
+    /// The time of the first reading that is held.
+    pub fn due_ms(&self) -> Option<u64> {
+        Some(self.rare.as_ref()?.held.first_key_value()?.0.0)
+    }
+
+    /// Gives up the held readings whose time has come, for [`take`](Self::take).
+    pub fn release(&mut self, clock_ms: u64) -> Vec<Dated> {
+        let mut due = Vec::new();
+        while self.due_ms().is_some_and(|due_ms| due_ms <= clock_ms)
+            && let Some(((at_ms, key), held)) = self.rare().held.pop_first()
+        {
+            due.extend(held.into_iter().map(|(value, revision)| Dated { key, at_ms, value, revision }));
+        }
+        due
+    }
+
+    pub fn aside(&self) -> Option<&SetAside> {
+        self.rare.as_ref().map(|rare| &rare.aside)
+    }
+
+    /// Every remembered reading, as if it were new.
+    pub fn recall(&self) -> impl Iterator<Item = Change<Value>> {
+        let high = self.rare.iter().flat_map(|rare| &rare.high).map(|(&key, series)| (key, series));
+        (0..).zip(&self.low).chain(high).flat_map(|(key, series)| {
+            let final_ms = series.first();
+            let change = move |(at_ms, value)| Change { key, at_ms, old: None, new: value, final_ms, origin: None };
+            series.iter().map(|(at_ms, value)| (Some(at_ms), Some(value))).map(change)
+        })
+    }
+}
