@@ -8,21 +8,6 @@ use crate::timeout::Timeout;
 /// The leader must have room for this much from each of a few gateways.
 pub const BYTES_MAX: usize = 16 << 20;
 
-/// How much has lately got through some stage. With that much under way in it, bytes wait there for about one span.
-#[derive(Default)]
-pub struct Window {
-    /// They fade with their age.
-    pub bytes: usize,
-    updated_us: Micros,
-}
-
-impl Window {
-    pub fn count(&mut self, cx: &Context, bytes: usize, span_us: Micros) {
-        let faded = self.bytes as u64 * span_us / (span_us + cx.since(self.updated_us));
-        (self.bytes, self.updated_us) = (faded as usize + bytes, cx.mono_us());
-    }
-}
-
 /// A place where writes wait.
 pub struct Gate {
     /// What has waited longer than this is in a queue.

@@ -2,6 +2,7 @@
 
 use crate::job::{Job, JobId, Task};
 use crate::log::roster::Incarnation;
+use crate::net::PacketCost;
 use crate::post::Post;
 use crate::timeout::Timeout;
 use crate::vault::Shelf;
@@ -20,10 +21,9 @@ pub struct Context {
     pub kinds: Kinds,
     pub rng: Xoshiro256PlusPlus,
     pub post: Post,
+    pub packet_cost: PacketCost,
     pub shelf: Shelf,
     pub outputs: Vec<Output>,
-    /// A large cluster is starting, so until then the silence of a new producer shows no broken link.
-    pub starting_until_us: Micros,
     /// How many waves like the recent ones this node's disk has room for.
     pub disk_waves: Wave,
     tokens: u64,
@@ -42,10 +42,10 @@ impl Context {
             // An answer to an earlier run of this node must not pass for one to this run.
             tokens: rng.random::<u64>() >> 16,
             post: Post::new(config, rng.random()),
+            packet_cost: PacketCost::default(),
             rng,
             shelf: Shelf::default(),
             outputs: vec![],
-            starting_until_us: 0,
             disk_waves: Wave::MAX,
         }
     }
@@ -67,7 +67,7 @@ impl Context {
 
     /// How long that is in a cluster of this size.
     pub fn allow(&self, timeout: Timeout) -> Micros {
-        self.post.slack.allow(timeout)
+        self.post.net.slack.allow(timeout)
     }
 
     pub fn is_past(&self, then_us: Micros, timeout: Timeout) -> bool {

@@ -1,12 +1,13 @@
 //! A node's tie to the leader: what it has been told, and its reports back. The leader's own node has one too.
 
 use crate::context::Context;
+use crate::health::Symptoms;
 use crate::job::Task;
+use crate::leader::IDLE_WAVE_US;
 use crate::log::block::Term;
 use crate::log::store::Store;
-use crate::post::{Lane, Route};
+use crate::post::Route;
 use crate::program::PackedProgram;
-use crate::symptoms::Symptoms;
 use crate::time::Timekeeper;
 use crate::view::{Marks, Outlook, View};
 use crate::wire::{Appeal, Beat, Message, Report, RunnerReport};
@@ -17,8 +18,6 @@ use std::sync::Arc;
 const REPORT_DELAY_US: Micros = 40_000;
 /// It doubles with each request, as a program may be large.
 const PROGRAM_AGAIN_US: Micros = 400_000;
-/// Only the leader of a cluster that is starting asks for this much time until its next beat.
-const STARTING_US: Micros = 1_000_000;
 
 #[derive(Default)]
 pub struct Follower {
@@ -39,6 +38,10 @@ pub struct Follower {
     /// The latest beat's `sent_us`, and when it came.
     echo: (Micros, Micros),
     pub time: Timekeeper,
+    /// The relay that has brought the message in hand.
+    pub relay: Option<NodeId>,
+    /// The latest beat to all, and the root that brought it. Reports go back that way.
+    root: (u64, Option<NodeId>),
     synced_attempts: Vec<u64>,
     report_us: Option<Micros>,
     reported_watching: bool,
@@ -49,8 +52,7 @@ impl Follower {
     pub fn follow(&mut self, cx: &mut Context, leader: NodeId, term: Term) {
         if self.leader.replace((leader, term)) != Some((leader, term)) {
             (self.echo, self.synced_attempts, self.program_asked) = ((0, cx.mono_us()), vec![], (0, 0));
-            self.symptoms.on_new_leader();
-            cx.post.start_afresh(leader, cx.now.mono_us);
+            self.root = (0, None);
             self.report_us = Some(cx.mono_us());
         }
     }
@@ -61,18 +63,15 @@ impl Follower {
     }
 
     pub fn on_beat(&mut self, cx: &mut Context, term: Term, beat: Beat) {
-        if let Some((leader, _)) = self.leader.filter(|_| beat.is_call) {
-            cx.post.bypass(leader, cx.now.mono_us);
+        if (beat.serial, self.relay.is_some()) > (self.root.0, self.root.1.is_some()) {
+            self.root = (beat.serial, self.relay);
         }
+        cx.post.hold_us = beat.tempo.gap_us.min(IDLE_WAVE_US) / 4;
         if beat.marks.saved > self.marks.saved {
             self.saved_us = cx.mono_us();
         }
-        if beat.next_us > STARTING_US && cx.post.slack.is_large_cluster() {
-            cx.starting_until_us = cx.mono_us() + beat.next_us;
-        }
         self.marks.raise(beat.marks);
         self.time.on_beat(cx, beat.clock, beat.ahead_ms);
-        self.symptoms.on_beat(beat.serial);
         // Frames of an older term must not be released by a newer term's progress, nor any past a quarantine.
         if let Some(outlook) = self.outlook.as_mut().filter(|it| it.view.term == term && it.view.covers(&self.marks)) {
             outlook.marks = self.marks;
@@ -122,10 +121,9 @@ impl Follower {
         if self.view.as_ref().is_some_and(|view| view.epoch == epoch) { verdict } else { Ok(()) }
     }
 
-    /// All take the way of the reports, which is the one that is known to work for a node that counts as up.
     fn appeal(&self, cx: &mut Context, appeal: Appeal) {
         if let Some((leader, term)) = self.leader {
-            cx.post.send_by(Route::FanIn(Lane::Both), leader, Message::ToLeader(term, appeal));
+            cx.post.send_by(self.root.1.map_or(Route::Direct, Route::Via), leader, Message::ToLeader(term, appeal));
         }
     }
 
@@ -157,9 +155,9 @@ impl Follower {
         }
     }
 
-    /// A leader that has restarted answers a report by resigning.
+    /// Past the root, which may be why no beat comes. A leader that has restarted answers by resigning.
     pub fn report_now(&mut self, cx: &Context) {
-        self.report_us = Some(cx.mono_us());
+        (self.report_us, self.root.1) = (Some(cx.mono_us()), None);
     }
 
     pub fn is_report_due(&self, cx: &Context, is_watching: bool) -> bool {

@@ -17,10 +17,6 @@ impl Recent {
         self.seen.insert(place, number);
         self.seen.len() <= KEPT_MAX || self.seen.pop_front() != Some(number)
     }
-
-    pub fn highest(&self) -> u64 {
-        self.seen.back().copied().unwrap_or(0)
-    }
 }
 
 #[cfg(test)]

@@ -11,7 +11,6 @@ use crate::log::roster::{Incarnation, Roster, RosterVersion};
 use crate::log::rules::Mandate;
 use crate::log::store::Store;
 use crate::log::survey::Survey;
-use crate::soundings::Soundings;
 use crate::timeout::Timeout;
 use crate::vigil::{PATIENCE, Vigil};
 use crate::wire::{Beat, Message, Probed, Promise};
@@ -34,8 +33,6 @@ const YIELD_US_MAX: Micros = 400_000;
 const PREPARING: Timeout = Timeout::round_trip(600_000);
 /// A new leader copies its log at least this fast, which its first round allows for.
 const COPIED_BYTES_PER_US: usize = 400;
-/// How long after the last beat a candidate on a lossy link gets no answer.
-const WARY_US: Micros = 1_500_000;
 /// Nodes of later rank do not probe while a rival does, or all of a large cluster would.
 const EAGER_RANKS: usize = 24;
 /// The turn of each restarted node of later rank. It may be long before all are back, and a bid dials every member.
@@ -70,7 +67,6 @@ pub struct Succession {
     promises: u32,
     bid_us: Micros,
     campaign: Option<Campaign>,
-    soundings: Soundings,
     /// Why the last bid failed.
     pub obstacle: Option<String>,
     /// Who answered it, if it got no further than the probe.
@@ -106,7 +102,7 @@ impl Voter<'_> {
         let is_fit = !has_led
             && keepers.first() != Some(&me)
             && self.store.has_room(self.cx)
-            && !self.follower.symptoms.is_sluggish()
+            && !self.follower.symptoms.is_any()
             && self.has_vote()
             && roster.member(me).is_some_and(|member| !member.draining);
         match is_fit {
@@ -134,10 +130,6 @@ impl Succession {
     }
 
     pub fn deadline_us(&self) -> Micros {
-        self.step_us().min(self.soundings.due_us.unwrap_or(Micros::MAX))
-    }
-
-    fn step_us(&self) -> Micros {
         match (&self.campaign, self.bound) {
             (Some(campaign), _) => {
                 let ready_us = campaign.ready_us().map(|ready_us| ready_us.max(self.held_until_us));
@@ -185,8 +177,8 @@ impl Succession {
         cx.allow(Timeout::round_trip((needed_us << self.bids.min(DOUBLINGS_MAX)).min(YIELD_US_MAX)))
     }
 
-    pub fn on_beat(&mut self, cx: &Context, leader: NodeId, beat: Beat) {
-        let Some(until_us) = self.vigil.on_beat(cx, leader, beat, self.has_leader) else { return };
+    pub fn on_beat(&mut self, cx: &Context, leader: NodeId, term: Term, beat: Beat) {
+        let Some(until_us) = self.vigil.on_beat(cx, (leader, term), beat, self.has_leader) else { return };
         self.bound = Some((leader, until_us));
         (self.has_leader, self.round_trip_us) = (true, beat.round_trip_us);
         (self.bids, self.late_bids, self.was_promised_late, self.promises) = (0, 0, false, 0);
@@ -222,14 +214,8 @@ impl Succession {
         if voter.store.is_stuck(voter.cx) {
             return;
         }
-        // A candidate on a lossy link would soon resign, so the others get their chance first.
-        let links = &voter.cx.post.links;
-        if links.is_to_blame(from) && voter.cx.since(self.vigil.beat_due_us) < WARY_US {
-            return;
-        }
-        // Over a lossy link, the leader's resignation may well have been missed, and a candidate's bid gets stuck.
-        let is_doubtful = (self.has_leader && (self.vigil.was_leader_late || voter.follower.symptoms.is_lossy()))
-            || self.bound.is_some_and(|(bound, _)| links.is_lossy(bound));
+        let is_doubtful = (self.has_leader && self.vigil.was_leader_late)
+            || self.bound.is_some_and(|(bound, _)| voter.cx.post.net.is_stalled(bound));
         if self.bound.is_some_and(|(bound, _)| bound != from) && !is_doubtful {
             self.deferred.insert(from, (voter.cx.mono_us(), token, rank, roster));
             return;
@@ -435,22 +421,13 @@ impl Succession {
 
     pub fn flush(&mut self, voter: &mut Voter) {
         self.vigil.note_running(voter.cx);
-        let (symptoms, is_recent) = (voter.follower.symptoms, voter.cx.since(self.vigil.beat_due_us) < WARY_US);
-        let sees_loss = symptoms.misses_beats() || (!self.has_leader && voter.cx.post.links.is_any_lossy());
-        let is_in_doubt = sees_loss && !symptoms.is_sluggish() && is_recent;
-        self.soundings.flush(voter.cx, voter.store.roster().map(|roster| &**roster), is_in_doubt);
-        // A node on lossy links would soon resign, so it lets the others go first, unless its links recover.
-        if !self.has_leader && voter.cx.since(self.vigil.beat_due_us) < WARY_US / 2 && voter.cx.post.links.are_lossy() {
-            let again_us = voter.cx.mono_us() + MISSED.base_us;
-            (self.bid_us, self.held_until_us) = (self.bid_us.max(again_us), self.held_until_us.max(again_us));
-        }
         self.prepare(voter);
         if let Some(campaign) =
             self.campaign.as_mut().filter(|it| it.fence_us().is_some_and(|us| us <= voter.cx.mono_us()))
         {
             campaign.raise_fence(voter.cx, voter.store);
         }
-        if self.step_us() > voter.cx.mono_us() {
+        if self.deadline_us() > voter.cx.mono_us() {
             return;
         }
         if let Some(campaign) = self.campaign.take() {

@@ -47,8 +47,34 @@ impl Timeout {
         Self::with_slack_percent(base_us, 200)
     }
 
+    pub const fn plus(self, us: Micros) -> Self {
+        Self { base_us: self.base_us + us, ..self }
+    }
+
     /// Backs off. The slack stays as it is.
     pub const fn doubled(self, times: usize) -> Self {
         Self { base_us: self.base_us << times, ..self }
+    }
+}
+
+/// When to try again. The wait doubles twice, since the last try may only be slow.
+#[derive(Clone, Copy, Default)]
+pub struct Retry {
+    tried_us: Micros,
+    pub repeats: u32,
+}
+
+impl Retry {
+    pub fn after(tried_us: Micros) -> Self {
+        Self { tried_us, repeats: 0 }
+    }
+
+    /// Whether it is time, in which case the try is counted.
+    pub fn try_again(&mut self, now_us: Micros, patience_us: Micros) -> bool {
+        let is_due = now_us > self.tried_us + (patience_us << self.repeats.min(2));
+        if is_due {
+            *self = Self { tried_us: now_us, repeats: self.repeats.saturating_add(1) };
+        }
+        is_due
     }
 }

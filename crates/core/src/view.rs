@@ -3,6 +3,8 @@
 use crate::context::Context;
 use crate::ingest::Shard;
 use crate::log::block::{Lineage, Quarantine, Term, rewinds};
+use crate::log::roster::Roster;
+use crate::net::Groups;
 use crate::plan::CellId;
 use crate::wire::{Appeal, CellState, Message, Producer};
 use crate::{NodeId, Program, Wave};
@@ -24,8 +26,9 @@ pub struct View {
     pub up: Vec<NodeId>,
     /// The nodes that get whole blocks, in the order in which they would succeed the leader.
     pub keepers: Vec<NodeId>,
-    /// Nodes that are up, but were found to ail while they relayed.
-    pub unfit_relays: Vec<NodeId>,
+    /// Whether hubs send through relays, and the nodes that are up but too slow to be one.
+    pub has_relays: bool,
+    pub slow: Vec<NodeId>,
     /// The runners of each cell: the program's cells, and then the intake of each ingest shard.
     pub seats: Vec<Vec<NodeId>>,
     /// Whether runners whose outputs are compared must wait for a twin. If not, the cluster has room for none.
@@ -99,6 +102,14 @@ pub struct Outlook {
 }
 
 impl Outlook {
+    /// The leader and the heads have enough to send, so they relay nothing.
+    pub fn groups(&self, roster: &Roster) -> Groups {
+        let (view, heads) = (&self.view, Vec::from_iter((0..self.shards() as Shard).filter_map(|it| self.head(it))));
+        let members = roster.members.iter().map(|member| (&*member.profile.zone, member.id)).collect();
+        let may_relay = |id| view.is_up(id) && id != view.leader && !heads.contains(&id) && !view.slow.contains(&id);
+        Groups::new(members, &view.keepers, may_relay)
+    }
+
     pub fn shards(&self) -> usize {
         self.view.seats.len() - self.program.cells.len()
     }
@@ -118,11 +129,6 @@ impl Outlook {
 
     /// Gives the leader a cell's state after `wave`, from a runner that started at `base`.
     pub fn hand_in(&self, cx: &mut Context, cell: CellId, wave: Wave, base: Wave, state: CellState) {
-        // A cell's state may be all that goes straight to the leader, and then nothing else shows a broken link.
-        if self.view.unheard.contains(&cell) && self.view.leader != cx.me {
-            cx.debug("state_sent_another_way", format!("cell {cell}"));
-            cx.post.detour(self.view.leader, cx.now.mono_us);
-        }
         self.appeal(cx, Appeal::State { generation: self.program.generation(), cell, wave, base, state });
     }
 

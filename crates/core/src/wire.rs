@@ -1,6 +1,7 @@
 //! Everything that nodes say to each other.
 
 use crate::checkpoint::Bookmark;
+use crate::health::Symptoms;
 use crate::ingest::{Shard, Stamp};
 use crate::log::block::Term;
 use crate::log::holdings::Holdings;
@@ -8,11 +9,10 @@ use crate::log::piece::Piece;
 use crate::log::roster::{Incarnation, Roster, RosterVersion, Testimony};
 use crate::plan::CellId;
 use crate::program::{Code, PackedProgram};
-use crate::symptoms::Symptoms;
 use crate::time::ClockReading;
 use crate::vault::{Label, Scrap, VaultMessage};
 use crate::view::{Course, Marks, View};
-use crate::{Apply, Command, Micros, NodeId, Profile, Receipt, Refusal, Wave};
+use crate::{Apply, Command, Micros, Profile, Receipt, Refusal, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -87,39 +87,6 @@ pub enum Message {
     Pull(Stream, Pull),
     Stop(Stream),
     Flow(Stream, Flow),
-
-    /// For the receiver to pass on.
-    Relay(Envelope),
-    Relayed {
-        from: NodeId,
-        serial: Option<u64>,
-        #[serde(deserialize_with = "crate::post::nested")]
-        messages: Vec<Message>,
-    },
-    /// Says nothing. The number of its packet shows whether others were lost.
-    Sounding,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Envelope {
-    pub to: Vec<NodeId>,
-    /// Tells the two copies of one that goes through both relays.
-    pub serial: Option<u64>,
-    /// `None` on a detour, which is not held up.
-    pub hold: Option<Hold>,
-    #[serde(deserialize_with = "crate::post::nested")]
-    pub messages: Vec<Message>,
-}
-
-/// A relay combines messages of one kind: from a busy node, towards one, batches for a head, the heads' scraps, or the
-/// receipts for those.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Hold {
-    Outward,
-    Inward,
-    Batches,
-    Scraps,
-    Receipts,
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -225,15 +192,7 @@ pub enum CellState {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ToHead {
     /// Batches that were packed for `epoch`. The incarnations are the head's and the gateway's.
-    Ask {
-        incarnations: (Incarnation, Incarnation),
-        stamp: Stamp,
-        ticket: u64,
-        epoch: u64,
-        /// Then the answer must take a detour too.
-        is_detoured: bool,
-        entries: Bytes,
-    },
+    Ask { incarnations: (Incarnation, Incarnation), stamp: Stamp, ticket: u64, epoch: u64, entries: Bytes },
     /// A cell's state, to be saved for the leader.
     State { course: Course, cell: CellId, wave: Wave, base: Wave, state: Bytes },
 }
@@ -305,8 +264,6 @@ pub struct Beat {
     pub next_us: Micros,
     /// The longest round trip to a node, by which candidates take turns.
     pub round_trip_us: Micros,
-    /// The node has been silent, so it is to answer without its relays.
-    pub is_call: bool,
     pub tempo: Tempo,
 }
 
@@ -441,29 +398,21 @@ pub enum Consumer {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pull {
+    /// A pull that repeats the last one's number only asks how far the frames were sent. So frames are sent again only
+    /// when the consumer has seen a gap, and never because they are slow.
+    pub number: u16,
     /// `None` asks for the signals' present values first.
     pub after: Option<Wave>,
     /// What a watch wants, in rising order.
     pub signals: Option<Arc<[SignalId]>>,
     /// Whether the consumer has so many producers that their frames should come through relays.
     pub is_crowded: bool,
-    pub way: Way,
-    /// Asks only how far the frames were sent, as they may be in a queue that copies would lengthen.
-    pub is_probe: bool,
-}
-
-/// How a pull travels, and so the frames that answer it. Each is tried when the one before has got no answer.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum Way {
-    Usual,
-    PastRelays,
-    Detour,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Flow {
-    /// Frames of `first` and the waves after it. With `more`, the rest wait for another pull.
-    Frames { first: Wave, frames: Vec<Slice>, more: bool },
+    /// Frames of `first` and the waves after it, for the pull of that number. With `more`, the rest wait for another.
+    Frames { pull: u16, first: Wave, frames: Vec<Slice>, more: bool },
     /// All the wanted values at one wave.
     Values { wave: Wave, values: Slice },
     /// The producer no longer holds the frames after this wave.

@@ -158,7 +158,7 @@ impl Driver {
         for output in outputs.drain(..) {
             self.tap.on_output(&output, now);
             match output {
-                Output::Send { to, address, parts } => self.peers.queue(to, address, parts),
+                Output::Send { to, address, class, parts } => self.peers.queue(to, address, class, parts),
                 Output::Disk(operation) => self.disk.submit(operation)?,
                 Output::Work(job) if job.is_urgent() => self.urgent_workers.submit(job, now)?,
                 Output::Work(job) => self.workers.submit(job, now)?,
@@ -168,7 +168,8 @@ impl Driver {
                 Output::Halt(outcome) => self.halt = Some(outcome),
             }
         }
-        self.peers.send(now);
+        let (writes, took) = self.peers.send(now);
+        self.node.note_writes(writes, took.as_micros() as Micros);
         self.requests.deliver(inputs);
         Ok(())
     }

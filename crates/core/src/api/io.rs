@@ -40,6 +40,22 @@ impl std::fmt::Display for ClusterId {
     }
 }
 
+/// A packet goes before all that wait in later classes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Class {
+    /// Heartbeats, votes and acknowledgements.
+    Control,
+    /// Writes, and the waves that are being saved and run.
+    Live,
+    /// States, programs and history.
+    Bulk,
+}
+
+impl Class {
+    pub const COUNT: usize = 3;
+    pub const ALL: [Self; Self::COUNT] = [Self::Control, Self::Live, Self::Bulk];
+}
+
 pub enum Input {
     /// The bytes of one [`Output::Send`], whole. Packets may be lost, repeated or reordered.
     Packet {
@@ -76,10 +92,12 @@ pub enum Input {
 }
 
 pub enum Output {
-    /// Never addressed to the node itself. A driver may drop packets for a peer that does not keep up.
+    /// Never addressed to the node itself. Those for one peer come together, and are best written together. A driver may
+    /// drop packets for a peer that does not keep up.
     Send {
         to: NodeId,
         address: Arc<str>,
+        class: Class,
         /// The packet is these, end to end.
         parts: Vec<Bytes>,
     },

@@ -1,9 +1,10 @@
 //! The receiving end of frames. Every runner of a producer sends the same, so the first copy of each wave is kept.
 
 use crate::context::Context;
-use crate::post::{LINKS_MAX, Lane, Route};
+use crate::net::LINKS_MAX;
+use crate::post::Route;
 use crate::timeout::Timeout;
-use crate::wire::{Flow, Message, Pull, Slice, Stream, Way};
+use crate::wire::{Flow, Message, Pull, Slice, Stream};
 use crate::{Micros, NodeId, Wave};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,13 +18,6 @@ const SPARE_AFTER_US: Micros = 200_000;
 /// A spare is let go after this, once the own lane has caught up.
 const SPARE_FOR_US: Micros = 3_000_000;
 const UNANSWERED: Timeout = Timeout::round_trip(250_000);
-/// Frames that were on their way when a gap was reported do not report it again.
-const GAP_US: Micros = 100_000;
-/// In a large cluster a new producer may wait this long for its program or its state. Its silence is then no reason to
-/// go around the relays, which all of its consumers would do at once.
-const STARTING: Timeout = Timeout::with_slack_percent(0, 3200);
-/// Two gaps this close together show that the way is bad.
-const GAPS_US: Micros = 600_000;
 
 pub struct Inlet {
     pub stream: Stream,
@@ -49,19 +43,17 @@ struct Feed {
     reached: Wave,
     since_us: Micros,
     pulled_us: Micros,
-    /// When it was first pulled, until it answers.
-    starting_us: Option<Micros>,
-    way: Way,
-    is_probe: bool,
-    /// When frames were last missed, and the way that was tried then.
-    gap: Option<(Micros, Way)>,
+    /// The number of the last pull.
+    pull: u16,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum FeedState {
     /// Pulled only if another feed fails.
     Spare,
+    /// It is to send what comes after the frames here, or only to say how far it has sent.
     Due,
+    Doubted,
     Pulled,
     Flowing,
     Gone,
@@ -91,18 +83,9 @@ impl Inlet {
             match self.feeds.iter_mut().find(|feed| feed.node == node) {
                 Some(feed) if feed.state == FeedState::Spare => (feed.state, feed.is_own_lane) = (state, is_own_lane),
                 Some(feed) => feed.is_own_lane = is_own_lane,
-                None => self.feeds.push(Feed {
-                    node,
-                    state,
-                    is_own_lane,
-                    reached: 0,
-                    since_us: 0,
-                    pulled_us: 0,
-                    starting_us: None,
-                    way: Way::Usual,
-                    is_probe: false,
-                    gap: None,
-                }),
+                None => {
+                    self.feeds.push(Feed { node, state, is_own_lane, reached: 0, since_us: 0, pulled_us: 0, pull: 0 })
+                }
             }
         }
         self.is_due = true;
@@ -151,7 +134,8 @@ impl Inlet {
         else {
             return cx.post.send_by(self.route(), from, Message::Stop(self.stream));
         };
-        let mut is_gap = false;
+        let is_full = self.is_full();
+        let feed = &mut self.feeds[position];
         let state = match (flow, self.received) {
             (Flow::Values { wave, values }, None) => {
                 self.received = Some(wave);
@@ -161,31 +145,27 @@ impl Inlet {
             (Flow::Values { .. }, Some(_)) => FeedState::Flowing,
             (Flow::Gone { after }, received) if Some(after) == received => FeedState::Gone,
             (Flow::Gone { .. }, _) => FeedState::Due,
-            (Flow::Frames { .. }, _) if self.is_full() => FeedState::Due,
-            (Flow::Frames { first, frames, more }, Some(received)) if first <= received.saturating_add(1) => {
-                self.feeds[position].reached = (first + frames.len() as Wave).saturating_sub(1);
+            (Flow::Frames { .. }, _) if is_full => FeedState::Due,
+            (Flow::Frames { pull, first, frames, more }, Some(received)) if first <= received.saturating_add(1) => {
+                feed.reached = (first + frames.len() as Wave).saturating_sub(1);
+                let is_answer = pull == feed.pull;
                 let fresh = frames.into_iter().skip((received.saturating_add(1) - first) as usize);
                 self.received = Some(received + fresh.len() as Wave);
                 fresh.for_each(|frame| self.push(frame));
-                if more { FeedState::Due } else { FeedState::Flowing }
-            }
-            (Flow::Frames { .. }, _) => {
-                let feed = &self.feeds[position];
-                if feed.state == FeedState::Pulled && !feed.is_probe && cx.since(feed.pulled_us) < GAP_US {
-                    return;
+                match (is_answer, more) {
+                    (false, _) => return,
+                    (true, true) => FeedState::Due,
+                    (true, false) => FeedState::Flowing,
                 }
+            }
+            // They were on their way when the gap was reported.
+            (Flow::Frames { pull, .. }, _) if pull != feed.pull => return,
+            (Flow::Frames { .. }, _) => {
                 cx.debug("frames_missed", String::new());
-                is_gap = true;
                 FeedState::Due
             }
         };
-        let feed = &mut self.feeds[position];
-        (feed.state, feed.since_us, feed.way, feed.is_probe) = (state, cx.mono_us(), Way::Usual, false);
-        // A link that loses much is never silent for long, and yet lets few frames through in order.
-        if is_gap {
-            feed.on_gap(cx);
-        }
-        feed.starting_us = None;
+        (self.feeds[position].state, self.feeds[position].since_us) = (state, cx.mono_us());
         self.is_due |= state == FeedState::Due;
         if state == FeedState::Gone {
             self.call_spares();
@@ -224,16 +204,14 @@ impl Inlet {
         let has_spare = self.feeds.iter().any(|feed| feed.state == FeedState::Spare);
         let silence_us = if is_owed && has_spare { SPARE_AFTER_US } else { cx.allow(SILENCE) };
         for feed in &mut self.feeds {
-            match feed.state {
-                FeedState::Flowing | FeedState::Gone if cx.since(feed.since_us) > silence_us => {}
-                FeedState::Pulled if cx.is_past(feed.since_us, UNANSWERED) => {
-                    feed.try_another_way(cx, self.is_from_hub || self.is_crowded)
+            is_starving |= match feed.state {
+                FeedState::Flowing | FeedState::Gone if cx.since(feed.since_us) > silence_us => {
+                    is_owed || !cx.post.net.slack.is_large_cluster()
                 }
+                FeedState::Pulled if cx.is_past(feed.since_us, UNANSWERED) => true,
                 _ => continue,
-            }
-            (feed.state, feed.is_probe) = (FeedState::Due, cx.post.slack.is_large_cluster());
-            (self.is_due, is_starving) =
-                (true, is_starving || is_owed || !cx.post.slack.is_large_cluster() || feed.way != Way::Usual);
+            };
+            (feed.state, self.is_due) = (FeedState::Doubted, true);
         }
         if is_starving {
             self.call_spares();
@@ -249,8 +227,8 @@ impl Inlet {
     /// Towards the producer.
     fn route(&self) -> Route {
         match (self.is_from_hub, self.is_crowded) {
-            (true, _) => Route::FanIn(Lane::Both),
-            (_, true) => Route::FanOut(Lane::Both),
+            (true, _) => Route::FanIn(0),
+            (_, true) => Route::FanOut(0),
             _ => Route::Direct,
         }
     }
@@ -261,51 +239,15 @@ impl Inlet {
         }
         (self.is_due, self.is_crowded) = (false, is_crowded);
         let route = self.route();
-        for feed in self.feeds.iter_mut().filter(|feed| feed.state == FeedState::Due) {
-            if feed.pulled_us == 0 {
-                feed.starting_us = Some(cx.mono_us());
+        for feed in &mut self.feeds {
+            match feed.state {
+                FeedState::Due => (feed.pull, feed.pulled_us) = (cx.token() as u16, cx.mono_us()),
+                FeedState::Doubted => {}
+                _ => continue,
             }
-            (feed.state, feed.since_us, feed.pulled_us) = (FeedState::Pulled, cx.mono_us(), cx.mono_us());
-            let pull = Pull {
-                after: self.received,
-                signals: self.signals.clone(),
-                is_crowded,
-                way: feed.way,
-                is_probe: feed.is_probe,
-            };
+            (feed.state, feed.since_us) = (FeedState::Pulled, cx.mono_us());
+            let pull = Pull { number: feed.pull, after: self.received, signals: self.signals.clone(), is_crowded };
             cx.post.send_by(route, feed.node, Message::Pull(self.stream, pull));
-        }
-    }
-}
-
-impl Feed {
-    fn on_gap(&mut self, cx: &mut Context) {
-        if cx.post.links.is_to_blame(self.node) {
-            self.take_detour(cx);
-        } else if let Some((_, way)) = self.gap.filter(|&(gap_us, _)| cx.since(gap_us) < GAPS_US) {
-            self.way = way;
-            self.try_another_way(cx, true);
-        }
-        self.gap = Some((cx.mono_us(), self.way));
-    }
-
-    fn try_another_way(&mut self, cx: &mut Context, may_be_relayed: bool) {
-        let excused_us = self.starting_us.map(|since_us| (since_us + cx.allow(STARTING)).max(cx.starting_until_us));
-        if Some(cx.mono_us()) < excused_us {
-            return;
-        }
-        if self.way == Way::Usual && may_be_relayed && cx.post.groups.is_some() {
-            self.way = Way::PastRelays;
-            cx.post.bypass(self.node, cx.now.mono_us);
-        } else if self.node != cx.me {
-            self.take_detour(cx);
-        }
-    }
-
-    fn take_detour(&mut self, cx: &mut Context) {
-        self.way = Way::Detour;
-        if cx.post.detour(self.node, cx.now.mono_us) {
-            cx.debug("detour", String::new());
         }
     }
 }

@@ -16,7 +16,6 @@ use crate::ingest::intake::Answers;
 use crate::job::JobId;
 use crate::log::block::Quarantine;
 use crate::plan::CellId;
-use crate::post::{Lane, Route};
 use crate::program::generation;
 use crate::vault::Key;
 use crate::view::Outlook;
@@ -121,9 +120,7 @@ impl Cells {
 
     fn ask_for_seed(&mut self, cx: &mut Context, outlook: &Outlook, cell: CellId) {
         self.seeding.insert(cell, cx.mono_us());
-        // Both ways through the relays, since a node may be up by those alone.
-        let appeal = Message::ToLeader(outlook.view.term, Appeal::WantSeed(cell, cx.incarnation));
-        cx.post.send_by(Route::FanIn(Lane::Both), outlook.view.leader, appeal);
+        outlook.appeal(cx, Appeal::WantSeed(cell, cx.incarnation));
     }
 
     pub fn on_seed(&mut self, cx: &mut Context, outlook: &Outlook, seed: Seed) {

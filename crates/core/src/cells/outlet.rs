@@ -2,30 +2,30 @@
 
 use super::record::Record;
 use crate::context::Context;
-use crate::post::{BULKY_BYTES, LINKS_MAX, Lane, Route};
+use crate::net::LINKS_MAX;
+use crate::post::Route;
 use crate::program::codec;
-use crate::timeout::Timeout;
 use crate::wire::{Consumer, Flow, Message, Pull, Slice, Stream};
 use crate::{Micros, NodeId, Program, Wave};
 use fixedbitset::FixedBitSet;
 use std::collections::{BTreeMap, VecDeque};
 use wavefront_graph::SignalId;
 
-/// Consumers that are further behind must ask for the rest. They share this, or together they would fill the links.
+/// Consumers that are further behind must ask for the rest. They share this, which bounds the work of one turn.
 const BURST_BYTES_MAX: usize = 4 << 20;
 /// Or one that is far away would never catch up.
 const BURST_WAVES_MIN: usize = 8;
 const BURST_WAVES_MAX: usize = 2048;
-/// A bulky burst that has not arrived is most likely queued, and a second would only queue behind it. So the time
-/// between two tries starts at this and doubles.
-const BURST_AGAIN: Timeout = Timeout::one_way(500_000);
 /// A consumer that has not asked for the rest by then may be gone.
 const PAUSED_US_MAX: Micros = 8_000_000;
 
 pub struct Outlet {
     /// The wave before the first record.
     floor: Wave,
+    /// Whether it has so many consumers that it reaches them through relays.
     is_hub: bool,
+    /// Its runner's lane. The log has none.
+    pub lane: Option<usize>,
     records: VecDeque<Record>,
     bytes: usize,
     pullers: BTreeMap<(NodeId, Consumer), Puller>,
@@ -39,22 +39,9 @@ struct Puller {
     is_crowded: bool,
     /// It gets no more until it asks.
     is_paused: bool,
-    /// It has asked again for frames that were sent, so one relay may not be enough.
-    has_missed: bool,
-    /// The last pull that was granted: where it began, when, and how many before it began there too.
-    after: Wave,
+    /// The number of the pull that was granted, and when that last came.
+    pull: u16,
     pulled_us: Micros,
-    repeats: usize,
-    /// What it was sent since.
-    bytes: usize,
-}
-
-impl Puller {
-    fn is_held_back(&self, cx: &Context, after: Wave) -> bool {
-        let doublings = if after == self.after { self.repeats.min(3) } else { 0 };
-        let is_due = cx.is_past(self.pulled_us, BURST_AGAIN.doubled(doublings));
-        after < self.sent && self.bytes > BULKY_BYTES && !is_due
-    }
 }
 
 /// What of each record a consumer gets.
@@ -79,18 +66,23 @@ impl Want {
     }
 }
 
-fn route(is_hub: bool, is_crowded: bool, lane: Lane) -> Route {
-    match (is_hub, is_crowded) {
-        (true, _) => Route::FanOut(lane),
-        (_, true) => Route::FanIn(lane),
-        _ => Route::Direct,
+fn route(lane: Option<usize>, is_hub: bool, is_crowded: bool) -> Route {
+    match lane {
+        None => Route::Tree,
+        Some(lane) if is_hub => Route::FanOut(lane),
+        Some(lane) if is_crowded => Route::FanIn(lane),
+        Some(_) => Route::Direct,
     }
 }
 
 impl Outlet {
-    /// A hub has so many consumers that it reaches them through relays.
     pub fn new(floor: Wave, is_hub: bool) -> Self {
-        Self { floor, is_hub, records: VecDeque::new(), bytes: 0, pullers: BTreeMap::new(), is_dirty: false }
+        let (records, pullers) = Default::default();
+        Self { floor, is_hub, lane: Some(0), records, bytes: 0, pullers, is_dirty: false }
+    }
+
+    pub fn of_the_log(floor: Wave) -> Self {
+        Self { lane: None, ..Self::new(floor, true) }
     }
 
     pub fn last(&self) -> Wave {
@@ -120,52 +112,38 @@ impl Outlet {
 
     /// Always answers, so that the consumer knows that the link works.
     pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, want: Want, after: Wave, pull: &Pull) {
-        let is_crowded = pull.is_crowded;
-        let none_after = |sent: Wave| Flow::Frames { first: sent.saturating_add(1), frames: vec![], more: false };
-        let old = self.pullers.get(&(from, stream.consumer));
-        if old.is_some_and(|old| old.is_held_back(cx, after)) {
-            cx.debug("burst_held_back", String::new());
-            return self.answer(cx, from, stream, pull, none_after(after));
-        }
-        if let Some(puller) = old.filter(|old| pull.is_probe && !old.is_paused) {
+        let none_after =
+            |sent: Wave, more| Flow::Frames { pull: pull.number, first: sent.saturating_add(1), frames: vec![], more };
+        let old = self.pullers.get_mut(&(from, stream.consumer));
+        if let Some(old) = old.filter(|old| (old.stream, old.pull) == (stream, pull.number)) {
             cx.debug("feed_probed", String::new());
-            return self.answer(cx, from, stream, pull, none_after(puller.sent));
+            old.pulled_us = cx.mono_us();
+            let position = none_after(old.sent, old.is_paused);
+            return self.answer(cx, from, stream, pull, position);
         }
-        let missed = old.filter(|old| after < old.sent);
-        let puller = Puller {
-            stream,
-            want,
-            sent: after,
-            is_crowded,
-            is_paused: false,
-            has_missed: missed.is_some(),
-            after,
-            pulled_us: cx.mono_us(),
-            repeats: missed.filter(|old| old.after == after).map_or(0, |old| old.repeats + 1),
-            bytes: 0,
-        };
+        let (is_crowded, pulled_us) = (pull.is_crowded, cx.mono_us());
+        let puller = Puller { stream, want, sent: after, is_crowded, is_paused: false, pull: pull.number, pulled_us };
         self.pullers.insert((from, stream.consumer), puller);
-        self.is_dirty = true;
+        (self.is_dirty, self.is_hub) = (true, self.is_hub || self.pullers.len() > LINKS_MAX);
         if after >= self.last() {
-            self.answer(cx, from, stream, pull, none_after(after));
+            self.answer(cx, from, stream, pull, none_after(after, false));
         }
     }
 
-    /// It takes the way of the frames that follow.
+    /// It takes the way of the frames, and so overtakes none.
     pub fn answer(&self, cx: &mut Context, to: NodeId, stream: Stream, pull: &Pull, flow: Flow) {
-        cx.post.send_by(route(self.is_hub, pull.is_crowded, Lane::Both), to, Message::Flow(stream, flow));
+        cx.post.send_by(route(self.lane, self.is_hub, pull.is_crowded), to, Message::Flow(stream, flow));
     }
 
     pub fn retain_pullers(&mut self, keep: impl Fn(NodeId, Stream) -> bool) {
         self.pullers.retain(|&(node, _), puller| keep(node, puller.stream));
     }
 
-    pub fn flush(&mut self, cx: &mut Context, lane: Lane) {
+    pub fn flush(&mut self, cx: &mut Context) {
         if !std::mem::take(&mut self.is_dirty) {
             return;
         }
         let last = self.last();
-        let is_hub = self.is_hub || self.pullers.len() > LINKS_MAX;
         let behind = self.pullers.values().filter(|puller| last.saturating_sub(puller.sent) > BURST_WAVES_MIN as Wave);
         let share = BURST_BYTES_MAX / behind.count().max(1);
         self.pullers.retain(|&(node, _), puller| {
@@ -190,9 +168,8 @@ impl Outlet {
             *sent += frames.len() as Wave;
             let more = *sent < last;
             *is_paused = more;
-            puller.bytes += frames.iter().map(|frame| frame.bytes.len()).sum::<usize>();
-            let route = route(is_hub, *is_crowded, if puller.has_missed { Lane::Both } else { lane });
-            cx.post.send_by(route, node, Message::Flow(*stream, Flow::Frames { first, frames, more }));
+            let flow = Flow::Frames { pull: puller.pull, first, frames, more };
+            cx.post.send_by(route(self.lane, self.is_hub, *is_crowded), node, Message::Flow(*stream, flow));
             true
         });
     }
@@ -202,7 +179,7 @@ impl Outlet {
 mod tests {
     use super::*;
     use crate::view::Course;
-    use crate::wire::{Producer, Way};
+    use crate::wire::Producer;
 
     const FRAME_BYTES: usize = 16 << 10;
 
@@ -213,14 +190,14 @@ mod tests {
     }
 
     /// How many frames these consumers get together.
-    fn pull(cx: &mut Context, outlet: &mut Outlet, consumers: u32, after: Wave) -> usize {
+    fn pull(cx: &mut Context, outlet: &mut Outlet, consumers: u32, number: u16, after: Wave) -> usize {
         let course = Course { term: Default::default(), generation: 0, rewinds: 0 };
-        let pull = Pull { after: Some(after), signals: None, is_crowded: false, way: Way::Usual, is_probe: false };
+        let pull = Pull { number, after: Some(after), signals: None, is_crowded: false };
         for consumer in (0..consumers).map(Consumer::Cell) {
             let stream = Stream { course, producer: Producer::Log, consumer };
             outlet.on_pull(cx, cx.me, stream, Want::Part(0), after, &pull);
         }
-        outlet.flush(cx, Lane::Both);
+        outlet.flush(cx);
         let count =
             |message| if let Message::Flow(_, Flow::Frames { frames, .. }) = message { frames.len() } else { 0 };
         cx.post.local.drain(..).map(count).sum()
@@ -229,27 +206,20 @@ mod tests {
     #[test]
     fn consumers_that_are_behind_share_one_burst() {
         let (mut cx, mut outlet) = long_backlog();
-        let frames = pull(&mut cx, &mut outlet, 10, 0);
+        let frames = pull(&mut cx, &mut outlet, 10, 1, 0);
         assert!(frames.abs_diff(BURST_BYTES_MAX / FRAME_BYTES) <= 10, "{frames}");
     }
 
     #[test]
-    fn a_bulky_burst_is_repeated_ever_more_slowly_but_the_next_comes_at_once() {
+    fn a_burst_is_sent_again_at_once_for_a_new_pull_and_never_for_a_repeated_one() {
         let (mut cx, mut outlet) = long_backlog();
-        let burst = pull(&mut cx, &mut outlet, 1, 0);
-        for (now_ms, frames) in [(400, 0), (600, burst), (1500, 0), (1700, burst)] {
+        let burst = pull(&mut cx, &mut outlet, 1, 1, 0);
+        assert!(burst > 0);
+        for now_ms in [400, 600, 1500, 60_000] {
             cx.now.mono_us = now_ms * 1000;
-            assert_eq!(pull(&mut cx, &mut outlet, 1, 0), frames, "at {now_ms} ms");
+            assert_eq!(pull(&mut cx, &mut outlet, 1, 1, 0), 0, "at {now_ms} ms");
         }
-        assert_eq!(pull(&mut cx, &mut outlet, 1, burst as Wave), burst);
-    }
-
-    #[test]
-    fn earlier_losses_do_not_delay_the_repair_of_a_later_one() {
-        let (mut cx, mut outlet) = long_backlog();
-        for after in 0..5 {
-            cx.now.mono_us += 600_000;
-            assert!(pull(&mut cx, &mut outlet, 1, after) > 0);
-        }
+        assert_eq!(pull(&mut cx, &mut outlet, 1, 2, 0), burst);
+        assert_eq!(pull(&mut cx, &mut outlet, 1, 3, burst as Wave), burst);
     }
 }

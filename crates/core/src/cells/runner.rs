@@ -10,8 +10,8 @@ use crate::context::Context;
 use crate::ingest::intake::Answers;
 use crate::job::{JobId, Task};
 use crate::log::block::is_quarantined;
+use crate::net::LINKS_MAX;
 use crate::plan::CellId;
-use crate::post::{LINKS_MAX, Lane};
 use crate::program::codec;
 use crate::timeout::Timeout;
 use crate::vault::{Errand, Key};
@@ -191,7 +191,6 @@ impl Runner {
                 self.outlet.on_pull(cx, from, stream, Want::signals(&outlook.program, &signals), after, &pull);
             }
             (_, None, Some(signals)) if self.snapshots.len() < SNAPSHOTS_MAX => {
-                let pull = Pull { is_probe: false, ..pull };
                 self.snapshots.push(Snapshot { node: from, stream, signals, pull, values: None })
             }
             _ => {}
@@ -314,7 +313,7 @@ impl Runner {
         reached.sort_unstable();
         let usual = reached.get(reached.len() / 2).copied().flatten();
         // A lane that crawls is never silent. In a large cluster, twice the shares would only add to an overload.
-        let is_held_up = self.inlets[0].span_ms() > HELD_UP_MS && !cx.post.slack.is_large_cluster();
+        let is_held_up = self.inlets[0].span_ms() > HELD_UP_MS && !cx.post.net.slack.is_large_cluster();
         for inlet in &mut self.inlets {
             if is_held_up && inlet.len() == 0 {
                 inlet.call_spares();
@@ -332,14 +331,8 @@ impl Runner {
     pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) {
         self.release(cx, outlook);
         self.serve_snapshots(cx, outlook);
-        let has_twin = outlook.view.seats.get(self.id as usize).is_some_and(|seats| seats.len() > 1);
-        let lane = match outlook.shard(self.id) {
-            // Shares are too large to send twice.
-            Some(_) if has_twin => Lane::One(self.seat),
-            None if has_twin && !cx.settings.paired_lanes => Lane::Sparing(self.seat),
-            _ => Lane::Both,
-        };
-        self.outlet.flush(cx, lane);
+        self.outlet.lane = Some(self.seat);
+        self.outlet.flush(cx);
         self.fetch(cx);
         self.dispatch(cx, outlook);
         self.fetch(cx);

@@ -8,7 +8,6 @@ use super::outlet::{Outlet, Want};
 use super::record::Record;
 use crate::context::Context;
 use crate::plan::CellId;
-use crate::post::Lane;
 use crate::program::codec;
 use crate::view::Outlook;
 use crate::wire::{Consumer, Flow, Producer, Pull, Stream};
@@ -128,7 +127,7 @@ impl Twins {
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
-        self.outlet.flush(cx, Lane::Both);
+        self.outlet.flush(cx);
         Inlet::flush_all(cx, self.inlet.as_mut_slice());
     }
 

@@ -10,7 +10,8 @@ use crate::checkpoint::Checkpoint;
 use crate::leader::ledger::Ledger;
 use crate::log::piece::{Piece, Pile};
 use crate::log::record::Record;
-use crate::post::Packet;
+use crate::net::{Head, Transport};
+use crate::post::Bundle;
 use crate::program::{batch, codec};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -56,8 +57,15 @@ pub fn decode(input: &[u8]) -> bool {
 }
 
 fn packet(bytes: &[u8]) -> Option<()> {
-    let once = Bytes::from(Packet::decode(&Bytes::copy_from_slice(bytes))?.encode().concat());
-    assert_eq!(Packet::decode(&once).expect("what was encoded decodes").encode().concat(), once);
+    let (packet, mut transport) = (Bytes::copy_from_slice(bytes), Transport::new("fuzzed:1".into(), 0));
+    transport.receive(packet.clone(), 0).ok()?;
+    transport.flush(0, &mut vec![]);
+    // The transport passes on only what comes in turn, which a lone packet seldom does.
+    let (_, body) = Head::split(&packet)?;
+    if !body.is_empty() {
+        let once = Bytes::from(Bundle::decode(&body)?.encode().concat());
+        assert_eq!(Bundle::decode(&once).expect("what was encoded decodes").encode().concat(), once);
+    }
     Some(())
 }
 

@@ -5,12 +5,13 @@ mod line;
 mod queue;
 mod shards;
 
-use crate::admission::{self, Gate, Window};
+use crate::admission::{self, Gate};
 use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::roster::Roster;
 use crate::timeout::Timeout;
 use crate::view::Outlook;
+use crate::window::Window;
 use crate::wire::{Answer, Appeal, Message, Question};
 use crate::{NodeId, Receipt, Refusal, Reply, RequestId};
 use line::Line;
@@ -85,7 +86,10 @@ fn reply(cx: &mut Context, (id, count): Client, mut answers: impl Iterator<Item 
 impl Gateway {
     pub fn write(&mut self, cx: &mut Context, client: Client, epoch: u64, entries: Vec<u8>) {
         let (waited_us, bytes_max) = match self.shards.is_empty() {
-            true => (self.leader.queue.waiting_us(cx), self.window.bytes.clamp(WINDOW_BYTES_MIN, admission::BYTES_MAX)),
+            true => (
+                self.leader.queue.waiting_us(cx),
+                self.window.bytes(cx.mono_us()).clamp(WINDOW_BYTES_MIN, admission::BYTES_MAX),
+            ),
             false => (0, admission::BYTES_MAX),
         };
         if !Gate::GATEWAY.admits_within(cx, self.bytes, waited_us, bytes_max) {
@@ -124,7 +128,7 @@ impl Gateway {
     fn settle(&mut self, cx: &mut Context, pending: Pending, answers: impl IntoIterator<Item = Answer>) {
         if let Question::Writes { entries, .. } = &pending.question {
             self.bytes -= entries.len();
-            self.window.count(cx, entries.len(), cx.allow(WINDOW));
+            self.window.count(cx.mono_us(), entries.len(), cx.allow(WINDOW));
         }
         let (mut answers, times_sent) = (answers.into_iter(), pending.times_sent());
         match pending.asker {

@@ -7,14 +7,14 @@ use crate::admission::Gate;
 use crate::context::Context;
 use crate::ingest::{self, Stamp};
 use crate::log::roster::Roster;
-use crate::post::{Lane, Route};
+use crate::post::Route;
 use crate::program::batch;
 use crate::view::Outlook;
 use crate::wire::{Answer, Message, Question, ToHead};
 use crate::{NodeId, Refusal, RequestId};
 use rustc_hash::FxHashMap;
 
-/// What a question rests on: the head, the stamp, and the relay if it takes only one.
+/// What a question rests on: the head, the stamp, and the relay.
 type Way = (NodeId, Stamp, Option<NodeId>);
 
 #[derive(Default)]
@@ -110,23 +110,15 @@ impl Shards {
             line.close(cx);
             let Some((outlook, roster)) = cluster else { continue };
             let Some(head) = outlook.head(shard) else { continue };
-            let (stamp, lane) = (Stamp::of(roster, outlook), Lane::Sparing(shard as usize));
-            line.queue.flush(cx, (head, stamp, cx.post.sole_relay(lane)), |cx, ticket, pending| {
+            let (stamp, route) = (Stamp::of(roster, outlook), Route::FanIn(shard as usize));
+            line.queue.flush(cx, (head, stamp, cx.post.relay_for(route, head)), |cx, ticket, pending| {
                 let (Some(member), Question::Writes { epoch, entries }) = (roster.member(head), &pending.question)
                 else {
                     return;
                 };
-                if pending.times_sent() > 0 {
-                    cx.post.bypass(head, cx.now.mono_us);
-                    // A head that is only busy sends everyone scraps.
-                    if head != cx.me && cx.post.links.is_silent(head) {
-                        cx.post.detour(head, cx.now.mono_us);
-                    }
-                }
                 let (incarnations, epoch, entries) = ((member.incarnation, cx.incarnation), *epoch, entries.clone());
-                let ask =
-                    ToHead::Ask { incarnations, stamp, ticket, epoch, is_detoured: cx.post.has_detour(head), entries };
-                cx.post.send_by(Route::FanIn(lane), head, Message::ToHead(shard, ask));
+                let ask = ToHead::Ask { incarnations, stamp, ticket, epoch, entries };
+                cx.post.send_by(route, head, Message::ToHead(shard, ask));
             });
         }
     }

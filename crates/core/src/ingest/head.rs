@@ -3,18 +3,19 @@
 
 use super::intake::{self, Answers};
 use super::{Shard, Stamp};
-use crate::admission::{BYTES_MAX, Gate, Window};
+use crate::admission::{BYTES_MAX, Gate};
 use crate::context::Context;
 use crate::leader::{COPIED_BYTES_MAX, COPIES_MAX};
 use crate::log::piece::Code;
 use crate::log::roster::{Incarnation, Roster, RosterVersion};
 use crate::plan::CellId;
-use crate::post::{Lane, Route};
+use crate::post::Route;
 use crate::program::batch;
 use crate::recent::Recent;
 use crate::timeout::Timeout;
 use crate::vault::{Deposit, Key, Label};
 use crate::view::Outlook;
+use crate::window::Window;
 use crate::wire::{Answer, Appeal, Beat, CellState, Message, Offer, Tempo, ToHead};
 use crate::{Micros, NodeId, Refusal, Wave};
 use bytes::Bytes;
@@ -26,8 +27,6 @@ use std::sync::Arc;
 const HORIZON_WAVES: (Wave, Wave) = (32, 512);
 /// By then its gateways have asked again, or given up.
 const EXPIRY_US: Micros = 3_000_000;
-/// A parcel that was offered and has no wave after this may show that only relays reach the leader.
-const UNPLACED: Timeout = Timeout::round_trip(700_000);
 /// Counting all copies, a head has as much under way as it has answered in this time, or else the minimum. More would
 /// fill its links until it seemed to have failed.
 const WINDOW: Timeout = Timeout::one_way(500_000);
@@ -108,10 +107,7 @@ impl Heads {
     pub fn on_message(&mut self, cx: &mut Context, outlook: &Outlook, from: NodeId, shard: Shard, message: ToHead) {
         let Some(head) = self.heads.get_mut(&shard) else { return };
         match message {
-            ToHead::Ask { incarnations: (own, theirs), stamp, ticket, epoch, is_detoured, entries } => {
-                if is_detoured {
-                    cx.post.detour(from, cx.now.mono_us);
-                }
+            ToHead::Ask { incarnations: (own, theirs), stamp, ticket, epoch, entries } => {
                 if own != cx.incarnation || !self.tickets.entry((from, theirs, shard)).or_default().insert(ticket) {
                     return;
                 }
@@ -187,7 +183,7 @@ impl Head {
 
     fn has_room(&self, cx: &mut Context, copies: usize) -> bool {
         let waited_us = self.oldest().map_or(0, |oldest| cx.since(oldest.deposit.made_us));
-        let bytes_max = (self.answered.bytes.max(SENT_BYTES_MIN) / copies).min(BYTES_MAX);
+        let bytes_max = (self.answered.bytes(cx.mono_us()).max(SENT_BYTES_MIN) / copies).min(BYTES_MAX);
         Gate::HEAD.admits_within(cx, self.bytes(), waited_us, bytes_max)
     }
 
@@ -277,20 +273,13 @@ impl Head {
                 *is_offered = true;
             }
         }
-        let is_unplaced = |parcel: &Parcel| {
-            let is_old = cx.is_past(parcel.deposit.made_us, UNPLACED);
-            is_old && parcel.is_offered && parcel.outcome.is_none()
-        };
-        if outlook.view.leader != cx.me && self.oldest().is_some_and(is_unplaced) {
-            cx.post.detour(outlook.view.leader, cx.now.mono_us);
-        }
         let is_final =
             |parcel: &mut Parcel| parcel.outcome.as_ref().is_some_and(|(wave, _)| *wave <= outlook.marks.saved);
         while let Some(position) = self.parcels.iter_mut().position(is_final) {
             // Those that it has overtaken were lost on their way, and the leader would no longer take them.
             let last = self.parcels.drain(..=position).next_back();
             let Some(Parcel { deposit, askers, outcome: Some((_, answers)), .. }) = last else { break };
-            self.answered.count(cx, deposit.label.len * copies(outlook, k), cx.allow(WINDOW));
+            self.answered.count(cx.mono_us(), deposit.label.len * copies(outlook, k), cx.allow(WINDOW));
             askers.into_iter().zip(answers).for_each(|(asker, answers)| answer(cx, asker, answers));
         }
         for (&cell, State { base, deposit, is_reported, .. }) in
@@ -313,5 +302,5 @@ fn copies(outlook: &Outlook, k: usize) -> usize {
 }
 
 fn answer(cx: &mut Context, (node, ticket): (NodeId, u64), answers: Vec<Answer>) {
-    cx.post.send_by(Route::FanOut(Lane::Both), node, Message::FromHead { ticket, answers });
+    cx.post.send_by(Route::FanOut(0), node, Message::FromHead { ticket, answers });
 }

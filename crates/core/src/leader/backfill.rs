@@ -60,7 +60,7 @@ enum Step {
 }
 
 fn can_take(cx: &Context, peer: &Peer) -> bool {
-    peer.is_up && cx.since(peer.synced_attempt) < cx.allow(BEHIND)
+    peer.is_up() && cx.since(peer.synced_attempt) < cx.allow(BEHIND)
 }
 
 impl Backfill {
@@ -78,7 +78,7 @@ impl Backfill {
     pub fn needs(&self, cx: &Context, roster: &Roster, peers: &Peers, leaver: &Member) -> bool {
         let (mut staying, mut lacking, mut filling) = (0, 0, 0);
         for member in roster.members.iter().filter(|member| member.is_staying()) {
-            let lacks = peers.get(member.id).is_none_or(|peer| !peer.is_up || peer.whole_through + 1 < leaver.since);
+            let lacks = peers.get(member.id).is_none_or(|peer| !peer.is_up() || peer.whole_through + 1 < leaver.since);
             staying += 1;
             lacking += usize::from(lacks);
             filling += usize::from(lacks && peers.keeps_up(cx, member));

@@ -13,21 +13,18 @@ use crate::wire::{Beat, Message, Order, Tempo};
 /// Under load a beat is promised this often, so that a stopped leader is missed sooner.
 const BUSY_BEAT_US: Micros = 50_000;
 const BUSY_US: Micros = 500_000;
-/// A node that has not answered a beat for this long is called without relays.
-const QUIET: Timeout = Timeout::urgent(300_000);
 const START_UP: Timeout = Timeout::with_slack_percent(0, 1600);
 
 impl Leader {
-    /// How late it may be while a large cluster gets its first block and its program, or the last leaders' blocks are
-    /// sent again. Those fill the leader's links.
+    /// How late it may be while a large cluster gets its first block and its program.
     pub(super) fn start_up_us(&self, cx: &Context) -> Micros {
-        let is_starting = self.saver.saved == 0 || self.handouts.is_busy(cx) || self.peers.are_loading(cx);
-        self.backlog.grace_us(cx, self.saver.saved) + if is_starting { cx.allow(START_UP) } else { 0 }
+        let is_starting = self.saver.saved == 0 || self.peers.are_loading(cx);
+        if is_starting { cx.allow(START_UP) } else { 0 }
     }
 
     /// Whether a large cluster is getting its first roster or its program. The queues then delay and break connections.
     pub(super) fn is_crowded_by_start(&self, cx: &Context) -> bool {
-        cx.post.slack.is_large_cluster() && (self.saver.saved == 0 || self.peers.are_loading(cx))
+        cx.post.net.slack.is_large_cluster() && (self.saver.saved == 0 || self.peers.are_loading(cx))
     }
 
     /// Heads close on a beat, and share syncs only if it is the same one. So with shards none comes between two waves.
@@ -41,10 +38,10 @@ impl Leader {
 
     fn tempo(&self, cx: &Context) -> Tempo {
         if self.shards() == 0 {
-            return Tempo::default();
+            return Tempo { gap_us: self.pace.gap_us, ..Tempo::default() };
         }
         let k = usize::from(audience!(self).code(cx, usize::MAX).k);
-        let k = if cx.post.slack.is_large_cluster() { bolder_k(k).min(self.membership.roster.k_max()) } else { k };
+        let k = if cx.post.net.slack.is_large_cluster() { bolder_k(k).min(self.membership.roster.k_max()) } else { k };
         Tempo { gap_us: self.pace.gap_us, has_room: self.pace.has_room, k }
     }
 
@@ -66,7 +63,6 @@ impl Leader {
             sent_us,
             next_us,
             round_trip_us,
-            is_call: true,
             tempo: self.tempo(cx),
         }
     }
@@ -82,19 +78,10 @@ impl Leader {
         if calls_the_absent {
             self.called_us = cx.mono_us();
         }
-        let (beat, mut heard) = (self.next_beat(cx), vec![]);
-        for (node, peer) in self.peers.all() {
-            if !(calls_the_absent || (peer.is_up && (to_all || peer.is_watching))) {
-                continue;
-            }
-            if peer.is_up && cx.since(peer.heard_us) < cx.allow(QUIET) + peer.round_trip_us.unwrap_or(0) {
-                heard.push(node);
-            } else {
-                cx.post.bypass(node, cx.now.mono_us);
-                self.order(cx, node, Order::Beat(beat));
-            }
-        }
-        cx.post.broadcast(heard, &Message::FromLeader(self.term, Order::Beat(Beat { is_call: false, ..beat })));
+        let called =
+            self.peers.all().filter(|(_, peer)| calls_the_absent || (peer.is_up() && (to_all || peer.is_watching)));
+        let beat = Message::FromLeader(self.term, Order::Beat(self.next_beat(cx)));
+        cx.post.multicast(called.map(|(node, _)| node), &beat);
         self.must_announce = false;
     }
 }

@@ -17,7 +17,7 @@ use crate::job::{JobId, Task};
 use crate::log::roster::Role;
 use crate::program::change::{Bridge, Prepare, check_size};
 use crate::vault::Errand;
-use crate::wire::{Answer, Order};
+use crate::wire::{Answer, Message, Order};
 use crate::{Apply, Micros, NodeId, Program, Refusal};
 use bytes::Bytes;
 use rand::Rng;
@@ -185,7 +185,7 @@ impl Leader {
     pub(super) fn is_change_due(&self, cx: &Context) -> bool {
         let Stage::Offering(next) = &self.changes.stage else { return false };
         let waited_us = cx.since(self.changes.since_us);
-        let is_passed_over = |node| waited_us > AILING_US + next.trial_us && self.fitness.ails(node);
+        let is_passed_over = |node| waited_us > AILING_US + next.trial_us && self.peers.is_slow(node);
         (next.holds == 0 || waited_us > BREATHER_US)
             && self.checkpoints.is_idle()
             && self.peers.up().all(|(node, _)| next.offers.get(&node) == Some(&None) || is_passed_over(node))
@@ -304,7 +304,9 @@ impl Leader {
                 let is_owed = |node: &NodeId| offers.get(node).is_none_or(|sent| sent.as_ref().is_some_and(is_due));
                 let owed: Vec<NodeId> = self.peers.up().map(|(node, _)| node).filter(is_owed).collect();
                 offers.extend(owed.iter().map(|&node| (node, Some(cx.mono_us()))));
-                self.handouts.owe(&bridge.packed, owed);
+                if !owed.is_empty() {
+                    cx.post.multicast(owed, &Message::FromLeader(self.term, Order::Program(bridge.packed.clone())));
+                }
             }
             // Only a new wave can quarantine the reactor.
             Stage::Holding(..) if is_hung => self.give_up_hold(cx),

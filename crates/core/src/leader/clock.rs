@@ -99,7 +99,7 @@ impl Clock {
     }
 
     pub fn adjust(&mut self, cx: &mut Context, roster: &Roster, peers: &Peers, wave: Wave) {
-        let offset_of = |id| peers.get(id).filter(|peer| peer.is_up)?.clock_offset_ms;
+        let offset_of = |id| peers.get(id).filter(|peer| peer.is_up())?.clock_offset_ms;
         let poll = Poll::new(voices(roster).filter_map(offset_of).collect(), voices(roster).count());
         let Some(target_ms) = poll.pull(self.offset_ms) else { return };
         self.follow(cx, target_ms, poll.bears_out(target_ms), wave);

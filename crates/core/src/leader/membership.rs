@@ -67,7 +67,7 @@ impl Membership {
         if cx.mono_us() >= self.call_us {
             self.call_us = cx.mono_us() + CALL_US;
             for address in &self.roster.evicted {
-                let node = cx.post.learn(address);
+                let node = cx.post.net.learn(address);
                 cx.send(node, Message::Outranked(Default::default()));
             }
         }
@@ -178,7 +178,7 @@ impl Draft<'_> {
     fn follow_incarnations(&mut self, cx: &mut Context, peers: &Peers, settled: Wave) {
         for position in 0..self.members.len() {
             let member = &self.members[position];
-            let Some(peer) = peers.get(member.id).filter(|peer| peer.is_up) else { continue };
+            let Some(peer) = peers.get(member.id).filter(|peer| peer.is_up()) else { continue };
             if peer.incarnation != member.incarnation {
                 cx.info("node_returned", member.profile.name.clone());
                 self.members.to_mut()[position].restart(peer.incarnation, self.next_wave);
@@ -261,7 +261,7 @@ impl Draft<'_> {
             staying.fold((0, 0), |(size, up), member| (size + 1, up + usize::from(peers.is_up(member.id))));
         if is_joining && size % 2 == 0 && up < size && up == size - minority(size) {
             let replace_us = REPLACE_US.min(cx.settings.evict_after_s.saturating_mul(1_000_000));
-            let is_dead = |peer: &Peer| !peer.is_up && cx.since(peer.heard_us) > replace_us;
+            let is_dead = |peer: &Peer| !peer.is_up() && cx.since(peer.health.heard_us) > replace_us;
             let mut fulls = joint.members.iter_mut().filter(|member| member.role == Role::Full);
             let dead = fulls.find(|member| peers.get(member.id).is_some_and(is_dead))?;
             (dead.role, dead.since) = (Role::Leaving, self.next_wave);

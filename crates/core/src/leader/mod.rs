@@ -9,7 +9,6 @@ mod checkpoints;
 mod clock;
 mod enrolment;
 mod fitness;
-mod handouts;
 pub mod ledger;
 mod membership;
 mod offers;
@@ -24,21 +23,23 @@ mod saver;
 mod seating;
 mod seeding;
 mod takeover;
+mod tree;
 mod views;
 mod waves;
 
 pub use checkpoints::{COPIED_BYTES_MAX, COPIES_MAX};
+pub use pace::IDLE_WAVE_US;
 
 use crate::cells::outlet::{Outlet, Want};
 use crate::checkpoint::Checkpoint;
 use crate::context::Context;
+use crate::health::Symptoms;
 use crate::ingest::Stamp;
 use crate::job::JobId;
 use crate::log::block::{Block, Lineage, Term, rewinds};
 use crate::log::piece::Piece;
 use crate::log::roster::Member;
 use crate::plan::CellId;
-use crate::post::Lane;
 use crate::view::Course;
 use crate::wire::{Appeal, Consumer, Hello, Message, Order, Pull, Question, Report, Stream};
 use crate::wire::{CellState, StatePart};
@@ -46,7 +47,7 @@ use crate::{Micros, NodeId, Program, Wave};
 use bytes::Bytes;
 use quarantine::Evidence;
 use saver::{Saver, audience};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// Nodes that fail together are dealt with together.
@@ -66,7 +67,8 @@ pub struct Leader {
     desk: waves::Desk,
     assembly: assembly::Assembly,
     offers: offers::Offers,
-    handouts: handouts::Handouts,
+    /// Those that have asked for the program, so that each group gets one copy.
+    lacking_program: BTreeSet<NodeId>,
     ledger: ledger::Ledger,
     saver: Saver,
     pace: pace::Pace,
@@ -75,8 +77,8 @@ pub struct Leader {
     changes: changes::Changes,
     membership: membership::Membership,
     peers: peers::Peers,
-    fitness: fitness::Fitness,
-    pulse: resignation::Pulse,
+    /// Since when it has been far worse off than the others.
+    ailing_us: Option<Micros>,
     reason_to_resign: Option<&'static str>,
     seating: seating::Seating,
     seeding: seeding::Seeding,
@@ -91,10 +93,6 @@ pub struct Leader {
     /// Whether waves were saved that the nodes with sinks have not heard of.
     must_announce: bool,
     retention: retention::Retention,
-    /// What its election took. Where disks or links are slow for all, it shows how slow.
-    election_us: Micros,
-    has_ticked: bool,
-    backlog: takeover::Backlog,
 }
 
 impl Leader {
@@ -129,13 +127,12 @@ impl Leader {
     }
 
     pub fn on_appeal(&mut self, cx: &mut Context, from: NodeId, appeal: Appeal) {
-        let latest = &self.checkpoints.latest;
         match appeal {
             Appeal::Report(report) => self.on_report(cx, from, report),
-            Appeal::WantProgram => self.handouts.owe(&latest.program, [from]),
+            Appeal::WantProgram => _ = self.lacking_program.insert(from),
             Appeal::WantSeed(cell, process) => self.on_want_seed(cx, from, cell, process),
             Appeal::Offer(offer) => self.offers.push(from, offer, self.stamp()),
-            Appeal::Stranded => self.fitness.on_stranded(cx, &mut self.peers, from, self.saver.waiting_us(cx)),
+            Appeal::Stranded => self.on_stranded(cx, from),
             Appeal::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
             Appeal::State { generation, .. }
             | Appeal::Trails { generation, .. }
@@ -241,17 +238,11 @@ impl Leader {
         self.backfill.on_recoded(cx, job, recoded);
     }
 
-    pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros) {
-        // The clock stood still while it read the log, and any other leader would have taken as long.
-        if !std::mem::replace(&mut self.has_ticked, true) {
-            self.election_us +=
-                overslept_us.min(Self::takeover_us_max(self.block_bytes + self.checkpoints.latest.bytes()));
-        }
+    pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros, symptoms: Symptoms) {
         self.peers.tick(cx, overslept_us + self.start_up_us(cx));
         self.clock.adjust(cx, &self.membership.roster, &self.peers, self.last);
-        self.pulse.tick(cx, &self.peers, overslept_us);
-        self.review_own_health(cx);
-        self.fitness.tick(cx, &mut self.peers, &self.pace, &self.seating.seats, self.program.cells.len());
+        self.review_own_health(cx, symptoms);
+        self.review_fitness(cx);
         self.checkpoints.tick(cx);
         self.review_change(cx);
         self.send_seeds(cx);
@@ -276,8 +267,11 @@ impl Leader {
             self.publish(cx);
             self.saver.retry(cx, audience!(self));
         }
-        self.check_office(cx)?;
-        self.handouts.flush(cx, self.term);
+        self.reason_to_resign.map_or(Ok(()), Err)?;
+        if !self.lacking_program.is_empty() && !cx.post.net.is_bulk_queued() {
+            let program = Message::FromLeader(self.term, Order::Program(self.checkpoints.latest.program.clone()));
+            cx.post.multicast(std::mem::take(&mut self.lacking_program), &program);
+        }
         self.advance_change(cx);
         self.pace.review(cx, &self.peers, &self.seating.seats, self.saver.latency_us, self.shards() > 0);
         if cx.mono_us() >= self.wave_due_us(cx) {
@@ -287,7 +281,7 @@ impl Leader {
         } else if self.must_announce {
             self.beat(cx, false);
         }
-        self.shares.flush(cx, Lane::Both);
+        self.shares.flush(cx);
         self.mend_history(cx);
         Ok(())
     }

@@ -6,10 +6,11 @@ use crate::{Micros, NodeId, Wave};
 use std::collections::VecDeque;
 
 pub const IDLE_WAVE_US: Micros = 200_000;
-/// A wave costs each node a sync and some messages, whatever is in it.
-const WAVE_US_PER_NODE: Micros = 100;
-const WAVE_US_PER_RELAYED_NODE: Micros = 60;
-/// And the leader a share for each cell. Waves closer than this only queue for the disks.
+/// The busiest node gets and sends a packet for each of its links in a wave, and so does its network stack. That is to
+/// take a third of a core. For a member behind a root, the leader has only a message to handle.
+const PACKETS_PER_LINK: usize = 12;
+const PACKETS_PER_MEMBER: usize = 2;
+/// Waves closer than this only queue for the disks.
 const WAVE_US: Micros = 400;
 /// Writes are refused while some cell's faster runner is further behind than this.
 const LAG_US_MAX: Micros = 1_000_000;
@@ -76,9 +77,10 @@ impl Pace {
             cells_us = cells_us.max(needs_us().max().unwrap_or(0).min(most_us));
             (work_us, *reached) = (work_us.max(ahead.work_us), runners().map(|it| it.released).fold(0, Wave::max));
         }
-        let (nodes, direct) = (peers.up().count() as Micros, cx.settings.relay_from_nodes as Micros);
-        let messages_us =
-            WAVE_US + WAVE_US_PER_NODE * nodes.min(direct) + WAVE_US_PER_RELAYED_NODE * nodes.saturating_sub(direct);
+        let nodes = peers.up().count();
+        let links = if cx.post.tree.is_empty() { nodes } else { cx.post.groups.largest() };
+        let packets = (PACKETS_PER_LINK * links).max(PACKETS_PER_MEMBER * nodes);
+        let messages_us = WAVE_US + cx.packet_cost.of(packets).min(IDLE_WAVE_US);
         let queues_us = (save_us.saturating_sub(self.baseline_us(cx, save_us)) / 4).min(IDLE_WAVE_US);
         self.gap_us = cx
             .settings

@@ -5,7 +5,6 @@ use super::recode::Portion;
 use super::saver::{Audience, Saver};
 use crate::context::Context;
 use crate::log::piece::Piece;
-use crate::post::{Lane, Route};
 use crate::timeout::Timeout;
 use crate::vault::Scrap;
 use crate::wire::{Message, Order};
@@ -97,7 +96,7 @@ impl Refill {
             Some(Burst { attempt, nodes: by_node.keys().copied().collect(), is_full: bytes >= self.burst_bytes });
         for (node, (pieces, scraps)) in by_node {
             let refill = Message::FromLeader(audience.term, Order::Refill { pieces, scraps, attempt });
-            cx.post.send_by(Route::FanOut(Lane::One(attempt as usize)), node, refill);
+            cx.send(node, refill);
         }
     }
 }
@@ -106,7 +105,7 @@ impl Burst {
     /// What was lost on the way stays a gap, for the next sweep.
     fn is_over(&self, cx: &Context, audience: Audience) -> bool {
         let peers = self.nodes.iter().filter_map(|&node| audience.peers.get(node));
-        let awaited = peers.filter(|peer| peer.is_up && peer.synced_attempt < self.attempt).count();
+        let awaited = peers.filter(|peer| peer.is_up() && peer.synced_attempt < self.attempt).count();
         awaited <= self.nodes.len() / 4 || cx.is_past(self.attempt, PATIENCE)
     }
 }

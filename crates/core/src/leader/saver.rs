@@ -3,16 +3,16 @@
 use super::assembly::Assembly;
 use super::peers::Peers;
 use super::views::OVERTAKING;
-use crate::admission::Window;
 use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::piece::{Code, Piece};
 use crate::log::quorum::Quorum;
 use crate::log::roster::{Member, Roster};
-use crate::post::{Lane, Route};
+use crate::post::Route;
 use crate::timeout::Timeout;
+use crate::window::Window;
 use crate::wire::{Message, Order, Report};
-use crate::{Micros, NodeId, Wave};
+use crate::{Class, Micros, NodeId, Wave};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -123,14 +123,14 @@ impl Audience<'_> {
         cx: &mut Context,
         whole: &Piece,
         pieces: &[Piece],
-        attempt: u64,
+        (attempt, route): (u64, Route),
         is_chosen: impl Fn(&Context, usize, &Member) -> bool,
     ) {
         for (position, (member, piece)) in self.roster.members.iter().zip(pieces).enumerate() {
             if self.peers.is_up(member.id) && is_chosen(cx, position, member) {
                 let (piece, route) = match self.keepers.contains(&member.id) {
                     true => (Piece { code: piece.code, ..whole.clone() }, Route::Direct),
-                    false => (piece.clone(), Route::FanOut(Lane::Both)),
+                    false => (piece.clone(), route),
                 };
                 cx.post.send_by(route, member.id, Message::FromLeader(self.term, Order::Store { piece, attempt }));
             }
@@ -157,9 +157,9 @@ impl Saver {
     }
 
     /// With the blocks that are on their way here.
-    pub fn is_full(&self, assembly: &Assembly) -> bool {
+    pub fn is_full(&self, cx: &Context, assembly: &Assembly) -> bool {
         self.pending.len() + assembly.len() >= UNSAVED_BLOCKS_MAX
-            || self.bytes + assembly.bytes >= self.window.bytes.clamp(UNSAVED_BYTES.0, UNSAVED_BYTES.1)
+            || self.bytes + assembly.bytes >= self.window.bytes(cx.mono_us()).clamp(UNSAVED_BYTES.0, UNSAVED_BYTES.1)
     }
 
     pub fn bytes(&self) -> usize {
@@ -205,10 +205,16 @@ impl Saver {
             self.waves_by_attempt.insert(id, pending.whole.wave);
             pending.attempts.push(Attempt { id, quorum: Quorum::new(audience.roster, code) });
         }
-        pending.sent_us = cx.mono_us();
+        let sent_us = std::mem::replace(&mut pending.sent_us, cx.mono_us());
         let attempt = &pending.attempts[pending.attempts.len() - 1];
-        audience.send(cx, &pending.whole, &pending.pieces, attempt.id, |cx, position, member| {
-            !attempt.quorum.holds(position) && (!skips_laggards || audience.peers.keeps_up(cx, member))
+        // The root may be what failed.
+        let route = if pending.retries == 0 { Route::Tree } else { Route::Direct };
+        audience.send(cx, &pending.whole, &pending.pieces, (attempt.id, route), |cx, position, member| {
+            let first_hop = cx.post.relay_for(Route::Tree, member.id).unwrap_or(member.id);
+            let is_on_its_way = attempt.id != id && cx.post.net.is_sending(first_hop, Class::Live, sent_us);
+            !attempt.quorum.holds(position)
+                && !is_on_its_way
+                && (!skips_laggards || audience.peers.keeps_up(cx, member))
         });
     }
 
@@ -232,12 +238,6 @@ impl Saver {
             if cx.is_past(pending.sent_us, Timeout::one_way(patience_us))
                 || (pending.retries < EARLY_RETRIES && is_doomed())
             {
-                // The relays may be what failed.
-                for (_, member) in
-                    quorum.roster.members.iter().enumerate().filter(|&(position, _)| !quorum.holds(position))
-                {
-                    cx.post.bypass(member.id, cx.now.mono_us);
-                }
                 pending.retries += 1;
                 cx.debug("block_sent_again", format!("wave {}", pending.whole.wave));
                 self.scatter(cx, audience, position);
@@ -260,7 +260,11 @@ impl Saver {
         while let Some(pending) = self.pending.pop_front_if(|pending| pending.has_quorum) {
             (self.saved, self.bytes) = (self.saved + 1, self.bytes - pending.whole.bytes.len());
             pending.attempts.iter().for_each(|attempt| _ = self.waves_by_attempt.remove(&attempt.id));
-            self.window.count(cx, pending.whole.bytes.len(), cx.allow(WINDOW) + 2 * peers.round_trip_max_us());
+            self.window.count(
+                cx.mono_us(),
+                pending.whole.bytes.len(),
+                cx.allow(WINDOW) + 2 * peers.round_trip_max_us(),
+            );
         }
     }
 }

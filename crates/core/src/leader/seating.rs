@@ -1,9 +1,9 @@
 //! Decides who runs each cell and who keeps whole blocks.
 
-use super::fitness::Fitness;
 use super::pace::Pace;
 use super::peers::Peers;
 use crate::context::Context;
+use crate::health::Verdict;
 use crate::log::roster::{Member, Role, Roster, Standing};
 use crate::plan::{self, CellShape, Host, Seat};
 use crate::{Micros, NodeId, Program};
@@ -53,38 +53,31 @@ impl Seating {
         cx.since(self.rebalanced_us) > REBALANCE_US || self.seats.iter().any(|seats| seats.len() > cx.settings.runners)
     }
 
-    pub fn review(
-        &mut self,
-        cx: &Context,
-        roster: &Roster,
-        peers: &Peers,
-        pace: &Pace,
-        fitness: &Fitness,
-        is_paired: bool,
-    ) {
+    pub fn review(&mut self, cx: &Context, roster: &Roster, peers: &Peers, pace: &Pace, is_paired: bool) {
         let rebalance = cx.since(self.rebalanced_us) > REBALANCE_US;
         if rebalance {
             self.rebalanced_us = cx.mono_us();
             self.measure(peers, pace);
         }
         let up: Vec<&Member> = roster.members.iter().filter(|member| peers.is_up(member.id)).collect();
-        let round_trip_us = |member: &Member| peers.get(member.id).and_then(|peer| peer.round_trip_us).unwrap_or(0);
-        // Outputs stand still while a cell has too few runners that are not quiet, so it gets another before they are given up.
-        let is_quiet = |node| peers.get(node).is_none_or(|peer| peer.is_quiet || !peer.is_up);
+        let round_trip_us =
+            |member: &Member| peers.get(member.id).and_then(|peer| peer.health.round_trip_us).unwrap_or(0);
+        // Outputs stand still while a cell has too few runners that are not suspect, so it gets another before they are given up.
+        let is_suspect = |node| peers.verdict(node) >= Verdict::Suspect;
         let is_starved = |(cell, seats): (u32, &Vec<NodeId>)| {
             let needs_two = seats.iter().any(|&node| peers.runner(node, cell).is_some_and(|runner| runner.is_paired));
-            seats.iter().filter(|&&node| !is_quiet(node)).count() <= usize::from(needs_two)
+            seats.iter().filter(|&&node| !is_suspect(node)).count() <= usize::from(needs_two)
         };
-        let shuns_quiet = (0..).zip(&self.seats).any(is_starved)
-            && 2 * up.iter().filter(|member| is_quiet(member.id)).count() < up.len();
+        let shuns_suspects = (0..).zip(&self.seats).any(is_starved)
+            && 2 * up.iter().filter(|member| is_suspect(member.id)).count() < up.len();
         let host = |member: &'_ Member| {
             (
                 member.id,
                 round_trip_us(member),
                 member.draining
                     || member.role == Role::Leaving
-                    || fitness.ails(member.id)
-                    || (shuns_quiet && is_quiet(member.id)),
+                    || peers.is_slow(member.id)
+                    || (shuns_suspects && is_suspect(member.id)),
             )
         };
         let mut hosts: Vec<Host> = up

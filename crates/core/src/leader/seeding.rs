@@ -6,7 +6,6 @@ use crate::context::Context;
 use crate::log::block::{Block, Edict, Runners};
 use crate::log::roster::Incarnation;
 use crate::plan::CellId;
-use crate::post::{Lane, Route};
 use crate::wire::{Message, Order, Seed};
 use crate::{Micros, NodeId, Program, Wave};
 use std::collections::BTreeMap;
@@ -205,7 +204,7 @@ impl Leader {
             let (generation, wave, time_ms) = (self.program.generation(), latest.wave, latest.time_ms);
             let patient_through = self.patient_through(cell);
             let seed = Order::Seed(Seed { generation, cell, wave, time_ms, state, patient_through });
-            cx.post.send_by(Route::FanOut(Lane::Both), node, Message::FromLeader(self.term, seed));
+            cx.send(node, Message::FromLeader(self.term, seed));
         }
     }
 }

@@ -4,12 +4,10 @@ use super::Leader;
 use super::changes::Changes;
 use super::checkpoints::Checkpoints;
 use super::clock::Clock;
-use super::fitness::Fitness;
 use super::ledger::Ledger;
 use super::membership::Membership;
 use super::peers::Peers;
 use super::quarantine::Inspector;
-use super::resignation::Pulse;
 use super::saver::Saver;
 use super::seating::Seating;
 use super::seeding::Seeding;
@@ -35,46 +33,11 @@ use wavefront_graph::WaveTime;
 /// A node that did not promise may only be slower than the quorum, but it has had its chance already.
 const HEAD_START_US: Micros = 300_000;
 
-/// It is quiet once it has taken twice as long as the quorum, and this.
+/// It is suspect once it has taken twice as long as the quorum, and this.
 const STRAGGLING: Timeout = Timeout::one_way(30_000);
-
-/// A founder has had no election to measure the cluster by.
-const STARTING_US: Micros = 100_000;
 
 /// Reading writers' receipts is the slowest part of a takeover, at some 30 bytes in a microsecond.
 const TAKEOVER_BYTES_PER_US_MIN: usize = 2;
-
-/// A backlog is given the time that it takes on a link this slow, at most.
-const BACKLOG_BYTES_PER_US: usize = 4;
-const BACKLOG_US: Micros = 250_000;
-const BACKLOG_DOUBLINGS_MAX: usize = 8;
-
-/// The blocks that a new leader must save again. Its beats queue behind them, so on a slow link each leader could give
-/// up and leave more to the next. The time for them therefore doubles with each term that has left some.
-pub struct Backlog {
-    last: Wave,
-    since_us: Micros,
-    span_us: Micros,
-}
-
-impl Backlog {
-    fn new(cx: &Context, blocks: &[Block], saved: Wave, nodes: usize) -> Self {
-        let unsaved = &blocks[blocks.partition_point(|block| block.wave <= saved)..];
-        let terms = unsaved.chunk_by(|before, after| before.origin == after.origin).count();
-        let weigh = |block: &Block| block.batches.len() + block.chunk.as_ref().map_or(0, |chunk| chunk.bytes.len());
-        let sending_us = (unsaved.iter().map(weigh).sum::<usize>() * nodes / BACKLOG_BYTES_PER_US) as Micros;
-        let earned_us = if terms > 1 { BACKLOG_US << terms.min(BACKLOG_DOUBLINGS_MAX) } else { 0 };
-        Self {
-            last: unsaved.last().map_or(0, |block| block.wave),
-            since_us: cx.mono_us(),
-            span_us: sending_us.min(earned_us),
-        }
-    }
-
-    pub fn grace_us(&self, cx: &Context, saved: Wave) -> Micros {
-        if saved < self.last && cx.since(self.since_us) < self.span_us { self.span_us } else { 0 }
-    }
-}
 
 /// What a leader starts from.
 struct Estate {
@@ -183,14 +146,13 @@ impl Leader {
                 heard_us,
             );
             if !has_promised {
-                peers.await_promise(cx, member.id, election_us + cx.allow(STRAGGLING));
+                let peer = peers.get_mut(member.id).expect("it was inserted just now");
+                peer.health.await_promise(cx.mono_us(), election_us + cx.allow(STRAGGLING));
             }
         }
         let clocks = tally.clocks.clone();
         let programs = follower.programs().cloned().collect();
-        let mut leader = Self::new(cx, Estate { roster, peers, checkpoint, blocks, saved, clocks, programs, view })?;
-        leader.election_us = election_us;
-        leader.pulse = Pulse::after(cx, follower.symptoms);
+        let leader = Self::new(cx, Estate { roster, peers, checkpoint, blocks, saved, clocks, programs, view })?;
         cx.info(
             "elected",
             format!("round {}, from wave {next_wave}, saved {saved}, checkpoint {checkpoint}", term.round()),
@@ -207,11 +169,11 @@ impl Leader {
     }
 
     pub fn on_late_promise(&mut self, cx: &Context, from: NodeId) {
-        self.peers.on_late_promise(cx, from);
+        self.peers.get_mut(from).into_iter().for_each(|peer| peer.health.on_promise(cx.mono_us()));
     }
 
     fn new(cx: &mut Context, estate: Estate) -> Result<Self, String> {
-        let Estate { roster, peers, checkpoint: known, mut blocks, saved, clocks, programs, view } = estate;
+        let Estate { roster, mut peers, checkpoint: known, mut blocks, saved, clocks, programs, view } = estate;
         // A change of program is in force if its block is in the log. All before that block was saved first.
         let changes = blocks.iter().filter_map(|block| block.chunk.as_ref()).filter(|chunk| chunk.is_change);
         let checkpoint = changes.map(|chunk| chunk.checkpoint).fold(known, Wave::max);
@@ -242,12 +204,11 @@ impl Leader {
 
         let view = view.filter(|view| view.epoch == program.epoch());
         let (mut seats, keepers) = view.map(|view| (view.seats.clone(), view.keepers.clone())).unwrap_or_default();
-        // Runners start again with the term, so this is the time to take cells from lossy nodes at no cost.
-        let fitness = Fitness::at_takeover(cx, &peers);
-        seats.iter_mut().for_each(|seats| seats.retain(|&node| !fitness.ails(node)));
+        // Runners start again with the term, so this is the time to take cells from nodes on flaky links at no cost.
+        let slow: Vec<NodeId> = peers.with_rare_symptoms(cx).map(|(node, _)| node).collect();
+        slow.iter().for_each(|&node| peers.mark_slow(cx, node, "node_slow"));
+        seats.iter_mut().for_each(|seats| seats.retain(|node| !slow.contains(node)));
         cx.post.learn_roster(&roster);
-        roster.members.iter().for_each(|member| cx.post.start_afresh(member.id, cx.now.mono_us));
-        let backlog = Backlog::new(cx, &blocks, saved, roster.members.len());
         let mut leader = Self {
             term,
             last: checkpoint,
@@ -255,11 +216,11 @@ impl Leader {
             lineage,
             blocks: Default::default(),
             block_bytes: 0,
-            shares: Outlet::new(checkpoint, true),
+            shares: Outlet::of_the_log(checkpoint),
             desk: Default::default(),
             assembly: Default::default(),
             offers: Default::default(),
-            handouts: Default::default(),
+            lacking_program: Default::default(),
             ledger,
             saver: Saver::new(saved),
             pace: Default::default(),
@@ -272,8 +233,7 @@ impl Leader {
             seeding: Seeding::new(cx, &program, &blocks),
             inspector: Inspector::new(&program, &blocks),
             backfill: Default::default(),
-            fitness,
-            pulse: Pulse::default(),
+            ailing_us: None,
             reason_to_resign: None,
             beats: 0,
             program,
@@ -283,9 +243,6 @@ impl Leader {
             written_us: cx.mono_us(),
             must_announce: false,
             retention: Default::default(),
-            election_us: STARTING_US,
-            has_ticked: false,
-            backlog,
         };
         leader.publish(cx);
         blocks.into_iter().for_each(|block| leader.append(cx, block.clone(), vec![block.batches]));

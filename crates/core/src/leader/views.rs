@@ -42,18 +42,15 @@ impl Leader {
         let roster = &self.membership.roster;
         if std::mem::take(&mut self.peers.has_changed) {
             let is_paired = self.wants_pairs(cx);
-            self.seating.review(cx, roster, &self.peers, &self.pace, &self.fitness, is_paired);
+            self.seating.review(cx, roster, &self.peers, &self.pace, is_paired);
             self.seeding.is_stale = true;
             self.told.seated_us = Some(cx.mono_us());
         }
 
         let told = self.told.view.as_deref();
         let disagreement = quarantine::last_disagreement(&self.ledger.quarantines);
-        let is_relay = |node| {
-            cx.post.groups.as_ref().and_then(|groups| groups.relays(node)).is_some_and(|relays| relays.contains(&node))
-        };
-        let was_unfit = |node| told.is_some_and(|told| told.unfit_relays.contains(&node));
-        let unfit_relays = self.fitness.ailing().filter(|&node| is_relay(node) || was_unfit(node)).collect();
+        let has_relays = self.wants_relays(cx);
+        self.grow_tree(cx);
         let mut view = View {
             term: self.term,
             version: told.map_or(0, |view| view.version),
@@ -63,13 +60,19 @@ impl Leader {
             lineage: self.lineage.clone(),
             up: self.peers.up().map(|(node, _)| node).collect(),
             keepers: self.seating.keepers.clone(),
-            unfit_relays,
+            has_relays,
+            slow: self
+                .peers
+                .up()
+                .map(|(node, _)| node)
+                .filter(|&node| has_relays && self.peers.is_slow(node))
+                .collect(),
             seats: self.seating.seats.clone(),
             is_paired: self.is_paired(cx),
             quarantines: self.ledger.quarantines_in_force(self.saver.saved).to_vec(),
             resync: if self.checkpoints.latest.wave >= disagreement { disagreement } else { 0 },
             first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
-            awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up),
+            awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up()),
             unheard: self.checkpoints.unheard.clone(),
             warnings: Warnings {
                 wrong_clocks: self.clock.wrong.clone(),
@@ -107,7 +110,7 @@ impl Leader {
                     _ => {}
                 }
             }
-            cx.post.broadcast(nodes.iter().copied(), &Message::FromLeader(self.term, order));
+            cx.post.multicast(nodes.iter().copied(), &Message::FromLeader(self.term, order));
         }
     }
 
@@ -117,7 +120,7 @@ impl Leader {
         let patience = if self.is_crowded_by_start(cx) { TELL_AGAIN_AT_START } else { TELL_AGAIN };
         let is_lost = |told_us: Micros, answered_us: Micros| {
             answered_us > told_us + cx.allow(OVERTAKING)
-                || cx.since(told_us) > cx.allow(patience) + peer.round_trip_us.unwrap_or(0)
+                || cx.since(told_us) > cx.allow(patience) + peer.health.round_trip_us.unwrap_or(0)
         };
         let roster = has.0 < self.told.roster && (is_new || is_lost(peer.roster_told_us, peer.synced_attempt));
         let lacks_view = self.told.view.as_ref().is_some_and(|told| has.1 < told.version);

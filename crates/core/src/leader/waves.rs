@@ -11,9 +11,8 @@ use crate::cells::shares;
 use crate::context::Context;
 use crate::job::JobId;
 use crate::log::block::{Block, Edict, Parcels};
-use crate::post::{Lane, Route};
 use crate::program::batch;
-use crate::wire::{Answer, Message, Order, Question};
+use crate::wire::{Answer, Order, Question};
 use crate::{Command, Micros, NodeId, Receipt, Refusal, Wave};
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -85,7 +84,7 @@ impl Leader {
         // A parcel that just misses its wave would wait for a whole one.
         let gap_us = self.pace.gap_us * if self.offers.is_any_missing() { 5 } else { 4 } / 4;
         match cx.settings.fixed_tick_us {
-            _ if self.saver.is_full(&self.assembly) || self.changes.is_holding() => Micros::MAX,
+            _ if self.saver.is_full(cx, &self.assembly) || self.changes.is_holding() => Micros::MAX,
             Some(tick_us) => closed_us + tick_us.clamp(1, IDLE_WAVE_US),
             None if has_business => closed_us + gap_us,
             None => closed_us + IDLE_WAVE_US.max(gap_us),
@@ -291,10 +290,7 @@ impl Leader {
     pub(super) fn on_saved(&mut self, cx: &mut Context, before: Wave) {
         let saved = self.saver.saved;
         while let Some((_, node, ticket, answers)) = self.desk.held.pop_front_if(|(wave, ..)| *wave <= saved) {
-            // A sink may wait for this on a node that hears the leader only through relays.
-            let is_for_sink = matches!(answers[..], [Answer::Located(_) | Answer::Fresh { .. }]);
-            let route = if is_for_sink { Route::FanOut(Lane::Both) } else { Route::Direct };
-            cx.post.send_by(route, node, Message::FromLeader(self.term, Order::Answers { ticket, answers }));
+            self.order(cx, node, Order::Answers { ticket, answers });
         }
         if self.checkpoints.on_saved(cx, saved) {
             let checkpoint = self.checkpoints.latest.wave;

@@ -25,7 +25,7 @@ pub(super) fn start(
     genesis: Option<Genesis>,
 ) -> Result<(Vec<NodeId>, Option<Genesis>), StartError> {
     let old = store.old_addresses().filter(|&address| *address != *config.profile.address).take(OLD_CONTACTS_MAX);
-    let join: Vec<NodeId> = config.join.iter().map(String::as_str).chain(old).map(|it| cx.post.learn(it)).collect();
+    let join: Vec<NodeId> = config.join.iter().map(String::as_str).chain(old).map(|it| cx.post.net.learn(it)).collect();
     let restores = genesis.as_ref().is_some_and(|genesis| genesis.past.is_some());
     let has_data = store.roster().is_some() || store.old_addresses().next().is_some();
     // The leader calls its members, so one that had company need not know where they are.
@@ -68,7 +68,7 @@ impl Node {
     }
 
     pub(super) fn on_hello(&mut self, hello: Hello) {
-        let (node, leader) = (self.cx.post.learn(&hello.profile.address), self.heard_leader());
+        let (node, leader) = (self.cx.post.net.learn(&hello.profile.address), self.heard_leader());
         // The cluster exists already: this node was its founder, and has lost its disk.
         if self.founding.take_if(|founding| founding.gives_way_to(&hello)).is_some() {
             let name = &hello.profile.name;

@@ -2,26 +2,23 @@
 
 use super::Node;
 use crate::log::block::Term;
-use crate::post::Packet;
+use crate::net::Unreadable;
+use crate::post::Bundle;
 use crate::succession::Succession;
 use crate::vault::VaultMessage;
-use crate::wire::{Consumer, Hello, Message, Order, Producer, Promise, Pull, Stream, Way};
-use crate::{NodeId, Output};
+use crate::wire::{Consumer, Hello, Message, Order, Producer, Promise, Pull, Stream};
+use crate::{Class, NodeId, Output};
 use bytes::Bytes;
 
 impl Node {
-    pub(super) fn on_packet(&mut self, bytes: &Bytes) {
-        let Some(packet) = Packet::decode(bytes) else {
-            return self.cx.warn("bad_packet", format!("dropped {} bytes that are no packet", bytes.len()));
-        };
-        let from = self.cx.post.learn(packet.sender);
-        self.cx.post.links.on_packet(from, packet.serial, self.cx.now.mono_us);
-        let is_foreign = self.cx.post.is_foreign(&packet);
-        let (is_behind, is_ahead) = (self.cx.post.is_outgrown(&packet), self.cx.post.is_outgrown_by(&packet));
-        let is_behind =
-            is_behind || self.store.lost_tie().is_some_and(|it| it.has_outgrown(packet.cluster, packet.era));
-        let mut is_unheard = false;
-        for message in packet.messages {
+    pub(super) fn on_packet(&mut self, packet: Bytes) -> Result<(), Unreadable> {
+        let Some((from, class, bytes)) = self.cx.post.net.receive(packet, self.cx.now.mono_us)? else { return Ok(()) };
+        let Bundle { origin, messages, entrusted, relayed } = Bundle::decode(&bytes).ok_or(Unreadable)?;
+        let (is_foreign, is_ahead) = (self.cx.post.is_foreign(origin), self.cx.post.is_outgrown_by(origin));
+        let is_behind = self.cx.post.has_outgrown(origin)
+            || self.store.lost_tie().is_some_and(|it| it.has_outgrown(origin.cluster, origin.era));
+        let mut is_unheard = !is_foreign && (is_behind || is_ahead) && entrusted.len() + relayed.len() > 0;
+        for message in messages {
             match message {
                 Message::Hello(_) if is_foreign => {
                     let node = format!("the node at {}", self.cx.profile.address);
@@ -46,6 +43,35 @@ impl Node {
                 if is_behind { Message::Outgrown { roster, checkpoint } } else { Message::Outranked(Term::default()) };
             self.cx.send(from, answer);
         }
+        if is_foreign || is_behind || is_ahead {
+            return Ok(());
+        }
+        entrusted.into_iter().try_for_each(|(to, message)| self.on_entrusted(from, to, class, message))?;
+        relayed.into_iter().try_for_each(|(sender, message)| self.on_relayed(sender, from, &message))
+    }
+
+    fn on_entrusted(
+        &mut self,
+        from: NodeId,
+        nodes: Vec<NodeId>,
+        class: Class,
+        message: Bytes,
+    ) -> Result<(), Unreadable> {
+        for to in nodes {
+            match to == self.cx.me {
+                true => self.on_relayed(from, to, &message)?,
+                false => self.cx.post.relay(from, to, class, message.clone(), self.cx.now.mono_us),
+            }
+        }
+        Ok(())
+    }
+
+    fn on_relayed(&mut self, from: NodeId, relay: NodeId, message: &[u8]) -> Result<(), Unreadable> {
+        let message = postcard::from_bytes(message).map_err(|_| Unreadable)?;
+        self.follower.relay = Some(relay);
+        self.on_message(from, message);
+        self.follower.relay = None;
+        Ok(())
     }
 
     pub(super) fn on_message(&mut self, from: NodeId, message: Message) {
@@ -57,7 +83,7 @@ impl Node {
                 cx.output(Output::Halt(Err(reason)));
             }
             Message::Farewell { incarnation } if incarnation == cx.incarnation => cx.output(Output::Halt(Ok(()))),
-            Message::Reject(_) | Message::Farewell { .. } | Message::Sounding => {}
+            Message::Reject(_) | Message::Farewell { .. } => {}
             Message::Outgrown { roster, checkpoint } => self.on_outgrown(from, roster, checkpoint),
 
             Message::Probe { token, rank, roster } => {
@@ -123,23 +149,11 @@ impl Node {
                 Consumer::Cell(cell) => self.cells.on_flow(cx, from, cell, stream, flow),
                 Consumer::Watch(token) => self.sinks.on_flow(cx, from, token, stream, flow),
             },
-
-            Message::Relay(envelope) => cx.post.relay(from, envelope, cx.now.mono_us),
-            Message::Relayed { from, serial: Some(serial), .. } if !cx.post.is_news(from, serial) => {}
-            Message::Relayed { from, messages, .. } => {
-                cx.post.links.on_relayed(from, cx.now.mono_us);
-                messages.into_iter().for_each(|message| self.on_message(from, message));
-            }
         }
     }
 
     fn on_pull(&mut self, from: NodeId, stream: Stream, pull: Pull) {
         let cx = &mut self.cx;
-        match pull.way {
-            Way::Usual => {}
-            Way::PastRelays => cx.post.bypass(from, cx.now.mono_us),
-            Way::Detour => _ = cx.post.detour(from, cx.now.mono_us),
-        }
         match (stream.producer, &mut self.leader) {
             (Producer::Log, Some(leader)) if leader.course() == stream.course => leader.on_pull(cx, from, stream, pull),
             (Producer::Log, _) => {}
@@ -150,7 +164,7 @@ impl Node {
     fn on_vault(&mut self, from: NodeId, message: VaultMessage) {
         let cx = &mut self.cx;
         match message {
-            VaultMessage::Keep { scrap, is_awaited, lane } => {
+            VaultMessage::Keep { scrap, is_awaited, lane, .. } => {
                 if is_awaited {
                     cx.shelf.put(scrap.key, scrap.bytes.clone(), scrap.code, cx.now.mono_us);
                 }
@@ -199,7 +213,7 @@ impl Node {
         self.follower.follow(cx, from, term);
         match order {
             Order::Beat(beat) => {
-                self.succession.on_beat(cx, from, beat);
+                self.succession.on_beat(cx, from, term, beat);
                 self.follower.on_beat(cx, term, beat);
                 self.heads.on_beat(beat);
                 self.store.advance_checkpoint(beat.marks.checkpoint);

@@ -15,19 +15,15 @@ use crate::history::study::Studied;
 use crate::ingest::head::Heads;
 use crate::job::Outcome;
 use crate::leader::Leader;
-use crate::log::block::Term;
 use crate::log::store::Store;
-use crate::post::Groups;
 use crate::sinks::{Sinks, Surroundings, Wish};
 use crate::succession::{Succession, Voter};
-use crate::wire::{Message, Order, Question};
+use crate::wire::{Message, Question};
 use crate::*;
 use wavefront_graph::Kinds;
 
 /// How often time-outs are looked at. Only closing a wave and electing a leader need a finer clock.
 const TICK_US: Micros = 50_000;
-/// By then followers have given up on a leader without being told.
-const RESIGNING_US: Micros = 700_000;
 
 /// One member of a cluster.
 ///
@@ -41,8 +37,6 @@ pub struct Node {
     succession: Succession,
     founding: Option<Founding>,
     leader: Option<Box<Leader>>,
-    /// The term that this node last gave up, and when.
-    resigned: Option<(Term, Micros)>,
     gateway: Gateway,
     cells: Cells,
     heads: Heads,
@@ -77,7 +71,6 @@ impl Node {
             succession,
             founding,
             leader,
-            resigned: None,
             gateway,
             cells,
             heads,
@@ -94,7 +87,12 @@ impl Node {
     pub fn handle(&mut self, now: Now, input: Input) {
         self.cx.now = now;
         match input {
-            Input::Packet { bytes, .. } => self.on_packet(&bytes),
+            Input::Packet { bytes, .. } => {
+                let len = bytes.len();
+                if self.on_packet(bytes).is_err() {
+                    self.cx.warn("bad_packet", format!("dropped {len} bytes that are no packet"));
+                }
+            }
             Input::PeerLost(node) => self.on_peer_lost(node),
             Input::OtherCluster(node) => self.on_other_cluster(node),
             Input::Appended(outcome) => {
@@ -125,6 +123,11 @@ impl Node {
         }
     }
 
+    /// Tells what it took the driver to write this many small packets. Waves are paced by that.
+    pub fn note_writes(&mut self, packets: usize, took_us: Micros) {
+        self.cx.packet_cost.note(packets, took_us);
+    }
+
     /// Returns the time by which it must be called again.
     pub fn flush(&mut self, now: Now, outputs: &mut Vec<Output>) -> Micros {
         self.cx.now = now;
@@ -142,7 +145,7 @@ impl Node {
         }
         self.store.flush(&mut self.cx);
         outputs.append(&mut self.cx.outputs);
-        self.cx.post.flush(now.mono_us, self.heard_leader(), outputs);
+        self.cx.post.flush(now.mono_us, outputs);
         let wave_us = self.leader.as_ref().map_or(Micros::MAX, |leader| leader.deadline_us(&self.cx));
         self.tick_us
             .min(self.succession.deadline_us())
@@ -196,12 +199,15 @@ impl Node {
     fn tick(&mut self) {
         let overslept_us = self.cx.since(self.tick_us);
         self.tick_us = self.cx.mono_us() + TICK_US;
-        if let Some(leader) = &mut self.leader {
-            leader.tick(&mut self.cx, overslept_us);
+        self.cx.post.net.leader = self.follower.leader.map(|(leader, _)| leader);
+        for _ in 0..self.cx.post.tick(self.cx.now.mono_us, overslept_us, &mut self.cx.rng) {
+            self.cx.debug("detour", String::new());
         }
-        self.cx.post.tick(self.cx.now.mono_us);
         self.follower.symptoms.on_tick(overslept_us);
-        self.follower.symptoms.has_lossy_links = self.cx.post.links.are_lossy();
+        self.follower.symptoms.has_flaky_links = self.cx.post.net.are_most_flaky(self.cx.now.mono_us);
+        if let Some(leader) = &mut self.leader {
+            leader.tick(&mut self.cx, overslept_us, self.follower.symptoms);
+        }
         self.vote(Succession::tick);
         if self.succession.is_beat_late(&self.cx) {
             self.follower.report_now(&self.cx);
@@ -222,16 +228,6 @@ impl Node {
             None => self.sinks.tick(&mut self.cx),
         }
         self.greet();
-        self.repeat_resignation();
-    }
-
-    /// A leader often resigns because its packets get lost, so it says so until the next term has begun.
-    fn repeat_resignation(&mut self) {
-        self.resigned
-            .take_if(|&mut (term, since_us)| term < self.store.promised() || self.cx.since(since_us) > RESIGNING_US);
-        if let Some(((term, _), roster)) = self.resigned.zip(self.store.roster()) {
-            roster.members.iter().for_each(|member| self.cx.send(member.id, Message::FromLeader(term, Order::Resign)));
-        }
     }
 
     fn on_request(&mut self, id: RequestId, request: Request) {
@@ -301,6 +297,9 @@ impl Node {
     }
 
     fn on_peer_lost(&mut self, node: NodeId) {
+        if !self.cx.post.net.on_disconnected(node) {
+            return;
+        }
         if let Some(leader) = &mut self.leader {
             leader.on_peer_lost(&mut self.cx, node);
         }
@@ -318,7 +317,7 @@ impl Node {
     fn step_down(&mut self, reason: &str) {
         if let Some(leader) = self.leader.take() {
             self.cx.info("stepped_down", reason.into());
-            self.resigned = Some((leader.term, self.cx.mono_us()));
+            self.cx.post.tree.clear();
             leader.resign(&mut self.cx);
         }
     }
@@ -329,8 +328,8 @@ impl Node {
         if old.is_none_or(|old| old.view.epoch != new.view.epoch) {
             self.cx.output(Output::Program(new.program.clone()));
         }
-        let large = self.store.roster().filter(|roster| roster.members.len() >= self.cx.settings.relay_from_nodes);
-        self.cx.post.groups = large.map(|roster| Groups::new(roster, &new));
+        let roster = self.store.roster().filter(|_| new.view.has_relays);
+        self.cx.post.groups = roster.map(|roster| new.groups(roster)).unwrap_or_default();
         self.store.follow(&new.view.lineage);
         self.cells.on_outlook(&mut self.cx, old, &new);
         self.heads.on_outlook(&self.cx, old, &new);

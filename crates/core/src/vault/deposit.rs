@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::log::piece::Code;
 use crate::log::quorum::Quorum;
 use crate::log::roster::{Incarnation, Member, Roster};
-use crate::post::{Lane, Route};
+use crate::post::Route;
 use crate::timeout::Timeout;
 use crate::view::View;
 use crate::wire::{Appeal, Message};
@@ -74,10 +74,14 @@ impl Deposit {
                 self.unanswered.insert(to, scrap.bytes.len());
             }
             let (is_keeper, is_first) = (scrap.index.is_none(), self.tries == 1);
-            let route = if is_first && !is_keeper { Route::FanOut(Lane::One(lane)) } else { Route::Direct };
+            let route = if is_first && !is_keeper { Route::FanOut(lane) } else { Route::Direct };
             // A second try takes the other relay back.
             let (lane, is_awaited) = (lane + usize::from(!is_first), is_keeper && self.is_awaited);
-            cx.post.send_by(route, to, Message::Vault(VaultMessage::Keep { scrap, is_awaited, lane }));
+            cx.post.send_by(
+                route,
+                to,
+                Message::Vault(VaultMessage::Keep { scrap, is_awaited, is_bulk: !self.is_awaited, lane }),
+            );
             self.sent_us = cx.mono_us();
         }
     }
@@ -97,7 +101,7 @@ impl Deposit {
         // If each parcel needs a second try, all are saved in the end, but ever later.
         let is_limping = self.is_awaited && self.is_sent() && cx.is_past(self.made_us, LIMPING);
         if is_limping || (is_hopeless && !self.roster.saves(k, |position, _| self.has_answered(position))) {
-            cx.post.send_by(Route::FanIn(Lane::Both), view.leader, Message::ToLeader(view.term, Appeal::Stranded));
+            cx.send(view.leader, Message::ToLeader(view.term, Appeal::Stranded));
         }
         (self.sent_us, self.tries, self.has_news) = (cx.mono_us(), self.tries + 1, false);
         for ((index, member), shard) in (0..).zip(&self.roster.members).zip(code.cut(&self.bytes)) {

@@ -4,7 +4,7 @@ use super::{Key, Scrap, VaultMessage};
 use crate::context::Context;
 use crate::log::piece::Code;
 use crate::log::record::{self, Found};
-use crate::post::{Lane, Route};
+use crate::post::Route;
 use crate::wire::Message;
 use crate::{DiskOp, DiskRange, NodeId, Output, Wave};
 use bytes::Bytes;
@@ -79,7 +79,7 @@ impl Locker {
     pub fn on_synced(&mut self, cx: &mut Context) {
         for Owed { to, key, code, lane } in take(&mut self.appending) {
             let kept = VaultMessage::Kept { key, code, incarnation: cx.incarnation };
-            cx.post.send_by(Route::FanIn(Lane::One(lane)), to, Message::Vault(kept));
+            cx.post.send_by(Route::FanIn(lane), to, Message::Vault(kept));
         }
     }
 

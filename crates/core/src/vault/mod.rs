@@ -51,6 +51,7 @@ pub enum VaultMessage {
     Keep {
         scrap: Scrap,
         is_awaited: bool,
+        is_bulk: bool,
         lane: usize,
     },
     /// The scrap is synced.

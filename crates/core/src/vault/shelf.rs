@@ -176,11 +176,13 @@ impl Shelf {
         for (&key, search) in &mut self.searches {
             let (waited_us, all_answered) = (now_us - search.asked_us, search.awaited.is_empty());
             let nodes = match search.step {
-                Step::New if waited_us < post.slack.allow(OWN_COPY) && search.label.keepers.contains(&post.me) => {
+                Step::New if waited_us < post.net.slack.allow(OWN_COPY) && search.label.keepers.contains(&post.me) => {
                     continue;
                 }
                 Step::New => &search.label.keepers,
-                Step::Keepers if all_answered || waited_us > post.slack.allow(KEEPER_PATIENCE) + sending_us => &view.up,
+                Step::Keepers if all_answered || waited_us > post.net.slack.allow(KEEPER_PATIENCE) + sending_us => {
+                    &view.up
+                }
                 Step::Everyone if waited_us > PATIENCE_US + 4 * sending_us => {
                     // One that has only just come up was never awaited.
                     let none_is_left = !view.awaits_absent && view.up.iter().all(|node| search.answered.contains(node));
@@ -195,7 +197,7 @@ impl Shelf {
                 }
                 _ => continue,
             };
-            (search.answered, search.again_us) = (BTreeSet::new(), post.slack.allow(AGAIN) + 2 * sending_us);
+            (search.answered, search.again_us) = (BTreeSet::new(), post.net.slack.allow(AGAIN) + 2 * sending_us);
             search.awaited = nodes.iter().copied().filter(|&node| view.is_up(node)).collect();
             if search.step == Step::New && search.awaited.is_empty() {
                 (search.step, search.awaited) = (Step::Keepers, view.up.iter().copied().collect());

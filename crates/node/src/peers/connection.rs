@@ -17,6 +17,8 @@ use wavefront_core::{Micros, NodeId};
 /// Unacknowledged data ends a connection after this long. Left alone, TCP doubles its pauses, and would find a healed
 /// partition only minutes later.
 const BLACK_HOLE_AFTER: Duration = Duration::from_secs(2);
+/// A longer queue stays in the outbox, where a heartbeat can pass it.
+const UNSENT_BYTES_MAX: u32 = 128 << 10;
 const PROBE_IDLE_AFTER_S: u64 = 60;
 /// One lost probe ends a connection, so those that a large cluster dialled at once must not all be probed at once.
 const PROBE_SPREAD_S: u64 = 170;
@@ -50,6 +52,7 @@ impl Connection {
     ) -> io::Result<Self> {
         let socket = SockRef::from(&stream);
         socket.set_tcp_nodelay(true)?;
+        socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         socket.set_tcp_user_timeout(Some(BLACK_HOLE_AFTER))?;
         let idle =
             Duration::from_secs(PROBE_IDLE_AFTER_S + (token.0 as u64 + u64::from(remote.port())) % PROBE_SPREAD_S);

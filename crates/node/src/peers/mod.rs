@@ -2,7 +2,7 @@
 //!
 //! A peer is dialled when there is first something to send, and a connection serves both directions. Two nodes that
 //! dial each other at the same moment keep both connections, and each writes to one. Nothing is sent again here: the
-//! node copes with lost packets.
+//! node's sessions do that.
 
 mod bulk;
 mod connection;
@@ -35,11 +35,14 @@ use std::io::{self, ErrorKind};
 use std::mem::take;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
-use wavefront_core::{ClusterId, Input, Micros, NodeId};
+use std::time::{Duration, Instant};
+use wavefront_core::{Class, ClusterId, Input, Micros, NodeId};
 use wire::{Outbox, Reading};
 
 const LISTENER: Token = Token(0);
 const SCRATCH_BYTES: usize = 256 << 10;
+/// Writing less than this costs what any packet does, whatever its bytes.
+const SMALL_BYTES: usize = 8 << 10;
 const BACKOFF_US_MIN: Micros = 2_000;
 const BACKOFF_US_MAX: Micros = 100_000;
 /// Dialling afresh is sooner than the kernel's later retries.
@@ -195,21 +198,21 @@ impl Peers {
         }
     }
 
-    pub fn queue(&mut self, to: NodeId, address: Arc<str>, packet: Vec<Bytes>) {
+    pub fn queue(&mut self, to: NodeId, address: Arc<str>, class: Class, packet: Vec<Bytes>) {
         let peer = self.peers.entry(to).or_default();
         // A peer with a queue is already listed, or waits for an event or a timer that will list it.
         if peer.outbox.is_empty() {
             self.writable.push(to);
         }
-        if !peer.outbox.push(packet) {
+        if !peer.outbox.push(class, packet) {
             tracing::debug!(%address, "dropped a packet for a peer that does not keep up");
         }
         peer.address.get_or_insert(address);
     }
 
-    /// Writes what was queued, with one system call for each peer.
-    pub fn send(&mut self, now: Micros) {
-        let mut loans = Vec::new();
+    /// Writes what was queued, with one system call for each peer. Tells how many of those were small, and their time.
+    pub fn send(&mut self, now: Micros) -> (usize, Duration) {
+        let (mut loans, mut small) = (Vec::new(), (0, Duration::ZERO));
         for id in take(&mut self.writable) {
             let Some(peer) = self.peers.get_mut(&id).filter(|peer| !peer.outbox.is_empty() && !peer.is_lent) else {
                 continue;
@@ -221,7 +224,9 @@ impl Peers {
                     peer.is_lent = true;
                 }
                 Some((token, Entry::Occupied(mut connection))) => {
+                    let started = (peer.outbox.bytes() < SMALL_BYTES).then(Instant::now);
                     connection.get_mut().write(&mut peer.outbox);
+                    small = started.map_or(small, |started| (small.0 + 1, small.1 + started.elapsed()));
                     self.readable.extend(connection.get().is_closing.then_some(token));
                 }
                 _ if peer.is_waiting => {}
@@ -231,6 +236,7 @@ impl Peers {
         for loan in self.writers.write(loans, &self.mailbox) {
             self.on_written(loan, now);
         }
+        small
     }
 
     pub fn on_written(

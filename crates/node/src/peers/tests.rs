@@ -41,7 +41,7 @@ impl End {
     }
 
     fn send(&mut self, address: &Arc<str>, packet: impl Into<Bytes>) {
-        self.peers.queue(NodeId::of(address), address.clone(), vec![packet.into()]);
+        self.peers.queue(NodeId::of(address), address.clone(), Class::Live, vec![packet.into()]);
         self.peers.send(self.clock.mono_us());
     }
 
@@ -109,7 +109,7 @@ fn a_connection_that_is_lent_in_every_turn_is_still_read() {
         a.reader.mailbox.take(&mut messages);
         a.on_messages(messages, 0);
         a.peers.receive(0, &mut inputs);
-        addresses.iter().for_each(|to| a.peers.queue(NodeId::of(to), to.clone(), vec![large.clone()]));
+        addresses.iter().for_each(|to| a.peers.queue(NodeId::of(to), to.clone(), Class::Live, vec![large.clone()]));
         a.peers.send(0);
         !inputs.is_empty()
     });
@@ -125,7 +125,9 @@ fn large_queues_for_several_peers_arrive_in_order_though_one_peer_ends() {
     drop(ending);
     let packets: Vec<Bytes> = (0..40).map(|index| vec![index; 2 * bulk::BYTES_MIN].into()).collect();
     for address in &addresses {
-        packets.iter().for_each(|packet| a.peers.queue(NodeId::of(address), address.clone(), vec![packet.clone()]));
+        packets
+            .iter()
+            .for_each(|packet| a.peers.queue(NodeId::of(address), address.clone(), Class::Live, vec![packet.clone()]));
     }
     a.peers.send(a.clock.mono_us());
     until([&mut a, &mut b, &mut c], |[a, b, c]| b.packets.len() + c.packets.len() == 82 && !a.lost.is_empty());
@@ -237,7 +239,7 @@ fn a_dial_that_reaches_another_node_delivers_nothing_and_leaves_that_nodes_conne
     let (mut a, mut b, gone) = (End::new(), End::new(), NodeId::of("gone:1"));
     a.send(&b.address, "first");
     until([&mut a, &mut b], |[a, b]| b.packets.len() == 1 && a.peers.connections.values().all(|c| c.greeted.is_some()));
-    a.peers.queue(gone, b.address.clone(), vec!["not for b".into()]);
+    a.peers.queue(gone, b.address.clone(), Class::Live, vec!["not for b".into()]);
     until([&mut a, &mut b], |[a, _]| !a.lost.is_empty());
     a.send(&b.address, "second");
     until([&mut a, &mut b], |[_, b]| b.packets.len() == 2);

@@ -4,10 +4,10 @@ use bytes::Bytes;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::iter::once;
+use wavefront_core::Class;
 
-const PACKET_BYTES_MAX: usize = 1 << 30;
 const HELLO_BYTES_MAX: usize = 1024;
-/// What may wait for one peer, beside one packet of any size.
+/// What may wait for one peer.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
 const PARTS_PER_WRITE_MAX: usize = 256;
 const HEADER_BYTES: usize = 4;
@@ -27,22 +27,20 @@ pub fn invalid(cause: String) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, cause)
 }
 
-/// Packets on their way to one peer.
+/// Packets on their way to one peer, in order of class.
 #[derive(Default)]
 pub struct Outbox {
     packets: VecDeque<Queued>,
     /// How much of the first packet, header included, is written.
     written: usize,
-    /// Without the oversized packet, so that a checkpoint on its way does not push out the heartbeats behind it.
     queued_bytes: usize,
-    has_oversized: bool,
 }
 
 struct Queued {
     header: [u8; HEADER_BYTES],
     body: Vec<Bytes>,
     len: usize,
-    is_oversized: bool,
+    class: Class,
 }
 
 impl Outbox {
@@ -55,21 +53,21 @@ impl Outbox {
     }
 
     /// Returns false if the packet was dropped.
-    pub fn push(&mut self, body: Vec<Bytes>) -> bool {
+    pub fn push(&mut self, class: Class, body: Vec<Bytes>) -> bool {
         let len: usize = body.iter().map(Bytes::len).sum();
-        let is_oversized = self.queued_bytes + len > QUEUED_BYTES_MAX;
-        if (is_oversized && self.has_oversized) || len > PACKET_BYTES_MAX {
+        if self.queued_bytes + len > QUEUED_BYTES_MAX {
             return false;
         }
-        self.has_oversized |= is_oversized;
-        self.queued_bytes += if is_oversized { 0 } else { len };
-        self.packets.push_back(Queued { header: (len as u32).to_le_bytes(), body, len, is_oversized });
+        self.queued_bytes += len;
+        let begun = usize::from(self.written > 0);
+        let place = self.packets.iter().rposition(|packet| packet.class <= class).map_or(begun, |last| last + 1);
+        self.packets.insert(place, Queued { header: (len as u32).to_le_bytes(), body, len, class });
         true
     }
 
     /// Takes over packets of which nothing is written, as far as there is room.
     pub fn append(&mut self, later: Self) {
-        later.packets.into_iter().for_each(|packet| _ = self.push(packet.body));
+        later.packets.into_iter().for_each(|packet| _ = self.push(packet.class, packet.body));
     }
 
     /// Starts the first packet again, for another connection.
@@ -105,8 +103,7 @@ impl Outbox {
         self.written += bytes;
         while let Some(sent) = self.packets.pop_front_if(|first| HEADER_BYTES + first.len <= self.written) {
             self.written -= HEADER_BYTES + sent.len;
-            self.has_oversized &= !sent.is_oversized;
-            self.queued_bytes -= if sent.is_oversized { 0 } else { sent.len };
+            self.queued_bytes -= sent.len;
         }
     }
 }
@@ -155,7 +152,7 @@ impl Inbox {
                 return Ok(());
             }
             let len = u32::from_le_bytes(self.header) as usize;
-            if len > if self.has_first_packet { PACKET_BYTES_MAX } else { HELLO_BYTES_MAX } {
+            if len > if self.has_first_packet { QUEUED_BYTES_MAX } else { HELLO_BYTES_MAX } {
                 return Err(not_a_peer());
             }
             let missing = len - self.body.len();
@@ -212,7 +209,7 @@ mod tests {
         ) {
             let (mut outbox, mut socket) = (Outbox::default(), Socket { bytes: vec![], room });
             for packet in &sent {
-                prop_assert!(outbox.push(packet.chunks(7).map(Bytes::copy_from_slice).collect()));
+                prop_assert!(outbox.push(Class::Live, packet.chunks(7).map(Bytes::copy_from_slice).collect()));
             }
             while !outbox.is_empty() {
                 socket.room = room;
@@ -226,13 +223,26 @@ mod tests {
     }
 
     #[test]
-    fn one_oversized_packet_fits_and_leaves_room_for_small_ones() {
-        let (mut outbox, large) = (Outbox::default(), vec![Bytes::from(vec![0; QUEUED_BYTES_MAX + 1])]);
-        assert!(outbox.push(large.clone()));
-        assert!(!outbox.push(large.clone()));
-        assert!(outbox.push(vec![Bytes::from_static(b"heartbeat")]));
+    fn a_packet_passes_those_of_later_classes_unless_they_are_begun() {
+        let (mut outbox, mut socket) = (Outbox::default(), Socket { bytes: vec![], room: HEADER_BYTES + 1 });
+        outbox.push(Class::Bulk, vec!["begun".into()]);
+        outbox.write_to(&mut socket).unwrap();
+        let later = [(Class::Bulk, "state"), (Class::Live, "wave"), (Class::Control, "beat"), (Class::Control, "vote")];
+        later.into_iter().for_each(|(class, text)| assert!(outbox.push(class, vec![text.into()])));
+        socket.room = usize::MAX;
+        outbox.write_to(&mut socket).unwrap();
+        let mut received = vec![];
+        Inbox::default().feed(&socket.bytes, &mut received).unwrap();
+        assert_eq!(received, ["begun", "beat", "vote", "wave", "state"]);
+    }
+
+    #[test]
+    fn a_full_outbox_drops_packets_until_it_is_written() {
+        let (mut outbox, large) = (Outbox::default(), vec![Bytes::from(vec![0; QUEUED_BYTES_MAX])]);
+        assert!(outbox.push(Class::Live, large.clone()));
+        assert!(!outbox.push(Class::Live, large.clone()));
         outbox.write_to(&mut io::sink()).unwrap();
-        assert!(outbox.push(large));
+        assert!(outbox.push(Class::Live, large));
     }
 
     #[test]

@@ -23,7 +23,7 @@ const REPLACE_AFTER: Micros = 10 * SECOND;
 const EVICT_TO_MIN: usize = 3;
 
 /// Temporary: to be deleted once a node gets around a broken link to the leader.
-pub(super) const DETOURS: bool = false;
+pub(super) const DETOURS: bool = true;
 
 /// From the best to the worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -186,7 +186,7 @@ impl World<'_> {
         self.machines[node].disk.abort_append(&mut self.random);
         for peer in 0..self.machines.len() {
             if self.network.is_connected(node, peer) {
-                self.transmit(Packet { from: node, to: peer, sent: self.stage.now, bytes: None });
+                self.transmit(Packet::closing(node, peer, self.stage.now));
             }
         }
         self.clients.on_node_lost(&mut self.stage, node);

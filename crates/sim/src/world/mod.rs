@@ -29,7 +29,7 @@ use bytes::Bytes;
 use machine::Machine;
 use network::Network;
 use rustc_hash::FxHashMap;
-use wavefront_core::{Input, NodeId, RequestId};
+use wavefront_core::{Class, Input, NodeId, RequestId};
 
 /// Something on the agenda. `run` counts a machine's starts, so that nothing meant for one process reaches the next.
 pub(crate) enum Due {
@@ -81,8 +81,19 @@ pub(crate) struct Packet {
     from: usize,
     to: usize,
     sent: Micros,
-    /// None when the connection closes or is refused.
-    bytes: Option<Bytes>,
+    /// The node's packets that one write took, and the last one's class. None when the connection closes or is refused.
+    class: Class,
+    parts: Vec<Bytes>,
+}
+
+impl Packet {
+    fn closing(from: usize, to: usize, sent: Micros) -> Self {
+        Self { from, to, sent, class: Class::Bulk, parts: vec![] }
+    }
+
+    fn len(&self) -> usize {
+        self.parts.iter().map(Bytes::len).sum()
+    }
 }
 
 /// What every part of a run shares.

@@ -4,6 +4,7 @@ use crate::random::{Random, mix, stream};
 use crate::scenario::{Action, Links};
 use crate::time::{MILLISECOND, Micros, SECOND, from_millis};
 use rand::Rng;
+use wavefront_core::Class;
 
 /// A link that loses no more than this share of its packets excuses nothing.
 const LOSS_BORNE_MAX: f64 = 0.05;
@@ -12,6 +13,9 @@ const PROBE_AFTER: Micros = 10 * MILLISECOND;
 const RETRANSMIT_AFTER: Micros = 200 * MILLISECOND;
 /// The driver gives up on a connection whose data stay unacknowledged for this long.
 const GIVE_UP_AFTER: Micros = 2 * SECOND;
+
+/// What a socket takes beyond what it can send. The rest waits in the driver, where a higher class passes it.
+pub(super) const SOCKET_BYTES: usize = 128 << 10;
 
 /// A network fault in force.
 #[derive(Clone)]
@@ -56,8 +60,8 @@ pub(crate) enum Fate {
 
 #[derive(Clone, Copy, Default)]
 struct Link {
-    /// When the latest packet arrives, or 0 if the link is not connected. Packets stay in order.
-    last_arrival: Micros,
+    /// When the latest packet of each class arrives, or 0 if the link is not connected. Those of a class stay in order.
+    last_arrival: [Micros; Class::COUNT],
     /// Packets sent before this time were on a connection that broke.
     broken_at: Micros,
     /// When the sender gives up, since TCP could not get a packet through.
@@ -75,8 +79,8 @@ pub(crate) struct Network {
     mbit_s: u64,
     /// By sender, then receiver.
     links: Vec<Vec<Link>>,
-    /// When each machine's interface has sent all that it was given.
-    sent_by: Vec<Micros>,
+    /// When each machine's interface has sent all that it was given, of each class and those before it.
+    sent_by: Vec<[Micros; Class::COUNT]>,
     pub cuts: Vec<Cut>,
 }
 
@@ -98,7 +102,7 @@ impl Network {
     }
 
     pub fn add_machine(&mut self, zone: usize) {
-        self.sent_by.push(0);
+        self.sent_by.push(Default::default());
         self.zones.push(zone);
         self.links.push(Vec::new());
         let machines = self.links.len();
@@ -115,7 +119,7 @@ impl Network {
     }
 
     /// `now` is when the sender's core has got to this packet.
-    pub fn send(&mut self, now: Micros, from: usize, to: usize, bytes: usize) -> Fate {
+    pub fn send(&mut self, now: Micros, from: usize, to: usize, class: Class, bytes: usize) -> Fate {
         let mut loss = self.loss;
         let mut held = false;
         for cut in self.cuts.iter().filter(|cut| cut.hits(from, to)) {
@@ -128,7 +132,10 @@ impl Network {
         if held {
             return Fate::Held;
         }
-        self.sent_by[from] = self.sent_by[from].max(now) + bytes as u64 * 8 / self.mbit_s;
+        let (span, socket_span) = (self.sending_time(bytes), self.sending_time(SOCKET_BYTES));
+        let sent_by = &mut self.sent_by[from];
+        let start = sent_by[class as usize].max(sent_by[Class::Bulk as usize].clamp(now, now + socket_span));
+        sent_by[class as usize..].iter_mut().for_each(|sent_by| *sent_by = start.max(*sent_by) + span);
         let delay = self.delay(from, to);
         let (mut retries, mut waited) = (0, 0);
         while loss > 0.0 && waited < GIVE_UP_AFTER && self.random.random_bool(loss) {
@@ -140,10 +147,21 @@ impl Network {
         if waited >= GIVE_UP_AFTER || (loss > LOSS_BORNE_MAX && now < self.links[from][to].times_out_at) {
             return self.time_out(now, from, to);
         }
-        let arrival = self.sent_by[from] + waited + delay + self.random.random_range(0..=self.jitter);
-        let link = &mut self.links[from][to];
-        link.last_arrival = link.last_arrival.max(arrival).max(1);
-        Fate::Arrives(link.last_arrival)
+        let arrival = start + span + waited + delay + self.random.random_range(0..=self.jitter);
+        // One write may have had packets of the classes before. A lost packet holds up all behind it.
+        let classes = &mut self.links[from][to].last_arrival[..=if waited > 0 { Class::Bulk } else { class } as usize];
+        let arrival = classes.iter().copied().fold(arrival.max(1), Micros::max);
+        let is_in_socket = start < now + socket_span || waited > 0;
+        classes.iter_mut().skip(if is_in_socket { 0 } else { class as usize }).for_each(|last| *last = arrival);
+        Fate::Arrives(arrival)
+    }
+
+    fn sending_time(&self, bytes: usize) -> Micros {
+        bytes as u64 * 8 / self.mbit_s
+    }
+
+    pub fn is_backlogged(&self, now: Micros, machine: usize) -> bool {
+        self.sent_by[machine][Class::Bulk as usize] > now + self.sending_time(SOCKET_BYTES)
     }
 
     fn time_out(&mut self, now: Micros, from: usize, to: usize) -> Fate {
@@ -156,7 +174,7 @@ impl Network {
     }
 
     pub fn is_connected(&self, a: usize, b: usize) -> bool {
-        self.links[a][b].last_arrival > 0 || self.links[b][a].last_arrival > 0
+        self.links[a][b].last_arrival.iter().chain(&self.links[b][a].last_arrival).any(|&last| last > 0)
     }
 
     pub fn break_connection(&mut self, now: Micros, a: usize, b: usize) {
@@ -189,14 +207,14 @@ mod tests {
     #[test]
     fn a_muted_node_still_hears() {
         let mut network = network_with(Action::Mute, &[0], None);
-        assert!(matches!(network.send(0, 0, 1, 10), Fate::Lost));
-        assert!(matches!(network.send(0, 1, 0, 10), Fate::Arrives(_)));
+        assert!(matches!(network.send(0, 0, 1, Class::Live, 10), Fate::TimesOut(_)));
+        assert!(matches!(network.send(0, 1, 0, Class::Live, 10), Fate::Arrives(_)));
     }
 
     #[test]
     fn a_sound_link_keeps_packets_in_order_despite_jitter() {
         let mut network = network_with(Action::Partition, &[0], None);
-        let arrivals = (0..100).map(|now| match network.send(now, 1, 2, 10) {
+        let arrivals = (0..100).map(|now| match network.send(now, 1, 2, Class::Live, 10) {
             Fate::Arrives(at) => at,
             _ => panic!("the link is sound"),
         });

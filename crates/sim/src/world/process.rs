@@ -1,6 +1,6 @@
 //! The simulated driver of one node: it feeds the core its inputs and carries out its outputs.
 
-use super::network::Fate;
+use super::network::{Fate, SOCKET_BYTES};
 use super::{Due, Packet, World};
 use crate::clients::{Call, Response};
 use crate::hostile;
@@ -12,8 +12,7 @@ use bytes::Bytes;
 use rand::Rng;
 use std::sync::Arc;
 use wavefront_core::{
-    DiskOp, Event, Input, Job, Level, Node, NodeId, Output, Program, Refusal, Reply, RequestId, Settings,
-    describe_packet,
+    DiskOp, Event, Input, Job, Level, Node, Output, Program, Refusal, Reply, RequestId, Settings, describe_packet,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -150,44 +149,47 @@ impl World<'_> {
         process.inbox.drain(..).for_each(|input| process.core.handle(clock, input));
         let wait = process.core.flush(clock, &mut outputs).saturating_sub(clock.mono_us);
 
-        let machines = &self.scenario.machines;
-        let received = STEP_US + inputs * INPUT_US + std::mem::take(&mut process.inbox_work);
-        let cost = |output: &Output| match output {
-            Output::Send { parts, .. } => machines.packet_work(parts.iter().map(Bytes::len).sum()),
-            _ => OUTPUT_US,
-        };
-        let mut work = received + outputs.iter().map(cost).sum::<Micros>();
-        machine.load.busy += work;
-        // With a job on every core, the thread gets half of one.
-        let is_crowded = process.workers.iter().all(|&free_at| free_at > self.stage.now);
-        work *= 1 + Micros::from(is_crowded);
+        let mut work = STEP_US + inputs * INPUT_US + std::mem::take(&mut process.inbox_work);
         let takeover_us = self.scenario.machines.takeover_ms * 1000;
-        if takeover_us > 0 && outputs.iter().any(|it| matches!(it, Output::Event(Event { name: "elected", .. }))) {
+        let is_taking_over =
+            takeover_us > 0 && outputs.iter().any(|it| matches!(it, Output::Event(Event { name: "elected", .. })));
+        if is_taking_over {
             work += takeover_us;
             process.held_outputs.append(&mut outputs);
         } else {
             outputs.splice(..0, process.held_outputs.drain(..));
         }
-        process.busy_until = self.stage.now + machine.condition.stretch(work);
-        process.deadline = process.busy_until.max(self.stage.now + machine.clock.true_span(wait));
         process.idle_steps = if inputs + wait == 0 && outputs.is_empty() { process.idle_steps + 1 } else { 0 };
-        let deadline = process.deadline;
         if process.idle_steps > IDLE_STEPS_MAX {
             let message = format!("{} spins: it keeps asking for a flush at once and does nothing", node_name(node));
             self.stage.violate(Promise::Running, message);
         }
+        let writes = self.writes(node, outputs.extract_if(.., |output| matches!(output, Output::Send { .. })));
+        work += outputs.len() as u64 * OUTPUT_US;
+        let count = writes.len();
+        for packet in writes {
+            work += self.scenario.machines.packet_work(packet.len());
+            let load = &mut self.machines[node].load;
+            (load.packets_sent, load.bytes_sent) = (load.packets_sent + 1, load.bytes_sent + packet.len() as u64);
+            self.transmit(Packet { sent: self.stage.now + work, ..packet });
+        }
+        let machine = &mut self.machines[node];
+        let process = machine.process.as_mut().expect("it has just run");
+        process
+            .core
+            .note_writes(count, machine.condition.stretch(count as u64 * self.scenario.machines.packet_work(0)));
+        machine.load.busy += work;
+        // With a job on every core, the thread gets half of one.
+        let is_crowded = process.workers.iter().all(|&free_at| free_at > self.stage.now);
+        process.busy_until = self.stage.now + machine.condition.stretch(work * (1 + Micros::from(is_crowded)));
+        process.deadline = process.busy_until.max(self.stage.now + machine.clock.true_span(wait));
+        let deadline = process.deadline;
         self.wake_at(node, deadline);
 
-        let (mut halt, mut done_at) = (None, self.stage.now + received);
+        let mut halt = None;
         for output in outputs.drain(..) {
-            done_at += cost(&output);
             match output {
-                Output::Send { to, parts, .. } => self.send(
-                    done_at,
-                    node,
-                    to,
-                    <[_; 1]>::try_from(parts).map_or_else(|parts| parts.concat().into(), |[whole]| whole),
-                ),
+                Output::Send { .. } => unreachable!("they were taken out above"),
                 Output::Disk(op) => self.use_disk(node, op),
                 Output::Work(job) => self.work(node, job),
                 Output::Reply { id, reply } => self.respond(id, Response::Reply(reply)),
@@ -202,23 +204,35 @@ impl World<'_> {
         }
     }
 
-    fn send(&mut self, sent: Micros, from: usize, to: NodeId, bytes: Bytes) {
-        let Some(&to) = self.by_id.get(&to).filter(|&&to| to != from) else {
-            let message = format!("{} sent a packet to itself or to no machine: {to:?}", node_name(from));
-            return self.stage.violate(Promise::Running, message);
-        };
-        self.stage.record(Actor::Node(from), Kind::Send, [to as u64, xxh3_64(&bytes)], || {
-            format!("to n{to}: {} ({} bytes)", describe_packet(&bytes), bytes.len())
-        });
-        let load = &mut self.machines[from].load;
-        (load.packets_sent, load.bytes_sent) = (load.packets_sent + 1, load.bytes_sent + bytes.len() as u64);
-        self.transmit(Packet { from, to, sent, bytes: Some(bytes) });
+    /// One write takes all packets for a peer, as far as its socket has room.
+    fn writes(&mut self, from: usize, sends: impl Iterator<Item = Output>) -> Vec<Packet> {
+        let (mut writes, has_room) = (Vec::<Packet>::new(), !self.network.is_backlogged(self.stage.now, from));
+        for send in sends {
+            let Output::Send { to: id, class, parts, .. } = send else { continue };
+            let Some(&to) = self.by_id.get(&id).filter(|&&to| to != from) else {
+                let message = format!("{} sent a packet to itself or to no machine: {id:?}", node_name(from));
+                self.stage.violate(Promise::Running, message);
+                continue;
+            };
+            let bytes = <[_; 1]>::try_from(parts).map_or_else(|parts| parts.concat().into(), |[whole]| whole);
+            self.stage.record(Actor::Node(from), Kind::Send, [to as u64, xxh3_64(&bytes)], || {
+                format!("to n{to}: {} ({} bytes)", describe_packet(&bytes), bytes.len())
+            });
+            match writes.last_mut().filter(|last| has_room && last.to == to && last.len() + bytes.len() <= SOCKET_BYTES)
+            {
+                Some(last) => {
+                    last.class = class;
+                    last.parts.push(bytes);
+                }
+                None => writes.push(Packet { from, to, sent: self.stage.now, class, parts: vec![bytes] }),
+            }
+        }
+        writes
     }
 
     pub(super) fn transmit(&mut self, packet: Packet) {
-        let size = packet.bytes.as_ref().map_or(0, Bytes::len);
         let (from, to, run) = (packet.from, packet.to, self.machines[packet.from].run);
-        match self.network.send(self.stage.now.max(packet.sent), from, to, size) {
+        match self.network.send(self.stage.now.max(packet.sent), from, to, packet.class, packet.len()) {
             Fate::Arrives(at) => self.stage.agenda.add(at, Due::Packet(packet)),
             Fate::TimesOut(at) => self.stage.agenda.add(at, Due::TimedOut { node: from, run, peer: to }),
             Fate::Held => self.clogged.push(packet),
@@ -232,25 +246,28 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn on_packet(&mut self, Packet { from, to, sent, bytes }: Packet) {
+    pub(super) fn on_packet(&mut self, packet: Packet) {
+        let (work, Packet { from, to, sent, parts, .. }) = (self.scenario.machines.packet_work(packet.len()), packet);
         if self.network.broke_since(sent, from, to) {
             return;
         }
-        let (actor, peer, machine) = (Actor::Node(to), self.machines[from].id, &self.machines[to]);
-        match (&machine.process, bytes) {
-            (Some(process), Some(bytes)) if process.inbox.len() < INBOX_PACKETS_MAX => {
-                let facts = [from as u64, bytes.len() as u64];
-                self.stage.record(actor, Kind::Receive, facts, || format!("from n{from}: {}", describe_packet(&bytes)));
-                self.process(to).inbox_work += self.scenario.machines.packet_work(bytes.len());
-                self.deliver(to, Input::Packet { from: peer, bytes });
-            }
-            (Some(_), None) => {
+        let (actor, peer, machine) = (Actor::Node(to), self.machines[from].id, &mut self.machines[to]);
+        match &mut machine.process {
+            Some(_) if parts.is_empty() => {
                 self.stage.record(actor, Kind::Receive, [from as u64, 0], || format!("peer lost: n{from}"));
                 self.deliver(to, Input::PeerLost(peer));
             }
-            (None, Some(_)) if !machine.dark => {
-                self.transmit(Packet { from: to, to: from, sent: self.stage.now, bytes: None });
+            Some(process) if process.inbox.len() < INBOX_PACKETS_MAX => {
+                process.inbox_work += work;
+                for bytes in parts {
+                    let facts = [from as u64, bytes.len() as u64];
+                    self.stage
+                        .record(actor, Kind::Receive, facts, || format!("from n{from}: {}", describe_packet(&bytes)));
+                    process.inbox.push(Input::Packet { from: peer, bytes });
+                }
+                self.step_when_free(to);
             }
+            None if !machine.dark && !parts.is_empty() => self.transmit(Packet::closing(to, from, self.stage.now)),
             _ => {}
         }
     }

@@ -1,0 +1,150 @@
+//! The leader's failure detector for one node.
+
+use crate::Micros;
+use crate::timeout::{Slack, Timeout};
+
+/// A report's delay and some slack. The round trip comes on top, here and below.
+const ANSWER: Timeout = Timeout::one_way(200_000);
+/// An idle cluster's heartbeat, an answer, and a second try on another path.
+const SILENCE: Timeout = Timeout::urgent(550_000);
+/// A slow node gets work again once it has been well for this long.
+const RECOVERY_US: Micros = 5_000_000;
+/// Anything longer is taken for a queue, and not for distance.
+pub const ROUND_TRIP_US_MAX: Micros = 400_000;
+
+/// From the best to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    Up,
+    /// It answers, but holds others up. Its work moves elsewhere.
+    Slow,
+    /// Its answer is late. Nothing is taken from it yet, but nothing new is staked on it.
+    Suspect,
+    Down,
+}
+
+#[derive(Default)]
+pub struct Detector {
+    is_down: bool,
+    is_late: bool,
+    /// When the latest heartbeat was sent that it has answered. Time in which the leader stood still is added.
+    pub heard_us: Micros,
+    /// When a heartbeat was sent that it has yet to answer, and by when it should.
+    owed: Option<(Micros, Micros)>,
+    /// It has neither promised nor answered in this term, and so has had its second try already.
+    pub is_unheard: bool,
+    slow_since_us: Option<Micros>,
+    /// The least of recent round trips: that of the path, without the queues on it.
+    pub round_trip_us: Option<Micros>,
+}
+
+impl Detector {
+    pub fn new(is_up: bool, heard_us: Micros) -> Self {
+        Self { is_down: !is_up, heard_us, ..Self::default() }
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        match (self.is_down, self.is_late, self.is_slow()) {
+            (true, ..) => Verdict::Down,
+            (_, true, _) => Verdict::Suspect,
+            (.., true) => Verdict::Slow,
+            _ => Verdict::Up,
+        }
+    }
+
+    /// Whether it is slow whenever it is not worse.
+    pub fn is_slow(&self) -> bool {
+        self.slow_since_us.is_some()
+    }
+
+    pub fn path_us(&self) -> Micros {
+        self.round_trip_us.unwrap_or(ROUND_TRIP_US_MAX / 4).min(ROUND_TRIP_US_MAX)
+    }
+
+    pub fn on_heartbeat_sent(&mut self, now_us: Micros, slack: Slack) {
+        if !self.is_down && self.owed.is_none() {
+            self.owed = Some((now_us, now_us + slack.allow(ANSWER) + self.path_us()));
+        }
+    }
+
+    /// For a node that had not answered the election when it was won.
+    pub fn await_promise(&mut self, now_us: Micros, within_us: Micros) {
+        (self.owed, self.is_unheard) = (Some((now_us, now_us + within_us)), true);
+    }
+
+    pub fn on_promise(&mut self, now_us: Micros) {
+        if !self.is_down && self.is_unheard {
+            self.on_answer(now_us);
+        }
+    }
+
+    /// It has answered the heartbeat that was sent then.
+    pub fn on_answer(&mut self, sent_us: Micros) {
+        self.heard_us = self.heard_us.max(sent_us);
+        if self.owed.take_if(|(owed_us, _)| *owed_us <= sent_us).is_some() {
+            (self.is_late, self.is_unheard) = (false, false);
+        }
+    }
+
+    /// Takes it for up, unless it only answers old heartbeats: then it is too slow to be given work.
+    pub fn revive(&mut self, age_us: Micros, slack: Slack) -> bool {
+        let is_recent = age_us < slack.allow(SILENCE) / 2 + self.path_us();
+        self.is_down &= !is_recent;
+        is_recent
+    }
+
+    pub fn mark_slow(&mut self, now_us: Micros) {
+        self.slow_since_us = Some(now_us);
+    }
+
+    pub fn mark_down(&mut self) {
+        self.is_down = true;
+    }
+
+    /// Returns whether it has been silent for too long. `excused_us` is time that the leader itself has lost.
+    pub fn tick(&mut self, now_us: Micros, excused_us: Micros, slack: Slack) -> bool {
+        self.heard_us = (self.heard_us + excused_us).min(now_us);
+        self.slow_since_us.take_if(|since_us| now_us > *since_us + RECOVERY_US);
+        let is_absent = self.is_unheard && self.is_late;
+        if let Some((_, due_us)) = self.owed.as_mut().filter(|_| !self.is_down && !self.is_late) {
+            *due_us += excused_us;
+            self.is_late = now_us > *due_us;
+        }
+        !self.is_down && (is_absent || now_us > self.heard_us + slack.allow(SILENCE) + self.path_us())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn verdict_at_ms(detector: &mut Detector, ms: u64, excused_ms: u64) -> Verdict {
+        if detector.tick(ms * 1000, excused_ms * 1000, Slack::default()) {
+            detector.mark_down();
+        }
+        detector.verdict()
+    }
+
+    #[test]
+    fn a_silent_node_is_suspect_and_then_down_but_not_for_the_leaders_own_pause() {
+        let mut detector = Detector { round_trip_us: Some(0), ..Detector::new(true, 0) };
+        detector.on_heartbeat_sent(0, Slack::default());
+        let verdicts =
+            [(1_100, 1_000), (1_250, 0), (1_600, 0)].map(|(ms, lost)| verdict_at_ms(&mut detector, ms, lost));
+        assert_eq!(verdicts, [Verdict::Up, Verdict::Suspect, Verdict::Down]);
+        detector.on_answer(0);
+        assert!(!detector.revive(1_600_000, Slack::default()) && detector.revive(1_000, Slack::default()));
+        assert_eq!(detector.verdict(), Verdict::Up);
+    }
+
+    #[test]
+    fn a_slow_node_recovers() {
+        let mut detector = Detector::new(true, 0);
+        detector.mark_slow(0);
+        let verdicts = [4_900, 5_100].map(|ms| {
+            detector.on_answer(ms * 1000);
+            verdict_at_ms(&mut detector, ms, 0)
+        });
+        assert_eq!(verdicts, [Verdict::Slow, Verdict::Up]);
+    }
+}

@@ -1,0 +1,7 @@
+//! One verdict for each node, from how it answers the leader's heartbeats and what it says of itself.
+
+mod detector;
+mod symptoms;
+
+pub use detector::{Detector, ROUND_TRIP_US_MAX, Verdict};
+pub use symptoms::Symptoms;

@@ -1,0 +1,31 @@
+//! What a node can tell by itself about its links and its share of a processor.
+
+use crate::Micros;
+use serde::{Deserialize, Serialize};
+
+const SLUGGISH_US: Micros = 25_000;
+const CRAWLING_RATIO: Micros = 25;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Symptoms {
+    /// A running mean of how late its timers run.
+    lateness_us: Micros,
+    pub has_flaky_links: bool,
+}
+
+impl Symptoms {
+    pub fn on_tick(&mut self, overslept_us: Micros) {
+        // One long stall does not make a node sluggish.
+        self.lateness_us = (3 * self.lateness_us + overslept_us.min(3 * SLUGGISH_US)) / 4;
+    }
+
+    pub fn is_any(&self) -> bool {
+        self.lateness_us > SLUGGISH_US || self.has_flaky_links
+    }
+
+    /// On a starved machine all nodes are late, and the one with the most to do is the latest. That is not far worse.
+    pub fn are_far_worse_than(&self, other: &Self) -> bool {
+        !other.is_any()
+            && (self.has_flaky_links || self.lateness_us > SLUGGISH_US.max(CRAWLING_RATIO * other.lateness_us))
+    }
+}

@@ -1,0 +1,104 @@
+//! In a large cluster the members form groups, each within a zone if that is not too small. A node that talks to all
+//! others then talks to one *relay* in each group, so what it sends crosses each slow link once.
+
+use crate::NodeId;
+use rustc_hash::FxHashMap;
+
+/// A zone gets groups of its own if they are at least this part of the usual size.
+const SMALLEST_PART: usize = 3;
+/// A small cluster has about this many groups. In a large one there are as many as each has members.
+const GROUPS_MIN: usize = 5;
+
+/// What a relay is for. Each duty falls to another member, so that no member gets all the work, and twins do not
+/// depend on the same relay.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Duty {
+    /// It is the group's *root* in the leader's tree.
+    Root,
+    /// From a hub in this lane to the group, and from the group to hubs.
+    Out(usize),
+    In(usize),
+}
+
+#[derive(Default)]
+pub struct Groups {
+    groups: Vec<Group>,
+    group_of: FxHashMap<NodeId, usize>,
+}
+
+struct Group {
+    /// Each with whether it may relay.
+    members: Vec<(NodeId, bool)>,
+    /// The place of the member that is the root if it can be.
+    root: usize,
+}
+
+impl Groups {
+    /// Nodes need not agree on these, since any node relays whatever it is given. `roots` are preferred for that duty.
+    pub fn new(mut members: Vec<(&str, NodeId)>, roots: &[NodeId], may_relay: impl Fn(NodeId) -> bool) -> Self {
+        members.sort_unstable();
+        let size = (members.len() / GROUPS_MIN).min(super::LINKS_MAX).max(members.len().isqrt()).max(2);
+        let (mut zones, small): (Vec<_>, Vec<_>) =
+            members.chunk_by(|one, next| one.0 == next.0).partition(|zone| zone.len() >= (size / SMALLEST_PART).max(3));
+        let pooled = small.concat();
+        zones.extend((!pooled.is_empty()).then_some(&pooled[..]));
+        let mut groups = Self::default();
+        for zone in zones {
+            let count = ((zone.len() + size / 2) / size).max(1);
+            for part in (0..count).map(|part| &zone[part * zone.len() / count..(part + 1) * zone.len() / count]) {
+                groups.group_of.extend(part.iter().map(|&(_, id)| (id, groups.groups.len())));
+                let members: Vec<_> = part.iter().map(|&(_, id)| (id, may_relay(id))).collect();
+                let root = members.iter().position(|(id, may_relay)| *may_relay && roots.contains(id)).unwrap_or(0);
+                groups.groups.push(Group { members, root });
+            }
+        }
+        groups
+    }
+
+    /// The relay of this member's group. The next member stands in for one that is out of reach.
+    pub fn relay(&self, member: NodeId, duty: Duty, is_in_reach: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+        let Group { members, root } = &self.groups[*self.group_of.get(&member)?];
+        let fifths = match duty {
+            Duty::Root => 0,
+            Duty::Out(lane) => 1 + lane % 2 * 2,
+            Duty::In(lane) => 2 + lane % 2 * 2,
+        };
+        let (before, after) = members.split_at((root + fifths * members.len() / 5) % members.len());
+        after.iter().chain(before).find(|&&(id, may_relay)| may_relay && is_in_reach(id)).map(|&(id, _)| id)
+    }
+
+    pub fn largest(&self) -> usize {
+        self.groups.iter().map(|group| group.members.len()).max().unwrap_or(0).max(self.groups.len())
+    }
+
+    pub fn neighbours(&self, member: NodeId) -> impl Iterator<Item = NodeId> {
+        self.group_of.get(&member).into_iter().flat_map(|&group| &self.groups[group].members).map(|&(id, _)| id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    fn five_sites(may_relay: impl Fn(NodeId) -> bool) -> Groups {
+        let members = (0..150).map(|id| (["a", "b", "c", "d", "e"][id % 5], NodeId(id as u64))).collect();
+        Groups::new(members, &[NodeId(11)], may_relay)
+    }
+
+    #[test]
+    fn each_site_is_a_group_whose_duties_fall_to_different_members() {
+        let groups = five_sites(|_| true);
+        assert!(groups.neighbours(NodeId(1)).eq((1..150).step_by(5).map(NodeId)));
+        let duties = [Duty::Root, Duty::Out(0), Duty::Out(1), Duty::In(0), Duty::In(1)];
+        let relays = duties.map(|duty| groups.relay(NodeId(1), duty, |_| true).unwrap());
+        assert_eq!((relays[0], BTreeSet::from(relays).len()), (NodeId(11), 5));
+    }
+
+    #[test]
+    fn the_next_member_stands_in() {
+        let groups = five_sites(|id| id != NodeId(16));
+        assert_eq!(groups.relay(NodeId(1), Duty::Root, |id| id != NodeId(11)), Some(NodeId(21)));
+        assert_eq!(groups.relay(NodeId(1), Duty::Root, |_| false), None);
+    }
+}

@@ -1,0 +1,31 @@
+//! How bytes get from node to node: sessions, priorities, credit, relays, and ways around a broken link.
+//!
+//! Nothing here knows what a message says. Safety rests on none of it: the layers above cope with any message that is
+//! lost, repeated or late.
+
+mod channel;
+mod cost;
+mod groups;
+mod packet;
+mod path;
+mod relay;
+mod session;
+#[cfg(test)]
+mod tests;
+mod transport;
+
+pub use cost::PacketCost;
+pub use groups::{Duty, Groups};
+pub use packet::{Head, Kind};
+pub use relay::Relay;
+pub use transport::{Transport, Unreadable};
+
+use crate::Micros;
+
+/// A node that serves, or is served by, more than this many others in each wave is a *hub*, and uses relays.
+pub const LINKS_MAX: usize = 32;
+
+/// Follows the least of recent samples: at once downwards, and slowly upwards.
+pub fn least_of_late(least_us: Option<Micros>, sample_us: Micros) -> Micros {
+    least_us.map_or(sample_us, |least_us| sample_us.min(least_us + least_us / 64 + 1))
+}

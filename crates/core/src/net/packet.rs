@@ -1,0 +1,66 @@
+//! A packet's bytes: a head in postcard, and then whatever it carries, as it is.
+
+use crate::{Class, Micros, NodeId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub struct Head<'a> {
+    /// The address of the node that made this head.
+    pub sender: &'a str,
+    pub kind: Kind,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Kind {
+    /// `run` tells one run of the sender from the next.
+    Session {
+        run: u32,
+        ack: Option<Ack>,
+        segment: Option<Place>,
+    },
+    /// Asks whether a path works. It is answered on the same path.
+    Ping(Micros),
+    Pong(Micros),
+    /// Carries another packet, which a third node passes on. That may take `detours` more detours.
+    Detour {
+        to: NodeId,
+        class: Class,
+        detours: u8,
+    },
+}
+
+/// Where a segment belongs. One with `total` 0 is a probe: it only shows how many were sent.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Place {
+    pub class: Class,
+    /// The sender no longer holds the segments before this one.
+    pub base: u64,
+    pub after_base: u32,
+    /// How often the sender has gone back.
+    pub pass: u8,
+    /// Of the message that it is a part of.
+    pub offset: u32,
+    pub total: u32,
+}
+
+/// It is sent only when something has come, so it also shows that the path works.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Ack {
+    pub run: u32,
+    /// For each class: the next segment that is expected, and the pass in which one after that came.
+    pub channels: [(u64, Option<u8>); Class::COUNT],
+    /// How long ago the last segment came.
+    pub held_us: u32,
+}
+
+impl<'a> Head<'a> {
+    pub fn before(&self, body: impl IntoIterator<Item = Bytes>) -> Vec<Bytes> {
+        [crate::encode_onto(self, Vec::with_capacity(80)).into()].into_iter().chain(body).collect()
+    }
+
+    pub fn split(packet: &'a Bytes) -> Option<(Self, Bytes)> {
+        let (head, body) = postcard::take_from_bytes(packet).ok()?;
+        Some((head, packet.slice_ref(body)))
+    }
+}

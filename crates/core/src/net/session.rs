@@ -1,0 +1,112 @@
+//! All that passes between this node and one peer: a channel for each class, over one path.
+
+use super::channel::{Receiver, Sender};
+use super::packet::{Ack, Place};
+use super::path::{Path, Via};
+use crate::{Class, Micros};
+use bytes::Bytes;
+
+pub struct Session {
+    pub senders: [Sender; Class::COUNT],
+    receivers: [Receiver; Class::COUNT],
+    pub path: Path,
+    /// The run of the peer that the receivers belong to.
+    peer_run: Option<u32>,
+    owed: Option<Owed>,
+    /// When a message was last queued, and when a packet last came.
+    pub queued_us: Micros,
+    pub heard_us: Option<Micros>,
+}
+
+/// An acknowledgement. It rides with the next segment, or else goes alone at the next tick.
+#[derive(Clone, Copy)]
+struct Owed {
+    /// It goes back the way that the segment came, which is known to work.
+    via: Via,
+    came_us: Micros,
+    is_urgent: bool,
+}
+
+impl Session {
+    pub fn new(base: u64, now_us: Micros) -> Self {
+        Self {
+            senders: Class::ALL.map(|class| Sender::new(class, base)),
+            receivers: Default::default(),
+            path: Path::default(),
+            peer_run: None,
+            owed: None,
+            queued_us: now_us,
+            heard_us: None,
+        }
+    }
+
+    pub fn bulk(&self) -> &Sender {
+        &self.senders[Class::Bulk as usize]
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.senders.iter().map(|sender| sender.bytes).chain(self.receivers.iter().map(Receiver::bytes)).sum()
+    }
+
+    pub fn on_packet(&mut self, run: u32, now_us: Micros) {
+        self.heard_us = Some(now_us);
+        if self.peer_run.replace(run).is_some_and(|old| old != run) {
+            (self.receivers, self.owed) = Default::default();
+            self.path.on_peer_restarted();
+        }
+    }
+
+    pub fn on_segment(&mut self, place: Place, bytes: Bytes, via: Via, now_us: Micros) -> Option<Bytes> {
+        let receiver = &mut self.receivers[place.class as usize];
+        let message = receiver.on_segment(place, bytes);
+        // The sender waits for credit, or doubts its path.
+        let is_urgent = place.class == Class::Bulk || place.offset > 0 || place.total == 0 || receiver.has_gap();
+        self.owed = Some(Owed { via, came_us: now_us, is_urgent: is_urgent || self.owes_urgent_ack() });
+        // The peer has found this way, and it works in both directions.
+        if via.is_some() {
+            self.path.on_answer(via, now_us, false);
+        }
+        message
+    }
+
+    /// Returns the bytes of bulk that have arrived.
+    pub fn on_ack(&mut self, ack: Ack, now_us: Micros) -> usize {
+        let freed = Class::ALL.map(|class| {
+            let (next, gap) = ack.channels[class as usize];
+            self.senders[class as usize].on_ack(next, gap)
+        });
+        let sent_us = freed.iter().filter_map(|freed| freed.sent_us).max();
+        let sample_us = sent_us.and_then(|sent_us| now_us.checked_sub(sent_us + Micros::from(ack.held_us)));
+        self.path.on_ack(now_us, sample_us, self.senders.iter().any(|sender| sender.bytes_in_flight > 0));
+        freed[Class::Bulk as usize].bytes
+    }
+
+    pub fn owes_urgent_ack(&self) -> bool {
+        self.owed.is_some_and(|owed| owed.is_urgent)
+    }
+
+    /// The acknowledgement that is owed, if a packet on this path may take it.
+    pub fn ack_for(&mut self, via: Via, now_us: Micros) -> Option<Ack> {
+        let owed = self.owed.take_if(|owed| owed.via == via)?;
+        let held_us = now_us.saturating_sub(owed.came_us).try_into().unwrap_or(u32::MAX);
+        Some(Ack { run: self.peer_run?, channels: self.receivers.each_mut().map(Receiver::ack), held_us })
+    }
+
+    pub fn lone_ack(&mut self, now_us: Micros) -> Option<(Via, Ack)> {
+        let via = self.owed?.via;
+        Some((via, self.ack_for(via, now_us)?))
+    }
+
+    pub fn rewind(&mut self) {
+        self.senders.iter_mut().for_each(Sender::rewind);
+    }
+
+    pub fn reset(&mut self) {
+        self.senders.iter_mut().for_each(Sender::reset);
+    }
+
+    /// When the oldest message was queued that is not known to have arrived.
+    pub fn oldest_us(&self) -> Option<Micros> {
+        self.senders.iter().filter_map(Sender::queued_us).min()
+    }
+}

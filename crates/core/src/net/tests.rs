@@ -1,0 +1,168 @@
+//! Transports on a small network with a virtual clock.
+
+use super::Transport;
+use crate::{Class, Micros, NodeId, Output};
+use bytes::Bytes;
+use proptest::prelude::*;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus as Random;
+
+const STEP_US: Micros = 5_000;
+const TICK_US: Micros = 50_000;
+
+/// The delays after which a packet between two nodes arrives: none if it is lost, and two if it is repeated.
+type Links = Box<dyn FnMut(usize, usize) -> Vec<Micros>>;
+
+struct Network {
+    nodes: Vec<Transport>,
+    links: Links,
+    now_us: Micros,
+    under_way: Vec<(Micros, usize, Bytes)>,
+    bytes_sent: usize,
+    /// By the last node.
+    received: Vec<(Class, Bytes)>,
+    random: Random,
+}
+
+fn id(node: usize) -> NodeId {
+    NodeId::of(&format!("n{node}"))
+}
+
+fn broken_between(is_broken: impl Fn(usize, usize) -> bool + 'static) -> Links {
+    Box::new(move |from, to| if is_broken(from, to) { vec![] } else { vec![STEP_US] })
+}
+
+impl Network {
+    fn new(count: usize, links: Links) -> Self {
+        let node = |own| {
+            let mut transport = Transport::new(format!("n{own}").into(), 1);
+            transport.members = (0..count).map(|node| transport.learn(&format!("n{node}"))).collect();
+            transport
+        };
+        let (nodes, random) = ((0..count).map(node).collect(), Random::seed_from_u64(1));
+        Self { nodes, links, now_us: 0, under_way: vec![], bytes_sent: 0, received: vec![], random }
+    }
+
+    /// From the first node to the last.
+    fn send(&mut self, class: Class, message: impl Into<Bytes>, key: Option<u64>) {
+        let last = id(self.nodes.len() - 1);
+        self.nodes[0].send(last, class, vec![message.into()], key, self.now_us);
+    }
+
+    fn run_ms(&mut self, ms: u64) {
+        for _ in 0..ms * 1000 / STEP_US {
+            self.now_us += STEP_US;
+            let (now_us, count) = (self.now_us, self.nodes.len());
+            for (_, to, packet) in self.under_way.extract_if(.., |(at_us, ..)| *at_us <= now_us) {
+                let message = self.nodes[to].receive(packet, now_us).ok().unwrap().filter(|_| to == count - 1);
+                self.received.extend(message.map(|(_, class, bytes)| (class, bytes)));
+            }
+            for (from, node) in self.nodes.iter_mut().enumerate() {
+                if now_us.is_multiple_of(TICK_US) {
+                    node.tick(now_us, 0, &mut self.random);
+                }
+                let mut outputs = vec![];
+                node.flush(now_us, &mut outputs);
+                for output in outputs {
+                    let Output::Send { to, parts, .. } = output else { unreachable!() };
+                    let (to, packet) = ((0..count).find(|&node| id(node) == to).unwrap(), Bytes::from(parts.concat()));
+                    self.bytes_sent += packet.len();
+                    self.under_way
+                        .extend((self.links)(from, to).into_iter().map(|us| (now_us + us, to, packet.clone())));
+                }
+            }
+        }
+    }
+
+    fn texts(&self) -> Vec<&[u8]> {
+        self.received.iter().map(|(_, bytes)| &bytes[..]).collect()
+    }
+}
+
+proptest! {
+    #![proptest_config(crate::seeded_cases())]
+
+    #[test]
+    fn each_class_arrives_whole_once_and_in_order(
+        seed: u64,
+        sizes in prop::collection::vec((0..Class::COUNT, prop_oneof![9 => 1..50usize, 1 => 60_000..300_000usize]), 1..20),
+    ) {
+        let mut random = Random::seed_from_u64(seed);
+        let links = move |_, _| match random.random_range(0..20) {
+            0 | 1 => vec![],
+            2 => vec![STEP_US, random.random_range(0..300_000)],
+            3 => vec![random.random_range(0..300_000)],
+            _ => vec![STEP_US],
+        };
+        let mut network = Network::new(3, Box::new(links));
+        let mut sent: Vec<_> = (0..).zip(sizes).map(|(fill, (class, len))| (Class::ALL[class], Bytes::from(vec![fill; len]))).collect();
+        for (class, message) in &sent {
+            network.send(*class, message.clone(), None);
+            network.run_ms(10);
+        }
+        network.run_ms(8_000);
+        [&mut sent, &mut network.received].into_iter().for_each(|all| all.sort_by_key(|&(class, _)| class));
+        prop_assert!(network.received == sent);
+        prop_assert_eq!(network.nodes.iter().map(Transport::bytes).sum::<usize>(), 0);
+    }
+}
+
+#[test]
+fn a_link_that_is_broken_either_way_is_gone_around_until_it_works_again() {
+    for broken in [(0, 2), (2, 0)] {
+        let mut network = Network::new(3, broken_between(move |from, to| (from, to) == broken));
+        network.send(Class::Live, "first", None);
+        network.run_ms(600);
+        assert_eq!((network.texts(), network.nodes[0].bytes()), (vec![&b"first"[..]], 0));
+        assert!(!network.nodes[0].on_disconnected(id(2)), "the peer is not lost with its link");
+        network.links = broken_between(|_, _| false);
+        network.run_ms(6_000);
+        assert!(network.nodes[0].on_disconnected(id(2)));
+    }
+}
+
+#[test]
+fn two_nodes_that_each_reach_the_leader_by_a_detour_reach_each_other() {
+    let mut network = Network::new(5, broken_between(|from, to| from.abs_diff(to) > 1));
+    for end in [0, 4] {
+        network.nodes[end].leader = Some(id(2));
+        network.nodes[end].send(id(2), Class::Control, vec!["report".into()], None, 0);
+        network.nodes[2].send(id(end), Class::Control, vec!["beat".into()], None, 0);
+    }
+    network.run_ms(600);
+    network.send(Class::Live, "frame", None);
+    network.run_ms(600);
+    assert_eq!(network.texts(), [&b"beat"[..], b"frame"]);
+}
+
+#[test]
+fn a_slow_peer_gets_no_second_copy() {
+    let mut network = Network::new(3, Box::new(|_, to| vec![if to == 2 { 1_500_000 } else { STEP_US }]));
+    network.send(Class::Live, vec![0; 1 << 20], None);
+    network.run_ms(5_000);
+    assert_eq!(network.received.len(), 1);
+    assert!(network.bytes_sent < (1 << 20) + 4096, "{}", network.bytes_sent);
+}
+
+#[test]
+fn bulk_waits_for_credit_is_passed_by_the_rest_and_is_not_queued_twice() {
+    let mut network = Network::new(2, broken_between(|_, _| false));
+    (0..2).for_each(|_| network.send(Class::Bulk, vec![0; 8 << 20], Some(7)));
+    network.run_ms(5);
+    assert!(network.bytes_sent < 1 << 20 && network.nodes[0].is_bulk_queued());
+    network.send(Class::Control, "beat", None);
+    network.run_ms(1_000);
+    assert_eq!(network.received.iter().map(|(_, bytes)| bytes.len()).collect::<Vec<_>>(), [4, 8 << 20]);
+}
+
+#[test]
+fn a_session_gives_up_on_a_silent_peer_and_goes_on_once_it_is_back() {
+    let mut network = Network::new(2, broken_between(|_, _| true));
+    network.send(Class::Live, "stale", None);
+    network.run_ms(2_500);
+    assert_eq!(network.nodes[0].bytes(), 0);
+    network.links = broken_between(|_, _| false);
+    network.send(Class::Live, "fresh", None);
+    network.run_ms(100);
+    assert_eq!((network.texts(), network.nodes[0].is_stalled(id(1))), (vec![&b"fresh"[..]], false));
+}

@@ -1,0 +1,311 @@
+//! Carries messages, as bytes, between this node and its peers.
+//!
+//! Messages of one class arrive in order, or else the session is reset and loses all that it holds. Control and live
+//! messages leave at once. Bulk waits for credit, of which the whole node has one window, so it never fills the sockets.
+
+use super::cost::Load;
+use super::packet::{Head, Kind, Place};
+use super::path::{MEMORY_US, Step, Via};
+use super::session::Session;
+use crate::timeout::{Slack, Timeout};
+use crate::window::Window;
+use crate::{Class, Micros, NodeId, Output};
+use bytes::Bytes;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::sync::Arc;
+
+/// A stalled session gives up on messages of this age. By then their senders have dealt with the silence.
+const EXPIRY: Timeout = Timeout::round_trip(2_000_000);
+/// As much bulk may be on its way as has arrived in this time and two round trips.
+const BULK_SPAN_US: Micros = 25_000;
+const BULK_BYTES_MIN: usize = 512 << 10;
+/// How many third nodes one round of a search tries, besides the leader.
+const THIRDS: usize = 4;
+/// Enough for a detour through the leader between two nodes that each reach it by one.
+const DETOURS_MAX: u8 = 2;
+
+pub struct Transport {
+    me: NodeId,
+    address: Arc<str>,
+    run: u32,
+    directory: BTreeMap<NodeId, Arc<str>>,
+    sessions: BTreeMap<NodeId, Session>,
+    /// A new session numbers its segments from here, so an old one can be forgotten.
+    segments_made: u64,
+    /// The sessions that have something to send now, and those that have bulk.
+    ready: BTreeSet<NodeId>,
+    bulky: BTreeSet<NodeId>,
+    bulk_window: Window,
+    may_send_bulk: bool,
+    load: Load,
+    /// What leaves at the next flush, by the first node on its way.
+    wire: BTreeMap<NodeId, Vec<(Class, Vec<Bytes>)>>,
+    /// Who may carry detours. Every node that counts as up reaches the leader.
+    pub members: Vec<NodeId>,
+    pub leader: Option<NodeId>,
+    pub slack: Slack,
+}
+
+/// The packet is none of ours.
+pub struct Unreadable;
+
+impl Transport {
+    pub fn new(address: Arc<str>, run: u32) -> Self {
+        Self {
+            me: NodeId::of(&address),
+            address,
+            run,
+            directory: BTreeMap::new(),
+            sessions: BTreeMap::new(),
+            segments_made: 0,
+            ready: BTreeSet::new(),
+            bulky: BTreeSet::new(),
+            bulk_window: Window::default(),
+            may_send_bulk: false,
+            load: Load::default(),
+            wire: BTreeMap::new(),
+            members: vec![],
+            leader: None,
+            slack: Slack::default(),
+        }
+    }
+
+    pub fn learn(&mut self, address: &str) -> NodeId {
+        let id = NodeId::of(address);
+        self.directory.entry(id).or_insert_with(|| address.into());
+        id
+    }
+
+    fn session(&mut self, peer: NodeId, now_us: Micros) -> &mut Session {
+        self.sessions.entry(peer).or_insert_with(|| Session::new(self.segments_made, now_us))
+    }
+
+    /// A message with a key is dropped while another with that key is on its way.
+    pub fn send(&mut self, to: NodeId, class: Class, message: Vec<Bytes>, key: Option<u64>, now_us: Micros) {
+        let session = self.session(to, now_us);
+        session.queued_us = now_us;
+        self.segments_made += session.senders[class as usize].push(message, key, now_us) as u64;
+        self.may_send_bulk |= class == Class::Bulk;
+        if class == Class::Bulk { &mut self.bulky } else { &mut self.ready }.insert(to);
+    }
+
+    /// Gives a message with its sender and class, if the packet completes one.
+    pub fn receive(&mut self, mut packet: Bytes, now_us: Micros) -> Result<Option<(NodeId, Class, Bytes)>, Unreadable> {
+        let mut via = None;
+        self.load.count(now_us, packet.len());
+        loop {
+            let (Head { sender, kind }, body) = Head::split(&packet).ok_or(Unreadable)?;
+            let from = self.learn(sender);
+            match kind {
+                // It has gone round in a circle.
+                _ if from == self.me => {}
+                Kind::Detour { to, .. } if to == self.me => {
+                    (via, packet) = (Some(from), body);
+                    continue;
+                }
+                Kind::Detour { to, class, detours } => {
+                    let packet = self.head(Kind::Detour { to, class, detours }).before([body]);
+                    self.emit_within(to, self.via(to), class, packet, detours.min(DETOURS_MAX));
+                }
+                Kind::Ping(sent_us) => self.signal(from, via, Kind::Pong(sent_us)),
+                Kind::Pong(sent_us) => self.on_pong(from, via, sent_us, now_us),
+                Kind::Session { run, ack, segment } => {
+                    let ack = ack.filter(|ack| ack.run == self.run);
+                    let session = self.session(from, now_us);
+                    session.on_packet(run, now_us);
+                    let bulk_bytes = ack.map_or(0, |ack| session.on_ack(ack, now_us));
+                    let message = segment.and_then(|place| session.on_segment(place, body, via, now_us));
+                    let span_us = BULK_SPAN_US + 2 * session.path.round_trip_us.unwrap_or(0);
+                    self.may_send_bulk |= session.bulk().has_unsent() || bulk_bytes > 0;
+                    if bulk_bytes > 0 {
+                        self.bulk_window.count(now_us, bulk_bytes, span_us);
+                    }
+                    self.ready.insert(from);
+                    return Ok(message.zip(segment).map(|(message, place)| (from, place.class, message)));
+                }
+            }
+            return Ok(None);
+        }
+    }
+
+    fn on_pong(&mut self, from: NodeId, via: Via, sent_us: Micros, now_us: Micros) {
+        let Some(session) = self.sessions.get_mut(&from) else { return };
+        let is_prompt = now_us.saturating_sub(sent_us) < self.slack.allow(session.path.patience());
+        if session.path.on_answer(via, now_us, is_prompt) {
+            session.rewind();
+            self.ready.insert(from);
+        }
+    }
+
+    /// A connection has closed. Returns whether the peer is lost with it, and not reached another way.
+    pub fn on_disconnected(&mut self, peer: NodeId) -> bool {
+        let is_straight = self.via(peer).is_none();
+        self.sessions.get_mut(&peer).filter(|_| is_straight).into_iter().for_each(Session::reset);
+        is_straight
+    }
+
+    /// Sends the acknowledgements that nothing has taken along, and looks after the paths. Returns how many changed.
+    /// Time in which this node did not run is not held against any.
+    pub fn tick(&mut self, now_us: Micros, overslept_us: Micros, rng: &mut impl Rng) -> usize {
+        let is_in_use = |session: &Session| {
+            session.oldest_us().is_some()
+                || now_us < session.queued_us.max(session.heard_us.unwrap_or(0)) + 2 * MEMORY_US
+        };
+        self.sessions.retain(|_, session| is_in_use(session));
+        let (mut packets, mut searching, mut changes) = (vec![], vec![], 0);
+        for (&peer, session) in &mut self.sessions {
+            let (via, patience_us) = (session.path.via, self.slack.allow(session.path.patience()));
+            let kind = |ack, segment| Kind::Session { run: self.run, ack, segment };
+            packets.extend(session.lone_ack(now_us).map(|(via, ack)| (peer, via, kind(Some(ack), None))));
+            session.path.excuse(overslept_us);
+            match session.path.tick(now_us, patience_us) {
+                Step::Wait => {}
+                Step::Search => {
+                    packets.push((peer, via, kind(None, Some(session.senders[Class::Control as usize].probe()))));
+                    searching.push((peer, via));
+                }
+                Step::PingStraight => packets.push((peer, None, Kind::Ping(now_us))),
+                Step::Changed => {
+                    session.rewind();
+                    self.ready.insert(peer);
+                    changes += 1;
+                }
+            }
+            if !session.path.is_stalled() {
+                let probes = session.senders.iter_mut().filter_map(|sender| sender.tail_probe(now_us, patience_us));
+                packets.extend(probes.map(|probe| (peer, via, kind(None, Some(probe)))));
+            } else if session.oldest_us().is_some_and(|oldest_us| now_us > oldest_us + self.slack.allow(EXPIRY)) {
+                session.reset();
+            }
+        }
+        packets.into_iter().for_each(|(to, via, kind)| self.signal(to, via, kind));
+        searching.into_iter().for_each(|(peer, stalled)| self.search(peer, stalled, now_us, rng));
+        self.may_send_bulk = true;
+        changes
+    }
+
+    fn search(&mut self, peer: NodeId, stalled: Via, now_us: Micros, rng: &mut impl Rng) {
+        let may_carry = |&node: &NodeId| node != self.me && node != peer && !self.is_stalled(node);
+        let drawn = self.members.choose_multiple(rng, 4 * THIRDS).copied().filter(may_carry).take(THIRDS);
+        let thirds = drawn.chain(self.leader.filter(may_carry)).map(Some);
+        for via in BTreeSet::from_iter(thirds.chain([None])).into_iter().filter(|&via| via != stalled) {
+            self.signal(peer, via, Kind::Ping(now_us));
+        }
+    }
+
+    pub fn flush(&mut self, now_us: Micros, outputs: &mut Vec<Output>) {
+        if take(&mut self.may_send_bulk) {
+            self.send_bulk(now_us);
+        }
+        for peer in take(&mut self.ready) {
+            for class in [Class::Control, Class::Live] {
+                while self.send_segment(peer, class, now_us).is_some() {}
+            }
+            let urgent = self.sessions.get_mut(&peer).filter(|session| session.owes_urgent_ack());
+            if let Some((via, ack)) = urgent.and_then(|session| session.lone_ack(now_us)) {
+                self.signal(peer, via, Kind::Session { run: self.run, ack: Some(ack), segment: None });
+            }
+        }
+        for (to, mut packets) in take(&mut self.wire) {
+            let Some(address) = self.directory.get(&to) else { continue };
+            self.load.count(now_us, packets.iter().flat_map(|(_, parts)| parts).map(Bytes::len).sum());
+            packets.sort_by_key(|&(class, _)| class);
+            let send = |(class, parts)| Output::Send { to, address: address.clone(), class, parts };
+            outputs.extend(packets.into_iter().map(send));
+        }
+    }
+
+    /// Peers take turns, and one that is slow or gone cannot use up the window.
+    fn send_bulk(&mut self, now_us: Micros) {
+        self.bulky.retain(|peer| self.sessions.get(peer).is_some_and(|session| !session.bulk().is_empty()));
+        let flowing = self.bulky.iter().filter(|&&peer| !self.is_stalled(peer));
+        let mut turns: BTreeSet<_> = flowing.map(|&peer| (self.sessions[&peer].bulk().bytes_in_flight, peer)).collect();
+        let window = self.bulk_window.bytes(now_us).max(BULK_BYTES_MIN);
+        let mut in_flight: usize = turns.iter().map(|(bytes, _)| bytes).sum();
+        while let Some((own, peer)) = turns.pop_first().filter(|&(own, _)| in_flight < window && own < window / 4 * 3) {
+            if let Some(bytes) = self.send_segment(peer, Class::Bulk, now_us) {
+                in_flight += bytes;
+                turns.insert((own + bytes, peer));
+            }
+        }
+    }
+
+    /// Returns its length.
+    fn send_segment(&mut self, to: NodeId, class: Class, now_us: Micros) -> Option<usize> {
+        let session = self.sessions.get_mut(&to)?;
+        let (place, parts) = session.senders[class as usize].next_segment(now_us)?;
+        let (via, len) = (session.path.via, parts.iter().map(Bytes::len).sum());
+        session.path.on_sent(now_us);
+        let kind = Kind::Session { run: self.run, ack: session.ack_for(via, now_us), segment: Some(place) };
+        self.emit_within(to, via, class, self.head(kind).before(parts), DETOURS_MAX);
+        Some(len)
+    }
+
+    /// Sends a packet without a body. A probe must not overtake the segments that it follows.
+    fn signal(&mut self, to: NodeId, via: Via, kind: Kind) {
+        let class =
+            if let Kind::Session { segment: Some(Place { class, .. }), .. } = kind { class } else { Class::Control };
+        self.emit_within(to, via, class, self.head(kind).before([]), DETOURS_MAX);
+    }
+
+    fn emit_within(&mut self, to: NodeId, via: Via, class: Class, packet: Vec<Bytes>, detours: u8) {
+        match (via, detours.checked_sub(1)) {
+            (None, _) => self.wire.entry(to).or_default().push((class, packet)),
+            (Some(third), Some(left)) => {
+                let packet = self.head(Kind::Detour { to, class, detours: left }).before(packet);
+                self.emit_within(third, self.via(third), class, packet, left);
+            }
+            (Some(_), None) => {}
+        }
+    }
+
+    fn head(&self, kind: Kind) -> Head<'_> {
+        Head { sender: &self.address, kind }
+    }
+
+    fn via(&self, peer: NodeId) -> Via {
+        self.sessions.get(&peer)?.path.via
+    }
+
+    pub fn is_stalled(&self, peer: NodeId) -> bool {
+        self.sessions.get(&peer).is_some_and(|session| session.path.is_stalled())
+    }
+
+    /// Whether something that was queued for the peer by then may still be on its way. A repeat would only follow it.
+    pub fn is_sending(&self, peer: NodeId, class: Class, then_us: Micros) -> bool {
+        let queued_us = self.sessions.get(&peer).and_then(|session| session.senders[class as usize].queued_us());
+        queued_us.is_some_and(|queued_us| queued_us <= then_us)
+    }
+
+    /// Whether more bulk would only queue.
+    pub fn is_bulk_queued(&self) -> bool {
+        let has_queue = |session: &Session| session.bulk().has_unsent() && !session.path.is_stalled();
+        self.bulky.iter().filter_map(|peer| self.sessions.get(peer)).any(has_queue)
+    }
+
+    pub fn is_flaky(&self, peer: NodeId, now_us: Micros) -> bool {
+        self.sessions.get(&peer).is_some_and(|session| session.path.is_flaky(now_us))
+    }
+
+    /// Whether so many of the links in use are flaky that the fault must be at this end.
+    pub fn are_most_flaky(&self, now_us: Micros) -> bool {
+        let is_in_use = |session: &&Session| session.heard_us.is_some_and(|heard_us| now_us < heard_us + MEMORY_US);
+        let (mut all, mut flaky) = (0, 0);
+        for session in self.sessions.values().filter(is_in_use) {
+            (all, flaky) = (all + 1, flaky + usize::from(session.path.is_flaky(now_us)));
+        }
+        flaky >= 2 && 2 * flaky > all
+    }
+
+    /// Whether it has lately carried enough to explain that the node is late.
+    pub fn is_busy(&self, now_us: Micros) -> bool {
+        self.load.is_heavy(now_us)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.sessions.values().map(Session::bytes).sum()
+    }
+}
