@@ -213,6 +213,25 @@ paths:
         "410": {$ref: "#/components/responses/HistoryGone"}
         default: {$ref: "#/components/responses/Refused"}
 
+  /v1/set-aside:
+    get:
+      operationId: setAside
+      summary: The readings that were saved but do not count
+      description: Of the signals that the token may read, and the sources that it may write.
+      x-role: AnyToken
+      parameters:
+        - name: signals
+          in: query
+          description: Patterns, separated by commas.
+          schema: {type: string, default: "*"}
+      responses:
+        "200":
+          description: The signals that have set some reading aside, as of a wave that is as fresh as a read's.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SetAside"}
+        default: {$ref: "#/components/responses/Refused"}
+
   /v1/export:
     get:
       operationId: export
@@ -682,6 +701,32 @@ components:
         from: {$ref: "#/components/schemas/Count"}
         signals: {type: array, items: {$ref: "#/components/schemas/Signal"}}
 
+    SetAside:
+      type: object
+      required: [wave, signals]
+      properties:
+        wave: {$ref: "#/components/schemas/Count"}
+        signals:
+          type: array
+          items:
+            type: object
+            required: [name, count, readings]
+            properties:
+              name: {type: string}
+              count: {$ref: "#/components/schemas/Count"}
+              readings:
+                description: The latest, oldest first.
+                type: array
+                items:
+                  type: object
+                  required: [wave, key, at_ms, value, cause]
+                  properties:
+                    wave: {$ref: "#/components/schemas/Count"}
+                    key: {$ref: "#/components/schemas/Count"}
+                    at_ms: {$ref: "#/components/schemas/Count"}
+                    value: {}
+                    cause: {enum: [too_far_ahead, forgotten]}
+
     Explanation:
       type: object
       required: [signal, wave, time_ms, changed, signals]
@@ -717,4 +762,5 @@ components:
               key: {$ref: "#/components/schemas/Count"}
               value: {$ref: "#/components/schemas/Value"}
               at_ms: {type: [integer, "null"]}
+              revision: {type: integer}
         left_out: {$ref: "#/components/schemas/Count", description: Inputs or updates that the limits cut off.}

@@ -8,6 +8,7 @@
 compile_error!("a Wavefront node needs Linux");
 
 pub mod access;
+mod aside;
 mod clock;
 mod disk;
 mod driver;

@@ -4,6 +4,7 @@ mod common;
 
 use common::{Cluster, WAVEFRONT, eventually};
 use serde_json::{Value, json};
+use std::process::Command;
 use std::time::Duration;
 
 fn cluster(reactors: Value) -> Cluster {
@@ -35,6 +36,13 @@ fn late_resent_and_future_readings_count_right_across_the_loss_of_the_leader() {
     assert_eq!(node.values("meter,used,peak,bill"), json!({"meter": 20, "used": 120, "peak": 990, "bill": 5720}));
     write(3, &[(30, now_ms + 86_400_000), (40, now_ms - 6000)]);
     assert_eq!(node.values("meter,used"), json!({"meter": 40, "used": 140}));
+    let aside = &node.get("/v1/set-aside")["signals"];
+    let listed = json!({"wave": aside[0]["readings"][0]["wave"].as_u64().unwrap(), "key": 0,
+                        "at_ms": now_ms + 86_400_000, "value": 30, "cause": "too_far_ahead"});
+    assert_eq!(*aside, json!([{"name": "meter", "count": 1, "readings": [listed]}]));
+    assert_eq!(node.get("/v1/set-aside?signals=bill,used")["signals"], json!([]));
+    let shown = Command::new(WAVEFRONT).args(["set-aside", "--http", &node.0]).output().unwrap();
+    assert!(String::from_utf8_lossy(&shown.stdout).starts_with("meter: 1 set aside\n  30 at 2"), "{shown:?}");
 
     (4..).zip([1e300, 0.1, -1e300]).for_each(|(seq, volts)| _ = node.write(seq, "volts", volts));
     for not_finite in ["NaN", "1e999", "\"inf\""] {

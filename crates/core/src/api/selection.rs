@@ -2,6 +2,7 @@
 
 use super::{Frame, Wave};
 use crate::Program;
+use std::fmt;
 use std::sync::Arc;
 use wavefront_graph::{GraphError, SignalId, Value, WaveTime, pattern_matches};
 
@@ -12,6 +13,12 @@ pub struct Selection {
     pub patterns: Arc<[String]>,
     /// In rising order.
     pub signals: Arc<[SignalId]>,
+}
+
+impl fmt::Debug for Selection {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.patterns.fmt(out)
+    }
 }
 
 impl Selection {

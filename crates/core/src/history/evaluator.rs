@@ -8,7 +8,7 @@ use crate::log::block::{Block, Quarantine};
 use crate::program::batch;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use wavefront_graph::{Engine, Graph, SignalId, SignalState, Slot, Value};
+use wavefront_graph::{Engine, Graph, SetAside, SignalId, SignalState, Slot, Value};
 
 const WORK_NS_PER_WAVE: u64 = 200;
 const WORK_NS_PER_BYTE: u64 = 4;
@@ -117,6 +117,10 @@ impl Evaluator {
 
     pub fn value(&self, signal: SignalId) -> Option<&Value> {
         self.engine.value(signal)
+    }
+
+    pub fn set_aside(&self, signal: SignalId) -> Option<&SetAside> {
+        self.engine.set_aside(signal)
     }
 
     pub fn states(&self) -> States {

@@ -61,6 +61,8 @@ pub struct Written {
     #[serde(with = "json")]
     pub value: Value,
     pub at_ms: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
 }
 
 /// Its playback starts before the wave, and covers all upstream of the signal.
@@ -153,12 +155,21 @@ fn explain(name: &str, block: &Block, scene: &mut Scene, bench: &mut Bench) -> R
     }
 
     let mut room = UPDATES_MAX;
-    for (source, (writer, seq, index), batch::PackedUpdate { key, value, at_ms, .. }) in updates(block, scene) {
+    for (source, (writer, seq, index), batch::PackedUpdate { key, value, at_ms, revision, .. }) in updates(block, scene)
+    {
         match accounts.get_mut(&source) {
             Some(account) if room == 0 => account.left_out += 1,
             Some(account) => {
                 let writer = String::from_utf8_lossy(writer).into();
-                account.updates.push(Written { writer, seq, index, key, value, at_ms });
+                account.updates.push(Written {
+                    writer,
+                    seq,
+                    index,
+                    key,
+                    value,
+                    at_ms,
+                    revision: Some(revision).filter(|&it| it > 0),
+                });
                 room -= 1;
             }
             None => {}

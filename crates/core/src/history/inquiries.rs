@@ -1,5 +1,6 @@
 //! Clients' questions about the past. Each finds its checkpoint through the leader, and is then studied on this node.
 
+use super::aside::{Lister, SetAsideReport};
 use super::explain::{Explainer, Explanation, Search};
 use super::export::{Cursor, Page, Pager};
 use super::playback::{Playback, Scope};
@@ -41,18 +42,24 @@ pub enum Inquiry {
     /// The first page of an archive of the present alone.
     Backup,
     NextPage(Cursor),
+    /// The readings that these signals have set aside up to the present.
+    SetAside(Selection),
 }
 
 #[derive(Clone, Debug)]
 pub enum Finding {
     Explanation(Arc<Explanation>),
     Page(Page),
+    SetAside(SetAsideReport),
 }
 
 impl fmt::Display for Finding {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Explanation(it) => write!(out, "{} signals explain wave {}", it.signals.len(), it.wave),
+            Self::SetAside(it) => {
+                write!(out, "{} signals have set readings aside by wave {}", it.signals.len(), it.wave)
+            }
             Self::Page(page) => write!(out, "a page of {} bytes", page.bytes.len()),
         }
     }
@@ -100,6 +107,11 @@ enum Goal {
         last: Bookmark,
     },
     Page,
+    /// Without a wave, it waits to hear which is the present.
+    SetAside {
+        selection: Selection,
+        wave: Option<Wave>,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -202,6 +214,7 @@ impl Case {
             Inquiry::Export { after, to } => {
                 self.pursue(around, Goal::Seal { from: after.map_or(Since::Oldest, Since::Wave), to })
             }
+            Inquiry::SetAside(selection) => self.pursue(around, Goal::SetAside { selection, wave: None }),
             Inquiry::Backup => self.pursue(around, Goal::Seal { from: Since::TheEnd, to: None }),
             Inquiry::NextPage(Cursor { after, last }) => {
                 self.study(Subject::Export(Pager { ends: None, last }), after, last)
@@ -213,8 +226,8 @@ impl Case {
     fn pursue(&mut self, around: &mut Surroundings, goal: Goal) -> Step {
         (self.goal, self.study) = (goal, None);
         let question = match self.goal {
-            Goal::Date { .. } => Question::Fresh { sink: None },
-            Goal::Explain { wave, .. } => Question::Locate(wave - 1),
+            Goal::Date { .. } | Goal::SetAside { wave: None, .. } => Question::Fresh { sink: None },
+            Goal::Explain { wave, .. } | Goal::SetAside { wave: Some(wave), .. } => Question::Locate(wave - 1),
             Goal::Search { after, .. } => Question::Locate(after),
             Goal::Seal { to, .. } => Question::Seal(to),
             Goal::Export { from: Since::Wave(wave), .. } => Question::Locate(wave),
@@ -276,6 +289,16 @@ impl Case {
                 *after = bookmark.wave;
                 self.study(Subject::Search(search), bookmark.wave, through.max(bookmark.end))
             }
+            (Answer::Fresh { wave, .. }, Goal::SetAside { selection, .. }) => {
+                let goal = Goal::SetAside { selection: selection.clone(), wave: Some(wave.max(1)) };
+                self.pursue(around, goal)
+            }
+            (Answer::Located(bookmark), &mut Goal::SetAside { ref selection, wave: Some(wave) }) => {
+                let selection = selection.clone();
+                let lister =
+                    Lister { playback: playback(bookmark, Scope::Selected(selection.clone())), selection, wave };
+                self.study(Subject::SetAside(lister), bookmark.wave, wave.max(bookmark.end))
+            }
             (Answer::Fresh { wave, .. }, Goal::Seal { to, .. }) => {
                 (*to, self.seal_us) = (Some(wave), Some(around.cx.mono_us() + SEAL_AGAIN_US));
                 Ok(None)
@@ -311,6 +334,7 @@ impl Case {
                 }
                 Ok(Some(Finding::Explanation(explanation.into())))
             }
+            ((_, Yield::SetAside(report)), _) => Ok(Some(Finding::SetAside(report))),
             ((_, Yield::Page(page)), _) => Ok(Some(Finding::Page(page))),
             ((_, Yield::LastChange(Some(wave))), Goal::Search { signal, .. }) => {
                 self.pursue(around, Goal::Explain { signal: signal.clone(), wave })

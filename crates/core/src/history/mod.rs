@@ -4,6 +4,7 @@
 //! Blocks come off a [`reel`] on a node, or out of an [`Archive`] offline. A [`playback`] runs them.
 
 mod archive;
+mod aside;
 mod evaluator;
 pub(crate) mod examiner;
 mod explain;
@@ -19,6 +20,7 @@ mod what_if;
 pub(crate) mod withheld;
 
 pub use archive::{Archive, ArchiveError, Moment};
+pub use aside::{SetAsideBy, SetAsideReading, SetAsideReport};
 pub use examiner::Mismatch;
 pub use explain::{Account, Explanation, Steady, Written};
 pub use export::{Cursor, Page};

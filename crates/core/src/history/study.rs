@@ -1,5 +1,6 @@
 //! Works through old waves on a node, in jobs that are short enough for live cells to run in between.
 
+use super::aside::{Lister, SetAsideReport};
 use super::evaluator::Bench;
 use super::explain::{Explainer, Explanation, Search};
 use super::export::{Page, Pager};
@@ -25,6 +26,7 @@ pub enum Subject {
     Frames(Replay),
     Explain(Explainer),
     Search(Search),
+    SetAside(Lister),
     Export(Pager),
     /// Its job met blocks whose parcels must be fetched first.
     Waiting(Box<Subject>, Vec<Block>),
@@ -36,6 +38,7 @@ pub enum Yield {
     Frames(Vec<Frame>),
     Explanation(Explanation),
     LastChange(Option<Wave>),
+    SetAside(SetAsideReport),
     Page(Page),
 }
 
@@ -98,6 +101,7 @@ impl Subject {
         match self {
             Self::Frames(Replay { playback, .. })
             | Self::Explain(Explainer { playback, .. })
+            | Self::SetAside(Lister { playback, .. })
             | Self::Search(Search { playback, .. }) => playback.is_hungry(),
             Self::Export(_) | Self::Waiting(..) => true,
         }
@@ -118,6 +122,9 @@ impl Stint {
             }
             Subject::Search(search) => {
                 search.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::LastChange))
+            }
+            Subject::SetAside(lister) => {
+                lister.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::SetAside))
             }
             Subject::Waiting(..) => Ok(Yield::Nothing),
             Subject::Export(pager) => Ok(Yield::Page(pager.run(&blocks, &self.quarantines))),

@@ -1,8 +1,10 @@
-//! `GET /v1/explain`, `/v1/export` and `/v1/backup`.
+//! `GET /v1/explain`, `/v1/set-aside`, `/v1/export` and `/v1/backup`.
 
 use super::{ApiResult, json_response, to_json};
 use crate::Handle;
+use crate::access::Caller;
 use crate::serving::{aside_if, in_time};
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
@@ -42,6 +44,22 @@ pub async fn explain(State(handle): State<Handle>, query: Result<Query<ExplainQu
         unreachable!("the node answers each inquiry in kind")
     };
     Ok(json_response(aside_if(true, move || to_json(&explanation)).await))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SetAsideQuery {
+    signals: Option<String>,
+}
+
+pub async fn set_aside(
+    State(handle): State<Handle>,
+    Extension(caller): Extension<Caller>,
+    query: Result<Query<SetAsideQuery>, QueryRejection>,
+) -> ApiResult {
+    let patterns = query?.signals.as_deref().unwrap_or("*").split(',').map(str::to_owned).collect();
+    let report = crate::aside::list(&handle, &caller, patterns).await?;
+    Ok(json_response(aside_if(true, move || to_json(&report)).await))
 }
 
 pub async fn export(State(handle): State<Handle>, query: Result<Query<ExportQuery>, QueryRejection>) -> ApiResult {

@@ -45,6 +45,7 @@ fn router(handle: Handle) -> Router {
         .route("/v1/graph", Role::ReadAll, get(graph::show))
         .route("/v1/graph", Role::Admin, post(graph::change))
         .route("/v1/explain", Role::ReadAll, get(history::explain))
+        .route("/v1/set-aside", Role::AnyToken, get(history::set_aside))
         .route("/v1/export", Role::Admin, get(history::export))
         .route("/v1/backup", Role::Admin, get(history::backup))
         .route("/v1/drain", Role::Admin, post(admin::drain))

@@ -210,9 +210,20 @@ impl Auditor<'_> {
     fn written(&self, batches: &[Place]) -> Vec<(SignalId, Written)> {
         let mut written = vec![];
         for place @ &Place { index, writer, seq, .. } in batches {
-            for Update { source, key, value, at_ms, .. } in self.updates(place).into_iter().flatten() {
+            for Update { source, key, value, at_ms, revision } in self.updates(place).into_iter().flatten() {
                 let writer = format!("c{}", self.ledger.writers[writer].client);
-                written.push((source, Written { writer, seq: seq as u64, index, key, value, at_ms }));
+                written.push((
+                    source,
+                    Written {
+                        writer,
+                        seq: seq as u64,
+                        index,
+                        key,
+                        value,
+                        at_ms,
+                        revision: Some(revision).filter(|&it| it > 0),
+                    },
+                ));
             }
         }
         written

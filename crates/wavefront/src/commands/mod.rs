@@ -2,6 +2,7 @@
 
 mod apply;
 mod archive;
+mod aside;
 mod bench;
 mod demo;
 mod drain;
@@ -57,6 +58,8 @@ enum Command {
     Keys(keys::Args),
     /// Show why a signal changed, down to the updates and their writers
     Explain(explain::Args),
+    /// List the readings that were saved but do not count, each with the cause
+    SetAside(aside::Args),
     /// Run past waves again: check the cluster's outputs, or see what another graph would have done
     Replay(replay::Args),
     /// Save past waves in a file, to explain and replay them without the cluster
@@ -90,6 +93,7 @@ impl Cli {
             Command::Apply(args) => apply::run(args, app),
             Command::Keys(args) => keys::run(args),
             Command::Explain(args) => explain::run(args, app),
+            Command::SetAside(args) => aside::run(args),
             Command::Replay(args) => replay::run(args, app),
             Command::Export(args) => archive::export(args),
             Command::Backup(args) => archive::backup(args),

@@ -1,0 +1,66 @@
+//! The readings that signals have set aside. They are part of the signals' states, so a playback finds them.
+
+use super::json;
+use super::playback::{Bench, Playback, Scene};
+use crate::log::block::Block;
+use crate::{Selection, Wave};
+use serde::{Deserialize, Serialize};
+use wavefront_graph::{Aside, Cause, SetAside, SignalId, Value};
+
+/// Its serde form is the JSON that clients get.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SetAsideReport {
+    pub wave: Wave,
+    /// Only those that have set some reading aside.
+    pub signals: Vec<SetAsideBy>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SetAsideBy {
+    pub name: String,
+    /// Of all time.
+    pub count: u64,
+    /// The latest, oldest first.
+    pub readings: Vec<SetAsideReading>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SetAsideReading {
+    pub wave: Wave,
+    pub key: u64,
+    pub at_ms: u64,
+    #[serde(with = "json")]
+    pub value: Value,
+    pub cause: Cause,
+}
+
+/// Its playback starts before the wave, and covers the selection.
+pub struct Lister {
+    pub playback: Playback,
+    pub selection: Selection,
+    pub wave: Wave,
+}
+
+impl Lister {
+    pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Option<SetAsideReport>, String> {
+        self.playback.feed(blocks)?;
+        while bench.has_time()
+            && let Some((block, scene)) = self.playback.advance()?
+        {
+            scene.evaluator.step(&block, bench, |_| {});
+            if block.wave >= self.wave {
+                let signals = self.selection.on(&scene.program).signals;
+                let signals = signals.iter().filter_map(|&signal| set_aside_by(signal, scene)).collect();
+                return Ok(Some(SetAsideReport { wave: block.wave, signals }));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn set_aside_by(signal: SignalId, scene: &Scene) -> Option<SetAsideBy> {
+    let SetAside { count, readings } = scene.evaluator.set_aside(signal)?.clone();
+    let reading = |Aside { wave, key, at_ms, value, cause }| SetAsideReading { wave, key, at_ms, value, cause };
+    let name = scene.program.graph().name(signal).to_owned();
+    Some(SetAsideBy { name, count, readings: readings.into_iter().map(reading).collect() })
+}

@@ -1,0 +1,49 @@
+//! `wavefront set-aside`.
+
+use super::target::Target;
+use anyhow::Result;
+use std::fmt::Write as _;
+use std::io::{self, Write};
+use std::process::ExitCode;
+use wavefront_core::history::{SetAsideBy, SetAsideReading, SetAsideReport};
+use wavefront_graph::Cause;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Signals' names, in which * stands for any text
+    #[arg(default_value = "*")]
+    patterns: Vec<String>,
+    /// Print it as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(Args { patterns, json, target }: Args) -> Result<ExitCode> {
+    let (node, _) = target.find()?;
+    let report: SetAsideReport = node.answer(node.get("set-aside").query("signals", patterns.join(",")).call())?;
+    let text = if json { serde_json::to_string(&report)? + "\n" } else { table(&report)? };
+    super::print::finish(io::stdout().write_all(text.as_bytes()))
+}
+
+fn table(SetAsideReport { wave, signals }: &SetAsideReport) -> Result<String> {
+    let mut out = String::new();
+    if signals.is_empty() {
+        writeln!(out, "no reading was set aside up to wave {wave}")?;
+    }
+    for SetAsideBy { name, count, readings } in signals {
+        let shown = (readings.len() as u64 != *count).then(|| format!(", of which the last {}", readings.len()));
+        writeln!(out, "{name}: {count} set aside{}", shown.unwrap_or_default())?;
+        for SetAsideReading { wave, key, at_ms, value, cause } in readings {
+            let time = i64::try_from(*at_ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+            let time = time.map_or_else(|| format!("at_ms {at_ms}"), |time| time.to_string());
+            let cause = match cause {
+                Cause::TooFarAhead => "further ahead than the source takes",
+                Cause::Forgotten => "older than what is remembered",
+            };
+            writeln!(out, "  {value} at {time} (key {key}, wave {wave}): {cause}")?;
+        }
+    }
+    Ok(out)
+}
