@@ -155,6 +155,14 @@ impl Memory {
         self.rare.as_ref().map(|rare| &rare.aside)
     }
 
+    /// The remembered and the held values of a `Custom` type. Those that were set aside stay as they were sent.
+    pub fn texts_mut(&mut self) -> impl Iterator<Item = &mut Value> {
+        let rare = self.rare.as_deref_mut().into_iter().flat_map(|Rare { high, held, .. }| {
+            high.values_mut().flat_map(Series::texts_mut).chain(held.values_mut().flatten().map(|(value, _)| value))
+        });
+        self.low.iter_mut().flat_map(Series::texts_mut).chain(rare)
+    }
+
     /// Every remembered reading, as if it were new.
     pub fn recall(&self) -> impl Iterator<Item = Change<Value>> {
         let high = self.rare.iter().flat_map(|rare| &rare.high).map(|(&key, series)| (key, series));

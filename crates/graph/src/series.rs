@@ -145,6 +145,11 @@ impl Series {
         }
     }
 
+    /// Those that are neither numbers nor bools.
+    pub fn texts_mut(&mut self) -> impl Iterator<Item = &mut Value> {
+        self.rare.iter_mut().flat_map(|rare| rare.texts.values_mut())
+    }
+
     /// Notes that there were entries before this time.
     #[inline]
     pub fn forget_before(&mut self, time: u64) {

@@ -80,7 +80,7 @@ impl Atlas {
         self.used.into_iter().map(|(key, (rules, _))| (key, rules)).collect()
     }
 
-    fn find(&mut self, name: &str) -> Result<TimeZone> {
+    fn find(&mut self, name: &str) -> Result<(TimeZone, u32)> {
         let key = name.to_ascii_lowercase();
         if !self.used.contains_key(&key) {
             let unknown = || Error::new(format!("unknown time zone {name:?}: use a name like \"Europe/Oslo\""));
@@ -91,7 +91,7 @@ impl Atlas {
         }
         let (rules, zone) = &self.used[&key];
         self.updates = self.updates.wrapping_add(rules.updates);
-        Ok(zone.clone())
+        Ok((zone.clone(), rules.updates))
     }
 
     fn choose(&self, key: &str) -> Option<Rules> {
@@ -112,7 +112,8 @@ impl Atlas {
     }
 }
 
-/// From the graph whose params are being read, or else from the bundled database.
-pub(crate) fn find(name: &str) -> Result<TimeZone> {
+/// From the graph whose params are being read, or else from the bundled database. Also gives how often the graph has
+/// updated its rules.
+pub(crate) fn find(name: &str) -> Result<(TimeZone, u32)> {
     OPEN.with_borrow_mut(|open| open.as_mut().unwrap_or(&mut Atlas::default()).find(name))
 }

@@ -24,6 +24,7 @@ use marks::Marks;
 use rustc_hash::FxBuildHasher;
 pub use save::{SignalState, Unsaved};
 use source::Source;
+pub(crate) use source::convert_readings;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};

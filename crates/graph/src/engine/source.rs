@@ -308,6 +308,20 @@ impl Source {
     }
 }
 
+/// A saved source, with each reading in it converted to another `Custom` type.
+pub(crate) fn convert_readings(bytes: &[u8], convert: impl Fn(&Value) -> Result<Value>) -> Result<Vec<u8>> {
+    let (_, rest): (Head, _) = postcard::take_from_bytes(bytes)?;
+    let mut converted = bytes[..bytes.len() - rest.len()].to_vec();
+    if !rest.is_empty() {
+        let mut tail: Tail<Memory> = postcard::from_bytes(rest)?;
+        for value in tail.memory.iter_mut().flat_map(Memory::texts_mut) {
+            *value = convert(value)?;
+        }
+        append(&mut converted, &tail)?;
+    }
+    Ok(converted)
+}
+
 #[inline]
 fn flat_entry<T>(flat: &mut [T; FLAT_KEYS], key: u64) -> Option<&mut T> {
     flat.get_mut(usize::try_from(key).ok()?)

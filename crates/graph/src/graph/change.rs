@@ -1,7 +1,8 @@
 //! What it takes to go from one graph to another. Signals are matched by name.
 
 use super::Setup;
-use crate::{Graph, GraphError, SignalId, SignalState, Value};
+use crate::engine::convert_readings;
+use crate::{Error, Graph, GraphError, SignalId, SignalState, Value};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -66,13 +67,9 @@ impl Graph {
 
     /// A value of the signal that this one `was`, in this one's type.
     pub fn carry_value(&self, id: SignalId, old: &Graph, was: SignalId, value: Value) -> Result<Value, GraphError> {
-        let value_type = self.value_type(id);
-        let conversion = self.kinds.conversion(old.value_type(was), value_type).filter(|_| !value.is_error());
+        let conversion = self.kinds.conversion(old.value_type(was), self.value_type(id)).filter(|_| !value.is_error());
         let Some(convert) = conversion else { return Ok(value) };
-        convert(&value).map_err(|error| {
-            let problem = format!("the migration to type {} failed: {error}", value_type.name());
-            GraphError::about(self.role(id), self.name(id), problem)
-        })
+        convert(&value).map_err(|error| self.failed_conversion(id, &error))
     }
 
     /// As [`carry_value`](Self::carry_value), for all values in a saved state.
@@ -83,7 +80,18 @@ impl Graph {
         was: SignalId,
         state: SignalState,
     ) -> Result<SignalState, GraphError> {
-        Ok(SignalState { value: self.carry_value(id, old, was, state.value)?, ..state })
+        let SignalState { value, mut state, trail } = state;
+        if let Some(convert) = self.kinds.conversion(old.value_type(was), self.value_type(id))
+            && self.is_source(id)
+        {
+            state = convert_readings(&state, &**convert).map_err(|error| self.failed_conversion(id, &error))?;
+        }
+        Ok(SignalState { value: self.carry_value(id, old, was, value)?, state, trail })
+    }
+
+    fn failed_conversion(&self, id: SignalId, error: &Error) -> GraphError {
+        let problem = format!("the migration to type {} failed: {error}", self.value_type(id).name());
+        GraphError::about(self.role(id), self.name(id), problem)
     }
 
     fn input_names(&self, id: SignalId) -> impl Iterator<Item = &str> {

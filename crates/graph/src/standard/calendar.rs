@@ -12,9 +12,14 @@ pub(super) const MINUTE_MS: u64 = 60_000;
 /// A time zone by its IANA name, such as `Europe/Oslo`. Only in params does it have the rules that all nodes agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub struct Zone(TimeZone);
+pub struct Zone(TimeZone, u32);
 
 impl Zone {
+    /// How often the graph has taken newer rules for it.
+    pub(super) fn updates(&self) -> u32 {
+        self.1
+    }
+
     pub fn local_time(&self, time_ms: u64) -> Result<DateTime> {
         Ok(self.0.to_datetime(Timestamp::from_millisecond(time_ms.try_into()?)?))
     }
@@ -65,7 +70,7 @@ impl FromStr for Zone {
     type Err = Error;
 
     fn from_str(name: &str) -> Result<Self> {
-        crate::zones::find(name).map(Self)
+        crate::zones::find(name).map(|(zone, updates)| Self(zone, updates))
     }
 }
 

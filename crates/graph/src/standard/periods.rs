@@ -23,6 +23,12 @@ impl PeriodParams {
     fn end_of(&self, time_ms: u64) -> Result<u64> {
         self.zone.end_of(self.period, time_ms)
     }
+
+    /// When an open period ends, which moves if the zone has got new rules since the updates that were `seen`.
+    fn follow_rules(&self, seen: &mut u32, (start_ms, end_ms): (u64, u64)) -> Result<u64> {
+        let is_moved = std::mem::replace(seen, self.zone.updates()) < self.zone.updates() && start_ms < end_ms;
+        if is_moved { self.end_of(start_ms.midpoint(end_ms)) } else { Ok(end_ms) }
+    }
 }
 
 /// How much a running total grew from `start_ms` up to, but not including, `end_ms`.
@@ -107,6 +113,7 @@ pub struct SoFar<N: Number = i64> {
     end_ms: u64,
     /// By their end.
     others: BTreeMap<u64, N::Sum>,
+    zone_updates: u32,
 }
 
 impl<N: Number> Reactor for SoFar<N> {
@@ -120,6 +127,7 @@ impl<N: Number> Reactor for SoFar<N> {
         if self.start_ms == 0 && self.end_ms > 0 && !wave.has_old_rules() {
             self.start_ms = calendar.start_of(self.end_ms - 1)?.min(now_ms);
         }
+        self.end_ms = calendar.follow_rules(&mut self.zone_updates, (self.start_ms, self.end_ms))?;
         if !(self.start_ms..self.end_ms).contains(&now_ms) {
             self.others.insert(self.end_ms, std::mem::take(&mut self.amount));
             (self.start_ms, self.end_ms) = (calendar.start_of(now_ms)?, calendar.end_of(now_ms)?);
@@ -168,6 +176,7 @@ pub struct Close<N: Number = i64> {
     /// The periods before this time are forgotten.
     first_ms: u64,
     aside: SetAside,
+    zone_updates: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -194,6 +203,12 @@ where
         }
         let (calendar, now_ms) = (wave.params(), wave.clock_ms());
         let mut next = self.next.map_or_else(|| calendar.end_of(now_ms).map(|end_ms| (now_ms, end_ms)), Ok)?;
+        let end_ms = calendar.follow_rules(&mut self.zone_updates, self.next.unwrap_or_default())?;
+        if self.next.is_some() && end_ms != next.1 {
+            let open = self.amounts.front_mut().filter(|(old_ms, _)| *old_ms == next.1);
+            open.into_iter().for_each(|(old_ms, _)| *old_ms = end_ms);
+            next.1 = end_ms;
+        }
         let (dated, undated) = self.growth.follow(&total);
         if undated != N::Sum::default() {
             self.add(now_ms.max(self.first_ms), &undated, &mut next, calendar)?;

@@ -84,7 +84,11 @@ impl Rig {
     pub fn switch_to(&mut self, new: Arc<Graph>) -> &mut Self {
         let (old, mut saved) = (self.engine.graph(), BTreeMap::from_iter(self.engine.save()));
         let all: Vec<_> = new.ids().collect();
-        self.engine = Engine::new(new.clone(), &all, &mut |id| saved.remove(&new.predecessor(id, old)?)).unwrap();
+        let mut carry = |id| {
+            let was = new.predecessor(id, old)?;
+            Some(new.carry_state(id, old, was, saved.remove(&was)?).unwrap())
+        };
+        self.engine = Engine::new(new.clone(), &all, &mut carry).unwrap();
         self
     }
 

@@ -25,6 +25,9 @@ impl Oracle {
             |id| graph.predecessor(id, &old.graph).is_some_and(|was| old.graph.kind(was) == graph.kind(id));
         for id in graph.ids() {
             let was = graph.predecessor(id, &old.graph);
+            if was.is_some_and(|was| graph.converts(id, &old.graph, was)) {
+                return Err(format!("the oracle cannot follow the migration of the type of {:?}", graph.name(id)));
+            }
             fresh.extend(was.is_none().then_some(id));
             if graph.is_source(id) {
                 let Some(was) = was else { continue };
