@@ -48,7 +48,8 @@ def graph(version: int) -> Json:
     sources += [
         {"name": name} for name in ("in/pulse", "in/huge", "in/poison", "in/toil", "in/bulk", "brief/meter", "zero")
     ]
-    sources += [{"name": f"{series}/meter"} for series in IMPORTED]
+    # In a wide graph the default is less than the three days of an export.
+    sources += [{"name": f"{series}/meter", "remember": 100} for series in IMPORTED]
     reactors: list[Json] = []
 
     def add(name: str, kind: str, inputs: list[str], **params: object) -> str:

@@ -62,6 +62,25 @@ impl From<Merge> for graph::Merge {
     }
 }
 
+impl From<graph::Cause> for Cause {
+    fn from(cause: graph::Cause) -> Self {
+        match cause {
+            graph::Cause::Forgotten => Self::Forgotten,
+            graph::Cause::TooFarAhead => Self::TooFarAhead,
+        }
+    }
+}
+
+impl From<&SetAsideReading> for graph::Aside {
+    fn from(reading @ &SetAsideReading { wave, key, at_ms, .. }: &SetAsideReading) -> Self {
+        let cause = match reading.cause() {
+            Cause::Forgotten => graph::Cause::Forgotten,
+            Cause::TooFarAhead => graph::Cause::TooFarAhead,
+        };
+        Self { wave, key, at_ms, value: (&reading.value.clone().unwrap_or_default()).into(), cause }
+    }
+}
+
 impl Updates {
     /// Starts a column only when an update needs it.
     #[inline(always)]

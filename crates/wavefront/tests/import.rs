@@ -36,7 +36,10 @@ impl Site {
     }
 
     fn with(nodes: usize, settings: &[&str]) -> Self {
-        let graph = serde_json::from_str(include_str!("data/readings.json")).unwrap();
+        Self::of(serde_json::from_str(include_str!("data/readings.json")).unwrap(), nodes, settings)
+    }
+
+    fn of(graph: Value, nodes: usize, settings: &[&str]) -> Self {
         let cluster = Cluster::of(WAVEFRONT.into(), nodes, Some(&graph), settings);
         Self { shell: Shell::of(&cluster), cluster }
     }
@@ -219,6 +222,104 @@ fn export(quarters: std::ops::Range<u64>) -> String {
     let row = |key, quarter| format!("tx/17,{key},{},{}\n", 10 * quarter + key, 1_609_459_200_000 + quarter * 900_000);
     let rows = (1..=10).flat_map(|key| quarters.clone().map(move |quarter| row(key, quarter)));
     "source,key,value,at_ms\n".to_owned() + &rows.collect::<String>()
+}
+
+#[test]
+fn exports_that_overlap_or_are_renamed_count_once() {
+    let site = Site::start(1);
+    // The second shares one reading of each meter with the first.
+    for (file, quarters) in [("a", 30..330), ("b", 329..340), ("b", 0..38), ("copy", 30..330), ("a", 100..400)] {
+        site.save(file, export(quarters)).ok(&format!("import {file}"));
+    }
+    site.assert_counted(4000);
+    let said = site.save("joined", export(400..402) + &export(401..403)).ok("import joined");
+    assert!(said.ends_with("; repeated or revised by another row: 10\n"), "{said}");
+    site.assert_counted(4030);
+}
+
+#[test]
+fn an_edited_file_revises_its_readings_and_an_unchanged_one_undoes_no_correction() {
+    let site = Site::start(1);
+    let file =
+        |second: u32| format!("source,time,value\ntx/17,2021-01-05 12:00Z,500\ntx/17,2021-01-05 12:30Z,{second}");
+    for second in [400, 420, 400] {
+        site.save("a.csv", file(second)).ok("import a.csv");
+        assert_eq!((&site.values()["energy"], &site.values()["readings"]), (&json!(500 + second), &json!(2)));
+    }
+    for (command, energy) in [
+        ("write tx/17 7 --at 2021-01-05T12:30:00Z", 507),
+        ("import a.csv", 507),
+        ("import a.csv --all-new", 900),
+        ("write tx/17 8 --at 2021-01-05T12:30:00Z --revision 1", 508),
+        ("import a.csv --all-new", 508),
+    ] {
+        site.shell.ok(command);
+        assert_eq!(site.values()["energy"], energy, "{command}");
+    }
+}
+
+#[test]
+fn nem12_files_revise_each_other_in_either_order_and_may_be_zipped() {
+    let nem12 = |values: &str, updated: &str| {
+        format!("100,NEM12,{updated},A,B\n200,N1,E1,1,E1,N1,S1,kWh,720,\n300,20210105,{values},,,{updated},\n900\n")
+    };
+    let mut zipped = zip::ZipWriter::new(std::io::Cursor::new(Vec::new()));
+    zipped.start_file("actual.csv", zip::write::SimpleFileOptions::default()).unwrap();
+    zipped.write_all(nem12("1.5,.42,A", "202101080900").as_bytes()).unwrap();
+    let zipped = zipped.finish().unwrap().into_inner();
+    for order in [["estimate", "actual.zip"], ["actual.zip", "estimate"]] {
+        let site = Site::start(1);
+        site.save("estimate", nem12("1.5,9,E52", "202101060900"));
+        site.save("actual.zip", &zipped);
+        order.iter().for_each(|file| _ = site.shell.ok(&format!("import {file} --source tx/17 --unit Wh")));
+        assert_eq!((&site.values()["energy"], &site.values()["readings"]), (&json!(1920), &json!(2)));
+    }
+}
+
+#[test]
+fn a_file_is_billed_at_the_prices_of_its_times_and_played_for_its_peak() {
+    let site = Site::of(
+        json!({"sources": [{"name": "price"}, {"name": "a"}, {"name": "b"}], "reactors": [
+            {"name": "bill", "kind": "bill", "inputs": ["price", "a"]},
+            {"name": "load", "kind": "sum", "inputs": ["a", "b"]},
+            {"name": "peak", "kind": "peak", "inputs": ["load"]}]}),
+        1,
+        &[],
+    );
+    let day = "source,time,value\na,2021-01-05 18:30,1\nprice,2021-01-05 02:00,10\n\
+               a,2021-01-05 02:30,5\nprice,2021-01-05 18:00,40";
+    site.save("day.csv", day).ok("import day.csv --time-zone UTC");
+    assert_eq!(site.values()["bill"], 90);
+    // A wave that mixed two times would show 170.
+    let loads = "time,a,b\n2021-01-06,10,80\n2021-01-07,90,20\n2021-01-08,1,1";
+    site.save("loads.csv", loads).ok("import loads.csv --time-zone UTC --play");
+    assert_eq!((&site.values()["peak"], &site.values()["load"]), (&json!(110), &json!(2)));
+}
+
+#[test]
+fn an_import_fails_if_a_row_is_set_aside_and_sends_it_again_the_next_time() {
+    let graph = |remember: u32| {
+        json!({"sources": [{"name": "tx/17", "merge": "sum_by_key", "remember": remember}, {"name": "other"}],
+               "reactors": [{"name": "energy", "kind": "total", "inputs": ["tx/17"]},
+                            {"name": "readings", "kind": "count", "inputs": ["tx/17"]}]})
+    };
+    let mut site = Site::of(graph(20), 3, &[]);
+    // What was set aside of other writers is no concern of an import.
+    site.shell.ok("write other 1 --at 2199-01-01T00:00:00Z");
+    site.save("a.csv", export(0..50)).ok("import a.csv");
+    site.shell.ok("import a.csv");
+    let leader = site.cluster.leader();
+    site.cluster.kill(leader);
+    site.save("old.csv", export(0..1) + &export(50..51)).fails("import old.csv", "10 rows were set aside");
+    site.assert_counted(510);
+    site.shell.fails("import old.csv", "line 2: older than");
+
+    let ahead = "source,time,value\nother,2198-01-01 00:00Z,5";
+    site.save("ahead.csv", ahead).fails("import ahead.csv", "line 2: further ahead");
+    let mut patient = graph(20);
+    patient["sources"][1]["ahead_ms"] = json!(200 * 365 * 86_400_000_u64);
+    site.save("patient.json", patient.to_string()).ok("apply patient.json");
+    assert!(site.shell.ok("import ahead.csv").starts_with("imported 1 of 1 rows"));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use super::link::interpret;
 use super::{Client, Error};
 use crate::logic::Answer;
 use tonic::{Response, Status};
-use wavefront_graph::{Merge, SignalId};
+use wavefront_graph::{Merge, SetAside, SignalId};
 use wavefront_proto::{self as proto, ResolveRequest, WriteRequest};
 
 /// A signal of the graph in force.
@@ -36,6 +36,18 @@ impl Client {
             value_type: signal.r#type,
         };
         Ok((found.signals.into_iter().map(describe).collect(), found.graph))
+    }
+
+    /// The readings that matching signals have set aside, by the signal's name, and the wave up to which that holds.
+    /// It is as fresh as a [read](Self::read).
+    pub async fn set_aside(&self, patterns: &[&str]) -> Result<(Vec<(String, SetAside)>, u64), Error> {
+        let request = || proto::ListSetAsideRequest { patterns: patterns.iter().map(ToString::to_string).collect() };
+        let found =
+            self.cluster.call_large(|mut stub: Stub| async move { stub.list_set_aside(request()).await }).await?;
+        let unpack = |proto::SetAsideBy { name, count, readings }| {
+            (name, SetAside { count, readings: readings.iter().map(Into::into).collect() })
+        };
+        Ok((found.signals.into_iter().map(unpack).collect(), found.wave))
     }
 
     /// The `seq` after the last one saved under this writer's name, or 1 for a new name. A batch that an earlier

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use tonic::metadata::MetadataValue;
 use tonic::server::NamedService;
 use tonic::{Code, Request, Response, Status, Streaming};
+use wavefront_core::history::{SetAsideBy, SetAsideReading};
 use wavefront_core::{Command, Refusal};
 use wavefront_proto::wavefront_server::{Wavefront, WavefrontServer};
 use wavefront_proto::{self as proto, RefusalCode};
@@ -34,6 +35,7 @@ const METHODS: &[(&str, Role)] = &[
     ("DropSink", Role::ReadSome),
     ("ListNodes", Role::AnyToken),
     ("GetGraph", Role::ReadAll),
+    ("ListSetAside", Role::AnyToken),
 ];
 
 pub fn add_routes(routes: Routes, handle: Handle) -> Routes {
@@ -109,6 +111,21 @@ impl Wavefront for Service {
         let program = self.handle.fresh_program().await.map_err(status)?;
         let encode = move || proto::EncodedGraph { graph: program.graph_id(), encoded: program.graph().encode() };
         Ok(Response::new(aside_if(true, encode).await))
+    }
+
+    async fn list_set_aside(&self, request: Request<proto::ListSetAsideRequest>) -> Reply<proto::SetAsideReport> {
+        let (caller, request) = open(request);
+        let report = crate::aside::list(&self.handle, &caller, request.patterns).await.map_err(status)?;
+        let reading = |SetAsideReading { wave, key, at_ms, value, cause }| {
+            let (value, cause) = (Some((&value).into()), proto::Cause::from(cause).into());
+            proto::SetAsideReading { wave, key, at_ms, value, cause }
+        };
+        let signals = report.signals.into_iter().map(|SetAsideBy { name, count, readings }| proto::SetAsideBy {
+            name,
+            count,
+            readings: readings.into_iter().map(reading).collect(),
+        });
+        Ok(Response::new(proto::SetAsideReport { wave: report.wave, signals: signals.collect() }))
     }
 }
 

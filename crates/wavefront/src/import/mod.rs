@@ -2,6 +2,7 @@
 //!
 //! A `table` or a `nem12` file is read into a `Draft`, which checks the rows against each other and puts them in order.
 
+mod aside;
 mod folds;
 mod header;
 mod marks;

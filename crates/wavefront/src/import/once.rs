@@ -11,6 +11,7 @@
 //! *edition* of its name, and the cluster works out what is new.
 
 use super::Sheet;
+use super::aside::Listing;
 use super::marks::Marks;
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream};
@@ -24,6 +25,8 @@ use xxhash_rust::xxh3::xxh3_128;
 /// Lowering this would make unfinished imports look edited.
 const BATCH_ROWS_MAX: usize = 8192;
 const BATCHES_PER_WRITER: u64 = BATCHES_IN_FLIGHT_MAX as u64;
+/// The writer whose next `seq` is the latest edition's number.
+const EDITIONS: &str = "editions";
 
 pub struct Import<'a> {
     pub client: &'a Client,
@@ -46,6 +49,22 @@ pub struct Tally {
     pub earlier: usize,
     /// Of the last new batch.
     pub wave: Option<u64>,
+    /// The wave and the rows of each batch, new or not.
+    batches: Vec<(u64, Range<usize>)>,
+}
+
+impl Tally {
+    fn rows(&self) -> usize {
+        self.new + self.earlier
+    }
+
+    fn add(&mut self, rows: usize, Receipt { wave, .. }: Receipt, is_new: bool) {
+        self.batches.push((wave, self.rows()..self.rows() + rows));
+        match is_new {
+            true => (self.new, self.wave) = (self.new + rows, Some(wave)),
+            false => self.earlier += rows,
+        }
+    }
 }
 
 enum Outcome {
@@ -57,10 +76,23 @@ enum Outcome {
 impl Import<'_> {
     /// Calls `progress` with the number of rows that are saved.
     pub async fn run(&self, mut progress: impl FnMut(usize)) -> Result<Tally> {
-        if self.sheet.all_have_identity() {
-            return self.send_as_edition(&mut progress).await;
-        }
-        match self.send("", Some(Marks::of(self)), &mut progress).await? {
+        let before = Listing::now(self.client, self.sheet).await?;
+        let (tally, edition) = match self.sheet.all_have_identity() {
+            true => self.send_as_edition(&mut progress).await.map(|(tally, edition)| (tally, Some(edition)))?,
+            false => (self.send_unchanged(&mut progress).await?, None),
+        };
+        let after = Listing::now(self.client, self.sheet).await?;
+        let Some(complaint) = after.complaint(&before, self.sheet, &tally.batches) else { return Ok(tally) };
+        let Some(edition) = edition else {
+            bail!("{complaint}\nTo send those rows again, put them in a file of their own.");
+        };
+        // Otherwise the next run would find every batch saved, and send nothing.
+        self.end_edition(edition).await?;
+        bail!("{complaint}\nThe next run sends them again.")
+    }
+
+    async fn send_unchanged(&self, progress: &mut impl FnMut(usize)) -> Result<Tally> {
+        match self.send("", Some(Marks::of(self)), progress).await? {
             Outcome::Saved(tally) => Ok(tally),
             Outcome::Changed(rows) => bail!(
                 "{} differ from those that were imported as {:?}, so the import stops before them.\n\
@@ -73,20 +105,24 @@ impl Import<'_> {
     }
 
     /// Only the latest edition is compared, since a file that goes back to an earlier one must undo what came between.
-    async fn send_as_edition(&self, progress: &mut impl FnMut(usize)) -> Result<Tally> {
-        let counter = self.writer("editions");
+    async fn send_as_edition(&self, progress: &mut impl FnMut(usize)) -> Result<(Tally, u64)> {
+        let counter = self.writer(EDITIONS);
         let mut is_outdated = self.is_all_new;
         let mut edition = self.client.next_seq(&counter).await?;
         loop {
             if is_outdated {
-                self.client.named_writer(&counter, edition).write(Batch::new()).await?;
+                self.end_edition(edition).await?;
                 edition = self.client.next_seq(&counter).await?;
             }
             match self.send(&format!("edition-{edition}/"), None, progress).await? {
-                Outcome::Saved(tally) => return Ok(tally),
+                Outcome::Saved(tally) => return Ok((tally, edition)),
                 Outcome::Changed(_) => is_outdated = true,
             }
         }
+    }
+
+    async fn end_edition(&self, edition: u64) -> Result<Receipt, Error> {
+        self.client.named_writer(&self.writer(EDITIONS), edition).write(Batch::new()).await
     }
 
     async fn send(
@@ -99,10 +135,10 @@ impl Import<'_> {
         for part in 0.. {
             let writer = self.writer(&format!("{series}{part}"));
             let mut first_new_seq = self.client.next_seq(&writer).await?;
-            let (batches, rows) = self.recognise(&writer, first_new_seq, tally.new + tally.earlier).await;
-            tally.earlier += rows;
-            for seq in batches + 1..=BATCHES_PER_WRITER {
-                let start = tally.new + tally.earlier;
+            let known = self.recognise(&writer, first_new_seq, tally.rows()).await;
+            known.iter().for_each(|&(rows, receipt)| tally.add(rows, receipt, false));
+            for seq in known.len() as u64 + 1..=BATCHES_PER_WRITER {
+                let start = tally.rows();
                 progress(start);
                 if start == all {
                     return Ok(Outcome::Saved(tally));
@@ -118,8 +154,7 @@ impl Import<'_> {
                     }
                 }
                 match self.save(&writer, seq, seq < first_new_seq, start).await? {
-                    Some((rows, _)) if seq < first_new_seq => tally.earlier += rows,
-                    Some((rows, receipt)) => (tally.new, tally.wave) = (tally.new + rows, Some(receipt.wave)),
+                    Some((rows, receipt)) => tally.add(rows, receipt, seq >= first_new_seq),
                     None => return Ok(Outcome::Changed(start..all.min(start + BATCH_ROWS_MAX))),
                 }
             }
@@ -144,18 +179,18 @@ impl Import<'_> {
     }
 
     /// Under a number that is taken nothing can be saved, so all that this run would send can be compared at once.
-    /// Returns how many batches and rows are as they were.
-    async fn recognise(&self, writer: &str, first_new_seq: u64, start: usize) -> (u64, usize) {
+    /// Returns the size and the receipt of each batch up to the first that differs.
+    async fn recognise(&self, writer: &str, first_new_seq: u64, start: usize) -> Vec<(usize, Receipt)> {
         let batches = (1..first_new_seq).scan(start, |start, seq| {
             let rows = *start..*start + self.sizes(*start).first()?;
             *start = rows.end;
             Some((seq, rows))
         });
         let compare = async |(seq, rows): (u64, Range<usize>)| {
-            self.write(writer, seq, rows.clone()).await.map(|_| (seq, rows.end - start))
+            self.write(writer, seq, rows.clone()).await.map(|receipt| (rows.len(), receipt))
         };
         let outcomes: Vec<_> = stream::iter(batches).map(compare).buffered(BATCHES_IN_FLIGHT_MAX).collect().await;
-        outcomes.into_iter().map_while(Result::ok).last().unwrap_or_default()
+        outcomes.into_iter().map_while(Result::ok).collect()
     }
 
     /// Returns how many rows, from `start` on, the batch of this number holds, unless it holds other rows.

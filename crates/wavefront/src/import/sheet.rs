@@ -171,6 +171,10 @@ impl Sheet<'_> {
         &signal(self.signals, update.source).name
     }
 
+    pub fn reactors(&self) -> impl Iterator<Item = &str> {
+        self.signals.iter().filter(|signal| !signal.is_source).map(|signal| signal.name.as_str())
+    }
+
     /// Whether the cluster knows each of the updates when it comes again.
     pub fn all_have_identity(&self) -> bool {
         self.updates.iter().all(|update| has_identity(signal(self.signals, update.source), update.at_ms))
