@@ -24,6 +24,9 @@ request offers its rules only if they are newer and differ. Otherwise applying t
 A graph's id and a reactor's wiring count only *updates* of rules. At first we hashed the rules into the id, and `apply` then called a
 released cluster's own file a change ("reorder signals"). In the wiring they would have run every calendar reactor once more after the upgrade.
 
+We first let an open period finish as it does after a change of `zone`. But rules often change at a few weeks' notice, so the month's
+bill would have closed an hour off. `so_far` and `close` now note how many updates they have seen, and move the open period's end.
+
 ## What format 1 leaves
 It stored no rules. Its graphs take those of the first program that leads them, and keep them. Its past waves replay with the rules of the
 program at hand, which differ only if a zone in use has changed for those dates. Checked with a folder and a backup of the first release

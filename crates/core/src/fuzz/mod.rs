@@ -100,9 +100,11 @@ fn graph(bytes: &[u8]) -> Option<()> {
 }
 
 fn state(graph: &Arc<Graph>, bytes: &[u8]) -> Option<()> {
-    let mut states: BTreeMap<_, _> = cell::unpack(bytes).ok()?.into_iter().collect();
-    let owned: Vec<SignalId> = states.keys().copied().collect();
-    Engine::new(graph.clone(), &owned, &mut |signal| states.remove(&signal)).ok().map(drop)
+    let states: BTreeMap<_, _> = cell::unpack(bytes).ok()?.into_iter().collect();
+    let all: Vec<SignalId> = states.keys().copied().collect();
+    let restore = |owned| Engine::new(graph.clone(), owned, &mut |signal| states.get(&signal).cloned()).ok().map(drop);
+    // A cell keeps only the readings of another cell's source whose value it does not read, so it cannot own that.
+    restore(&all).or_else(|| restore(&all[all.partition_point(|&signal| graph.is_source(signal))..]))
 }
 
 #[cfg(test)]
