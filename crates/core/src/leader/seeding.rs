@@ -184,18 +184,14 @@ impl Leader {
         }
     }
 
-    /// Where two that may have run the inherited waves are gone, a time-out could only end in another try.
+    /// Where enough processes are gone to have released the inherited waves, a time-out could only end in another try.
     fn patient_through(&self, cell: CellId) -> Wave {
         let Seeding { inherited, patient, .. } = &self.seeding;
-        let is_seated = |process| {
-            self.seating.seats[cell as usize]
-                .iter()
-                .filter_map(|&node| self.peers.get(node))
-                .any(|peer| peer.incarnation == process)
-        };
-        let gone =
-            self.candidates(cell, *inherited).map_or(0, |it| it.processes.iter().filter(|it| !is_seated(it.0)).count());
-        patient.get(&cell).copied().unwrap_or(if gone > 1 { *inherited } else { 0 })
+        let seated = self.seating.seats[cell as usize].iter().filter_map(|&node| self.peers.get(node));
+        let is_gone = |(process, _): &&(Incarnation, _)| seated.clone().all(|peer| peer.incarnation != *process);
+        let is_beyond_proof = |it: Candidates| it.processes.iter().filter(is_gone).count() > usize::from(it.are_paired);
+        let at_first = if self.candidates(cell, *inherited).is_some_and(is_beyond_proof) { *inherited } else { 0 };
+        patient.get(&cell).copied().unwrap_or(at_first)
     }
 
     fn send_seed(&self, cx: &mut Context, node: NodeId, cell: CellId) {

@@ -8,7 +8,7 @@ use crate::scenario::Scenario;
 use crate::time::{Micros, unix_ms};
 use crate::world::{Health, Stage};
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use wavefront_core::{Frame, QuarantineStatus, Receipt, Settings, Wave};
@@ -62,8 +62,10 @@ pub(crate) struct Ledger {
     pub(super) times: BTreeMap<Wave, (u64, Micros)>,
     /// By reactor: the wave from which it is quarantined, and why.
     pub(super) quarantines: BTreeMap<String, (Wave, String)>,
-    /// The waves that a leader has set out to withhold.
-    pub withheld: Vec<RangeInclusive<Wave>>,
+    /// By reactor, the waves that the status calls withheld.
+    pub(super) withheld: BTreeMap<String, Range<Wave>>,
+    /// The last wave of each stretch that a leader has set out to withhold. A refusal may come before the status.
+    pub withheld_ends: Vec<Wave>,
     /// Each receipt that named a newer wave than all before it, and when it came.
     newest_receipts: Vec<(Wave, Micros)>,
     history_ms: u64,
@@ -181,7 +183,7 @@ impl Ledger {
         let Some(wanted) = wanted else {
             return stage.violate(Promise::InOrder, format!("n{node} refused a snapshot as history that is gone"));
         };
-        if self.withheld.iter().any(|waves| *waves.end() == oldest && wanted < oldest) {
+        if wanted < oldest && self.withheld_ends.contains(&oldest) {
             return stage.counters.add("withheld_waves_refused");
         }
         let time_ms = self.times.range(..=wanted).next_back().map_or(unix_ms(0), |(_, &(time_ms, _))| time_ms);
@@ -199,7 +201,8 @@ impl Ledger {
 
     /// The status is where users, too, learn from which wave on a reactor is an error.
     pub fn on_quarantines(&mut self, quarantines: &[QuarantineStatus]) {
-        for QuarantineStatus { reactor, from_wave, cause, .. } in quarantines {
+        for QuarantineStatus { reactor, from_wave, withheld_through_wave, cause } in quarantines {
+            self.withheld.extend(withheld_through_wave.map(|end| (reactor.clone(), *from_wave..end)));
             self.quarantines.insert(reactor.clone(), (*from_wave, cause.clone()));
         }
     }

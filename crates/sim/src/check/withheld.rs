@@ -18,8 +18,8 @@ pub(super) struct Withheld<'a> {
 impl<'a> Withheld<'a> {
     pub fn in_wave(ledger: &'a Ledger, graph: &Graph, wave: Wave) -> Self {
         let mut withheld = Self::default();
-        for (name, (from, cause)) in &ledger.quarantines {
-            if ledger.withheld.iter().any(|waves| waves.start() == from && (*from..*waves.end()).contains(&wave)) {
+        for (name, (_, cause)) in &ledger.quarantines {
+            if ledger.withheld.get(name).is_some_and(|waves| waves.contains(&wave)) {
                 let mut found = Vec::from_iter(graph.find(name));
                 while let Some(signal) = found.pop() {
                     found.extend(graph.readers(signal).iter().filter(|_| !withheld.has(signal)));

@@ -397,11 +397,8 @@ impl World<'_> {
         {
             self.health.history.on_lost(node);
         }
-        if name == "waves_withheld"
-            && let Some((Ok(first), Ok(last))) =
-                detail.split_once(" to ").map(|(first, last)| (first.parse(), last.parse()))
-        {
-            self.ledger.withheld.push(first..=last);
+        if name == "waves_withheld" {
+            self.ledger.withheld_ends.extend(detail.rsplit(' ').next().and_then(|last| last.parse::<u64>().ok()));
         }
         if name == "bad_packet" {
             self.stage.violate(Promise::Running, format!("n{node} could not read a packet: {detail}"));
