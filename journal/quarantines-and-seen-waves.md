@@ -35,7 +35,9 @@ frame from before it can be mixed with one from after.
 | The restart on a busy processor | wave 4 is an error | wave 4 is 200, and nothing is quarantined |
 | A hang, and the leader cut off 0.9 s later: longest wait at a sink | | 1.3 s, nothing withheld |
 
-The simulator excused a hang's whole time-out before it began to count the 2 s. It now excuses only what exceeds the default 1 s.
+In the simulator, three nodes with links of 1 to 50 ms met one fault (kill, power loss, partition or pause, of each node) from 0.4 s before a reactor
+began to misbehave until 1.2 s after. Of 216 hangs, none had waves withheld. Of 216 disagreements, 51 had: a twin that is gone may have agreed.
+Among drawn seeds, which crowd their faults, a hang placed just before one had waves withheld in 150 of 600.
 
 ## What went wrong on the way
 - A runner that had failed with more time waited for its twins, and they started again every 10 s. Two seeds in 1,000 never came to a verdict.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::hint::black_box;
 use std::process::ExitCode;
-use wavefront::{App, Input, Reactor, Result, View, Wave};
+use wavefront::{App, Input, Reactor, Reading, Result, View, Wave};
 
 #[derive(Default, Serialize, Deserialize)]
 struct Unruly;
@@ -17,7 +17,7 @@ impl Reactor for Unruly {
     type Output = i64;
     type Params = ();
 
-    fn react(&mut self, order: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+    fn react(&mut self, order: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
         match order.value()? {
             1 => panic!("as ordered"),
             2 => loop {
@@ -26,6 +26,10 @@ impl Reactor for Unruly {
             3 => Ok(recurse(0)),
             4 => std::process::abort(),
             5 => Ok(std::process::id().into()),
+            6 => {
+                wave.pass_on(Reading { value: 6_i64, key: 0, at_ms: Some(std::process::id().into()) });
+                Ok(6)
+            }
             other => Ok(other),
         }
     }
@@ -77,22 +81,30 @@ fn main() -> ExitCode {
         return App::new().kind::<Unruly>("unruly").kind::<Peeks>("peeks").main();
     }
     a_replay_that_differs_is_refused();
-    let sources: Vec<_> = (0..=5).map(|n| json!({"name": format!("order/{n}")})).collect();
+    let sources: Vec<_> = (0..=6).map(|n| json!({"name": format!("order/{n}")})).collect();
     let reactor = |n| json!({"name": format!("out/{n}"), "kind": "unruly", "inputs": [format!("order/{n}")]});
-    let graph = json!({"sources": sources, "reactors": (0..=5).map(reactor).collect::<Value>()});
+    // Dated changes are passed on only to a reader that wants them.
+    let params = json!({"zone": "UTC", "period": "quarter_hour"});
+    let reader = json!({"name": "reader", "kind": "so_far", "inputs": ["out/6"], "params": params});
+    let graph = json!({"sources": sources, "reactors": (0..=6).map(reactor).chain([reader]).collect::<Value>()});
     let mut cluster = Cluster::of(std::env::current_exe().unwrap(), 3, Some(&graph), &["reactor_timeout_ms=2000"]);
 
-    for (order, cause) in
-        [(1, "as ordered"), (2, "more than 2000 ms"), (3, "overflowed its stack"), (4, "abort"), (5, "twins disagreed")]
-    {
+    for (order, cause) in [
+        (1, "as ordered"),
+        (2, "more than 2000 ms"),
+        (3, "overflowed its stack"),
+        (4, "abort"),
+        (5, "twins disagreed"),
+        (6, "twins disagreed"),
+    ] {
         cluster.node(0).write(order, &format!("order/{order}"), order);
         let value = cluster.node(1).values("out/*")[format!("out/{order}")].take();
         assert!(value["error"].as_str().is_some_and(|error| error.contains(cause)), "expected {cause}, got {value}");
     }
-    cluster.node(2).write(6, "order/0", 42);
+    cluster.node(2).write(7, "order/0", 42);
     assert_eq!(cluster.node(0).values("out/0"), json!({"out/0": 42}));
     let quarantined = || Some(cluster.node(0).get("/v1/status")["quarantined"].as_array()?.len());
-    eventually("the status to name four reactors", || quarantined().filter(|&count| count == 4));
+    eventually("the status to name five reactors", || quarantined().filter(|&count| count == 5));
 
     // A change that adds a reader of a fatal order is refused, and one that removes a reactor ends its quarantine.
     for (order, cause) in [(2, "more than 2000 ms"), (3, "overflowed its stack"), (4, "abort")] {

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use wavefront_graph::{Engine, SignalId, SignalState, Slot, Unsaved, Value};
+use xxhash_rust::xxh3::xxh3_64;
 
 const WORK_NS_PER_BYTE: u64 = 6;
 
@@ -23,7 +24,7 @@ pub struct Cell {
     routes: FxHashMap<u64, Box<[Slot]>>,
     /// For each reactor that other cells read, their parts of a record.
     exports: FxHashMap<SignalId, Box<[usize]>>,
-    /// One for each cell downstream, then all changed reactors, then all changed sources.
+    /// One for each cell downstream, then hashes of the dated changes for a twin, all changed reactors, and all changed sources.
     parts: Vec<Vec<u8>>,
     /// Signals that a change of the graph brought. The next wave reports them, changed or not.
     fresh: Vec<SignalId>,
@@ -71,7 +72,7 @@ impl Cell {
             engine,
             routes,
             exports,
-            parts: vec![vec![]; part.downstream.len() + 2],
+            parts: vec![vec![]; part.downstream.len() + 3],
             fresh,
             has_own_kinds,
         })
@@ -115,7 +116,9 @@ impl Cell {
         *work_ns += WORK_NS_PER_BYTE * frames.iter().chain([&share.bytes]).map(Bytes::len).sum::<usize>() as u64;
 
         let (graph, exports) = (self.program.graph(), &self.exports);
-        let [downstream @ .., reactors, sources] = &mut self.parts[..] else { unreachable!("there are two at least") };
+        let [downstream @ .., dated, reactors, sources] = &mut self.parts[..] else {
+            unreachable!("there are three at least")
+        };
         progress.wave.store(wave, Relaxed);
         self.engine.run(&progress.reactor, &mut |signal, value| {
             if graph.is_source(signal) {
@@ -128,6 +131,13 @@ impl Cell {
             }
         });
         for (signal, change) in self.engine.passed_on() {
+            if self.has_own_kinds {
+                let start = dated.len();
+                codec::put_dated(dated, *signal, change);
+                let hash = xxh3_64(&dated[start..]);
+                dated.truncate(start);
+                codec::put_change(dated, *signal, &Value::Int(hash as i64));
+            }
             for &part in exports.get(signal).into_iter().flatten() {
                 codec::put_dated(&mut downstream[part], *signal, change);
             }

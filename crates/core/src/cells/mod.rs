@@ -9,6 +9,7 @@ pub mod record;
 pub mod run;
 mod runner;
 pub mod shares;
+mod snapshots;
 mod twins;
 
 use crate::context::Context;

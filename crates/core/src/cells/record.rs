@@ -36,9 +36,16 @@ impl Record {
 
     /// The changes of a cell's reactors, and of its sources if they are wanted.
     pub fn changes(&self, with_sources: bool) -> &[u8] {
-        let end =
-            |from_last: usize| self.ends.len().checked_sub(from_last).map_or(0, |index| self.ends[index] as usize);
-        &self.bytes[end(3)..end(if with_sources { 1 } else { 2 })]
+        &self.bytes[self.end(3)..self.end(if with_sources { 1 } else { 2 })]
+    }
+
+    /// What twins compare: hashes of the reactors' dated changes, and their changes.
+    pub fn outputs(&self) -> Bytes {
+        self.bytes.slice(self.end(4)..self.end(2))
+    }
+
+    fn end(&self, from_last: usize) -> usize {
+        self.ends.len().checked_sub(from_last).map_or(0, |index| self.ends[index] as usize)
     }
 
     pub fn weight(&self) -> usize {

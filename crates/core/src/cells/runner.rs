@@ -5,6 +5,7 @@ use super::inlet::Inlet;
 use super::outlet::{Outlet, Want};
 use super::run::{Body, Ran, Run};
 use super::shares;
+use super::snapshots::Snapshots;
 use super::twins::{Computed, Twins};
 use crate::context::Context;
 use crate::ingest::intake::Answers;
@@ -12,7 +13,6 @@ use crate::job::{JobId, Task};
 use crate::log::block::is_quarantined;
 use crate::net::LINKS_MAX;
 use crate::plan::CellId;
-use crate::program::codec;
 use crate::timeout::Timeout;
 use crate::vault::{Errand, Key};
 use crate::view::Outlook;
@@ -20,7 +20,6 @@ use crate::wire::CellState;
 use crate::wire::{Consumer, Failure, Flow, Producer, Pull, RunnerReport, Seed, Slice, Stream, Stuck};
 use crate::{Micros, NodeId, Output, Wave};
 use bytes::Bytes;
-use std::sync::Arc;
 use wavefront_graph::WaveTime;
 use wavefront_graph::{SignalId, Unsaved};
 
@@ -35,7 +34,6 @@ const HELD_UP_MS: u64 = 450;
 const UNSAVED_REPORTED_MAX: usize = 16;
 /// A twin that is this far behind the checkpoint can still compare its outputs.
 const GRACE_MS: u64 = 1000;
-const SNAPSHOTS_MAX: usize = 4096;
 /// A runner that gave up tries again after this, if the leader has come to no verdict.
 const STUCK_US: Micros = 10_000_000;
 
@@ -60,20 +58,11 @@ pub struct Runner {
     inlets: Vec<Inlet>,
     pub outlet: Outlet,
     pub twins: Twins,
-    snapshots: Vec<Snapshot>,
+    snapshots: Snapshots,
     /// Its place among the cell's runners.
     seat: usize,
     work_us: Micros,
     turnaround_us: Micros,
-}
-
-/// A watch that waits for the cell to come back from a job, and then for the wave of its values to be released.
-struct Snapshot {
-    node: NodeId,
-    stream: Stream,
-    signals: Arc<[SignalId]>,
-    pull: Pull,
-    values: Option<(Wave, Slice)>,
 }
 
 enum State {
@@ -120,7 +109,7 @@ impl Runner {
             inlets: vec![],
             outlet: Outlet::new(base, is_hub(outlook, Producer::Cell(id))),
             twins: Twins::new(id, base),
-            snapshots: vec![],
+            snapshots: Snapshots::default(),
             seat: 0,
             work_us: 0,
             turnaround_us: 0,
@@ -141,7 +130,7 @@ impl Runner {
                 .map(Producer::Cell);
             let inlet = |producer| Inlet::new(Stream { course, producer, consumer }, Some(self.taken), None);
             self.inlets = [Producer::Log].into_iter().chain(upstream).map(inlet).collect();
-            self.snapshots.clear();
+            self.snapshots = Snapshots::default();
         }
         let lane = view.seats[self.id as usize].iter().position(|&node| node == cx.me);
         self.seat = lane.unwrap_or(0);
@@ -190,9 +179,7 @@ impl Runner {
             (_, Some(after), Some(signals)) => {
                 self.outlet.on_pull(cx, from, stream, Want::signals(&outlook.program, &signals), after, &pull);
             }
-            (_, None, Some(signals)) if self.snapshots.len() < SNAPSHOTS_MAX => {
-                self.snapshots.push(Snapshot { node: from, stream, signals, pull, values: None })
-            }
+            (_, None, Some(signals)) => self.snapshots.push(from, stream, signals, pull),
             _ => {}
         }
     }
@@ -330,7 +317,10 @@ impl Runner {
 
     pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) {
         self.release(cx, outlook);
-        self.serve_snapshots(cx, outlook);
+        if let State::Idle(Body::Reactors(cell)) = &self.state {
+            self.snapshots.take(cell, self.twins.computed(), self.time);
+        }
+        self.snapshots.send(cx, &outlook.program, &mut self.outlet);
         self.outlet.lane = Some(self.seat);
         self.outlet.flush(cx);
         self.fetch(cx);
@@ -341,24 +331,6 @@ impl Runner {
         if self.stuck().is_none() {
             Inlet::flush_all(cx, &mut self.inlets);
         }
-    }
-
-    fn serve_snapshots(&mut self, cx: &mut Context, outlook: &Outlook) {
-        if let State::Idle(Body::Reactors(cell)) = &self.state {
-            for snapshot in self.snapshots.iter_mut().filter(|snapshot| snapshot.values.is_none()) {
-                let mut bytes = vec![];
-                let values = snapshot.signals.iter().filter_map(|&signal| Some((signal, cell.value(signal)?)));
-                values.for_each(|(signal, value)| codec::put_change(&mut bytes, signal, value));
-                let values = Slice { time: self.time, checkpoint: false, bytes: bytes.into() };
-                snapshot.values = Some((self.twins.computed(), values));
-            }
-        }
-        self.snapshots.retain_mut(|Snapshot { node, stream, signals, pull, values }| {
-            let Some((wave, values)) = values.take_if(|(wave, _)| *wave <= self.outlet.last()) else { return true };
-            self.outlet.answer(cx, *node, *stream, pull, Flow::Values { wave, values });
-            self.outlet.on_pull(cx, *node, *stream, Want::signals(&outlook.program, signals), wave, pull);
-            false
-        });
     }
 
     /// How many waves could run now. This is the whole rule against glitches.

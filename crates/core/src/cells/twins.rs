@@ -90,7 +90,7 @@ impl Twins {
     pub fn push(&mut self, computed: Computed) {
         if self.is_compared {
             let Computed { record, .. } = &computed;
-            let bytes = record.bytes.slice_ref(record.changes(false));
+            let bytes = record.outputs();
             let ends = [bytes.len() as u32].into();
             self.outlet.push(Record { time: record.time, checkpoint: false, bytes, ends });
         }
@@ -101,7 +101,7 @@ impl Twins {
     pub fn release(&mut self) -> Option<Result<Computed, SignalId>> {
         let record = &self.held.front()?.record;
         if self.is_compared {
-            let own = record.bytes.slice_ref(record.changes(false));
+            let own = record.outputs();
             let theirs = match &mut self.inlet {
                 Some(inlet) => Some(inlet.pop()?.bytes),
                 None => None,
@@ -138,7 +138,12 @@ impl Twins {
 
 /// Both copies had the same inputs and ran their reactors in rising order, so the lowest that differs is a cause.
 fn first_difference(own: &[u8], theirs: &[u8]) -> Option<SignalId> {
-    let (mut own, mut theirs) = (codec::changes(own), codec::changes(theirs));
+    let by_reactor = |outputs| {
+        let mut changes: Vec<_> = codec::changes(outputs).collect();
+        changes.sort_by_key(|(reactor, _)| *reactor);
+        changes.into_iter()
+    };
+    let (mut own, mut theirs) = (by_reactor(own), by_reactor(theirs));
     let mut pairs = std::iter::from_fn(|| Some((own.next(), theirs.next())).filter(|pair| *pair != (None, None)));
     let (one, other) = pairs.find(|(one, other)| one != other)?;
     one.into_iter().chain(other).map(|(reactor, _)| reactor).min()

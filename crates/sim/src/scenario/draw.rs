@@ -11,6 +11,7 @@ mod cuts;
 mod disks;
 mod hardware;
 mod old_copies;
+mod reactors;
 
 use super::{
     Action, Bounds, Clients, Count, Fault, GraphChange, GraphPlan, Links, Machines, Scenario, Shape, Storm, Target,
@@ -49,6 +50,10 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("small disks", 8, disks::small),
     ("wrong clocks at the founding", 6, clocks::at_the_founding),
     ("wrong clocks across a restart", 5, clocks::across_a_restart),
+    ("reactors that differ", 10, reactors::that_differ),
+    ("reactors that cannot be saved", 5, reactors::that_cannot_be_saved),
+    ("reactors that replay slowly", 6, reactors::that_replay_slowly),
+    ("all outputs compared", 5, reactors::all_compared),
 ];
 
 struct Draw(Random);
@@ -86,7 +91,6 @@ impl Scenario {
         draw.strike_at_changes(&mut scenario);
         draw.as_if_large(&mut scenario.settings);
         draw.strand_a_head(&mut scenario);
-        Draw(stream(seed, "reactors", 0)).misbehave(&mut scenario);
         for &(name, percent, pattern) in PATTERNS {
             let mut draw = Draw(stream(seed, name, 0));
             if draw.percent(percent) {
@@ -237,27 +241,6 @@ impl Draw {
         if self.percent(20) {
             settings.large_state_bytes = self.pick(&[64, 512]);
         }
-    }
-
-    /// Reactors that disagree or replay slowly. Half of the former begin just before a fault.
-    fn misbehave(&mut self, scenario: &mut Scenario) {
-        // Without a twin, nothing shows that a reactor is not deterministic.
-        let has_twins = scenario.nodes > 1
-            && scenario.settings.runners > 1
-            && scenario.faults.iter().all(|fault| fault.action != Action::Drain);
-        if has_twins && self.percent(10) {
-            let fault_at = self.pick(&scenario.faults).at.min(0.9 * scenario.seconds);
-            let (least, most) =
-                self.pick(&[(0.1 * scenario.seconds, 0.9 * scenario.seconds), (fault_at - 0.2, fault_at)]);
-            scenario.graph.differing_at.push(self.between(least, most));
-        }
-        if self.percent(5) {
-            scenario.graph.unsavable_at.push(self.between(0.1 * scenario.seconds, 0.9 * scenario.seconds));
-        }
-        if self.percent(6) {
-            scenario.graph.slow_replays.push(self.pick(&[2, 2, 20]));
-        }
-        scenario.settings.compare_standard_kinds = self.percent(5);
     }
 
     /// A node that may be a head reaches only the founder, and then loses its disk with the parcels that only it has.

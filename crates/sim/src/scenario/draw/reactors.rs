@@ -1,0 +1,38 @@
+//! Users' reactors that misbehave.
+
+use super::Draw;
+use crate::scenario::{Action, Scenario};
+
+/// At any time, or else within `lead` seconds before a fault.
+fn onset(draw: &mut Draw, scenario: &Scenario, lead: f64) -> f64 {
+    let (first, last) = (0.1 * scenario.seconds, 0.9 * scenario.seconds);
+    let fault_at = draw.pick(&scenario.faults).at.clamp(lead, last.max(lead));
+    let (least, most) = draw.pick(&[(first, last), (fault_at - lead, fault_at)]);
+    draw.between(least, most)
+}
+
+pub(super) fn that_differ(draw: &mut Draw, scenario: &mut Scenario) {
+    // Without a twin, nothing shows that a reactor is not deterministic.
+    let may_be_alone = scenario.nodes == 1
+        || scenario.settings.runners == 1
+        || scenario.faults.iter().any(|fault| fault.action == Action::Drain);
+    if !may_be_alone {
+        let at = onset(draw, scenario, 0.2);
+        scenario.graph.differing_at.push(at);
+    }
+}
+
+pub(super) fn that_cannot_be_saved(draw: &mut Draw, scenario: &mut Scenario) {
+    let at = onset(draw, scenario, 0.2);
+    scenario.graph.unsavable_at.push(at);
+}
+
+/// Most get through once they are given longer.
+pub(super) fn that_replay_slowly(draw: &mut Draw, scenario: &mut Scenario) {
+    scenario.graph.slow_replays.push(draw.pick(&[2, 2, 20]));
+}
+
+/// Every cell then waits for its twin, as in a graph of a user's kinds.
+pub(super) fn all_compared(_: &mut Draw, scenario: &mut Scenario) {
+    scenario.settings.compare_standard_kinds = true;
+}
