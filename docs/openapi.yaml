@@ -296,9 +296,24 @@ paths:
   /v1/recover:
     post:
       operationId: recover
-      summary: Vouch that this node's disk was never wiped or rolled back
+      summary: Vouch that disks were never wiped or rolled back
       description: If that is untrue, acknowledged updates may be lost.
       x-role: Admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                nodes:
+                  description: >-
+                    Names from the `stall` in this node's status, which is then renewed. If left out, the word is for
+                    this node alone.
+                  type: array
+                  items: {type: string}
+                accept_loss: {type: boolean, description: Whether the word also holds for disks that are known to be damaged.}
+            example: {nodes: []}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Refused"}
@@ -630,6 +645,14 @@ components:
         name: {type: string}
         ready: {type: boolean, description: Whether this node can take writes and serve frames now.}
         waiting_for: {type: [string, "null"], description: Why it is not ready.}
+        stall:
+          description: The members whose word does not count, while an election fails for that.
+          type: object
+          properties:
+            silent: {type: array, items: {type: string}}
+            unverified: {type: array, items: {type: string}}
+            damaged: {type: array, items: {type: string}}
+            remedy: {enum: [vouch, accept_loss, none]}
         leader: {type: [string, "null"]}
         saved_wave: {$ref: "#/components/schemas/Count"}
         checkpoint_wave: {$ref: "#/components/schemas/Count"}

@@ -61,10 +61,13 @@ pub(super) fn of_whole_machines(_: &mut Draw, scenario: &mut Scenario) {
 /// A candidate gets one promise and is cut off. The promiser forgets, and helps to elect a leader that the first
 /// cannot hear. Then the first reaches a node that missed that leader's blocks.
 pub(super) fn behind_an_unheard_rival(draw: &mut Draw, scenario: &mut Scenario) {
-    if scenario.nodes != 5 || scenario.links.delay_ms[1] > 10.0 {
+    if scenario.nodes != 5 {
         return;
     }
     (scenario.settings.old_images_max, scenario.faults) = (Some(1), vec![]);
+    // All of it must happen while the first candidate still waits for promises.
+    (scenario.links, scenario.machines) = Default::default();
+    scenario.clients.sinks = 2;
     let mut nodes = Vec::from_iter(0..scenario.nodes);
     nodes[1..].shuffle(&mut draw.0);
     let named = |range: std::ops::Range<usize>| Target::Named(nodes[range].to_vec());
@@ -78,6 +81,7 @@ pub(super) fn behind_an_unheard_rival(draw: &mut Draw, scenario: &mut Scenario) 
         scenario.faults.extend([
             // A node whose disk has just been full lets the others bid first.
             Fault::new(at - 0.6, Action::DiskFull, named(3..5)).lasting(0.25),
+            Fault::new(at, Action::Pause, bystander.clone()).lasting(0.25),
             Fault::new(at, Action::PowerLoss, Target::Leader).lasting(0.01),
             on("pledged", Action::Partition, Target::Trigger, Some(&rest), 1.0),
             on("pledged", Action::Clog, Target::Trigger, Some(&bystander), draw.between(0.45, 0.59)),
