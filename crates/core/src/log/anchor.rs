@@ -6,7 +6,7 @@
 
 use super::chain::Era;
 use super::record::{self, Record};
-use super::roster::Roster;
+use super::roster::{Roster, RosterVersion};
 use super::rules::{Incarnation, continues};
 use crate::context::Context;
 use crate::{AnchorWrite, Config, DiskRange, Micros, NodeId, Wave};
@@ -28,20 +28,35 @@ struct Anchor {
 }
 
 /// The cluster that a node belongs to, as it last knew it.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Tie {
     pub cluster: u64,
     pub era: Era,
+    pub version: RosterVersion,
     pub is_alone: bool,
 }
 
 impl Tie {
     fn of(roster: &Roster) -> Self {
-        Self { cluster: roster.cluster, era: roster.chain.era(), is_alone: roster.members.len() == 1 }
+        Self {
+            cluster: roster.cluster,
+            era: roster.chain.era(),
+            version: roster.version,
+            is_alone: roster.members.len() == 1,
+        }
     }
 
     pub fn has_outgrown(&self, cluster: u64, era: Era) -> bool {
         cluster == self.cluster && era.is_outgrown_by(self.era)
+    }
+
+    /// Whether the node has helped to change the sides since this roster.
+    pub fn is_past(&self, roster: &Roster) -> bool {
+        self.cluster == roster.cluster && self.version > roster.version && self.era != roster.chain.era()
+    }
+
+    fn sides(self) -> (u64, Era) {
+        (self.cluster, self.era)
     }
 }
 
@@ -100,11 +115,11 @@ pub enum Verdict {
 pub struct Anchors {
     in_memory: Option<Claim>,
     on_disk: Option<Claim>,
-    /// Kept while the node has no roster.
+    /// It outlasts an older roster, or none, until the node has caught up.
     pub tie: Option<Tie>,
     seals: BTreeMap<u64, Seal>,
-    /// The tie in the anchor on disk, and when that is next written.
-    durable: (Option<Tie>, Micros),
+    /// The cluster and era in the anchor on disk, and when that is next written.
+    durable: (Option<(u64, Era)>, Micros),
     appending: Option<Appending>,
 }
 
@@ -134,7 +149,7 @@ impl Anchors {
         let is_own = |claim: &Claim| claim.anchor.cluster_name == config.cluster && claim.anchor.node == cx.me;
         let (in_memory, on_disk) = (self.in_memory.take().filter(is_own), self.on_disk.take().filter(is_own));
         let claims = || in_memory.iter().chain(&on_disk);
-        self.tie = claims().filter_map(|claim| claim.anchor.tie).max_by_key(|tie| tie.era.number);
+        self.tie = claims().filter_map(|claim| claim.anchor.tie).max_by_key(|tie| tie.version);
         *segment = claims().map(|claim| claim.newest().saturating_add(1)).fold(*segment, u64::max);
         if crate::planted!(cx, DiskAnchorIgnored) && in_memory.is_none() {
             self.tie = None;
@@ -163,10 +178,11 @@ impl Anchors {
         let mut seals = self.seals.clone();
         let seal = seals.entry(at.segment).or_default();
         *seal = seal.extended(at, record, bytes);
-        let tie = roster.map(Tie::of).or(self.tie);
+        let tie =
+            self.tie.filter(|tie| record.damaged && roster.is_none_or(|it| tie.is_past(it))).or(roster.map(Tie::of));
         let anchor = Anchor { cluster_name: cluster_name.into(), node: cx.me, incarnation: cx.incarnation, tie, seals };
         // A change of the members rests only on nodes that cannot forget it.
-        let is_durable = tie != self.durable.0 || cx.mono_us() >= self.durable.1;
+        let is_durable = tie.map(Tie::sides) != self.durable.0 || cx.mono_us() >= self.durable.1;
         let durable_us = is_durable.then(|| cx.mono_us() + cx.rng.random_range(DURABLE_US));
         let is_skipped = crate::planted!(cx, AnchorLags) && !is_durable;
         let bytes = if is_skipped { Default::default() } else { record::frame(&anchor, 0).into() };
@@ -176,7 +192,7 @@ impl Anchors {
 
     pub fn on_synced(&mut self) {
         if let Some(Appending { anchor, durable_us }) = self.appending.take() {
-            self.durable = durable_us.map_or(self.durable, |due_us| (anchor.tie, due_us));
+            self.durable = durable_us.map_or(self.durable, |due_us| (anchor.tie.map(Tie::sides), due_us));
             (self.tie, self.seals) = (anchor.tie, anchor.seals);
         }
     }

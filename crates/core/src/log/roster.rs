@@ -1,5 +1,6 @@
 //! Who belongs to the cluster, and how many of them it takes to save a block or elect a leader.
 
+use super::anchor::Tie;
 use super::block::Term;
 use super::chain::Chain;
 use super::rules::{Census, Mandate, continues, holders_needed, mandate};
@@ -68,6 +69,8 @@ pub struct Testimony {
     pub incarnation: Incarnation,
     /// It knows that its disk has lost something.
     pub damaged: bool,
+    /// Then, where its anchors last saw it.
+    pub tie: Option<Tie>,
     /// An operator says that it has not.
     pub vouched: bool,
 }
@@ -209,6 +212,8 @@ impl Roster {
                     None => {}
                     Some(said) if member.votes(said.incarnation) => side.voters += 1,
                     Some(said) if said.vouched => side.vouched += 1,
+                    // It has lost a roster that the candidate lacks, so it proves no more than if it were silent.
+                    Some(said) if said.tie.is_some_and(|tie| tie.is_past(self)) => {}
                     Some(said) if said.damaged => side.damaged += 1,
                     Some(_) => side.unverified += 1,
                 }

@@ -134,7 +134,8 @@ impl Store {
     }
 
     pub fn testimony(&self, cx: &Context) -> Testimony {
-        Testimony { incarnation: cx.incarnation, damaged: self.state.damaged, vouched: self.vouched }
+        let (damaged, tie) = (self.state.damaged, self.state.anchors.tie.filter(|_| self.state.damaged));
+        Testimony { incarnation: cx.incarnation, damaged, tie, vouched: self.vouched }
     }
 
     pub fn vouch(&mut self, cx: &mut Context, incarnation: Incarnation) {

@@ -12,6 +12,9 @@ pub struct Fault {
     /// From `at` on, waits for a node to log an event of this name, and strikes at that very moment.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub on: Option<String>,
+    /// Strikes this many seconds after that event instead.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<f64>,
     #[serde(rename = "do")]
     pub action: Action,
     #[serde(default)]
@@ -43,7 +46,20 @@ impl Fault {
     /// A fault that strikes once and is for good.
     pub fn new(at: f64, action: Action, nodes: Target) -> Self {
         let (on, count, from, lasts, every, by) = (None, None, None, None, None, None);
-        Self { at, on, action, nodes, count, from, lasts, every, by, beyond_minority: false, with_anchors: false }
+        Self {
+            at,
+            on,
+            after: None,
+            action,
+            nodes,
+            count,
+            from,
+            lasts,
+            every,
+            by,
+            beyond_minority: false,
+            with_anchors: false,
+        }
     }
 
     pub fn lasting(self, seconds: f64) -> Self {

@@ -90,6 +90,7 @@ impl Scenario {
 
     fn check_fault(&self, fault: &Fault) -> Result<(), String> {
         within("at", fault.at, 0.0, self.seconds)?;
+        within("after", fault.after.unwrap_or(0.0), 0.0, SECONDS_MAX)?;
         within("for", fault.lasts.unwrap_or(0.0), 0.0, SECONDS_MAX)?;
         within("every", fault.every.unwrap_or(1.0), 0.01, SECONDS_MAX)?;
         if let Some(Count::Exactly(count)) = fault.count {
@@ -104,6 +105,9 @@ impl Scenario {
         }
         if fault.from.is_some() && !fault.action.is_network() {
             return Err("`from` goes only with faults of the network".into());
+        }
+        if fault.after.is_some() && fault.on.is_none() {
+            return Err("`after` needs `on`, with an event's name".into());
         }
         if fault.with_anchors && !matches!(fault.action, Action::Wipe | Action::Rollback) {
             return Err("`with_anchors` goes only with wipe and rollback".into());

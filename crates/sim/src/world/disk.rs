@@ -155,8 +155,8 @@ impl Disk {
     }
 
     /// To a copy that fits, or else to the empty disk. `fits` is told the number of members at the copy's time, and
-    /// whether the anchors would miss that it is old.
-    pub fn roll_back(&mut self, random: &mut Random, with_anchors: bool, fits: impl Fn(usize, bool) -> bool) {
+    /// whether the anchors would miss that it is old. Returns that number of members.
+    pub fn roll_back(&mut self, random: &mut Random, with_anchors: bool, fits: impl Fn(usize, bool) -> bool) -> usize {
         let escapes = |copy: &Backup| with_anchors || !self.anchors.are_past(&copy.anchors);
         let copy = self.backups.iter().filter(|copy| fits(copy.members, escapes(copy))).choose(random);
         self.segments = copy.map(|copy| copy.segments.clone()).unwrap_or_default();
@@ -165,6 +165,7 @@ impl Disk {
             self.anchors = copy.map(|copy| copy.anchors.clone()).unwrap_or_default();
             self.anchors.lose_power();
         }
+        copy.map_or(0, |copy| copy.members)
     }
 
     /// Flips a few bits, half of them in the newest segment, whose records matter most.

@@ -20,6 +20,8 @@ pub(super) struct Faults {
     /// Faults whose time has come, and which wait for an event.
     traps: Vec<usize>,
     started: u64,
+    /// The fewest members in a copy that took its anchors along, of the disks that have yet to catch up.
+    smallest_image: Option<usize>,
 }
 
 pub(super) struct Active {
@@ -44,8 +46,7 @@ impl World<'_> {
     pub(super) fn spring_traps(&mut self, node: usize, event: &str) {
         let faults = &self.scenario.faults;
         for index in self.faults.traps.extract_if(.., |&mut index| faults[index].on.as_deref() == Some(event)) {
-            // What the node has sent in this step is then under way, and a reset loses it.
-            self.stage.after(1, Due::Fault { index, trigger: Some(node) });
+            self.stage.after(faults[index].after.map_or(0, from_seconds), Due::Fault { index, trigger: Some(node) });
         }
     }
 
@@ -63,6 +64,7 @@ impl World<'_> {
         let occasion = fault.every.map_or(from_seconds(fault.at), |_| self.stage.now);
         let mut random = stream(self.seed, "fault", occasion << 8 | fault.action as u64);
         self.observe();
+        self.faults.smallest_image.take_if(|_| self.health.lost_disks() == 0);
         let nodes = self.victims(fault, trigger, &mut random);
         if nodes.is_empty() {
             return self.stage.note("nodes_spared", || format!("{} would be unfair, or has no target", fault.action));
@@ -136,7 +138,7 @@ impl World<'_> {
         match cut.action {
             Action::Wipe => {
                 self.machines[node].disk.wipe();
-                if fault.with_anchors {
+                if self.takes_anchors(fault) {
                     self.machines[node].disk.anchors = Default::default();
                 }
             }
@@ -160,7 +162,8 @@ impl World<'_> {
         for other in (0..self.machines.len()).filter(|&other| other == node || !self.health.duty.is_connected(other)) {
             self.machines[other].is_outgrown |= fault.beyond_minority;
         }
-        self.machines[node].disk.roll_back(random, fault.with_anchors, |members, escapes| {
+        let with_anchors = self.takes_anchors(fault);
+        let members = self.machines[node].disk.roll_back(random, with_anchors, |members, escapes| {
             match fault.beyond_minority {
                 true => members > 0 && !is_fair(members),
                 // Before the founding there is no roster to return to.
@@ -169,6 +172,14 @@ impl World<'_> {
                 }
             }
         });
+        let image = Some(members).filter(|&members| with_anchors && members > 0);
+        self.faults.smallest_image = self.faults.smallest_image.into_iter().chain(image).min();
+    }
+
+    /// Machines that lose their anchors must stay a minority of each roster that one of them has gone back to.
+    fn takes_anchors(&self, fault: &Fault) -> bool {
+        let is_fair = self.faults.smallest_image.is_none_or(|members| 2 * self.health.lost_disks() < members);
+        fault.with_anchors && (is_fair || fault.beyond_minority)
     }
 
     pub(super) fn vouch(&mut self, node: usize) {

@@ -25,12 +25,9 @@ pub(super) fn into_a_small_roster(draw: &mut Draw, scenario: &mut Scenario) {
         let cut = Fault::new(grown_at - 0.1, Action::Partition, Target::Named(vec![scenario.nodes - 1]));
         scenario.faults.push(cut.lasting(at - grown_at + 0.2));
     }
-    // Those that lose their anchors too stay a minority of the founders, since the promises assume that.
-    let mut unanchored = (scenario.nodes - 1) / 2;
     for &founder in &founders[..scenario.nodes - usize::from(is_one_stale)] {
         let action = draw.pick(&[Action::Rollback, Action::Rollback, Action::Rollback, Action::OldCopy, Action::Wipe]);
-        let with_anchors = unanchored > 0 && action != Action::OldCopy && draw.percent(40);
-        unanchored -= usize::from(with_anchors);
+        let with_anchors = action != Action::OldCopy && draw.percent(40);
         let loss = Fault::new(at, action, Target::Named(vec![founder])).lasting(draw.between(0.0, 0.5));
         scenario.faults.push(Fault { with_anchors, ..loss });
     }
@@ -51,10 +48,8 @@ pub(super) fn beside_laggards(draw: &mut Draw, scenario: &mut Scenario) {
 
 /// The drawn wipes and rollbacks take whole machines back, anchors and all.
 pub(super) fn of_whole_machines(_: &mut Draw, scenario: &mut Scenario) {
-    let grows = scenario.faults.iter().any(|fault| fault.action == Action::Join);
     for fault in &mut scenario.faults {
-        // In a roster that has since grown, a wipe that follows a rollback would pass the minority unnoticed.
-        fault.with_anchors |= fault.action == Action::Rollback || (fault.action == Action::Wipe && !grows);
+        fault.with_anchors |= matches!(fault.action, Action::Rollback | Action::Wipe);
     }
 }
 
@@ -67,7 +62,7 @@ pub(super) fn behind_an_unheard_rival(draw: &mut Draw, scenario: &mut Scenario) 
     (scenario.settings.old_images_max, scenario.faults) = (Some(1), vec![]);
     // All of it must happen while the first candidate still waits for promises.
     (scenario.links, scenario.machines) = Default::default();
-    scenario.clients.sinks = 2;
+    (scenario.links.delay_ms, scenario.clients.sinks) = ([1.0, 2.0], 2);
     let mut nodes = Vec::from_iter(0..scenario.nodes);
     nodes[1..].shuffle(&mut draw.0);
     let named = |range: std::ops::Range<usize>| Target::Named(nodes[range].to_vec());
@@ -78,15 +73,18 @@ pub(super) fn behind_an_unheard_rival(draw: &mut Draw, scenario: &mut Scenario) 
             from: from.cloned(),
             ..Fault::new(at, action, nodes).lasting(lasts)
         };
+        let reset = on("elected", Action::Reset, bystander.clone(), Some(&Target::Unharmed), 0.0);
         scenario.faults.extend([
             // A node whose disk has just been full lets the others bid first.
             Fault::new(at - 0.6, Action::DiskFull, named(3..5)).lasting(0.25),
-            Fault::new(at, Action::Pause, bystander.clone()).lasting(0.25),
+            Fault::new(at, Action::Pause, bystander.clone()).lasting(0.08),
             Fault::new(at, Action::PowerLoss, Target::Leader).lasting(0.01),
             on("pledged", Action::Partition, Target::Trigger, Some(&rest), 1.0),
-            on("pledged", Action::Clog, Target::Trigger, Some(&bystander), draw.between(0.45, 0.59)),
+            on("pledged", Action::Clog, Target::Trigger, Some(&bystander), 0.58),
+            Fault { after: Some(0.01), ..on("pledged", Action::Partition, Target::Trigger, Some(&forgetful), 1.0) },
             Fault { with_anchors: true, ..on("promised", Action::Rollback, forgetful, None, 0.001) },
-            Fault { lasts: None, ..on("elected", Action::Reset, bystander.clone(), Some(&Target::Unharmed), 0.0) },
+            // The new leader's roster is under way by then, and is lost.
+            Fault { after: Some(0.0008), lasts: None, ..reset },
             on("elected", Action::Partition, bystander, Some(&Target::Unharmed), 0.6),
         ]);
     }
