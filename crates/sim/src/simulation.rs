@@ -1,6 +1,6 @@
 //! The entry point: what to simulate, and the ways to run it.
 
-use crate::check::{Invariant, Values, audit};
+use crate::check::{Invariant, Values, audit, measure};
 use crate::report::{Promise, Report, Violation};
 use crate::scenario::{Scenario, node_name};
 use crate::setup::{Reader, Setup};
@@ -8,7 +8,7 @@ use crate::shrink::Shrunk;
 use crate::sweep::Sweep;
 use crate::time::{Micros, from_seconds, seconds};
 use crate::trace::{Trace, Watch};
-use crate::world::World;
+use crate::world::{POLL_INTERVAL, World};
 use crate::{Error, panics};
 use std::ops::{ControlFlow, Range};
 use wavefront_core::Settings;
@@ -169,7 +169,7 @@ impl Simulation {
         let statuses = (0..asked).filter_map(|node| panics::catch(|| world.status(node)).ok()?).collect();
         let speed =
             crate::Speed::measure(&world.ledger, &world.loads(), from_seconds(scenario.seconds).min(world.stage.now));
-        let World { mut stage, ledger, coverage, .. } = world;
+        let World { mut stage, ledger, samples, .. } = world;
         stage.trace.finish().map_err(Error::Output)?;
 
         let audit = audit(&ledger, &setup.editions, &self.invariants);
@@ -181,6 +181,7 @@ impl Simulation {
             .extend(audit.violation.or_else(|| ledger.archives.iter().find_map(|it| it.check(&setup.kinds).err())));
         // Once a reactor is not deterministic, all else may follow from that.
         violations.sort_by_key(|violation| (violation.promise != Promise::Deterministic, from_seconds(violation.at_s)));
+        let [enforcement, enforcement_under_faults] = measure(&samples, POLL_INTERVAL);
         Ok(Report {
             seed,
             trace_hash: format!("{:016x}", stage.trace.hash),
@@ -193,8 +194,8 @@ impl Simulation {
             values_checked: audit.values,
             sink_lag_ms_max: ledger.sink_lag_max.0 as f64 / 1e3,
             sink_lag_until_s: seconds(ledger.sink_lag_max.1),
-            enforcement: coverage.overall,
-            enforcement_under_faults: coverage.under_faults,
+            enforcement,
+            enforcement_under_faults,
             speed,
             counters: stage.counters,
             statuses,

@@ -152,6 +152,7 @@ cases! {
     rolling_restart: ["fault_kill", "elected"],
     sick_leader: ["fault_disk_full", "fault_slow"],
     slow_replay: ["runner_given_longer"],
+    slow_replay_on_one_node: ["runner_overran"],
     slow_takeover: ["elected"],
     twins_disagree: ["twins_disagree", "quarantined"],
     zone_outage: ["ended_with_minority_broken"],

@@ -243,6 +243,7 @@ impl Leader {
         self.clock.adjust(cx, &self.membership.roster, &self.peers, self.last);
         self.review_own_health(cx, symptoms);
         self.review_fitness(cx);
+        self.relieve_slow_runners(cx);
         self.checkpoints.tick(cx);
         self.review_change(cx);
         self.send_seeds(cx);

@@ -28,6 +28,8 @@ pub struct Seeding {
     served: BTreeMap<(CellId, Incarnation), Micros>,
     /// The cells that were given longer, and up to which wave.
     patient: BTreeMap<CellId, Wave>,
+    /// Those of them that were moved off a slow runner, and what that wave was then.
+    relieved: BTreeMap<CellId, Wave>,
 }
 
 impl Seeding {
@@ -44,6 +46,7 @@ impl Seeding {
             wanted: BTreeMap::new(),
             served: BTreeMap::new(),
             patient: BTreeMap::new(),
+            relieved: BTreeMap::new(),
         }
     }
 
@@ -181,6 +184,23 @@ impl Leader {
             self.seeding.served.insert((cell, peer.incarnation), cx.mono_us());
             self.seeding.patient.insert(cell, self.last);
             self.send_seed(cx, node, cell);
+            self.peers.mark_slow(cx, node, "runner_overran");
+        }
+    }
+
+    /// A runner that is given longer may be on a busy machine, and its cell need not wait for it while others are free.
+    /// Each cell moves only once for that, or a reactor that hangs everywhere would never run out of time.
+    pub(super) fn relieve_slow_runners(&mut self, cx: &mut Context) {
+        let slow_us = cx.settings.reactor_timeout_ms.saturating_mul(1000) / 2;
+        let runners = self.peers.up().flat_map(|(node, peer)| peer.runners.iter().map(move |runner| (node, runner)));
+        let slow = runners.filter(|(_, runner)| runner.busy_us > slow_us).filter_map(|(node, runner)| {
+            let through = self.patient_through(runner.cell);
+            let is_new = self.seeding.relieved.get(&runner.cell).is_none_or(|&relieved| relieved < through);
+            (runner.wave < through && is_new).then_some((node, runner.cell, through))
+        });
+        for (node, cell, through) in slow.collect::<Vec<_>>() {
+            self.seeding.relieved.insert(cell, through);
+            self.peers.mark_slow(cx, node, "runner_overran");
         }
     }
 

@@ -14,6 +14,6 @@ mod withheld;
 
 pub use audit::Values;
 pub(crate) use audit::{Invariant, audit};
-pub(crate) use coverage::{Coverage, LAG_MAX};
+pub(crate) use coverage::{LAG_MAX, Sample, measure};
 pub(crate) use history::{Explained, Exported};
 pub(crate) use ledger::Ledger;

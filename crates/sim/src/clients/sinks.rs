@@ -259,8 +259,8 @@ impl Clients<'_> {
     }
 
     /// Since when the first sink has been owed its frames, as of the last check.
-    pub fn first_sink_owed_since(&self) -> Option<Micros> {
-        Some(self.sinks.first()?.owed_since)
+    pub fn first_sink_owed_since(&self) -> Micros {
+        self.sinks[0].owed_since
     }
 
     /// A sink is owed nothing while its node is not, while it replays by its own choice, while it waits for history

@@ -41,7 +41,7 @@ pub(super) enum Visit {
     },
     Drain(usize),
     Inquire(Box<Errand>),
-    Other,
+    Vouch,
 }
 
 /// The read of every signal with which a run ends.
@@ -141,7 +141,8 @@ impl Clients<'_> {
                 desk.stage.counters.add("drain_refused");
                 desk.health.set_draining(drained, false);
             }
-            (Visit::Commit { .. }, Reply::Refused(Refusal::HistoryGone { .. })) | (Visit::Other, _) => {}
+            (Visit::Commit { .. }, Reply::Refused(Refusal::HistoryGone { .. })) => {}
+            (Visit::Vouch, Reply::Done) => desk.health.duty.on_vouched(node),
             (visit, _) => {
                 let (promise, request) = self.describe(&visit);
                 desk.stage.violate(promise, format!("n{node} answered {request} with \"{response}\""));
@@ -164,8 +165,8 @@ impl Clients<'_> {
         }
     }
 
-    pub fn command(&mut self, desk: &mut Desk, node: usize, command: Command) {
-        self.call(desk, VISITOR, node, Call::Command(command), Purpose::Visit(Visit::Other));
+    pub fn vouch(&mut self, desk: &mut Desk, node: usize) {
+        self.call(desk, VISITOR, node, Call::Command(Command::Vouch), Purpose::Visit(Visit::Vouch));
     }
 
     pub fn drain(&mut self, desk: &mut Desk, node: usize) {

@@ -54,6 +54,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("reactors that cannot be saved", 5, reactors::that_cannot_be_saved),
     ("reactors that replay slowly", 6, reactors::that_replay_slowly),
     ("all outputs compared", 5, reactors::all_compared),
+    ("default time-outs where they run out", 100, reactors::with_the_default_timeout),
 ];
 
 struct Draw(Random);

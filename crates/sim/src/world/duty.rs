@@ -14,16 +14,13 @@ use crate::time::{MILLISECOND, Micros, SECOND};
 use wavefront_core::Settings;
 
 /// How long a node may take to count again, or for the first time, while it reaches a majority that saves waves.
-const CATCH_UP: Micros = 3 * SECOND;
+const CATCH_UP: Micros = 5 * SECOND;
 /// A leader dates an absence from the last answer that it got, which may be this much earlier.
 const EVICTION_MARGIN: Micros = 500 * MILLISECOND;
 /// A member that is silent for this long may be evicted in favour of a newcomer.
 const REPLACE_AFTER: Micros = 10 * SECOND;
 /// A roster of this size evicts nobody.
 const EVICT_TO_MIN: usize = 3;
-
-/// Temporary: to be deleted once a node gets around a broken link to the leader.
-pub(super) const DETOURS: bool = true;
 
 /// From the best to the worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,6 +60,8 @@ struct Node {
     /// The working nodes to which its link does not work, in order.
     broken: Vec<usize>,
     disk: Disk,
+    /// Whether an operator has vouched for its disk since the node last started.
+    is_vouched: bool,
     place: Place,
     /// Since when it has been one of the working nodes that all reach each other.
     connected_since: Option<Micros>,
@@ -187,8 +186,17 @@ impl Duty {
         self.nodes.push(Node::default());
     }
 
+    pub fn on_vouched(&mut self, node: usize) {
+        self.nodes[node].is_vouched = self.nodes[node].disk == Disk::Unverified;
+    }
+
+    pub(super) fn on_start(&mut self, node: usize) {
+        self.nodes[node].is_vouched = false;
+    }
+
     pub(super) fn on_disk_lost(&mut self, node: usize) {
-        (self.nodes[node].disk, self.nodes[node].catching_up_for) = (Disk::Lost, 0);
+        let own = &mut self.nodes[node];
+        (own.disk, own.is_vouched, own.catching_up_for) = (Disk::Lost, false, 0);
     }
 
     /// `is_saving` tells whether clients are hearing of new waves, and `is_broken` whether a link does not work.
@@ -223,11 +231,8 @@ impl Duty {
         for node in 0..self.nodes.len() {
             let reaches = |other: usize| self.nodes[other].works && !self.is_broken(node, other);
             let rosters = if self.nodes[node].broken.is_empty() { among_all } else { self.census(reaches) };
-            let facts_cut = self.nodes[node].broken.iter().any(|&far| {
-                self.census(|it| self.nodes[it].works && !self.is_broken(far, it)).iter().all(Census::is_majority)
-            });
             let own = &mut self.nodes[node];
-            let is_in_touch = own.works && rosters.iter().all(Census::is_majority) && (DETOURS || !facts_cut);
+            let is_in_touch = own.works && rosters.iter().all(Census::is_majority);
             self.has_majority |= own.works && rosters.iter().all(Census::is_majority_with_disks);
             keep_since(&mut own.in_touch_since, is_in_touch, now);
             keep_since(&mut own.away_since, !is_in_touch, now);
@@ -285,7 +290,7 @@ impl Duty {
     fn census(&self, is_there: impl Fn(usize) -> bool) -> [Census; 2] {
         let mut rosters = [Census::default(); 2];
         for (index, node) in self.nodes.iter().enumerate() {
-            let disk = is_there(index).then_some(node.disk);
+            let disk = is_there(index).then_some(if node.is_vouched { Disk::Intact } else { node.disk });
             match node.place {
                 Place::Member => rosters.iter_mut().for_each(|roster| roster.add(disk)),
                 Place::Unsettled if disk != Some(Disk::Intact) => rosters[1].add(disk),

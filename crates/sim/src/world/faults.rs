@@ -8,7 +8,7 @@ use crate::random::{Random, stream};
 use crate::scenario::{Action, Count, Fault, node_name};
 use crate::time::{Micros, from_seconds};
 use crate::trace::{Actor, Kind};
-use wavefront_core::{Command, Input, rules};
+use wavefront_core::{Input, rules};
 
 const SLOW_FACTOR: f64 = 50.0;
 const LOSSY_SHARE: f64 = 0.2;
@@ -183,7 +183,7 @@ impl World<'_> {
     }
 
     pub(super) fn vouch(&mut self, node: usize) {
-        self.with_clients(|clients, desk| clients.command(desk, node, Command::Vouch));
+        self.with_clients(|clients, desk| clients.vouch(desk, node));
     }
 
     fn reset_connections(&mut self, cut: &Cut, node: usize) {

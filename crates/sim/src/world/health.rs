@@ -95,6 +95,7 @@ impl Health {
         standing.run += 1;
         (standing.counted, standing.unlisted) = (false, None);
         standing.outside = false;
+        self.duty.on_start(node);
     }
 
     pub fn leader(&self) -> Option<usize> {

@@ -15,8 +15,9 @@ mod process;
 mod targets;
 
 pub(crate) use health::Health;
+pub(crate) use phases::POLL_INTERVAL;
 
-use crate::check::{Coverage, Ledger};
+use crate::check::{Ledger, Sample};
 use crate::clients::{Call, Clients, Response};
 use crate::random::{Random, stream};
 use crate::report::{Counters, Promise, Violation};
@@ -131,7 +132,7 @@ impl Stage<'_> {
 pub(crate) struct World<'a> {
     pub stage: Stage<'a>,
     pub ledger: Ledger,
-    pub coverage: Coverage,
+    pub samples: Vec<Sample>,
     /// The node whose code is running, to be named if it panics.
     pub acting: Option<usize>,
     seed: u64,
@@ -146,6 +147,8 @@ pub(crate) struct World<'a> {
     health: Health,
     clients: Clients<'a>,
     phase: phases::Phase,
+    /// When the operator steps in, if the cluster goes on needing one.
+    operator_due: Micros,
     /// Kept between steps for its capacity.
     outputs: Vec<wavefront_core::Output>,
 }
@@ -156,7 +159,7 @@ impl<'a> World<'a> {
         Self {
             stage: Stage { now: 0, agenda, trace, counters, violations },
             ledger: Ledger::new(scenario),
-            coverage: Coverage::default(),
+            samples: Vec::new(),
             acting: None,
             seed,
             scenario,
@@ -170,6 +173,7 @@ impl<'a> World<'a> {
             health: Health::new(scenario),
             clients: Clients::new(seed, scenario, setup),
             phase: phases::Phase::Forming,
+            operator_due: 0,
             outputs: Vec::new(),
         }
     }

@@ -1,14 +1,15 @@
 //! The course of a run, and the regular look at the nodes' status that drives it.
 
-use super::duty::{DETOURS, Disk, Facts};
+use super::duty::{Disk, Facts};
 use super::machine::Condition;
 use super::{Due, World};
+use crate::check::{LAG_MAX, Sample};
 use crate::report::Promise;
 use crate::scenario::{Action, node_named};
 use crate::time::{MILLISECOND, Micros, SECOND, from_seconds, seconds};
 use wavefront_core::Status;
 
-const POLL_INTERVAL: Micros = 100 * MILLISECOND;
+pub(crate) const POLL_INTERVAL: Micros = 100 * MILLISECOND;
 const BACKUP_INTERVAL: Micros = 2 * SECOND;
 /// A status lists every node, so in a large cluster only so many nodes are asked in each poll, in turn.
 const STATUSES_PER_POLL: usize = 9;
@@ -17,7 +18,7 @@ const NEWCOMERS_PER_POLL: usize = 64;
 const RECOVERY_TIME_MAX: Micros = 60 * SECOND;
 /// How long a cluster that lost most of its disks is watched for wrong answers.
 const DOOMED_WATCH: Micros = 5 * SECOND;
-/// How often the operator looks whether the cluster waits for a node that will not come back.
+/// How often the operator repeats a command that has had no effect.
 const OPERATOR_INTERVAL: Micros = 4 * SECOND;
 /// A machine that takes up to this many times as long over everything excuses nothing.
 const SLOWDOWN_BORNE_MAX: f64 = 10.0;
@@ -59,14 +60,16 @@ impl World<'_> {
             _ => {}
         }
         if now.is_multiple_of(OPERATOR_INTERVAL) {
-            self.vouch_if_needed();
             self.repeat_drains();
         }
+        self.vouch_if_needed();
         self.with_clients(|clients, desk| clients.check_progress(desk));
-        if self.health.duty.has_majority() && !self.health.doomed {
-            let owed_since = self.clients.first_sink_owed_since();
-            self.coverage.sample(now, POLL_INTERVAL, !self.faults.active.is_empty(), owed_since);
-        }
+        self.samples.push(Sample {
+            at: now,
+            is_under_fault: !self.faults.active.is_empty(),
+            has_majority: self.health.duty.has_majority() && !self.health.doomed,
+            owed_since: self.clients.first_sink_owed_since(),
+        });
     }
 
     fn while_forming(&mut self) {
@@ -107,10 +110,8 @@ impl World<'_> {
 
     /// What is still open on the nodes that reach a majority, or for the clients.
     fn unfinished_business(&mut self) -> Option<String> {
-        let in_touch: Vec<usize> = (0..self.machines.len())
-            .filter(|&node| self.health.duty.is_in_touch(node))
-            .filter(|&node| DETOURS || self.health.leader().is_none_or(|it| !self.network.is_broken(node, it)))
-            .collect();
+        let in_touch: Vec<usize> =
+            (0..self.machines.len()).filter(|&node| self.health.duty.is_in_touch(node)).collect();
         // A drain hands over to the nodes that stay. If all of those are broken, it must wait.
         let has_heir = (0..self.machines.len())
             .any(|node| self.health.is_sound(node) && !self.health.is_draining(node) && !self.health.is_outside(node));
@@ -145,14 +146,17 @@ impl World<'_> {
         }
     }
 
-    /// Only where the restart rule needs it, and no fault's end is going to help.
+    /// Only where the restart rule needs it, no fault's end is going to help, and the cluster has indeed stalled.
     fn vouch_if_needed(&mut self) {
-        let is_lasting = self.faults.active.iter().all(|fault| fault.for_good);
-        let is_in_doubt = self.faults.active.is_empty() && self.health.duty.is_in_doubt();
-        if !(self.health.duty.needs_operator() || is_in_doubt) || !is_lasting || self.is_saving() || self.health.doomed
-        {
+        let (now, duty, faults) = (self.stage.now, &self.health.duty, &self.faults.active);
+        let is_needed = duty.needs_operator() || (faults.is_empty() && duty.is_in_doubt());
+        if !is_needed || faults.iter().any(|fault| !fault.for_good) || self.is_saving() || self.health.doomed {
+            self.operator_due = now + LAG_MAX;
+        }
+        if now < self.operator_due {
             return;
         }
+        self.operator_due = now + OPERATOR_INTERVAL;
         self.stage.note("operator_vouched", || self.health.duty.describe());
         for node in 0..self.machines.len() {
             if self.health.duty.is_connected(node) && self.health.duty.disk(node) == Disk::Unverified {
@@ -203,8 +207,8 @@ impl World<'_> {
     fn reassess_duty(&mut self) {
         let facts = self.machines.iter().enumerate().map(|(node, machine)| {
             let slowed_by = machine.condition.slowed_by.filter(|&factor| factor > SLOWDOWN_BORNE_MAX);
-            let works =
-                machine.process.is_some() && Condition { slowed_by, ..machine.condition } == Condition::default();
+            let works = machine.process.as_ref().is_some_and(|process| process.crawls_until <= self.stage.now)
+                && Condition { slowed_by, ..machine.condition } == Condition::default();
             let overruns = machine.process.as_ref().is_some_and(|process| self.stage.now < process.overruns_until);
             Facts { works, overruns, is_dark: machine.dark, ..self.health.facts(node, machine.process.is_some()) }
         });

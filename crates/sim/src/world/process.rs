@@ -35,6 +35,8 @@ pub(super) struct Process {
     started: Micros,
     /// Until when it lets a reactor run for longer than the default time-out.
     pub overruns_until: Micros,
+    /// Until when its machine is so busy starting that a sound reactor takes seconds.
+    pub crawls_until: Micros,
     program: Option<Arc<Program>>,
     inbox: Vec<Input>,
     /// What it has cost to receive the packets among those.
@@ -58,6 +60,7 @@ impl Process {
         Self {
             core,
             started,
+            crawls_until: 0,
             overruns_until: 0,
             program: None,
             inbox: Vec::new(),
@@ -342,11 +345,7 @@ impl World<'_> {
         let (at, input) = if let Some((reactor, wave)) = hang {
             let timeout = self.scenario.settings.reactor_timeout_ms * MILLISECOND * patience;
             self.stage.note("reactor_hung", || format!("in wave {wave} on n{node}"));
-            let promised = Settings::default().reactor_timeout_ms * MILLISECOND;
-            self.ledger.hang_ends_at = now + timeout.min(promised);
-            if timeout > promised {
-                self.process(node).overruns_until = now + timeout;
-            }
+            self.on_hang(node, timeout);
             (now + timeout, Input::Stuck { job: id, reactor, wave, cause: "it did not return in time".into() })
         } else {
             self.machines[node].load.busy += took;
@@ -359,6 +358,22 @@ impl World<'_> {
             (*worker, Input::Done(done))
         };
         self.stage.agenda.add(at, Due::Input { node, run, input });
+    }
+
+    /// Notes what a reactor that will not return in time means for what is owed.
+    fn on_hang(&mut self, node: usize, timeout: Micros) {
+        let (now, promised) = (self.stage.now, Settings::default().reactor_timeout_ms * MILLISECOND);
+        let has_slow_starts = !self.scenario.graph.slow_replays.is_empty();
+        let crawls = |process: &Process| has_slow_starts && process.started > 0 && now < process.started + STARTING;
+        self.ledger.hang_ends_at = now + timeout.min(promised);
+        if crawls(self.process(node)) {
+            let processes = self.machines.iter_mut().filter_map(|machine| machine.process.as_mut());
+            for process in processes.filter(|process| crawls(process)) {
+                process.crawls_until = process.crawls_until.max(now + timeout);
+            }
+        } else if timeout > promised {
+            self.process(node).overruns_until = now + timeout;
+        }
     }
 
     pub(super) fn on_call(&mut self, node: usize, id: RequestId, call: Call) {

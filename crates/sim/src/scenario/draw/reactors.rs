@@ -2,6 +2,7 @@
 
 use super::Draw;
 use crate::scenario::{Action, Scenario};
+use wavefront_core::Settings;
 
 /// At any time, or else within `lead` seconds before a fault.
 fn onset(draw: &mut Draw, scenario: &Scenario, lead: f64) -> f64 {
@@ -35,4 +36,11 @@ pub(super) fn that_replay_slowly(draw: &mut Draw, scenario: &mut Scenario) {
 /// Every cell then waits for its twin, as in a graph of a user's kinds.
 pub(super) fn all_compared(_: &mut Draw, scenario: &mut Scenario) {
     scenario.settings.compare_standard_kinds = true;
+}
+
+/// Nothing is owed during a longer time-out, so it would leave less to check.
+pub(super) fn with_the_default_timeout(_: &mut Draw, scenario: &mut Scenario) {
+    if !scenario.graph.hanging_at.is_empty() || !scenario.graph.slow_replays.is_empty() {
+        scenario.settings.reactor_timeout_ms = Settings::default().reactor_timeout_ms;
+    }
 }
