@@ -114,7 +114,7 @@ fn main() -> ExitCode {
         let message = body["message"].as_str().unwrap_or_default();
         assert!(status == 400 && message.contains("newcomer") && message.contains(cause), "{body}");
     }
-    let next = json!({"graph": {"sources": sources, "reactors": [reactor(0), reactor(4)]}});
+    let next = json!({"graph": {"sources": sources, "reactors": [reactor(0), reactor(4)]}, "drop_state": ["reader"]});
     assert_eq!(cluster.node(0).call("POST", "/v1/graph", &next.to_string()).0, 200);
     assert!(cluster.node(1).values("out/4")["out/4"]["error"].as_str().unwrap().contains("abort"));
     eventually("the status to name one reactor", || quarantined().filter(|&count| count == 1));
