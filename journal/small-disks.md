@@ -1,0 +1,37 @@
+# Small disks
+
+## The problem
+History had a fixed budget of 8 GiB. On disks of 80 MB it filled them, and writes stopped for 15 s until each node deleted a segment. That
+deletion was not reported, so the status went on offering a named sink history that was gone. And with two of five disks full, `can_lose` was 2
+and `/readyz` 200, as both looked only at who answered beats.
+
+## The choice
+The driver measures the room: the segments plus what is free. It does so on the thread that deletes, so no deletion is counted twice.
+A node reports two waves, which change with each segment at most: up to where it would like to delete, and up to where it must. The leader
+raises `history_wave` when more than a minority say so, and only then do nodes delete. [The manual](../docs/history.md#how-much-is-kept) has the steps.
+
+| Option | Why not |
+|---|---|
+| Report only the free bytes | Between a deletion and the next measure the room seems smaller, and the node deletes again |
+| Give history up when *one* node has no room, as the fixed budget did | One disk that another program has filled would cost every named sink its history, which the others still hold |
+| Refuse writes to spare a named sink | A forgotten sink would stop the alarms |
+| Delete first and tell afterwards | The status is wrong for a report and a beat. It remains as the last resort |
+
+These were weighed on paper. On five real nodes with 80 MB each, 70 s of heavy writes had no gap in acknowledgements over 0.12 s, and the disks
+stayed at 51 to 56 MB. With two disks full, `can_lose` was 0 and those two answered 503 to `/readyz`. One run each.
+
+## What the simulator found
+The real run passed at the first try. Drawn disks of about 100 to 500 kB did not: 51 of 2,000 seeds failed, where about 160 had small disks.
+
+| Found | Mended by |
+|---|---|
+| With ingest shards, a parcel is kept for 512 waves, in case a late wave takes it. That alone filled the disks, for good | The horizon is an eighth of the waves that the disk holds, and 32 at least. Of those 162 seeds, 2 then failed |
+| A full disk could delete only what its *synced* checkpoint had replaced, and had no room to sync a later one. It stayed full though all it held was obsolete | A node refuses pieces at 15/16 of its room, and keeps the rest for records without pieces |
+| Refilled history shares segments with new waves, so it cannot be deleted before the next checkpoint | No refill while half of the budget cannot be deleted |
+| Checkpoints were 10 s apart on a disk that held 15 s, so a named sink 4 s behind lost its history | A checkpoint after an eighth of the waves that the disk holds, if the log has outgrown the last |
+| My own first idea, a checkpoint whenever the disks were crowded, took one every 400 ms and filled them faster | Only after 64 waves |
+
+## What is left
+What no checkpoint has replaced cannot be deleted. If that fills most disks, the checkpoint that would free it has no room either, and writes stop until
+someone makes some. Five nodes with five shards on 96 kB each still do so in 4 of 40 seeds. The drawn sizes were raised by 8 kB for each node, for the roster
+that begins each segment, and so lie above that.
