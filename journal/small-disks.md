@@ -33,5 +33,7 @@ The real run passed at the first try. Drawn disks of about 100 to 500 kB did not
 
 ## What is left
 What no checkpoint has replaced cannot be deleted. If that fills most disks, the checkpoint that would free it has no room either, and writes stop until
-someone makes some. Five nodes with five shards on 96 kB each still do so in 4 of 40 seeds. The drawn sizes were raised by 8 kB for each node, for the roster
-that begins each segment, and so lie above that.
+someone makes some. Five nodes with five shards on 96 kB each did so in 4 of 40 seeds. The drawn sizes were raised by 8 kB for each node, for the roster
+that begins each segment. Of 535 further seeds, 2 still ended so: an outage held checkpoints up while blocks were written. The promises
+now assume room for that log, and the simulator keeps to the assumption by doubling a disk of which it takes half. Lifting the
+assumption would need the leader to limit what is unsaved by the disks' room, and nodes not to write a block again for each new leader.

@@ -22,7 +22,7 @@ fn history_makes_room_for_writes_and_spares_a_named_sink_that_keeps_up() {
     for seed in 0..3 {
         let counters = run(scenario, seed, None).counters;
         assert!(counters.get("segment_deleted") > 100, "{counters:?}");
-        assert_eq!(["disk_overflowed", "sink_history_gone"].map(|name| counters.get(name)), [0, 0]);
+        assert_eq!(["disk_failed", "disk_enlarged", "sink_history_gone"].map(|name| counters.get(name)), [0; 3]);
     }
 }
 

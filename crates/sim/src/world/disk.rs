@@ -22,6 +22,8 @@ type Segments = BTreeMap<u64, Rc<Vec<u8>>>;
 pub(crate) struct Disk {
     /// Its size in bytes, if that has a limit.
     pub room: Option<u64>,
+    /// What was appended since any leader last saved a checkpoint.
+    pub unreplaced_bytes: u64,
     segments: Segments,
     unfinished: Option<Append>,
     unsynced_deletions: Segments,
@@ -65,6 +67,13 @@ impl Disk {
         let bytes =
             self.segments.values().map(|content| content.len()).chain(self.unfinished.iter().map(|it| it.bytes.len()));
         self.room.is_some_and(|room| bytes.sum::<usize>() as u64 > room)
+    }
+
+    /// The promises assume room for the log since the last checkpoint, which no node may delete. So where faults hold
+    /// checkpoints up until that takes half of the disk, the operator doubles it. Tells whether that happened.
+    pub fn grow_for(&mut self, bytes: usize) -> bool {
+        self.unreplaced_bytes += bytes as u64;
+        self.room.as_mut().filter(|room| self.unreplaced_bytes > **room / 2).map(|room| *room *= 2).is_some()
     }
 
     pub fn refuse_append(&mut self) {

@@ -286,6 +286,9 @@ impl World<'_> {
                 self.stage.record(actor, Kind::Disk, [segment << 40 ^ offset, xxh3_64(&bytes)], || {
                     format!("append: {} bytes to segment {segment} at {offset}", bytes.len())
                 });
+                if machine.disk.grow_for(bytes.len()) {
+                    self.stage.note("disk_enlarged", || node_name(node));
+                }
                 let transfer = bytes.len() as u64 / self.scenario.machines.disk_mb_s;
                 match machine.disk.begin_append(segment, offset, bytes) {
                     Ok(()) => self.stage.after(latency + transfer, Due::Synced { node, run }),
@@ -414,6 +417,9 @@ impl World<'_> {
         }
         if name == "waves_withheld" {
             self.ledger.withheld_ends.extend(detail.rsplit(' ').next().and_then(|last| last.parse::<u64>().ok()));
+        }
+        if name == "checkpoint_saved" {
+            self.machines.iter_mut().for_each(|machine| machine.disk.unreplaced_bytes = 0);
         }
         if name == "bad_packet" {
             self.stage.violate(Promise::Running, format!("n{node} could not read a packet: {detail}"));
