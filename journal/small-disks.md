@@ -29,6 +29,7 @@ The real run passed at the first try. Drawn disks of about 100 to 500 kB did not
 | A full disk could delete only what its *synced* checkpoint had replaced, and had no room to sync a later one. It stayed full though all it held was obsolete | A node refuses pieces at 15/16 of its room, and keeps the rest for records without pieces |
 | Refilled history shares segments with new waves, so it cannot be deleted before the next checkpoint | No refill while half of the budget cannot be deleted |
 | Checkpoints were 10 s apart on a disk that held 15 s, so a named sink 4 s behind lost its history | A checkpoint after an eighth of the waves that the disk holds, if the log has outgrown the last |
+| The waves that a disk holds were judged from its size and the history's length, which on a new node gave the full horizon again | A running mean of the bytes written for each wave |
 | My own first idea, a checkpoint whenever the disks were crowded, took one every 400 ms and filled them faster | Only after 64 waves |
 
 ## What is left
@@ -37,3 +38,5 @@ someone makes some. Five nodes with five shards on 96 kB each did so in 4 of 40 
 that begins each segment. Of 535 further seeds, 2 still ended so: an outage held checkpoints up while blocks were written. The promises
 now assume room for that log, and the simulator keeps to the assumption by doubling a disk of which it takes half. Lifting the
 assumption would need the leader to limit what is unsaved by the disks' room, and nodes not to write a block again for each new leader.
+
+With all of this, none of 778 seeds with small disks stalled for want of room. In 95 of them a disk was doubled.

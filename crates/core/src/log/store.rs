@@ -244,7 +244,7 @@ impl Store {
             self.shed(cx);
             return vec![];
         }
-        self.budget.on_synced(cx);
+        self.budget.on_synced(cx, at.len, record.pieces.len());
         (self.offset, self.synced) = (at.offset + at.len, synced);
         self.sync_us = cx.since(since_us);
         self.state.anchors.on_synced();

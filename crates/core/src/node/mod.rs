@@ -212,7 +212,7 @@ impl Node {
         if self.succession.is_beat_late(&self.cx) {
             self.follower.report_now(&self.cx);
         }
-        self.store.trim(&mut self.cx, self.follower.marks);
+        self.store.trim(&mut self.cx, self.follower.marks.history);
         self.gateway.tick(&mut self.cx);
         self.cx.shelf.tick(self.cx.now.mono_us);
         self.store.roster().into_iter().for_each(|roster| self.heads.tick(&self.cx, roster));

@@ -5,7 +5,6 @@
 
 use super::Store;
 use crate::context::Context;
-use crate::view::Marks;
 use crate::wire::DiskReport;
 use crate::{DiskOp, Micros, Output, Wave};
 
@@ -14,8 +13,9 @@ const MEASURE_US: Micros = 1_000_000;
 /// History goes a segment at a time, so a small disk needs small ones.
 const SEGMENTS_MIN: u64 = 32;
 const SEGMENT_BYTES_MIN: u64 = 4 << 10;
-/// Fewer waves than this say little about the size of a wave, as a checkpoint is among them.
-const WAVES_MIN: Wave = 64;
+/// The size of a wave on disk is a mean over about this many, and is guessed until the first is written.
+const RECENT_WAVES: u64 = 64;
+const WAVE_BYTES_GUESSED: u64 = 2 << 10;
 /// A disk that has failed for this long may be full in a way that no measure shows, and gives up its oldest segment.
 const SHED_AFTER_US: Micros = 15_000_000;
 /// A disk that works again this soon afterwards was indeed full. Next time it sheds at once.
@@ -29,6 +29,8 @@ pub(super) struct Budget {
     room: Option<u64>,
     /// `Micros::MAX` while a measure is under way.
     measure_due_us: Micros,
+    /// What the recent waves took together.
+    recent_bytes: Option<u64>,
     crowded_through: Wave,
     doomed_through: Wave,
     /// The last wave that was deleted, and the room at that time.
@@ -59,7 +61,13 @@ impl Budget {
         }
     }
 
-    pub fn on_synced(&mut self, cx: &Context) {
+    fn recent_bytes(&self) -> u64 {
+        self.recent_bytes.unwrap_or(RECENT_WAVES * WAVE_BYTES_GUESSED)
+    }
+
+    pub fn on_synced(&mut self, cx: &Context, bytes: u64, waves: usize) {
+        let waves = waves as u64;
+        self.recent_bytes = Some((self.recent_bytes() + bytes) * RECENT_WAVES / (RECENT_WAVES + waves));
         self.shed_due_us = None;
         self.shedding_helps |= self.shed_us.take().is_some_and(|shed_us| cx.since(shed_us) < RELIEF_US);
     }
@@ -76,7 +84,7 @@ impl Store {
     }
 
     /// Deletes what lies before the history on offer, and what there is no room for.
-    pub fn trim(&mut self, cx: &mut Context, Marks { history, saved, .. }: Marks) {
+    pub fn trim(&mut self, cx: &mut Context, history: Wave) {
         if cx.mono_us() >= self.budget.measure_due_us {
             self.budget.measure_due_us = Micros::MAX;
             cx.output(Output::Disk(DiskOp::Measure));
@@ -95,8 +103,7 @@ impl Store {
                 format!("this node has room for {limit} bytes, and leaves older history to the others"),
             );
         }
-        let held = saved.saturating_sub(history.max(self.budget.dropped.0)).max(WAVES_MIN);
-        cx.disk_waves = limit.saturating_mul(held) / self.state.index.bytes().max(1);
+        cx.disk_waves = limit.saturating_mul(RECENT_WAVES) / self.budget.recent_bytes().max(1);
         self.budget.crowded_through = self.state.index.excess_through(limit / 4 * 3);
         self.budget.doomed_through = self.state.index.excess_through(limit / 8 * 7).min(self.synced.checkpoint);
     }
