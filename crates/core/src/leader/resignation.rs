@@ -12,6 +12,8 @@ impl Leader {
     pub(super) fn review_office(&mut self, cx: &Context) {
         if !self.has_quorum(|_, _| true) {
             self.reason_to_resign = Some("too few nodes that count are in reach");
+        } else if self.is_stuck_without_returned_nodes(cx) {
+            self.reason_to_resign = Some("it cannot save without nodes that only an election can count");
         } else if self.is_drained(cx) {
             self.reason_to_resign.get_or_insert("this node is draining");
         }
@@ -30,6 +32,15 @@ impl Leader {
         if is_late && cx.is_past(ailing_us, LAG) && !self.peers.are_loading(cx) {
             self.reason_to_resign = Some("its processor or its links are far slower than the others'");
         }
+    }
+
+    /// Too many of the nodes that count have disks that hang. One that has returned counts only once a wave is saved.
+    fn is_stuck_without_returned_nodes(&self, cx: &Context) -> bool {
+        let has_returned =
+            |member: &Member| member.role == Role::Full && self.peers.is_up(member.id) && !self.peers.counts(member);
+        self.saver.waiting_us(cx) > 5 * cx.allow(LAG)
+            && self.membership.roster.members.iter().any(has_returned)
+            && !self.has_quorum(|member, _| self.peers.keeps_up(cx, member))
     }
 
     fn has_quorum(&self, test: impl Fn(&Member, &Peer) -> bool) -> bool {
