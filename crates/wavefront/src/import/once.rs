@@ -135,7 +135,7 @@ impl Import<'_> {
         for part in 0.. {
             let writer = self.writer(&format!("{series}{part}"));
             let mut first_new_seq = self.client.next_seq(&writer).await?;
-            let known = self.recognise(&writer, first_new_seq, tally.rows()).await;
+            let known = self.recognise(&writer, first_new_seq, &tally).await;
             known.iter().for_each(|&(rows, receipt)| tally.add(rows, receipt, false));
             for seq in known.len() as u64 + 1..=BATCHES_PER_WRITER {
                 let start = tally.rows();
@@ -167,22 +167,23 @@ impl Import<'_> {
         format!("import/{:032x}/{part}", xxh3_128(self.name.to_lowercase().as_bytes()))
     }
 
-    /// The sizes that the batch at this row may have, beginning with the one that this run gives it.
-    fn sizes(&self, start: usize) -> Vec<usize> {
+    /// The sizes that the batch at this row may have, beginning with the one that a run of this kind gives it.
+    fn sizes(&self, start: usize, is_played: bool) -> Vec<usize> {
         let rest = &self.sheet.updates[start..];
         let Some(first) = rest.first() else { return vec![] };
         let halves = |rows: usize| (0..=rows.min(BATCH_ROWS_MAX).ilog2()).rev().map(|power| 1 << power);
         let of_one_time = first.at_ms.map(|_| rest.iter().take_while(|update| update.at_ms == first.at_ms).count());
-        let own =
-            of_one_time.filter(|_| self.is_played).into_iter().flat_map(|rows| [rows].into_iter().chain(halves(rows)));
+        let own = of_one_time.filter(|_| is_played).into_iter().flat_map(|rows| [rows].into_iter().chain(halves(rows)));
         own.chain(halves(rest.len())).chain(of_one_time).collect()
     }
 
-    /// Under a number that is taken nothing can be saved, so all that this run would send can be compared at once.
+    /// Under a number that is taken nothing can be saved, so all that an earlier run is likely to have sent can be compared at once.
     /// Returns the size and the receipt of each batch up to the first that differs.
-    async fn recognise(&self, writer: &str, first_new_seq: u64, start: usize) -> Vec<(usize, Receipt)> {
-        let batches = (1..first_new_seq).scan(start, |start, seq| {
-            let rows = *start..*start + self.sizes(*start).first()?;
+    async fn recognise(&self, writer: &str, first_new_seq: u64, tally: &Tally) -> Vec<(usize, Receipt)> {
+        let is_of_one_time = |(_, rows): &(_, Range<usize>)| self.sizes(rows.start, true)[0] == rows.len();
+        let was_played = tally.batches.last().map_or(self.is_played, is_of_one_time);
+        let batches = (1..first_new_seq).scan(tally.rows(), |start, seq| {
+            let rows = *start..*start + self.sizes(*start, was_played).first()?;
             *start = rows.end;
             Some((seq, rows))
         });
@@ -197,7 +198,7 @@ impl Import<'_> {
     async fn save(&self, writer: &str, seq: u64, is_taken: bool, start: usize) -> Result<Option<(usize, Receipt)>> {
         let attempt = async |rows: usize| (rows, self.write(writer, seq, start..start + rows).await);
         let at_once = if is_taken { BATCHES_IN_FLIGHT_MAX } else { 1 };
-        let mut attempts = pin!(stream::iter(self.sizes(start)).map(attempt).buffered(at_once));
+        let mut attempts = pin!(stream::iter(self.sizes(start, self.is_played)).map(attempt).buffered(at_once));
         while let Some((rows, outcome)) = attempts.next().await {
             match outcome {
                 Ok(receipt) => return Ok(Some((rows, receipt))),
