@@ -45,7 +45,9 @@ rows that never counted.
 
 SimBench's year, imported in batches of 8,192 rows, showed a peak of 0.0466 MW for 0.0744, since a sum has one value a wave.
 `--play` waits for each time's receipt before it sends the next. On three local nodes, with a debug build on a busy machine, the 8,928
-times of a NEM12 month took 19 s, and recognising them in a second run 0.8 s, since a writer's 64 batches are compared at once.
+times of a NEM12 month took 19 s, and recognising them in a second run 0.8 s, since a writer's 64 batches are compared at once. A second
+run without `--play` at first looked for each of SimBench's 35,136 batches in 15 sizes; going by the size of the batch before cut the
+whole check of that year from 297 s to 98 s.
 
 It is not the default, for two reasons. It costs a round trip for each time, which is an hour for that year at 100 ms. And it shows
 every past overload to whatever is subscribed, while a billing import should trip nothing. Totals, bills and periods need no playing.
