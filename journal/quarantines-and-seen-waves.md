@@ -34,6 +34,7 @@ frame from before it can be mixed with one from after.
 |---|---|---|
 | The restart on a busy processor | wave 4 is an error | wave 4 is 200, and nothing is quarantined |
 | A hang, and the leader cut off 0.9 s later: longest wait at a sink | | 1.3 s, nothing withheld |
+| The same, cut off after 0.2 or 0.5 s, five runs on a busy machine | | 1.2, 1.3, 1.8, 2.1 and 2.4 s; the watchdog waits longer for a reactor that shares its processor |
 
 In the simulator, three nodes with links of 1 to 50 ms met one fault (kill, power loss, partition or pause, of each node) from 0.4 s before a reactor
 began to misbehave until 1.2 s after. Of 216 hangs, none had waves withheld. Of 216 disagreements, 51 had: a twin that is gone may have agreed.
@@ -43,6 +44,7 @@ Among drawn seeds, which crowd their faults, a hang placed just before one had w
 - A runner that had failed with more time waited for its twins, and they started again every 10 s. Two seeds in 1,000 never came to a verdict.
 - Withholding started every cell again, so two slow reactors reset each other's long tries. Now only the cells downstream start again.
 - A runner that replaces a dead twin during a hang would hang for its own second, and the proof would wait for it. It now gets no state while its twin's job looks like a hang.
+  At first that ended when the twin gave up, and 57 of 360 simulated partitions during a hang took over 1.8 s to a quarantine. Now one does, with 1.84 s.
 
 ## What is left
 When both runners are lost during a real hang, the cell's other signals wait for ten time-outs, and no checkpoint completes meanwhile. A shorter wait would stop sound

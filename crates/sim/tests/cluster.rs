@@ -114,6 +114,14 @@ fn a_newcomer_beside_a_dead_member_is_never_needed_for_a_majority() {
     assert!(!sweep.reached.contains_key("stepped_down"));
 }
 
+#[test]
+fn a_runner_that_replaces_a_twin_does_not_repeat_its_hang() {
+    let scenario = Scenario::load(&folder("cases").join("hang-and-lost-twin.toml")).unwrap();
+    let sweep = simulation().scenario(scenario).check(0..6);
+    assert_eq!((sweep.reached["reactor_hung"].times, sweep.reached["quarantined"].seeds), (12, 6));
+    assert!(!sweep.reached.contains_key("waves_withheld"));
+}
+
 /// Each case, and the counters that show that it did what its name says.
 macro_rules! cases {
     ($($name:ident: $counters:expr,)*) => {$(

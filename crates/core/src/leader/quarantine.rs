@@ -8,6 +8,7 @@ use super::Leader;
 use super::peers::Peer;
 use crate::cells::cell::unpack;
 use crate::context::Context;
+use crate::health::Verdict;
 use crate::log::block::{Block, Quarantine, is_quarantined};
 use crate::plan::CellId;
 use crate::wire::{Failure, Report, RunnerReport, Stuck};
@@ -153,12 +154,16 @@ impl Leader {
             Failure::Disagreed => runner.released >= wave,
         };
         let is_on_its_way = |node: &NodeId| is_unsworn(node) && !self.peers.runner(*node, cell).is_some_and(has_passed);
-        if seats.iter().any(is_on_its_way) && self.is_unseen(cx, cell, stuck, is_on_its_way) {
+        let is_unseen = self.is_unseen(cx, cell, stuck, |_| false);
+        // A twin that ails is waited for only if the proof needs its word.
+        let is_awaited =
+            |node: &NodeId| is_on_its_way(node) && !(is_unseen && self.peers.verdict(*node) != Verdict::Up);
+        if seats.iter().any(is_awaited) && self.is_unseen(cx, cell, stuck, is_on_its_way) {
             return Ruling::Wait;
         }
-        let is_unseen = self.is_unseen(cx, cell, stuck, |_| false);
         // A twin that got past a time-out shows that the fault may be the other's machine.
-        match stuck.is_worth_retrying() && (!is_unseen || seats.iter().any(is_unsworn)) {
+        let is_disputed = seats.iter().any(|node| is_unsworn(node) && !is_on_its_way(node));
+        match stuck.is_worth_retrying() && (!is_unseen || is_disputed) {
             true => retry(),
             false => Ruling::Quarantine { stuck: stuck.clone(), is_withheld: !is_unseen },
         }

@@ -3,16 +3,17 @@
 use super::Leader;
 use super::enrolment::{Candidates, Enrolment};
 use crate::context::Context;
+use crate::health::Verdict;
 use crate::log::block::{Block, Edict, Runners};
 use crate::log::roster::Incarnation;
 use crate::plan::CellId;
-use crate::wire::{Message, Order, Seed};
+use crate::wire::{Message, Order, RunnerReport, Seed, Stuck};
 use crate::{Micros, NodeId, Program, Wave};
 use std::collections::BTreeMap;
 
 /// A standard kind may run out of time too, if its cell is expected to take more than this part of it.
 const COSTLY_PART: u64 = 10;
-/// A job that has taken this part of the time-out may hang.
+/// A job that has taken this part of the time-out may hang. On a busy processor, its watchdog takes as many times longer.
 const SUSPICIOUS_PART: u64 = 4;
 
 pub struct Seeding {
@@ -173,9 +174,16 @@ impl Leader {
     /// A new runner would hang as well, and the quarantine would have to wait for its time-out too.
     fn may_hang(&self, cx: &Context, cell: CellId) -> bool {
         let timeout_us = cx.settings.reactor_timeout_ms.saturating_mul(1000);
-        let suspicious_us = timeout_us / SUSPICIOUS_PART..timeout_us.saturating_add(timeout_us / SUSPICIOUS_PART);
-        let mut runners = self.seating.seats[cell as usize].iter().filter_map(|&node| self.peers.runner(node, cell));
-        runners.any(|runner| suspicious_us.contains(&runner.busy_us))
+        let suspicious_us = timeout_us / SUSPICIOUS_PART..timeout_us.saturating_mul(SUSPICIOUS_PART + 1);
+        let is_suspicious = |runner: &RunnerReport| {
+            let has_hung = runner.stuck.as_ref().is_some_and(Stuck::is_worth_retrying);
+            runner.is_paired && (has_hung || suspicious_us.contains(&runner.busy_us))
+        };
+        let mut twins =
+            self.seating.seats[cell as usize].iter().filter(|&&node| self.peers.verdict(node) == Verdict::Up);
+        twins.any(|&node| {
+            self.peers.runner(node, cell).is_some_and(|it| is_suspicious(it) && it.wave >= self.patient_through(cell))
+        })
     }
 
     /// Has a runner that ran out of time start again, with more of it.
