@@ -1,7 +1,7 @@
 //! Postcard's encoding, added to a buffer that is used again.
 
 use postcard::ser_flavors::Flavor;
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[inline]
 pub fn append(out: &mut Vec<u8>, item: &impl Serialize) -> postcard::Result<()> {
@@ -11,6 +11,10 @@ pub fn append(out: &mut Vec<u8>, item: &impl Serialize) -> postcard::Result<()> 
 /// Copies the bytes at once, where serde would visit each.
 pub(crate) fn put_bytes<S: Serializer>(bytes: &impl AsRef<[u8]>, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytes.as_ref())
+}
+
+pub(crate) fn take_bytes<'de, D: Deserializer<'de>, B: From<bytes::Bytes>>(deserializer: D) -> Result<B, D::Error> {
+    bytes::Bytes::deserialize(deserializer).map(B::from)
 }
 
 struct Appender<'a>(&'a mut Vec<u8>);

@@ -131,8 +131,8 @@ impl Instance {
     fn run(&mut self, changed: &[u32], moment: Moment) {
         let (board, names, slots) = (&self.board, &self.input_names, &self.slots);
         let wires = Wires { board, names, slots, changed, first_edge: 0, has_errors: true };
-        let passed = self.passing.open(&wires, moment, &mut self.passed);
-        let mut call = Call { wires, moment, shown: &self.value, other: None, passed };
+        let mut call = Call { wires, moment, shown: &self.value, other: None, passed: None };
+        self.passing.open(&mut call, &mut self.passed);
         match self.runner.run(&mut call) {
             Outcome::Same => {}
             Outcome::Int(int) => self.value = Value::Int(int),

@@ -48,6 +48,7 @@ mod series;
 mod spec;
 pub mod standard;
 mod state;
+mod tape;
 mod time;
 mod value;
 mod zones;

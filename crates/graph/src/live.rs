@@ -97,13 +97,13 @@ impl Board {
 
     /// Adds a reading's change to a tally. Neighbours with one date, as in most batches, make one amount.
     #[inline(always)]
-    pub fn tally(&mut self, tally: u32, change: &Change<Value>) {
+    pub fn tally(&mut self, tally: u32, at_ms: Option<u64>, old: Option<i64>, new: i64) {
         let (amounts, tally) = (&mut self.amounts[tally as usize], &mut self.tallies[tally as usize]);
-        let [old, new] = [&change.old, &change.new].map(|value| value.as_ref().map_or(0, as_int));
-        tally.count += u64::from(change.is_new());
+        tally.count += u64::from(old.is_none());
+        let old = old.unwrap_or(0);
         tally.sum += i128::from(new) - i128::from(old);
-        let amount = |value, is_taken_back| Amount { at_ms: change.at_ms, value, is_taken_back };
-        let last = amounts.last_mut().filter(|last| last.at_ms == change.at_ms && !last.is_taken_back);
+        let amount = |value, is_taken_back| Amount { at_ms, value, is_taken_back };
+        let last = amounts.last_mut().filter(|last| last.at_ms == at_ms && !last.is_taken_back);
         match (last, new.checked_sub(old)) {
             (Some(last), Some(step)) if last.value.checked_add(step).is_some() => last.value += step,
             (_, Some(step)) => amounts.push(amount(step, false)),

@@ -64,7 +64,13 @@ impl Memory {
         !self.low.is_empty() || self.rare.is_some()
     }
 
+    /// The usual case of [`take`](Self::take): an int that is due, and the newest of a low key. False if it is not that.
     #[inline(always)]
+    pub fn take_newest(&mut self, key: u64, at_ms: u64, int: i64, rules: Rules, clock_ms: u64) -> bool {
+        let is_due = at_ms <= clock_ms + DUE_LEAD_MS && self.rare.as_ref().is_none_or(|rare| rare.held.is_empty());
+        is_due && self.low.get_mut(key as usize).is_some_and(|it| it.push_int(at_ms, int, rules.remember as usize))
+    }
+
     pub fn take(&mut self, mut reading: Dated, rules: Rules, wave: u64, clock_ms: u64) -> Taken {
         let lead_ms = reading.at_ms.saturating_sub(clock_ms);
         if lead_ms > DUE_LEAD_MS.max(rules.ahead_ms) {
@@ -114,7 +120,7 @@ impl Memory {
     /// Fetches what a new reading of this key will touch.
     #[inline]
     pub fn warm(&self, key: u64) -> u64 {
-        self.low.get(key as usize).and_then(Series::newest).unwrap_or(0)
+        self.low.get(key as usize).map_or(0, Series::warm)
     }
 
     fn rare(&mut self) -> &mut Rare {

@@ -9,6 +9,7 @@ const INT: u64 = 0;
 const FLOAT: u64 = 1;
 const BOOL: u64 = 2;
 const TEXT: u64 = 3;
+const RECENT: usize = 16;
 
 /// At most one value for each time, which is below 2^62. An entry takes 16 bytes, and about 5 when saved.
 #[derive(Clone, Default, Deserialize)]
@@ -58,10 +59,12 @@ impl Series {
     /// How many entries are no later than this time.
     #[inline]
     fn count_through(&self, time: u64) -> usize {
-        match self.newest() {
-            Some(newest) if newest > time => self.entries.partition_point(|entry| entry.time() <= time),
-            _ => self.entries.len(),
-        }
+        // Most questions are about the last few, and a binary search would miss the cache on its way there.
+        let recent = self.entries.iter().rev().take(RECENT).position(|entry| entry.time() <= time);
+        recent.map_or_else(
+            || self.entries.partition_point(|entry| entry.time() <= time),
+            |back| self.entries.len() - back,
+        )
     }
 
     /// The newest entry that is no later than this time.
@@ -99,9 +102,39 @@ impl Series {
         (entry.time(), value)
     }
 
-    /// Adds or replaces an entry, and then forgets all but the newest `count`, which is at least 1.
+    /// Fetches what [`push_int`](Self::push_int) will touch.
     #[inline]
+    pub fn warm(&self) -> u64 {
+        self.entries.front().zip(self.entries.back()).map_or(0, |(oldest, newest)| oldest.head | newest.head)
+    }
+
+    /// The usual case of [`set`](Self::set). It does nothing, and gives false, unless this is the newest entry.
+    #[inline(always)]
+    pub fn push_int(&mut self, time: u64, int: i64, count: usize) -> bool {
+        let is_usual = self.newest().is_some_and(|newest| newest < time) && self.rare.is_none();
+        if is_usual {
+            self.push(Entry { head: time << TAG_BITS | INT, bits: int }, count);
+        }
+        is_usual
+    }
+
+    /// Forgetting first keeps a full buffer from doubling.
+    #[inline(always)]
+    fn push(&mut self, entry: Entry, count: usize) {
+        self.keep(count - 1);
+        self.entries.push_back(entry);
+    }
+
+    /// Adds or replaces an entry, and then forgets all but the newest `count`, which is at least 1.
+    #[inline(always)]
     pub fn set(&mut self, time: u64, value: &Value, revision: u64, count: usize) {
+        if !matches!((value, revision), (&Value::Int(int), 0) if self.push_int(time, int, count)) {
+            self.set_any(time, value, revision, count);
+        }
+    }
+
+    #[inline(never)]
+    fn set_any(&mut self, time: u64, value: &Value, revision: u64, count: usize) {
         let (tag, bits) = match *value {
             Value::Int(int) => (INT, int),
             Value::Float(float) => (FLOAT, float.to_bits() as i64),
@@ -112,14 +145,10 @@ impl Series {
             self.set_rare(time, (tag == TEXT).then_some(value), revision);
         }
         let entry = Entry { head: time << TAG_BITS | tag, bits };
-        if self.newest().is_none_or(|newest| newest < time) {
-            // Forgetting first keeps a full buffer from doubling.
-            self.keep(count - 1);
-            return self.entries.push_back(entry);
-        }
-        match self.entries.binary_search_by_key(&time, |entry| entry.time()) {
-            Ok(place) => self.entries[place] = entry,
-            Err(place) => self.entries.insert(place, entry),
+        match self.count_through(time) {
+            place @ 1.. if self.entries[place - 1].time() == time => self.entries[place - 1] = entry,
+            place if place == self.entries.len() => self.push(entry, count),
+            place => self.entries.insert(place, entry),
         }
         self.keep(count);
     }
@@ -133,7 +162,7 @@ impl Series {
         rare.revisions.extend((revision > 0).then_some((time, revision)));
     }
 
-    #[inline]
+    #[inline(always)]
     fn keep(&mut self, count: usize) {
         while self.entries.len() > count
             && let Some(oldest) = self.entries.pop_front()

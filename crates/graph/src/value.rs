@@ -79,6 +79,7 @@ impl Value {
     }
 
     /// The same on every platform and in every process.
+    #[inline]
     pub(crate) fn stable_hash(&self) -> u64 {
         match self {
             Self::Int(int) => *int as u64,

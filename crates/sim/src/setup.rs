@@ -107,6 +107,7 @@ impl<'a> Setup<'a> {
     }
 
     fn scheduled(&self, schedule: &Schedule) -> impl Iterator<Item = Batch> {
+        schedule.start_at(unix_ms(0));
         let streams = &schedule.streams;
         let mut numbers = vec![0; streams.len()];
         std::iter::from_fn(move || {

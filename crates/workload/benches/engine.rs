@@ -6,13 +6,14 @@ use std::hint::black_box;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::{Duration, Instant};
-use wavefront_graph::{Engine, Graph, Kinds, Slot, Value};
+use wavefront_graph::{Engine, Graph, Kinds, Slot};
 use wavefront_workload::{Draw, Schedule, Shape, Size};
 
-const RUN_TIME: Duration = Duration::from_millis(600);
+const RUN_TIME: Duration = Duration::from_millis(2000);
 /// The traffic is drawn beforehand, and played again and again.
 const UPDATES_DRAWN: usize = 2_000_000;
 const WAVES_DRAWN: usize = 1000;
+const BATCH_LEN: usize = 50;
 const START_MS: u64 = 1_800_000_000_000;
 
 fn main() {
@@ -42,8 +43,10 @@ fn play(shape: Shape, load: f64, wave_ms: u64) {
         let time_ms = START_MS + wave * wave_ms;
         let at_ms = is_dated.then_some(time_ms - wave_ms);
         engine.begin(wave, time_ms);
-        for &(slot, key, value) in writes {
-            engine.write(slot, key.into(), Value::Int(value.into()), at_ms, 0);
+        // As a cell takes them.
+        for batch in writes.chunks(BATCH_LEN) {
+            engine.warm(batch.iter().map(|&(slot, key, _)| (slot, key.into(), at_ms)));
+            batch.iter().for_each(|&(slot, key, value)| engine.write_int(slot, key.into(), value.into(), at_ms));
         }
         engine.run(&running, &mut |id, value| _ = black_box((id, value)));
     }

@@ -3,6 +3,7 @@
 use super::ports::reads::OverTime;
 use crate::formula::{Formula, Leaf};
 use crate::series::{Series, stamp, time_of};
+use crate::tape::Tape;
 use crate::{Change, Data, ExactSum, InputView, Merge, Number, Result, Value, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,13 @@ const UNDATED_SHARE: usize = 8;
 /// the value follows from the sources' readings up to that time. For any other signal it is that of the wave then.
 #[derive(Default, Serialize, Deserialize)]
 pub struct History {
+    /// The values by wave time, until `past` is needed.
+    tape: Tape,
+    past: Option<Box<Past>>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Past {
     /// By wave time, where the sources do not tell.
     waves: Series,
     /// By the hash of a source's name and a key, and then by [`stamp`].
@@ -43,23 +51,81 @@ impl History {
             *self = Self::default();
             return Shift::default();
         }
-        match input.formula() {
-            Some(formula) => self.follow_sources(formula, input, wave),
-            None => Shift { dated: None, is_from_now: self.follow_waves(input, wave) },
-        }
+        let room = self.room(wave);
+        let is_from_now = match (input.formula(), &mut self.past) {
+            (Some(formula), _) => return self.past().follow_sources(formula, input, wave),
+            (None, Some(past)) => past.follow_waves(input, wave),
+            (None, None) => {
+                let is_blank = self.tape.is_empty();
+                follow_waves(input, wave, is_blank, |time_ms, value| self.tape.push(time_ms, value, room))
+            }
+        };
+        Shift { dated: None, is_from_now }
     }
 
+    fn past(&mut self) -> &mut Past {
+        let new = || Box::new(Past { waves: std::mem::take(&mut self.tape).into_series(), ..Past::default() });
+        self.past.get_or_insert_with(new)
+    }
+
+    /// How many changes it keeps for now. What depends on them need be kept no longer.
     #[inline]
+    pub fn room<P>(&self, wave: &Wave<P>) -> usize {
+        self.past.as_ref().map_or(wave.room() / UNDATED_SHARE, |past| past.room(wave))
+    }
+
+    /// The value as of that time, or the error that it was. `None` if it is forgotten.
+    pub fn at<T: Data>(&mut self, input: &InputView<T, OverTime>, at_ms: u64) -> Option<Result<T>> {
+        let past = self.past();
+        past.has_met_a_date = true;
+        let value = match input.formula() {
+            Some(formula) if formula.leaves().all(|leaf| past.knows(leaf, at_ms)) => {
+                formula.at(at_ms, |leaf| past.value_of(leaf, at_ms))
+            }
+            _ => past.waves.as_of(at_ms).map(|(_, value)| value),
+        };
+        value.map(|value| T::from_value(&value))
+    }
+
+    /// The value as of the wave's time. It differs from the input's while a reading is dated ahead.
+    #[inline]
+    pub fn now<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> Result<T> {
+        let is_ahead = |series: &Series| series.newest() > Some(stamp(None, wave.time_ms()));
+        let is_ahead = self.past.as_ref().is_some_and(|past| past.readings.values().any(is_ahead));
+        is_ahead.then(|| self.at(input, wave.time_ms())).flatten().unwrap_or_else(|| input.value())
+    }
+
+    /// The first later time at which something that the value depends on has changed.
+    pub fn next_change(&mut self, at_ms: u64) -> Option<u64> {
+        let Past { waves, readings, .. } = self.past();
+        let readings = readings.values().filter_map(|series| series.after(stamp(None, at_ms)).map(time_of));
+        readings.chain(waves.after(at_ms)).min()
+    }
+}
+
+/// Notes the input's value if it has moved, and tells whether it has.
+#[inline]
+fn follow_waves<T: Data, P>(
+    input: &InputView<T, OverTime>,
+    wave: &Wave<P>,
+    is_blank: bool,
+    mut note: impl FnMut(u64, &Value),
+) -> bool {
+    let signal = input.signal();
+    if is_blank {
+        note(0, signal.previous());
+    }
+    let has_moved = signal.has_changed() || wave.inputs_are_new();
+    if has_moved {
+        note(wave.time_ms(), &signal.value);
+    }
+    has_moved
+}
+
+impl Past {
     fn follow_waves<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> bool {
-        let (signal, room) = (input.signal(), self.room(wave));
-        if self.waves.is_blank() {
-            self.waves.set(0, signal.previous(), 0, room);
-        }
-        let has_moved = signal.has_changed() || wave.inputs_are_new();
-        if has_moved {
-            self.waves.set(wave.time_ms(), &signal.value, 0, room);
-        }
-        has_moved
+        let room = self.room(wave);
+        follow_waves(input, wave, self.waves.is_blank(), |time_ms, value| self.waves.set(time_ms, value, 0, room))
     }
 
     #[inline(never)]
@@ -111,36 +177,8 @@ impl History {
         shift.dated = Some(start_ms.min(from_ms)..=end_ms.max(to_ms));
     }
 
-    /// How many changes it keeps for now. What depends on them need be kept no longer.
-    #[inline]
-    pub fn room<P>(&self, wave: &Wave<P>) -> usize {
+    fn room<P>(&self, wave: &Wave<P>) -> usize {
         if self.has_met_a_date { wave.room() } else { wave.room() / UNDATED_SHARE }
-    }
-
-    /// The value as of that time, or the error that it was. `None` if it is forgotten.
-    pub fn at<T: Data>(&mut self, input: &InputView<T, OverTime>, at_ms: u64) -> Option<Result<T>> {
-        self.has_met_a_date = true;
-        let by_wave = || self.waves.as_of(at_ms).map(|(_, value)| value);
-        let value = match input.formula() {
-            Some(formula) if formula.leaves().all(|leaf| self.knows(leaf, at_ms)) => {
-                formula.at(at_ms, |leaf| self.value_of(leaf, at_ms))
-            }
-            _ => by_wave(),
-        };
-        value.map(|value| T::from_value(&value))
-    }
-
-    /// The value as of the wave's time. It differs from the input's while a reading is dated ahead.
-    #[inline]
-    pub fn now<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> Result<T> {
-        let is_ahead = self.readings.values().any(|series| series.newest() > Some(stamp(None, wave.time_ms())));
-        is_ahead.then(|| self.at(input, wave.time_ms())).flatten().unwrap_or_else(|| input.value())
-    }
-
-    /// The first later time at which something that the value depends on has changed.
-    pub fn next_change(&self, at_ms: u64) -> Option<u64> {
-        let readings = self.readings.values().filter_map(|series| series.after(stamp(None, at_ms)).map(time_of));
-        readings.chain(self.waves.after(at_ms)).min()
     }
 
     fn keys_of(&self, leaf: &Leaf) -> impl Iterator<Item = &Series> {

@@ -136,6 +136,7 @@ impl Engine {
             written: Marks::new(sources.len()),
             marked: Marks::new(edge_slots.len()),
             wakes: BTreeSet::new(),
+            dates: Default::default(),
             memories: Vec::new(),
             held: BTreeSet::new(),
             incrementing,
@@ -202,10 +203,11 @@ impl Engine {
             for leaf in formula.leaves() {
                 let state = self.ids.get_index_of(&leaf.id).map_or_else(|| saved(leaf.id), |slot| states[slot].clone());
                 let Some(SignalState { value, state, .. }) = state else { continue };
-                let Restored { source, memory, .. } =
+                let Restored { source, dates, memory, .. } =
                     Source::restore(self.graph.source_setup(leaf.id), true, &value, &state)
                         .map_err(|error| refusal(&self.graph, leaf.id, &error))?;
-                let changes = memory.iter().flat_map(|memory| memory.recall()).chain(source.recall());
+                let changes =
+                    memory.iter().flat_map(|memory| memory.recall()).chain(source.recall(dates.unwrap_or_default()));
                 past.extend(changes.map(|change| Change { origin: Some(leaf.name_hash), ..change }));
             }
         }
@@ -215,9 +217,10 @@ impl Engine {
     fn start_source(&mut self, slot: usize, saved: Option<SignalState>) -> Result<Value> {
         let Some(saved) = saved else { return Ok(self.source_value(slot)) };
         let (setup, is_read) = (self.graph.source_setup(self.ids[slot]), self.sources[slot].is_read());
-        let Restored { source, memory, last_old_wave_ms } =
+        let Restored { source, dates, memory, last_old_wave_ms } =
             Source::restore(setup, is_read, &saved.value, &saved.state)?;
         (self.sources[slot], self.last_old_wave_ms) = (source, self.last_old_wave_ms.max(last_old_wave_ms));
+        dates.into_iter().for_each(|dates| *self.dates.of(slot) = dates);
         if let Some(memory) = memory {
             self.held.extend(memory.due_ms().map(|due_ms| (due_ms, slot as u32)));
             self.remembered(slot as u32).memory = memory;

@@ -8,6 +8,7 @@
 //! each of these *tallies*, and none for the sources.
 
 mod build;
+mod dates;
 mod marks;
 mod save;
 mod source;
@@ -19,6 +20,7 @@ use crate::graph::tables::Lists;
 use crate::live::{Board, SlotNames, Tallied, Wires};
 use crate::runner::{Call, Outcome, Runner};
 use crate::{Change, Graph, SetAside, SignalId, Value, WaveTime};
+use dates::DateTable;
 use indexmap::IndexSet;
 use marks::Marks;
 use rustc_hash::FxBuildHasher;
@@ -43,9 +45,10 @@ pub struct Engine {
     /// Rising, so sources come first. An id's index is its slot.
     ids: IndexSet<SignalId, FxBuildHasher>,
     board: Board,
-    /// All three by source.
+    /// All four by source.
     inlets: Vec<Inlet>,
     sources: Vec<Source>,
+    dates: DateTable,
     memories: Vec<Remembered>,
     /// The times from which sources have held readings due, each with the source's slot.
     held: BTreeSet<(u64, u32)>,
@@ -132,6 +135,7 @@ impl Engine {
     /// `running` holds the id of the reactor at work, and `u32::MAX` afterwards.
     pub fn run(&mut self, running: &AtomicU32, changed: &mut dyn FnMut(SignalId, &Value)) {
         let (wave, time) = (self.wave, self.time);
+        self.dates.end_wave(self.stamp);
         self.settle_sources(changed);
         for due in time.due() {
             for &(_, reactor) in self.wakes.range((*due.start(), 0)..=(*due.end(), u32::MAX)) {
@@ -236,8 +240,10 @@ impl Engine {
             has_errors: reactor.errors > 0,
         };
         let (slot, old_wake_ms) = (reactor.slot as usize, reactor.runner.wake_ms());
-        let passed = reactor.passing.open(&wires, moment, &mut self.passed);
-        let mut call = Call { wires, moment, shown: &self.board.signals[slot].value, other: None, passed };
+        let mut call = Call { wires, moment, shown: &self.board.signals[slot].value, other: None, passed: None };
+        if reactor.passing.own || reactor.passing.sources {
+            reactor.passing.open(&mut call, &mut self.passed);
+        }
         let outcome = reactor.runner.run(&mut call);
         if reactor.runner.wake_ms() != old_wake_ms {
             old_wake_ms.map(|wake_ms| self.wakes.remove(&(wake_ms, place as u32)));
@@ -254,7 +260,7 @@ impl Engine {
     }
 
     /// Marks the readers of a reactor that changed.
-    #[inline]
+    #[inline(always)]
     fn announce(&mut self, slot: u32) {
         self.touched.push(slot);
         self.marked.insert_all(self.readers.get(slot as usize));

@@ -4,7 +4,7 @@ use super::Engine;
 use crate::append::append;
 use crate::memory::Memory;
 use crate::{SignalId, Value};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -17,14 +17,10 @@ pub type Unsaved = Vec<(SignalId, Arc<str>)>;
 pub struct SignalState<V = Value, B = Vec<u8>> {
     pub value: V,
     /// Empty for a reactor that another engine owns.
-    #[serde(serialize_with = "crate::append::put_bytes", deserialize_with = "take_bytes")]
+    #[serde(serialize_with = "crate::append::put_bytes", deserialize_with = "crate::append::take_bytes")]
     pub state: B,
     /// A running hash of a reactor's outputs and their waves.
     pub trail: u32,
-}
-
-fn take_bytes<'de, D: Deserializer<'de>, B: From<bytes::Bytes>>(deserializer: D) -> Result<B, D::Error> {
-    bytes::Bytes::deserialize(deserializer).map(B::from)
 }
 
 impl Engine {
@@ -71,14 +67,19 @@ impl Engine {
 
     fn each_saved(&self, running: &AtomicU32, mut each: impl FnMut(SignalId, SignalState<&Value, &[u8]>)) -> Unsaved {
         let (mut reactors, mut state, mut unsaved) = (self.reactors.iter().peekable(), Vec::new(), Vec::new());
+        let dates = self.dates.complete();
         for (slot, &id) in self.ids.iter().enumerate() {
             let owned = reactors.next_if(|owned| owned.id == id);
             state.clear();
             match (self.sources.get(slot), owned) {
                 (Some(_), _) if !self.saves_source(slot) => continue,
-                (Some(source), _) => {
-                    source.save(self.graph.source_setup(id), self.memory(slot), self.last_old_wave_ms, &mut state)
-                }
+                (Some(source), _) => source.save(
+                    self.graph.source_setup(id),
+                    dates.get(slot).copied().unwrap_or_default(),
+                    self.memory(slot),
+                    self.last_old_wave_ms,
+                    &mut state,
+                ),
                 (None, Some(owned)) => {
                     running.store(id.0, Relaxed);
                     unsaved.extend(owned.runner.save(self.graph.setup(id), &mut state).err().map(|cause| (id, cause)));

@@ -1,5 +1,6 @@
 //! How a source's updates become its value.
 
+use super::dates::{Dates, LOW_KEYS};
 use crate::append::append;
 use crate::graph::SourceSetup;
 use crate::memory::Memory;
@@ -17,8 +18,8 @@ const ELSEWHERE: i32 = i32::MIN;
 /// In order of first use, which is the same for every copy of the source.
 type ByKey<T> = IndexMap<u64, T, FxBuildHasher>;
 
-/// An update of an int source usually reads only the first cache line, and writes its date in the second.
-#[repr(C, align(128))]
+/// An update of an int source usually touches only this one cache line.
+#[repr(align(64))]
 #[derive(Default)]
 pub(super) struct Source {
     /// The value of an int source.
@@ -33,12 +34,9 @@ pub(super) struct Source {
     merge: Option<Merge>,
     is_int: bool,
     is_written: bool,
-    /// The [stamp](crate::series::stamp) of the update that stands for each low key, or 0. A `last` source has one.
-    /// In format 1 it is the `at_ms` of the newest reading.
-    dates: [u64; FLAT_KEYS],
 }
 
-const _: () = assert!(size_of::<Source>() == 128);
+const _: () = assert!(size_of::<Source>() == 64);
 
 #[derive(Default)]
 struct Rest {
@@ -53,25 +51,26 @@ struct Rest {
 struct Keys {
     /// The latest update of each key that is not in the array. A float is held as its bits.
     latest: ByKey<i64>,
-    /// As [`Source::dates`], for the higher keys.
+    /// As [`Dates`], for the higher keys.
     dates: ByKey<u64>,
 }
 
 /// All that format 1 saved. The dates have since moved to the [`Tail`].
-type Head = (Saved, Option<Keys>, Option<[u64; FLAT_KEYS]>);
+type Head = (Saved, Option<Keys>, Option<[u64; LOW_KEYS]>);
 
 #[derive(Serialize, Deserialize)]
-struct Tail<M> {
+struct Tail<M = Memory, A = Vec<u64>> {
     is_written: bool,
     /// As in the engine.
     last_old_wave_ms: Option<u64>,
     /// The greatest date, and for each low key 0 or how far it lies before that, plus 1.
-    dates: (u64, Vec<u64>),
+    dates: (u64, A),
     memory: Option<M>,
 }
 
 pub(super) struct Restored {
     pub source: Source,
+    pub dates: Option<Dates>,
     pub memory: Option<Memory>,
     pub last_old_wave_ms: Option<u64>,
 }
@@ -156,50 +155,54 @@ impl Source {
         self.rest().keys.latest.insert(key, int).unwrap_or(flat.into())
     }
 
+    /// The key under which an update's date is kept, if it is.
     #[inline]
-    fn date(&mut self, key: u64) -> Option<&mut u64> {
+    fn date_key(&self, key: u64) -> Option<u64> {
         match self.merge? {
-            Merge::SumByKey if key >= FLAT_KEYS as u64 => Some(self.high_date(key)),
-            Merge::SumByKey => Some(&mut self.dates[key as usize]),
-            Merge::Last => Some(&mut self.dates[0]),
+            Merge::SumByKey => Some(key),
+            Merge::Last => Some(0),
             Merge::Sum => None,
         }
     }
 
+    /// Keeps the date of a high key. For a low key it gives the place in [`Dates`].
     #[inline]
-    pub fn set_date(&mut self, key: u64, date: u64) {
-        if let Some(newest) = self.date(key) {
-            *newest = date;
+    pub fn set_date(&mut self, key: u64, date: u64) -> Option<usize> {
+        let key = self.date_key(key)?;
+        if key >= LOW_KEYS as u64 {
+            *self.high_date(key) = date;
+            return None;
         }
+        Some(key as usize)
     }
 
     /// Notes an update's date. False if it would replace one with a later date.
     #[inline]
-    pub fn takes(&mut self, key: u64, date: u64) -> bool {
-        self.date(key).is_none_or(|newest| std::mem::replace(newest, date.max(*newest)) <= date)
+    pub fn takes(&mut self, key: u64, date: u64, dates: &mut Dates) -> bool {
+        let Some(key) = self.date_key(key) else { return true };
+        let newest = flat_entry(&mut dates.0, key).unwrap_or_else(|| self.high_date(key));
+        std::mem::replace(newest, date.max(*newest)) <= date
     }
 
     /// The same for a reading. Of two at one time on a `last` source, that with the higher key stands.
     #[inline]
-    pub fn takes_reading(&mut self, key: u64, date: u64, newest_key: &mut u64) -> bool {
-        self.has_readings = true;
-        if self.merge == Some(Merge::Last) && (date, key) >= (self.dates[0], *newest_key) {
-            (self.dates[0], *newest_key) = (date, key);
+    pub fn takes_reading(&mut self, key: u64, date: u64, dates: &mut Dates, newest_key: &mut u64) -> bool {
+        if self.merge == Some(Merge::Last) && (date, key) >= (dates.0[0], *newest_key) {
+            (dates.0[0], *newest_key) = (date, key);
             return true;
         }
-        self.merge != Some(Merge::Last) && self.takes(key, date)
+        self.merge != Some(Merge::Last) && self.takes(key, date, dates)
     }
 
-    pub fn forget_dates(&mut self) {
-        self.dates = Default::default();
+    pub fn forget_high_dates(&mut self) {
         self.rest.iter_mut().for_each(|rest| rest.keys.dates.clear());
     }
 
     /// The update that stands for each key, unless it is a reading. What came before it is not known.
-    pub fn recall(&self) -> Vec<Change<Value>> {
+    pub fn recall(&self, Dates(dates): Dates) -> Vec<Change<Value>> {
         let keys = self.rest.iter().map(|rest| &rest.keys);
         let number = |bits| if self.is_int { Value::Int(bits) } else { Value::Float(float_of(bits)) };
-        let low = (0..).zip(self.flat).filter(|&(key, int)| int != ELSEWHERE && (int != 0 || self.dates[key] > 0));
+        let low = (0..).zip(self.flat).filter(|&(key, int)| int != ELSEWHERE && (int != 0 || dates[key] > 0));
         let low = low.map(|(key, int)| (key as u64, int.into())).filter(|_| self.is_int);
         let latest: Vec<_> = match self.merge {
             Some(Merge::Last) => self.value().into_iter().flatten().map(|value| (0, value)).collect(),
@@ -208,7 +211,7 @@ impl Source {
                 low.chain(high).map(|(key, bits)| (key, number(bits))).collect()
             }
         };
-        let date = |key| self.dates.get(key as usize).or_else(|| keys.clone().next()?.dates.get(&key)).copied();
+        let date = |key| dates.get(key as usize).or_else(|| keys.clone().next()?.dates.get(&key)).copied();
         let undated = latest.into_iter().map(|(key, value)| (key, value, date(key).unwrap_or(0)));
         let change = |(key, value, date)| {
             let at_ms = time_of(date);
@@ -240,7 +243,14 @@ impl Source {
         last.clone().map(Ok).or_else(|| Some(floats.as_ref()?.get().map(Value::Float)))
     }
 
-    pub fn save(&self, setup: &SourceSetup, memory: Option<&Memory>, last_old_wave_ms: Option<u64>, out: &mut Vec<u8>) {
+    pub fn save(
+        &self,
+        setup: &SourceSetup,
+        Dates(dates): Dates,
+        memory: Option<&Memory>,
+        last_old_wave_ms: Option<u64>,
+        out: &mut Vec<u8>,
+    ) {
         let saved = match (setup.merge, &setup.initial) {
             _ if !self.is_read() => Saved::Unread,
             (Merge::Sum, &Value::Int(initial)) => Saved::IntSum(self.int - i128::from(initial)),
@@ -254,11 +264,11 @@ impl Source {
             _ => Saved::Last { is_written: self.is_written },
         };
         let keys = self.rest.as_ref().map(|rest| &rest.keys);
-        let newest = self.dates.iter().copied().max().unwrap_or(0);
-        let used = self.dates.iter().rposition(|&date| date > 0).map_or(0, |last| last + 1);
-        let ages = self.dates[..used].iter().map(|&date| if date == 0 { 0 } else { newest - date + 1 }).collect();
+        let newest = dates.into_iter().max().unwrap_or(0);
+        let used = dates.iter().rposition(|&date| date > 0).map_or(0, |last| last + 1);
+        let ages = dates.map(|date| if date == 0 { 0 } else { newest - date + 1 });
         let is_written = self.is_written && self.is_read();
-        let tail = Tail { is_written, last_old_wave_ms, dates: (newest, ages), memory };
+        let tail = Tail { is_written, last_old_wave_ms, dates: (newest, &ages[..used]), memory };
         append(out, &(saved, keys, None::<()>, tail)).expect("numbers encode");
     }
 
@@ -267,7 +277,7 @@ impl Source {
         let ((saved, keys, mut dates), rest): (Head, _) = postcard::take_from_bytes(bytes)?;
         let (mut is_written, mut last_old_wave_ms, mut memory) = (setup.merge != Merge::Last, Some(0), None::<Memory>);
         if !rest.is_empty() {
-            let (newest, ages);
+            let (newest, ages): (u64, Vec<u64>);
             Tail { is_written, last_old_wave_ms, dates: (newest, ages), memory } = postcard::from_bytes(rest)?;
             let date = |key| ages.get(key).filter(|&&age| age > 0).map_or(0, |age| newest.wrapping_sub(age - 1));
             dates = Some(std::array::from_fn(date));
@@ -275,10 +285,9 @@ impl Source {
         let mut source = if is_read { Self::of_saved(setup, value, saved, keys)? } else { Self::default() };
         if is_read {
             source.is_written |= is_written;
-            (source.dates, source.has_readings) =
-                (dates.unwrap_or_default(), memory.as_ref().is_some_and(Memory::has_readings));
+            source.has_readings = memory.as_ref().is_some_and(Memory::has_readings);
         }
-        Ok(Restored { source, memory, last_old_wave_ms })
+        Ok(Restored { source, dates: dates.filter(|_| is_read).map(Dates), memory, last_old_wave_ms })
     }
 
     fn of_saved(setup: &SourceSetup, value: &Value, saved: Saved, keys: Option<Keys>) -> Result<Self> {
@@ -313,7 +322,7 @@ pub(crate) fn convert_readings(bytes: &[u8], convert: impl Fn(&Value) -> Result<
     let (_, rest): (Head, _) = postcard::take_from_bytes(bytes)?;
     let mut converted = bytes[..bytes.len() - rest.len()].to_vec();
     if !rest.is_empty() {
-        let mut tail: Tail<Memory> = postcard::from_bytes(rest)?;
+        let mut tail: Tail = postcard::from_bytes(rest)?;
         for value in tail.memory.iter_mut().flat_map(Memory::texts_mut) {
             *value = convert(value)?;
         }

@@ -46,8 +46,9 @@ impl Engine {
     #[cold]
     fn leave_old_rules(&mut self, last_ms: u64) {
         let first_ms = if last_ms == 0 { self.time.time_ms } else { last_ms + limits::CLOCK_LEAD_MS_MAX + 1 };
+        self.dates = Default::default();
         for slot in 0..self.sources.len() {
-            self.sources[slot].forget_dates();
+            self.sources[slot].forget_high_dates();
             self.remembered(slot as u32).memory.first_ms = first_ms;
         }
     }
@@ -58,8 +59,8 @@ impl Engine {
     #[inline(always)]
     pub fn write(&mut self, slot: Slot, key: u64, value: Value, at_ms: Option<u64>, revision: u64) {
         match (value, at_ms) {
+            (Value::Int(int), _) if revision == 0 => self.write_int(slot, key, int, at_ms),
             (value, Some(at_ms)) => self.write_dated(slot.0, Dated { key, at_ms, value, revision }),
-            (Value::Int(int), None) => self.write_int(slot, key, int, None),
             (value, None) if self.count(slot.0, as_int(&value)).is_watched => {
                 self.write_plain(slot.0, Reading { value, key, at_ms })
             }
@@ -82,7 +83,7 @@ impl Engine {
             self.write_plain(slot, Reading { value: Value::Int(int), key, at_ms: None });
         } else {
             source.merge_int(key, int);
-            source.set_date(key, self.stamp);
+            source.set_date(key, self.stamp).into_iter().for_each(|key| self.dates.note(slot, key));
         }
     }
 
@@ -90,9 +91,10 @@ impl Engine {
     #[inline]
     pub fn warm(&self, writes: impl Iterator<Item = (Slot, u64, Option<u64>)>) {
         let touch = |(Slot(slot), key, at_ms): (_, _, Option<u64>)| {
-            let source = self.inlets[slot as usize].is_watched.then(|| self.sources[slot as usize].update_count);
-            u64::from(source.unwrap_or(0))
-                | at_ms.and_then(|_| self.memories.get(slot as usize)).map_or(0, |it| it.memory.warm(key))
+            let (slot, is_watched) = (slot as usize, self.inlets[slot as usize].is_watched);
+            let source = if is_watched { self.sources[slot].update_count.into() } else { 0 };
+            let Some(remembered) = at_ms.and_then(|_| self.memories.get(slot)) else { return source };
+            source | remembered.memory.warm(key) | if is_watched { self.dates.warm(slot) } else { 0 }
         };
         std::hint::black_box(writes.map(touch).fold(0, |any, bits| any | bits));
     }
@@ -118,7 +120,7 @@ impl Engine {
     fn write_plain(&mut self, slot: u32, update: Reading<Value>) {
         let source = &mut self.sources[slot as usize];
         let date = if self.stamp == 0 { update.trusted_at_ms(self.time.time_ms) } else { Some(self.stamp) };
-        if date.is_none_or(|date| source.takes(update.key, date)) {
+        if date.is_none_or(|date| source.takes(update.key, date, self.dates.of(slot as usize))) {
             source.merge(update.key, &update.value);
         }
         if self.inlets[slot as usize].is_logged {
@@ -128,16 +130,43 @@ impl Engine {
 
     #[inline(never)]
     fn write_dated_int(&mut self, slot: u32, key: u64, int: i64, at_ms: u64) {
-        self.take_reading(slot, Dated { key, at_ms, value: Value::Int(int), revision: 0 });
+        let (inlet, clock_ms) = (self.inlets[slot as usize], self.time.clock_ms());
+        let is_usual = |it: &mut Remembered| {
+            !inlet.is_logged && it.rules.has_identity && it.memory.take_newest(key, at_ms, int, it.rules, clock_ms)
+        };
+        if !self.memories.get_mut(slot as usize).is_some_and(is_usual) {
+            return self.write_dated(slot, Dated { key, at_ms, value: Value::Int(int), revision: 0 });
+        }
+        if self.count_reading(slot, key, at_ms, None, int) {
+            self.sources[slot as usize].merge_int(key, int);
+        }
+    }
+
+    /// Tells whether the reading is the newest, and so makes the source's value.
+    #[inline(always)]
+    fn count_reading(&mut self, slot: u32, key: u64, at_ms: u64, old: Option<i64>, new: i64) -> bool {
+        self.board.has_dates = true;
+        let inlet = self.inlets[slot as usize];
+        if let Some(tally) = self.board.tallies.get(inlet.tally as usize) {
+            if tally.count == 0 {
+                self.tallied.push(inlet.tally);
+            }
+            self.board.tally(inlet.tally, Some(at_ms), old, new);
+        }
+        inlet.is_watched && {
+            self.written.insert(slot);
+            let source = &mut self.sources[slot as usize];
+            source.update_count += u32::from(old.is_none());
+            if !std::mem::replace(&mut source.has_readings, true) {
+                self.dates.enter_notes(self.stamp);
+            }
+            let dates = self.dates.of(slot as usize);
+            source.takes_reading(key, stamp(Some(at_ms), 0), dates, &mut self.memories[slot as usize].memory.newest_key)
+        }
     }
 
     #[inline(never)]
     fn write_dated(&mut self, slot: u32, reading: Dated) {
-        self.take_reading(slot, reading);
-    }
-
-    #[inline(always)]
-    fn take_reading(&mut self, slot: u32, reading: Dated) {
         let Dated { key, at_ms, .. } = reading;
         if self.stamp == 0 {
             if self.count(slot, as_int(&reading.value)).is_watched {
@@ -154,26 +183,12 @@ impl Engine {
             Taken::Held => return self.held.extend([(at_ms, slot)]),
             Taken::Nothing => return,
         };
-        self.board.has_dates = true;
-        let inlet = self.inlets[slot as usize];
-        if let Some(tally) = self.board.tallies.get(inlet.tally as usize) {
-            if tally.count == 0 {
-                self.tallied.push(inlet.tally);
-            }
-            self.board.tally(inlet.tally, &change);
-        }
-        if !inlet.is_watched {
-            return;
-        }
-        self.written.insert(slot);
-        let source = &mut self.sources[slot as usize];
-        source.update_count += u32::from(change.is_new());
-        if let Some(value) = &change.new
-            && source.takes_reading(key, stamp(Some(at_ms), 0), &mut memory.newest_key)
+        if let Some(new) = &change.new
+            && self.count_reading(slot, key, at_ms, change.old.as_ref().map(as_int), as_int(new))
         {
-            source.merge(key, value);
+            self.sources[slot as usize].merge(key, new);
         }
-        if inlet.is_logged {
+        if self.inlets[slot as usize].is_logged {
             self.board.log(slot, change);
         }
     }

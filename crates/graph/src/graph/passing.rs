@@ -4,8 +4,8 @@ use super::packed::read_inputs;
 use super::section::{SECTION_LEN, each_setup};
 use super::{Graph, Setup, limits};
 use crate::SignalId;
-use crate::author::reactor::{Moment, Passed};
-use crate::live::Wires;
+use crate::author::reactor::Passed;
+use crate::runner::Call;
 use std::collections::BTreeMap;
 
 /// What a reactor passes on beside its value.
@@ -18,14 +18,15 @@ pub(crate) struct Passing {
 }
 
 impl Passing {
-    /// Passes on the sources' changes for a run, and gives the place for the reactor's own if they are wanted.
-    #[inline]
-    pub fn open<'a>(self, wires: &Wires, moment: Moment, passed: &'a mut Passed) -> Option<&'a mut Passed> {
-        moment.time.clocks?;
-        if self.sources {
-            wires.pass_sources(passed);
+    /// Passes on the sources' changes for a run, and lets the reactor add its own if they are wanted.
+    #[inline(never)]
+    pub fn open<'a>(self, call: &mut Call<'a>, passed: &'a mut Passed) {
+        if call.moment.time.clocks.is_some() {
+            if self.sources {
+                call.wires.pass_sources(passed);
+            }
+            call.passed = self.own.then_some(passed);
         }
-        self.own.then_some(passed)
     }
 }
 

@@ -33,7 +33,7 @@ use report::{Findings, Report};
 use sinks::Sinks;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock, mpsc};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use tally::Tally;
 use usage::Usage;
 use verify::Verifier;
@@ -179,11 +179,13 @@ pub fn run(
     let (outboxes, receipts) = (0..sending.parts * sending.threads).map(|_| mpsc::channel()).unzip();
     let before = Usage::measure(&plan.load.entry, &status.nodes, None);
     let start = Instant::now() + if plan.options.parts.is_some() { parts::LEAD } else { LEAD };
+    let start_ms = (SystemTime::now() + (start - Instant::now())).duration_since(UNIX_EPOCH)?.as_millis() as u64;
+    plan.load.schedule.start_at(start_ms);
     let struck_at = OnceLock::new();
     let mut judge = Judge::new(&plan, receipts, records, verifier, Tally::new(&plan, start, &struck_at))?;
     let (findings, last) = std::thread::scope(|scope| {
         let following = plan.is_long().then(|| scope.spawn(|| judge.follow()));
-        let run = Run { plan: &plan, nodes, status: &status, start, struck_at: &struck_at };
+        let run = Run { plan: &plan, nodes, status: &status, start, start_ms, struck_at: &struck_at };
         let findings = run.play(senders, outboxes, harm, &before)?;
         plan.note("reading the final values");
         let last = match pages.step_by(PAGE_SIGNALS as usize).map(read_page).collect::<Result<Vec<_>>>() {
@@ -217,6 +219,8 @@ struct Run<'a> {
     nodes: &'a [Remote],
     status: &'a Status,
     start: Instant,
+    /// The same in Unix time.
+    start_ms: u64,
     struck_at: &'a OnceLock<Instant>,
 }
 
@@ -228,7 +232,7 @@ impl Run<'_> {
         harm: Harm,
         before: &Usage,
     ) -> Result<Findings> {
-        let (Self { plan, nodes, status, start, struck_at }, ending) = (self, &Ending::default());
+        let (Self { plan, nodes, status, start, start_ms, struck_at }, ending) = (self, &Ending::default());
         let (entry, listed) = (&plan.load.entry, &status.nodes);
         let clock_error = match &senders {
             Senders::Parts(parts) => parts.iter().map(|part| part.clock_error).max(),
@@ -250,7 +254,7 @@ impl Run<'_> {
                 Senders::Parts(parts) => {
                     let begin = |part: Part| {
                         let outboxes = outboxes.by_ref().take(plan.load.sending.threads).collect();
-                        scope.spawn(move || part.play(start, outboxes))
+                        scope.spawn(move || part.play(start, start_ms, outboxes))
                     };
                     let threads: Vec<_> = parts.into_iter().map(begin).collect();
                     Played::sum(threads.into_iter().map(|thread| join(thread.join())))

@@ -39,7 +39,7 @@ pub struct Brief {
 #[derive(Serialize, Deserialize)]
 enum ToPart {
     ReadClock,
-    Start { clock_us: u64 },
+    Start { clock_us: u64, unix_ms: u64 },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,9 +110,9 @@ impl Part {
     }
 
     /// Has the part play its share, and passes on the receipts of each of its threads.
-    pub fn play(self, start: Instant, lanes: Vec<Sender<Receipts>>) -> Result<Played> {
+    pub fn play(self, start: Instant, unix_ms: u64, lanes: Vec<Sender<Receipts>>) -> Result<Played> {
         let play = || {
-            send(&self.stream, &ToPart::Start { clock_us: self.clock.1 + micros_since(self.clock.0, start) })?;
+            send(&self.stream, &ToPart::Start { clock_us: self.clock.1 + micros_since(self.clock.0, start), unix_ms })?;
             loop {
                 match self.receive()? {
                     FromPart::Receipts { lane, receipts } if lane < lanes.len() => _ = lanes[lane].send(receipts),
@@ -159,12 +159,16 @@ fn play_share(stream: &TcpStream, nodes: &[Remote]) -> Result<Played> {
     let (number, Brief { traffic, targets, graph_number, sending }) = receive(stream)?;
     let schedule = Schedule::aimed(&serde_json::from_str::<Traffic>(&traffic)?, &targets)?;
     let (entry, addresses) = (nodes[0].clone(), nodes.iter().map(|node| node.http.clone()).collect());
-    let lanes = Lane::on_grpc(&Arc::new(Load { schedule, graph_number, sending, entry, addresses }), number)?;
+    let load = Arc::new(Load { schedule, graph_number, sending, entry, addresses });
+    let lanes = Lane::on_grpc(&load, number)?;
     let origin = Instant::now();
     let start = loop {
         match receive(stream)? {
             ToPart::ReadClock => send(stream, &FromPart::Clock { clock_us: micros_since(origin, Instant::now()) })?,
-            ToPart::Start { clock_us } => break origin + Duration::from_micros(clock_us),
+            ToPart::Start { clock_us, unix_ms } => {
+                load.schedule.start_at(unix_ms);
+                break origin + Duration::from_micros(clock_us);
+            }
         }
     };
     let (outbox, messages) = mpsc::channel();

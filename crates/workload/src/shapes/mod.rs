@@ -121,7 +121,7 @@ fn stream(sources: &str, batch: usize, calm_rate: f64, spells: &[Spell]) -> Stre
         values: None,
     };
     let phases = spells.iter().map(phase).collect();
-    Stream { sources: sources.into(), gateways: 1, zipf: 0.0, keys: 1, values: [0, 1000], batch, phases }
+    Stream { sources: sources.into(), dated: false, gateways: 1, zipf: 0.0, keys: 1, values: [0, 1000], batch, phases }
 }
 
 /// A graph being written. Each method gives back the new signal's name.

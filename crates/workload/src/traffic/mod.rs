@@ -40,6 +40,9 @@ pub struct Stream {
     /// Updates in a batch.
     pub batch: usize,
     pub phases: Vec<Phase>,
+    /// Each update is a reading, taken when its batch is due.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub dated: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

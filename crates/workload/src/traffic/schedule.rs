@@ -7,6 +7,7 @@ use rand::seq::SliceRandom;
 use rand::{RngCore, SeedableRng};
 use rand_xoshiro::SplitMix64;
 use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 use wavefront_graph::{Graph, SignalId, Update};
 
 /// Traffic laid out for one graph. A batch is a function of its stream and number alone, so any thread can make any
@@ -30,6 +31,8 @@ pub struct StreamSchedule {
     keys: u64,
     batch_len: usize,
     spans: Vec<Span>,
+    /// For a dated stream, the Unix time at which it starts.
+    start_ms: Option<OnceLock<u64>>,
 }
 
 /// A phase that has batches.
@@ -75,6 +78,11 @@ impl Schedule {
         Ok(Self { streams: streams.collect::<Result<_, _>>()?, sinks: targets.sinks.clone() })
     }
 
+    /// Gives dated streams the Unix time of the start, which they need before any update is made. The first call counts.
+    pub fn start_at(&self, start_ms: u64) {
+        self.streams.iter().flat_map(|stream| &stream.start_ms).for_each(|start| _ = start.set(start_ms));
+    }
+
     pub fn update_count(&self) -> u64 {
         self.streams.iter().map(|stream| stream.batch_count() * stream.batch_len as u64).sum()
     }
@@ -110,6 +118,7 @@ impl StreamSchedule {
             keys: stream.keys,
             batch_len: stream.batch,
             spans: spans(stream)?,
+            start_ms: stream.dated.then(OnceLock::new),
         })
     }
 
@@ -160,10 +169,13 @@ impl StreamSchedule {
 
     #[inline]
     pub fn updates(&self, number: u64) -> impl ExactSizeIterator<Item = Update> {
-        self.draws(number).map(|draw| match self.types[..] {
-            [(_, takes)] => draw.typed(takes),
-            ref types => draw.typed(types[types.partition_point(|(first, _)| *first <= draw.source.0) - 1].1),
-        })
+        let start_ms = self.start_ms.as_ref().map(|start_ms| start_ms.get().expect("the schedule was started"));
+        let at_ms = start_ms.map(|start_ms| start_ms + self.due_us(number) / 1000);
+        let takes = |source: SignalId| match self.types[..] {
+            [(_, takes)] => takes,
+            ref types => types[types.partition_point(|(first, _)| *first <= source.0) - 1].1,
+        };
+        self.draws(number).map(move |draw| Update { at_ms, ..draw.typed(takes(draw.source)) })
     }
 
     /// The batch writes to no source outside this range.

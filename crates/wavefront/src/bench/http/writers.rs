@@ -101,6 +101,8 @@ fn encode(plan: &Plan, writer: &Writer, id: BatchId) -> Result<Bytes> {
         key: u64,
         #[serde(serialize_with = "as_json")]
         value: Value,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        at_ms: Option<u64>,
     }
     fn as_json<S: serde::Serializer>(value: &Value, out: S) -> Result<S::Ok, S::Error> {
         value.as_json().serialize(out)
@@ -110,6 +112,7 @@ fn encode(plan: &Plan, writer: &Writer, id: BatchId) -> Result<Bytes> {
         source: plan.graph.name(update.source),
         key: update.key,
         value: update.value,
+        at_ms: update.at_ms,
     });
     let mut body = Vec::with_capacity(64 + 56 * updates.len());
     let write = WriteJson { writer: &writer.name, seq: writer.logic.next_seq(), updates: updates.collect() };
