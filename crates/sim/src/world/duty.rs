@@ -2,8 +2,8 @@
 //!
 //! 1. A machine *works* while its node runs at about full speed on a disk that takes writes. A wrong clock does not
 //!    matter. A link works unless it is cut, clogged or loses more than a few packets in a hundred.
-//! 2. The cluster owes service while the same working members all reach each other and are enough for the restart
-//!    rule of `docs/guarantees.md`. A majority with intact disks is always enough.
+//! 2. The cluster owes service while some member reaches enough working members for the restart rule of
+//!    `docs/guarantees.md`. A majority with intact disks is always enough.
 //! 3. Then each working member that has its disk and reaches a majority owes service to its own clients.
 //! 4. The one exception is a reactor that is given longer than the default time-out, by the settings or because a client
 //!    may have seen its wave. It holds up its whole cell, and so nothing is owed.
@@ -11,6 +11,7 @@
 //! A node cannot talk itself out of any of this. Its word that it has caught up only ends [`CATCH_UP`] early.
 
 use crate::time::{MILLISECOND, Micros, SECOND};
+use std::cmp::Reverse;
 use wavefront_core::Settings;
 
 /// How long a node may take to count again, or for the first time, while it reaches a majority that saves waves.
@@ -63,8 +64,8 @@ struct Node {
     /// Whether an operator has vouched for its disk since the node last started.
     is_vouched: bool,
     place: Place,
-    /// Since when it has been one of the working nodes that all reach each other.
-    connected_since: Option<Micros>,
+    /// Whether the best placed member reaches it.
+    is_connected: bool,
     /// Since when it has, or has not, worked and reached a majority.
     in_touch_since: Option<Micros>,
     away_since: Option<Micros>,
@@ -140,7 +141,7 @@ impl Duty {
         Some(self.nodes[node].serves_since?.max(self.owed_since?))
     }
 
-    /// Whether some node reaches a working majority that has its disks. That is less than it takes to owe service.
+    /// Whether some node reaches a working majority that has its disks. After a power loss that may not be enough.
     pub fn has_majority(&self) -> bool {
         self.has_majority
     }
@@ -175,7 +176,7 @@ impl Duty {
     }
 
     pub fn is_connected(&self, node: usize) -> bool {
-        self.nodes[node].connected_since.is_some()
+        self.nodes[node].is_connected
     }
 
     pub(super) fn disk(&self, node: usize) -> Disk {
@@ -220,16 +221,15 @@ impl Duty {
             }
         }
         self.find_who_is_in_touch(now);
-        self.find_who_is_connected(now, working);
-        self.find_since_when_it_is_owed(now);
-        self.owed_since.take_if(|_| facts.iter().any(|facts| facts.overruns));
+        self.find_who_is_connected(&working);
+        keep_since(&mut self.owed_since, self.are_enough && !facts.iter().any(|facts| facts.overruns), now);
     }
 
     fn find_who_is_in_touch(&mut self, now: Micros) {
         let among_all = self.census(|node| self.nodes[node].works);
         self.has_majority = false;
         for node in 0..self.nodes.len() {
-            let reaches = |other: usize| self.nodes[other].works && !self.is_broken(node, other);
+            let reaches = |other| self.reaches(node, other);
             let rosters = if self.nodes[node].broken.is_empty() { among_all } else { self.census(reaches) };
             let own = &mut self.nodes[node];
             let is_in_touch = own.works && rosters.iter().all(Census::is_majority);
@@ -240,46 +240,25 @@ impl Duty {
         }
     }
 
-    fn find_who_is_connected(&mut self, now: Micros, mut working: Vec<usize>) {
-        working.sort_by_key(|&node| (self.nodes[node].disk, self.nodes[node].connected_since.unwrap_or(now)));
-        let mut connected = self.clique(&working);
-        if !self.is_enough(|node| connected[node]) {
-            // The largest group need not be the one that has the intact disks.
-            working.retain(|&node| self.nodes[node].disk == Disk::Intact);
-            let intact = self.clique(&working);
-            if self.is_enough(|node| intact[node]) {
-                connected = intact;
-            }
-        }
-        self.have_disks = self.census(|node| connected[node]).iter().all(Census::is_majority_with_disks);
-        self.are_enough = self.is_enough(|node| connected[node]);
-        for (node, is_connected) in self.nodes.iter_mut().zip(connected) {
-            keep_since(&mut node.connected_since, is_connected, now);
+    fn find_who_is_connected(&mut self, working: &[usize]) {
+        let merit = |&hub: &usize| {
+            let (own, reaches) = (&self.nodes[hub], |node| self.reaches(hub, node));
+            let have_disks = self.census(reaches).iter().all(Census::is_majority_with_disks);
+            let may_lead = own.place == Place::Member || self.count(|node| node.place == Place::Member) == 0;
+            (may_lead && self.is_enough(reaches), may_lead && have_disks, Reverse(own.broken.len()), hub)
+        };
+        // Most nodes reach the same others, and one of those will do.
+        let mut hubs = working.to_vec();
+        hubs.dedup_by_key(|hub| (self.nodes[*hub].place, &self.nodes[*hub].broken));
+        let best = hubs.iter().map(merit).max();
+        (self.are_enough, self.have_disks) = best.map_or((false, false), |(enough, disks, ..)| (enough, disks));
+        for node in 0..self.nodes.len() {
+            self.nodes[node].is_connected = best.is_some_and(|(.., hub)| self.reaches(hub, node));
         }
     }
 
-    /// For each node, whether it is left once those with the most broken links are dropped. Of equals, the last goes.
-    fn clique(&self, nodes: &[usize]) -> Vec<bool> {
-        let mut is_left = vec![false; self.nodes.len()];
-        nodes.iter().for_each(|&node| is_left[node] = true);
-        let count = |node: &Node| node.broken.iter().filter(|&&far| is_left[far]).count();
-        let mut counts: Vec<usize> = self.nodes.iter().map(count).collect();
-        while let Some(&worst) = nodes.iter().filter(|&&it| is_left[it] && counts[it] > 0).max_by_key(|&&it| counts[it])
-        {
-            is_left[worst] = false;
-            self.nodes[worst].broken.iter().for_each(|&far| counts[far] -= 1);
-        }
-        is_left
-    }
-
-    /// Majorities that take turns faster than anyone could elect a leader owe nothing, so it must be the same one.
-    fn find_since_when_it_is_owed(&mut self, now: Micros) {
-        let mut times: Vec<Micros> = self.nodes.iter().filter_map(|node| node.connected_since).collect();
-        times.sort_unstable();
-        let were_enough =
-            |time: Micros| self.is_enough(|node| self.nodes[node].connected_since.is_some_and(|since| since <= time));
-        let since = times.get(times.partition_point(|&time| !were_enough(time)));
-        self.owed_since = since.map(|&since| since.max(self.owed_since.unwrap_or(now)));
+    fn reaches(&self, from: usize, to: usize) -> bool {
+        self.nodes[to].works && !self.is_broken(from, to)
     }
 
     fn is_enough(&self, is_there: impl Fn(usize) -> bool) -> bool {
@@ -310,7 +289,7 @@ impl Duty {
             let remarks = [
                 (!node.works, "does not work"),
                 (node.works && node.in_touch_since.is_none(), "is cut off"),
-                (node.in_touch_since.is_some() && node.connected_since.is_none(), "has a broken link"),
+                (node.in_touch_since.is_some() && !node.broken.is_empty(), "has a broken link"),
                 (node.disk == Disk::Unverified, "lost power"),
                 (node.disk == Disk::Lost, "lost its disk"),
                 (node.place == Place::Unsettled, "may be joining or leaving"),
@@ -318,9 +297,9 @@ impl Duty {
             let remarks: Vec<_> = remarks.into_iter().filter_map(|(holds, remark)| holds.then_some(remark)).collect();
             (node.place != Place::Outside && !remarks.is_empty()).then(|| format!("n{index} {}", remarks.join(" and ")))
         });
-        let connected = self.count(|node| node.place != Place::Outside && node.connected_since.is_some());
+        let connected = self.count(|node| node.place != Place::Outside && node.is_connected);
         let all = self.count(|node| node.place != Place::Outside);
-        let summary = format!("{connected} of {all} nodes work and reach each other");
+        let summary = format!("{connected} of {all} nodes work and are connected");
         std::iter::once(summary).chain(remarks.take(12)).collect::<Vec<_>>().join(", ")
     }
 }
@@ -349,4 +328,57 @@ impl Node {
 
 fn keep_since(since: &mut Option<Micros>, holds: bool, now: Micros) {
     *since = holds.then(|| since.unwrap_or(now));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After one letter a node: working (`w`), dead (`-`), back from a power loss (`p`), or with a lost disk (`x`).
+    fn duty(nodes: &str, broken: &[[usize; 2]]) -> Duty {
+        let mut duty = Duty::new(&Settings::default());
+        nodes.chars().for_each(|_| duty.add_node());
+        let mut look = |now, facts: fn(char) -> Facts| {
+            let is_broken = |a, b| broken.contains(&[a, b]) || broken.contains(&[b, a]);
+            duty.reassess(now, &nodes.chars().map(facts).collect::<Vec<_>>(), false, Some(is_broken));
+        };
+        look(1, |_| Facts { works: true, says_it_counts: true, ..Facts::default() });
+        look(2, |letter| Facts { works: letter != '-', is_dark: letter == 'p', ..Facts::default() });
+        nodes.match_indices('x').for_each(|(node, _)| duty.on_disk_lost(node));
+        let facts: Vec<_> = nodes.chars().map(|it| Facts { works: it != '-', ..Facts::default() }).collect();
+        duty.reassess(3, &facts, false, Some(|a, b| broken.contains(&[a, b]) || broken.contains(&[b, a])));
+        duty
+    }
+
+    fn serving(duty: &Duty) -> Vec<usize> {
+        (0..duty.nodes.len()).filter(|&node| duty.owed_by(node).is_some()).collect()
+    }
+
+    #[test]
+    fn an_intact_majority_owes_service_though_no_node_says_that_it_counts() {
+        assert_eq!(serving(&duty("ww-", &[])), [0, 1]);
+        assert_eq!(serving(&duty("wwx", &[])), [0, 1]);
+        assert_eq!(serving(&duty("w-x", &[])), []);
+    }
+
+    #[test]
+    fn each_node_that_reaches_a_majority_owes_service() {
+        assert_eq!(serving(&duty("www", &[[0, 2]])), [0, 1, 2]);
+        assert_eq!(serving(&duty("wwwww", &[[0, 2], [0, 3], [0, 4]])), [1, 2, 3, 4]);
+    }
+
+    #[test]
+    fn an_operator_is_needed_only_where_the_restart_rule_says_so() {
+        for (nodes, is_needed) in [("pp-", true), ("ppp", false), ("ppppppppp-", false), ("pppppppp--", true)] {
+            let duty = duty(nodes, &[]);
+            assert_eq!((duty.needs_operator(), duty.owed_since().is_none()), (is_needed, is_needed), "{nodes}");
+        }
+    }
+
+    #[test]
+    fn a_node_that_never_says_that_it_has_caught_up_is_held_to_it_all_the_same() {
+        let (mut duty, well) = (duty("wwx", &[]), Facts { works: true, ..Facts::default() });
+        duty.reassess(3 + CATCH_UP, &[well; 3], true, None::<fn(usize, usize) -> bool>);
+        assert_eq!(serving(&duty), [0, 1, 2]);
+    }
 }
