@@ -29,7 +29,7 @@ impl Clients<'_> {
                     duty.fitness(node),
                     all_at_leader && leader == Some(node),
                     is_cut_from_leader,
-                    !duty.is_connected(node),
+                    duty.has_broken_link(node),
                 )
             };
             if (0..desk.health.node_count()).any(|other| rank(other) > rank(node)) {

@@ -175,7 +175,11 @@ impl Duty {
         self.nodes[a].broken.binary_search(&b).is_ok()
     }
 
-    pub fn is_connected(&self, node: usize) -> bool {
+    pub fn has_broken_link(&self, node: usize) -> bool {
+        !self.nodes[node].broken.is_empty()
+    }
+
+    pub(super) fn is_connected(&self, node: usize) -> bool {
         self.nodes[node].is_connected
     }
 
@@ -358,7 +362,7 @@ mod tests {
     fn an_intact_majority_owes_service_though_no_node_says_that_it_counts() {
         assert_eq!(serving(&duty("ww-", &[])), [0, 1]);
         assert_eq!(serving(&duty("wwx", &[])), [0, 1]);
-        assert_eq!(serving(&duty("w-x", &[])), []);
+        assert_eq!(duty("w-x", &[]).owed_since(), None);
     }
 
     #[test]

@@ -16,7 +16,7 @@ const RETURN_SETTLES: Micros = 3 * SECOND;
 #[derive(Clone, Copy, Default)]
 struct Standing {
     running: bool,
-    /// Whether it is one of the working nodes that all reach each other.
+    /// Whether it works, and the best placed member reaches it.
     sound: bool,
     /// Whether its vote has counted since it last started.
     counted: bool,
