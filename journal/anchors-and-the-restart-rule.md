@@ -88,3 +88,22 @@ the dead member's place in one joint change.
 | The fence as a condition on the first saved block | Its roster would hold witnesses that are not yet fenced, and every later leader would have to know that |
 | Calling off an eviction before the joint roster is settled | A node may hold the next roster from an earlier leader, and with two leavers its quorum need not meet the old side's |
 | The anchor on disk written in the background | A change of the sides could then rest on nodes that can still forget it |
+
+## What the tests showed
+- On real processes under load, with one node dead, writes went on 76 ms and 625 ms after the restart, in the two cases of three and five nodes
+  (one run each, on a busy machine). The longer is the 600 ms for which a starting node listens, or the like for which a leader that has resigned holds back.
+- The simulator finds each planted bug early: a folder verified whatever it holds, an anchor in memory that lags, an anchor on disk that is
+  ignored, and a missing fence.
+- A missing fence was by far the hardest. The whole story must fit into the 600 ms for which the first candidate waits. Five versions of the drawn
+  faults never found it: a fault that an event sets off comes after that step's packets have left, the wrong node bid first, and the transport
+  went around single cuts. The last version finds it in 8 of the 31 seeds that draw it.
+- An operator still acts in about one drawn seed in six, since most have under 10 nodes and lose power often.
+
+## Wrong guesses
+- We thought that an anchor need only refuse rosters that it has outgrown, two changes back. The model showed that one change is enough for a fork,
+  if the node that synced it is wiped. So a damaged node counts as silent for a candidate that lacks its change.
+- We thought that the wait for stragglers only cost its 200 ms. It also made all candidates ready at the same moment, after their turns had run
+  out. With syncs of 250 to 450 ms, 70 nodes took three rounds. Those behind a better rival now wait again, by what their own last sync took, and it takes one.
+- Seed 27077228 reads as if admitting a node had lowered how many can be lost. It was none before and none after. What grew was the number of
+  nodes whose loss stalls the cluster, so the rule is about that.
+- Seed 10821913 reads as a reason to call evictions off, but there was no leader to do so. What frees it is the weaker test for the new side.

@@ -1,11 +1,12 @@
 //! When a node gives up on its leader, whose bid it supports, and when it bids itself.
 
+mod answers;
+
 use crate::context::Context;
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::log::block::Term;
 use crate::log::election::{Campaign, may_lead};
-use crate::log::holdings::Holdings;
 use crate::log::piece::Piece;
 use crate::log::roster::{Incarnation, Roster, RosterVersion};
 use crate::log::rules::Mandate;
@@ -14,10 +15,10 @@ use crate::log::survey::Survey;
 use crate::timeout::Timeout;
 use crate::vigil::{PATIENCE, Vigil};
 use crate::wire::{Beat, Message, Probed, Promise};
-use crate::{Micros, NodeId, Stall, Wave};
+use crate::{Micros, NodeId, Stall};
+use answers::Owed;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 /// A leader whose beat is this late is asked whether it still leads.
 const MISSED: Timeout = Timeout::round_trip(60_000);
@@ -54,6 +55,7 @@ pub struct Succession {
     deferred: BTreeMap<NodeId, (Micros, u64, usize, RosterVersion)>,
     /// Each rival is yielded to once, since it may be unable to win.
     yielded: BTreeSet<NodeId>,
+    /// The best of them, with its rank.
     best_rival: Option<(usize, NodeId)>,
     /// Until then it asks for no promises, since a rival of better rank may be about to.
     held_until_us: Micros,
@@ -71,12 +73,6 @@ pub struct Succession {
     pub obstacle: Option<String>,
     /// Who answered it, if it got no further than the probe.
     survey: Option<Survey>,
-}
-
-enum Owed {
-    /// With what the candidate has.
-    Promise(Term, Holdings, RosterVersion),
-    Fence(RosterVersion),
 }
 
 /// What the succession needs from the rest of the node.
@@ -277,82 +273,6 @@ impl Succession {
                 Leader::takeover_us_max(log_bytes).min(earned_us + (log_bytes / COPIED_BYTES_PER_US) as Micros);
             campaign.prepare(voter.cx, voter.store, own, (voter.cx.allow(PREPARING) << doublings).max(reading_us));
         }
-    }
-
-    /// The term is at least the one promised so far.
-    pub fn on_prepare(
-        &mut self,
-        voter: &mut Voter,
-        from: NodeId,
-        term: Term,
-        have: Holdings,
-        roster: RosterVersion,
-        within_us: Micros,
-    ) {
-        if self.stand_by(voter, from, term, within_us) {
-            self.promises += 1;
-            self.owed = Some((from, Owed::Promise(term, have, roster)));
-            self.on_synced(voter);
-        }
-    }
-
-    /// The roster's term is at least the one promised so far.
-    pub fn on_fence(
-        &mut self,
-        voter: &mut Voter,
-        from: NodeId,
-        roster: Arc<Roster>,
-        checkpoint: Wave,
-        within_us: Micros,
-    ) {
-        if self.stand_by(voter, from, roster.version.0, within_us) {
-            self.owed = Some((from, Owed::Fence(roster.version)));
-            voter.store.adopt(voter.cx, roster, checkpoint);
-            self.on_synced(voter);
-        }
-    }
-
-    /// Binds this node to a candidate, unless that leads already.
-    fn stand_by(&mut self, voter: &mut Voter, candidate: NodeId, term: Term, within_us: Micros) -> bool {
-        if voter.follower.leader.is_some_and(|(_, followed)| followed == term) {
-            return false;
-        }
-        voter.store.promise(term);
-        self.campaign.take_if(|campaign| campaign.term() != Some(term));
-        (self.bound, self.has_leader) = (Some((candidate, voter.cx.mono_us() + within_us)), false);
-        true
-    }
-
-    pub fn on_synced(&mut self, Voter { cx, store, follower }: &mut Voter) {
-        if let Some(campaign) = &mut self.campaign {
-            campaign.on_synced(cx, store);
-        }
-        let is_synced = |(_, owed): &mut (NodeId, Owed)| match *owed {
-            Owed::Promise(term, ..) => store.synced.promised >= term,
-            Owed::Fence(version) => store.synced.roster >= version,
-        };
-        let Some((candidate, owed)) = self.owed.take_if(is_synced) else { return };
-        let answer = match owed {
-            Owed::Fence((term, _)) => Message::Fenced(term, cx.incarnation),
-            Owed::Promise(term, have, roster) => Message::Promise(Promise {
-                term,
-                testimony: store.testimony(cx),
-                checkpoint: store.checkpoint(),
-                saved: follower.marks.saved,
-                clock: follower.time.read(cx),
-                wall_ms: cx.now.wall_ms,
-                roster: store.roster().filter(|own| own.version > roster).cloned(),
-                pieces: store
-                    .pieces_after(store.checkpoint())
-                    .filter(|piece| have.lacks(piece.wave))
-                    .cloned()
-                    .collect(),
-            }),
-        };
-        if candidate != cx.me && matches!(answer, Message::Promise(_)) {
-            cx.debug("promised", String::new());
-        }
-        cx.send(candidate, answer);
     }
 
     /// Gives the new leader once the promises suffice. If they lack part of the log, a later one may bring it.

@@ -51,3 +51,89 @@ impl Store {
         self.state.segment > 0
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::block::Term;
+    use crate::log::piece::Piece;
+    use crate::log::recovery::tests::block;
+    use crate::log::rules::continues;
+    use crate::{DiskOp, Output};
+    use proptest::prelude::*;
+    use std::collections::BTreeMap;
+
+    #[derive(Clone, Default)]
+    struct Machine {
+        segments: BTreeMap<u64, Vec<u8>>,
+        in_memory: Vec<u8>,
+        on_disk: Vec<u8>,
+    }
+
+    impl Machine {
+        fn start(&self, incarnation: u64) -> (Context, Store) {
+            let mut cx = Context::for_tests();
+            (cx.incarnation, cx.settings.segment_bytes) = (incarnation << 32, 150);
+            let (profile, settings) = (cx.profile.clone(), cx.settings.clone());
+            let config = Config { cluster: String::new(), profile, join: vec![], seed: 0, settings };
+            let mut stored = Stored::anchored(&self.in_memory, &self.on_disk);
+            self.segments.iter().for_each(|(&id, bytes)| stored.load(id, bytes.clone().into()).unwrap());
+            let store = Store::new(&mut cx, &config, stored).unwrap();
+            (cx, store)
+        }
+
+        fn run(&mut self, incarnation: u64, waves: u64) {
+            let (mut cx, mut store) = self.start(incarnation);
+            for wave in 1..=waves {
+                store.accept(Piece::whole(&block(wave, 1, 1), Term::default()), wave);
+                store.flush(&mut cx);
+                for output in std::mem::take(&mut cx.outputs) {
+                    let Output::Disk(DiskOp::Append { segment, bytes, anchor, .. }) = output else { continue };
+                    self.segments.entry(segment).or_default().extend(bytes);
+                    self.in_memory = anchor.bytes.to_vec();
+                    if anchor.is_durable {
+                        self.on_disk = anchor.bytes.to_vec();
+                    }
+                }
+                store.on_appended(&mut cx, Ok(()));
+            }
+        }
+
+        fn is_verified_as(&self, incarnation: u64) -> bool {
+            continues(self.start(99).0.incarnation, incarnation << 32)
+        }
+    }
+
+    proptest! {
+        #![proptest_config(crate::seeded_cases())]
+
+        #[test]
+        fn a_folder_that_lacks_any_synced_byte_is_not_verified(
+            waves in 1..12u64, segment: prop::sample::Index, byte: prop::sample::Index, harm in 0..3,
+        ) {
+            let mut machine = Machine::default();
+            machine.run(1, waves);
+            prop_assert!(machine.is_verified_as(1));
+            let id = *segment.get(&Vec::from_iter(machine.segments.keys().copied()));
+            let bytes = machine.segments.get_mut(&id).unwrap();
+            let at = byte.index(bytes.len());
+            match harm {
+                0 => bytes.truncate(at),
+                1 => bytes[at] ^= 1,
+                _ => drop(machine.segments.remove(&id)),
+            }
+            prop_assert!(!machine.is_verified_as(1));
+        }
+    }
+
+    #[test]
+    fn a_run_that_wrote_elsewhere_in_memory_voids_the_anchor_there() {
+        let mut machine = Machine::default();
+        machine.run(1, 3);
+        let passed_by = std::mem::take(&mut machine.in_memory);
+        assert!(!machine.is_verified_as(1));
+        machine.run(2, 3);
+        assert!(machine.is_verified_as(2));
+        assert!(!Machine { in_memory: passed_by, ..machine }.is_verified_as(1));
+    }
+}
