@@ -21,11 +21,14 @@ the length and hash of the newest segment and of each that an election may need.
 | anchor | written | outlasts | can |
 |---|---|---|---|
 | in memory (tmpfs, tied to the boot) | with every append | the process | verify or convict |
-| on disk | with a run's first append, with each change of the sides, and every 1 to 3 s | a power cut | convict |
+| on disk | with a run's first append, with each change of the sides and each joint roster, and every 1 to 3 s | a power cut | convict |
 
 A folder that lacks something that an anchor names is *damaged*, like an empty one. If the anchor has outgrown the folder's
 roster, that roster is dropped, and the node hears nobody whom the anchor has outgrown. A folder with all that the anchor in
 memory names, and no unreadable record that matters, is *verified*. Any other is *unverified*.
+
+While a node is damaged, its anchors keep naming the latest roster that it ever synced. To a candidate whose roster is earlier and
+has other sides, it counts as silent. [model-checking.md](model-checking.md) has the fork that showed the need.
 
 **2. A verified run continues the last.** It keeps the high 40 bits of its incarnation, and quorums compare only those. So to
 the log it is a process that was paused: it has the standing that it had, be it voter, witness or returning. If the roster
@@ -74,7 +77,7 @@ the dead member's place in one joint change.
   together they are a majority, writes can be lost where the release stalled. `old_images_max` set to f restores the old rule.
 - Under 10 nodes r is f, so a power cut that leaves a machine dead still needs an operator.
 - A copy escapes if its anchors go back with it, or if power is lost and it is younger than the anchor on disk. Escaped copies,
-  together with disks that were emptied along with their anchors, must be a minority of the roster in the copy. Otherwise they can
+  together with disks that were emptied along with their anchors, must be a minority of the roster in the copy and of each since. Otherwise they can
   run as a cluster of their own, whose writes are lost. They cannot harm the real one, unless they get 256 changes ahead of it.
 - A snapshot of a running machine's memory takes the process back too. Nothing here, or in the release, can notice that.
 - Whoever restores a lone node's folder on purpose must now say so, with `recover --vouch --accept-loss`.

@@ -6,8 +6,8 @@
 
 use super::chain::Era;
 use super::record::{self, Record};
-use super::roster::{Roster, RosterVersion};
-use super::rules::{Incarnation, continues};
+use super::roster::{Member, Roster, RosterVersion};
+use super::rules::{Incarnation, continues, has_lost_change};
 use crate::context::Context;
 use crate::{AnchorWrite, Config, DiskRange, Micros, NodeId, Wave};
 use rand::Rng;
@@ -34,6 +34,7 @@ pub struct Tie {
     pub era: Era,
     pub version: RosterVersion,
     pub is_alone: bool,
+    is_joint: bool,
 }
 
 impl Tie {
@@ -43,6 +44,7 @@ impl Tie {
             era: roster.chain.era(),
             version: roster.version,
             is_alone: roster.members.len() == 1,
+            is_joint: roster.members.iter().any(Member::is_changing_sides),
         }
     }
 
@@ -52,13 +54,18 @@ impl Tie {
 
     /// Whether the node has helped to change the sides since this roster.
     pub fn is_past(&self, roster: &Roster) -> bool {
-        self.cluster == roster.cluster && self.version > roster.version && self.era != roster.chain.era()
+        self.cluster == roster.cluster
+            && has_lost_change((self.version, self.era), (roster.version, roster.chain.era()))
     }
 
-    fn sides(self) -> (u64, Era) {
-        (self.cluster, self.era)
+    fn sides(self) -> Sides {
+        (self.cluster, self.era, self.is_joint.then_some(self.version))
     }
 }
+
+/// What the anchor on disk must never lag in. A joint roster that a later leader takes up outranks rosters that it did
+/// not outrank before, so its version is part of that.
+type Sides = (u64, Era, Option<RosterVersion>);
 
 /// Stands for a segment's records up to some point.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -118,8 +125,8 @@ pub struct Anchors {
     /// It outlasts an older roster, or none, until the node has caught up.
     pub tie: Option<Tie>,
     seals: BTreeMap<u64, Seal>,
-    /// The cluster and era in the anchor on disk, and when that is next written.
-    durable: (Option<(u64, Era)>, Micros),
+    /// What is in the anchor on disk, and when that is next written.
+    durable: (Option<Sides>, Micros),
     appending: Option<Appending>,
 }
 
@@ -178,8 +185,8 @@ impl Anchors {
         let mut seals = self.seals.clone();
         let seal = seals.entry(at.segment).or_default();
         *seal = seal.extended(at, record, bytes);
-        let tie =
-            self.tie.filter(|tie| record.damaged && roster.is_none_or(|it| tie.is_past(it))).or(roster.map(Tie::of));
+        let is_later = |tie: &Tie| roster.is_none_or(|own| tie.cluster == own.cluster && tie.version > own.version);
+        let tie = self.tie.filter(|tie| record.damaged && is_later(tie)).or(roster.map(Tie::of));
         let anchor = Anchor { cluster_name: cluster_name.into(), node: cx.me, incarnation: cx.incarnation, tie, seals };
         // A change of the members rests only on nodes that cannot forget it.
         let is_durable = tie.map(Tie::sides) != self.durable.0 || cx.mono_us() >= self.durable.1;

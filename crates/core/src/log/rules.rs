@@ -1,6 +1,8 @@
 //! How many nodes it takes to save a block or elect a leader. The node and its model share these functions.
 //! `journal/anchors-and-the-restart-rule.md` has the argument.
 
+use super::chain::Era;
+
 /// One run of a node: a random number. What a node promised in an earlier run, its disk may have forgotten, unless
 /// an anchor has verified the restart. Then the two runs share their high bits.
 pub type Incarnation = u64;
@@ -31,6 +33,13 @@ pub fn holders_needed(n: usize, k: usize) -> usize {
 /// for a tenth of them to stay dead after a power cut.
 pub fn old_images_max(n: usize, setting: Option<usize>) -> usize {
     setting.unwrap_or(minority(n).saturating_sub(n / 10)).min(minority(n))
+}
+
+/// Whether a damaged node's anchors name a later roster than the candidate's, with other sides. Each comes as its
+/// version and era. Such a node counts as silent: the cluster may have grown since, and then the disks that it has
+/// lost need not be a minority of the candidate's roster.
+pub fn has_lost_change<Version: Ord>(anchored: (Version, Era), candidates: (Version, Era)) -> bool {
+    anchored.0 > candidates.0 && anchored.1 != candidates.1
 }
 
 /// The members on one side of a roster, by what they told a candidate. Those in no other field were silent.
