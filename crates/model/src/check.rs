@@ -38,12 +38,7 @@ impl fmt::Display for Report {
         match &self.counterexample {
             None => write!(f, "safe in all {} states; reached: {}", self.states, self.reached.join(", ")),
             Some(steps) => {
-                write!(
-                    f,
-                    "a saved block is lost or the chain is broken ({} states searched):\n  {}",
-                    self.states,
-                    steps.join("\n  ")
-                )
+                write!(f, "the claim is broken ({} states searched):\n  {}", self.states, steps.join("\n  "))
             }
         }
     }

@@ -7,10 +7,11 @@
 
 use clap::{Parser, ValueEnum, value_parser};
 use stateright::{Model, Property};
+use wavefront_core::rules::{Census, Mandate, holders_needed, mandate, minority};
 
 use crate::{
     SAFETY,
-    quorum::{NODES_MAX, Nodes, minority, promises_suffice, save_quorum},
+    nodes::{NODES_MAX, Nodes},
 };
 
 const TERMS_MAX: usize = 5;
@@ -141,7 +142,7 @@ impl Recovery {
         };
         let k = if self.keeps(Rule::CodedQuorum) { encoding.k as usize } else { 1 };
         state.nodes.iter().filter(|node| node.acknowledged & counted != 0).count()
-            >= save_quorum(self.nodes as usize, k)
+            >= holders_needed(self.nodes as usize, k)
     }
 
     /// How many blocks the leader of `term` could call saved. An earlier leader's quorum for the same block counts.
@@ -192,7 +193,9 @@ impl Recovery {
     fn can_elect(&self, state: &State, promisers: Nodes) -> bool {
         let suspects =
             promisers.filter(|n| state.nodes[n].health != Health::NeverRestarted && self.keeps(Rule::Suspects));
-        promises_suffice(self.nodes as usize, (self.all() - promisers).count(), suspects.count(), 0)
+        let (voters, unverified) = ((promisers - suspects).count(), suspects.count());
+        mandate([Census { members: self.nodes.into(), voters, unverified, ..Census::default() }; 2], None)
+            != Mandate::None
     }
 
     /// Every log is one chain, and starts with all that any earlier leader saved.

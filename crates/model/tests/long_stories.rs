@@ -11,78 +11,100 @@ fn play(command: &str, story: &[Step]) -> Option<State> {
     Path::from_actions(&model, start, story).map(|path| path.last_state().clone())
 }
 
-/// Without `rule` the story loses a block. With it, all is as before until the last election, which fails.
-fn only_stopped_by(rule: &str, command: &str, story: &[Step]) {
+/// Without `rule` the story loses a block. With it, all is as before until the last step of this kind, which is refused.
+fn only_stopped_by(rule: &str, command: &str, story: &[Step], is_refused: fn(&Step) -> bool) {
     let end = play(&format!("{command} --without {rule}"), story).expect("every step is allowed");
     assert!(!end.is_safe());
-    let election = story.iter().rposition(|step| matches!(step, Step::Elect { .. })).expect("the story has one");
-    assert!(play(command, &story[..election]).is_some_and(|state| state.is_safe()));
-    assert_eq!(play(command, &story[..=election]), None);
+    let refused = story.iter().rposition(is_refused).expect("the story has one");
+    assert!(play(command, &story[..refused]).is_some_and(|state| state.is_safe()));
+    assert_eq!(play(command, &story[..=refused]), None);
+}
+
+fn is_election(step: &Step) -> bool {
+    matches!(step, Step::Count { .. })
+}
+
+/// The first leader's rosters.
+fn roster(count: u8) -> Version {
+    Version { term: 0, count }
+}
+
+fn lead(change: Change) -> Step {
+    Step::Lead { leader: 0, change }
+}
+
+fn begin(members: &str) -> Step {
+    lead(Change::Begin(members.parse().unwrap()))
 }
 
 fn promise(node: usize, candidate: usize) -> Step {
-    Step::Promise { node, candidate, knows: Version::FIRST }
+    Step::Promise { node, candidate }
 }
 
 fn roll_back(node: usize) -> Step {
-    Step::Restart { node, disk: Fate::RolledBack }
+    Step::Restart { node, fate: Fate::OldImage, copy: Version::FIRST }
 }
 
-fn sync<const N: usize>(nodes: [usize; N], term: u8, count: u8) -> [Step; N] {
-    nodes.map(|node| Step::Sync { node, version: Version { term, count } })
+fn sync(nodes: &[usize], version: Version) -> Vec<Step> {
+    nodes.iter().map(|&node| Step::Sync { node, version }).collect()
 }
 
 /// `node` loses its disk, and the first leader makes it a voter again with a checkpoint on `holders`.
-fn readmit(node: usize, holders: [usize; 3], count: u8) -> Vec<Step> {
-    let lead = |change| Step::Lead { leader: 0, change };
-    let listed = [roll_back(node), lead(Change::List { node, incarnation: 1 })];
-    [&listed[..], &sync(holders, 0, count), &[lead(Change::Settle)]].concat()
-}
-
-#[test]
-fn nodes_that_restart_during_an_election_do_not_make_up_everyone() {
-    let story = [
-        vec![Step::Campaign { candidate: 4, term: 1 }, promise(1, 4)],
-        readmit(1, [0, 2, 3], 2),
-        readmit(2, [0, 1, 3], 4),
-        // Only node 1 still has the checkpoint, and its promise is older than that.
-        vec![roll_back(0), roll_back(3), promise(0, 4), promise(2, 4), promise(3, 4), Step::Elect { candidate: 4 }],
-    ];
-    only_stopped_by("probed-incarnations", "rosters --members 01234 --restarts 4 --changes 4", &story.concat());
+fn readmit(node: usize, holders: &[usize], count: u8) -> Vec<Step> {
+    let listed = vec![roll_back(node), lead(Change::List { node, run: 1 })];
+    let readmitted = vec![lead(Change::Readmit), Step::Adopt { node, version: roster(count + 1) }];
+    [listed, sync(holders, roster(count)), readmitted].concat()
 }
 
 #[test]
 fn a_majority_forgets_its_promises_one_node_at_a_time() {
     let story = [
         vec![Step::Campaign { candidate: 4, term: 1 }, promise(1, 4)],
-        readmit(1, [0, 2, 3], 2),
+        readmit(1, &[0, 2, 3], 2),
         vec![promise(2, 4)],
-        readmit(2, [0, 1, 3], 4),
+        readmit(2, &[0, 1, 3], 4),
         vec![promise(3, 4)],
-        readmit(3, [0, 1, 2], 6),
-        sync([1, 2, 3], 0, 7).to_vec(),
-        vec![promise(0, 4), Step::Elect { candidate: 4 }],
+        readmit(3, &[0, 1, 2], 6),
+        sync(&[1, 2, 3], roster(7)),
+        vec![promise(0, 4), Step::Count { candidate: 4, knows: roster(6) }],
     ];
-    only_stopped_by("probed-roster", "rosters --members 01234 --restarts 3 --changes 6", &story.concat());
+    only_stopped_by("probed-roster", "rosters --members 01234 --restarts 3 --changes 6", &story.concat(), is_election);
 }
 
 #[test]
 fn a_joiner_campaigns_behind_the_back_of_everyone() {
-    let joint = Version { term: 0, count: 2 };
     let story = [
-        Step::Lead { leader: 0, change: Change::Members("0123".parse().unwrap()) },
-        Step::Campaign { candidate: 3, term: 2 },
-        Step::Promise { node: 1, candidate: 3, knows: joint },
-        roll_back(1),
-        Step::Restart { node: 0, disk: Fate::Intact },
+        sync(&[0, 1], roster(1)),
+        vec![begin("0123"), Step::Campaign { candidate: 3, term: 2 }, promise(1, 3), roll_back(1)],
+        vec![Step::Restart { node: 0, fate: Fate::PowerCut, copy: Version::default() }],
         // No disk of the old members has the joint roster, so nobody asks node 3.
-        Step::Campaign { candidate: 0, term: 1 },
-        promise(1, 0),
-        promise(2, 0),
-        Step::Elect { candidate: 0 },
-        promise(2, 3),
-        Step::Elect { candidate: 3 },
+        vec![Step::Campaign { candidate: 0, term: 1 }, promise(1, 0), promise(2, 0)],
+        vec![
+            Step::Count { candidate: 0, knows: roster(1) },
+            promise(2, 3),
+            Step::Count { candidate: 3, knows: roster(2) },
+        ],
+        sync(&[0, 1], Version { term: 1, count: 1 }),
     ];
-    let story = [&story[..], &sync([0, 1], 1, 1)].concat();
-    only_stopped_by("candidate-in-both-halves", "rosters --targets 0123 --elections 2", &story);
+    only_stopped_by("candidate-on-both-sides", "rosters --targets 0123 --elections 2", &story.concat(), is_election);
+}
+
+/// No rule can stop this, so the assumption must.
+#[test]
+fn old_images_are_a_majority_of_a_roster_between_theirs_and_the_last() {
+    let story = [
+        sync(&[0, 1, 2], roster(1)),
+        vec![begin("012")],
+        sync(&[0, 1, 2], roster(2)),
+        vec![lead(Change::Finish)],
+        sync(&[0, 1], roster(3)),
+        vec![begin("01234")],
+        sync(&[0, 1, 3], roster(4)),
+        vec![lead(Change::Finish)],
+        sync(&[0, 1, 3], roster(5)),
+        vec![roll_back(0), roll_back(1), Step::Campaign { candidate: 2, term: 1 }, promise(0, 2), promise(1, 2)],
+        vec![Step::Count { candidate: 2, knows: roster(3) }],
+    ];
+    let command = "rosters --members 01234 --targets 012,01234 --changes 4";
+    only_stopped_by("minority-of-later-rosters", command, &story.concat(), |step| matches!(step, Step::Restart { .. }));
 }

@@ -69,21 +69,21 @@ fn recovered_blocks_form_one_chain() {
 #[test]
 fn a_restarted_node_is_readmitted() {
     let command = "rosters --restarts 2 --changes 2";
-    is_safe(command, &["a readmitted node is in a majority"]);
+    is_safe(command, &["a readmitted node holds a recovered block"]);
     for rule in ["suspects", "returning", "checkpoint"] {
         fails_without(command, rule);
     }
 }
 
 #[test]
-fn a_late_hello_does_no_harm() {
-    is_safe("rosters --restarts 1 --changes 3 --stale-hellos", &["a readmitted node is in a majority"]);
+fn a_late_report_does_no_harm() {
+    is_safe("rosters --restarts 1 --changes 3 --stale-reports", &["a readmitted node holds a recovered block"]);
 }
 
 #[test]
 fn the_whole_cluster_restarts_and_a_wiped_majority_stalls() {
-    let command = "rosters --restarts 3 --changes 1 --disks intact,wiped";
-    is_safe(command, &["the whole cluster restarts and recovers a block", "a majority is wiped after saving a block"]);
+    let command = "rosters --restarts 3 --changes 1 --fates power-cut,wiped";
+    is_safe(command, &["a majority is wiped after saving a block"]);
     fails_without(command, "lasting-damage");
 }
 
@@ -91,13 +91,15 @@ fn the_whole_cluster_restarts_and_a_wiped_majority_stalls() {
 fn rival_candidates_meet_witnesses() {
     let command = "rosters --restarts 2 --elections 2 --changes 0";
     is_safe(command, &["witnesses save a block"]);
-    fails_without(command, "own-promise-first");
+    for rule in ["own-promise-first", "probed-runs"] {
+        fails_without(command, rule);
+    }
 }
 
 #[test]
 fn members_change_through_a_joint_roster() {
     let command = "rosters --restarts 0 --members 012 --targets 234";
-    is_safe(command, &["a joint roster elects a leader", "new members save a block alone"]);
+    is_safe(command, &["a joint roster's block is recovered", "new members save a block alone"]);
     for rule in ["joint", "checkpoint"] {
         fails_without(command, rule);
     }
@@ -109,6 +111,64 @@ fn rival_leaders_choose_different_members() {
 }
 
 #[test]
-fn a_cluster_grows_while_nodes_restart() {
-    needs("rosters --restarts 2 --members 0 --targets 012", "minority-of-past-rosters");
+fn a_newcomer_replaces_a_member_or_that_is_called_off() {
+    is_safe(
+        "rosters --targets 013 --calm 1 --restarts 1",
+        &["new members save a block alone", "a change is called off"],
+    );
+}
+
+/// The new side, of four, has room for one lost disk, and the old side for two.
+#[test]
+fn disks_are_lost_during_an_eviction() {
+    let command = "rosters --members 01234 --targets 0123 --calm 1 --changes 1 --fates old-image,wiped";
+    is_safe(command, &["a joint roster's block is recovered", "a block is recovered beside an escaped copy"]);
+}
+
+#[test]
+fn anchors_convict_old_copies() {
+    let fates = "killed,power-cut,old-copy,old-copy-after-cut,old-image,wiped,replaced";
+    let command = format!("rosters --members 0 --targets 012 --fates {fates} --relayed");
+    is_safe(&command, &["new members save a block alone", "a block is recovered beside an escaped copy"]);
+    for rule in ["memory-anchor", "disk-anchor"] {
+        fails_without(&command, rule);
+    }
+}
+
+#[test]
+fn only_so_many_copies_may_escape_their_anchors() {
+    let command = "rosters --members 01234 --changes 0 --old-images 1 --restarts 3";
+    is_safe(command, &["a block is recovered beside an escaped copy"]);
+    fails_without(command, "few-old-images");
+}
+
+#[test]
+fn the_inequality_needs_the_fence() {
+    let command = "rosters --members 01234 --elections 2 --changes 0 --old-images 1 --fates power-cut,old-image";
+    is_safe(command, &["witnesses save a block behind a fence"]);
+    fails_without(command, "fence");
+}
+
+/// Without the fence, a rival that nobody heard wins with a forgotten promise, and lacks a saved block.
+#[test]
+fn a_truthful_vouch_needs_the_fence() {
+    let command = "rosters --members 01234 --elections 2 --changes 0 --vouching --fates power-cut,old-image";
+    is_safe(command, &["witnesses save a block behind a fence"]);
+    fails_without(command, "fence");
+}
+
+#[test]
+fn an_old_and_an_empty_disk_do_not_revive_the_first_roster() {
+    let command = "rosters --targets 01234 --calm 2 --fates old-image,wiped";
+    is_safe(command, &["new members save a block alone"]);
+    for rule in ["ties", "lost-change"] {
+        fails_without(command, rule);
+    }
+}
+
+#[test]
+fn forks_never_merge() {
+    let command = "rosters --members 0 --targets 012,03 --calm 2 --changes 4 --restarts 1 --fates old-image --strays";
+    is_safe(command, &["rosters fork"]);
+    fails_without(command, "chain");
 }

@@ -1,97 +1,136 @@
-//! Probes, promises, and when they suffice.
+//! Probes, promises and fences, and when they suffice.
+
+use wavefront_core::rules::{Census, Mandate, has_lost_change, mandate};
 
 use super::{
     Rosters, Rule,
-    state::{Campaign, Role, Roster, Seat, Standing, State, Version, Victory},
+    history::History,
+    state::{Campaign, Role, Roster, Seat, Standing, State, Testimony, Version},
 };
-use crate::quorum::{Nodes, promises_suffice};
+use crate::nodes::Nodes;
 
 impl Rosters {
-    /// Probes, and starts to ask for promises. The probe hears of every node and roster,
-    /// which allows the most elections.
-    /// The term is any that is free, however low, as a candidate with an old disk might choose.
+    /// Probes, and starts to ask for promises. The probe hears of every node and roster, which allows the most
+    /// elections. The term is any that is free, however low, as a candidate with an old disk might choose.
     pub(super) fn campaign(&self, state: &mut State, candidate: usize, term: u8) -> Option<()> {
-        let probed_roster = state.rosters.last()?.version;
-        let campaign = Campaign { term, as_probed: self.all(), probed_roster, ..Campaign::default() };
+        let earlier = state.rosters.iter().filter(|roster| roster.version.term < term);
+        let probed = earlier.fold(0, |bits, roster| bits | History::bit(roster.version));
+        let (roster, block) = (Version::FIRST, Version::default());
         state.terms_taken |= 1 << term;
-        state.nodes[candidate].role = Role::Candidate(campaign);
-        if self.keeps(Rule::OwnPromiseFirst) { promise(state, candidate, candidate, Version::FIRST) } else { Some(()) }
+        state.nodes[candidate].role = Role::Candidate(Campaign { term, probed, roster, block, is_fencing: false });
+        if self.keeps(Rule::OwnPromiseFirst) { self.promise(state, candidate, candidate) } else { Some(()) }
     }
 
-    pub(super) fn elect(&self, state: &mut State, candidate: usize) -> Option<()> {
+    /// A node promises and the candidate hears it. A lost promise would only make its node refuse more, and a slow one
+    /// is the same as a candidate that waits before it counts.
+    pub(super) fn promise(&self, state: &mut State, node: usize, candidate: usize) -> Option<()> {
+        let Role::Candidate(mut campaign) = state.nodes[candidate].role else { return None };
+        let promiser = &mut state.nodes[node];
+        let (run, folder, lost_roster) = (promiser.run, promiser.folder, promiser.lost_roster);
+        // A vouch never prevents an election, so the operator gives every one that is true.
+        let vouched = self.vouching && run > 0 && promiser.harm.is_none();
+        promiser.promise(campaign.term);
+        promiser.answers[usize::from(campaign.term) - 1].promise =
+            Some(Testimony { run, damaged: folder.damaged, vouched, lost_roster });
+        (campaign.roster, campaign.block) = (campaign.roster.max(folder.roster), campaign.block.max(folder.block));
+        state.nodes[candidate].role = Role::Candidate(campaign);
+        Some(())
+    }
+
+    /// Counts the promises. A roster that came without its block matters only here, so the candidate `knows` any that
+    /// is no older than those in the promises.
+    pub(super) fn count(&self, state: &mut State, candidate: usize, knows: Version) -> Option<()> {
         let Role::Candidate(campaign) = state.nodes[candidate].role else { return None };
-        let mut roster = *state.roster(campaign.newest_roster);
-        let eligible = match self.keeps(Rule::CandidateInBothHalves) {
-            true => roster.halves[0] & roster.halves[1],
+        let (term, mut roster) = (campaign.term, *state.roster(knows));
+        let may_lead = match self.keeps(Rule::CandidateOnBothSides) {
+            true => roster.sides[0] & roster.sides[1],
             false => roster.members(),
         };
-        if !eligible.has(candidate) {
-            return None;
-        }
-        let promisers = campaign.promisers & roster.members();
-        let suspects = promisers.filter(|node| !roster.has_voter(node, campaign.incarnations[node]));
-        let trusted = if self.keeps(Rule::Suspects) { promisers - suspects } else { promisers };
-        let standing =
-            if roster.halves.iter().all(|&half| promises_suffice(half.count(), (half - trusted).count(), 0, 0)) {
-                Standing::Returning
-            } else if self.everyone_suffices(&campaign, &roster, suspects) {
-                Standing::Witness
-            } else {
-                return None;
-            };
-        for node in suspects.iter() {
-            let incarnation = campaign.incarnations[node];
-            if incarnation != roster.seats[node].incarnation || standing == Standing::Witness {
-                roster.seats[node] = Seat { incarnation, standing };
+        may_lead.has(candidate).then_some(())?;
+        let was_probed = campaign.probed & History::bit(knows) != 0 || !self.keeps(Rule::ProbedRoster);
+        let mandate = match self.mandate(state, term, &roster, self.all()) {
+            Mandate::Voters => Mandate::Voters,
+            Mandate::None => return None,
+            _ => was_probed.then(|| self.mandate(state, term, &roster, self.steady(state, term)))?,
+        };
+        for node in self.all().iter() {
+            if let Some(said) = state.nodes[node].answer(term).promise.filter(|said| said.run != roster.seats[node].run)
+            {
+                roster.seats[node] = Seat { run: said.run, standing: Standing::Returning };
             }
         }
-        state.victories.push(Victory {
-            term: campaign.term,
-            block: campaign.newest_block,
-            joint: roster.is_joint(),
-            by_readmitted: promisers != roster.members() && trusted.iter().any(|node| campaign.incarnations[node] > 0),
-            by_suspects: suspects == roster.members(),
-        });
-        state.victories.sort_unstable();
-        roster.version = Version { term: campaign.term, count: 1 };
-        // The last leader only recovers: no later one could contradict what it sends.
-        if campaign.term < self.elections {
-            state.send(candidate, roster);
-        } else {
-            state.nodes[candidate].role = Role::Follower;
+        match mandate {
+            Mandate::None => return None,
+            // The last term has no rival above it, so it is searched as if its fence always held.
+            Mandate::Most if term < self.elections && self.keeps(Rule::Fence) => {
+                state.send(Roster { version: Version { term, count: 0 }, ..roster });
+                let fencing = Campaign { is_fencing: true, probed: 0, roster: Version::default(), ..campaign };
+                state.nodes[candidate].role = Role::Candidate(fencing);
+            }
+            _ => self.take_over(state, candidate, campaign, roster, mandate),
         }
         Some(())
     }
 
-    /// Suspects are believed only when all members answer, and none can have been readmitted meanwhile.
-    fn everyone_suffices(&self, campaign: &Campaign, roster: &Roster, suspects: Nodes) -> bool {
-        let heard = if self.keeps(Rule::ProbedIncarnations) { campaign.probed_promisers } else { campaign.promisers };
-        let suspects = suspects & heard;
-        let suffices = |&half: &Nodes| {
-            let damaged = half & suspects & campaign.known_damaged;
-            promises_suffice(half.count(), (half - heard).count(), (half & suspects).count(), damaged.count())
-        };
-        roster.halves.iter().all(suffices)
-            && (roster.members() - heard).count() == 0
-            && (campaign.newest_roster <= campaign.probed_roster || !self.keeps(Rule::ProbedRoster))
+    /// The fence holds once those who have synced it would be enough for the election by themselves.
+    pub(super) fn pass_fence(&self, state: &mut State, candidate: usize) -> Option<()> {
+        let Role::Candidate(campaign) = state.nodes[candidate].role else { return None };
+        let position = state.position(Version { term: campaign.term, count: 0 });
+        let fence = state.rosters[position];
+        (self.mandate(state, campaign.term, &fence, fence.synced) != Mandate::None).then_some(())?;
+        state.rosters[position].synced = Nodes::default();
+        self.take_over(state, candidate, campaign, fence, Mandate::Most);
+        Some(())
     }
-}
 
-/// A node promises and the candidate hears it. A lost promise would only make its node refuse more,
-/// and a slow one is the same as a candidate that waits before it counts.
-pub(super) fn promise(state: &mut State, node: usize, candidate: usize, knows: Version) -> Option<()> {
-    let Role::Candidate(mut campaign) = state.nodes[candidate].role else { return None };
-    let promiser = &mut state.nodes[node];
-    if promiser.disk.promised > campaign.term {
-        return None;
+    fn take_over(&self, state: &mut State, leader: usize, campaign: Campaign, mut roster: Roster, mandate: Mandate) {
+        let Campaign { term, block, .. } = campaign;
+        for node in self.steady(state, term).iter() {
+            if mandate != Mandate::Voters && roster.seats[node].standing == Standing::Returning {
+                roster.seats[node].standing = Standing::Witness;
+            }
+        }
+        roster.version = Version { term, count: 1 };
+        state.recovered[usize::from(term) - 1] = Some(block);
+        state.nodes[leader].role = Role::Follower;
+        // The last leader only recovers, as no later one could contradict what it sends. A stray must go on to fork.
+        if term < self.elections || self.strays {
+            state.nodes[leader].role = Role::Leader(roster.version);
+            state.send(roster);
+        }
     }
-    promiser.promise(campaign.term);
-    campaign.promisers.set(node, true);
-    campaign.probed_promisers.set(node, campaign.as_probed.has(node));
-    campaign.known_damaged.set(node, promiser.disk.known_damaged);
-    campaign.incarnations[node] = promiser.incarnation;
-    campaign.newest_roster = campaign.newest_roster.max(promiser.disk.block).max(knows);
-    campaign.newest_block = campaign.newest_block.max(promiser.disk.block);
-    state.nodes[candidate].role = Role::Candidate(campaign);
-    Some(())
+
+    /// The promisers that had forgotten nothing since the probe.
+    pub(super) fn steady(&self, state: &State, term: u8) -> Nodes {
+        self.all().filter(|node| {
+            let answer = state.nodes[node].answer(term);
+            answer.promise.is_some() && (!answer.is_unsteady || !self.keeps(Rule::ProbedRuns))
+        })
+    }
+
+    fn mandate(&self, state: &State, term: u8, roster: &Roster, heard: Nodes) -> Mandate {
+        let census = |side: Nodes| {
+            let mut census = Census { members: side.count(), ..Census::default() };
+            for node in (side & heard).iter() {
+                match state.nodes[node].answer(term).promise {
+                    None => {}
+                    Some(said) if roster.has_voter(node, said.run) || !self.keeps(Rule::Suspects) => census.voters += 1,
+                    Some(said) if said.vouched => census.vouched += 1,
+                    Some(said) if self.is_silenced(state, said.lost_roster, roster) => {}
+                    Some(said) if said.damaged => census.damaged += 1,
+                    Some(_) => census.unverified += 1,
+                }
+            }
+            census
+        };
+        mandate(roster.sides.map(census), self.old_images)
+    }
+
+    /// Whether a node whose anchors name the roster `lost` is of no use to a candidate with this one.
+    fn is_silenced(&self, state: &State, lost: Version, roster: &Roster) -> bool {
+        let dated = |roster: &Roster| (roster.version, self.era(roster.history));
+        lost != Version::default()
+            && (!self.hears(state, lost, roster.history)
+                || self.keeps(Rule::LostChange) && has_lost_change(dated(state.roster(lost)), dated(roster)))
+    }
 }

@@ -9,66 +9,87 @@ impl Rosters {
     /// Sends the next roster and its block.
     pub(super) fn lead(&self, state: &mut State, leader: usize, change: Change) -> Option<()> {
         let Role::Leader(version) = state.nodes[leader].role else { return None };
-        let mut roster = *state.roster(version);
+        let last = state.roster(version);
+        let mut roster = Roster { version: Version { count: version.count + 1, ..version }, ..*last };
+        let [old, new] = last.sides;
         match change {
-            Change::Nothing => roster.block_is_saved().then_some(())?,
-            Change::List { node, incarnation } => {
-                if !roster.members().has(node) || roster.seats[node].incarnation == incarnation {
-                    return None;
-                }
-                roster.seats[node] = Seat { incarnation, standing: Standing::Returning };
+            Change::List { node, run } => {
+                (roster.seats[node].run != run).then_some(())?;
+                roster.seats[node] = Seat { run, standing: Standing::Returning };
             }
-            Change::Members(target) => {
-                if roster.is_joint() || roster.members() == target {
-                    return None;
+            Change::Readmit => {
+                for node in self.all().iter() {
+                    if self.is_settled(state, last, |earlier| earlier.seats[node] == last.seats[node]) {
+                        roster.seats[node].standing = Standing::Voter;
+                    }
                 }
-                for joiner in (target - roster.members()).iter() {
-                    roster.seats[joiner] =
-                        Seat { incarnation: state.nodes[joiner].incarnation, standing: Standing::Voter };
-                }
-                roster.halves = [if self.keeps(Rule::Joint) { roster.halves[0] } else { target }, target];
+                (roster.seats != last.seats).then_some(())?;
             }
-            Change::Settle => self.settle(state, &mut roster)?,
+            Change::Begin(target) => {
+                // A joiner is a learner that has become a voter, and knows it.
+                let is_ready = |id: usize| last.has_voter(id, state.nodes[id].run) && !state.nodes[id].folder.damaged;
+                (old == new && (target - old).iter().all(is_ready)).then_some(())?;
+                roster.sides = [if self.keeps(Rule::Joint) { old } else { target }, target];
+            }
+            Change::Finish => roster.sides = [new; 2],
+            Change::CallOff => roster.sides = [old; 2],
         }
-        roster.version.count += 1;
-        state.send(leader, roster);
+        if !matches!(change, Change::List { .. } | Change::Readmit) {
+            let is_settled = self.is_settled(state, last, |earlier| earlier.history == last.history);
+            (roster.sides != last.sides && is_settled).then_some(())?;
+            roster.history = last.history.extended(roster.version);
+        }
+        state.nodes[leader].role = Role::Leader(roster.version);
+        state.send(roster);
         Some(())
     }
 
-    /// Completes every change in `roster`, once the checkpoint sent under it is saved.
-    fn settle(&self, state: &mut State, roster: &mut Roster) -> Option<()> {
-        let unsettled = roster.is_joint() || roster.has(Standing::Returning) || roster.has(Standing::Witness);
-        if !unsettled || (!roster.block_is_saved() && self.keeps(Rule::Checkpoint)) {
-            return None;
-        }
-        roster.halves[0] = roster.halves[1];
-        for node in roster.members().iter() {
-            let seat = &mut roster.seats[node];
-            seat.standing = Standing::Voter;
-            state.nodes[node].harm.take_if(|harm| harm.incarnation <= seat.incarnation);
-        }
-        Some(())
+    /// Whether this leader has saved a checkpoint since `holds` last became true of its rosters.
+    fn is_settled(&self, state: &State, last: &Roster, holds: impl Fn(&Roster) -> bool) -> bool {
+        let earlier = state.rosters[..=state.position(last.version)].iter().rev();
+        let mut since = earlier.take_while(|roster| roster.version.term == last.version.term && holds(roster));
+        since.any(Roster::block_is_saved) || !self.keeps(Rule::Checkpoint)
     }
 
-    /// A node syncs a roster and its block. The acknowledgement counts at once, which is the earliest it can.
+    /// A node syncs a roster and its block, or a fence. That counts at once, which is the earliest it can.
     pub(super) fn sync(&self, state: &mut State, node: usize, version: Version) {
+        self.adopt(state, node, version);
         let position = state.position(version);
-        let (roster, member) = (&mut state.rosters[position], &mut state.nodes[node]);
-        member.promise(version.term);
-        member.disk.block = member.disk.block.max(version);
-        roster.acknowledged.set(node, true);
+        let (roster, folder) = (&mut state.rosters[position], &mut state.nodes[node].folder);
+        if !version.is_fence() {
+            folder.block = folder.block.max(version);
+        }
+        roster.synced.set(node, true);
         if roster.block_is_saved() {
             // Who saved it no longer matters, and forgetting that merges states.
-            roster.acknowledged = roster.members();
+            roster.synced = roster.members();
         }
     }
 
-    /// Whether `node` would bring the block of `roster` nearer to being saved. Other copies are left out of
-    /// the search, as they could only help a later leader to find the block.
+    pub(super) fn adopt(&self, state: &mut State, id: usize, version: Version) {
+        let votes = state.roster(version).has_voter(id, state.nodes[id].run);
+        let node = &mut state.nodes[id];
+        node.promise(version.term);
+        if version > node.folder.roster {
+            node.folder.roster = version;
+            // A copy that was wrongly verified is still a voter in its old rosters.
+            if votes && self.keeps(Rule::MemoryAnchor) {
+                (node.folder.damaged, node.harm) = (false, None);
+            }
+            if version >= node.lost_roster || !node.folder.damaged || !self.keeps(Rule::LostChange) {
+                node.lost_roster = Version::default();
+            }
+        }
+    }
+
+    /// Whether the node's sync would bring a block nearer to being saved, or a fence to holding. Other copies are left
+    /// out of the search, as they could only help a later leader to find the block.
     pub(super) fn would_count(&self, state: &State, node: usize, roster: &Roster) -> bool {
         let seat = roster.seats[node];
-        !roster.acknowledged.has(node)
-            && seat.incarnation == state.nodes[node].incarnation
-            && (seat.standing != Standing::Returning || !self.keeps(Rule::Returning))
+        let counts = match roster.version.is_fence() {
+            true => self.steady(state, roster.version.term).has(node),
+            false => seat.standing != Standing::Returning || !self.keeps(Rule::Returning),
+        };
+        (roster.members() - roster.synced).has(node) && seat.run == state.nodes[node].run && counts
     }
 }

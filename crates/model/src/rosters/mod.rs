@@ -1,21 +1,21 @@
-//! Elections and rosters, across restarts, lying disks, joins and leaves.
+//! Elections and rosters, across restarts, power cuts, old and empty disks, vouches, joins and leaves.
 //!
 //! Blocks are whole here, each is a checkpoint, and one is sent under each roster. Promises are gathered one at
 //! a time, by several candidates at once, while old leaders carry on.
 
+mod disks;
 mod election;
+mod history;
 mod leading;
 mod state;
 
 use clap::{Parser, ValueEnum, value_parser};
 use stateright::{Model, Property};
 
-use self::state::{Disk, Harm, Node, Role, Roster, Standing};
+pub use self::disks::Fate;
+use self::state::{CHANGES_MAX, Campaign, ELECTIONS_MAX, Folder, Node, Role, Roster, Standing};
 pub use self::state::{State, Version};
-use crate::{
-    SAFETY,
-    quorum::{NODES_MAX, Nodes, minority},
-};
+use crate::{SAFETY, nodes::Nodes};
 
 /// Elections and rosters
 #[derive(Parser, Clone, Debug)]
@@ -27,20 +27,35 @@ pub struct Rosters {
     #[arg(long, value_delimiter = ',')]
     targets: Vec<Nodes>,
     /// Campaigns after the first leader's
-    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..8))]
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=ELECTIONS_MAX as i64))]
     elections: u8,
-    /// Rosters that leaders may send, besides the first of each term
-    #[arg(long, default_value_t = 2)]
+    /// Rosters that leaders may send, besides fences and the first of each term
+    #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(..=i64::from(CHANGES_MAX)))]
     changes: u8,
+    /// How many of those changes come before the first restart or campaign
+    #[arg(long, default_value_t = 0)]
+    calm: u8,
     /// Restarts of any node
     #[arg(long, default_value_t = 2)]
     restarts: u8,
-    /// What a restart may do to the disk
-    #[arg(long, value_delimiter = ',', default_value = "intact,rolled-back")]
-    disks: Vec<Fate>,
-    /// Let a leader hear from incarnations that are long gone
+    /// What may happen while a node is down
+    #[arg(long, value_delimiter = ',', default_value = "power-cut,old-image,wiped")]
+    fates: Vec<Fate>,
+    /// The setting old_images_max, which is also how many old copies may escape their anchors at a time
     #[arg(long)]
-    stale_hellos: bool,
+    old_images: Option<usize>,
+    /// Let an operator vouch for every disk that has lost nothing
+    #[arg(long)]
+    vouching: bool,
+    /// Let a leader hear from runs that are long gone
+    #[arg(long)]
+    stale_reports: bool,
+    /// Let messages pass between any two eras, as they might by way of other nodes
+    #[arg(long)]
+    relayed: bool,
+    /// Assume nothing about disks. The log can then fork, and the claim is only that forks never merge
+    #[arg(long)]
+    strays: bool,
     /// A rule to drop
     #[arg(long)]
     without: Option<Rule>,
@@ -59,40 +74,46 @@ pub enum Rule {
     LastingDamage,
     /// A candidate promises to itself before it asks anyone else
     OwnPromiseFirst,
-    /// An election that needs everyone counts only incarnations that the probe saw
-    ProbedIncarnations,
-    /// An election that needs everyone fails on a roster newer than the probe saw
+    /// An election without a majority of voters counts only runs that the probe saw
+    ProbedRuns,
+    /// An election without a majority of voters fails on a roster newer than the probe saw
     ProbedRoster,
+    /// While some are silent, restarted nodes become witnesses only behind a fence
+    Fence,
     /// Members change through a joint roster
     Joint,
-    /// A candidate belongs to both halves of a joint roster
-    CandidateInBothHalves,
-    /// An assumption: rolled-back disks are a minority of past rosters too, not only of the newest
-    MinorityOfPastRosters,
-}
-
-/// What a restart does to the disk.
-#[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
-pub enum Fate {
-    Intact,
-    /// Back to the start, unnoticed. Old messages can then bring it to any later point.
-    RolledBack,
-    /// Back to the start, and the node knows.
-    Wiped,
+    /// A candidate is on both sides of a joint roster
+    CandidateOnBothSides,
+    /// Only a folder with all that the anchor in memory names is verified
+    MemoryAnchor,
+    /// The anchor on disk convicts an old copy after a power cut
+    DiskAnchor,
+    /// Anchors name the node's roster
+    Ties,
+    /// A node that has lost a change of the sides counts as silent to a candidate that lacks it
+    LostChange,
+    /// Changes of the sides are chained by hashes, and not only counted
+    Chain,
+    /// An assumption: no more copies escape their anchors than old_images_max
+    FewOldImages,
+    /// An assumption: escaped copies are a minority of every roster since the copy, not only of the one in it
+    MinorityOfLaterRosters,
 }
 
 /// How a leader's next roster differs from its last.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Change {
-    /// Only a further block, once the last is saved.
-    Nothing,
     /// Lists a node as returning.
     List {
         node: usize,
-        incarnation: u8,
+        run: u8,
     },
-    Members(Nodes),
-    Settle,
+    /// Makes voters of all that a saved checkpoint allows.
+    Readmit,
+    /// A joint roster with these new members.
+    Begin(Nodes),
+    Finish,
+    CallOff,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -105,25 +126,30 @@ pub enum Step {
         node: usize,
         version: Version,
     },
-    /// A wiped node hears that it is a voter again.
-    ClearDamage {
+    /// A node whose disk was harmed gets a roster without its block.
+    Adopt {
         node: usize,
+        version: Version,
     },
     Restart {
         node: usize,
-        disk: Fate,
+        fate: Fate,
+        copy: Version,
     },
     Campaign {
         candidate: usize,
         term: u8,
     },
-    /// A roster that came without its block matters only here, so the node `knows` any that it could have had.
     Promise {
         node: usize,
         candidate: usize,
+    },
+    /// The candidate takes over, or raises a fence.
+    Count {
+        candidate: usize,
         knows: Version,
     },
-    Elect {
+    PassFence {
         candidate: usize,
     },
 }
@@ -137,60 +163,60 @@ impl Rosters {
         self.targets.iter().fold(self.members, |all, &target| all | target)
     }
 
-    fn restart(&self, state: &mut State, node: usize, fate: Fate) -> Option<()> {
-        for other in &mut state.nodes {
-            if let Role::Candidate(campaign) = &mut other.role {
-                campaign.as_probed.set(node, false);
+    fn follower_steps(&self, state: &State, node: usize, steps: &mut Vec<Step>) {
+        let own = &state.nodes[node];
+        for roster in &state.rosters {
+            let version = roster.version;
+            if self.would_count(state, node, roster) && self.accepts(state, own, roster) {
+                steps.push(Step::Sync { node, version });
+            }
+            if own.harm.is_some() && roster.has_voter(node, own.run) && self.accepts(state, own, roster) {
+                steps.push(Step::Adopt { node, version });
             }
         }
-        let node = &mut state.nodes[node];
-        node.incarnation += 1;
-        node.role = Role::Follower;
-        if fate == Fate::Intact {
-            node.disk.known_damaged &= self.keeps(Rule::LastingDamage);
-            return Some(());
+        if state.changes() < self.calm {
+            return;
         }
-        if fate == Fate::RolledBack && node.disk == Disk::FIRST && self.disks.contains(&Fate::Intact) {
-            // Nothing to lose, so an intact restart does the same and leaves more faults to come.
-            return None;
+        // At the very end, a new run could neither promise nor be listed.
+        let is_too_late = state.are_elections_over(self.elections)
+            && state.changes() == self.changes
+            && self.keeps(Rule::MemoryAnchor);
+        for &fate in self.fates.iter().filter(|_| state.restarts < self.restarts && !is_too_late) {
+            steps.extend(self.copies(state, node, fate).into_iter().map(|copy| Step::Restart { node, fate, copy }));
         }
-        node.disk = Disk { known_damaged: fate == Fate::Wiped, ..Disk::FIRST };
-        node.harm = Some(Harm { incarnation: node.incarnation, noticed: fate == Fate::Wiped });
-        self.harm_is_fair(state).then_some(())
+        let free_terms = (own.folder.promised + 1..=self.elections).filter(|term| state.terms_taken >> term & 1 == 0);
+        steps.extend(free_terms.map(|term| Step::Campaign { candidate: node, term }));
     }
 
-    /// Harmed disks are a minority, or else all of them know it, and then the cluster must stall.
-    fn harm_is_fair(&self, state: &State) -> bool {
-        let harmed = self.all().filter(|node| state.nodes[node].harm.is_some());
-        let is_minority = |members: &Nodes| (*members & harmed).count() <= minority(members.count());
-        let a_minority = match self.keeps(Rule::MinorityOfPastRosters) {
-            true => self.targets.iter().chain([&self.members]).all(is_minority),
-            false => state.rosters.last().is_some_and(|newest| newest.halves.iter().all(is_minority)),
-        };
-        a_minority || state.nodes.iter().filter_map(|node| node.harm).all(|harm| harm.noticed)
-    }
-
-    fn candidate_steps(&self, state: &State, candidate: usize, term: u8, steps: &mut Vec<Step>) {
-        for roster in state.rosters.iter().filter(|roster| roster.version.term < term) {
-            let knows = roster.version;
-            let promisers = if knows == Version::FIRST { self.all() } else { roster.members() };
-            steps.extend(promisers.iter().map(|node| Step::Promise { node, candidate, knows }));
+    fn candidate_steps(&self, state: &State, candidate: usize, campaign: Campaign, steps: &mut Vec<Step>) {
+        if campaign.is_fencing {
+            return steps.push(Step::PassFence { candidate });
         }
-        steps.push(Step::Elect { candidate });
+        let term = campaign.term;
+        let may_promise = |node: &Node| node.folder.promised <= term && node.answer(term).promise.is_none();
+        let promisers = self.all().filter(|node| may_promise(&state.nodes[node]));
+        steps.extend(promisers.iter().map(|node| Step::Promise { node, candidate }));
+        let known =
+            state.rosters.iter().map(|roster| roster.version).filter(|it| *it >= campaign.roster && it.term < term);
+        steps.extend(known.map(|knows| Step::Count { candidate, knows }));
     }
 
     fn leader_steps(&self, state: &State, leader: usize, steps: &mut Vec<Step>) {
-        if state.rosters.iter().filter(|roster| roster.version.count > 1).count() >= self.changes as usize {
+        if state.changes() >= self.changes {
             return;
         }
-        let hellos = self.all().iter().flat_map(|node| {
-            let newest = state.nodes[node].incarnation;
-            (if self.stale_hellos { 0 } else { newest }..=newest)
-                .map(move |incarnation| Change::List { node, incarnation })
+        let reports = self.all().iter().flat_map(|node| {
+            let newest = state.nodes[node].run;
+            (if self.stale_reports { 0 } else { newest }..=newest).map(move |run| Change::List { node, run })
         });
-        let targets = self.targets.iter().map(|&target| Change::Members(target));
-        let changes = [Change::Nothing, Change::Settle].into_iter().chain(hellos).chain(targets);
+        let targets = self.targets.iter().map(|&target| Change::Begin(target));
+        let changes = [Change::Readmit, Change::Finish, Change::CallOff].into_iter().chain(reports).chain(targets);
         steps.extend(changes.map(|change| Step::Lead { leader, change }));
+    }
+
+    /// The claim that is checked.
+    fn holds(&self, state: &State) -> bool {
+        if self.strays { !self.forks_can_merge(state) } else { state.is_safe() }
     }
 }
 
@@ -199,39 +225,43 @@ fn saved_under(state: &State, test: impl Fn(&Roster) -> bool) -> bool {
     state.rosters.iter().any(|roster| roster.block_is_saved() && test(roster))
 }
 
+fn has_witness(roster: &Roster) -> bool {
+    roster.seats.iter().any(|seat| seat.standing == Standing::Witness)
+}
+
+/// Whether a later leader has found a block that is saved.
+fn has_recovered(state: &State) -> bool {
+    state.recovered.iter().flatten().any(|&block| saved_under(state, |roster| roster.version == block))
+}
+
 impl Model for Rosters {
     type State = State;
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let nodes = [Node { incarnation: 0, disk: Disk::FIRST, role: Role::Follower, harm: None }; NODES_MAX];
-        let mut state = State { nodes, rosters: Vec::new(), victories: Vec::new(), terms_taken: 1 };
-        let (halves, seats) = ([self.members; 2], Default::default());
+        let (version, sides) = (Version::FIRST, [self.members; 2]);
+        let mut nodes = std::array::from_fn(|node| Node {
+            targets: self.targets.iter().fold(0, |bits, target| bits << 1 | u8::from(target.has(node))),
+            folder: Folder { roster: version, ..Folder::default() },
+            ..Node::default()
+        });
         let founder = self.members.iter().next().expect("parsing refuses an empty set");
-        state.send(founder, Roster { version: Version::FIRST, halves, seats, acknowledged: Nodes::default() });
+        nodes[founder].role = Role::Leader(version);
+        let first =
+            Roster { version, history: Default::default(), sides, seats: Default::default(), synced: Nodes::default() };
+        let mut state =
+            State { nodes, rosters: vec![first], recovered: Default::default(), terms_taken: 1, restarts: 0 };
+        state.tidy(self.elections, self.changes);
         vec![state]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         for node in self.all().iter() {
-            let promised = state.nodes[node].disk.promised;
-            for roster in state.rosters.iter().filter(|r| r.version.term >= promised && r.members().has(node)) {
-                steps.extend(
-                    self.would_count(state, node, roster).then_some(Step::Sync { node, version: roster.version }),
-                );
-                if state.nodes[node].disk.known_damaged && roster.has_voter(node, state.nodes[node].incarnation) {
-                    steps.push(Step::ClearDamage { node });
-                }
-            }
-            if state.restarts() < self.restarts {
-                steps.extend(self.disks.iter().map(|&disk| Step::Restart { node, disk }));
-            }
-            let free_terms = (promised + 1..=self.elections).filter(|term| state.terms_taken >> term & 1 == 0);
-            steps.extend(free_terms.map(|term| Step::Campaign { candidate: node, term }));
+            self.follower_steps(state, node, steps);
             match state.nodes[node].role {
                 Role::Follower => {}
                 Role::Leader(_) => self.leader_steps(state, node, steps),
-                Role::Candidate(campaign) => self.candidate_steps(state, node, campaign.term, steps),
+                Role::Candidate(campaign) => self.candidate_steps(state, node, campaign, steps),
             }
         }
     }
@@ -241,40 +271,56 @@ impl Model for Rosters {
         match step {
             Step::Lead { leader, change } => self.lead(&mut state, leader, change)?,
             Step::Sync { node, version } => self.sync(&mut state, node, version),
-            Step::ClearDamage { node } => state.nodes[node].disk.known_damaged = false,
-            Step::Restart { node, disk } => self.restart(&mut state, node, disk)?,
+            Step::Adopt { node, version } => self.adopt(&mut state, node, version),
+            Step::Restart { node, fate, copy } => self.restart(&mut state, node, fate, copy)?,
             Step::Campaign { candidate, term } => self.campaign(&mut state, candidate, term)?,
-            Step::Promise { node, candidate, knows } => election::promise(&mut state, node, candidate, knows)?,
-            Step::Elect { candidate } => self.elect(&mut state, candidate)?,
+            Step::Promise { node, candidate } => self.promise(&mut state, node, candidate)?,
+            Step::Count { candidate, knows } => self.count(&mut state, candidate, knows)?,
+            Step::PassFence { candidate } => self.pass_fence(&mut state, candidate)?,
         }
-        if !state.has_elections_left(self.elections) {
-            state.nodes.iter_mut().for_each(|node| node.disk.block = Version::default());
+        // A bid that ends with nothing sent has only made nodes refuse more, so it might as well not have begun.
+        let was_in_vain = |bid: Campaign| {
+            !bid.is_fencing
+                && state.recovered[usize::from(bid.term) - 1].is_none()
+                && state.campaigns().all(|open| open.term != bid.term)
+        };
+        if before.campaigns().any(was_in_vain) || !(self.strays || self.harm_is_fair(&state)) {
+            return None;
         }
-        (state != *before).then_some(state)
+        state.tidy(self.elections, self.changes);
+        Some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always(SAFETY, |_, state| state.is_safe()),
-            Property::<Self>::sometimes("a readmitted node is in a majority", |_, state| {
-                state.victories.iter().any(|won| won.by_readmitted)
+            Property::always(SAFETY, Self::holds),
+            Property::<Self>::sometimes("a readmitted node holds a recovered block", |_, state| {
+                let is_holder = |node: &Node| node.run > 0 && state.recovered.contains(&Some(node.folder.roster));
+                has_recovered(state) && state.nodes.iter().any(is_holder)
             }),
-            Property::<Self>::sometimes("witnesses save a block", |_, state| {
-                saved_under(state, |roster| roster.has(Standing::Witness))
+            Property::<Self>::sometimes("witnesses save a block", |_, state| saved_under(state, has_witness)),
+            Property::<Self>::sometimes("witnesses save a block behind a fence", |_, state| {
+                let is_fenced = |term| state.rosters.iter().any(|roster| roster.version == Version { term, count: 0 });
+                saved_under(state, |roster| has_witness(roster) && is_fenced(roster.version.term))
             }),
-            Property::<Self>::sometimes("the whole cluster restarts and recovers a block", |_, state| {
-                state.victories.iter().any(|won| won.by_suspects && won.block >= Version::FIRST)
+            Property::<Self>::sometimes("a block is recovered beside an escaped copy", |_, state| {
+                has_recovered(state)
+                    && state.nodes.iter().any(|node| node.harm.is_some_and(|it| it.escaped_to.is_some()))
             }),
             Property::<Self>::sometimes("a majority is wiped after saving a block", |model, state| {
-                let wiped = state.nodes.iter().filter(|node| node.disk.known_damaged).count();
-                wiped > minority(model.members.count()) && saved_under(state, |_| true)
+                let wiped = model.members.filter(|node| state.nodes[node].folder.damaged);
+                wiped.count() * 2 > model.members.count() && saved_under(state, |_| true)
             }),
-            Property::<Self>::sometimes("a joint roster elects a leader", |_, state| {
-                state.victories.iter().any(|won| won.joint)
+            Property::<Self>::sometimes("a joint roster's block is recovered", |_, state| {
+                saved_under(state, |roster| roster.is_joint() && state.recovered.contains(&Some(roster.version)))
             }),
             Property::<Self>::sometimes("new members save a block alone", |model, state| {
                 saved_under(state, |roster| !roster.is_joint() && roster.members() != model.members)
             }),
+            Property::<Self>::sometimes("a change is called off", |model, state| {
+                saved_under(state, |roster| roster.sides == [model.members; 2] && roster.history != Default::default())
+            }),
+            Property::<Self>::sometimes("rosters fork", |model, state| model.strays && history::has_fork(state)),
         ]
     }
 }

@@ -1,8 +1,17 @@
 //! What nodes hold, and what leaders have sent.
 
-use crate::quorum::{NODES_MAX, Nodes, save_quorum};
+use std::hash::{Hash, Hasher};
 
-/// Names a roster, and the one block sent under it. The default is below all of them.
+use wavefront_core::rules::holders_needed;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::history::History;
+use crate::nodes::{NODES_MAX, Nodes};
+
+pub const ELECTIONS_MAX: usize = 3;
+pub const CHANGES_MAX: u8 = 6;
+
+/// Names a roster, and the one block sent under it. A fence has the count 0, and no block. The default is below all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Version {
     pub term: u8,
@@ -12,6 +21,10 @@ pub struct Version {
 impl Version {
     /// The founder's roster, which is on every disk from the start. Its block is not.
     pub const FIRST: Version = Version { term: 0, count: 1 };
+
+    pub fn is_fence(self) -> bool {
+        self.count == 0
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -26,129 +39,144 @@ pub enum Standing {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Seat {
-    /// A count of restarts. Rules only ever compare two for equality, as they would random numbers.
-    pub incarnation: u8,
+    /// A count of the restarts that no anchor verified. Rules only compare two for equality.
+    pub run: u8,
     pub standing: Standing,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Roster {
     pub version: Version,
-    /// The old members and the new. They differ only in a joint roster.
-    pub halves: [Nodes; 2],
+    pub history: History,
+    /// The old members and the new. They differ only in a joint roster. All other nodes are learners.
+    pub sides: [Nodes; 2],
     pub seats: [Seat; NODES_MAX],
-    /// The nodes whose acknowledgements of this roster's block were counted.
-    pub acknowledged: Nodes,
+    /// The nodes whose syncs of this roster's block, or of this fence, were counted.
+    pub synced: Nodes,
 }
 
 impl Roster {
     pub fn members(&self) -> Nodes {
-        self.halves[0] | self.halves[1]
+        self.sides[0] | self.sides[1]
     }
 
     pub fn is_joint(&self) -> bool {
-        self.halves[0] != self.halves[1]
+        self.sides[0] != self.sides[1]
     }
 
-    pub fn has_voter(&self, node: usize, incarnation: u8) -> bool {
-        self.members().has(node) && self.seats[node] == Seat { incarnation, standing: Standing::Voter }
-    }
-
-    pub fn has(&self, standing: Standing) -> bool {
-        self.members().iter().any(|node| self.seats[node].standing == standing)
+    pub fn has_voter(&self, node: usize, run: u8) -> bool {
+        self.seats[node] == Seat { run, standing: Standing::Voter }
     }
 
     pub fn block_is_saved(&self) -> bool {
-        self.halves.iter().all(|&half| (half & self.acknowledged).count() >= save_quorum(half.count(), 1))
+        let saves = |&side: &Nodes| (side & self.synced).count() >= holders_needed(side.count(), 1);
+        !self.version.is_fence() && self.sides.iter().all(saves)
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Disk {
-    pub promised: u8,
-    /// The newest block held, with its roster. Each is a checkpoint, so it stands for all before it.
-    pub block: Version,
-    pub known_damaged: bool,
-}
-
-impl Disk {
-    pub const FIRST: Disk = Disk { promised: 0, block: Version { term: 0, count: 0 }, known_damaged: false };
-}
-
-/// What a candidate has heard.
+/// A node's data folder. The default is an empty one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Folder {
+    pub promised: u8,
+    pub roster: Version,
+    /// The newest block held. Each is a checkpoint, so it stands for all before it.
+    pub block: Version,
+    /// The node knows that it has lost something.
+    pub damaged: bool,
+}
+
+/// What a disk has lost. The protocol cannot see this; it only limits the faults that may follow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Harm {
+    /// It is an old copy that has escaped its anchors, and this is the roster in it.
+    pub escaped_to: Option<Version>,
+    /// The anchors no longer name all that the node has synced.
+    pub anchors_lost: bool,
+}
+
+/// What a node's promise tells a candidate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Testimony {
+    pub run: u8,
+    pub damaged: bool,
+    pub vouched: bool,
+    pub lost_roster: Version,
+}
+
+/// A node's part in one campaign.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Answer {
+    /// It restarted between the probe and its promise.
+    pub is_unsteady: bool,
+    pub promise: Option<Testimony>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Campaign {
     pub term: u8,
-    /// Nodes that still run the incarnation that the probe saw.
-    pub as_probed: Nodes,
-    pub probed_roster: Version,
-    pub promisers: Nodes,
-    /// Promisers whose promise came from the incarnation that the probe saw.
-    pub probed_promisers: Nodes,
-    pub known_damaged: Nodes,
-    pub incarnations: [u8; NODES_MAX],
-    pub newest_roster: Version,
-    pub newest_block: Version,
+    /// The rosters that the probe could have found, as [`History::bit`]s.
+    pub probed: u32,
+    /// The newest in the promises.
+    pub roster: Version,
+    pub block: Version,
+    pub is_fencing: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Role {
+    #[default]
     Follower,
     Candidate(Campaign),
     /// With the last roster that it sent.
     Leader(Version),
 }
 
-/// Harm to a disk. The protocol cannot see this; it only limits the faults that may follow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Harm {
-    pub incarnation: u8,
-    pub noticed: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Node {
-    pub incarnation: u8,
-    pub disk: Disk,
+    /// One bit for each set of members that it is in, of those that a leader may change to.
+    pub targets: u8,
+    pub run: u8,
+    pub folder: Folder,
+    /// The roster that its anchors name, if that is later than the folder's.
+    pub lost_roster: Version,
     pub role: Role,
-    /// Lasts until the node is made a voter again.
+    /// Lasts until the node has synced a roster in which it is a voter.
     pub harm: Option<Harm>,
+    /// To the campaigns of terms 1, 2 and so on.
+    pub answers: [Answer; ELECTIONS_MAX],
 }
 
 impl Node {
     /// Raises the promise, and gives up a campaign or a leadership in a lower term.
     pub fn promise(&mut self, term: u8) {
-        self.disk.promised = term;
+        self.folder.promised = term;
         if let Role::Candidate(Campaign { term: own, .. }) | Role::Leader(Version { term: own, .. }) = self.role
             && own < term
         {
             self.role = Role::Follower;
         }
     }
+
+    /// The roster that its anchors name.
+    pub fn tie(&self) -> Version {
+        self.lost_roster.max(self.folder.roster)
+    }
+
+    pub fn answer(&self, term: u8) -> Answer {
+        self.answers[usize::from(term) - 1]
+    }
 }
 
-/// An election won.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Victory {
-    pub term: u8,
-    /// The block that the leader went on from.
-    pub block: Version,
-    pub joint: bool,
-    /// Whether only a majority promised, and it included a node that had been readmitted.
-    pub by_readmitted: bool,
-    /// Whether every member was suspect.
-    pub by_suspects: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct State {
     pub nodes: [Node; NODES_MAX],
-    /// Every roster sent, by rising version. Each may reach any member at any time, or never.
+    /// Every roster sent, by rising version. Each may reach any node at any time, more than once, or never.
     pub rosters: Vec<Roster>,
-    /// By rising term.
-    pub victories: Vec<Victory>,
+    /// For terms 1, 2 and so on: the block that its leader went on from.
+    pub recovered: [Option<Version>; ELECTIONS_MAX],
     /// One bit for each term that a candidate has taken.
     pub terms_taken: u8,
+    pub restarts: u8,
 }
 
 impl State {
@@ -160,29 +188,98 @@ impl State {
         &self.rosters[self.position(version)]
     }
 
-    pub fn restarts(&self) -> u8 {
-        self.nodes.iter().map(|node| node.incarnation).sum()
+    pub fn campaigns(&self) -> impl Iterator<Item = Campaign> {
+        self.nodes
+            .iter()
+            .filter_map(|node| if let Role::Candidate(campaign) = node.role { Some(campaign) } else { None })
     }
 
-    /// Whether a disk will ever be read again.
-    pub fn has_elections_left(&self, elections: u8) -> bool {
-        self.terms_taken.count_ones() <= elections.into()
-            || self.nodes.iter().any(|node| matches!(node.role, Role::Candidate(_)))
+    pub fn send(&mut self, roster: Roster) {
+        self.rosters.insert(self.position(roster.version), Roster { synced: Nodes::default(), ..roster });
     }
 
-    /// Sends `roster` and a new block from `leader`.
-    pub fn send(&mut self, leader: usize, mut roster: Roster) {
-        roster.acknowledged = Nodes::default();
-        self.nodes[leader].role = Role::Leader(roster.version);
-        self.rosters.insert(self.position(roster.version), roster);
+    /// How many rosters were sent, besides fences and the first of each term.
+    pub fn changes(&self) -> u8 {
+        self.rosters.iter().map(|roster| u8::from(roster.version.count > 1)).sum()
+    }
+
+    pub fn are_elections_over(&self, elections: u8) -> bool {
+        self.terms_taken.count_ones() > elections.into() && self.campaigns().next().is_none()
+    }
+
+    /// Clears what no step will read again, which merges states.
+    pub fn tidy(&mut self, elections: u8, changes: u8) {
+        let open = self.campaigns().fold(0u8, |terms, campaign| terms | 1 << campaign.term);
+        let (are_elections_over, are_changes_over) = (self.are_elections_over(elections), self.changes() == changes);
+        for node in &mut self.nodes {
+            for (term, answer) in (1..).zip(&mut node.answers) {
+                if open >> term & 1 == 0 {
+                    *answer = Answer::default();
+                }
+            }
+            if are_changes_over && matches!(node.role, Role::Leader(_)) {
+                node.role = Role::Follower;
+            }
+            if are_elections_over {
+                node.folder.block = Version::default();
+            }
+        }
     }
 
     /// A leader's blocks extend the one that it recovered. So, by induction on terms, a saved block is in
     /// every later log exactly if every later leader went on from it or from a newer one.
     pub fn is_safe(&self) -> bool {
-        self.rosters
-            .iter()
-            .filter(|roster| roster.block_is_saved())
-            .all(|saved| self.victories.iter().all(|won| won.term <= saved.version.term || won.block >= saved.version))
+        self.rosters.iter().filter(|roster| roster.block_is_saved()).all(|saved| {
+            self.recovered[saved.version.term.into()..].iter().flatten().all(|&block| block >= saved.version)
+        })
+    }
+}
+
+/// States that differ only in the nodes' numbers hash alike, so the search visits one of them.
+impl Hash for State {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let mut columns: [u64; NODES_MAX] = std::array::from_fn(|node| {
+            let mut column = Digest::default();
+            self.nodes[node].hash(&mut column);
+            for Roster { sides: [old, new], seats, synced, .. } in &self.rosters {
+                (old.has(node), new.has(node), seats[node], synced.has(node)).hash(&mut column);
+            }
+            column.finish()
+        });
+        columns.sort_unstable();
+        let mut shared = Digest::default();
+        (self.recovered, self.terms_taken, self.restarts).hash(&mut shared);
+        self.rosters.iter().for_each(|roster| (roster.version, roster.history).hash(&mut shared));
+        (columns, shared.finish()).hash(hasher);
+    }
+}
+
+/// Gathers many tiny fields and hashes them at once, which is several times quicker.
+struct Digest {
+    bytes: [u8; 192],
+    len: usize,
+}
+
+impl Default for Digest {
+    fn default() -> Self {
+        Self { bytes: [0; _], len: 0 }
+    }
+}
+
+impl Hasher for Digest {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) {
+        self.bytes[self.len..][..bytes.len()].copy_from_slice(bytes);
+        self.len += bytes.len();
+    }
+
+    /// The only ones are the tags of small enums.
+    #[inline]
+    fn write_isize(&mut self, tag: isize) {
+        self.write_u8(tag as u8);
+    }
+
+    fn finish(&self) -> u64 {
+        xxh3_64(&self.bytes[..self.len])
     }
 }

@@ -1,25 +1,9 @@
-//! The protocol's counting rules.
+//! Small sets of nodes.
 
 use std::{fmt, ops, str::FromStr};
 
 /// The most nodes that a model can hold.
 pub const NODES_MAX: usize = 5;
-
-/// f: how many of `nodes` may fail.
-pub fn minority(nodes: usize) -> usize {
-    (nodes - 1) / 2
-}
-
-/// How many nodes must sync a block, any `k` pieces of which rebuild it.
-pub fn save_quorum(nodes: usize, k: usize) -> usize {
-    (k + minority(nodes)).max(nodes - minority(nodes))
-}
-
-/// Whether a block that the promises do not show can be called absent.
-pub fn promises_suffice(nodes: usize, silent: usize, suspects: usize, known_damaged: usize) -> bool {
-    let f = minority(nodes);
-    silent + suspects.min(f).max(known_damaged) <= f
-}
 
 /// A set of nodes, written as their digits: `024`.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]

@@ -1,0 +1,127 @@
+//! What a restart does to a folder and its anchors, what the node makes of that, and which faults are assumed away.
+
+use clap::ValueEnum;
+use wavefront_core::rules::{minority, old_images_max};
+
+use super::{
+    Rosters, Rule,
+    state::{Folder, Harm, Role, State, Version},
+};
+use crate::nodes::Nodes;
+
+/// What happens while a node is down.
+#[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
+pub enum Fate {
+    /// Only the process ends
+    Killed,
+    /// The anchor in memory is lost
+    PowerCut,
+    /// The folder goes back, and both anchors stay
+    OldCopy,
+    /// The folder goes back, and only the anchor on disk stays
+    OldCopyAfterCut,
+    /// The folder goes back with the anchor on disk, and that in memory is lost
+    OldImage,
+    /// The folder is emptied, and the anchor on disk stays
+    Wiped,
+    /// The folder is emptied, and both anchors are lost
+    Replaced,
+}
+
+impl Fate {
+    fn is_copy(self) -> bool {
+        matches!(self, Self::OldCopy | Self::OldCopyAfterCut | Self::OldImage)
+    }
+}
+
+/// What the anchors say of a folder.
+#[derive(PartialEq)]
+enum Verdict {
+    Verified,
+    Unknown,
+    Old,
+}
+
+impl Rosters {
+    /// The rosters that the folder may hold after this fate, if it changes. An old copy is the first of its era,
+    /// without a block: late messages can bring it to any later point.
+    pub(super) fn copies(&self, state: &State, node: usize, fate: Fate) -> Vec<Version> {
+        if !fate.is_copy() {
+            return vec![Version::default()];
+        }
+        let past = state.rosters.iter().take_while(|roster| roster.version <= state.nodes[node].tie());
+        let changes = past.filter(|roster| {
+            state.rosters.iter().find(|first| first.history == roster.history).is_some_and(|first| first == *roster)
+        });
+        changes.map(|roster| roster.version).collect()
+    }
+
+    pub(super) fn restart(&self, state: &mut State, id: usize, fate: Fate, copy: Version) -> Option<()> {
+        let mut node = state.nodes[id];
+        let (before, tie) = (node.folder, node.tie());
+        if !matches!(fate, Fate::Killed | Fate::PowerCut) {
+            node.folder = Folder { promised: copy.term, roster: copy, ..Folder::default() };
+        }
+        let history = |version| state.roster(version).history;
+        let verdict = match fate {
+            Fate::Killed => Verdict::Verified,
+            Fate::OldCopy if node.folder == before => return None,
+            // The anchor on disk lags, except at a change of the sides.
+            Fate::OldCopyAfterCut if history(copy) == history(tie) => Verdict::Unknown,
+            Fate::OldCopy | Fate::OldCopyAfterCut | Fate::Wiped => Verdict::Old,
+            Fate::PowerCut | Fate::OldImage | Fate::Replaced => Verdict::Unknown,
+        };
+        if node.folder != before {
+            let anchors_lost = verdict == Verdict::Unknown;
+            node.harm = Some(Harm {
+                escaped_to: (anchors_lost && fate.is_copy()).then_some(copy),
+                anchors_lost: anchors_lost || node.harm.is_some_and(|harm| harm.anchors_lost),
+            });
+            node.lost_roster = Version::default();
+        }
+        let verdict = match fate {
+            Fate::OldCopy if !self.keeps(Rule::MemoryAnchor) => Verdict::Verified,
+            Fate::OldCopyAfterCut if !self.keeps(Rule::DiskAnchor) => Verdict::Unknown,
+            _ => verdict,
+        };
+        if verdict == Verdict::Old && tie > copy && self.keeps(Rule::Ties) {
+            node.lost_roster = tie;
+            if self.is_outgrown(history(copy), history(tie)) {
+                node.folder.roster = Version::default();
+            }
+        }
+        node.folder.damaged &= self.keeps(Rule::LastingDamage);
+        node.folder.damaged |= verdict == Verdict::Old || matches!(fate, Fate::Replaced);
+        if verdict != Verdict::Verified {
+            node.run += 1;
+            node.answers.iter_mut().for_each(|answer| answer.is_unsteady |= answer.promise.is_none());
+        }
+        node.role = Role::Follower;
+        (state.nodes[id], state.restarts) = (node, state.restarts + 1);
+        Some(())
+    }
+
+    /// The assumption about disks. While no old copy has escaped its anchors, any number may be lost, and the cluster
+    /// must be right or stall.
+    pub(super) fn harm_is_fair(&self, state: &State) -> bool {
+        let those = |test: fn(Harm) -> bool| self.all().filter(|node| state.nodes[node].harm.is_some_and(test));
+        let Some(oldest) = state.nodes.iter().filter_map(|node| node.harm?.escaped_to).min() else { return true };
+        let (lost, unanchored) = (those(|_| true), those(|harm| harm.anchors_lost));
+        let escaped = those(|harm| harm.escaped_to.is_some());
+        let in_force = state.rosters.iter().rfind(|roster| roster.block_is_saved()).map(|roster| roster.version);
+        state.rosters.iter().all(|roster| {
+            let members = roster.sides[0];
+            let is_minority = |nodes: Nodes| (nodes & members).count() <= minority(members.count());
+            let are_few = (escaped & members).count() <= old_images_max(members.count(), self.old_images)
+                || !self.keeps(Rule::FewOldImages);
+            let is_past_that_counts = match self.keeps(Rule::MinorityOfLaterRosters) {
+                true => roster.version >= oldest,
+                false => state.nodes.iter().any(|node| node.harm.and_then(|it| it.escaped_to) == Some(roster.version)),
+            };
+            match Some(roster.version) >= in_force {
+                true => is_minority(lost) && are_few,
+                false => !is_past_that_counts || (is_minority(unanchored) && are_few),
+            }
+        })
+    }
+}
