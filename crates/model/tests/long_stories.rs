@@ -89,6 +89,30 @@ fn a_joiner_campaigns_behind_the_back_of_everyone() {
     only_stopped_by("candidate-on-both-sides", "rosters --targets 0123 --elections 2", &story.concat(), is_election);
 }
 
+#[test]
+fn a_roster_of_a_term_in_between_outranks_a_stale_anchor() {
+    let version = |term, count| Version { term, count };
+    let elect = |candidate, term, promisers: &[usize], knows| {
+        let promises = promisers.iter().map(|&node| promise(node, candidate));
+        let campaign = [Step::Campaign { candidate, term }].into_iter().chain(promises);
+        campaign.chain([Step::Count { candidate, knows }]).collect()
+    };
+    let story = [
+        sync(&[0, 1], roster(1)),
+        vec![begin("01234")],
+        sync(&[1], roster(2)),
+        elect(2, 1, &[0], roster(1)),
+        sync(&[2], version(1, 1)),
+        elect(0, 2, &[1, 3], roster(2)),
+        sync(&[0, 1, 3], version(2, 1)),
+        vec![lead(Change::Finish)],
+        sync(&[0, 3, 4], version(2, 2)),
+        vec![roll_back(0), Step::Restart { node: 1, fate: Fate::Wiped, copy: Version::default() }],
+        elect(2, 3, &[0, 1], version(1, 1)),
+    ];
+    only_stopped_by("joint-on-disk", "rosters --targets 01234 --elections 3", &story.concat(), is_election);
+}
+
 /// No rule can stop this, so the assumption must.
 #[test]
 fn old_images_are_a_majority_of_a_roster_between_theirs_and_the_last() {

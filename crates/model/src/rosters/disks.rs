@@ -56,9 +56,17 @@ impl Rosters {
         changes.map(|roster| roster.version).collect()
     }
 
+    pub(super) fn write_anchor(&self, state: &mut State, node: usize) {
+        let (on_disk, tie) = (state.roster(state.nodes[node].anchored_on_disk), state.roster(state.nodes[node].tie()));
+        if tie.history != on_disk.history || (tie.is_joint() && self.keeps(Rule::JointOnDisk)) {
+            state.nodes[node].anchored_on_disk = tie.version;
+        }
+    }
+
     pub(super) fn restart(&self, state: &mut State, id: usize, fate: Fate, copy: Version) -> Option<()> {
         let mut node = state.nodes[id];
-        let (before, tie) = (node.folder, node.tie());
+        let before = node.folder;
+        let tie = if matches!(fate, Fate::Killed | Fate::OldCopy) { node.tie() } else { node.anchored_on_disk };
         if !matches!(fate, Fate::Killed | Fate::PowerCut) {
             node.folder = Folder { promised: copy.term, roster: copy, ..Folder::default() };
         }
@@ -93,7 +101,8 @@ impl Rosters {
         node.folder.damaged &= self.keeps(Rule::LastingDamage);
         node.folder.damaged |= verdict == Verdict::Old || matches!(fate, Fate::Replaced);
         if verdict != Verdict::Verified {
-            node.run += 1;
+            // A run's first anchor goes to disk.
+            (node.run, node.anchored_on_disk) = (node.run + 1, node.tie());
             node.answers.iter_mut().for_each(|answer| answer.is_unsteady |= answer.promise.is_none());
         }
         node.role = Role::Follower;

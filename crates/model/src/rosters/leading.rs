@@ -80,6 +80,7 @@ impl Rosters {
                 node.lost_roster = Version::default();
             }
         }
+        self.write_anchor(state, id);
     }
 
     /// Whether the node's sync would bring a block nearer to being saved, or a fence to holding. Other copies are left

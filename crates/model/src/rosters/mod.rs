@@ -92,6 +92,8 @@ pub enum Rule {
     Ties,
     /// A node that has lost a change of the sides counts as silent to a candidate that lacks it
     LostChange,
+    /// The anchor on disk is written with each version of a joint roster
+    JointOnDisk,
     /// Changes of the sides are chained by hashes, and not only counted
     Chain,
     /// An assumption: no more copies escape their anchors than old_images_max
@@ -243,6 +245,7 @@ impl Model for Rosters {
         let mut nodes = std::array::from_fn(|node| Node {
             targets: self.targets.iter().fold(0, |bits, target| bits << 1 | u8::from(target.has(node))),
             folder: Folder { roster: version, ..Folder::default() },
+            anchored_on_disk: version,
             ..Node::default()
         });
         let founder = self.members.iter().next().expect("parsing refuses an empty set");

@@ -139,6 +139,8 @@ pub struct Node {
     pub folder: Folder,
     /// The roster that its anchors name, if that is later than the folder's.
     pub lost_roster: Version,
+    /// The roster that its anchor on disk names, which lags as far as it may.
+    pub anchored_on_disk: Version,
     pub role: Role,
     /// Lasts until the node has synced a roster in which it is a voter.
     pub harm: Option<Harm>,
