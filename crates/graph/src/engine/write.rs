@@ -59,7 +59,7 @@ impl Engine {
     #[inline(always)]
     pub fn write(&mut self, slot: Slot, key: u64, value: Value, at_ms: Option<u64>, revision: u64) {
         match (value, at_ms) {
-            (Value::Int(int), _) if revision == 0 => self.write_int(slot, key, int, at_ms),
+            (Value::Int(int), _) if at_ms.is_none() || revision == 0 => self.write_int(slot, key, int, at_ms),
             (value, Some(at_ms)) => self.write_dated(slot.0, Dated { key, at_ms, value, revision }),
             (value, None) if self.count(slot.0, as_int(&value)).is_watched => {
                 self.write_plain(slot.0, Reading { value, key, at_ms })
