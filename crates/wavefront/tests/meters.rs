@@ -78,3 +78,41 @@ fn a_delay_runs_on_and_a_meter_stays_fresh_while_the_whole_cluster_is_down() {
     assert_eq!(frames.iter().position(|(_, values)| values["alarm"] == true), Some(due));
     assert!(frames.last().unwrap().0 >= 2 * MS, "the outage was counted: {frames:?}");
 }
+
+#[test]
+fn shuffled_repeated_and_revised_readings_end_right_though_the_leader_dies() {
+    const READINGS: u64 = 60;
+    const HOUR_MS: u64 = 3_600_000;
+    let night = json!({"zone": "UTC", "price": 10, "rates": [{"from": "00:00", "to": "12:00", "price": 4}]});
+    let on_meter = |kind, params| json!({"name": kind, "kind": kind, "inputs": ["meter"], "params": params});
+    let mut cluster = cluster(json!([
+        on_meter("total", json!({})), on_meter("count", json!({})), on_meter("peak", json!({})),
+        on_meter("register", json!({})), on_meter("window", json!({"ms": 10 * HOUR_MS})),
+        {"name": "tariff", "kind": "tariff", "params": night},
+        {"name": "price", "kind": "sum", "inputs": ["tariff", "tariff"]},
+        {"name": "bill", "kind": "bill", "inputs": ["price", "register"]},
+        {"name": "close", "kind": "close", "inputs": ["bill"], "params": {"zone": "UTC", "period": "day"}},
+    ]));
+    let (leader, now_ms) = (cluster.leader(), now_ms(&cluster, 0));
+    let node = cluster.node((leader + 1) % 3);
+    let (at_ms, shows) = (|n: u64| now_ms - (READINGS - n) * HOUR_MS + HOUR_MS / 2, |n: u64| 1000 + n * n);
+    // Each reading is sent twice as an estimate and twice as corrected.
+    let sent = (0..4 * READINGS).map(|step| step * 77 % (4 * READINGS)).map(|it| (it / 4, it % 2));
+    let update = |(n, revision)| json!({"source": "meter", "at_ms": at_ms(n), "value": shows(n) + 500 * (1 - revision), "revision": revision});
+    for (seq, batch) in (1..).zip(sent.map(update).collect::<Vec<_>>().chunks(12)) {
+        if seq == 10 {
+            cluster.kill(leader);
+        }
+        assert_eq!(node.try_write(seq, batch.into()).0, 200);
+    }
+    let cost = |n: u64| (shows(n) - shows(n - 1)) * if at_ms(n) / HOUR_MS % 24 < 12 { 8 } else { 20 };
+    let (newest, sum_from) = (shows(READINGS - 1), |first| (first..READINGS).map(shows).sum::<u64>());
+    let expected = json!({"meter": newest, "total": sum_from(0), "count": READINGS, "peak": newest,
+        "register": newest - shows(0), "window": sum_from(READINGS - 10), "bill": (1..READINGS).map(cost).sum::<u64>()});
+    assert_eq!(node.values("meter,total,count,peak,register,window,bill"), expected);
+    eventually("the last statement", || {
+        let closed = &node.values("close")["close"];
+        let day = closed["start_ms"].as_u64()?..closed["end_ms"].as_u64()?;
+        (closed["amount"] == (1..READINGS).filter(|&n| day.contains(&at_ms(n))).map(cost).sum::<u64>()).then_some(())
+    });
+}

@@ -11,4 +11,5 @@ mod parts;
 mod readings;
 mod rig;
 mod sections;
+mod shuffled;
 mod values;

@@ -141,7 +141,9 @@ fn parts_and_instances_agree_with_the_whole() {
                     let is_import = !graph.is_source(id) && !owned.contains(&id);
                     assert!(
                         state.value == checkpoint[&id].value && (is_import || state == checkpoint[&id]),
-                        "seed {seed}"
+                        "seed {seed}, wave {wave}: {} saves {state:?}, not {:?}",
+                        graph.kind(id),
+                        checkpoint[&id]
                     );
                 }
                 if random.random_ratio(1, 5) {
