@@ -70,6 +70,12 @@ impl Seating {
         };
         let shuns_suspects = (0..).zip(&self.seats).any(is_starved)
             && 2 * up.iter().filter(|member| is_suspect(member.id)).count() < up.len();
+        // A node that has just started may be busy with that, so no cell depends on it while most others have long run.
+        let is_new = |node| roster.member(node).is_some_and(|member| member.standing != Standing::Voter);
+        let shuns_new = 2 * up.iter().filter(|member| is_new(member.id)).count() < up.len();
+        for (cell, seats) in (0..).zip(&mut self.seats).filter(|_| shuns_new) {
+            seats.retain(|&node| !is_new(node) || peers.runner(node, cell).is_some());
+        }
         let host = |member: &'_ Member| {
             (
                 member.id,
@@ -77,6 +83,7 @@ impl Seating {
                 member.draining
                     || member.role == Role::Leaving
                     || peers.is_slow(member.id)
+                    || (shuns_new && is_new(member.id))
                     || (shuns_suspects && is_suspect(member.id)),
             )
         };
