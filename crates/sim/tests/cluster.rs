@@ -28,6 +28,10 @@ fn assert_reached(sweep: &Sweep, counters: &[&str]) {
 #[test]
 fn drawn_scenarios() {
     let sweep = simulation().check(0..100);
+    assert!(sweep.simulated_s_min >= Some(30.0) && sweep.updates_saved_min > Some(0));
+    assert!(sweep.seeds_by_faults.keys().all(|&faults| faults >= 3), "{:?}", sweep.seeds_by_faults);
+    assert!(sweep.seeds_by_nodes.len() >= 9, "{:?}", sweep.seeds_by_nodes);
+    assert!(sweep.enforcement.percent() >= 90.0, "{:?}", sweep.enforcement);
     assert_reached(&sweep, &["elected", "power_lost_in_append", "old_batch_resent", "ended_with_minority_broken"]);
     assert_reached(&sweep, &["wave_explained", "last_change_explained", "archive_exported"]);
     assert_reached(&sweep, &["struck_on_graph_changed", "feed_probed", "refused_at_head", "refusal_in_doubt"]);
@@ -160,7 +164,7 @@ cases! {
     rolling_restart: ["fault_kill", "elected"],
     sick_leader: ["fault_disk_full", "fault_slow"],
     slow_replay: ["runner_given_longer"],
-    slow_replay_on_one_node: ["runner_overran"],
+    slow_replay_on_a_minority: ["runner_overran"],
     slow_takeover: ["elected"],
     twins_disagree: ["twins_disagree", "quarantined"],
     zone_outage: ["ended_with_minority_broken"],

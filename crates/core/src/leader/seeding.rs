@@ -9,12 +9,14 @@ use crate::log::roster::Incarnation;
 use crate::plan::CellId;
 use crate::wire::{Message, Order, RunnerReport, Seed, Stuck};
 use crate::{Micros, NodeId, Program, Wave};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A standard kind may run out of time too, if its cell is expected to take more than this part of it.
 const COSTLY_PART: u64 = 10;
 /// A job that has taken this part of the time-out may hang. On a busy processor, its watchdog takes as many times longer.
 const SUSPICIOUS_PART: u64 = 4;
+/// How often a cell moves off a slow runner. Without an end, a reactor that hangs everywhere would never time out.
+const RELIEFS_MAX: usize = 4;
 
 pub struct Seeding {
     /// `None` for a program of standard kinds, which always finish and never disagree.
@@ -29,8 +31,8 @@ pub struct Seeding {
     served: BTreeMap<(CellId, Incarnation), Micros>,
     /// The cells that were given longer, and up to which wave.
     patient: BTreeMap<CellId, Wave>,
-    /// Those of them that were moved off a slow runner, and what that wave was then.
-    relieved: BTreeMap<CellId, Wave>,
+    /// The slow nodes that each cell was moved off since the last checkpoint.
+    relieved: BTreeMap<CellId, BTreeSet<NodeId>>,
 }
 
 impl Seeding {
@@ -56,6 +58,7 @@ impl Seeding {
     }
 
     pub fn forget_before(&mut self, checkpoint: Wave) {
+        self.relieved.clear();
         if let Some(enrolment) = &mut self.enrolment {
             enrolment.forget_before(checkpoint);
             self.served.retain(|&(cell, process), _| enrolment.names(cell, process));
@@ -197,18 +200,16 @@ impl Leader {
     }
 
     /// A runner that is given longer may be on a busy machine, and its cell need not wait for it while others are free.
-    /// Each cell moves only once for that, or a reactor that hangs everywhere would never run out of time.
     pub(super) fn relieve_slow_runners(&mut self, cx: &mut Context) {
         let slow_us = cx.settings.reactor_timeout_ms.saturating_mul(1000) / 2;
         let runners = self.peers.up().flat_map(|(node, peer)| peer.runners.iter().map(move |runner| (node, runner)));
-        let slow = runners.filter(|(_, runner)| runner.busy_us > slow_us).filter_map(|(node, runner)| {
-            let through = self.patient_through(runner.cell);
-            let is_new = self.seeding.relieved.get(&runner.cell).is_none_or(|&relieved| relieved < through);
-            (runner.wave < through && is_new).then_some((node, runner.cell, through))
-        });
-        for (node, cell, through) in slow.collect::<Vec<_>>() {
-            self.seeding.relieved.insert(cell, through);
-            self.peers.mark_slow(cx, node, "runner_overran");
+        let is_slow = |it: &RunnerReport| it.busy_us > slow_us && it.wave < self.patient_through(it.cell);
+        let slow: Vec<_> = runners.filter(|(_, it)| is_slow(it)).map(|(node, it)| (node, it.cell)).collect();
+        for (node, cell) in slow {
+            let left = self.seeding.relieved.entry(cell).or_default();
+            if left.len() < RELIEFS_MAX && left.insert(node) {
+                self.peers.mark_slow(cx, node, "runner_overran");
+            }
         }
     }
 
