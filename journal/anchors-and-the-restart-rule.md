@@ -50,7 +50,7 @@ roster with someone who is not in doubt.
 |---|---|---|
 | `Voters` | a majority of voters | returning: nothing of them counts until a checkpoint |
 | `Everyone` | all, in the runs that the probe saw | witnesses at once: a rival would be among them |
-| `Most` | enough for the inequality, after 200 ms more for stragglers | witnesses after the fence |
+| `Most` | enough for the inequality, after 200 ms more for stragglers if the candidate has just started | witnesses after the fence |
 
 With `Most`, a silent rival of a higher term may hold promises that a rolled-back node has forgotten. If that node's syncs
 counted, the rival could later win with the old promise and miss the block. So the candidate first sends the roster

@@ -366,7 +366,8 @@ impl Succession {
             && !voter.store.is_stuck(voter.cx)
         {
             let rank = self.rank(voter);
-            (self.campaign, self.bids) = (Some(Campaign::start(voter.cx, voter.store, rank)), self.bids + 1);
+            let campaign = Campaign::start(voter.cx, voter.store, rank, self.vigil.beat_due_us == 0);
+            (self.campaign, self.bids) = (Some(campaign), self.bids + 1);
         } else {
             self.schedule(voter, YIELD_US_MAX);
         }

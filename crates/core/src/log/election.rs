@@ -28,6 +28,8 @@ const SYNCING_US: Micros = 10_000_000;
 pub struct Campaign {
     phase: Phase,
     pub rank: usize,
+    /// This node has yet to hear a leader, so others may still be starting.
+    awaits_stragglers: bool,
     pub probed: Survey,
     highest: Term,
     /// When the others were last asked, or a promise last came.
@@ -105,11 +107,12 @@ pub fn may_lead(roster: &Roster, node: NodeId) -> bool {
 }
 
 impl Campaign {
-    pub fn start(cx: &mut Context, store: &Store, rank: usize) -> Self {
+    pub fn start(cx: &mut Context, store: &Store, rank: usize, awaits_stragglers: bool) -> Self {
         cx.debug("campaign", format!("rank {rank}"));
         let mut campaign = Self {
             phase: Phase::Probing { token: cx.rng.random(), enough_us: None },
             rank,
+            awaits_stragglers,
             probed: Survey::default(),
             highest: Term::default(),
             moved_us: 0,
@@ -193,8 +196,8 @@ impl Campaign {
         let mandate = roster.map_or(Mandate::None, |roster| self.probed.mandate(cx, roster));
         *enough_us = match mandate {
             Mandate::None => None,
-            Mandate::Most => enough_us.or(Some(cx.mono_us() + cx.allow(STRAGGLERS))),
-            Mandate::Everyone | Mandate::Voters => Some(cx.mono_us()),
+            Mandate::Most if self.awaits_stragglers => enough_us.or(Some(cx.mono_us() + cx.allow(STRAGGLERS))),
+            _ => Some(cx.mono_us()),
         };
         self.deadline_us = self.deadline_us.max(enough_us.map_or(0, |enough_us| enough_us + 1));
         mandate
