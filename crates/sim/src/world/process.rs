@@ -431,11 +431,17 @@ impl World<'_> {
         match outcome {
             Ok(()) if self.health.was_told_to_leave(node) => self.retire(node),
             Ok(()) => self.stage.violate(Promise::Running, format!("n{node} left the cluster unasked")),
-            Err(cause) if std::mem::take(&mut self.machines[node].is_outgrown) => {
+            Err(cause) if self.machines[node].is_outgrown => {
                 self.stage.note("operator_emptied_folder", || format!("n{node}: {cause}"));
-                self.kill(node);
-                self.machines[node].disk.wipe();
-                self.machines[node].disk.anchors = Default::default();
+                // The whole fork goes, or an emptied node might join it again.
+                let members = self.status(node).into_iter().flat_map(|status| status.nodes);
+                for member in members.filter_map(|member| crate::scenario::node_named(&member.name)).chain([node]) {
+                    if std::mem::take(&mut self.machines[member].is_outgrown) {
+                        self.kill(member);
+                        self.machines[member].disk.wipe();
+                        self.machines[member].disk.anchors = Default::default();
+                    }
+                }
                 self.apply_faults();
             }
             Err(cause) => self.stage.violate(Promise::Running, format!("n{node} halted: {cause}")),
