@@ -7,6 +7,7 @@ mod cluster;
 mod credentials;
 mod error;
 mod frame;
+mod linger;
 mod link;
 mod lookup;
 mod pool;

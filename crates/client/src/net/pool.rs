@@ -3,6 +3,7 @@
 use super::aliases::DIRECTORY;
 use super::cluster::{Cluster, State};
 use super::error::Failure;
+use super::linger::Linger;
 use super::link::{Event, Link, interpret};
 use super::throttle::Throttle;
 use super::{Batch, Client, Error};
@@ -78,6 +79,7 @@ pub struct WriterPool<T> {
     arrived: Vec<Event>,
     unsettled: usize,
     throttle: Throttle,
+    linger: Linger,
     retries: Retries,
 }
 
@@ -114,6 +116,7 @@ impl<T> WriterPool<T> {
             arrived: Vec::new(),
             unsettled: 0,
             throttle: Throttle::new(),
+            linger: Linger::default(),
             retries: Retries::default(),
         }
     }
@@ -186,8 +189,8 @@ impl<T> WriterPool<T> {
             return;
         }
         let receive = self.events.1.recv_many(&mut self.arrived, UNREAD_RESPONSES_MAX);
-        match self.alarms.peek() {
-            Some(&Reverse((at, _))) => _ = tokio::time::timeout_at(self.cluster.instant(at), receive).await,
+        match self.alarms.peek().map(|&Reverse((at, _))| at).into_iter().chain(self.linger.deadline()).min() {
+            Some(at) => _ = tokio::time::timeout_at(self.cluster.instant(at), receive).await,
             None => _ = receive.await,
         }
     }
@@ -219,9 +222,11 @@ impl<T> WriterPool<T> {
         let mut stirred = std::mem::take(&mut self.stirred);
         stirred.drain(..).for_each(|number| self.serve(now, state, number, outcomes));
         self.stirred = stirred;
-        let clogged: Vec<_> =
-            self.links.iter_mut().filter_map(|(&node, link)| (!link.flush()).then_some(node)).collect();
-        clogged.into_iter().for_each(|node| self.on_lost(now, state, node));
+        if self.linger.poll_send(now) {
+            let clogged: Vec<_> =
+                self.links.iter_mut().filter_map(|(&node, link)| (!link.flush()).then_some(node)).collect();
+            clogged.into_iter().for_each(|node| self.on_lost(now, state, node));
+        }
         if std::mem::replace(&mut self.routes_version, state.routes.version()) != state.routes.version() {
             (0..self.writers.len() as u32).for_each(|number| self.stir_if_busy(number));
         }
@@ -257,7 +262,10 @@ impl<T> WriterPool<T> {
             let answer = interpret(answer);
             self.retries.count(&answer);
             match answer {
-                Answer::Saved(_) => self.throttle.handle_saved(),
+                Answer::Saved(_) => {
+                    self.throttle.handle_saved();
+                    self.linger.handle_saved(now, (number, ticket.seq));
+                }
                 Answer::Overloaded => {
                     self.throttle.handle_overloaded(now, self.unsettled, state.routes.patience_us(now));
                 }
@@ -315,6 +323,7 @@ impl<T> WriterPool<T> {
                 Link::open(self.links_opened, node, state.dial(node), self.events.0.clone())
             });
             link.stuck_since.get_or_insert(now);
+            self.linger.handle_batch(now, (number, seq));
             if let Some(graph) = self.graph {
                 let aliases = DIRECTORY.lock().aliases(&attempt.batch.0, graph, &mut link.told);
                 aliases.into_iter().for_each(|alias| link.add_alias(alias));
