@@ -140,7 +140,7 @@ impl Ledger {
         let frames: Vec<&Sighting> = self.sightings.iter().filter(|sighting| sighting.client == FIRST_SINK).collect();
         let wait = |batch: &Batch| {
             let wave = batch.receipt?.wave;
-            Some(frames.get(frames.partition_point(|sighting| sighting.frame.wave < wave))?.at - batch.made_at)
+            frames.get(frames.partition_point(|sighting| sighting.frame.wave < wave))?.at.checked_sub(batch.made_at)
         };
         self.writers.iter().flat_map(|writer| &writer.batches).filter_map(wait).collect()
     }
