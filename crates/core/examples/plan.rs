@@ -51,6 +51,7 @@ fn report(name: &str, graph: &Graph, nodes: u64) {
         zone: ["a", "b", "c"][id as usize % 3],
         round_trip_us: 2 * delay_us(LEADER, id),
         is_leader: id == LEADER,
+        is_root: false,
         draining: false,
     };
     let hosts: Vec<Host> = (0..nodes).map(host).collect();

@@ -4,8 +4,10 @@
 use crate::Micros;
 use crate::context::Context;
 use crate::timeout::Timeout;
+use crate::window::Window;
 
-/// The leader must have room for this much from each of a few gateways.
+/// A place takes as much as has lately got through it, but within this range.
+const BYTES: (usize, usize) = (4 << 20, BYTES_MAX);
 pub const BYTES_MAX: usize = 16 << 20;
 
 /// A place where writes wait.
@@ -19,6 +21,7 @@ pub struct Gate {
 
 impl Gate {
     pub const GATEWAY: Self = Self { patience: Timeout::urgent(300_000), divisor: 1, event: "refused_at_gateway" };
+    pub const LEADER: Self = Self { event: "refused_at_leader", ..Self::GATEWAY };
     /// A gateway's way to one shard, which may have stopped answering.
     pub const LINE: Self = Self { patience: Timeout::urgent(600_000), divisor: 32, event: "refused_for_shard" };
     /// Each byte that a head takes is sent some twenty times.
@@ -31,6 +34,11 @@ impl Gate {
     /// Whether there is room beside these bytes, of which the oldest have waited that long.
     pub fn admits(&self, cx: &mut Context, bytes: usize, waited_us: Micros) -> bool {
         self.admits_within(cx, bytes, waited_us, BYTES_MAX)
+    }
+
+    /// So an overload makes a steady queue, and not one that grows until all is refused and then runs dry.
+    pub fn admits_beside(&self, cx: &mut Context, bytes: usize, waited_us: Micros, passed: &Window) -> bool {
+        self.admits_within(cx, bytes, waited_us, passed.bytes(cx.mono_us()).clamp(BYTES.0, BYTES.1))
     }
 
     pub fn admits_within(&self, cx: &mut Context, bytes: usize, waited_us: Micros, bytes_max: usize) -> bool {

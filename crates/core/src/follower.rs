@@ -40,8 +40,9 @@ pub struct Follower {
     pub time: Timekeeper,
     /// The relay that has brought the message in hand.
     pub relay: Option<NodeId>,
-    /// The latest beat to all, and the root that brought it. Reports go back that way.
-    root: (u64, Option<NodeId>),
+    /// The latest beat to all.
+    serial: u64,
+    has_missed_beat: bool,
     synced_attempts: Vec<u64>,
     report_us: Option<Micros>,
     reported_watching: bool,
@@ -52,7 +53,7 @@ impl Follower {
     pub fn follow(&mut self, cx: &mut Context, leader: NodeId, term: Term) {
         if self.leader.replace((leader, term)) != Some((leader, term)) {
             (self.echo, self.synced_attempts, self.program_asked) = ((0, cx.mono_us()), vec![], (0, 0));
-            self.root = (0, None);
+            (self.serial, cx.post.root) = (0, None);
             self.report_us = Some(cx.mono_us());
         }
     }
@@ -63,10 +64,10 @@ impl Follower {
     }
 
     pub fn on_beat(&mut self, cx: &mut Context, term: Term, beat: Beat) {
-        if (beat.serial, self.relay.is_some()) > (self.root.0, self.root.1.is_some()) {
-            self.root = (beat.serial, self.relay);
+        if (beat.serial, self.relay.is_some()) > (self.serial, cx.post.root.is_some()) {
+            (self.serial, cx.post.root, self.has_missed_beat) = (beat.serial, self.relay, false);
         }
-        cx.post.hold_us = beat.tempo.gap_us.min(IDLE_WAVE_US) / 4;
+        cx.post.wave_gap_us = beat.tempo.gap_us.min(IDLE_WAVE_US);
         if beat.marks.saved > self.marks.saved {
             self.saved_us = cx.mono_us();
         }
@@ -123,7 +124,7 @@ impl Follower {
 
     fn appeal(&self, cx: &mut Context, appeal: Appeal) {
         if let Some((leader, term)) = self.leader {
-            cx.post.send_by(self.root.1.map_or(Route::Direct, Route::Via), leader, Message::ToLeader(term, appeal));
+            cx.post.send_by(Route::Root, leader, Message::ToLeader(term, appeal));
         }
     }
 
@@ -155,9 +156,11 @@ impl Follower {
         }
     }
 
-    /// Past the root, which may be why no beat comes. A leader that has restarted answers by resigning.
-    pub fn report_now(&mut self, cx: &Context) {
-        (self.report_us, self.root.1) = (Some(cx.mono_us()), None);
+    /// A leader that has restarted answers a report by resigning. One that is only late must not get more to do.
+    pub fn on_beat_missed(&mut self, cx: &Context) {
+        if !std::mem::replace(&mut self.has_missed_beat, true) {
+            self.report_us = Some(cx.mono_us());
+        }
     }
 
     pub fn is_report_due(&self, cx: &Context, is_watching: bool) -> bool {

@@ -25,7 +25,7 @@ impl Founding {
         founding
     }
 
-    pub fn on_hello(&mut self, cx: &Context, hello: Hello) -> Result<(), String> {
+    pub fn on_hello(&mut self, cx: &mut Context, hello: Hello) -> Result<(), String> {
         self.clocks.walls_ms.insert(NodeId::of(&hello.profile.address), cx.clock_offset_ms(hello.wall_ms));
         let member = founder(hello);
         if let Some(other) =
@@ -33,6 +33,8 @@ impl Founding {
         {
             return Err(other.name_is_taken());
         }
+        // The first cells are placed by distance.
+        cx.post.net.ping(member.id, cx.now.mono_us);
         self.members.insert(member.id, member);
         Ok(())
     }

@@ -27,6 +27,7 @@ mod post;
 mod program;
 mod recent;
 mod sinks;
+mod spread;
 mod status;
 mod succession;
 mod time;

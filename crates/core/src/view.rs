@@ -6,6 +6,7 @@ use crate::log::block::{Lineage, Quarantine, Term, rewinds};
 use crate::log::roster::Roster;
 use crate::net::Groups;
 use crate::plan::CellId;
+use crate::post::Route;
 use crate::wire::{Appeal, CellState, Message, Producer};
 use crate::{NodeId, Program, Wave};
 use serde::{Deserialize, Serialize};
@@ -105,9 +106,8 @@ impl Outlook {
     /// The leader and the heads have enough to send, so they relay nothing.
     pub fn groups(&self, roster: &Roster) -> Groups {
         let (view, heads) = (&self.view, Vec::from_iter((0..self.shards() as Shard).filter_map(|it| self.head(it))));
-        let members = roster.members.iter().map(|member| (&*member.profile.zone, member.id)).collect();
         let may_relay = |id| view.is_up(id) && id != view.leader && !heads.contains(&id) && !view.slow.contains(&id);
-        Groups::new(members, &view.keepers, may_relay)
+        Groups::new(roster.zones(), &view.keepers, may_relay)
     }
 
     pub fn shards(&self) -> usize {
@@ -133,7 +133,9 @@ impl Outlook {
     }
 
     pub fn appeal(&self, cx: &mut Context, appeal: Appeal) {
-        cx.send(self.view.leader, Message::ToLeader(self.view.term, appeal));
+        // Every write of its shard waits for an offer.
+        let route = if matches!(appeal, Appeal::Offer(_)) { Route::Direct } else { Route::Root };
+        cx.post.send_by(route, self.view.leader, Message::ToLeader(self.view.term, appeal));
     }
 }
 

@@ -9,6 +9,7 @@ use crate::log::piece::Piece;
 use crate::log::roster::{Incarnation, Roster, RosterVersion, Testimony};
 use crate::plan::CellId;
 use crate::program::{Code, PackedProgram};
+use crate::spread::Spread;
 use crate::time::ClockReading;
 use crate::vault::{Label, Scrap, VaultMessage};
 use crate::view::{Course, Marks, View};
@@ -104,6 +105,8 @@ pub enum Order {
         piece: Piece,
         attempt: u64,
     },
+    /// For a root to turn into the pieces and shares of its group.
+    Spread(Box<Spread>),
     /// Pieces of old history, with the scraps of all parcels that they name.
     Refill {
         pieces: Vec<Piece>,
@@ -147,8 +150,7 @@ pub enum Appeal {
         ticket: u64,
         question: Question,
     },
-    StatePart(StatePart),
-    /// Comes in place of [`Appeal::State`] from twins that take turns at saving.
+    /// What twins are compared by if they take turns at saving.
     Trails {
         generation: u32,
         cell: CellId,
@@ -167,19 +169,6 @@ pub struct Seed {
     pub state: CellState,
     /// Its reactors get longer up to this wave. A runner that has run out of time there starts again for that.
     pub patient_through: Wave,
-}
-
-/// Some of a cell's large state.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StatePart {
-    pub generation: u32,
-    pub cell: CellId,
-    pub wave: Wave,
-    /// Tells this copy of the state from any other that the node sends.
-    pub token: u64,
-    pub start: usize,
-    pub total: usize,
-    pub bytes: Bytes,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

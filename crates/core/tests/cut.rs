@@ -44,7 +44,14 @@ fn generated(shape: Shape) -> Graph {
 /// Rebalances on the first `nodes` nodes until nothing moves, and gives each node's reactors.
 fn settle(cells: &[CellShape], seats: &mut Vec<Vec<Seat>>, nodes: u64, runners: usize) -> Vec<u32> {
     let zone = |id| ["a", "b", "c"][id as usize % 3];
-    let host = |id| Host { id: NodeId(id), zone: zone(id), round_trip_us: id, is_leader: id == 0, draining: false };
+    let host = |id| Host {
+        id: NodeId(id),
+        zone: zone(id),
+        round_trip_us: id,
+        is_leader: id == 0,
+        is_root: false,
+        draining: false,
+    };
     let hosts: Vec<Host> = (0..nodes).map(host).collect();
     let caught_up = |nodes: Vec<NodeId>| nodes.into_iter().map(|node| Seat { node, caught_up: true }).collect();
     let settled = (0..20).any(|_| {
@@ -162,7 +169,8 @@ fn costly_reactors_are_rebalanced_by_measured_cost_on_any_small_cluster() {
     let graph = generated(Shape::Costly);
     for nodes in [2, 3, 5, 8, 16] {
         let mut cells = shapes(&graph, nodes);
-        let host = |id| Host { id: NodeId(id), zone: "", round_trip_us: 0, is_leader: false, draining: false };
+        let host =
+            |id| Host { id: NodeId(id), zone: "", round_trip_us: 0, is_leader: false, is_root: false, draining: false };
         let hosts: Vec<Host> = (0..nodes as u64).map(host).collect();
         let mut seats = place(&cells, &hosts, &[], 1, false);
         // The worst hot spot: all that one node runs turns out to cost three times the estimate.

@@ -3,6 +3,7 @@
 use super::record::Record;
 use crate::context::Context;
 use crate::net::LINKS_MAX;
+use crate::plan::CellId;
 use crate::post::Route;
 use crate::program::codec;
 use crate::wire::{Consumer, Flow, Message, Pull, Slice, Stream};
@@ -137,6 +138,18 @@ impl Outlet {
 
     pub fn retain_pullers(&mut self, keep: impl Fn(NodeId, Stream) -> bool) {
         self.pullers.retain(|&(node, _), puller| keep(node, puller.stream));
+    }
+
+    /// Leaves it to others to send the newest record to the cells that have all before it. `delegate` says whether one will.
+    pub fn delegate(&mut self, mut delegate: impl FnMut(NodeId, CellId, u16) -> bool) {
+        let last = self.last();
+        for (&(node, consumer), puller) in
+            self.pullers.iter_mut().filter(|(_, it)| it.sent + 1 == last && !it.is_paused)
+        {
+            if matches!(consumer, Consumer::Cell(cell) if delegate(node, cell, puller.pull)) {
+                puller.sent = last;
+            }
+        }
     }
 
     pub fn flush(&mut self, cx: &mut Context) {

@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::mem::take;
 
 /// Batches that arrive together travel as one question, up to this size.
-const QUESTION_BYTES_MAX: usize = 1 << 20;
+const QUESTION_BYTES_MAX: usize = 192 << 10;
 
 /// `A` is who waits for a batch, and `T` tells one holder of the place from the next.
 pub struct Line<A, T> {

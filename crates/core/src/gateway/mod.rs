@@ -5,10 +5,11 @@ mod line;
 mod queue;
 mod shards;
 
-use crate::admission::{self, Gate};
+use crate::admission::Gate;
 use crate::context::Context;
 use crate::log::block::Term;
 use crate::log::roster::Roster;
+use crate::post::Route;
 use crate::timeout::Timeout;
 use crate::view::Outlook;
 use crate::window::Window;
@@ -18,14 +19,13 @@ use line::Line;
 use queue::{Copies, Pending};
 use shards::Shards;
 
-/// As much may be on its way to the leader as was lately answered in this time. So an overload makes a steady queue, and
-/// not one that grows until all is refused and then runs dry.
+/// As much may be on its way to the leader as was lately answered in this time.
 const WINDOW: Timeout = Timeout::urgent(200_000);
-const WINDOW_BYTES_MIN: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Gateway {
-    leader: Line<Client, Term>,
+    /// Its questions rest on the term, and on the root that they go through.
+    leader: Line<Client, (Term, Option<NodeId>)>,
     shards: Shards,
     pub bytes: usize,
     window: Window,
@@ -85,14 +85,11 @@ fn reply(cx: &mut Context, (id, count): Client, mut answers: impl Iterator<Item 
 
 impl Gateway {
     pub fn write(&mut self, cx: &mut Context, client: Client, epoch: u64, entries: Vec<u8>) {
-        let (waited_us, bytes_max) = match self.shards.is_empty() {
-            true => (
-                self.leader.queue.waiting_us(cx),
-                self.window.bytes(cx.mono_us()).clamp(WINDOW_BYTES_MIN, admission::BYTES_MAX),
-            ),
-            false => (0, admission::BYTES_MAX),
+        let has_room = match self.shards.is_empty() {
+            true => Gate::GATEWAY.admits_beside(cx, self.bytes, self.leader.queue.waiting_us(cx), &self.window),
+            false => Gate::GATEWAY.admits(cx, self.bytes, 0),
         };
-        if !Gate::GATEWAY.admits_within(cx, self.bytes, waited_us, bytes_max) {
+        if !has_room {
             return cx.reply(client.0, Reply::Refused(Refusal::Overloaded));
         }
         if !self.shards.is_empty() && !entries.is_empty() {
@@ -158,9 +155,10 @@ impl Gateway {
         self.leader.close(cx);
         self.shards.flush(cx, cluster);
         let Some((leader, term)) = leader else { return };
-        self.leader.queue.flush(cx, term, |cx, ticket, pending| {
+        self.leader.queue.flush(cx, (term, cx.post.root), |cx, ticket, pending| {
             let question = pending.question.clone();
-            cx.send(leader, Message::ToLeader(term, Appeal::Ask { incarnation: cx.incarnation, ticket, question }));
+            let ask = Message::ToLeader(term, Appeal::Ask { incarnation: cx.incarnation, ticket, question });
+            cx.post.send_by(Route::Root, leader, ask);
         });
     }
 }

@@ -19,8 +19,8 @@ pub struct Assemble {
     pub block: Block,
     /// Joined, these are the block's batches. It has only one part if it is saved already.
     pub batches: Vec<Bytes>,
-    /// If it is yet to be saved: by which leader, and in which code.
-    pub saving: Option<(Term, Code)>,
+    /// If it is yet to be saved: by which leader, and in which code unless roots cut it.
+    pub saving: Option<(Term, Option<Code>)>,
     pub program: Arc<Program>,
     pub shards: usize,
 }
@@ -52,7 +52,7 @@ impl Assemble {
         let pieces = saving.map(|(ballot, code)| {
             let whole = Piece::with_batches(&block, &batches, ballot);
             block.batches = whole.batches();
-            let pieces = whole.cut(code);
+            let pieces = code.map(|code| whole.cut(code)).unwrap_or_default();
             (whole, pieces)
         });
         Box::new(Assembled { shares: shares::deal(&program, shards, &block, &[]), block, pieces })

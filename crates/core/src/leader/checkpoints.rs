@@ -10,11 +10,11 @@ use crate::log::roster::RosterVersion;
 use crate::plan::CellId;
 use crate::timeout::Timeout;
 use crate::vault::Label;
-use crate::wire::{CellState, StatePart};
-use crate::{Micros, NodeId, Wave};
+use crate::wire::CellState;
+use crate::{Micros, Wave};
 use bytes::Bytes;
+use std::collections::BTreeSet;
 use std::collections::VecDeque;
-use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
 
 // Every failover replays what came since the checkpoint. These bound that replay.
@@ -30,12 +30,12 @@ const SPACING_US_MIN: Micros = 400_000;
 const BYTES_PER_US_MAX: usize = 16;
 /// Beside a log this many times its size, a checkpoint costs little, and it frees the memory that the log takes.
 const LOG_TO_SIZE_MAX: usize = 4;
-const CHUNK_BYTES_MIN: usize = 32 << 10;
+const CHUNK_BYTES_MIN: usize = 16 << 10;
 /// With a bare majority, each node gets nearly the whole block. Past this many copies, one chunk is under way at a
 /// time, of this size for all nodes together. More would hold up the beats behind it.
 pub const COPIES_MAX: usize = 12;
 pub const COPIED_BYTES_MAX: usize = 2 << 20;
-const CHUNKS_MAX: usize = 64;
+const CHUNKS_MAX: usize = 128;
 /// A large checkpoint takes more chunks than that, rather than slow each wave by more than one of these.
 const GENTLE_CHUNK_BYTES: usize = 128 << 10;
 const GENTLE_BYTES_PER_US: usize = 32;
@@ -73,8 +73,6 @@ enum Stage {
         draft: Box<Checkpoint>,
         ledger: Ledger,
         missing: BTreeSet<CellId>,
-        /// The starts of states that come in parts, by sender and token.
-        parts: BTreeMap<(NodeId, u64), Vec<u8>>,
         /// A state in a parcel must be saved under this or a later one.
         roster: RosterVersion,
     },
@@ -159,7 +157,7 @@ impl Checkpoints {
         let waves = wave - self.started.0;
         let is_long = self.work_since_us > WORK_US_MAX
             || waves > WAVES_MAX
-            || self.bytes_since > size.max(BYTES_MIN)
+            || self.bytes_since > (LOG_TO_SIZE_MAX * size).clamp(BYTES_MIN, size.max(8 * BYTES_MIN))
             // History goes a checkpoint at a time, so a small disk needs several.
             || (waves > cx.disk_waves / 8 && self.bytes_since + waves as usize * RECORD_BYTES > size)
             || since_us
@@ -199,21 +197,8 @@ impl Checkpoints {
             ledger.clone()
         };
         let missing = (0..(draft.cells.len() + draft.intakes.len()) as CellId).collect();
-        self.stage = Stage::Collecting { draft, ledger, missing, parts: BTreeMap::new(), roster };
+        self.stage = Stage::Collecting { draft, ledger, missing, roster };
         (self.started, self.bytes_since, self.work_since_us) = ((block.wave, cx.mono_us()), 0, 0);
-    }
-
-    /// Gives the state once it is whole. If a part is lost, the checkpoint is abandoned.
-    pub fn on_part(&mut self, from: NodeId, part: &StatePart) -> Option<Bytes> {
-        let Stage::Collecting { draft, missing, parts, .. } = &mut self.stage else { return None };
-        if draft.wave != part.wave || !missing.contains(&part.cell) {
-            return None;
-        }
-        let state = parts.entry((from, part.token)).or_default();
-        if state.len() == part.start && state.try_reserve_exact(part.total.saturating_sub(part.start)).is_ok() {
-            state.extend_from_slice(&part.bytes);
-        }
-        (state.len() == part.total).then(|| std::mem::take(state).into())
     }
 
     /// Gives the draft once it has every cell's state.
@@ -265,7 +250,7 @@ impl Checkpoints {
         }
         let Stage::Writing { draft, rest, chunk_bytes } = &mut self.stage else { return None };
         let gentle = (*chunk_bytes).min(GENTLE_CHUNK_BYTES.max(gap_us as usize * GENTLE_BYTES_PER_US));
-        let mut len = gentle.max(gap_us as usize * BYTES_PER_US_MAX / 2).max(batch_bytes / 2).min(rest.len());
+        let mut len = gentle.max(gap_us as usize * BYTES_PER_US_MAX / 16).max(batch_bytes / 2).min(rest.len());
         if copies > COPIES_MAX {
             if saved < self.chunk_wave {
                 return None;

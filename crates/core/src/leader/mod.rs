@@ -41,8 +41,8 @@ use crate::log::piece::Piece;
 use crate::log::roster::Member;
 use crate::plan::CellId;
 use crate::view::Course;
+use crate::wire::CellState;
 use crate::wire::{Appeal, Consumer, Hello, Message, Order, Pull, Question, Report, Stream};
-use crate::wire::{CellState, StatePart};
 use crate::{Micros, NodeId, Program, Wave};
 use bytes::Bytes;
 use quarantine::Evidence;
@@ -134,9 +134,7 @@ impl Leader {
             Appeal::Offer(offer) => self.offers.push(from, offer, self.stamp()),
             Appeal::Stranded => self.on_stranded(cx, from),
             Appeal::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
-            Appeal::State { generation, .. }
-            | Appeal::Trails { generation, .. }
-            | Appeal::StatePart(StatePart { generation, .. })
+            Appeal::State { generation, .. } | Appeal::Trails { generation, .. }
                 if generation != self.program.generation() => {}
             Appeal::State { cell, wave, base, state, .. } => {
                 if let CellState::Here(state) = &state {
@@ -147,11 +145,6 @@ impl Leader {
             Appeal::Trails { cell, wave, base, trails, .. } => {
                 self.inspect(cx, (cell, Evidence::Trails), wave, base, &trails)
             }
-            Appeal::StatePart(part) => {
-                if let Some(state) = self.checkpoints.on_part(from, &part) {
-                    self.on_state(cx, part.cell, part.wave, CellState::Here(state));
-                }
-            }
             Appeal::Ask { incarnation, ticket, question } => {
                 if let Some(peer) =
                     self.peers.get_mut(from).filter(|peer| peer.incarnation == incarnation && peer.ticket < ticket)
@@ -159,7 +152,7 @@ impl Leader {
                     peer.ticket = ticket;
                     match question {
                         Question::Apply(apply) => self.on_apply(cx, from, ticket, apply),
-                        question => self.desk.push(from, ticket, question),
+                        question => self.desk.push(cx, from, ticket, question, &self.saver.window),
                     }
                 }
             }
@@ -185,7 +178,8 @@ impl Leader {
         self.inspector.on_report(self.peers.get(from), &report);
         let before = self.saver.saved;
         self.membership.on_answer(from, report.incarnation);
-        self.saver.on_report(cx, &self.peers, from, &report);
+        let pipeline_us = || 2 * self.peers.round_trip_max_us() + 6 * self.pace.cells_us;
+        self.saver.on_report(cx, pipeline_us, from, &report);
         self.retention.on_report(from, report.disk);
         let (roster, view, attempt) = (report.roster, report.view, report.synced_attempts.iter().copied().max());
         let is_new = self.peers.on_report(cx, from, report);

@@ -6,9 +6,9 @@ use crate::{Micros, NodeId, Wave};
 use std::collections::VecDeque;
 
 pub const IDLE_WAVE_US: Micros = 200_000;
-/// The busiest node gets and sends a packet for each of its links in a wave, and so does its network stack. That is to
-/// take a third of a core. For a member behind a root, the leader has only a message to handle.
-const PACKETS_PER_LINK: usize = 12;
+/// The busiest node gets and sends a packet for each of its links in a wave, which is to take a quarter of
+/// its core. For a member behind a root, the leader has only a message to handle.
+const PACKETS_PER_LINK: usize = 8;
 const PACKETS_PER_MEMBER: usize = 2;
 /// Waves closer than this only queue for the disks.
 const WAVE_US: Micros = 400;
@@ -25,6 +25,8 @@ const BASELINE_US: Micros = 5_000_000;
 pub struct Pace {
     /// The least time between two waves.
     pub gap_us: Micros,
+    /// And the least that the slowest cell can keep up with.
+    pub cells_us: Micros,
     pub has_room: bool,
     /// What a wave costs the slowest cell.
     pub work_us: Micros,
@@ -82,10 +84,11 @@ impl Pace {
         let packets = (PACKETS_PER_LINK * links).max(PACKETS_PER_MEMBER * nodes);
         let messages_us = WAVE_US + cx.packet_cost.of(packets).min(IDLE_WAVE_US);
         let queues_us = (save_us.saturating_sub(self.baseline_us(cx, save_us)) / 4).min(IDLE_WAVE_US);
+        self.cells_us = cells_us.min(LAG_US_MAX);
         self.gap_us = cx
             .settings
             .fixed_tick_us
-            .unwrap_or(cells_us.min(LAG_US_MAX).max(messages_us).max(queues_us))
+            .unwrap_or(self.cells_us.max(messages_us).max(queues_us))
             .max(if is_sharded { SHARDED_WAVE_US } else { 1 });
         (self.work_us, self.has_room) = (work_us, self.lag_us(cx, self.released()) < LAG_US_MAX);
     }

@@ -11,6 +11,8 @@ use crate::wire::{Report, RunnerReport};
 use crate::{Micros, NodeId, Wave};
 use std::collections::BTreeMap;
 
+/// With this share of the members, a tenth of those that a block needs may be slow.
+const NEAR_PERCENT: usize = 58;
 /// A node whose disk is further behind than this is not counted on when a block is cut.
 const PROMPT_US: Micros = 450_000;
 /// The last machines of a large cluster need this much longer than the others to unpack the program.
@@ -22,6 +24,8 @@ pub struct Peers {
     /// Whether a node has come or gone since this was last cleared.
     pub has_changed: bool,
     loading_until_us: Micros,
+    /// The round trip within which a majority lies, with some to spare.
+    pub near_us: Micros,
 }
 
 #[derive(Default)]
@@ -220,6 +224,10 @@ impl Peers {
     /// Time in which the leader itself did not run is not held against anyone.
     pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros) {
         self.watch_loading(cx);
+        let mut round_trips: Vec<_> = self.up().map(|(_, peer)| peer.health.path_us()).collect();
+        let enough = (self.by_id.len() * NEAR_PERCENT / 100).min(round_trips.len().saturating_sub(1));
+        round_trips.sort_unstable();
+        self.near_us = round_trips.get(enough).map_or(Micros::MAX, |&us| us + us / 4);
         let mut silent = vec![];
         for (&id, peer) in &mut self.by_id {
             let before = peer.health.verdict();

@@ -8,7 +8,9 @@ use crate::log::block::Term;
 use crate::log::piece::{Code, Piece};
 use crate::log::quorum::Quorum;
 use crate::log::roster::{Member, Roster};
+use crate::net::LINKS_MAX;
 use crate::post::Route;
+use crate::spread::Spread;
 use crate::timeout::Timeout;
 use crate::window::Window;
 use crate::wire::{Message, Order, Report};
@@ -17,9 +19,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 const UNSAVED_BLOCKS_MAX: usize = 512;
-/// Within this range, as much may be unsaved as was lately saved in [`WINDOW`] and two round trips. More would only
-/// queue for the disks, until they seemed to have failed.
-const UNSAVED_BYTES: (usize, usize) = (6 << 20, 64 << 20);
+/// Within this range, as much may be unsaved as was lately saved in [`WINDOW`] and the pipeline's own time. More would only
+/// queue for the links and disks, until they seemed to have failed.
+const UNSAVED_BYTES: (usize, usize) = (1 << 20, 64 << 20);
 const WINDOW: Timeout = Timeout::round_trip(100_000);
 const RETRY_US_MIN: Micros = 200_000;
 const RETRY_US_MAX: Micros = 1_000_000;
@@ -29,22 +31,29 @@ const EARLY_RETRIES: u32 = 6;
 const ATTEMPTS_MAX: usize = 4;
 /// Copies for lagging nodes that come to this much would hold up those that are waited for, and the beats.
 const WASTE_BYTES: usize = 1 << 20;
+/// The leader's own pieces and shares come to about this many times the block.
+const ROOTS_MAX: usize = 12;
+/// A piece of this size costs its node little more than the packet and the sync that any does.
+const SMALL_PIECE_BYTES: usize = 8 << 10;
 
 pub struct Saver {
     pub saved: Wave,
     /// From `saved + 1` on.
     pending: VecDeque<Pending>,
     bytes: usize,
-    window: Window,
+    pub window: Window,
     waves_by_attempt: BTreeMap<u64, Wave>,
     last_attempt: u64,
     /// A running mean of the time from sending a block until it has its quorum.
     pub latency_us: Micros,
 }
 
+/// By root.
+pub type Spreads = BTreeMap<NodeId, Spread>;
+
 struct Pending {
     whole: Piece,
-    /// In the latest code, so that sending it again costs the leader little.
+    /// In the latest code, so that sending it again costs the leader little. None while only roots have cut it.
     pieces: Vec<Piece>,
     attempts: Vec<Attempt>,
     made_us: Micros,
@@ -82,19 +91,33 @@ macro_rules! audience {
 pub(super) use audience;
 
 impl Audience<'_> {
+    /// Where roots do the cutting, small pieces are cut so that the nearest nodes suffice to save them.
     pub fn code(&self, cx: &Context, bytes: usize) -> Code {
-        let k = if self.peers.up().nth(self.keepers.len()).is_some() {
-            self.roster.code_k(|_, member| self.peers.is_prompt(cx, member))
-        } else {
-            1
+        let k_within = |round_trip_us: Micros| {
+            let is_near =
+                |member: &Member| self.peers.get(member.id).is_some_and(|it| it.health.path_us() <= round_trip_us);
+            self.roster.code_k(|_, member| is_near(member) && self.peers.is_prompt(cx, member))
+        };
+        let k = match self.peers.up().nth(self.keepers.len()) {
+            None => 1,
+            Some(_) if self.are_cut_by_roots(cx) && bytes / SMALL_PIECE_BYTES < self.roster.members.len() => {
+                k_within(self.peers.near_us).max(bytes / SMALL_PIECE_BYTES).min(k_within(Micros::MAX))
+            }
+            Some(_) => k_within(Micros::MAX),
         };
         Code::fitting(bytes, k, self.roster.members.len())
     }
 
-    /// For a bulky block nobody is a keeper. It is halved at least, if one of all members may then still be slow. That
+    pub fn are_cut_by_roots(&self, cx: &Context) -> bool {
+        !cx.post.tree.is_empty() && cx.post.groups.len() <= ROOTS_MAX
+    }
+
+    /// For a bulky block nobody is a keeper, unless roots get it whole anyway. It is halved at least, if one of all members may then still be slow. That
     /// goes on once one is, since whole copies would overload the rest.
     pub fn for_block(self, cx: &Context, batch_bytes: usize, bytes: usize) -> (Self, Code) {
-        if batch_bytes < cx.settings.bulky_block_bytes {
+        if batch_bytes < cx.settings.bulky_block_bytes
+            || (self.are_cut_by_roots(cx) && self.roster.members.len() > LINKS_MAX)
+        {
             return (self, self.code(cx, bytes));
         }
         let can_halve = self.roster.k_max() > 1
@@ -115,26 +138,6 @@ impl Audience<'_> {
         let lags = |member: &&Member| self.peers.is_up(member.id) && !self.peers.keeps_up(cx, member);
         self.roster.members.iter().filter(lags).count() * bytes >= WASTE_BYTES
             && self.roster.saves(1, |_, member| self.peers.is_prompt(cx, member))
-    }
-
-    /// Sends each chosen member that is up its piece, or the whole block if it is a keeper.
-    fn send(
-        &self,
-        cx: &mut Context,
-        whole: &Piece,
-        pieces: &[Piece],
-        (attempt, route): (u64, Route),
-        is_chosen: impl Fn(&Context, usize, &Member) -> bool,
-    ) {
-        for (position, (member, piece)) in self.roster.members.iter().zip(pieces).enumerate() {
-            if self.peers.is_up(member.id) && is_chosen(cx, position, member) {
-                let (piece, route) = match self.keepers.contains(&member.id) {
-                    true => (Piece { code: piece.code, ..whole.clone() }, Route::Direct),
-                    false => (piece.clone(), route),
-                };
-                cx.post.send_by(route, member.id, Message::FromLeader(self.term, Order::Store { piece, attempt }));
-            }
-        }
     }
 }
 
@@ -158,15 +161,19 @@ impl Saver {
 
     /// With the blocks that are on their way here.
     pub fn is_full(&self, cx: &Context, assembly: &Assembly) -> bool {
-        self.pending.len() + assembly.len() >= UNSAVED_BLOCKS_MAX
-            || self.bytes + assembly.bytes >= self.window.bytes(cx.mono_us()).clamp(UNSAVED_BYTES.0, UNSAVED_BYTES.1)
+        self.pending.len() + assembly.len() >= UNSAVED_BLOCKS_MAX || self.bytes + assembly.bytes >= self.bytes_max(cx)
+    }
+
+    pub fn bytes_max(&self, cx: &Context) -> usize {
+        self.window.bytes(cx.mono_us()).clamp(UNSAVED_BYTES.0, UNSAVED_BYTES.1)
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    pub fn push(&mut self, cx: &mut Context, audience: Audience, whole: Piece, pieces: Vec<Piece>) {
+    /// Gives what is left to the roots.
+    pub fn push(&mut self, cx: &mut Context, audience: Audience, whole: Piece, pieces: Vec<Piece>) -> Spreads {
         self.bytes += whole.bytes.len();
         self.pending.push_back(Pending {
             whole,
@@ -177,7 +184,7 @@ impl Saver {
             retries: 0,
             has_quorum: false,
         });
-        self.scatter(cx, audience, self.pending.len() - 1);
+        self.scatter(cx, audience, self.pending.len() - 1)
     }
 
     /// A number that no other attempt has. It is about the present time.
@@ -186,16 +193,13 @@ impl Saver {
         self.last_attempt
     }
 
-    fn scatter(&mut self, cx: &mut Context, audience: Audience, position: usize) {
+    fn scatter(&mut self, cx: &mut Context, audience: Audience, position: usize) -> Spreads {
         let id = self.next_attempt(cx);
         let pending = &mut self.pending[position];
         let (audience, code) = audience.for_block(cx, pending.whole.batches().len(), pending.whole.bytes.len());
         // Laggards have been sent a piece already. They get a copy too if the block is late once more.
-        let falls_back_to_copies = !pending.attempts.is_empty() && pending.pieces[0].code.k > 1 && code.k == 1;
+        let falls_back_to_copies = pending.attempts.last().is_some_and(|last| last.quorum.code.k > 1) && code.k == 1;
         let skips_laggards = falls_back_to_copies && audience.can_skip_laggards(cx, pending.whole.bytes.len());
-        if pending.pieces[0].code != code {
-            pending.pieces = pending.whole.cut(code);
-        }
         let is_outdated =
             |Attempt { quorum, .. }: &Attempt| quorum.code != code || quorum.roster.version != audience.roster.version;
         if pending.attempts.last().is_none_or(is_outdated) {
@@ -207,15 +211,35 @@ impl Saver {
         }
         let sent_us = std::mem::replace(&mut pending.sent_us, cx.mono_us());
         let attempt = &pending.attempts[pending.attempts.len() - 1];
-        // The root may be what failed.
-        let route = if pending.retries == 0 { Route::Tree } else { Route::Direct };
-        audience.send(cx, &pending.whole, &pending.pieces, (attempt.id, route), |cx, position, member| {
-            let first_hop = cx.post.relay_for(Route::Tree, member.id).unwrap_or(member.id);
-            let is_on_its_way = attempt.id != id && cx.post.net.is_sending(first_hop, Class::Live, sent_us);
-            !attempt.quorum.holds(position)
-                && !is_on_its_way
-                && (!skips_laggards || audience.peers.keeps_up(cx, member))
-        });
+        let (is_first, mut spreads) = (pending.retries == 0, Spreads::new());
+        let (attempt, quorum, are_cut_by_roots) = (attempt.id, &attempt.quorum, audience.are_cut_by_roots(cx));
+        for (place, member) in (0..).zip(&audience.roster.members) {
+            let root = cx.post.relay_for(Route::Tree, member.id);
+            let is_on_its_way =
+                attempt != id && cx.post.net.is_sending(root.unwrap_or(member.id), Class::Live, sent_us);
+            let is_skipped = skips_laggards && !audience.peers.keeps_up(cx, member);
+            if !audience.peers.is_up(member.id) || quorum.holds(place.into()) || is_on_its_way || is_skipped {
+                continue;
+            }
+            let place = (!audience.keepers.contains(&member.id)).then_some(place);
+            if let Some(root) = root.filter(|_| is_first && are_cut_by_roots) {
+                spreads
+                    .entry(root)
+                    .or_insert_with(|| Spread::of(&pending.whole, code, attempt))
+                    .holders
+                    .push((member.id, place));
+                continue;
+            }
+            if place.is_some() && pending.pieces.first().is_none_or(|piece| piece.code != code) {
+                pending.pieces = pending.whole.cut(code);
+            }
+            let piece =
+                place.map_or(Piece { code, ..pending.whole.clone() }, |at| pending.pieces[usize::from(at)].clone());
+            // The root may be what failed.
+            let route = if is_first && place.is_some() { Route::Tree } else { Route::Direct };
+            cx.post.send_by(route, member.id, Message::FromLeader(audience.term, Order::Store { piece, attempt }));
+        }
+        spreads
     }
 
     /// Sends blocks again that are late, or that cannot reach their quorum with the nodes that are left.
@@ -245,7 +269,8 @@ impl Saver {
         }
     }
 
-    pub fn on_report(&mut self, cx: &Context, peers: &Peers, from: NodeId, report: &Report) {
+    /// `pipeline_us` is the time for which waves are under way when none waits in a queue.
+    pub fn on_report(&mut self, cx: &Context, pipeline_us: impl Fn() -> Micros, from: NodeId, report: &Report) {
         for id in &report.synced_attempts {
             let Some(&wave) = self.waves_by_attempt.get(id) else { continue };
             let pending = &mut self.pending[(wave - self.saved - 1) as usize];
@@ -260,11 +285,7 @@ impl Saver {
         while let Some(pending) = self.pending.pop_front_if(|pending| pending.has_quorum) {
             (self.saved, self.bytes) = (self.saved + 1, self.bytes - pending.whole.bytes.len());
             pending.attempts.iter().for_each(|attempt| _ = self.waves_by_attempt.remove(&attempt.id));
-            self.window.count(
-                cx.mono_us(),
-                pending.whole.bytes.len(),
-                cx.allow(WINDOW) + 2 * peers.round_trip_max_us(),
-            );
+            self.window.count(cx.mono_us(), pending.whole.bytes.len(), cx.allow(WINDOW) + pipeline_us());
         }
     }
 }

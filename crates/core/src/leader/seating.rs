@@ -5,8 +5,10 @@ use super::peers::Peers;
 use crate::context::Context;
 use crate::health::Verdict;
 use crate::log::roster::{Member, Role, Roster, Standing};
+use crate::net::{Groups, LINKS_MAX};
 use crate::plan::{self, CellShape, Host, Seat};
 use crate::{Micros, NodeId, Program};
+use std::collections::BTreeMap;
 
 const KEEPERS_MAX: usize = 5;
 /// A new runner takes over from an old one once it is this close to the present, or as close as the old one.
@@ -60,8 +62,21 @@ impl Seating {
             self.measure(peers, pace);
         }
         let up: Vec<&Member> = roster.members.iter().filter(|member| peers.is_up(member.id)).collect();
-        let round_trip_us =
-            |member: &Member| peers.get(member.id).and_then(|peer| peer.health.round_trip_us).unwrap_or(0);
+        // A zone's members are about equally far, and the least time is the one with the fewest queues in it.
+        let mut zones = BTreeMap::<&str, Micros>::new();
+        for member in up.iter().filter(|member| member.id != cx.me) {
+            let measured = peers.get(member.id).and_then(|peer| peer.health.round_trip_us);
+            if let Some(us) = measured.into_iter().chain(cx.post.net.round_trip_us(member.id)).min() {
+                zones.entry(&member.profile.zone).and_modify(|least| *least = us.min(*least)).or_insert(us);
+            }
+        }
+        let unknown_us = zones.values().copied().max().unwrap_or(0);
+        let round_trip_us = |member: &Member| match zones.get(&*member.profile.zone) {
+            _ if member.id == cx.me => 0,
+            us => us.copied().unwrap_or(unknown_us),
+        };
+        self.choose_keepers(cx, &up, round_trip_us);
+        let roots = self.roots(cx, roster, peers);
         // Outputs stand still while a cell has too few runners that are not suspect, so it gets another before they are given up.
         let is_suspect = |node| peers.verdict(node) >= Verdict::Suspect;
         let is_starved = |(cell, seats): (u32, &Vec<NodeId>)| {
@@ -91,7 +106,14 @@ impl Seating {
             .iter()
             .map(|member| {
                 let (id, round_trip_us, draining) = host(member);
-                Host { id, zone: &member.profile.zone, round_trip_us, is_leader: id == cx.me, draining }
+                Host {
+                    id,
+                    zone: &member.profile.zone,
+                    round_trip_us,
+                    is_leader: id == cx.me,
+                    is_root: roots.contains(&id),
+                    draining,
+                }
             })
             .collect();
         // An unwanted twin is better than none.
@@ -110,7 +132,15 @@ impl Seating {
         if !(crate::planted!(cx, NoRepair) && self.seats.iter().all(|seats| !seats.is_empty())) {
             self.seats = plan::place(&self.shapes, &hosts, &current, cx.settings.runners.max(1), rebalance);
         }
-        self.choose_keepers(cx, &up, round_trip_us);
+    }
+
+    /// Those who are roots, or will be once relays are in use.
+    fn roots(&self, cx: &Context, roster: &Roster, peers: &Peers) -> Vec<NodeId> {
+        if roster.members.len() <= LINKS_MAX {
+            return vec![];
+        }
+        let may_relay = |id| id != cx.me && peers.is_up(id) && !peers.is_slow(id);
+        Groups::new(roster.zones(), &self.keepers, may_relay).roots().collect()
     }
 
     /// Costs are taken from measurement only where some node is really busy, and then for all, so that they compare.

@@ -5,36 +5,54 @@ use super::ledger::{SINKS_MAX, Verdict};
 use super::pace::IDLE_WAVE_US;
 use super::saver::audience;
 use super::{Leader, quarantine};
+use crate::admission::Gate;
 use crate::cells::outlet::Outlet;
 use crate::cells::record::Record;
 use crate::cells::shares;
 use crate::context::Context;
 use crate::job::JobId;
 use crate::log::block::{Block, Edict, Parcels};
+use crate::post::Route;
 use crate::program::batch;
-use crate::wire::{Answer, Order, Question};
+use crate::window::Window;
+use crate::wire::{Answer, Message, Order, Question};
 use crate::{Command, Micros, NodeId, Receipt, Refusal, Wave};
 use bytes::Bytes;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 /// Questions past this are dropped, and their nodes ask again.
 const ASKED_BYTES_MAX: usize = 128 << 20;
 const ASKED_MAX: usize = 1 << 18;
-/// Batches past a limit in this range wait for the next wave. Large waves make a checkpoint slow, and with it a failover,
-/// so they are only for reactors that take long over each.
-const WAVE_BYTES: (usize, usize) = (3 << 20, 16 << 20);
-const WAVE_BYTES_PER_WORK_US: usize = 128;
+/// A wave holds no more than gets saved in this time, so that sending one never keeps the leader from its beats. Batches past
+/// that wait for the next.
+const FULL_WAVE_US: Micros = 25_000;
+const WAVE_BYTES_MIN: usize = 256 << 10;
+/// Large waves make a checkpoint slow, and with it a failover, so past the first limit they are only for reactors that
+/// take long over each.
+const WAVE_BYTES_MAX: (usize, usize) = (3 << 20, 16 << 20);
 /// Shares outlive the checkpoint by this much, for the sake of a twin that is a little slow.
 const SHARES_GRACE_MS: u64 = 1000;
 const SHARES_GRACE_BYTES: usize = 64 << 20;
 
 #[derive(Default)]
 pub struct Desk {
-    asked: VecDeque<(NodeId, u64, Question)>,
+    asked: VecDeque<Asked>,
+    /// Whether the last wave was full.
+    has_leftovers: bool,
     pub bytes: usize,
+    admitted_bytes: usize,
     /// Every answer, a refusal too, waits for a wave that was made after the question. Once that is saved, no later
     /// leader can have known better.
     held: VecDeque<(Wave, NodeId, u64, Vec<Answer>)>,
+}
+
+struct Asked {
+    from: NodeId,
+    ticket: u64,
+    question: Question,
+    since_us: Micros,
+    /// If not, its new batches are refused. They still wait their turn, since those that were saved before get receipts.
+    has_room: bool,
 }
 
 impl Desk {
@@ -42,11 +60,24 @@ impl Desk {
         self.held.push_back((wave, node, ticket, answers));
     }
 
-    pub fn push(&mut self, from: NodeId, ticket: u64, question: Question) {
+    /// `saved` is what has lately been saved.
+    pub fn push(&mut self, cx: &mut Context, from: NodeId, ticket: u64, question: Question, saved: &Window) {
         if self.bytes < ASKED_BYTES_MAX && self.asked.len() < ASKED_MAX {
-            self.bytes += if let Question::Writes { entries, .. } = &question { entries.len() } else { 0 };
-            self.asked.push_back((from, ticket, question));
+            let bytes = if let Question::Writes { entries, .. } = &question { entries.len() } else { 0 };
+            let waited_us = self.asked.front().map_or(0, |oldest| cx.since(oldest.since_us));
+            let has_room = bytes == 0 || Gate::LEADER.admits_beside(cx, self.admitted_bytes, waited_us, saved);
+            (self.bytes, self.admitted_bytes) =
+                (self.bytes + bytes, self.admitted_bytes + if has_room { bytes } else { 0 });
+            self.asked.push_back(Asked { from, ticket, question, since_us: cx.mono_us(), has_room });
         }
+    }
+
+    fn pop(&mut self) -> Option<Asked> {
+        let asked = self.asked.pop_front()?;
+        let bytes = if let Question::Writes { entries, .. } = &asked.question { entries.len() } else { 0 };
+        (self.bytes, self.admitted_bytes) =
+            (self.bytes - bytes, self.admitted_bytes - if asked.has_room { bytes } else { 0 });
+        Some(asked)
     }
 }
 
@@ -57,6 +88,8 @@ struct Draft {
     batches: Vec<Bytes>,
     bytes: usize,
     edicts: Vec<Edict>,
+    /// For the question in hand.
+    has_room: bool,
 }
 
 impl Draft {
@@ -86,6 +119,8 @@ impl Leader {
         match cx.settings.fixed_tick_us {
             _ if self.saver.is_full(cx, &self.assembly) || self.changes.is_holding() => Micros::MAX,
             Some(tick_us) => closed_us + tick_us.clamp(1, IDLE_WAVE_US),
+            // A full wave is worth its packets, and only the cells need their time.
+            None if self.desk.has_leftovers => closed_us + self.pace.cells_us.max(1),
             None if has_business => closed_us + gap_us,
             None => closed_us + IDLE_WAVE_US.max(gap_us),
         }
@@ -95,12 +130,21 @@ impl Leader {
         let time = self.clock.next(cx);
         let receipt = Receipt { wave: self.last + 1, time_ms: time.time_ms, index: 0 };
         let edicts = Vec::from_iter(time.clocks.map(Edict::Clocks));
-        let mut draft = Draft { receipt, batches: vec![], bytes: 0, edicts };
-        let bytes_max = (self.pace.work_us as usize * WAVE_BYTES_PER_WORK_US).clamp(WAVE_BYTES.0, WAVE_BYTES.1);
-        while let Some((from, ticket, question)) = self.desk.asked.pop_front_if(|_| draft.bytes < bytes_max) {
+        let mut draft = Draft { receipt, batches: vec![], bytes: 0, edicts, has_room: true };
+        let is_for_reactors = self.pace.cells_us > IDLE_WAVE_US / 8;
+        let bytes_max = self
+            .saver
+            .window
+            .bytes_in(cx.mono_us(), FULL_WAVE_US.max(2 * self.pace.cells_us))
+            .clamp(WAVE_BYTES_MIN, if is_for_reactors { WAVE_BYTES_MAX.1 } else { WAVE_BYTES_MAX.0 });
+        while draft.bytes < bytes_max
+            && let Some(Asked { from, ticket, question, has_room, .. }) = self.desk.pop()
+        {
+            draft.has_room = has_room && self.pace.has_room;
             let answers = self.answer(cx, &mut draft, question);
             self.desk.answer_after(receipt.wave, from, ticket, answers);
         }
+        self.desk.has_leftovers = !self.desk.asked.is_empty();
         if let Some(verdict) = self.verdict(cx, receipt.wave) {
             cx.warn("quarantined", format!("{}: {}", verdict.reactor, verdict.cause));
             self.decree(&mut draft, Edict::Quarantine(verdict));
@@ -150,8 +194,8 @@ impl Leader {
         let mut assemble =
             Assemble { block, batches, saving: None, program: self.program.clone(), shards: self.shards() };
         if self.last > self.saver.saved {
-            let (_, code) = audience!(self).for_block(cx, assemble.bytes(), assemble.block_bytes());
-            assemble.saving = Some((self.term, code));
+            let code = || audience!(self).for_block(cx, assemble.bytes(), assemble.block_bytes()).1;
+            assemble.saving = Some((self.term, (!audience!(self).are_cut_by_roots(cx)).then(code)));
         }
         self.assembly.push(cx, assemble);
         self.take_assembled(cx);
@@ -165,13 +209,12 @@ impl Leader {
     /// Starts saving blocks and, unless told to wait for that, running them.
     fn take_assembled(&mut self, cx: &mut Context) {
         while let Some(Assembled { block, pieces, shares }) = self.assembly.pop() {
-            if let Some((whole, pieces)) = pieces {
-                self.saver.push(cx, audience!(self), whole, pieces);
-            }
+            let spreads = pieces.map(|(whole, pieces)| self.saver.push(cx, audience!(self), whole, pieces));
             self.block_bytes += block.batches.len();
-            let ready = (block.wave, shares);
+            let wave = block.wave;
             self.blocks.push_back(Block { chunk: None, ..block });
-            self.deal(cx, Some(ready));
+            self.deal(cx, Some((wave, shares)));
+            self.send_to_roots(cx, wave, spreads.unwrap_or_default());
         }
     }
 
@@ -194,7 +237,6 @@ impl Leader {
     fn answer(&mut self, cx: &Context, draft: &mut Draft, question: Question) -> Vec<Answer> {
         let answer = match question {
             Question::Writes { epoch, entries } => {
-                self.desk.bytes -= entries.len();
                 return self.admit_all(cx, draft, epoch, &entries);
             }
             Question::Command(Command::ConfirmGraph { id }) if id != self.program.graph_id() => {
@@ -234,7 +276,7 @@ impl Leader {
         }
         let (mut answers, mut admitted) = (vec![], 0..0);
         for entry in batch::entries(entries) {
-            let (receipt, is_admitted) = match self.ledger.admit(&entry, draft.receipt, self.pace.has_room) {
+            let (receipt, is_admitted) = match self.ledger.admit(&entry, draft.receipt, draft.has_room) {
                 Verdict::Refused(refusal) => (Err(refusal), false),
                 Verdict::Repeat(receipt) => (Ok(receipt), crate::planted!(cx, RetryAppliedTwice)),
                 Verdict::New => (Ok(draft.receipt), true),
@@ -289,8 +331,11 @@ impl Leader {
     /// Everything that waits for waves up to the saved one. `before` was the saved one last time.
     pub(super) fn on_saved(&mut self, cx: &mut Context, before: Wave) {
         let saved = self.saver.saved;
+        let due = self.desk.held.iter().take_while(|(wave, ..)| *wave <= saved);
+        let is_crowd = BTreeSet::from_iter(due.map(|(_, node, ..)| node)).len() > 2 * cx.post.groups.len();
+        let route = if is_crowd { Route::Tree } else { Route::Direct };
         while let Some((_, node, ticket, answers)) = self.desk.held.pop_front_if(|(wave, ..)| *wave <= saved) {
-            self.order(cx, node, Order::Answers { ticket, answers });
+            cx.post.send_by(route, node, Message::FromLeader(self.term, Order::Answers { ticket, answers }));
         }
         if self.checkpoints.on_saved(cx, saved) {
             let checkpoint = self.checkpoints.latest.wave;

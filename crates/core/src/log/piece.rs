@@ -64,6 +64,11 @@ impl Piece {
         self.bytes.slice_ref(batches)
     }
 
+    /// The block in a whole piece.
+    pub fn block(&self) -> Option<Block> {
+        decode(&self.bytes)
+    }
+
     /// Cuts a whole piece into one piece for each of `code.n` nodes.
     pub fn cut(&self, code: Code) -> Vec<Self> {
         let parcels = || self.parcels.as_ref().filter(|keys| keys.is_empty() || code.n <= NAMING_NODES_MAX).cloned();

@@ -146,6 +146,10 @@ impl Roster {
         self.position(id).map(|position| &self.members[position])
     }
 
+    pub fn zones(&self) -> Vec<(&str, NodeId)> {
+        self.members.iter().map(|member| (&*member.profile.zone, member.id)).collect()
+    }
+
     /// A name may pass to a new address only from a node that is down.
     pub fn admits(&self, profile: &Profile, is_up: impl Fn(NodeId) -> bool) -> Result<(), String> {
         let id = NodeId::of(&profile.address);

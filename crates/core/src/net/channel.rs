@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 /// A message of a higher class waits for no more than one segment.
 const SEGMENT_BYTES: [usize; Class::COUNT] = [256 << 10, 256 << 10, 64 << 10];
 /// A peer that is this far behind loses further messages.
-const QUEUED_BYTES_MAX: usize = 64 << 20;
+const QUEUED_BYTES_MAX: [usize; Class::COUNT] = [64 << 20, 64 << 20, MESSAGE_BYTES_MAX];
 /// The driver has room for this much of each class.
 const IN_FLIGHT_BYTES_MAX: usize = 16 << 20;
 const MESSAGE_BYTES_MAX: usize = 1 << 30;
@@ -57,7 +57,7 @@ impl Sender {
     pub fn push(&mut self, message: Vec<Bytes>, key: Option<u64>, now_us: Micros) -> usize {
         let total: usize = message.iter().map(Bytes::len).sum();
         let is_repeat = || key.is_some() && self.segments.iter().any(|segment| segment.key == key);
-        if self.bytes > QUEUED_BYTES_MAX || total > MESSAGE_BYTES_MAX || is_repeat() {
+        if self.bytes > QUEUED_BYTES_MAX[self.class as usize] || total > MESSAGE_BYTES_MAX || is_repeat() {
             return 0;
         }
         let (size, mut rest) = (SEGMENT_BYTES[self.class as usize], VecDeque::from(message));
@@ -156,7 +156,7 @@ pub struct Receiver {
 impl Receiver {
     /// Gives a message once it is whole.
     pub fn on_segment(&mut self, place: Place, bytes: Bytes) -> Option<Bytes> {
-        if place.base > self.next {
+        if self.is_reset_by(place) {
             *self = Self { next: place.base, ..Self::default() };
         }
         let (number, total) = (place.base.saturating_add(place.after_base.into()), place.total as usize);
@@ -178,6 +178,11 @@ impl Receiver {
         self.partial.try_reserve_exact(total.min(MESSAGE_BYTES_MAX).saturating_sub(self.partial.len())).ok()?;
         self.partial.extend_from_slice(&bytes);
         (self.partial.len() >= total).then(|| std::mem::take(&mut self.partial).into())
+    }
+
+    /// Whether the sender has given up on segments that never came.
+    pub fn is_reset_by(&self, place: Place) -> bool {
+        place.base > self.next
     }
 
     pub fn has_gap(&self) -> bool {

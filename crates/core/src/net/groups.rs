@@ -67,12 +67,16 @@ impl Groups {
         after.iter().chain(before).find(|&&(id, may_relay)| may_relay && is_in_reach(id)).map(|&(id, _)| id)
     }
 
-    pub fn largest(&self) -> usize {
-        self.groups.iter().map(|group| group.members.len()).max().unwrap_or(0).max(self.groups.len())
+    pub fn roots(&self) -> impl Iterator<Item = NodeId> {
+        self.groups.iter().filter_map(|group| self.relay(group.members.first()?.0, Duty::Root, |_| true))
     }
 
-    pub fn neighbours(&self, member: NodeId) -> impl Iterator<Item = NodeId> {
-        self.group_of.get(&member).into_iter().flat_map(|&group| &self.groups[group].members).map(|&(id, _)| id)
+    pub fn len(&self) -> usize {
+        self.groups.len()
+    }
+
+    pub fn largest(&self) -> usize {
+        self.groups.iter().map(|group| group.members.len()).max().unwrap_or(0).max(self.groups.len())
     }
 }
 
@@ -89,7 +93,7 @@ mod tests {
     #[test]
     fn each_site_is_a_group_whose_duties_fall_to_different_members() {
         let groups = five_sites(|_| true);
-        assert!(groups.neighbours(NodeId(1)).eq((1..150).step_by(5).map(NodeId)));
+        assert_eq!((groups.len(), groups.largest()), (5, 30));
         let duties = [Duty::Root, Duty::Out(0), Duty::Out(1), Duty::In(0), Duty::In(1)];
         let relays = duties.map(|duty| groups.relay(NodeId(1), duty, |_| true).unwrap());
         assert_eq!((relays[0], BTreeSet::from(relays).len()), (NodeId(11), 5));

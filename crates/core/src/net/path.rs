@@ -10,8 +10,8 @@ use crate::{Micros, NodeId};
 /// The third node, if there is one.
 pub type Via = Option<NodeId>;
 
-/// On top of the round trip. An acknowledgement may wait for a tick.
-const STALL: Timeout = Timeout::one_way(140_000);
+/// On top of the round trip. An acknowledgement may wait for two ticks.
+const STALL: Timeout = Timeout::one_way(160_000);
 /// Until it is measured. It allows for the dial.
 const ROUND_TRIP_US: Micros = 150_000;
 /// A path that stalled is remembered, and a detour is kept, for this long.
@@ -40,7 +40,9 @@ struct Stall {
 pub enum Step {
     Wait,
     /// Probe this path, and ping others.
-    Search,
+    Search {
+        is_repeat: bool,
+    },
     PingStraight,
     /// It has changed, so what was on its way must go again.
     Changed,
@@ -73,9 +75,11 @@ impl Path {
         if self.stall.take().is_some() {
             self.recovered_us = Some(now_us);
         }
-        if let Some(sample_us) = sample_us {
-            self.round_trip_us = Some(super::least_of_late(self.round_trip_us, sample_us));
-        }
+        sample_us.into_iter().for_each(|sample_us| self.on_round_trip(sample_us));
+    }
+
+    pub fn on_round_trip(&mut self, sample_us: Micros) {
+        self.round_trip_us = Some(super::least_of_late(self.round_trip_us, sample_us));
     }
 
     /// The peer's silence was no fault of the link.
@@ -113,12 +117,12 @@ impl Path {
                 Step::Wait
             }
             Some(stall) => match stall.pings.try_again(now_us, patience_us) {
-                true => Step::Search,
+                true => Step::Search { is_repeat: true },
                 false => Step::Wait,
             },
             None if self.owed_us.is_some_and(|owed_us| now_us > owed_us + patience_us) => {
                 self.stall = Some(Stall { pings: Retry::after(now_us), found: None, has_waited: false });
-                Step::Search
+                Step::Search { is_repeat: false }
             }
             None if self.via.is_some() && self.recovered_us.is_none_or(|then_us| now_us > then_us + MEMORY_US) => {
                 self.recovered_us = Some(now_us);

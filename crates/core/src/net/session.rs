@@ -6,6 +6,9 @@ use super::path::{Path, Via};
 use crate::{Class, Micros};
 use bytes::Bytes;
 
+/// Where waves flow both ways, the next comes sooner than this.
+const ACK_DELAY_US: Micros = 40_000;
+
 pub struct Session {
     pub senders: [Sender; Class::COUNT],
     receivers: [Receiver; Class::COUNT],
@@ -18,11 +21,13 @@ pub struct Session {
     pub heard_us: Option<Micros>,
 }
 
-/// An acknowledgement. It rides with the next segment, or else goes alone at the next tick.
+/// An acknowledgement. It rides with the next segment, or else goes alone at a tick.
 #[derive(Clone, Copy)]
 struct Owed {
     /// It goes back the way that the segment came, which is known to work.
     via: Via,
+    /// When the first and the last segment came that it is for.
+    since_us: Micros,
     came_us: Micros,
     is_urgent: bool,
 }
@@ -58,10 +63,12 @@ impl Session {
 
     pub fn on_segment(&mut self, place: Place, bytes: Bytes, via: Via, now_us: Micros) -> Option<Bytes> {
         let receiver = &mut self.receivers[place.class as usize];
+        let is_doubted = place.total == 0 || receiver.is_reset_by(place);
         let message = receiver.on_segment(place, bytes);
         // The sender waits for credit, or doubts its path.
-        let is_urgent = place.class == Class::Bulk || place.offset > 0 || place.total == 0 || receiver.has_gap();
-        self.owed = Some(Owed { via, came_us: now_us, is_urgent: is_urgent || self.owes_urgent_ack() });
+        let is_urgent = place.class == Class::Bulk || place.offset > 0 || is_doubted || receiver.has_gap();
+        let since_us = self.owed.map_or(now_us, |owed| owed.since_us);
+        self.owed = Some(Owed { via, since_us, came_us: now_us, is_urgent: is_urgent || self.owes_urgent_ack() });
         // The peer has found this way, and it works in both directions.
         if via.is_some() {
             self.path.on_answer(via, now_us, false);
@@ -93,7 +100,7 @@ impl Session {
     }
 
     pub fn lone_ack(&mut self, now_us: Micros) -> Option<(Via, Ack)> {
-        let via = self.owed?.via;
+        let via = self.owed.filter(|owed| owed.is_urgent || now_us > owed.since_us + ACK_DELAY_US)?.via;
         Some((via, self.ack_for(via, now_us)?))
     }
 

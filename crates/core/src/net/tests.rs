@@ -131,7 +131,7 @@ fn two_nodes_that_each_reach_the_leader_by_a_detour_reach_each_other() {
     }
     network.run_ms(600);
     network.send(Class::Live, "frame", None);
-    network.run_ms(600);
+    network.run_ms(1_000);
     assert_eq!(network.texts(), [&b"beat"[..], b"frame"]);
 }
 

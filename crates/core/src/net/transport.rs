@@ -131,10 +131,22 @@ impl Transport {
         }
     }
 
+    /// Measures the round trip to a peer that this node has nothing to say to yet.
+    pub fn ping(&mut self, peer: NodeId, now_us: Micros) {
+        self.signal(peer, self.via(peer), Kind::Ping(now_us));
+    }
+
+    /// Gives up on what is queued for a peer that the leader has declared down.
+    pub fn on_down(&mut self, peer: NodeId) {
+        self.sessions.get_mut(&peer).filter(|session| session.path.is_stalled()).into_iter().for_each(Session::reset);
+    }
+
     fn on_pong(&mut self, from: NodeId, via: Via, sent_us: Micros, now_us: Micros) {
         let Some(session) = self.sessions.get_mut(&from) else { return };
         let is_prompt = now_us.saturating_sub(sent_us) < self.slack.allow(session.path.patience());
-        if session.path.on_answer(via, now_us, is_prompt) {
+        if via == session.path.via {
+            session.path.on_round_trip(now_us.saturating_sub(sent_us));
+        } else if session.path.on_answer(via, now_us, is_prompt) {
             session.rewind();
             self.ready.insert(from);
         }
@@ -163,9 +175,9 @@ impl Transport {
             session.path.excuse(overslept_us);
             match session.path.tick(now_us, patience_us) {
                 Step::Wait => {}
-                Step::Search => {
+                Step::Search { is_repeat } => {
                     packets.push((peer, via, kind(None, Some(session.senders[Class::Control as usize].probe()))));
-                    searching.push((peer, via));
+                    searching.extend(session.oldest_us().map(|_| (peer, via, is_repeat)));
                 }
                 Step::PingStraight => packets.push((peer, None, Kind::Ping(now_us))),
                 Step::Changed => {
@@ -182,15 +194,18 @@ impl Transport {
             }
         }
         packets.into_iter().for_each(|(to, via, kind)| self.signal(to, via, kind));
-        searching.into_iter().for_each(|(peer, stalled)| self.search(peer, stalled, now_us, rng));
+        searching.into_iter().for_each(|(peer, stalled, is_repeat)| self.search(peer, stalled, is_repeat, now_us, rng));
         self.may_send_bulk = true;
         changes
     }
 
-    fn search(&mut self, peer: NodeId, stalled: Via, now_us: Micros, rng: &mut impl Rng) {
+    fn search(&mut self, peer: NodeId, stalled: Via, is_repeat: bool, now_us: Micros, rng: &mut impl Rng) {
         let may_carry = |&node: &NodeId| node != self.me && node != peer && !self.is_stalled(node);
-        let drawn = self.members.choose_multiple(rng, 4 * THIRDS).copied().filter(may_carry).take(THIRDS);
-        let thirds = drawn.chain(self.leader.filter(may_carry)).map(Some);
+        // When a hub of a large cluster is late, all its peers search at once.
+        let count = if is_repeat || self.members.len() <= super::LINKS_MAX { THIRDS } else { 1 };
+        let drawn = self.members.choose_multiple(rng, 4 * THIRDS).copied().filter(may_carry).take(count);
+        // The leader is the last resort, since it would otherwise carry every search for a node that has died.
+        let thirds = drawn.chain(self.leader.filter(|leader| is_repeat && may_carry(leader))).map(Some);
         for via in BTreeSet::from_iter(thirds.chain([None])).into_iter().filter(|&via| via != stalled) {
             self.signal(peer, via, Kind::Ping(now_us));
         }
@@ -268,6 +283,10 @@ impl Transport {
 
     fn via(&self, peer: NodeId) -> Via {
         self.sessions.get(&peer)?.path.via
+    }
+
+    pub fn round_trip_us(&self, peer: NodeId) -> Option<Micros> {
+        self.sessions.get(&peer)?.path.round_trip_us
     }
 
     pub fn is_stalled(&self, peer: NodeId) -> bool {

@@ -84,7 +84,7 @@ impl Node {
         let verdict = match (&mut self.founding, &mut self.leader, leader) {
             (None, None, None) => Ok(()),
             _ if fits.is_err() => fits,
-            (Some(founding), ..) => founding.on_hello(&self.cx, hello),
+            (Some(founding), ..) => founding.on_hello(&mut self.cx, hello),
             (_, Some(leader), _) => leader.on_hello(&mut self.cx, hello),
             (.., Some(leader)) => {
                 let roster = self.store.roster().zip(self.follower.outlook.as_ref());

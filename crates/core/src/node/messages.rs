@@ -230,6 +230,17 @@ impl Node {
                 }
                 self.store.accept(piece, attempt);
             }
+            Order::Spread(spread) => {
+                for (to, message) in spread.unfold(self.follower.outlook.as_ref()) {
+                    match to == self.cx.me {
+                        true => self.on_message(from, message),
+                        false => {
+                            let (class, bytes) = (message.class(), crate::encode(&message).into());
+                            self.cx.post.relay(from, to, class, bytes, self.cx.now.mono_us);
+                        }
+                    }
+                }
+            }
             Order::Refill { pieces, scraps, attempt } => self.store.accept_refill(cx, pieces, scraps, (term, attempt)),
             Order::Seed(seed) => {
                 if let Some(outlook) = self.follower.current().filter(|it| it.program.generation() == seed.generation) {

@@ -210,7 +210,7 @@ impl Node {
         }
         self.vote(Succession::tick);
         if self.succession.is_beat_late(&self.cx) {
-            self.follower.report_now(&self.cx);
+            self.follower.on_beat_missed(&self.cx);
         }
         self.store.trim(&mut self.cx, self.follower.marks.history);
         self.gateway.tick(&mut self.cx);
@@ -330,6 +330,9 @@ impl Node {
         }
         let roster = self.store.roster().filter(|_| new.view.has_relays);
         self.cx.post.groups = roster.map(|roster| new.groups(roster)).unwrap_or_default();
+        for &node in old.iter().flat_map(|old| &old.view.up).filter(|&&node| !new.view.is_up(node)) {
+            self.cx.post.net.on_down(node);
+        }
         self.store.follow(&new.view.lineage);
         self.cells.on_outlook(&mut self.cx, old, &new);
         self.heads.on_outlook(&self.cx, old, &new);

@@ -25,9 +25,9 @@ const COPIES_MIN: usize = 3;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Route {
     Direct,
-    Via(NodeId),
-    /// From the leader, through the root of the receiver's group.
+    /// From the leader, through the root of the receiver's group, and back the same way.
     Tree,
+    Root,
     /// One of many from this node, through a relay of the receiver. Twins take different lanes.
     FanOut(usize),
     /// One of many for the receiver, through a relay of this node.
@@ -48,9 +48,11 @@ pub struct Post {
     pub groups: Groups,
     /// While this node leads: the root through which it reaches each member.
     pub tree: FxHashMap<NodeId, NodeId>,
+    /// The relay that brought the latest beat.
+    pub root: Option<NodeId>,
     relay: Relay,
-    /// The longest that this node holds what it relays.
-    pub hold_us: Micros,
+    /// The least time between two waves. A relay holds a message for a quarter of it at most.
+    pub wave_gap_us: Micros,
 }
 
 impl Post {
@@ -65,8 +67,9 @@ impl Post {
             local: VecDeque::new(),
             groups: Groups::default(),
             tree: FxHashMap::default(),
+            root: None,
             relay: Relay::default(),
-            hold_us: 0,
+            wave_gap_us: 0,
         }
     }
 
@@ -128,7 +131,7 @@ impl Post {
         match route {
             _ if to == self.me => None,
             Route::Direct => None,
-            Route::Via(relay) => Some(relay),
+            Route::Root => self.root,
             Route::Tree => self.tree.get(&to).copied(),
             Route::FanOut(lane) => self.groups.relay(to, Duty::Out(lane), is_in_reach),
             Route::FanIn(lane) => self.groups.relay(self.me, Duty::In(lane), is_in_reach),
@@ -143,7 +146,7 @@ impl Post {
     pub fn relay(&mut self, from: NodeId, to: NodeId, class: Class, message: Bytes, now_us: Micros) {
         match class {
             Class::Bulk => self.bundle(to, class).relayed.push((from, message)),
-            _ => self.relay.hold(to, (class, from, message), now_us + self.hold_us),
+            _ => self.relay.hold(to, (class, from, message), now_us + self.wave_gap_us / 4),
         }
     }
 

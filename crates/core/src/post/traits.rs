@@ -10,12 +10,12 @@ impl Message {
     pub fn class(&self) -> Class {
         match self {
             Self::FromLeader(_, Order::Program(_) | Order::Refill { .. } | Order::Seed(_))
-            | Self::ToLeader(_, Appeal::State { .. } | Appeal::StatePart(_))
+            | Self::ToLeader(_, Appeal::State { .. })
             | Self::ToHead(_, ToHead::State { .. })
             | Self::Vault(VaultMessage::Keep { is_bulk: true, .. } | VaultMessage::Fetched { .. })
             | Self::Fetched { .. }
             | Self::Flow(_, Flow::Frames { more: true, .. }) => Class::Bulk,
-            Self::FromLeader(_, Order::Store { .. } | Order::Answers { .. })
+            Self::FromLeader(_, Order::Store { .. } | Order::Spread(_) | Order::Answers { .. })
             | Self::ToLeader(_, Appeal::Ask { .. })
             | Self::ToHead(..)
             | Self::FromHead { .. }
@@ -30,7 +30,7 @@ impl Message {
         match self {
             Self::FromLeader(_, Order::Store { piece, .. }) => visit(&mut piece.bytes),
             Self::ToLeader(_, Appeal::Ask { question: Question::Writes { entries, .. }, .. }) => visit(entries),
-            Self::ToLeader(_, Appeal::StatePart(part)) => visit(&mut part.bytes),
+            Self::FromLeader(_, Order::Spread(spread)) => visit(&mut spread.whole.bytes),
             Self::Flow(_, Flow::Frames { frames, .. }) => frames.iter_mut().for_each(|frame| visit(&mut frame.bytes)),
             Self::ToHead(_, ToHead::Ask { entries, .. }) => visit(entries),
             Self::Vault(VaultMessage::Keep { scrap, .. }) => visit(&mut scrap.bytes),

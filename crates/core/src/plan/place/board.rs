@@ -18,6 +18,12 @@ const TWIN_TRAFFIC: u64 = 4;
 const LEADER_TRAFFIC: u64 = 4;
 /// With shards, nodes this close count as equally near. Else every hub would go to the leader's machine.
 const NEAR_US: u64 = 10_000;
+/// This part of the nodes is near the leader, and those a good deal further are far. Each cell has a near runner, so the
+/// first copy of a frame crosses no long link.
+const NEAR_PART: usize = 3;
+const FAR_US: u64 = 5_000;
+/// A node with more work than this in each wave sets the pace of the waves, which costs more than a long link does.
+const NEAR_LOAD_NS_MAX: u64 = 2_000_000;
 /// Keeps sums of measured costs in range.
 const COST_NS_MAX: u64 = 1 << 40;
 
@@ -40,6 +46,7 @@ struct Slot {
     id: NodeId,
     zone: usize,
     round_trip_us: u64,
+    is_far: bool,
     draining: bool,
     /// The lane that this node should serve.
     lane: Option<usize>,
@@ -92,8 +99,8 @@ impl<'a> Board<'a> {
 
         let leader = hosts.iter().position(|host| host.is_leader);
         let mut board = Self { shapes, rows, hosts: slots, open_zones, leader, reactors_max };
-        if let Some(leader) = leader {
-            board.hosts[leader].load = leader_ns;
+        for (slot, _) in board.hosts.iter_mut().zip(&hosts).filter(|(_, host)| host.is_leader || host.is_root) {
+            slot.load = leader_ns;
         }
         for cell in 0..shapes.len() {
             for lane in 0..lanes {
@@ -122,7 +129,7 @@ impl<'a> Board<'a> {
         idle.sort_by_key(|slot| slot.round_trip_us);
         let vacancies = (0..lanes).flat_map(|lane| std::iter::repeat_n(lane, quota.saturating_sub(members[lane])));
         for (slot, lane) in idle.into_iter().zip(vacancies) {
-            slot.lane = Some(lane);
+            slot.lane = Some(if slot.is_far { lane.max(1) } else { lane });
         }
     }
 
@@ -177,6 +184,30 @@ impl<'a> Board<'a> {
         (self.open_zones > 1 && row.at_rest()).then_some(lane)
     }
 
+    /// Whether another of the cell's lanes is near the leader.
+    pub fn is_near_without(&self, cell: usize, lane: usize) -> bool {
+        self.rows[cell].seated().any(|(other, runner)| other != lane && self.is_near(runner.host))
+    }
+
+    pub fn is_near(&self, host: usize) -> bool {
+        !self.hosts[host].is_far
+    }
+
+    /// Whether so much more work on the host is a fair price for being near.
+    pub fn can_stay_near(&self, host: usize, more_ns: u64) -> bool {
+        self.is_near(host) && self.load(host) + more_ns <= NEAR_LOAD_NS_MAX
+    }
+
+    /// The lane to move, for a cell at rest that has only far runners.
+    pub fn far_lane(&self, cell: usize) -> Option<usize> {
+        let (row, is_far) = (&self.rows[cell], !self.is_near_without(cell, usize::MAX) && !self.is_intake(cell));
+        row.seated().map(|(lane, _)| lane).next().filter(|_| is_far && row.at_rest())
+    }
+
+    pub fn has_far_hosts(&self) -> bool {
+        (0..self.hosts.len()).any(|host| !self.is_near(host))
+    }
+
     /// How many of the cell's other lanes are in the host's zone.
     pub fn clashes(&self, cell: usize, lane: usize, host: usize) -> usize {
         let others = self.rows[cell].seated().filter(|&(other, _)| other != lane);
@@ -198,7 +229,7 @@ impl<'a> Board<'a> {
                 feeds[runner.host] = true;
             }
         }
-        let lagging_zone = self.lagging_zone(row.weight);
+        let (lagging_zone, needs_near) = (self.lagging_zone(row.weight), !self.is_near_without(cell, lane));
         let traffic = self.shapes[cell].is_intake.then(|| self.traffic_by_zone(cell));
         let free = (0..self.hosts.len()).filter(|&host| !self.hosts[host].draining && suits(host) && !row.uses(host));
         free.min_by_key(|&host| {
@@ -207,7 +238,8 @@ impl<'a> Board<'a> {
             let other_lane = if slot.lane == Some(lane) { 0 } else { row.weight / 4 };
             let extra_hop = if feeds[host] { 0 } else { row.weight / 16 };
             let other_zone = if lagging_zone == Some(slot.zone) { 0 } else { row.weight / 2 };
-            let load = slot.load + other_lane + extra_hop + other_zone;
+            let detour = if needs_near && !self.can_stay_near(host, row.weight) { NEAR_LOAD_NS_MAX } else { 0 };
+            let load = slot.load + other_lane + extra_hop + other_zone + detour;
             let traffic = traffic.as_ref().map(|zones| zones[slot.zone]);
             (self.clashes(cell, lane, host), self.would_crowd(cell, host), traffic, load, slot.round_trip_us)
         })
@@ -296,7 +328,8 @@ impl<'a> Board<'a> {
         let worst = self.rows[cell].seated().max_by_key(|&(lane, runner)| {
             let slot = &self.hosts[runner.host];
             let clashes_after = self.clashes(cell, lane, taker);
-            (slot.draining, Reverse(clashes_after), self.clashes(cell, lane, runner.host), slot.load)
+            let stays_near = self.is_near(taker) || self.is_near_without(cell, lane) || !self.is_near(runner.host);
+            (slot.draining, Reverse(clashes_after), stays_near, self.clashes(cell, lane, runner.host), slot.load)
         });
         worst.map(|(lane, _)| lane)
     }
@@ -330,10 +363,14 @@ fn slots(hosts: &[&Host]) -> (Vec<Slot>, usize) {
     let mut zones: Vec<&str> = hosts.iter().filter(|h| all_draining || !h.draining).map(|host| host.zone).collect();
     zones.sort_unstable();
     zones.dedup();
+    let mut round_trips: Vec<u64> = hosts.iter().filter(|host| !host.draining).map(|host| host.round_trip_us).collect();
+    round_trips.sort_unstable();
+    let near_us = round_trips.get(round_trips.len() / NEAR_PART).copied().unwrap_or(0);
     let slot = |host: &&Host| Slot {
         id: host.id,
         zone: zones.binary_search(&host.zone).unwrap_or(zones.len()),
         round_trip_us: host.round_trip_us,
+        is_far: host.round_trip_us > 3 * near_us / 2 + FAR_US,
         draining: host.draining && !all_draining,
         lane: None,
         load: 0,

@@ -40,6 +40,8 @@ pub struct Host<'a> {
     /// To the leader.
     pub round_trip_us: u64,
     pub is_leader: bool,
+    /// Whether it passes each wave on to its group, which is as much work as the leader's.
+    pub is_root: bool,
     pub draining: bool,
 }
 
@@ -76,7 +78,7 @@ pub fn place(
     if rebalance {
         let moves_max = MOVES_MIN + hosts.len() / NODES_PER_MOVE;
         for _ in board.moves()..moves_max {
-            if !separate_zones(&mut board) && !lighten(&mut board) {
+            if !separate_zones(&mut board) && !bring_near(&mut board) && !lighten(&mut board) {
                 break;
             }
         }
@@ -86,10 +88,12 @@ pub fn place(
 
 /// Fills every empty lane, the intakes and then the heaviest cells first.
 fn fill(board: &mut Board) {
-    let mut empty = board.empty_lanes();
+    let (mut empty, has_far_hosts) = (board.empty_lanes(), board.has_far_hosts());
     // Heads, and then their twins, choose their zones while those still have idle nodes.
     empty.sort_by_key(|&(cell, lane)| {
-        (if board.is_intake(cell) { lane } else { usize::MAX }, Reverse(board.weight(cell)))
+        // The first lane takes the near nodes, and leaves the others to the far ones.
+        let is_later = lane > 0 && has_far_hosts;
+        (if board.is_intake(cell) { lane } else { usize::MAX }, is_later, Reverse(board.weight(cell)))
     });
     for &(cell, lane) in &empty {
         board.seat(cell, lane);
@@ -108,6 +112,20 @@ fn separate_zones(board: &mut Board) -> bool {
     for cell in 0..board.cells() {
         if let Some(lane) = board.lane_in_shared_zone(cell)
             && let Some(taker) = board.best_host(cell, lane, |host| board.clashes(cell, lane, host) == 0)
+        {
+            board.start_move(cell, lane, taker);
+            return true;
+        }
+    }
+    false
+}
+
+/// Starts one move that gives a cell a runner near the leader, if there is one to make.
+fn bring_near(board: &mut Board) -> bool {
+    for cell in 0..board.cells() {
+        if let Some(lane) = board.far_lane(cell)
+            && let Some(taker) = board.best_host(cell, lane, |host| !board.would_crowd(cell, host))
+            && board.can_stay_near(taker, board.weight(cell))
         {
             board.start_move(cell, lane, taker);
             return true;
@@ -138,6 +156,7 @@ fn lighten(board: &mut Board) -> bool {
             board.load(host) <= taker_load_max
                 && board.clashes(cell, lane, host) <= clashes
                 && !board.would_crowd(cell, host)
+                && (board.is_near(host) || !board.can_stay_near(giver, 0) || board.is_near_without(cell, lane))
                 && board.would_relieve(cell, giver, host)
         };
         if let Some(taker) = board.best_host(cell, lane, suits) {

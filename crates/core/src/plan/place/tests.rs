@@ -13,7 +13,14 @@ struct Cluster {
 
 fn host(id: u64, zones: usize) -> Host<'static> {
     let zone = ZONES[id as usize % zones];
-    Host { id: NodeId(id), zone, round_trip_us: id * 7919 % 100_000, is_leader: id == 0, draining: false }
+    Host {
+        id: NodeId(id),
+        zone,
+        round_trip_us: id * 7919 % 100_000,
+        is_leader: id == 0,
+        is_root: false,
+        draining: false,
+    }
 }
 
 fn independent(costs_ns: impl IntoIterator<Item = u64>) -> Vec<CellShape> {
@@ -201,6 +208,7 @@ fn twins_do_not_pile_up_in_the_few_zones_without_a_head() {
         zone: &zones[node as usize % 38],
         round_trip_us: 0,
         is_leader: node == 0,
+        is_root: false,
         draining: false,
     };
     let intakes = vec![CellShape { is_intake: true, ..CellShape::default() }; 32];
