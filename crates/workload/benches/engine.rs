@@ -45,7 +45,10 @@ fn play(shape: Shape, load: f64, wave_ms: u64) {
         engine.begin(wave, time_ms);
         // As a cell takes them.
         for batch in writes.chunks(BATCH_LEN) {
-            engine.warm(batch.iter().map(|&(slot, key, _)| (slot, key.into(), at_ms)));
+            engine.warm(batch.iter().map(|&(slot, ..)| slot));
+            if is_dated {
+                engine.warm_readings(batch.iter().map(|&(slot, key, _)| (slot, key.into())));
+            }
             batch.iter().for_each(|&(slot, key, value)| engine.write_int(slot, key.into(), value.into(), at_ms));
         }
         engine.run(&running, &mut |id, value| _ = black_box((id, value)));

@@ -149,7 +149,7 @@ impl Cell {
         Record::of_parts(share.time, &mut self.parts)
     }
 
-    fn take_share(&mut self, share: &[u8]) {
+    fn take_share<'a>(&mut self, share: &'a [u8]) {
         for run in batch::runs(share) {
             let Some(slots) = self.routes.get(&run.route) else {
                 let (reactor, cause) = super::shares::read_quarantine(run.updates);
@@ -157,9 +157,10 @@ impl Cell {
                 continue;
             };
             let mut updates = batch::updates(run.updates);
-            let mut ahead = updates.clone();
-            let ahead = std::iter::from_fn(|| ahead.next_int());
-            self.engine.warm(ahead.map(|(place, key, _, at_ms)| (slots[place], key, at_ms)));
+            let ahead = |mut updates: batch::Updates<'a>| std::iter::from_fn(move || updates.next_int());
+            self.engine.warm(ahead(updates.clone()).map(|(place, ..)| slots[place]));
+            let dated = ahead(updates.clone()).map_while(|(place, key, _, at_ms)| at_ms.map(|_| (slots[place], key)));
+            self.engine.warm_readings(dated);
             while let Some((place, key, int, at_ms)) = updates.next_int() {
                 self.engine.write_int(slots[place], key, int, at_ms);
             }

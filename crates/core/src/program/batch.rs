@@ -7,7 +7,7 @@
 
 mod run;
 
-pub use run::{PackedUpdate, updates};
+pub use run::{PackedUpdate, Updates, updates};
 
 use super::Program;
 use super::codec::{Reader, put_bytes, put_varint};

@@ -45,7 +45,7 @@ pub struct Shift {
 
 impl History {
     /// Call it in every run, before any early return.
-    #[inline]
+    #[inline(always)]
     pub fn follow<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> Shift {
         if wave.has_old_rules() {
             *self = Self::default();
@@ -88,7 +88,7 @@ impl History {
     }
 
     /// The value as of the wave's time. It differs from the input's while a reading is dated ahead.
-    #[inline]
+    #[inline(always)]
     pub fn now<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> Result<T> {
         let is_ahead = |series: &Series| series.newest() > Some(stamp(None, wave.time_ms()));
         let is_ahead = self.past.as_ref().is_some_and(|past| past.readings.values().any(is_ahead));
@@ -104,7 +104,7 @@ impl History {
 }
 
 /// Notes the input's value if it has moved, and tells whether it has.
-#[inline]
+#[inline(always)]
 fn follow_waves<T: Data, P>(
     input: &InputView<T, OverTime>,
     wave: &Wave<P>,
@@ -123,6 +123,7 @@ fn follow_waves<T: Data, P>(
 }
 
 impl Past {
+    #[inline(never)]
     fn follow_waves<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> bool {
         let room = self.room(wave);
         follow_waves(input, wave, self.waves.is_blank(), |time_ms, value| self.waves.set(time_ms, value, 0, room))

@@ -87,7 +87,7 @@ impl Engine {
         let tallies_of = Lists::grouped(owned_reactors.len(), (0..roots.len()).flat_map(listed), 0);
         let inlet = |&class: &u32| {
             let tally = if labels.get(class as usize).is_empty() { u32::MAX } else { class };
-            Inlet { tally, is_owned: false, is_watched: false, is_logged: false }
+            Inlet { tally, is_owned: false, is_watched: false, is_logged: false, has_readings: false }
         };
         let mut inlets: Vec<_> = class_of.iter().map(inlet).collect();
         for &id in owned_sources {
@@ -223,6 +223,7 @@ impl Engine {
         dates.into_iter().for_each(|dates| *self.dates.of(slot) = dates);
         if let Some(memory) = memory {
             self.held.extend(memory.due_ms().map(|due_ms| (due_ms, slot as u32)));
+            self.inlets[slot].has_readings = memory.has_readings();
             self.remembered(slot as u32).memory = memory;
         }
         if !is_read {

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 /// Keys from this one up have their dates in their source.
 pub(super) const LOW_KEYS: usize = 8;
 /// Half a megabyte.
-const NOTES_MAX: usize = 1 << 17;
+const NOTES_MAX: usize = 1 << 16;
 
 /// The [stamp](crate::series::stamp) of each low key, or 0. A `last` source has one.
 /// In format 1 it is the `at_ms` of the newest reading.
@@ -18,8 +18,8 @@ pub(super) struct Dates(pub [u64; LOW_KEYS]);
 #[derive(Default)]
 pub(super) struct DateTable {
     table: Vec<Dates>,
-    /// Each is a slot × [`LOW_KEYS`] + a key.
-    notes: Vec<u32>,
+    /// Each is a slot, and a bit for each of its keys.
+    notes: Vec<(u32, u8)>,
     /// For each wave, where its notes end, and its stamp.
     waves: Vec<(usize, u64)>,
 }
@@ -36,10 +36,12 @@ impl DateTable {
         self.table.get(slot).map_or(0, |dates| dates.0[0])
     }
 
-    /// The key has an undated update in the open wave.
+    /// These keys have an undated update in the open wave.
     #[inline]
-    pub fn note(&mut self, slot: u32, key: usize) {
-        self.notes.push(slot * LOW_KEYS as u32 + key as u32);
+    pub fn note(&mut self, slot: u32, keys: u8) {
+        if keys != 0 {
+            self.notes.push((slot, keys));
+        }
     }
 
     pub fn end_wave(&mut self, stamp: u64) {
@@ -77,11 +79,15 @@ fn of(table: &mut Vec<Dates>, slot: usize) -> &mut Dates {
     &mut table[slot]
 }
 
-fn enter(table: &mut Vec<Dates>, notes: &[u32], waves: &[(usize, u64)]) {
+fn enter(table: &mut Vec<Dates>, notes: &[(u32, u8)], waves: &[(usize, u64)]) {
     let mut start = 0;
     for &(end, stamp) in waves {
-        for &note in &notes[std::mem::replace(&mut start, end)..end] {
-            of(table, note as usize / LOW_KEYS).0[note as usize % LOW_KEYS] = stamp;
+        for &(slot, keys) in &notes[std::mem::replace(&mut start, end)..end] {
+            let (Dates(dates), mut keys) = (of(table, slot as usize), keys);
+            while keys != 0 {
+                dates[keys.trailing_zeros() as usize] = stamp;
+                keys &= keys - 1;
+            }
         }
     }
 }

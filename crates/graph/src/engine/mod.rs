@@ -93,6 +93,8 @@ struct Inlet {
     is_watched: bool,
     /// Some reader wants each update.
     is_logged: bool,
+    /// So an undated update may not be the newest.
+    has_readings: bool,
 }
 
 struct Owned {
@@ -135,8 +137,8 @@ impl Engine {
     /// `running` holds the id of the reactor at work, and `u32::MAX` afterwards.
     pub fn run(&mut self, running: &AtomicU32, changed: &mut dyn FnMut(SignalId, &Value)) {
         let (wave, time) = (self.wave, self.time);
-        self.dates.end_wave(self.stamp);
         self.settle_sources(changed);
+        self.dates.end_wave(self.stamp);
         for due in time.due() {
             for &(_, reactor) in self.wakes.range((*due.start(), 0)..=(*due.end(), u32::MAX)) {
                 self.marked.insert(self.reactors[reactor as usize].wake_edge);
@@ -201,10 +203,17 @@ impl Engine {
         if let Some(first) = self.written.first(0) {
             self.written.drain_below(first, self.sources.len() as u32, |slot| self.touched.push(slot));
         }
+        // As in `warm`: in the loop below, each of these cache misses would wait for the last.
+        let touch = |&slot: &u32| {
+            let edge = self.readers.get(slot as usize).first().map_or(0, |&edge| self.edge_reactors[edge as usize]);
+            edge | self.board.signals[slot as usize].update_count
+        };
+        std::hint::black_box(self.touched[start..].iter().map(touch).fold(0, |any, bits| any | bits));
         for place in start..self.touched.len() {
             let slot = self.touched[place] as usize;
             self.marked.insert_all(self.readers.get(slot));
             self.board.signals[slot].update_count = std::mem::take(&mut self.sources[slot].update_count);
+            self.dates.note(slot as u32, std::mem::take(&mut self.sources[slot].undated_keys));
             let differs = match self.sources[slot].int() {
                 Some(int) => self.set_int(slot, int),
                 None => self.sources[slot].is_read() && self.set(slot, self.source_value(slot)),

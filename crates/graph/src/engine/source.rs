@@ -28,8 +28,8 @@ pub(super) struct Source {
     rest: Option<Box<Rest>>,
     /// In this wave.
     pub update_count: u32,
-    /// An undated update may not be the newest.
-    pub has_readings: bool,
+    /// A bit for each low key whose date is this wave's, and is not yet in the [`Dates`].
+    pub undated_keys: u8,
     /// `None` if nobody here reads the value.
     merge: Option<Merge>,
     is_int: bool,
@@ -165,15 +165,16 @@ impl Source {
         }
     }
 
-    /// Keeps the date of a high key. For a low key it gives the place in [`Dates`].
+    /// For an undated update with this stamp that is known to be the newest.
     #[inline]
-    pub fn set_date(&mut self, key: u64, date: u64) -> Option<usize> {
-        let key = self.date_key(key)?;
-        if key >= LOW_KEYS as u64 {
-            *self.high_date(key) = date;
-            return None;
+    pub fn set_date(&mut self, key: u64, stamp: u64) {
+        if self.merge != Some(Merge::SumByKey) {
+            self.undated_keys |= u8::from(self.merge == Some(Merge::Last));
+        } else if key < LOW_KEYS as u64 {
+            self.undated_keys |= 1 << key;
+        } else {
+            *self.high_date(key) = stamp;
         }
-        Some(key as usize)
     }
 
     /// Notes an update's date. False if it would replace one with a later date.
@@ -285,7 +286,6 @@ impl Source {
         let mut source = if is_read { Self::of_saved(setup, value, saved, keys)? } else { Self::default() };
         if is_read {
             source.is_written |= is_written;
-            source.has_readings = memory.as_ref().is_some_and(Memory::has_readings);
         }
         Ok(Restored { source, dates: dates.filter(|_| is_read).map(Dates), memory, last_old_wave_ms })
     }

@@ -79,24 +79,28 @@ impl Engine {
             return;
         }
         let source = &mut self.sources[slot as usize];
-        if inlet.is_logged || source.has_readings || self.stamp == 0 {
+        if inlet.is_logged || inlet.has_readings || self.stamp == 0 {
             self.write_plain(slot, Reading { value: Value::Int(int), key, at_ms: None });
         } else {
             source.merge_int(key, int);
-            source.set_date(key, self.stamp).into_iter().for_each(|key| self.dates.note(slot, key));
+            source.set_date(key, self.stamp);
         }
     }
 
-    /// Fetches what updates with these slots, keys and dates will touch. So short a loop keeps many cache misses going.
+    /// Fetches what writing to these sources will touch. So short a loop keeps many cache misses under way at once.
     #[inline]
-    pub fn warm(&self, writes: impl Iterator<Item = (Slot, u64, Option<u64>)>) {
-        let touch = |(Slot(slot), key, at_ms): (_, _, Option<u64>)| {
-            let (slot, is_watched) = (slot as usize, self.inlets[slot as usize].is_watched);
-            let source = if is_watched { self.sources[slot].update_count.into() } else { 0 };
-            let Some(remembered) = at_ms.and_then(|_| self.memories.get(slot)) else { return source };
-            source | remembered.memory.warm(key) | if is_watched { self.dates.warm(slot) } else { 0 }
+    pub fn warm(&self, slots: impl Iterator<Item = Slot>) {
+        let watched = slots.filter(|&Slot(slot)| self.inlets[slot as usize].is_watched);
+        std::hint::black_box(watched.fold(0, |any, Slot(slot)| any | self.sources[slot as usize].update_count));
+    }
+
+    /// Fetches what readings of these sources and keys will touch besides.
+    #[inline]
+    pub fn warm_readings(&self, meters: impl Iterator<Item = (Slot, u64)>) {
+        let touch = |(Slot(slot), key)| {
+            self.memories.get(slot as usize).map_or(0, |it| it.memory.warm(key) | self.dates.warm(slot as usize))
         };
-        std::hint::black_box(writes.map(touch).fold(0, |any, bits| any | bits));
+        std::hint::black_box(meters.map(touch).fold(0, |any, bits| any | bits));
     }
 
     #[inline(always)]
@@ -157,7 +161,8 @@ impl Engine {
             self.written.insert(slot);
             let source = &mut self.sources[slot as usize];
             source.update_count += u32::from(old.is_none());
-            if !std::mem::replace(&mut source.has_readings, true) {
+            if !std::mem::replace(&mut self.inlets[slot as usize].has_readings, true) {
+                self.dates.note(slot, std::mem::take(&mut source.undated_keys));
                 self.dates.enter_notes(self.stamp);
             }
             let dates = self.dates.of(slot as usize);
