@@ -61,5 +61,6 @@ meanwhile. The cluster gives it longer only if the settings say so, or if a clie
 I thought of letting a sink's node compute its own signals from the log meanwhile, as a replay does. But that would emit waves which no runner has
 released, and a quarantine relies on knowing that those are unseen. It was not built.
 
-With a slow replay in every seed, 3 of 500 still missed the 2 s before the last of these fixes. In two of them, every node that could have taken the
-cell was itself marked as slow after an election.
+## What still fails
+If nearly half of a large cluster restarts unnoticed on machines that replay slowly, a cell may try several of them in turn, at half a second each. With 12 of 26,
+10 of 160 seeds miss the 2 s. Their anchors verify those nodes, so they vote at once, and the placement does not know that they are new.

@@ -116,9 +116,11 @@ impl Seating {
                 }
             })
             .collect();
-        // An unwanted twin is better than none.
-        if is_paired && hosts.iter().filter(|host| !host.draining).count() < 2 {
-            hosts.iter_mut().for_each(|host| host.draining = false);
+        // An unwanted twin is better than none, and one that has long run is better than a new one.
+        for takes_new in [false, true] {
+            if is_paired && hosts.iter().filter(|host| !host.draining).count() < 2 {
+                hosts.iter_mut().for_each(|host| host.draining &= !takes_new && is_new(host.id));
+            }
         }
         let current: Vec<Vec<Seat>> = (0..)
             .zip(&self.seats)
