@@ -94,12 +94,12 @@ the dead member's place in one joint change.
 
 ## What the tests showed
 - On real processes under load, with one node dead, writes went on 76 ms and 625 ms after the restart, in the two cases of three and five nodes
-  (one run each, on a busy machine). The longer is the 600 ms for which a starting node listens, or the like for which a leader that has resigned holds back.
+  (one run each, on a busy machine; on two cores 47 to 614 ms in six runs). The longer is the 600 ms for which a starting node listens, or the like for which a leader that has resigned holds back.
 - The simulator finds each planted bug early: a folder verified whatever it holds, an anchor in memory that lags, an anchor on disk that is
   ignored, and a missing fence.
-- A missing fence was by far the hardest. The whole story must fit into the 600 ms for which the first candidate waits. Five versions of the drawn
+- A missing fence was by far the hardest. The whole story must fit into the 600 ms for which the first candidate waits. Several versions of the drawn
   faults never found it: a fault that an event sets off comes after that step's packets have left, the wrong node bid first, and the transport
-  went around single cuts. The last version finds it in 8 of the 31 seeds that draw it.
+  went around single cuts. The last version finds it in 6 of the 42 seeds in a thousand that draw it.
 - An operator still acts in about one drawn seed in six, since most have under 10 nodes and lose power often.
 
 ## Wrong guesses

@@ -54,11 +54,11 @@ fn the_large_scenarios_load() {
 }
 
 #[test]
-fn a_node_out_of_the_leaders_reach_does_not_join() {
+fn a_node_with_no_link_to_the_leader_joins_by_a_detour_and_stays() {
     let scenario = Scenario::load(&folder("cases").join("joiner-out-of-reach.toml")).unwrap();
     let sweep = simulation().scenario(scenario).check(0..3);
     assert_eq!(sweep.reached["node_evicted"].times, 3);
-    assert!(!sweep.reached.contains_key("node_joined"));
+    assert_eq!(sweep.reached["node_joined"].times, 3);
 }
 
 /// The last node is back at 6.6 s, and a sync takes up to 450 ms.

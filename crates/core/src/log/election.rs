@@ -270,9 +270,6 @@ impl Campaign {
 
     fn mandate(&self, cx: &Context, roster: &Roster) -> Mandate {
         let (promised, old_images) = (|id| self.tally.promised.get(&id).copied(), cx.settings.old_images_max);
-        if crate::planted!(cx, RestartedNodesTrusted) {
-            return roster.mandate(old_images, |id| promised(id).map(|said| Testimony { vouched: true, ..said }));
-        }
         match roster.mandate(old_images, promised) {
             Mandate::Voters => Mandate::Voters,
             _ if roster.version != self.probed_roster => Mandate::None,

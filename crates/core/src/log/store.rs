@@ -135,7 +135,8 @@ impl Store {
 
     pub fn testimony(&self, cx: &Context) -> Testimony {
         let (damaged, tie) = (self.state.damaged, self.state.anchors.tie.filter(|_| self.state.damaged));
-        Testimony { incarnation: cx.incarnation, damaged, tie, vouched: self.vouched }
+        let vouched = self.vouched || crate::planted!(cx, RestartedNodesTrusted);
+        Testimony { incarnation: cx.incarnation, damaged, tie, vouched }
     }
 
     pub fn vouch(&mut self, cx: &mut Context, incarnation: Incarnation) {

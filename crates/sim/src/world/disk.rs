@@ -32,7 +32,7 @@ pub(crate) struct Disk {
 }
 
 struct Backup {
-    /// The size of the roster at its time.
+    /// The size of the smallest roster since its time.
     members: usize,
     segments: Segments,
     anchors: Anchors,
@@ -160,10 +160,11 @@ impl Disk {
         if self.backups.len() == BACKUPS_MAX {
             self.backups.pop_front();
         }
+        self.backups.iter_mut().for_each(|copy| copy.members = copy.members.min(members.max(1)));
         self.backups.push_back(Backup { members, segments: self.segments.clone(), anchors: self.anchors.clone() });
     }
 
-    /// To a copy that fits, or else to the empty disk. `fits` is told the number of members at the copy's time, and
+    /// To a copy that fits, or else to the empty disk. `fits` is told the fewest members since the copy's time, and
     /// whether the anchors would miss that it is old. Returns that number of members.
     pub fn roll_back(&mut self, random: &mut Random, with_anchors: bool, fits: impl Fn(usize, bool) -> bool) -> usize {
         let escapes = |copy: &Backup| with_anchors || !self.anchors.are_past(&copy.anchors);
