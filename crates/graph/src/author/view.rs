@@ -109,14 +109,15 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         own.into_iter().chain(self.board.changes(self.signal).map(typed))
     }
 
-    /// What a running total has grown by in this wave, by date. It is empty unless some of that has a date.
+    /// What a running total has grown by in this wave, by date. It may be empty if the change of the value says it all.
     pub fn growth(&self) -> impl Iterator<Item = Amount<T>> + use<'a, T, R> {
         let (board, signal) = (self.board, self.signal);
         let own = move || board.logged(signal).filter(|change| change.origin.is_none());
         // A source's changes are kept only if some reader in the same engine asks for them.
         let is_total = !signal.role.is_source() || (signal.role == Role::Events && R::EACH_UPDATE);
-        let is_dated = board.has_dates && is_total && own().any(|change| change.at_ms.is_some());
-        own().take_while(move |_| is_dated).map(typed).flat_map(Change::amounts)
+        let is_dated = || board.has_dates && own().any(|change| change.at_ms.is_some());
+        let is_told = is_total && (!signal.role.is_source() || signal.previous().is_error() || is_dated());
+        own().take_while(move |_| is_told).map(typed).flat_map(Change::amounts)
     }
 
     /// Whether it has no value for lack of readings, as opposed to any other error.

@@ -54,12 +54,14 @@ impl<T: Data> Reactor for Count<T> {
 pub(super) struct Growing<N> {
     /// `None` if there are no such readers.
     amounts: Option<Vec<Amount<N>>>,
+    /// The total had no value before this wave, so the change of its value tells nothing.
+    pub follows_error: bool,
 }
 
 impl<N: Number> Growing<N> {
     #[inline]
     pub fn new(wave: &Wave) -> Self {
-        Self { amounts: wave.is_passing_on().then(Vec::new) }
+        Self { amounts: wave.is_passing_on().then(Vec::new), follows_error: false }
     }
 
     #[inline]
@@ -74,10 +76,11 @@ impl<N: Number> Growing<N> {
         }
     }
 
-    /// Without a date among them, the change of the value says it all.
+    /// Floats without a date are left to the change of the value, which is rounded once.
     #[inline]
     pub fn pass_on(self, wave: &mut Wave) {
-        if let Some(amounts) = self.amounts.filter(|amounts| amounts.iter().any(|amount| amount.at_ms.is_some())) {
+        let has_date = |amounts: &Vec<Amount<N>>| amounts.iter().any(|amount| amount.at_ms.is_some());
+        if let Some(amounts) = self.amounts.filter(|amounts| N::IS_EXACT || self.follows_error || has_date(amounts)) {
             amounts.into_iter().for_each(|amount| wave.pass_on(amount));
         }
     }

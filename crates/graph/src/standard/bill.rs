@@ -67,23 +67,32 @@ impl<N: Number> Reactor for Bill<N> {
         if !dated.is_empty() {
             combine(dated, |amount| ledger.get_or_insert_default().add(amount, &mut pricing));
         }
-        let price_now = pricing.prices.now(&price, wave);
-        if let Ok(price_now) = price_now
-            && *unpriced != N::Sum::default()
-        {
-            let undated = std::mem::take(unpriced);
-            pricing.owed.add_scaled(&undated, price_now);
-            pricing.growth.add_undated(|| undated.get().ok()?.times(price_now));
-            if price.open_from_ms(wave.time_ms()) < wave.time_ms() && !wave.has_old_rules() {
-                ledger.get_or_insert_default().note_undated(&undated, price_now, wave.time_ms());
+        if *unpriced != N::Sum::default() {
+            let can_change = price.open_from_ms(wave.time_ms()) < wave.time_ms() && !wave.has_old_rules();
+            let has_room = ledger.as_ref().is_none_or(|ledger| ledger.entries.len() < pricing.prices.room(wave));
+            match (pricing.prices.now(&price, wave), unpriced.get()) {
+                (Ok(price_now), _) => {
+                    let undated = std::mem::take(unpriced);
+                    pricing.owed.add_scaled(&undated, price_now);
+                    pricing.growth.add_undated(|| undated.get().ok()?.times(price_now));
+                    if can_change {
+                        ledger.get_or_insert_default().note_undated(&undated, price_now, wave.time_ms());
+                    }
+                }
+                // A late reading may yet give this time a price.
+                (Err(_), Ok(value)) if can_change && has_room => {
+                    *unpriced = N::Sum::default();
+                    ledger.get_or_insert_default().add(Amount::undated(value), &mut pricing);
+                }
+                _ => {}
             }
         }
         if let Some(ledger) = ledger {
             ledger.forget(price.open_from_ms(wave.time_ms()), prices.room(wave));
         }
+        growth.follows_error = price.previous().is_err();
         growth.pass_on(wave);
         price.check()?;
-        price_now?;
         meters.check()?;
         self.owed.get()
     }
@@ -133,6 +142,10 @@ impl<N: Number> Pricing<'_, '_, N> {
         }
     }
 
+    fn is_error_at(&mut self, at_ms: u64) -> bool {
+        matches!(self.prices.at(self.price, at_ms), Some(Err(_)))
+    }
+
     /// Charges the entry at this price in place of the one that it had.
     fn charge(&mut self, at_ms: u64, entry: &mut Entry<N>, price: Option<N>) {
         let old = std::mem::replace(&mut entry.price, price);
@@ -153,11 +166,11 @@ impl<N: Number> Pricing<'_, '_, N> {
 impl<N: Number> Ledger<N> {
     #[inline(never)]
     fn add(&mut self, Amount { at_ms, value, is_taken_back }: Amount<N>, pricing: &mut Pricing<N>) {
-        let at_ms = at_ms.unwrap_or(pricing.wave.time_ms());
+        let (is_dated, at_ms) = (at_ms.is_some(), at_ms.unwrap_or(pricing.wave.time_ms()));
         let Some(price) = pricing.price_at(at_ms) else {
             return pricing.wave.set_aside(&mut self.aside, 0, at_ms, value);
         };
-        let mut entry = Entry { value, price: None, is_taken_back, is_dated: true };
+        let mut entry = Entry { value, price: None, is_taken_back, is_dated };
         pricing.charge(at_ms, &mut entry, price.ok());
         self.hold_if_unpriced(at_ms, &entry);
         if entry.price.is_none() || at_ms >= pricing.price.open_from_ms(pricing.wave.time_ms()) {
@@ -189,17 +202,28 @@ impl<N: Number> Ledger<N> {
     #[inline(never)]
     fn reprice(&mut self, shift: Shift, pricing: &mut Pricing<N>) {
         let has_shifted = shift != Shift::default();
+        let now_ms = pricing.wave.time_ms();
+        // What came while the price was an error has the next good one, which this wave's may now be.
+        let ends_error =
+            shift.is_from_now && pricing.is_error_at(now_ms.saturating_sub(1)) && !pricing.is_error_at(now_ms);
+        let moved = if ends_error { 0 } else { now_ms };
+        if shift.is_from_now {
+            // The history has one price for a millisecond, and that is no longer the one of an earlier wave in it.
+            let is_final = |&(at_ms, _): &_, entry: &mut Entry<N>| {
+                !entry.is_dated && entry.price.is_some() && (at_ms == now_ms || pricing.is_error_at(at_ms))
+            };
+            self.entries.extract_if((moved, 0)..=(now_ms, u32::MAX), is_final).for_each(drop);
+        }
         if let Some((from_ms, to_ms)) = shift.dated.map(RangeInclusive::into_inner) {
             if from_ms < self.first_ms {
                 let price = pricing.price_at(from_ms).and_then(Result::ok).unwrap_or_default();
                 pricing.wave.set_aside(&mut self.aside, 0, from_ms, price);
             }
-            // What came while the price was an error has the next good one, which this may now be.
-            let follows_error = matches!(pricing.prices.at(pricing.price, from_ms.saturating_sub(1)), Some(Err(_)));
+            let follows_error = pricing.is_error_at(from_ms.saturating_sub(1));
             self.price_anew(if follows_error { 0 } else { from_ms }..=to_ms, |_| true, pricing);
         }
         if shift.is_from_now {
-            self.price_anew(pricing.wave.time_ms()..=u64::MAX, |entry| entry.is_dated, pricing);
+            self.price_anew(moved..=u64::MAX, |entry| entry.is_dated, pricing);
         }
         if let Some(held_ms) = self.held_ms.take_if(|_| has_shifted || pricing.price.check().is_ok()) {
             self.price_anew(held_ms..=u64::MAX, |entry| entry.price.is_none(), pricing);

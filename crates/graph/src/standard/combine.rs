@@ -42,7 +42,9 @@ impl<N: Number> Reactor for Sum<N> {
 fn pass_on_growth<N: Number>(inputs: &View<Levels<N>>, wave: &mut Wave) {
     let mut growth = Growing::new(wave);
     for input in inputs.changed() {
+        growth.follows_error |= input.previous().is_err();
         if input.growth().inspect(|&amount| growth.add(amount)).count() == 0
+            && !N::IS_EXACT
             && let (Ok(before), Ok(now)) = (input.previous(), input.value())
         {
             growth.add(Amount::undated(before).undone());

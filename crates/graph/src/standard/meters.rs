@@ -84,7 +84,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
                 if visit.is_replayed {
                     (meter.head, visit.new) = meter.replay(params);
                 }
-                let (final_ms, has_dates) = (meter.forget(visit.final_ms, params), visit.has_dates);
+                let (final_ms, has_dates) = (meter.forget(visit.final_ms, now_ms, params), visit.has_dates);
                 // Readers tell meters apart by key alone.
                 let key = key ^ name_hash(input.name());
                 visit.each_difference(|at_ms, old, new| {
@@ -146,10 +146,11 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
     }
 
     /// Gives the time before which no increment can change any more.
-    fn forget(&mut self, final_ms: u64, params: &R::Params) -> u64 {
+    fn forget(&mut self, final_ms: u64, now_ms: u64, params: &R::Params) -> u64 {
         let loose_max = LOOSE_MAX[usize::from(self.has_identities)];
-        while let Some(sample) = self.samples.pop_front_if(|it| time_of(it.stamp) < final_ms || self.loose > loose_max)
-        {
+        // An undated update can still come before a reading that is dated ahead.
+        let is_final = |at_ms, loose| at_ms <= now_ms && (at_ms < final_ms || loose > loose_max);
+        while let Some(sample) = self.samples.pop_front_if(|it| is_final(time_of(it.stamp), self.loose)) {
             self.base.step(params, time_of(sample.stamp), sample.value, &mut |_, _| {});
             self.base_stamp = sample.stamp;
             self.loose -= usize::from(!sample.has_identity);

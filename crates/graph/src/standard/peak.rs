@@ -43,17 +43,24 @@ impl<N: Number> Reactor for Peak<N> {
         if wave.inputs_are_new() {
             self.ranks = None;
         }
+        let mut finals = BTreeMap::new();
         for input in inputs.changed() {
             for change in input.changes() {
                 match change {
-                    Change { at_ms: Some(at_ms), final_ms, .. } if final_ms < u64::MAX => {
-                        self.revise(name_hash(input.name()), at_ms, change, is_expired);
+                    Change { at_ms, final_ms, .. } if final_ms < u64::MAX => {
+                        let series = (name_hash(input.name()), change.key);
+                        finals.insert(series, final_ms);
+                        self.revise(series, at_ms.unwrap_or(now_ms), change);
                     }
                     Change { at_ms, new, .. } => {
                         new.into_iter().for_each(|new| self.settle(at_ms.unwrap_or(now_ms), new))
                     }
                 }
             }
+        }
+        // Only now, as a later change of this wave may have taken back what an earlier one calls final.
+        for (series, final_ms) in finals {
+            self.close(series, |at_ms| at_ms < final_ms || is_expired(at_ms));
         }
         while self.candidates.pop_front_if(|&mut (at_ms, _)| is_expired(at_ms)).is_some() {}
         if params.ms.is_none() {
@@ -89,9 +96,9 @@ impl<N: Number> Peak<N> {
         }
     }
 
-    fn revise(&mut self, input: u64, at_ms: u64, change: Change<N>, is_expired: impl Fn(u64) -> bool) {
+    fn revise(&mut self, series: (u64, u64), at_ms: u64, change: Change<N>) {
         let ranks = Self::ranks(&mut self.ranks, &self.open);
-        let readings = self.open.entry((input, change.key)).or_default();
+        let readings = self.open.entry(series).or_default();
         let start = readings.partition_point(|&(time_ms, _)| time_ms < at_ms);
         let is_old = |&(_, value): &(u64, N)| change.old.is_some_and(|old| old.compare(value).is_eq());
         if let Some(place) = readings.range(start..).take_while(|it| it.0 == at_ms).position(is_old) {
@@ -101,7 +108,12 @@ impl<N: Number> Peak<N> {
             readings.insert(start, (at_ms, new));
             *ranks.entry((Ranked(new), at_ms)).or_default() += 1;
         }
-        let closed = readings.partition_point(|&(at_ms, _)| at_ms < change.final_ms || is_expired(at_ms));
+    }
+
+    fn close(&mut self, series: (u64, u64), is_final: impl Fn(u64) -> bool) {
+        let ranks = Self::ranks(&mut self.ranks, &self.open);
+        let readings = self.open.entry(series).or_default();
+        let closed = readings.partition_point(|&(at_ms, _)| is_final(at_ms));
         let closed: Vec<_> = readings.drain(..closed).inspect(|&closed| unrank(ranks, closed)).collect();
         closed.into_iter().for_each(|(at_ms, value)| self.settle(at_ms, value));
     }

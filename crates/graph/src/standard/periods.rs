@@ -86,7 +86,8 @@ impl<N: Number> Growth<N> {
         let before = total.previous().ok().or(self.last_good);
         self.last_good = total.value().ok().or(before);
         let (mut dated, mut undated, mut has_told) = (BTreeMap::new(), N::Sum::default(), false);
-        for amount in total.growth() {
+        let awaits_a_value = N::IS_EXACT && before.is_some() && total.value().is_err();
+        for amount in total.growth().filter(|amount| amount.at_ms.is_some() || !awaits_a_value) {
             amount.add_to(amount.at_ms.map_or(&mut undated, |at_ms| dated.entry(at_ms).or_default()));
             amount.add_to(&mut self.told);
             has_told = true;
