@@ -7,6 +7,7 @@ from functools import partial
 
 from . import ending, imports, sinks, visitors, workload, writers
 from .backup import Backup
+from .record import Dated
 from .session import PATIENCE_S, Session
 from .sinks import Wish
 
@@ -42,7 +43,9 @@ def drive(session: Session, faults: Callable[[], None], expected_s: float) -> No
         start("drowsy", sinks.lasting, partial(sinks.python_apart, naps=True), Wish(("feeder/*",))),
         start("watch", sinks.lasting, sinks.watch, Wish(("own/*", "huge/*", "*/alarm"), every_wave=False)),
     ]
+    readings: list[Dated] = []
     clients = [
+        *(start(f"meters-{number}", writers.of_readings, readings) for number in range(2)),
         *(start(f"http-{number}", writers.over_http) for number in range(3)),
         *(start(f"reader-{number}", visitors.reader) for number in range(4)),
         start("python-writer", writers.with_python),
@@ -86,6 +89,7 @@ def drive(session: Session, faults: Callable[[], None], expected_s: float) -> No
     session.record.add("idle", began=idle_from, loaded_until=loaded_until)
     asked, last = time.time(), session.insist(f"/v1/read?signals={everything}")[1]
     visitors.record_read(session, asked, everything, None, last)
+    session.record.add("set-aside", **session.insist("/v1/set-aside?signals=metered/*")[1])
     session.last_wave = last["wave"]
     _join(lasting)
     session.record.expect("history", "replay", "equal to the cluster" in session.command("replay"), True)

@@ -4,7 +4,8 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from .record import Json, Update
+from .readings import PREFIX, Metering
+from .record import Dated, Json, Update
 
 
 @dataclass(frozen=True)
@@ -112,14 +113,19 @@ class Model:
         self.values: dict[str, Value] = {}
         self.sources: dict[str, Source] = {}
         self.reactors: dict[str, Reactor] = {}
+        self.metering = Metering()
 
-    def wave(self, time_ms: int, updates: Sequence[Update], graph: Json | None) -> dict[str, Value | None]:
+    def wave(self, time_ms: int, updates: Sequence[Update | Dated], graph: Json | None) -> dict[str, Value | None]:
         """What a frame of all signals holds, with None for those that were removed."""
         before = dict(self.values)
         altered = self._change_to(graph) if graph else set()
         news: defaultdict[str, Readings] = defaultdict(list)
-        for name, key, value in updates:
-            news[name].append((key, value))
+        for update in updates:
+            if len(update) == 5:
+                self.metering.take(update, time_ms)
+            else:
+                news[update[0]].append(update[1:])
+        self.values |= self.metering.values(time_ms)
         for name, readings in news.items():
             self.values[name] = self.sources[name].write(readings)
         for name, reactor in self.reactors.items():
@@ -134,6 +140,7 @@ class Model:
 
     def _change_to(self, graph: Json) -> set[str]:
         """Returns the reactors that were rewired, retuned or migrated, and those that read a migrated one."""
+        graph = {part: [spec for spec in specs if not spec["name"].startswith(PREFIX)] for part, specs in graph.items()}
         self.sources = {spec["name"]: self.sources.get(spec["name"]) or Source(spec) for spec in graph["sources"]}
         self.reactors = {spec["name"]: self.reactors.get(spec["name"]) or Reactor(spec) for spec in graph["reactors"]}
         values = {name: self.values.get(name, source.initial) for name, source in self.sources.items()}

@@ -10,6 +10,8 @@ from typing import Any
 Json = dict[str, Any]
 Update = tuple[str, int, int]
 """A source, a key and a value."""
+Dated = tuple[str, int, int, int, int]
+"""The same, with `at_ms` and a revision."""
 Record = defaultdict[str, list[Json]]
 """The events of each kind, oldest first."""
 

@@ -20,7 +20,7 @@ def violations(record: Record) -> Violations:
         yield "recovers", "no read was answered"
         return
     truth = Truth(record)
-    for check in (_receipts, _times, _streams, _reads, _explanations, _changes, _imports, _restores):
+    for check in (_receipts, _times, _streams, _reads, _explanations, _changes, _imports, _set_aside, _restores):
         yield from check(record, truth)
 
 
@@ -131,7 +131,7 @@ def _explanations(record: Record, truth: Truth) -> Violations:
         inputs = {reactor["name"]: reactor["inputs"] for reactor in workload.graph(version)["reactors"]}
         written = defaultdict(list)
         for writer, seq, updates in truth.batches[wave]:
-            for source, key, value in updates:
+            for source, key, value, *_ in updates:
                 written[source].append((writer, seq, key, value))
         for account in told["signals"]:
             name = account["name"]
@@ -163,6 +163,12 @@ def _imports(record: Record, truth: Truth) -> Violations:
             yield "import", f"{signal}: {counted} of {rows} rows were imported"
         if (counted := record["read"][-1]["values"].get(signal, rows)) != rows:
             yield "import", f"{signal}: the last read counts {counted} of {rows} rows"
+
+
+def _set_aside(record: Record, truth: Truth) -> Violations:
+    for told in record["set-aside"]:
+        counts: Values = {signal["name"]: signal["count"] for signal in told["signals"]}
+        yield from _compare("set-aside", "the counts of readings set aside", counts, dict(truth.set_aside))
 
 
 def _restores(record: Record, truth: Truth) -> Violations:

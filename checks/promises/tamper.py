@@ -68,6 +68,16 @@ def _ended_name_applied_again(record: Record) -> None:
     next(sent for sent in record["sent"] if "@until-" in sent["writer"])["updates"].clear()
 
 
+def _event_lost(record: Record) -> None:
+    batches = (sent["updates"] for sent in record["sent"] if sent["writer"].startswith("meters-"))
+    updates = next(updates for updates in batches if any(update[0] == "metered/events" for update in updates))
+    updates.extend(list(updates))
+
+
+def _reading_dropped_unseen(record: Record) -> None:
+    record["set-aside"][0]["signals"].clear()
+
+
 def _backup_too_old(record: Record) -> None:
     record["restored"][0]["backup_asked"] = record["read"][-1]["t"]
 
@@ -87,6 +97,8 @@ _FORGERIES: dict[Callable[[Record], None], str] = {
     _change_in_another_wave: "live-change",
     _row_lost: "import",
     _ended_name_applied_again: "glitch-free",
+    _event_lost: "glitch-free",
+    _reading_dropped_unseen: "set-aside",
     _backup_too_old: "backup",
 }
 

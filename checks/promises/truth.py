@@ -9,7 +9,7 @@ from itertools import accumulate
 
 from . import workload
 from .model import Failed, Model, Value
-from .record import Json, Record, Update
+from .record import Dated, Json, Record, Update
 
 Values = dict[str, Value | None]
 
@@ -54,7 +54,7 @@ class Truth:
 
         sent = {(batch["writer"], batch["seq"]): batch["updates"] for batch in record["sent"]}
         places = {(r["writer"], r["seq"]): (r["wave"], r["index"]) for r in reversed(record["receipt"])}
-        self.batches: defaultdict[int, list[tuple[str, int, list[Update]]]] = defaultdict(list)
+        self.batches: defaultdict[int, list[tuple[str, int, list[Update | Dated]]]] = defaultdict(list)
         for writer, seq in sorted(places, key=places.__getitem__):
             self.batches[places[writer, seq][0]].append((writer, seq, sent[writer, seq]))
 
@@ -84,6 +84,7 @@ class Truth:
             graph = workload.graph(versions[wave]) if wave in versions else None
             self.changes[wave] = model.wave(self.times[wave], updates, graph)
             self._keep(wave, self.changes[wave])
+        self.set_aside = model.metering.set_aside
 
     def _keep(self, wave: int, changes: Values) -> None:
         for name, value in changes.items():

@@ -3,11 +3,12 @@
 import random
 from dataclasses import dataclass
 
+from . import readings
 from .record import Json, Update
 
 METERS = [f"in/tx/{number}" for number in range(96)]
 FEEDERS = 12
-ON_THE_CLOCK = ("grid/window", "own/silent")
+ON_THE_CLOCK = ("grid/window", "own/silent", "metered/window", "metered/peak", "metered/today")
 """These change without any update."""
 IMPORTED = ("file", "dated")
 """Each has a source `NAME/meter` that only imports write, with `NAME/count` and `NAME/chain`."""
@@ -89,7 +90,7 @@ def graph(version: int) -> Json:
     for recent in range(max(0, version - 1), version + 1):
         add(f"extra/{recent}/total", "total", METERS[recent % 7 :: 7])
         add(f"extra/{recent}/max", "max", loads[:3])
-    return {"sources": sources, "reactors": reactors}
+    return {"sources": sources + readings.SOURCES, "reactors": reactors + readings.REACTORS}
 
 
 def batch(rng: random.Random, size: int) -> list[Update]:

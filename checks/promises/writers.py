@@ -3,14 +3,15 @@
 import threading
 import time
 from collections import Counter, deque
+from collections.abc import Sequence
 from contextlib import closing
 from dataclasses import asdict
 
 import wavefront
 
-from . import workload
+from . import readings, workload
 from .pipe import Pipe
-from .record import Json, Update
+from .record import Dated, Json, Update
 from .session import Session
 
 IN_FLIGHT = 64
@@ -20,8 +21,9 @@ BULKY_UPDATES = 40_000
 """Of 60 bits each, so more than the default `bulky_block_bytes`."""
 
 
-def request(writer: str, seq: int, updates: list[Update]) -> Json:
-    return {"writer": writer, "seq": seq, "updates": [{"source": s, "key": k, "value": v} for s, k, v in updates]}
+def request(writer: str, seq: int, updates: Sequence[Update | Dated]) -> Json:
+    fields = ("source", "key", "value", "at_ms", "revision")
+    return {"writer": writer, "seq": seq, "updates": [dict(zip(fields, update, strict=False)) for update in updates]}
 
 
 def settled(session: Session, writer: str, seq: int, receipt: Json) -> None:
@@ -37,7 +39,7 @@ def _send(session: Session, batch: Json) -> Json:
     return receipt
 
 
-def write(session: Session, writer: str, seq: int, updates: list[Update]) -> Json:
+def write(session: Session, writer: str, seq: int, updates: Sequence[Update | Dated]) -> Json:
     session.record.add("sent", writer=writer, seq=seq, updates=updates)
     return _send(session, request(writer, seq, updates))
 
@@ -69,6 +71,14 @@ def over_http(session: Session, name: str) -> None:
             wrong_seq, refusal = rng.choice([(seq, "sequence_reused"), (seq + 1_000_000, "sequence_gap")])
             _, answer = session.insist("/v1/write", request(name, wrong_seq, [("in/tx/0", 9, 9)]), "writer")
             session.record.expect("exactly-once", f"{name}, seq {wrong_seq} after {seq}", answer.get("error"), refusal)
+
+
+def of_readings(session: Session, name: str, sent: list[Dated]) -> None:
+    """Writers that share `sent` repeat and revise each other's readings."""
+    rng, seq = session.rng(name), 0
+    while not session.stopping.wait(rng.uniform(0, 1.2)):
+        seq += 1
+        write(session, name, seq, [readings.draw(rng, int(time.time() * 1000), sent) for _ in range(rng.randint(1, 8))])
 
 
 def with_python(session: Session, name: str) -> None:
