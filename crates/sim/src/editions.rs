@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use wavefront_core::Apply;
 use wavefront_graph::{Graph, GraphSpec, Merge, ReactorSpec, SignalId, SourceSpec};
+use wavefront_workload::redefines_a_price;
 
 /// A source that drawn changes add and remove in turn. The last graph has it.
 const SPARE_NAME: &str = "sim/spare";
@@ -24,13 +25,22 @@ pub(crate) struct Editions {
 }
 
 impl Editions {
-    pub fn new(first: &Arc<Graph>, changes: &[GraphChange], random: &mut Random) -> Result<Self, Error> {
+    pub fn new(
+        first: &Arc<Graph>,
+        changes: &[GraphChange],
+        has_dates: bool,
+        random: &mut Random,
+    ) -> Result<Self, Error> {
         let identify = |graph: Arc<Graph>| (graph.clone(), Apply::new(&graph, None, vec![]).graph_id());
         let (mut graphs, mut later_names) = (vec![identify(first.clone())], BTreeSet::new());
         for (number, change) in changes.iter().enumerate() {
             let graph = match &change.file {
                 Some(file) => Graph::new(&GraphSpec::load(file)?, first.kinds())?,
-                None => draw(&graphs[number].0, number, (changes.len() - number) % 2 == 1, random),
+                None => {
+                    let (old, has_spare) = (&graphs[number].0, (changes.len() - number) % 2 == 1);
+                    let mut drawn = std::iter::repeat_with(|| draw(old, number, has_spare, random));
+                    drawn.find(|new| !(has_dates && redefines_a_price(old, new))).expect("the draws never end")
+                }
             };
             let names = graph.ids().map(|id| graph.name(id).to_string());
             later_names.extend(names.filter(|name| first.find(name).is_none()));
@@ -92,7 +102,10 @@ fn mutate(graph: &Graph, spec: &mut GraphSpec, new_name: String, random: &mut Ra
         1 | 2 => {
             let ints = chosen.inputs.iter_mut().filter(|input| graph.find(input).as_ref().is_some_and(is_int));
             if let (Some(input), Some(other)) = (ints.choose(random), int_before(id.index(), random)) {
-                *input = other;
+                // Increments are not what a meter shows.
+                if graph.kind(id) != "register" || graph.find(&other).is_some_and(|other| graph.is_source(other)) {
+                    *input = other;
+                }
             }
         }
         3 => match (chosen.kind.as_str(), is_int(&id) || graph.kind(id) == "threshold") {

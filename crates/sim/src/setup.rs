@@ -9,7 +9,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::sync::Arc;
 use wavefront_graph::{Graph, GraphSpec, Kinds, SignalId, Update, Value};
-use wavefront_workload::{Draw, Schedule, Size, Traffic, Workload};
+use wavefront_workload::{Dater, Draw, Schedule, Size, Traffic, Workload};
 
 /// The first sink of generated traffic follows at most this many signals.
 const SINK_SIGNALS_MAX: usize = 1_000;
@@ -51,6 +51,7 @@ fn generate(plan: &GraphPlan, seed: u64, seconds: f64) -> Workload {
     let size = Size { seed, seconds: seconds.ceil() as u32, ..Size::default() };
     match plan.shape {
         Shape::Mesh => wavefront_workload::mesh(plan.reactors.div_ceil(3), plan.reactors, size),
+        Shape::Metering => wavefront_workload::metering(plan.reactors, size),
         Shape::Chain => wavefront_workload::chain(plan.reactors, size),
         Shape::Halvard => wavefront_workload::halvard(Size { scale: plan.reactors as f64 / HALVARD_REACTORS, ..size }),
     }
@@ -89,7 +90,8 @@ impl<'a> Setup<'a> {
                 (Load::Even { plan, sources, reader }, draw_sink_signals(&graph, &mut random), plan.writers)
             }
         };
-        let editions = Editions::new(&graph, &scenario.graph.changes, &mut random)?;
+        let has_dates = scenario.traffic.odd + scenario.traffic.dated > 0.0;
+        let editions = Editions::new(&graph, &scenario.graph.changes, has_dates, &mut random)?;
         Ok(Self { kinds, graph, editions, sink_signals: sink_signals.into(), writers, seed, load })
     }
 
@@ -123,6 +125,7 @@ impl<'a> Setup<'a> {
     /// The gaps are uneven, so that some batches share a wave even when the load is light.
     fn even(&self, plan: &TrafficPlan, sources: &[SignalId], reader: Option<&Reader>) -> impl Iterator<Item = Batch> {
         let (mut random, mut at_s) = (stream(self.seed, "traffic", 0), 0.0);
+        let mut dater = Dater::default();
         std::iter::from_fn(move || {
             let storm = plan.storm.filter(|storm| (storm.at..storm.at + storm.lasts).contains(&at_s));
             let rate = Some(plan.updates_per_s * storm.map_or(1.0, |storm| storm.times)).filter(|&rate| rate > 0.0)?;
@@ -134,6 +137,9 @@ impl<'a> Setup<'a> {
                 let mut update = draw.to_update(&self.graph);
                 if plan.odd > 0.0 && random.random_bool(plan.odd) {
                     make_odd(&mut update, from_seconds(at_s.min(1e9)), &mut random);
+                }
+                if plan.dated > 0.0 {
+                    dater.date(&self.graph, &mut update, plan.dated, unix_ms(from_seconds(at_s.min(1e9))), &mut random);
                 }
                 let own = reader.and_then(|read| read(self.graph.name(source), draw.value));
                 update.value = self.graph.admit(source, own.unwrap_or(update.value)).unwrap_or_else(|e| panic!("{e}"));
@@ -149,8 +155,7 @@ fn make_odd(update: &mut Update, at: Micros, random: &mut Random) {
     match (random.random_range(0..10), &mut update.value) {
         (0, Value::Int(value)) => *value = *[i64::MIN, i64::MAX, 1 << 53].choose(random).expect("there are three"),
         (1..4, _) => update.key = u64::MAX - update.key,
-        // The oracle does not yet know the rules for readings, so the date is left out.
-        _ => update.at_ms = Some(unix_ms(at) + random.random_range(0..4_000) - 3_000).and(None),
+        _ => update.at_ms = Some(unix_ms(at) + random.random_range(0..4_000) - 3_000),
     }
 }
 

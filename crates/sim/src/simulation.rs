@@ -94,6 +94,7 @@ impl Simulation {
                 let mut drawn = Scenario::draw(seed, self.nodes, self.traffic.as_ref().map(Traffic::seconds));
                 // Extreme values and drawn changes are meant to test the runtime. They would only trip the invariants of a user's graph.
                 drawn.traffic.odd *= f64::from(self.graph.is_none());
+                drawn.traffic.dated *= f64::from(self.graph.is_none());
                 drawn.graph.changes.retain(|_| self.graph.is_none());
                 drawn
             }

@@ -7,6 +7,6 @@ mod oracle;
 mod shapes;
 mod traffic;
 
-pub use oracle::{Carried, Oracle};
-pub use shapes::{Shape, Size, Workload, chain, halvard, mesh, scramble};
-pub use traffic::{Draw, Phase, Schedule, Stream, StreamSchedule, Targets, Traffic, TrafficError};
+pub use oracle::{Carried, Oracle, redefines_a_price};
+pub use shapes::{Shape, Size, Workload, chain, halvard, mesh, metering, scramble};
+pub use traffic::{Dater, Draw, Phase, Schedule, Stream, StreamSchedule, Targets, Traffic, TrafficError};

@@ -5,7 +5,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use wavefront_graph::{Engine, Graph, GraphSpec, Kinds, SignalId, Update, Value};
-use wavefront_workload::{Draw, Oracle, Schedule, Shape, Size, mesh};
+use wavefront_workload::{Dater, Draw, Oracle, Schedule, Shape, Size, mesh, metering};
 
 struct Pair {
     graph: Arc<Graph>,
@@ -34,6 +34,10 @@ impl Pair {
         for id in self.graph.ids() {
             let (name, kind) = (self.graph.name(id), self.graph.kind(id));
             assert_eq!(self.engine.value(id), Some(self.oracle.value(id)), "{case}, wave {wave}: {kind} {name}");
+        }
+        for source in self.graph.ids().take(self.graph.source_count()) {
+            let count = self.engine.set_aside(source).map_or(0, |aside| aside.count);
+            assert_eq!(count, self.oracle.set_aside(source), "{case}, wave {wave}: set aside by {source:?}");
         }
         assert_eq!(changed, expected, "{case}, wave {wave}");
         changed.len()
@@ -101,6 +105,30 @@ fn they_agree_on_overflows_dates_floats_and_quarantines() {
     assert!(errors > 100 && floats > 100, "{errors} errors and {floats} floats");
 }
 
+#[test]
+fn they_agree_on_late_early_repeated_and_revised_readings() {
+    let (mut set_aside, mut changes) = (0, 0);
+    for seed in 0..400 {
+        let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut pair = Pair::new(&metering(random.random_range(1..40), Size { seed, ..Size::default() }).graph);
+        let (mut dater, mut time_ms, sources) = (Dater::default(), 1_800_000_000_000, pair.graph.source_count() as u32);
+        let (share, gap_ms_max) = ([1.0, 0.9, 0.3][seed as usize % 3], [3, 300, 3_000, 100_000][seed as usize % 4]);
+        for wave in 1..150 {
+            time_ms += random.random_range(0..gap_ms_max);
+            let mut updates = vec![];
+            for _ in 0..random.random_range(0..6) {
+                let (source, key) = (SignalId(random.random_range(0..sources)), random.random_range(0..2));
+                let mut update = Draw { source, key, value: random.random_range(-50..100) }.to_update(&pair.graph);
+                dater.date(&pair.graph, &mut update, share, time_ms, random);
+                updates.push(update);
+            }
+            changes += pair.step(&format!("seed {seed}"), wave, time_ms, &updates);
+        }
+        set_aside += (0..sources).map(|source| pair.oracle.set_aside(SignalId(source))).sum::<u64>();
+    }
+    assert!(set_aside > 1000 && changes > 100_000, "{set_aside} set aside and {changes} changes");
+}
+
 fn wild_update(graph: &Graph, time_ms: u64, random: &mut impl Rng) -> Update {
     let value = match random.random_range(0..30) {
         0 => i64::MAX,
@@ -110,8 +138,7 @@ fn wild_update(graph: &Graph, time_ms: u64, random: &mut impl Rng) -> Update {
     };
     let source = SignalId(random.random_range(0..graph.source_count() as u32));
     let key = [0, 1, 2, 15, 16, u64::MAX][random.random_range(0..6)];
-    // The oracle does not yet know the rules for readings, so the date is left out.
-    let at_ms = random.random_bool(0.3).then(|| time_ms - 1500 + random.random_range(0..3000)).and(None);
+    let at_ms = random.random_bool(0.3).then(|| time_ms - 1500 + random.random_range(0..3000));
     Update { at_ms, ..Draw { source, key, value }.to_update(graph) }
 }
 

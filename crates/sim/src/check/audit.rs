@@ -166,7 +166,7 @@ impl Auditor<'_> {
             let explanations = || ledger.explanations.iter().filter(|it| !withheld.is_about(graph, it));
             explanations().try_for_each(|explained| explained.check_before(wave, &oracle))?;
             let changed = if wave == 0 { Vec::new() } else { oracle.step(wave, time, updates()).to_vec() };
-            let shadowed = shadows.step(wave, time, updates(), &oracle);
+            let shadowed = shadows.step(wave, time, &oracle);
             shadowed.map_err(|message| violation(Promise::Deterministic, at, message))?;
             let own_changes =
                 shadows.reactors().filter(|reactor| self.edition == 0 && changed.binary_search(reactor).is_ok());

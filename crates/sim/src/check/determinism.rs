@@ -2,7 +2,7 @@
 
 use crate::hostile::{PANICS, STOPPABLE};
 use rustc_hash::FxHashMap;
-use wavefront_graph::{Change, Graph, Instance, Kinds, Reading, Seen, SignalId, Update, Value, WaveTime};
+use wavefront_graph::{Graph, Instance, Kinds, SignalId, Value, WaveTime};
 use wavefront_workload::Oracle;
 
 /// Two copies of one reactor. They get what the oracle's copy gets, so they must give what it gives.
@@ -66,26 +66,10 @@ impl<'a> Shadows<'a> {
     }
 
     /// The oracle has just finished this wave.
-    pub fn step<'u>(
-        &mut self,
-        wave: u64,
-        time: WaveTime,
-        updates: impl Iterator<Item = &'u Update>,
-        oracle: &Oracle,
-    ) -> Result<(), String> {
-        if self.copies.is_empty() {
-            return Ok(());
-        }
-        let value = |signal| oracle.value(signal).clone();
-        let mut readings = FxHashMap::<SignalId, Vec<Change<Value>>>::default();
-        for Update { source, key, value, at_ms, .. } in updates.cloned() {
-            readings.entry(source).or_default().push(Reading { key, value, at_ms }.into());
-        }
+    pub fn step(&mut self, wave: u64, time: WaveTime, oracle: &Oracle) -> Result<(), String> {
         for Copies { reactor, plain, restored } in &mut self.copies {
-            let (inputs, expected) = (self.graph.inputs(*reactor), value(*reactor));
-            let values: Vec<Value> = inputs.iter().map(|&input| value(input)).collect();
-            let updates_of = |input| readings.get(input).map_or(&[][..], Vec::as_slice);
-            let seen = || inputs.iter().zip(&values).map(|(input, value)| Seen { value, changes: updates_of(input) });
+            let (inputs, expected) = (self.graph.inputs(*reactor), oracle.value(*reactor).clone());
+            let seen = || inputs.iter().map(|&input| oracle.seen(input));
             if *plain.step(wave, time, seen()) != expected {
                 return Err(differs(self.graph, *reactor, wave, &expected, plain.value()));
             }

@@ -12,6 +12,7 @@ mod disks;
 mod hardware;
 mod old_copies;
 mod reactors;
+mod readings;
 
 use super::{
     Action, Bounds, Clients, Count, Fault, GraphChange, GraphPlan, Links, Machines, Scenario, Shape, Storm, Target,
@@ -55,6 +56,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("reactors that replay slowly", 6, reactors::that_replay_slowly),
     ("all outputs compared", 5, reactors::all_compared),
     ("default time-outs where they run out", 100, reactors::with_the_default_timeout),
+    ("readings", 25, readings::in_any_order),
 ];
 
 struct Draw(Random);
@@ -172,6 +174,7 @@ impl Draw {
             writers: self.0.random_range(1..=5),
             storm: self.percent(40).then_some(storm),
             odd: self.pick(&[0.0, 0.0, 0.0, 0.01, 0.2]),
+            dated: 0.0,
         }
     }
 

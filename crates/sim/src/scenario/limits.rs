@@ -54,6 +54,7 @@ impl Scenario {
             ("traffic.batch", traffic.batch as f64, 1.0, wavefront_core::BATCH_UPDATES_MAX as f64 - 1.0),
             ("traffic.writers", traffic.writers as f64, 1.0, 1e5),
             ("traffic.odd", traffic.odd, 0.0, 1.0),
+            ("traffic.dated", traffic.dated, 0.0, 1.0),
             ("clients.sinks", clients.sinks as f64, 0.0, 1e4),
             ("clients.rewinding", clients.rewinding as f64, 0.0, 1e4),
             ("clients.named", clients.named as f64, 0.0, 1e3),

@@ -78,6 +78,8 @@ pub struct TrafficPlan {
     pub storm: Option<Storm>,
     /// The share of updates that have a reading time, a huge key or an extreme value.
     pub odd: f64,
+    /// The share of updates that are readings: on time, late, early, repeated or revised.
+    pub dated: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +88,8 @@ pub enum Shape {
     /// All standard kinds, wired at random.
     Mesh,
     Chain,
+    /// The kinds that go by the time of a reading, with all sorts of prices, wired at random.
+    Metering,
     /// Halvard Grid, which has 6,000 reactors at its real size.
     Halvard,
 }
@@ -211,7 +215,16 @@ impl Default for GraphPlan {
 
 impl Default for TrafficPlan {
     fn default() -> Self {
-        Self { file: None, weather: None, updates_per_s: 1_000.0, batch: 50, writers: 4, storm: None, odd: 0.0 }
+        Self {
+            file: None,
+            weather: None,
+            updates_per_s: 1_000.0,
+            batch: 50,
+            writers: 4,
+            storm: None,
+            odd: 0.0,
+            dated: 0.0,
+        }
     }
 }
 

@@ -1,6 +1,9 @@
 //! What a change of the graph must do to every signal.
 
+use super::identity::Known;
 use super::kinds::Model;
+use super::merge::unwritten;
+use super::price::Price;
 use super::{Oracle, Reactor, mark};
 use std::sync::Arc;
 use wavefront_graph::{Graph, GraphSpec, SignalId};
@@ -23,6 +26,7 @@ impl Oracle {
         let (mut fresh, mut untouched, mut stirred) = (vec![], vec![], vec![]);
         let keeps_shape =
             |id| graph.predecessor(id, &old.graph).is_some_and(|was| old.graph.kind(was) == graph.kind(id));
+        let mut models = self.plan(&after.reactors).into_iter();
         for id in graph.ids() {
             let was = graph.predecessor(id, &old.graph);
             if was.is_some_and(|was| graph.converts(id, &old.graph, was)) {
@@ -32,25 +36,27 @@ impl Oracle {
             if graph.is_source(id) {
                 let Some(was) = was else { continue };
                 let mut merger = mergers[was.index()].take().expect("a source has one heir");
-                if old.graph.initial(was) != graph.initial(id) {
+                if old.graph.initial(was) != graph.initial(id) || unwritten(&old.graph, was) != unwritten(&graph, id) {
                     merger.retune(old.graph.initial(was), graph.initial(id));
                     self.written.push(id);
                 }
-                (self.mergers[id.index()], self.signals.values[id.index()]) =
-                    (merger, old.signals.values[was.index()].clone());
-                self.signals.error_count += usize::from(self.value(id).is_error());
+                self.holders.extend(merger.known().is_some_and(Known::is_holding).then_some(id));
+                merger.is_watched = self.signals.is_watched(id);
+                self.mergers[id.index()] = merger;
+                self.set(id, old.signals.values[was.index()].clone());
                 continue;
             }
             let spec = spec_of(&after, &graph, id);
-            self.add_reactor(id, Model::new(&graph, id, spec.params.clone()));
+            self.add_reactor(id, models.next().and_then(|(_, model)| model));
             let Some(was) = was else { continue };
             let inputs_keep_shape = graph.inputs(id).iter().all(|&input| keeps_shape(input));
             let is_untouched = spec == spec_of(&before, &old.graph, was) && inputs_keep_shape;
             let earlier = reactors[was.index() - old.graph.source_count()].take().expect("a reactor has one heir");
             match (self.reactors.last_mut().expect("it was added above"), earlier) {
                 (slot, earlier @ Reactor::Quarantined(_)) => *slot = earlier,
-                (slot, earlier) if is_untouched => *slot = earlier,
+                (Reactor::Modelled(Model::Stateless(_)), _) | (_, Reactor::Modelled(Model::Stateless(_))) => {}
                 (Reactor::Modelled(model), Reactor::Modelled(earlier)) if keeps_shape(id) => model.inherit(earlier),
+                (slot @ Reactor::Foreign(_), earlier @ Reactor::Foreign(_)) if is_untouched => *slot = earlier,
                 (Reactor::Foreign(instance), Reactor::Foreign(earlier)) => {
                     instance.restore(&earlier.save()).map_err(|error| error.to_string())?;
                 }
@@ -66,4 +72,14 @@ impl Oracle {
 
 fn spec_of<'a>(spec: &'a GraphSpec, graph: &Graph, reactor: SignalId) -> &'a wavefront_graph::ReactorSpec {
     &spec.reactors[reactor.index() - graph.source_count()]
+}
+
+/// Whether a bill that stays gets another rule for the prices of the past. What it then does with a late reading is
+/// not promised.
+pub fn redefines_a_price(old: &Graph, new: &Graph) -> bool {
+    let (before, after) = (old.to_spec().reactors, new.to_spec().reactors);
+    new.ids().filter(|&id| new.kind(id) == "bill").any(|id| {
+        let Some(was) = new.predecessor(id, old) else { return false };
+        Price::definition(old, &before, old.inputs(was)[0]) != Price::definition(new, &after, new.inputs(id)[0])
+    })
 }

@@ -1,21 +1,33 @@
 //! The standard kinds on ints, in the plainest form that is exact.
 
-use super::{Signals, overflow};
+use super::bill::Bill;
+use super::periods::{Calendar, Periods};
+use super::price::Price;
+use super::register::Register;
+use super::spans::{Peak, Window};
+use super::{Growth, Signals, Specs, has_increments, overflow};
 use serde_json::Value as Json;
-use std::collections::VecDeque;
-use wavefront_graph::{Graph, SignalId, Value};
+use wavefront_graph::{Change, Graph, SignalId, Value};
 
 pub enum Model {
+    Stateless(Stateless),
+    Threshold { on_above: i64, off_below: i64, is_on: bool },
+    Total(i128),
+    Count(i64),
+    Window { ms: u64, window: Box<Window> },
+    Peak { ms: u64, empty: i64, peak: Box<Peak> },
+    Bill(Box<Bill>),
+    Register { dial: Option<i64>, register: Box<Register> },
+    SoFar(Box<Calendar>, Box<Periods>),
+    Digest { rounds: i64, hash: u64 },
+}
+
+#[derive(PartialEq)]
+pub enum Stateless {
     Sum,
     Min,
     Max,
     Linear { weights: Vec<i64>, offset: i64, divisor: i64 },
-    Threshold { on_above: i64, off_below: i64, is_on: bool },
-    Total(i128),
-    Count(u64),
-    Window { ms: u64, waves: VecDeque<(u64, i128)>, total: i128 },
-    Bill { held: i128, owed: Wide },
-    Digest { rounds: i64, hash: u64 },
 }
 
 /// A bool counts as 0 or 1. An error adds nothing to a sum of updates.
@@ -28,75 +40,27 @@ pub fn number(value: &Value) -> i64 {
     }
 }
 
-impl Model {
-    /// `None` for a user's kind, for floats, and for a threshold with delays.
-    pub fn new(graph: &Graph, id: SignalId, params: Json) -> Option<Self> {
-        let is_whole = |&signal: &SignalId| matches!(graph.value_type(signal).name(), "int" | "bool");
-        if !graph.inputs(id).iter().chain([&id]).all(is_whole) {
-            return None;
-        }
-        let int_or = |name: &str, default: i64| params.get(name).map_or(Some(default), Json::as_i64);
-        Some(match graph.kind(id) {
+fn int_or(params: &Json, name: &str, default: i64) -> Option<i64> {
+    params.get(name).map_or(Some(default), Json::as_i64)
+}
+
+impl Stateless {
+    pub fn new(kind: &str, params: &Json) -> Option<Self> {
+        Some(match kind {
             "sum" => Self::Sum,
             "min" => Self::Min,
             "max" => Self::Max,
             "linear" => Self::Linear {
                 weights: params["weights"].as_array()?.iter().map(Json::as_i64).collect::<Option<_>>()?,
-                offset: int_or("offset", 0)?,
-                divisor: int_or("divisor", 1)?,
+                offset: int_or(params, "offset", 0)?,
+                divisor: int_or(params, "divisor", 1)?,
             },
-            "threshold" if int_or("on_delay_ms", 0)? == 0 && int_or("off_delay_ms", 0)? == 0 => Self::Threshold {
-                on_above: params["on_above"].as_i64()?,
-                off_below: params["off_below"].as_i64()?,
-                is_on: false,
-            },
-            "total" => Self::Total(0),
-            "count" => Self::Count(0),
-            "window" => Self::Window { ms: params["ms"].as_u64()?, waves: VecDeque::new(), total: 0 },
-            "bill" => Self::Bill { held: 0, owed: Wide::default() },
-            "digest" => Self::Digest { rounds: int_or("rounds", 1)?, hash: 0 },
             _ => return None,
         })
     }
 
-    /// Takes the state of a model of the same kind, and keeps its own params.
-    pub fn inherit(&mut self, earlier: Self) {
-        match (self, earlier) {
-            (Self::Threshold { is_on, .. }, Self::Threshold { is_on: was_on, .. }) => *is_on = was_on,
-            (Self::Window { waves, total, .. }, Self::Window { waves: kept, total: sum, .. }) => {
-                (*waves, *total) = (kept, sum);
-            }
-            (Self::Digest { hash, .. }, Self::Digest { hash: kept, .. }) => *hash = kept,
-            (Self::Linear { .. }, _) => {}
-            (without_params, earlier) => *without_params = earlier,
-        }
-    }
-
-    pub fn is_timed(&self) -> bool {
-        matches!(self, Self::Window { .. })
-    }
-
-    /// A source's overflow does not spoil its updates, so it does not reach a reactor that needs only those.
-    fn first_error<'a>(&self, graph: &Graph, inputs: &[SignalId], signals: &'a Signals) -> Option<&'a Value> {
-        let values_needed = match self {
-            Self::Total(_) | Self::Window { .. } => 0,
-            Self::Bill { .. } => 1,
-            _ => inputs.len(),
-        };
-        let exposed = inputs.iter().enumerate().filter(|&(place, &id)| place < values_needed || !graph.is_source(id));
-        exposed.map(|(_, id)| &signals.values[id.index()]).find(|value| value.is_error())
-    }
-
-    /// The first input that is an error shows in place of the result, though accumulators go on beneath it.
-    pub fn evaluate(&mut self, graph: &Graph, id: SignalId, signals: &Signals, now_ms: u64) -> Value {
-        let inputs = graph.inputs(id);
-        let values = inputs.iter().map(|input| &signals.values[input.index()]);
-        let error = if signals.error_count == 0 { None } else { self.first_error(graph, inputs, signals) };
-        let numbers = values.map(number);
-        let first = || &signals.values[inputs[0].index()];
-        let update_count = || inputs.iter().map(|input| signals.counts[input.index()]).sum::<u64>();
-        let update_sum = |inputs: &[SignalId]| inputs.iter().map(|input| signals.sums[input.index()]).sum::<i128>();
-        let exact = match self {
+    pub fn of(&self, numbers: impl Iterator<Item = i64>) -> Option<i128> {
+        match self {
             Self::Sum => Some(numbers.map(i128::from).sum()),
             Self::Min => numbers.min().map(i128::from),
             Self::Max => numbers.max().map(i128::from),
@@ -105,6 +69,112 @@ impl Model {
                 sum.add_product((*offset).into(), 1);
                 numbers.zip(weights).for_each(|(value, weight)| sum.add_product(value.into(), *weight));
                 sum.get().and_then(|sum| sum.checked_div((*divisor).into()))
+            }
+        }
+    }
+}
+
+impl Model {
+    pub fn is_whole(graph: &Graph, id: SignalId) -> bool {
+        graph.inputs(id).iter().chain([&id]).all(|&signal| matches!(graph.value_type(signal).name(), "int" | "bool"))
+    }
+
+    /// `None` for floats, for a threshold with delays or a lower limit, and for the kinds that are not written here.
+    pub fn new(graph: &Graph, specs: &Specs, id: SignalId) -> Option<Self> {
+        let params = Self::is_whole(graph, id).then(|| super::params(graph, specs, id))?;
+        let int_or = |name, default| int_or(params, name, default);
+        let has_delays = || int_or("on_delay_ms", 0) != Some(0) || int_or("off_delay_ms", 0) != Some(0);
+        Some(match graph.kind(id) {
+            "threshold" if !has_delays() && params.get("on_below").is_none() => Self::Threshold {
+                on_above: params["on_above"].as_i64()?,
+                off_below: params["off_below"].as_i64()?,
+                is_on: false,
+            },
+            "total" => Self::Total(0),
+            "count" => Self::Count(0),
+            "window" => Self::Window { ms: params["ms"].as_u64()?, window: Box::default() },
+            "peak" => {
+                let ms = params["ms"].as_u64().unwrap_or(u64::MAX);
+                Self::Peak { ms, empty: int_or("empty", 0)?, peak: Box::default() }
+            }
+            "bill" => Self::Bill(Box::new(Bill::new(graph, specs, graph.inputs(id)[0])?)),
+            "register" if graph.inputs(id).iter().any(|&input| has_increments(graph, input)) => return None,
+            "register" => Self::Register { dial: params["rollover"].as_i64(), register: Box::default() },
+            "so_far" => Self::SoFar(Box::new(Calendar::new(params)?), Box::default()),
+            "digest" => Self::Digest { rounds: int_or("rounds", 1)?, hash: 0 },
+            kind => Self::Stateless(Stateless::new(kind, params)?),
+        })
+    }
+
+    /// Takes the state of a model of the same kind, and keeps its own params.
+    pub fn inherit(&mut self, earlier: Self) {
+        match (self, earlier) {
+            (Self::Threshold { is_on, .. }, Self::Threshold { is_on: was_on, .. }) => *is_on = was_on,
+            (Self::Window { window, .. }, Self::Window { window: kept, .. }) => *window = kept,
+            (Self::Peak { peak, .. }, Self::Peak { peak: kept, .. }) => *peak = kept,
+            (Self::Bill(bill), Self::Bill(kept)) => bill.inherit(*kept),
+            (Self::Register { register, .. }, Self::Register { register: kept, .. }) => *register = kept,
+            (Self::SoFar(_, periods), Self::SoFar(_, kept)) => periods.inherit(*kept),
+            (Self::Digest { hash, .. }, Self::Digest { hash: kept, .. }) => *hash = kept,
+            (Self::Stateless(_), _) => {}
+            (without_params, earlier) => *without_params = earlier,
+        }
+    }
+
+    /// Whether it can change though no input has news.
+    pub fn is_timed(&self) -> bool {
+        match self {
+            Self::Bill(bill) => matches!(bill.price, Price::Stateless(..)),
+            _ => matches!(self, Self::Window { .. } | Self::Peak { .. } | Self::SoFar(..)),
+        }
+    }
+
+    /// The signals whose changes it needs one by one, if it `passes_on` its own or not.
+    pub fn watches(&self, graph: &Graph, id: SignalId, passes_on: bool) -> Vec<SignalId> {
+        let inputs = graph.inputs(id).iter().copied();
+        match self {
+            Self::Bill(bill) => bill.price.sources(),
+            Self::Peak { .. } | Self::Register { .. } | Self::SoFar(..) => inputs.collect(),
+            Self::Stateless(Stateless::Sum) if passes_on => inputs.filter(|&input| !graph.is_source(input)).collect(),
+            _ => vec![],
+        }
+    }
+
+    /// A source's overflow does not spoil its updates, so it does not reach a reactor that needs only those.
+    fn first_error<'a>(&self, graph: &Graph, inputs: &[SignalId], signals: &'a Signals) -> Option<&'a Value> {
+        let values_needed = match self {
+            Self::Total(_) | Self::Window { .. } | Self::Peak { .. } | Self::Register { .. } => 0,
+            Self::Bill(_) => 1,
+            _ => inputs.len(),
+        };
+        let exposed = inputs.iter().enumerate().filter(|&(place, &id)| place < values_needed || !graph.is_source(id));
+        exposed.map(|(_, id)| &signals.values[id.index()]).find(|value| value.is_error())
+    }
+
+    /// The first input that is an error shows in place of the result, though accumulators go on beneath it.
+    pub fn evaluate(
+        &mut self,
+        graph: &Graph,
+        id: SignalId,
+        signals: &Signals,
+        passed: &mut Vec<Change<Value>>,
+    ) -> Value {
+        let inputs = graph.inputs(id);
+        let values = inputs.iter().map(|input| &signals.values[input.index()]);
+        let error = if signals.error_count == 0 { None } else { self.first_error(graph, inputs, signals) };
+        let numbers = values.map(number);
+        let first = || &signals.values[inputs[0].index()];
+        let update_count = || inputs.iter().map(|input| signals.counts[input.index()]).sum::<u64>();
+        let update_sum = |inputs: &[SignalId]| inputs.iter().map(|input| signals.sums[input.index()]).sum::<i128>();
+        let mut growth = Growth(signals.is_watched(id).then_some(&mut *passed));
+        let exact = match self {
+            Self::Stateless(kind) => {
+                if *kind == Stateless::Sum && growth.0.is_some() {
+                    let reactors = inputs.iter().filter(|&&input| !graph.is_source(input));
+                    let told = reactors.flat_map(|&input| signals.growth(graph, input));
+                    told.for_each(|(at_ms, amount)| growth.add(at_ms, amount));
+                }
+                kind.of(numbers)
             }
             Self::Threshold { .. } if first().is_error() => None,
             Self::Threshold { on_above, off_below, is_on } => {
@@ -117,25 +187,37 @@ impl Model {
             }
             Self::Total(total) => {
                 *total += update_sum(inputs);
+                if growth.0.is_some() {
+                    let mut undated = update_sum(inputs);
+                    for (at_ms, amount) in signals.dated(graph, inputs) {
+                        growth.add(Some(at_ms), amount);
+                        undated -= amount;
+                    }
+                    growth.add(None, undated);
+                }
                 Some(*total)
             }
             Self::Count(count) => {
-                *count += update_count();
-                return Value::Int(*count as i64);
+                let meters = inputs.iter().filter(|&&input| signals.has_dates && has_increments(graph, input));
+                let taken_back =
+                    meters.flat_map(|&input| signals.changes_of(graph, input)).filter(|it| it.new.is_none());
+                *count += update_count() as i64 - taken_back.count() as i64;
+                return Value::Int(*count);
             }
-            Self::Window { ms, waves, total } => {
-                let sum = if signals.has_news(id) { update_sum(inputs) } else { 0 };
-                waves.extend((sum != 0).then_some((now_ms, sum)));
-                let expired = waves.iter().take_while(|(time_ms, _)| time_ms.saturating_add(*ms) <= now_ms).count();
-                *total += sum - waves.drain(..expired).map(|(_, sum)| sum).sum::<i128>();
-                Some(*total)
+            Self::Window { ms, window } => {
+                let inputs = if signals.has_news(id) { inputs } else { &[] };
+                Some(window.step(*ms, signals.time.time_ms, update_sum(inputs), signals.dated(graph, inputs)))
             }
-            Self::Bill { held, owed } => {
-                *held += update_sum(&inputs[1..]);
-                if !first().is_error() {
-                    owed.add_product(std::mem::take(held), number(first()));
-                }
-                owed.get()
+            Self::Peak { ms, empty, peak } => Some(peak.step(*ms, graph, inputs, signals).unwrap_or(*empty).into()),
+            Self::Bill(bill) => {
+                bill.step(signals, update_sum(&inputs[1..]), signals.dated(graph, &inputs[1..]), &mut growth)
+            }
+            Self::Register { dial, register } => {
+                Some(register.step(dial.map(i128::from), graph, inputs, signals, passed))
+            }
+            Self::SoFar(calendar, periods) => {
+                let value = (!first().is_error()).then(|| number(first()));
+                Some(periods.step(calendar, signals.time.clock_ms(), value, signals.growth(graph, inputs[0])))
             }
             Self::Digest { rounds, hash } => {
                 if update_count() > 0 {
@@ -167,14 +249,14 @@ pub struct Wide {
 }
 
 impl Wide {
-    fn add_product(&mut self, a: i128, b: i64) {
+    pub fn add_product(&mut self, a: i128, b: i64) {
         let low = i128::from(a as u64) * i128::from(b);
         let (sum, carry) = self.low.overflowing_add(low as u64);
         self.high += (a >> 64) * i128::from(b) + (low >> 64) + i128::from(carry);
         self.low = sum;
     }
 
-    fn get(&self) -> Option<i128> {
+    pub fn get(&self) -> Option<i128> {
         self.high.checked_mul(1 << 64)?.checked_add(self.low.into())
     }
 }

@@ -1,8 +1,10 @@
 //! How a source's updates make its value.
 
+use super::identity::Known;
+use super::kinds::number;
+use super::price::Moment;
 use rustc_hash::FxHashMap;
-use wavefront_graph::limits::CLOCK_LEAD_MS_MAX;
-use wavefront_graph::{ExactSum, FloatSum, Merge, Update, Value};
+use wavefront_graph::{Change, ExactSum, FloatSum, Graph, Merge, Reading, SignalId, Update, Value, WaveTime};
 
 /// Keys below this index a vector, which is quicker than a map.
 const SMALL_KEYS: u64 = 16;
@@ -10,22 +12,53 @@ const SMALL_KEYS: u64 = 16;
 pub struct Merger {
     merge: Merge,
     total: Total,
-    /// The bits of each key's latest update. Zero bits are the number 0, as an int and as a float.
-    small_keys: Vec<u64>,
+    is_written: bool,
+    /// Whether some reader needs its undated updates one by one.
+    pub is_watched: bool,
+    small_keys: Vec<Latest>,
     rare: Option<Box<Rare>>,
+}
+
+/// A key's latest update.
+#[derive(Clone, Copy, Default)]
+struct Latest {
+    /// Zero bits are the number 0, as an int and as a float.
+    bits: u64,
+    rank: u64,
 }
 
 #[derive(Default)]
 struct Rare {
-    large_keys: FxHashMap<u64, u64>,
-    newest_ms: FxHashMap<u64, u64>,
+    large_keys: FxHashMap<u64, Latest>,
+    known: Known,
 }
 
 enum Total {
-    /// And whether it was ever written.
-    Last(Value, bool),
+    /// With the rank and the key of the update that gave it.
+    Last(Value, (u64, u64)),
     Int(i128),
     Float(Box<FloatSum>),
+}
+
+/// What a source has taken in this wave.
+pub struct News<'a> {
+    pub count: &'a mut u64,
+    pub sum: &'a mut i128,
+    pub changes: &'a mut Vec<Change<Value>>,
+}
+
+impl News<'_> {
+    pub fn is_empty(&self) -> bool {
+        *self.count == 0 && self.changes.is_empty()
+    }
+}
+
+/// A source's value before its first update.
+pub fn unwritten(graph: &Graph, source: SignalId) -> Value {
+    match graph.options(source).starts_empty {
+        true => Value::Error(format!("{}: no value, for lack of a reading", graph.name(source)).into()),
+        false => graph.initial(source).clone(),
+    }
 }
 
 impl Merger {
@@ -37,24 +70,80 @@ impl Merger {
                 sum.add(float);
                 Total::Float(sum)
             }
-            _ => Total::Last(initial.clone(), false),
+            _ => Total::Last(initial.clone(), (0, 0)),
         };
-        Self { merge, total, small_keys: Vec::new(), rare: None }
+        Self { merge, total, is_written: false, is_watched: false, small_keys: Vec::new(), rare: None }
     }
 
     #[inline]
-    pub fn apply(&mut self, update: &Update, time_ms: u64) {
-        if update.at_ms.is_some_and(|at_ms| self.is_outdated(update.key, at_ms, time_ms)) {
-            return;
+    pub fn write(&mut self, graph: &Graph, update: &Update, time: WaveTime, news: &mut News) {
+        if update.at_ms.is_some() {
+            let change = self.rare.get_or_insert_default().known.write(graph, update, time.clock_ms());
+            return change.into_iter().for_each(|change| self.take(change, news));
         }
-        let bits = match update.value {
+        *news.count += 1;
+        *news.sum += i128::from(number(&update.value));
+        // An undated update ranks just above a reading of its wave's time.
+        self.apply(update.key, &update.value, 2 * time.time_ms + 1);
+        if self.is_watched {
+            news.changes.push(Reading { value: update.value.clone(), key: update.key, at_ms: None }.into());
+        }
+    }
+
+    /// Takes the held readings whose time has come.
+    pub fn release(&mut self, graph: &Graph, source: SignalId, clock_ms: u64, news: &mut News) {
+        let Some(rare) = &mut self.rare else { return };
+        rare.known.release(graph, source, clock_ms).into_iter().for_each(|change| self.take(change, news));
+    }
+
+    pub fn known(&self) -> Option<&Known> {
+        self.rare.as_ref().map(|rare| &rare.known)
+    }
+
+    /// The moment, the key and the value of each reading that it knows, and of each latest update.
+    pub fn remembered(&self) -> Vec<((Moment, u64), i64)> {
+        let large_keys = self.rare.iter().flat_map(|rare| rare.large_keys.iter().map(|(&key, latest)| (key, latest)));
+        let keys = (0..).zip(&self.small_keys).chain(large_keys).map(|(key, it)| (it.rank, key, it.bits as i64));
+        let last =
+            if let Total::Last(last, (rank, key)) = &self.total { Some((*rank, *key, number(last))) } else { None };
+        let readings = self.known().into_iter().flat_map(Known::readings);
+        let all = readings.map(|(key, at_ms, value)| (2 * at_ms, key, number(value))).chain(keys).chain(last);
+        all.filter(|&(rank, ..)| rank > 0).map(|(rank, key, value)| (((rank / 2, rank % 2), key), value)).collect()
+    }
+
+    fn take(&mut self, change: Change<Value>, news: &mut News) {
+        let Change { key, at_ms: Some(at_ms), old, new: Some(new), .. } = &change else {
+            unreachable!("a reading has a time and a value")
+        };
+        *news.count += u64::from(old.is_none());
+        *news.sum += i128::from(number(new)) - i128::from(old.as_ref().map_or(0, number));
+        self.apply(*key, new, 2 * at_ms);
+        news.changes.push(change);
+    }
+
+    #[inline]
+    fn apply(&mut self, key: u64, value: &Value, rank: u64) {
+        self.is_written = true;
+        let bits = match *value {
             Value::Int(int) => int as u64,
             Value::Float(float) => float.to_bits(),
             _ => 0,
         };
-        let old = if self.merge == Merge::SumByKey { std::mem::replace(self.latest(update.key), bits) } else { 0 };
+        let mut old = 0;
+        if self.merge == Merge::SumByKey {
+            let latest = self.latest(key);
+            if rank < latest.rank {
+                return;
+            }
+            old = std::mem::replace(latest, Latest { bits, rank }).bits;
+        }
         match &mut self.total {
-            Total::Last(last, is_written) => (*last, *is_written) = (update.value.clone(), true),
+            Total::Last(last, place) => {
+                let own = (rank, if rank % 2 == 1 { 0 } else { key });
+                if own >= *place {
+                    (*last, *place) = (value.clone(), own);
+                }
+            }
             Total::Int(sum) => *sum += i128::from(bits as i64) - i128::from(old as i64),
             Total::Float(sum) => {
                 sum.remove(f64::from_bits(old));
@@ -64,31 +153,19 @@ impl Merger {
     }
 
     #[inline]
-    fn latest(&mut self, key: u64) -> &mut u64 {
+    fn latest(&mut self, key: u64) -> &mut Latest {
         if key >= SMALL_KEYS {
             return self.rare.get_or_insert_default().large_keys.entry(key).or_default();
         }
         if self.small_keys.len() <= key as usize {
-            self.small_keys.resize(key as usize + 1, 0);
+            self.small_keys.resize(key as usize + 1, Latest::default());
         }
         &mut self.small_keys[key as usize]
-    }
-
-    /// Whether the reading would replace a later one. A date too far ahead of the wave is no date.
-    fn is_outdated(&mut self, key: u64, at_ms: u64, time_ms: u64) -> bool {
-        if self.merge == Merge::Sum || at_ms > time_ms.saturating_add(CLOCK_LEAD_MS_MAX) {
-            return false;
-        }
-        let key = if self.merge == Merge::Last { 0 } else { key };
-        let newest_ms = self.rare.get_or_insert_default().newest_ms.entry(key).or_default();
-        *newest_ms = at_ms.max(*newest_ms);
-        at_ms < *newest_ms
     }
 
     /// Gives the source another initial value.
     pub fn retune(&mut self, old: &Value, new: &Value) {
         match (&mut self.total, old, new) {
-            (Total::Last(last, false), ..) => last.clone_from(new),
             (Total::Int(sum), &Value::Int(old), &Value::Int(new)) => *sum += i128::from(new) - i128::from(old),
             (Total::Float(sum), &Value::Float(old), &Value::Float(new)) => {
                 sum.remove(old);
@@ -99,8 +176,9 @@ impl Merger {
     }
 
     /// `None` if it overflows.
-    pub fn value(&self) -> Option<Value> {
+    pub fn value(&self, graph: &Graph, source: SignalId) -> Option<Value> {
         match &self.total {
+            _ if !self.is_written => Some(unwritten(graph, source)),
             Total::Last(last, _) => Some(last.clone()),
             Total::Int(sum) => i64::try_from(*sum).ok().map(Value::Int),
             Total::Float(sum) => sum.get().ok().map(Value::Float),

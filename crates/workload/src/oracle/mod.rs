@@ -1,18 +1,26 @@
 //! A sequential evaluator, written apart from the engine so that the two can check each other.
 
+mod bill;
 mod change;
+mod identity;
 mod kinds;
 mod merge;
+mod periods;
+mod price;
+mod register;
+mod signals;
+mod spans;
 
-pub use change::Carried;
+pub use change::{Carried, redefines_a_price};
 
 use kinds::Model;
-use merge::Merger;
+use merge::{Merger, News};
+use price::{NoFormula, Price};
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
+use signals::{Growth, Signals, has_increments};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use wavefront_graph::{Change, Graph, Instance, Reading, Seen, SignalId, Update, Value, WaveTime};
+use wavefront_graph::{Change, Graph, Instance, ReactorSpec, Seen, SignalId, Update, Value, WaveTime};
 
 /// Fewer are not worth waking other threads for.
 const PARALLEL_BATCHES_MIN: usize = 256;
@@ -32,29 +40,19 @@ pub struct Oracle {
     reactors: Vec<Reactor>,
     /// One bit for each signal: whether it is a reactor that can change without news.
     timed: Vec<u64>,
-    /// This wave's updates, for those sources that an [`Instance`] reads.
-    readings: FxHashMap<SignalId, Vec<Change<Value>>>,
+    /// The sources that may hold readings until their time.
+    holders: Vec<SignalId>,
     /// By reactor, once a wave has needed them: the most reactors on a path to it.
     levels: Vec<u32>,
     written: Vec<SignalId>,
     changed: Vec<SignalId>,
 }
 
-struct Signals {
-    values: Vec<Value>,
-    /// How many updates each has had in this wave, and the sum of those that are ints or bools.
-    counts: Vec<u64>,
-    sums: Vec<i128>,
-    /// How many values are errors.
-    error_count: usize,
-    /// One bit for each signal: whether an input of it has had an update in this wave.
-    news: Vec<u64>,
-}
+/// Of all reactors, in order of their ids.
+type Specs = [ReactorSpec];
 
-impl Signals {
-    fn has_news(&self, id: SignalId) -> bool {
-        is_marked(&self.news, id)
-    }
+fn params<'a>(graph: &Graph, specs: &'a Specs, reactor: SignalId) -> &'a serde_json::Value {
+    &specs[reactor.index() - graph.source_count()].params
 }
 
 enum Reactor {
@@ -64,26 +62,19 @@ enum Reactor {
 }
 
 impl Reactor {
-    fn work_out(
-        &mut self,
-        graph: &Graph,
-        id: SignalId,
-        signals: &Signals,
-        readings: &FxHashMap<SignalId, Vec<Change<Value>>>,
-        wave: u64,
-        time: WaveTime,
-    ) -> Value {
-        match self {
-            Self::Modelled(model) => model.evaluate(graph, id, signals, time.time_ms),
+    /// Gives its value, and the dated changes that it passes on.
+    fn work_out(&mut self, graph: &Graph, id: SignalId, signals: &Signals) -> (Value, Vec<Change<Value>>) {
+        let mut passed = Vec::new();
+        let value = match self {
+            Self::Modelled(model) => model.evaluate(graph, id, signals, &mut passed),
             Self::Quarantined(cause) => Value::Error(format!("{}: {cause}", graph.name(id)).into()),
             Self::Foreign(instance) => {
-                let see = |input: &SignalId| Seen {
-                    value: &signals.values[input.index()],
-                    changes: readings.get(input).map_or(&[], Vec::as_slice),
-                };
-                instance.step(wave, time, graph.inputs(id).iter().map(see)).clone()
+                instance.step(signals.wave, signals.time, graph.inputs(id).iter().map(|&input| signals.seen(input)));
+                passed.extend_from_slice(instance.passed_on());
+                instance.value().clone()
             }
-        }
+        };
+        (value, passed)
     }
 }
 
@@ -91,28 +82,20 @@ impl Oracle {
     /// The state before the first wave.
     pub fn new(graph: Arc<Graph>) -> Self {
         let mut oracle = Self::with_sources(graph.clone());
-        for (id, spec) in graph.ids().skip(graph.source_count()).zip(graph.to_spec().reactors) {
-            assert_eq!(spec.name, graph.name(id), "a graph lists its reactors in order of their ids");
-            oracle.add_reactor(id, Model::new(&graph, id, spec.params));
+        for (id, model) in oracle.plan(&graph.to_spec().reactors) {
+            oracle.add_reactor(id, model);
         }
         oracle
     }
 
     fn with_sources(graph: Arc<Graph>) -> Self {
         let sources = graph.ids().take(graph.source_count());
-        let values = sources.clone().map(|id| graph.initial(id).clone()).collect();
         Self {
-            signals: Signals {
-                values,
-                counts: vec![0; graph.len()],
-                sums: vec![0; graph.len()],
-                error_count: 0,
-                news: vec![0; graph.len().div_ceil(64)],
-            },
-            mergers: sources.map(|id| Merger::new(graph.merge(id), graph.initial(id))).collect(),
+            signals: Signals::new(&graph),
+            mergers: sources.clone().map(|id| Merger::new(graph.merge(id), graph.initial(id))).collect(),
             reactors: Vec::new(),
             timed: vec![0; graph.len().div_ceil(64)],
-            readings: FxHashMap::default(),
+            holders: sources.filter(|&id| graph.options(id).ahead_ms > 0).collect(),
             levels: Vec::new(),
             written: Vec::new(),
             changed: Vec::new(),
@@ -120,19 +103,47 @@ impl Oracle {
         }
     }
 
+    /// Chooses the reactors that are modelled, and the signals whose changes are listed.
+    fn plan(&mut self, specs: &Specs) -> Vec<(SignalId, Option<Model>)> {
+        let graph = &*self.graph;
+        let (mut models, mut read_by_foreign) = (Vec::new(), vec![0; self.timed.len()]);
+        for (id, spec) in graph.ids().skip(graph.source_count()).zip(specs).rev() {
+            assert_eq!(spec.name, graph.name(id), "a graph lists its reactors in order of their ids");
+            // Only an instance can tell another of the sources behind a formula, or when increments are final.
+            let is_relay = is_marked(&read_by_foreign, id)
+                && (has_increments(graph, id)
+                    || !matches!(Price::formula(graph, specs, id, &mut 0), Err(NoFormula::Surely)));
+            let model = Model::new(graph, specs, id).filter(|_| !is_relay);
+            let watched = match &model {
+                Some(model) => model.watches(graph, id, self.signals.is_watched(id)),
+                None => graph.inputs(id).to_vec(),
+            };
+            mark(&mut read_by_foreign, if model.is_none() && graph.kind(id) != "close" { &watched } else { &[] });
+            mark(&mut self.signals.watched, &watched);
+            models.push((id, model));
+        }
+        for (merger, source) in self.mergers.iter_mut().zip(graph.ids()) {
+            merger.is_watched = self.signals.is_watched(source);
+        }
+        models.reverse();
+        models
+    }
+
     fn add_reactor(&mut self, id: SignalId, model: Option<Model>) {
-        let inputs = self.graph.inputs(id);
         if model.as_ref().is_none_or(Model::is_timed) {
             mark(&mut self.timed, &[id]);
         }
         let (value, reactor) = match model {
-            Some(mut model) => (model.evaluate(&self.graph, id, &self.signals, 0), Reactor::Modelled(model)),
+            Some(mut model) => {
+                if let Model::Bill(bill) = &mut model {
+                    bill.price.recall(&self.mergers);
+                }
+                (model.evaluate(&self.graph, id, &self.signals, &mut vec![]), Reactor::Modelled(model))
+            }
             None => {
-                let sources = inputs.iter().filter(|&&input| self.graph.is_source(input));
-                self.readings.extend(sources.map(|&source| (source, Vec::new())));
                 let mut instance = Box::new(self.graph.instance(id));
-                let value = instance.start(inputs.iter().map(|input| &self.signals.values[input.index()])).clone();
-                (value, Reactor::Foreign(instance))
+                let values = self.graph.inputs(id).iter().map(|input| &self.signals.values[input.index()]);
+                (instance.start(values).clone(), Reactor::Foreign(instance))
             }
         };
         self.signals.error_count += usize::from(value.is_error());
@@ -146,6 +157,16 @@ impl Oracle {
 
     pub fn value(&self, id: SignalId) -> &Value {
         &self.signals.values[id.index()]
+    }
+
+    /// What an [`Instance`] that reads the signal saw of it in the last wave.
+    pub fn seen(&self, id: SignalId) -> Seen<'_> {
+        self.signals.seen(id)
+    }
+
+    /// How many readings the source has set aside.
+    pub fn set_aside(&self, source: SignalId) -> u64 {
+        self.mergers[source.index()].known().map_or(0, |known| known.set_aside)
     }
 
     /// From the next wave on, the reactor's value is an error with this cause. The first cause stays.
@@ -165,40 +186,46 @@ impl Oracle {
         updates: impl IntoIterator<Item = &'a Update>,
     ) -> &[SignalId] {
         let time = time.into();
-        updates.into_iter().for_each(|update| self.write(update, time.time_ms));
+        self.begin(time);
+        updates.into_iter().for_each(|update| self.write(update));
         self.finish(wave, time)
     }
 
-    /// The next update of the wave whose time is `time_ms`.
-    #[inline]
-    pub fn write(&mut self, update: &Update, time_ms: u64) {
-        let at = update.source.index();
-        let source = (&mut self.mergers[at], &mut self.signals.counts[at], &mut self.signals.sums[at]);
-        take_in(source, update, time_ms, &mut self.written);
-        if !self.readings.is_empty()
-            && let Some(readings) = self.readings.get_mut(&update.source)
-        {
-            readings.push(Reading { value: update.value.clone(), key: update.key, at_ms: update.at_ms }.into());
+    fn begin(&mut self, time: WaveTime) {
+        self.signals.begin(time);
+        for &source in &self.holders {
+            let mut news = self.signals.news_of(source);
+            self.mergers[source.index()].release(&self.graph, source, time.clock_ms(), &mut news);
+            self.written.extend((!news.is_empty()).then_some(source));
         }
     }
 
-    /// Like [`write`](Self::write) for the updates of each batch in turn. Each core takes a range of the sources, and
-    /// so needs only the batches that `reach` into it.
+    #[inline]
+    fn write(&mut self, update: &Update) {
+        let (merger, time) = (&mut self.mergers[update.source.index()], self.signals.time);
+        take_in(merger, self.signals.news_of(update.source), &self.graph, update, time, &mut self.written);
+    }
+
+    /// Begins a wave with the updates of each batch in turn. Each core takes a range of the sources, and so needs only
+    /// the batches that `reach` into it.
     pub fn write_batches<B: Sync, U: Iterator<Item = Update>>(
         &mut self,
         batches: &[B],
         reach: impl Fn(&B) -> RangeInclusive<SignalId> + Sync,
         updates: impl Fn(&B) -> U + Sync,
-        time_ms: u64,
+        time: impl Into<WaveTime>,
     ) {
-        if batches.len() < PARALLEL_BATCHES_MIN || !self.readings.is_empty() {
-            return batches.iter().flat_map(updates).for_each(|update| self.write(&update, time_ms));
+        let time = time.into();
+        self.begin(time);
+        if batches.len() < PARALLEL_BATCHES_MIN {
+            return batches.iter().flat_map(updates).for_each(|update| self.write(&update));
         }
         let reaches: Vec<_> = batches.par_iter().with_min_len(4096).map(&reach).collect();
-        let len = self.mergers.len().div_ceil(2 * rayon::current_num_threads());
-        let Signals { counts, sums, .. } = &mut self.signals;
-        let ranges = (self.mergers.par_chunks_mut(len), counts.par_chunks_mut(len), sums.par_chunks_mut(len));
-        let written = ranges.into_par_iter().enumerate().map(|(range, (mergers, counts, sums))| {
+        let (graph, len) = (&*self.graph, self.mergers.len().div_ceil(2 * rayon::current_num_threads()));
+        let Signals { counts, sums, changes, .. } = &mut self.signals;
+        let news = (counts.par_chunks_mut(len), sums.par_chunks_mut(len), changes.par_chunks_mut(len));
+        let ranges = (self.mergers.par_chunks_mut(len), news);
+        let written = ranges.into_par_iter().enumerate().map(|(range, (mergers, (counts, sums, changes)))| {
             let (first, mut written) = (range * len, Vec::new());
             let is_near =
                 |reach: &RangeInclusive<SignalId>| reach.start().index() < first + len && reach.end().index() >= first;
@@ -206,7 +233,8 @@ impl Oracle {
                 updates(batch).for_each(|update| {
                     let at = update.source.index().wrapping_sub(first);
                     if let Some(merger) = mergers.get_mut(at) {
-                        take_in((merger, &mut counts[at], &mut sums[at]), &update, time_ms, &mut written);
+                        let news = News { count: &mut counts[at], sum: &mut sums[at], changes: &mut changes[at] };
+                        take_in(merger, news, graph, &update, time, &mut written);
                     }
                 });
             }
@@ -216,54 +244,58 @@ impl Oracle {
         self.written.extend(written.collect::<Vec<_>>().into_iter().flatten());
     }
 
-    /// Ends the wave that [`write`](Self::write) has filled. Gives the signals whose value changed, rising.
+    /// Ends the wave that [`write_batches`](Self::write_batches) began. Gives the signals whose value changed, rising.
     pub fn finish(&mut self, wave: u64, time: impl Into<WaveTime>) -> &[SignalId] {
+        (self.signals.wave, self.signals.time) = (wave, time.into());
         self.changed.clear();
         self.written.sort_unstable();
         self.written.dedup();
         for place in 0..self.written.len() {
             let source = self.written[place];
-            let value = self.mergers[source.index()].value().unwrap_or_else(|| overflow(&self.graph, source));
+            let merger = &self.mergers[source.index()];
+            if merger.is_watched || merger.known().is_some() {
+                self.signals.note_changes(source);
+            }
+            let value = merger.value(&self.graph, source).unwrap_or_else(|| overflow(&self.graph, source));
             self.set(source, value);
             mark(&mut self.signals.news, self.graph.readers(source));
         }
         match (self.written.len() >= PARALLEL_SOURCES_MIN).then(|| self.top_level()) {
-            Some(top @ ..PARALLEL_LEVELS_MAX) => self.work_out_by_level(top, wave, time.into()),
-            _ => self.work_out_in_turn(wave, time.into()),
+            Some(top @ ..PARALLEL_LEVELS_MAX) => self.work_out_by_level(top),
+            _ => self.work_out_in_turn(),
         }
         for id in self.written.drain(..).chain(self.changed.iter().copied()) {
             (self.signals.counts[id.index()], self.signals.sums[id.index()]) = (0, 0);
         }
-        self.readings.values_mut().for_each(Vec::clear);
         &self.changed
     }
 
-    fn work_out_in_turn(&mut self, wave: u64, time: WaveTime) {
+    fn work_out_in_turn(&mut self) {
         for word in self.graph.source_count() / 64..self.timed.len() {
             let mut done = 0;
             while let due @ 1.. = (self.signals.news[word] | self.timed[word]) & !done {
                 done |= 1 << due.trailing_zeros();
                 let id = SignalId(word as u32 * 64 + due.trailing_zeros());
                 let reactor = &mut self.reactors[id.index() - self.graph.source_count()];
-                let value = reactor.work_out(&self.graph, id, &self.signals, &self.readings, wave, time);
-                self.settle(id, value);
+                let output = reactor.work_out(&self.graph, id, &self.signals);
+                self.settle(id, output);
             }
             self.signals.news[word] = 0;
         }
     }
 
     /// No reactor reads one of its own level, so all cores can share a level.
-    fn work_out_by_level(&mut self, top: u32, wave: u64, time: WaveTime) {
+    fn work_out_by_level(&mut self, top: u32) {
         let (first, sources_changed) = (self.graph.source_count(), self.changed.len());
         for level in 0..=top {
-            let Self { graph, signals, reactors, levels, timed, readings, .. } = self;
+            let Self { graph, signals, reactors, levels, timed, .. } = self;
             let all = reactors.par_iter_mut().zip(&*levels).enumerate().with_min_len(1024);
-            let values = all.filter_map(|(place, (reactor, &own))| {
+            let outputs = all.filter_map(|(place, (reactor, &own))| {
                 let id = SignalId((first + place) as u32);
                 let is_due = own == level && (signals.has_news(id) || is_marked(timed, id));
-                is_due.then(|| (id, reactor.work_out(graph, id, signals, readings, wave, time)))
+                is_due.then(|| (id, reactor.work_out(graph, id, signals)))
             });
-            values.collect_vec_list().into_iter().flatten().for_each(|(id, value)| self.settle(id, value));
+            outputs.collect_vec_list().into_iter().flatten().for_each(|(id, output)| self.settle(id, output));
         }
         self.signals.news.fill(0);
         self.changed[sources_changed..].sort();
@@ -278,12 +310,21 @@ impl Oracle {
         self.levels.iter().copied().max().unwrap_or(0)
     }
 
-    fn settle(&mut self, id: SignalId, value: Value) {
-        let number = kinds::number(&value);
-        if self.set(id, value) {
-            (self.signals.counts[id.index()], self.signals.sums[id.index()]) = (1, number.into());
-            mark(&mut self.signals.news, self.graph.readers(id));
+    fn settle(&mut self, id: SignalId, (value, passed): (Value, Vec<Change<Value>>)) {
+        let (number, has_passed) = (kinds::number(&value), !passed.is_empty());
+        let differs = self.set(id, value);
+        if !differs && !has_passed {
+            return;
         }
+        if has_passed {
+            self.signals.changes[id.index()] = passed;
+            self.signals.note_changes(id);
+        }
+        (self.signals.counts[id.index()], self.signals.sums[id.index()]) = match has_increments(&self.graph, id) {
+            true => self.signals.tally(&self.graph, id),
+            false => (differs.into(), if differs { number.into() } else { 0 }),
+        };
+        mark(&mut self.signals.news, self.graph.readers(id));
     }
 
     fn set(&mut self, id: SignalId, value: Value) -> bool {
@@ -299,14 +340,19 @@ impl Oracle {
 }
 
 #[inline]
-fn take_in(source: (&mut Merger, &mut u64, &mut i128), update: &Update, time_ms: u64, written: &mut Vec<SignalId>) {
-    let (merger, count, sum) = source;
-    if *count == 0 {
+fn take_in(
+    merger: &mut Merger,
+    mut news: News,
+    graph: &Graph,
+    update: &Update,
+    time: WaveTime,
+    written: &mut Vec<SignalId>,
+) {
+    let is_first = news.is_empty();
+    merger.write(graph, update, time, &mut news);
+    if is_first && !news.is_empty() {
         written.push(update.source);
     }
-    *count += 1;
-    *sum += i128::from(kinds::number(&update.value));
-    merger.apply(update, time_ms);
 }
 
 fn is_marked(bits: &[u64], id: SignalId) -> bool {

@@ -2,12 +2,14 @@
 
 mod halvard;
 mod mesh;
+mod metering;
 mod scramble;
 mod simple;
 
 use crate::{Phase, Stream, Traffic};
 pub use halvard::halvard;
 pub use mesh::mesh;
+pub use metering::metering;
 pub use scramble::scramble;
 use serde_json::Value as Json;
 pub use simple::chain;

@@ -1,9 +1,11 @@
 //! The traffic file.
 
 mod alias;
+mod dater;
 mod schedule;
 mod targets;
 
+pub use dater::Dater;
 pub use schedule::{Draw, Schedule, StreamSchedule};
 use serde::{Deserialize, Serialize};
 use std::path::Path;

@@ -1,0 +1,123 @@
+//! `bill`: every amount is kept, and priced anew whenever the price of its time may have changed.
+
+use super::kinds::Wide;
+use super::price::{Moment, Price};
+use super::{Growth, Signals, Specs};
+use std::collections::BTreeMap;
+use wavefront_graph::{Graph, SignalId};
+
+pub struct Bill {
+    pub price: Price,
+    definition: Option<String>,
+    /// What still waited for a price when that was redefined.
+    unpriced: i128,
+    entries: BTreeMap<Moment, Entry>,
+    /// The first entry whose own price has been an error. From there on, any later price may matter.
+    first_deferred: Option<Moment>,
+    owed: Wide,
+}
+
+struct Entry {
+    amount: i128,
+    /// What the clocks showed.
+    date_ms: u64,
+    /// The amount and the price that are part of what is owed.
+    charged: (i128, Option<i64>),
+}
+
+impl Bill {
+    pub fn new(graph: &Graph, specs: &Specs, price: SignalId) -> Option<Self> {
+        let (definition, price) = (Price::definition(graph, specs, price), Price::new(graph, specs, price)?);
+        Some(Self {
+            price,
+            definition,
+            unpriced: 0,
+            entries: BTreeMap::new(),
+            first_deferred: None,
+            owed: Wide::default(),
+        })
+    }
+
+    /// `sum` is that of all amounts, the `dated` ones included.
+    pub fn step(
+        &mut self,
+        signals: &Signals,
+        sum: i128,
+        dated: impl Iterator<Item = (u64, i128)>,
+        growth: &mut Growth,
+    ) -> Option<i128> {
+        let (mut undated, mut touched) = (sum + std::mem::take(&mut self.unpriced), Vec::new());
+        let mut add = |moment, date_ms, amount| {
+            self.entries.entry(moment).or_insert(Entry { amount: 0, date_ms, charged: (0, None) }).amount += amount;
+            touched.push(moment);
+        };
+        for (at_ms, amount) in dated {
+            undated -= amount;
+            add((at_ms, u64::MAX), at_ms, amount);
+        }
+        if undated != 0 {
+            add(signals.now(), signals.time.clock_ms(), undated);
+        }
+        if let Some(changed) = self.price.follow(signals) {
+            self.settle_undated(signals);
+            let from = self.first_deferred.take().map_or(changed, |first| first.min(changed));
+            touched.extend(self.entries.range(from..).map(|(&moment, _)| moment));
+        }
+        touched.into_iter().for_each(|moment| self.charge(moment, signals.now(), growth));
+        if matches!(self.price, Price::Other(..) | Price::Tariff(_)) {
+            // Only a price with sources can change for a time that has passed.
+            let is_final = |&(_, wave): &Moment, entry: &mut Entry| entry.charged.1.is_some() && wave < u64::MAX;
+            let now = (signals.time.time_ms, 0);
+            self.entries.extract_if(now..=signals.now(), is_final).for_each(drop);
+            self.entries.extract_if(..now, |_, entry| entry.charged.1.is_some()).for_each(drop);
+        }
+        self.owed.get()
+    }
+
+    /// An undated price leaves undated amounts as they were priced, even those that it would be the price of.
+    fn settle_undated(&mut self, signals: &Signals) {
+        let has_undated = |id: &SignalId| signals.changes[id.index()].iter().any(|change| change.at_ms.is_none());
+        if !self.price.sources().iter().any(has_undated) {
+            return;
+        }
+        let now_ms = signals.time.time_ms;
+        let mut is_error_at = |ms| self.price.at((ms, u64::MAX), ms).is_none();
+        let from_ms = if is_error_at(now_ms.saturating_sub(1)) && !is_error_at(now_ms) { 0 } else { now_ms };
+        let is_final = |&(ms, wave): &Moment, entry: &mut Entry| {
+            wave < u64::MAX && entry.charged.1.is_some() && (ms == now_ms || is_error_at(ms))
+        };
+        self.entries.extract_if((from_ms, 0)..signals.now(), is_final).for_each(drop);
+    }
+
+    fn charge(&mut self, moment: Moment, now: Moment, growth: &mut Growth) {
+        let entry = self.entries.get_mut(&moment).expect("it was entered");
+        let mut price = self.price.at((moment.0, u64::MAX), entry.date_ms);
+        if price.is_none() {
+            self.first_deferred = Some(self.first_deferred.map_or(moment, |first| first.min(moment)));
+        }
+        let mut later = (moment.0, u64::MAX);
+        while let (None, Some(next)) = (price, price.is_none().then(|| self.price.next_change(later)).flatten()) {
+            (later, price) = (next, self.price.at((next.0, u64::MAX), next.0));
+        }
+        let new = (entry.amount, price.unwrap_or(0));
+        let (amount, price) = std::mem::replace(&mut entry.charged, (entry.amount, price));
+        let price = price.unwrap_or(0);
+        self.owed.add_product(-amount, price);
+        self.owed.add_product(new.0, new.1);
+        let cost = |amount: i128, price: i64| amount.saturating_mul(price.into());
+        let is_dated = moment.1 == u64::MAX || (moment != now && self.definition.is_some());
+        growth.add(is_dated.then_some(moment.0), cost(new.0, new.1).saturating_sub(cost(amount, price)));
+    }
+
+    /// Goes on from the bill that this one replaces. Under another definition of the price, what is charged is final.
+    pub fn inherit(&mut self, earlier: Self) {
+        (self.owed, self.unpriced) = (earlier.owed, earlier.unpriced);
+        if self.definition == earlier.definition {
+            self.price.inherit(earlier.price);
+            (self.entries, self.first_deferred) = (earlier.entries, earlier.first_deferred);
+        } else {
+            self.unpriced +=
+                earlier.entries.values().filter(|it| it.charged.1.is_none()).map(|it| it.amount).sum::<i128>();
+        }
+    }
+}

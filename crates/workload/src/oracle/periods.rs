@@ -1,0 +1,102 @@
+//! `so_far`: a running total's growth, cut into the periods of a calendar.
+
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+use jiff::{Timestamp, ToSpan};
+use serde_json::Value as Json;
+use std::collections::BTreeMap;
+
+pub struct Calendar {
+    zone: TimeZone,
+    period: Json,
+}
+
+impl Calendar {
+    pub fn new(params: &Json) -> Option<Self> {
+        Some(Self { zone: TimeZone::get(params["zone"].as_str()?).ok()?, period: params["period"].clone() })
+    }
+
+    /// The start and the end of the period that has this time.
+    fn around(&self, ms: u64) -> Option<(u64, u64)> {
+        let local = Timestamp::from_millisecond(ms as i64).ok()?.to_zoned_datetime(self.zone.clone());
+        let date = local.date();
+        let minutes = |length: u64| {
+            let into_ms = ms.checked_add_signed(i64::from(local.offset().seconds()) * 1000)? % (length * 60_000);
+            Some((ms.saturating_sub(into_ms), ms + length * 60_000 - into_ms))
+        };
+        let (first, length) = match self.period.as_str() {
+            Some("quarter_hour") => return minutes(15),
+            Some("half_hour") => return minutes(30),
+            Some("hour") => return minutes(60),
+            Some("day") => (date, 1.day()),
+            Some("week") => (date - date.weekday().to_monday_zero_offset().days(), 1.week()),
+            Some("month") => (date.first_of_month(), 1.month()),
+            Some(_) => (date.first_of_year(), 1.year()),
+            None => {
+                let day = self.period["month_from"].as_i64()? as i8;
+                let month = if date.day() < day { date - 1.month() } else { date };
+                (month.with().day(day).build().ok()?, 1.month())
+            }
+        };
+        let start_of = |date: Date| {
+            Some(date.to_zoned_datetime(self.zone.clone()).ok()?.timestamp().as_millisecond().max(0) as u64)
+        };
+        Some((start_of(first)?, start_of(first + length)?))
+    }
+}
+
+#[derive(Default)]
+pub struct Periods {
+    /// By their start.
+    periods: BTreeMap<u64, Period>,
+    /// The input's last good value, and the growth that has been counted since.
+    seen: Option<i64>,
+    counted: i128,
+}
+
+#[derive(Default)]
+struct Period {
+    end_ms: u64,
+    amount: i128,
+}
+
+impl Periods {
+    /// Gives the growth of the present period. `value` is `None` for an error.
+    pub fn step(
+        &mut self,
+        calendar: &Calendar,
+        clock_ms: u64,
+        value: Option<i64>,
+        told: impl Iterator<Item = (Option<u64>, i128)>,
+    ) -> i128 {
+        // Growth without a date shows in the value, once there is one to compare with.
+        let has_had_value = self.seen.is_some();
+        for (at_ms, amount) in told.filter(|(at_ms, _)| at_ms.is_some() || !has_had_value) {
+            self.period(calendar, at_ms.unwrap_or(clock_ms)).amount += amount;
+            self.counted += amount;
+        }
+        if let Some(value) = value {
+            let counted = std::mem::take(&mut self.counted);
+            let rest = self.seen.replace(value).map_or(0, |seen| i128::from(value) - i128::from(seen) - counted);
+            self.period(calendar, clock_ms).amount += rest;
+        }
+        self.period(calendar, clock_ms).amount
+    }
+
+    /// Growth counts from the value that its input has now, as that may be another signal.
+    pub fn inherit(&mut self, earlier: Self) {
+        *self = Self { seen: self.seen.or(earlier.seen), ..earlier };
+    }
+
+    /// One that has begun keeps its bounds, even under another calendar.
+    fn period(&mut self, calendar: &Calendar, ms: u64) -> &mut Period {
+        let (start_ms, end_ms) = match self.periods.range(..=ms).next_back() {
+            Some((&start_ms, period)) if ms < period.end_ms => (start_ms, period.end_ms),
+            before => {
+                let (start_ms, end_ms) = calendar.around(ms).unwrap_or((ms, ms + 1));
+                (start_ms.max(before.map_or(0, |(_, before)| before.end_ms)), end_ms)
+            }
+        };
+        self.periods.entry(start_ms).or_insert(Period { end_ms, amount: 0 })
+    }
+}

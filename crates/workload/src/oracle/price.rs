@@ -1,0 +1,184 @@
+//! What a bill's price was at any time.
+
+use super::kinds::{Model, Stateless, number};
+use super::merge::{Merger, unwritten};
+use super::{Signals, params};
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+use wavefront_graph::limits::FORMULA_SIGNALS_MAX;
+use wavefront_graph::{Clocks, Graph, Instance, Merge, SignalId, Value, WaveTime};
+
+/// A time, and then a place within its millisecond: readings come first, and then the waves by their numbers.
+pub type Moment = (u64, u64);
+
+/// The standard kinds that have state, so that no price can be worked out through them.
+const STATEFUL: [&str; 9] = ["threshold", "total", "count", "window", "peak", "register", "bill", "digest", "so_far"];
+
+pub enum Price {
+    /// A `last` or `sum_by_key` source, with the updates of each key. Those of a `last` source are all under key 0.
+    Source {
+        id: SignalId,
+        merge: Merge,
+        unwritten: Option<i64>,
+        initial: i64,
+        keys: BTreeMap<u64, Updates>,
+    },
+    Tariff(Box<Instance>),
+    Stateless(Stateless, Vec<Price>),
+    /// Any other signal, with its value after each wave that changed it.
+    Other(SignalId, BTreeMap<Moment, Option<i64>>),
+}
+
+/// By moment and key.
+type Updates = BTreeMap<(Moment, u64), i64>;
+
+/// Why a signal is no formula over dated sources and tariffs.
+pub enum NoFormula {
+    Surely,
+    /// It depends on a kind that is not written here.
+    Unknown,
+}
+
+fn good(value: &Value) -> Option<i64> {
+    (!value.is_error()).then(|| number(value))
+}
+
+impl Price {
+    pub fn new(graph: &Graph, specs: &super::Specs, id: SignalId) -> Option<Self> {
+        match Self::formula(graph, specs, id, &mut 0) {
+            Ok(formula) => Some(formula),
+            Err(NoFormula::Surely) => Some(Self::Other(id, BTreeMap::new())),
+            Err(NoFormula::Unknown) => None,
+        }
+    }
+
+    pub fn formula(graph: &Graph, specs: &super::Specs, id: SignalId, size: &mut usize) -> Result<Self, NoFormula> {
+        *size += 1;
+        match graph.kind(id) {
+            kind if *size > FORMULA_SIGNALS_MAX || STATEFUL.contains(&kind) => Err(NoFormula::Surely),
+            _ if graph.is_source(id) && graph.merge(id) == Merge::Sum => Err(NoFormula::Surely),
+            _ if graph.is_source(id) => {
+                let (unwritten, initial) = (good(&unwritten(graph, id)), number(graph.initial(id)));
+                Ok(Self::Source { id, merge: graph.merge(id), unwritten, initial, keys: BTreeMap::new() })
+            }
+            "tariff" => {
+                let mut tariff = Box::new(graph.instance(id));
+                tariff.start([]);
+                Ok(Self::Tariff(tariff))
+            }
+            _ => {
+                let inputs = graph.inputs(id).iter().map(|&input| Self::formula(graph, specs, input, size));
+                let inputs = inputs.collect::<Result<_, _>>()?;
+                let kind = Model::is_whole(graph, id).then(|| Stateless::new(graph.kind(id), params(graph, specs, id)));
+                Ok(Self::Stateless(kind.flatten().ok_or(NoFormula::Unknown)?, inputs))
+            }
+        }
+    }
+
+    /// All that a formula's value depends on but the updates. `None` if the signal is no formula.
+    pub fn definition(graph: &Graph, specs: &super::Specs, id: SignalId) -> Option<String> {
+        fn describe(graph: &Graph, specs: &super::Specs, id: SignalId) -> String {
+            if graph.is_source(id) {
+                return format!("{:?}", (graph.name(id), graph.merge(id), graph.initial(id), unwritten(graph, id)));
+            }
+            let inputs: Vec<_> = graph.inputs(id).iter().map(|&input| describe(graph, specs, input)).collect();
+            format!("{} {} ({})", graph.kind(id), params(graph, specs, id), inputs.join(", "))
+        }
+        let is_other = matches!(Self::formula(graph, specs, id, &mut 0), Err(NoFormula::Surely));
+        (!is_other).then(|| describe(graph, specs, id))
+    }
+
+    /// Starts from what the sources remember.
+    pub fn recall(&mut self, mergers: &[Merger]) {
+        match self {
+            Self::Source { id, merge, keys, .. } => {
+                for (place @ (_, key), value) in mergers[id.index()].remembered() {
+                    keys.entry(if *merge == Merge::Last { 0 } else { key }).or_default().insert(place, value);
+                }
+            }
+            Self::Stateless(_, inputs) => inputs.iter_mut().for_each(|input| input.recall(mergers)),
+            _ => {}
+        }
+    }
+
+    /// Takes the past of a price with the same definition, whose signals may have other numbers.
+    pub fn inherit(&mut self, earlier: Self) {
+        match (self, earlier) {
+            (Self::Source { keys, .. }, Self::Source { keys: kept, .. }) => *keys = kept,
+            (Self::Other(_, values), Self::Other(_, kept)) => *values = kept,
+            (Self::Stateless(_, inputs), Self::Stateless(_, kept)) => {
+                inputs.iter_mut().zip(kept).for_each(|(input, kept)| input.inherit(kept));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn sources(&self) -> Vec<SignalId> {
+        match self {
+            Self::Source { id, .. } => vec![*id],
+            Self::Stateless(_, inputs) => inputs.iter().flat_map(Self::sources).collect(),
+            _ => vec![],
+        }
+    }
+
+    /// Takes in a wave. Gives the earliest moment whose price may have changed.
+    pub fn follow(&mut self, signals: &Signals) -> Option<Moment> {
+        match self {
+            Self::Source { id, merge, keys, .. } => {
+                let take = |change: &wavefront_graph::Change<Value>| {
+                    let place = change.at_ms.map_or((signals.now(), u64::MAX), |at_ms| ((at_ms, 0), change.key));
+                    let key = if *merge == Merge::Last { 0 } else { change.key };
+                    keys.entry(key).or_default().insert(place, change.new.as_ref().map_or(0, number));
+                    place.0
+                };
+                signals.changes[id.index()].iter().map(take).min()
+            }
+            Self::Tariff(_) => None,
+            Self::Stateless(_, inputs) => inputs.iter_mut().filter_map(|input| input.follow(signals)).min(),
+            Self::Other(id, values) => {
+                let value = good(&signals.values[id.index()]);
+                let moment = if values.is_empty() { (0, 0) } else { signals.now() };
+                (values.values().next_back() != Some(&value)).then(|| {
+                    values.insert(moment, value);
+                    moment
+                })
+            }
+        }
+    }
+
+    /// `None` for an error. A tariff goes by `date_ms`.
+    pub fn at(&mut self, moment: Moment, date_ms: u64) -> Option<i64> {
+        match self {
+            Self::Source { merge, unwritten, initial, keys, .. } => {
+                let latest = keys.values().filter_map(|updates| updates.range(..=(moment, u64::MAX)).next_back());
+                let Some(sum) = latest.map(|(_, &value)| i128::from(value)).reduce(|a, b| a + b) else {
+                    return *unwritten;
+                };
+                let base = if *merge == Merge::Last { 0 } else { *initial };
+                (sum + i128::from(base)).try_into().ok()
+            }
+            Self::Tariff(tariff) => {
+                // Clocks that fell make it look at its calendar again.
+                let time = WaveTime { time_ms: date_ms, clocks: Some(Clocks { behind_ms: 0, fell: true }) };
+                good(tariff.step(1, time, []))
+            }
+            Self::Stateless(kind, inputs) => {
+                let values: Option<Vec<_>> = inputs.iter_mut().map(|input| input.at(moment, date_ms)).collect();
+                kind.of(values?.into_iter())?.try_into().ok()
+            }
+            Self::Other(_, values) => *values.range(..=moment).next_back()?.1,
+        }
+    }
+
+    pub fn next_change(&self, after: Moment) -> Option<Moment> {
+        match self {
+            Self::Source { keys, .. } => {
+                let later = (Excluded((after, u64::MAX)), Unbounded);
+                keys.values().filter_map(|updates| Some(updates.range(later).next()?.0.0)).min()
+            }
+            Self::Tariff(_) => None,
+            Self::Stateless(_, inputs) => inputs.iter().filter_map(|input| input.next_change(after)).min(),
+            Self::Other(_, values) => values.range((Excluded(after), Unbounded)).next().map(|(&moment, _)| moment),
+        }
+    }
+}

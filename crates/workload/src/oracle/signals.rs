@@ -1,0 +1,146 @@
+//! Every signal's value, and its updates in this wave.
+
+use super::is_marked;
+use super::kinds::number;
+use super::merge::{News, unwritten};
+use super::price::Moment;
+use wavefront_graph::{Amount, Change, Graph, Merge, Reading, Seen, SignalId, Value, WaveTime};
+
+pub struct Signals {
+    pub wave: u64,
+    pub time: WaveTime,
+    pub values: Vec<Value>,
+    /// How many new updates each has had in this wave, and what they and revisions add to a sum of ints or bools.
+    pub counts: Vec<u64>,
+    pub sums: Vec<i128>,
+    /// A source's readings and revisions, and if it is watched its undated updates too. What a reactor passes on.
+    pub changes: Vec<Vec<Change<Value>>>,
+    with_changes: Vec<SignalId>,
+    /// Whether any change has a date.
+    pub has_dates: bool,
+    /// How many values are errors.
+    pub error_count: usize,
+    /// One bit for each signal: whether an input of it has had an update in this wave.
+    pub news: Vec<u64>,
+    /// One bit for each signal: whether a reader needs all of its changes.
+    pub watched: Vec<u64>,
+}
+
+fn amounts(change: Change<Value>) -> impl Iterator<Item = Amount<i64>> {
+    change.amounts().map(|Amount { at_ms, value, is_taken_back }| Amount {
+        at_ms,
+        value: number(&value),
+        is_taken_back,
+    })
+}
+
+fn signed(amount: Amount<i64>) -> i128 {
+    if amount.is_taken_back { -i128::from(amount.value) } else { amount.value.into() }
+}
+
+fn dated(amount: Amount<i64>) -> Option<(u64, i128)> {
+    Some((amount.at_ms?, signed(amount)))
+}
+
+/// Where a running total tells which times its growth belongs to, if it is watched.
+pub struct Growth<'a>(pub Option<&'a mut Vec<Change<Value>>>);
+
+impl Growth<'_> {
+    pub fn add(&mut self, at_ms: Option<u64>, amount: i128) {
+        if let (Some(passed), Ok(value @ (..=-1 | 1..))) = (&mut self.0, i64::try_from(amount)) {
+            passed.push(Amount { at_ms, value: Value::Int(value), is_taken_back: false }.into());
+        }
+    }
+}
+
+/// Whether a reactor's updates are its increments, and not its values.
+pub fn has_increments(graph: &Graph, id: SignalId) -> bool {
+    matches!(graph.kind(id), "register" | "energy")
+}
+
+impl Signals {
+    /// With the values of the sources.
+    pub fn new(graph: &Graph) -> Self {
+        let values: Vec<_> = graph.ids().take(graph.source_count()).map(|id| unwritten(graph, id)).collect();
+        Self {
+            wave: 0,
+            time: WaveTime::default(),
+            error_count: values.iter().filter(|value| value.is_error()).count(),
+            values,
+            counts: vec![0; graph.len()],
+            sums: vec![0; graph.len()],
+            changes: vec![Vec::new(); graph.len()],
+            with_changes: Vec::new(),
+            has_dates: false,
+            news: vec![0; graph.len().div_ceil(64)],
+            watched: vec![0; graph.len().div_ceil(64)],
+        }
+    }
+
+    pub fn begin(&mut self, time: WaveTime) {
+        for id in self.with_changes.drain(..) {
+            self.changes[id.index()].clear();
+            (self.counts[id.index()], self.sums[id.index()]) = (0, 0);
+        }
+        (self.time, self.has_dates) = (time, false);
+    }
+
+    pub fn now(&self) -> Moment {
+        (self.time.time_ms, self.wave)
+    }
+
+    pub fn has_news(&self, id: SignalId) -> bool {
+        is_marked(&self.news, id)
+    }
+
+    pub fn is_watched(&self, id: SignalId) -> bool {
+        is_marked(&self.watched, id)
+    }
+
+    #[inline]
+    pub fn news_of(&mut self, source: SignalId) -> News<'_> {
+        let at = source.index();
+        News { count: &mut self.counts[at], sum: &mut self.sums[at], changes: &mut self.changes[at] }
+    }
+
+    pub fn note_changes(&mut self, id: SignalId) {
+        self.with_changes.push(id);
+        self.has_dates |= self.changes[id.index()].iter().any(|change| change.at_ms.is_some());
+    }
+
+    pub fn seen(&self, id: SignalId) -> Seen<'_> {
+        Seen { value: &self.values[id.index()], changes: &self.changes[id.index()] }
+    }
+
+    /// The updates of a reactor or a watched source.
+    pub fn changes_of(&self, graph: &Graph, id: SignalId) -> impl Iterator<Item = Change<Value>> {
+        let (is_listed, value) = (graph.is_source(id) || has_increments(graph, id), &self.values[id.index()]);
+        let is_new = !is_listed && self.counts[id.index()] > 0 && !value.is_error();
+        let own = is_new.then(|| Reading { key: 0, at_ms: None, value: value.clone() }.into());
+        self.changes[id.index()].iter().filter(move |_| is_listed).cloned().chain(own)
+    }
+
+    pub fn updates(&self, graph: &Graph, id: SignalId) -> impl Iterator<Item = Amount<i64>> {
+        self.changes_of(graph, id).flat_map(amounts)
+    }
+
+    /// How many of a reactor's increments are new, and what all its changes add up to.
+    pub fn tally(&self, graph: &Graph, id: SignalId) -> (u64, i128) {
+        let count = self.changes_of(graph, id).filter(|change| change.old.is_none()).count();
+        (count as u64, self.updates(graph, id).map(signed).sum())
+    }
+
+    /// The times and amounts of the inputs' dated updates.
+    pub fn dated(&self, graph: &Graph, inputs: &[SignalId]) -> impl Iterator<Item = (u64, i128)> {
+        let inputs = if self.has_dates { inputs } else { &[] };
+        let inputs = inputs.iter().filter(|id| !self.changes[id.index()].is_empty());
+        inputs.flat_map(move |&id| self.updates(graph, id)).filter_map(dated)
+    }
+
+    /// What a running total tells of its growth.
+    pub fn growth(&self, graph: &Graph, id: SignalId) -> impl Iterator<Item = (Option<u64>, i128)> {
+        let is_total = !graph.is_source(id) || graph.merge(id) == Merge::Sum;
+        let own = self.changes[id.index()].iter().filter(move |change| is_total && change.origin.is_none());
+        own.cloned().flat_map(amounts).map(|amount| (amount.at_ms, signed(amount)))
+    }
+}

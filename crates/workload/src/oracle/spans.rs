@@ -1,0 +1,56 @@
+//! `window` and `peak`: the updates whose time is recent enough.
+
+use super::Signals;
+use std::collections::{BTreeMap, VecDeque};
+use wavefront_graph::{Amount, Graph, SignalId};
+
+#[derive(Default)]
+pub struct Window {
+    waves: VecDeque<(u64, i128)>,
+    readings: BTreeMap<u64, i128>,
+    total: i128,
+    /// It never falls, so a window that is made longer gets nothing back.
+    from_ms: u64,
+}
+
+impl Window {
+    /// `sum` is that of all updates, the `dated` ones included.
+    pub fn step(&mut self, ms: u64, now_ms: u64, sum: i128, dated: impl Iterator<Item = (u64, i128)>) -> i128 {
+        let mut undated = sum;
+        for (at_ms, amount) in dated {
+            undated -= amount;
+            *self.readings.entry(at_ms).or_default() += amount;
+        }
+        self.waves.extend((undated != 0).then_some((now_ms, undated)));
+        self.total += sum;
+        self.from_ms = self.from_ms.max((now_ms + 1).saturating_sub(ms));
+        let expired = self.waves.iter().take_while(|(time_ms, _)| *time_ms < self.from_ms).count();
+        self.total -= self.waves.drain(..expired).map(|(_, sum)| sum).sum::<i128>();
+        while let Some(oldest) = self.readings.first_entry().filter(|oldest| *oldest.key() < self.from_ms) {
+            self.total -= oldest.remove();
+        }
+        self.total
+    }
+}
+
+#[derive(Default)]
+pub struct Peak {
+    /// How many updates there are of each value and time.
+    updates: BTreeMap<(i64, u64), u64>,
+    from_ms: u64,
+}
+
+impl Peak {
+    pub fn step(&mut self, ms: u64, graph: &Graph, inputs: &[SignalId], signals: &Signals) -> Option<i64> {
+        let now_ms = signals.time.time_ms;
+        for Amount { at_ms, value, is_taken_back } in inputs.iter().flat_map(|&id| signals.updates(graph, id)) {
+            let count = self.updates.entry((value, at_ms.unwrap_or(now_ms))).or_default();
+            *count = if is_taken_back { count.saturating_sub(1) } else { *count + 1 };
+        }
+        self.from_ms = self.from_ms.max((now_ms + 1).saturating_sub(ms));
+        while let Some(top) = self.updates.last_entry().filter(|top| *top.get() == 0 || top.key().1 < self.from_ms) {
+            top.remove();
+        }
+        self.updates.keys().next_back().map(|&(value, _)| value)
+    }
+}
