@@ -305,3 +305,47 @@ fn readings_from_before_an_upgrade_count_as_forgotten() {
     assert_eq!([rig.get("total"), rig.get("register"), rig.get("of")], [33, 4, 5]);
     assert_eq!(set_aside(&rig, "m"), [(NOON, Cause::Forgotten)]);
 }
+
+fn empty_price() -> Json {
+    json!({"name": "price", "starts_empty": true})
+}
+
+#[test]
+fn a_late_reading_splits_the_increment_that_was_the_peak() {
+    let mut rig = Rig::new(&[source("m", "last"), over("register", &["m"]), over("peak", &["register", "register"])]);
+    rig.reading("m", 0, 100, None).wave(NOON);
+    assert_eq!(rig.reading("m", 0, 355, None).wave(NOON + 10).get("peak"), 255);
+    assert_eq!(rig.reading("m", 0, 200, Some(NOON + 5)).wave(NOON + 20).get("peak"), 155);
+}
+
+#[test]
+fn an_undated_reading_comes_before_those_that_are_dated_ahead() {
+    let mut rig = Rig::new(&[json!({"name": "m", "remember": 1}), over("register", &["m"])]);
+    rig.reading("m", 0, 110, Some(NOON + 1000)).reading("m", 0, 120, Some(NOON + 2000)).wave(NOON);
+    assert_eq!(rig.reading("m", 0, 100, None).wave(NOON + 10).get("register"), 20);
+}
+
+#[test]
+fn a_late_price_gives_no_amount_the_price_of_a_later_wave_in_its_millisecond() {
+    let mut rig = Rig::new(&[source("price", "last"), source("m", "last"), over("bill", &["price", "m"])]);
+    rig.reading("price", 0, 10, Some(NOON - 5)).reading("m", 0, 2, None).wave(NOON);
+    rig.reading("price", 0, 99, None).wave(NOON);
+    assert_eq!(
+        rig.reading("price", 0, 7, Some(NOON - 1)).reading("price", 0, 10, Some(NOON)).wave(NOON + 1).get("bill"),
+        20
+    );
+}
+
+#[test]
+fn amounts_from_before_the_first_price_get_the_late_price_of_their_own_time() {
+    let mut rig = Rig::new(&[empty_price(), source("m", "last"), over("bill", &["price", "m"])]);
+    rig.reading("m", 0, 2, None).wave(NOON);
+    rig.reading("price", 0, 5, Some(NOON - 10)).reading("price", 0, 7, Some(NOON + 10));
+    assert_eq!(rig.wave(NOON + 20).get("bill"), 10);
+}
+
+#[test]
+fn a_period_has_the_growth_of_the_wave_in_which_a_bill_gets_its_first_price() {
+    let mut rig = Rig::new(&[empty_price(), float("m"), over("bill", &["price", "m"]), daily("so_far", "bill")]);
+    assert_eq!(rig.reading("price", 0, 10, None).reading("m", 0, 0.5, None).wave(NOON).get("so_far"), 5.0);
+}

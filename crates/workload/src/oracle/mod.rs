@@ -31,7 +31,7 @@ const PARALLEL_LEVELS_MAX: u32 = 64;
 
 /// What every signal must be after each wave.
 ///
-/// Each reactor with news is worked out afresh from all of its inputs, in topological order. The standard kinds on ints
+/// Each reactor with news is worked out afresh from all of its inputs, in topological order. Most standard kinds on ints
 /// are written a second time here. Any other reactor runs as an [`Instance`], on inputs that the oracle supplies.
 pub struct Oracle {
     graph: Arc<Graph>,
