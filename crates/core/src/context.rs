@@ -3,10 +3,12 @@
 use crate::job::{Job, JobId, Task};
 use crate::log::roster::Incarnation;
 use crate::net::PacketCost;
-use crate::post::Post;
+use crate::plan::CellId;
+use crate::post::{Post, Route};
 use crate::timeout::Timeout;
 use crate::vault::Shelf;
-use crate::wire::Message;
+use crate::view::Outlook;
+use crate::wire::{Appeal, CellState, Message};
 use crate::{Config, Event, Level, Micros, NodeId, Now, Output, Profile, Reply, RequestId, Settings, Wave};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -93,6 +95,17 @@ impl Context {
         self.post.send(to, message);
     }
 
+    /// Gives the leader a cell's state after `wave`, from a runner that started at `base`.
+    pub fn hand_in(&mut self, outlook: &Outlook, cell: CellId, wave: Wave, base: Wave, state: CellState) {
+        self.appeal(outlook, Appeal::State { generation: outlook.program.generation(), cell, wave, base, state });
+    }
+
+    pub fn appeal(&mut self, outlook: &Outlook, appeal: Appeal) {
+        // Every write of its shard waits for an offer.
+        let route = if matches!(appeal, Appeal::Offer(_)) { Route::Direct } else { Route::Root };
+        self.post.send_by(route, outlook.view.leader, Message::ToLeader(outlook.view.term, appeal));
+    }
+
     pub fn output(&mut self, output: Output) {
         self.outputs.push(output);
     }
@@ -101,7 +114,7 @@ impl Context {
         self.outputs.push(Output::Reply { id, reply });
     }
 
-    pub(crate) fn work(&mut self, task: Task) -> JobId {
+    pub(crate) fn work(&mut self, task: impl Task) -> JobId {
         let id = JobId(self.token());
         self.outputs.push(Output::Work(Job::new(id, task)));
         id

@@ -3,16 +3,16 @@
 use crate::context::Context;
 use crate::health::Symptoms;
 use crate::job::Task;
-use crate::leader::IDLE_WAVE_US;
 use crate::log::block::Term;
 use crate::log::store::Store;
 use crate::post::Route;
 use crate::program::PackedProgram;
 use crate::time::Timekeeper;
 use crate::view::{Marks, Outlook, View};
-use crate::wire::{Appeal, Beat, Message, Report, RunnerReport};
-use crate::{Micros, NodeId, Program};
+use crate::wire::{Appeal, Beat, IDLE_WAVE_US, Message, Report, RunnerReport};
+use crate::{Micros, NodeId, Program, Progress};
 use std::sync::Arc;
+use wavefront_graph::Kinds;
 
 /// A report rides with the next acknowledgement. It goes alone only if the disk keeps a beat waiting this long.
 const REPORT_DELAY_US: Micros = 40_000;
@@ -105,7 +105,7 @@ impl Follower {
         if self.program(packed.epoch).is_some() {
             self.appeal(cx, Appeal::Fit(packed.epoch, Ok(())));
         } else if self.unpacking.replace(packed.epoch) != Some(packed.epoch) {
-            cx.work(Task::Unpack(packed, cx.kinds.clone()));
+            cx.work(Unpack(packed, cx.kinds.clone()));
         }
     }
 
@@ -189,5 +189,17 @@ impl Follower {
             disk: store.disk_report(cx),
         };
         self.appeal(cx, Appeal::Report(report));
+    }
+}
+
+pub struct Unpack(PackedProgram, Kinds);
+
+impl Task for Unpack {
+    /// With the program's epoch.
+    type Outcome = (u64, Result<Arc<Program>, String>);
+
+    fn run(self, _: &Progress, _: &mut u64) -> Self::Outcome {
+        let Self(packed, kinds) = self;
+        (packed.epoch, packed.unpack(&kinds))
     }
 }

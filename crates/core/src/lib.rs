@@ -9,6 +9,7 @@ mod bugs;
 mod cells;
 mod checkpoint;
 mod context;
+mod findings;
 mod follower;
 mod founding;
 #[cfg(any(test, fuzzing))]
@@ -18,6 +19,7 @@ mod health;
 pub mod history;
 mod ingest;
 mod job;
+mod json;
 mod leader;
 mod log;
 mod net;
@@ -25,6 +27,7 @@ mod node;
 pub mod plan;
 mod post;
 mod program;
+mod progress;
 mod recent;
 mod sinks;
 mod spread;
@@ -41,14 +44,15 @@ mod wire;
 pub use api::*;
 #[cfg(feature = "planted-bugs")]
 pub use bugs::Bug;
-pub use job::{Done, Job, JobId, Progress};
+pub use job::{Done, Job, JobId};
 pub use log::chain::{Chain, Era};
 pub use log::rules;
 pub use log::store::Stored;
 pub use node::Node;
 pub use post::describe_packet;
 pub use program::batch::{BATCH_UPDATES_MAX, Batch, Batches, WRITER_NAME_BYTES_MAX};
-pub use program::{Genesis, Program};
+pub use program::{Apply, Genesis, Program};
+pub use progress::Progress;
 
 use bugs::planted;
 

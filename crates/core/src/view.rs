@@ -1,13 +1,11 @@
 //! What the leader tells every node about the cluster, and what a node knows as a result.
 
-use crate::context::Context;
 use crate::ingest::Shard;
 use crate::log::block::{Lineage, Quarantine, Term, rewinds};
 use crate::log::roster::Roster;
 use crate::net::Groups;
 use crate::plan::CellId;
-use crate::post::Route;
-use crate::wire::{Appeal, CellState, Message, Producer};
+use crate::wire::Producer;
 use crate::{NodeId, Program, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -125,17 +123,6 @@ impl Outlook {
 
     pub fn head(&self, shard: Shard) -> Option<NodeId> {
         self.view.seats[self.intake(shard) as usize].first().copied()
-    }
-
-    /// Gives the leader a cell's state after `wave`, from a runner that started at `base`.
-    pub fn hand_in(&self, cx: &mut Context, cell: CellId, wave: Wave, base: Wave, state: CellState) {
-        self.appeal(cx, Appeal::State { generation: self.program.generation(), cell, wave, base, state });
-    }
-
-    pub fn appeal(&self, cx: &mut Context, appeal: Appeal) {
-        // Every write of its shard waits for an offer.
-        let route = if matches!(appeal, Appeal::Offer(_)) { Route::Direct } else { Route::Root };
-        cx.post.send_by(route, self.view.leader, Message::ToLeader(self.view.term, appeal));
     }
 }
 

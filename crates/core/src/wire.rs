@@ -5,15 +5,14 @@ use crate::health::Symptoms;
 use crate::ingest::{Shard, Stamp};
 use crate::log::block::Term;
 use crate::log::holdings::Holdings;
-use crate::log::piece::Piece;
+use crate::log::piece::{self, Piece};
 use crate::log::roster::{Incarnation, Roster, RosterVersion, Testimony};
 use crate::plan::CellId;
 use crate::program::{Code, PackedProgram};
-use crate::spread::Spread;
 use crate::time::ClockReading;
 use crate::vault::{Label, Scrap, VaultMessage};
 use crate::view::{Course, Marks, View};
-use crate::{Apply, Command, Micros, Profile, Receipt, Refusal, Wave};
+use crate::{Apply, Command, Micros, NodeId, Profile, Receipt, Refusal, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -194,6 +193,9 @@ pub struct Offer {
     pub stamp: Stamp,
     pub incarnation: Incarnation,
 }
+
+/// The longest that a cluster goes without a wave.
+pub const IDLE_WAVE_US: Micros = 200_000;
 
 /// What heads go by: the least time between two waves, whether writes are let in, and the code for parcels.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -414,4 +416,23 @@ pub struct Slice {
     pub time: wavefront_graph::WaveTime,
     pub checkpoint: bool,
     pub bytes: Bytes,
+}
+
+/// A wave on its way through a group's root, with a list of who is owed what.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Spread {
+    pub whole: Piece,
+    pub code: piece::Code,
+    pub attempt: u64,
+    /// Each with its place in the roster, unless it keeps the whole.
+    pub holders: Vec<(NodeId, Option<u16>)>,
+    /// Each with its cell and the number of its pull, in this course.
+    pub course: Option<Course>,
+    pub runners: Vec<(NodeId, CellId, u16)>,
+}
+
+impl Spread {
+    pub fn of(whole: &Piece, code: piece::Code, attempt: u64) -> Self {
+        Self { whole: whole.clone(), code, attempt, holders: vec![], course: None, runners: vec![] }
+    }
 }

@@ -1,60 +1,11 @@
 //! The node's inputs and outputs.
 
+use super::{Class, NodeId, Wave};
 use super::{Reply, Request, RequestId};
 use crate::{Done, Job, JobId, Program};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use wavefront_graph::SignalId;
-
-/// The number of a wave, which is also its place in the log. The first is 1.
-pub type Wave = u64;
-
-/// Microseconds on a clock that never goes back.
-pub type Micros = u64;
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Now {
-    pub mono_us: Micros,
-    /// Unix time, which may jump.
-    pub wall_ms: u64,
-}
-
-/// The hash of a node's peer address.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct NodeId(pub u64);
-
-impl NodeId {
-    pub fn of(address: &str) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_64(address.as_bytes()))
-    }
-}
-
-/// Drawn at the founding, so it tells apart clusters that have the same name, graph and addresses. Never 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClusterId(pub u64);
-
-impl std::fmt::Display for ClusterId {
-    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(out, "{:016x}", self.0)
-    }
-}
-
-/// A packet goes before all that wait in later classes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Class {
-    /// Heartbeats, votes and acknowledgements.
-    Control,
-    /// Writes, and the waves that are being saved and run.
-    Live,
-    /// States, programs and history.
-    Bulk,
-}
-
-impl Class {
-    pub const COUNT: usize = 3;
-    pub const ALL: [Self; Self::COUNT] = [Self::Control, Self::Live, Self::Bulk];
-}
 
 pub enum Input {
     /// The bytes of one [`Output::Send`], whole. Packets may be lost, repeated or reordered.

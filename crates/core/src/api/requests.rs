@@ -1,12 +1,11 @@
 //! What clients ask of a node, and its answers.
 
-use super::{Selection, Wave};
-use crate::history::{Finding, Inquiry};
-use crate::{Batch, Batches, Program};
-use bytes::Bytes;
+use super::{Receipt, Refusal, Selection, Wave};
+use crate::findings::{Finding, Inquiry};
+use crate::{Apply, Batch, Batches, Program};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use wavefront_graph::{Graph, SignalId, Value};
+use wavefront_graph::{SignalId, Value};
 
 /// Chosen by the driver, rising, and never used twice in one run of a node.
 pub type RequestId = u64;
@@ -26,27 +25,6 @@ pub enum Request {
     Inquire(Inquiry),
     /// Gets [`Reply::Applied`] once the graph is in force, be it by this request or an earlier one.
     Apply(Apply),
-}
-
-/// A graph that is to take the place of the one in force.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Apply {
-    pub(crate) graph: Bytes,
-    graph_id: u64,
-    /// The [id](Program::graph_id) of the graph that the change was planned on. Any other refuses it.
-    pub base: Option<u64>,
-    /// Patterns of the signals whose state may be lost.
-    pub drop_state: Vec<String>,
-}
-
-impl Apply {
-    pub fn new(graph: &Graph, base: Option<u64>, drop_state: Vec<String>) -> Self {
-        Self { graph: graph.encode().into(), graph_id: crate::program::graph_id(graph), base, drop_state }
-    }
-
-    pub fn graph_id(&self) -> u64 {
-        self.graph_id
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,13 +81,6 @@ pub enum Reply {
     Refused(Refusal),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
-    pub wave: Wave,
-    pub time_ms: u64,
-    pub index: u32,
-}
-
 #[derive(Clone, Debug, PartialEq)]
 pub struct Frame {
     /// The one in force in this wave, to which the signals' numbers belong.
@@ -137,31 +108,5 @@ impl Frame {
             _ => 0,
         };
         size_of::<Self>() + size_of_val(&self.values[..]) + self.values.iter().map(text_bytes).sum::<usize>()
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Refusal {
-    #[error("the cluster is behind and saved nothing of this request: slow down and send it again")]
-    Overloaded,
-    #[error("this batch was saved too long ago to tell its place, and was not applied again")]
-    AlreadySaved,
-    #[error("this seq was saved with other updates: number each new batch with the next seq")]
-    SequenceReused,
-    #[error("this writer's next seq is {expected}: send that batch first")]
-    SequenceGap { expected: u64 },
-    #[error("that history is gone, and the oldest wave to resume after is {oldest}: start again from a snapshot")]
-    HistoryGone { oldest: Wave },
-    /// The request can never succeed as it is.
-    #[error("{0}")]
-    Invalid(String),
-    /// Leaves a write open: it may or may not be saved.
-    #[error("{0}: send the same request again, to any node")]
-    Unavailable(String),
-}
-
-impl Refusal {
-    pub(crate) fn yet_to_come(wave: Wave, latest: Wave) -> Self {
-        Self::Invalid(format!("wave {wave} is yet to come: the latest is {latest}"))
     }
 }

@@ -1,12 +1,12 @@
 //! One cell's reactors: a wave's share and frames go in, and a record of what changed comes out.
 
 use super::record::Record;
-use crate::job::Progress;
 use crate::plan::CellId;
-use crate::program::codec::News;
-use crate::program::{Contents, batch, codec};
+use crate::program::cell_state::{pack_with_fresh, unpack_with_fresh};
+use crate::program::codec::{self, News};
+use crate::program::{Contents, batch};
 use crate::wire::Slice;
-use crate::{Program, Wave};
+use crate::{Program, Progress, Wave};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
@@ -30,20 +30,6 @@ pub struct Cell {
     fresh: Vec<SignalId>,
     /// Whether it runs any code that did not come with Wavefront.
     pub has_own_kinds: bool,
-}
-
-type States = Vec<(SignalId, SignalState)>;
-
-pub fn pack_with_fresh(states: &[(SignalId, SignalState)], fresh: &[SignalId]) -> Bytes {
-    crate::encode(&(states, fresh)).into()
-}
-
-pub fn unpack(state: &[u8]) -> Result<States, String> {
-    Ok(unpack_with_fresh(state)?.0)
-}
-
-pub fn unpack_with_fresh(state: &[u8]) -> Result<(States, Vec<SignalId>), String> {
-    postcard::from_bytes(state).map_err(|error| format!("a cell's saved state is unreadable: {error}"))
 }
 
 impl Cell {
@@ -168,5 +154,29 @@ impl Cell {
                 self.engine.write(slots[update.place], update.key, update.value, update.at_ms, update.revision);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Genesis;
+    use wavefront_graph::{Graph, Kinds};
+    use wavefront_workload::{Shape, Size};
+
+    #[test]
+    fn a_runner_opens_only_the_sections_around_its_cell() {
+        let spec = Shape::Halvard.generate(Size { scale: 10.0, ..Size::default() }).graph;
+        let graph = Graph::new(&spec, &Kinds::standard()).unwrap();
+        let Genesis { program, cells, .. } = Genesis::new(graph, 100).unwrap();
+        assert_eq!(program.graph().open_len(), 0);
+        let opened_for = |id: usize| {
+            let program = program.pack().unpack(&Kinds::standard()).unwrap();
+            Cell::restore(&program, id as u32, &cells[id], &Default::default()).unwrap();
+            program.graph().open_len()
+        };
+        let mut opened: Vec<usize> = (0..cells.len()).map(opened_for).collect();
+        opened.sort_unstable();
+        assert!(opened[opened.len() / 2] < program.graph().len() / 4, "{opened:?}");
     }
 }

@@ -59,7 +59,7 @@ impl Handover {
             Saved::Shared { trails, state } => {
                 cx.debug("saved_in_turns", format!("cell {cell}"));
                 let generation = outlook.program.generation();
-                outlook.appeal(cx, Appeal::Trails { generation, cell, wave, base, trails });
+                cx.appeal(outlook, Appeal::Trails { generation, cell, wave, base, trails });
                 state
             }
         };
@@ -87,7 +87,7 @@ impl Handover {
             Some((shard, head)) => {
                 cx.send(head, Message::ToHead(shard, ToHead::State { course, cell, wave, base, state }))
             }
-            None => outlook.hand_in(cx, cell, wave, base, CellState::Here(state)),
+            None => cx.hand_in(outlook, cell, wave, base, CellState::Here(state)),
         }
     }
 }

@@ -121,7 +121,7 @@ impl Cells {
 
     fn ask_for_seed(&mut self, cx: &mut Context, outlook: &Outlook, cell: CellId) {
         self.seeding.insert(cell, cx.mono_us());
-        outlook.appeal(cx, Appeal::WantSeed(cell, cx.incarnation));
+        cx.appeal(outlook, Appeal::WantSeed(cell, cx.incarnation));
     }
 
     pub fn on_seed(&mut self, cx: &mut Context, outlook: &Outlook, seed: Seed) {

@@ -5,11 +5,11 @@ use super::handover::Saved;
 use super::record::Record;
 use super::shares;
 use crate::ingest::intake::{Answers, Intake};
-use crate::job::Progress;
+use crate::job::Task;
 use crate::plan::CellId;
 use crate::vault::Key;
 use crate::wire::Slice;
-use crate::{Program, Wave};
+use crate::{Program, Progress, Wave};
 use bytes::Bytes;
 use std::sync::Arc;
 use wavefront_graph::Unsaved;
@@ -42,8 +42,14 @@ pub struct Ran {
     pub answers: Vec<(Wave, Key, Answers)>,
 }
 
-impl Run {
-    pub fn run(self, progress: &Progress, work_ns: &mut u64) -> Result<Ran, String> {
+impl Task for Run {
+    type Outcome = Result<Ran, String>;
+
+    fn is_patient(&self) -> bool {
+        self.is_patient
+    }
+
+    fn run(self, progress: &Progress, work_ns: &mut u64) -> Result<Ran, String> {
         let Self { program, id, body, first, waves, turns, .. } = self;
         let body = match (body, id.checked_sub(program.cells.len() as CellId)) {
             (Body::Saved(state), None) => Body::Reactors(Box::new(Cell::restore(&program, id, &state, progress)?)),

@@ -9,7 +9,7 @@ use super::snapshots::Snapshots;
 use super::twins::{Computed, Twins};
 use crate::context::Context;
 use crate::ingest::intake::Answers;
-use crate::job::{JobId, Task};
+use crate::job::JobId;
 use crate::log::block::is_quarantined;
 use crate::net::LINKS_MAX;
 use crate::plan::CellId;
@@ -386,7 +386,7 @@ impl Runner {
 
     fn start(&mut self, cx: &mut Context, run: Run) {
         let is_typical = !matches!(run.body, Body::Saved(_)) && run.waves.iter().all(|(share, _)| !share.checkpoint);
-        self.state = State::Busy { job: cx.work(Task::Run(run)), since_us: cx.mono_us(), is_typical };
+        self.state = State::Busy { job: cx.work(run), since_us: cx.mono_us(), is_typical };
     }
 
     pub fn report(&self, cx: &Context) -> RunnerReport {

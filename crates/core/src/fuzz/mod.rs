@@ -5,13 +5,13 @@ mod samples;
 pub use samples::samples;
 
 use crate::Stored;
-use crate::cells::cell;
 use crate::checkpoint::Checkpoint;
 use crate::leader::ledger::Ledger;
 use crate::log::piece::{Piece, Pile};
 use crate::log::record::Record;
 use crate::net::{Head, Transport};
 use crate::post::Bundle;
+use crate::program::cell_state;
 use crate::program::{batch, codec};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -59,7 +59,7 @@ pub fn decode(input: &[u8]) -> bool {
 fn packet(bytes: &[u8]) -> Option<()> {
     let (packet, mut transport) = (Bytes::copy_from_slice(bytes), Transport::new("fuzzed:1".into(), 0));
     transport.receive(packet.clone(), 0).ok()?;
-    transport.flush(0, &mut vec![]);
+    transport.flush(0, drop);
     // The transport passes on only what comes in turn, which a lone packet seldom does.
     let (_, body) = Head::split(&packet)?;
     if !body.is_empty() {
@@ -100,7 +100,7 @@ fn graph(bytes: &[u8]) -> Option<()> {
 }
 
 fn state(graph: &Arc<Graph>, bytes: &[u8]) -> Option<()> {
-    let states: BTreeMap<_, _> = cell::unpack(bytes).ok()?.into_iter().collect();
+    let states: BTreeMap<_, _> = cell_state::unpack(bytes).ok()?.into_iter().collect();
     let all: Vec<SignalId> = states.keys().copied().collect();
     let restore = |owned| Engine::new(graph.clone(), owned, &mut |signal| states.get(&signal).cloned()).ok().map(drop);
     // A cell keeps only the readings of another cell's source whose value it does not read, so it cannot own that.

@@ -6,12 +6,12 @@
 //! ```
 
 use super::evaluator::Bench;
-use super::explain::{Explainer, Explanation};
+use super::explain::Explainer;
 use super::playback::{Playback, Scope};
-use crate::Wave;
 use crate::checkpoint::{Bookmark, Checkpoint};
-use crate::job::Progress;
+use crate::findings::Explanation;
 use crate::log::block::{Block, Quarantine};
+use crate::{Progress, Wave};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read};

@@ -1,38 +1,10 @@
 //! The readings that signals have set aside. They are part of the signals' states, so a playback finds them.
 
-use super::json;
 use super::playback::{Bench, Playback, Scene};
+use crate::findings::{SetAsideBy, SetAsideReading, SetAsideReport};
 use crate::log::block::Block;
 use crate::{Selection, Wave};
-use serde::{Deserialize, Serialize};
-use wavefront_graph::{Aside, Cause, SetAside, SignalId, Value};
-
-/// Its serde form is the JSON that clients get.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SetAsideReport {
-    pub wave: Wave,
-    /// Only those that have set some reading aside.
-    pub signals: Vec<SetAsideBy>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SetAsideBy {
-    pub name: String,
-    /// Of all time.
-    pub count: u64,
-    /// The latest, oldest first.
-    pub readings: Vec<SetAsideReading>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SetAsideReading {
-    pub wave: Wave,
-    pub key: u64,
-    pub at_ms: u64,
-    #[serde(with = "json")]
-    pub value: Value,
-    pub cause: Cause,
-}
+use wavefront_graph::{Aside, SetAside, SignalId};
 
 /// Its playback starts before the wave, and covers the selection.
 pub struct Lister {

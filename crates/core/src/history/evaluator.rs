@@ -1,11 +1,10 @@
 //! Runs blocks through one engine, which holds only what the wanted signals depend on.
 
-use crate::Program;
-use crate::cells::cell;
 use crate::checkpoint::Checkpoint;
-use crate::job::Progress;
 use crate::log::block::{Block, Quarantine};
 use crate::program::batch;
+use crate::program::cell_state;
+use crate::{Program, Progress};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use wavefront_graph::{Engine, Graph, SetAside, SignalId, SignalState, Slot, Value};
@@ -50,7 +49,7 @@ impl States {
     pub fn of(checkpoint: &Checkpoint, program: &Program) -> Result<Self, String> {
         let (mut by_signal, mut fresh) = (vec![None; program.graph().len()], vec![]);
         for (id, state) in (0..).zip(&checkpoint.cells) {
-            let (states, brought) = cell::unpack_with_fresh(state)?;
+            let (states, brought) = cell_state::unpack_with_fresh(state)?;
             fresh.extend(brought);
             for (signal, state) in states.into_iter().filter(|(signal, _)| program.cell_of(*signal) == id) {
                 by_signal[signal.index()] = Some(state);

@@ -2,11 +2,10 @@
 //! for every reactor a running hash of all its outputs and their waves.
 
 use super::evaluator::States;
-use super::json;
 use super::playback::Scene;
-use crate::Wave;
 use crate::checkpoint::Checkpoint;
 use crate::log::block::Block;
+use crate::{Wave, json};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use serde::Serialize;

@@ -1,69 +1,17 @@
 //! Why a signal changed in a wave: the inputs that changed, down to the updates and their writers.
 
-use super::json;
 use super::playback::{Bench, Playback, Scene};
 use crate::Wave;
+use crate::findings::{Account, Explanation, Steady, Written};
 use crate::log::block::Block;
 use crate::program::batch;
 use indexmap::{IndexMap, IndexSet};
 use rustc_hash::FxBuildHasher;
-use serde::{Deserialize, Serialize};
 use wavefront_graph::{SignalId, Value};
 
 const SIGNALS_MAX: usize = 10_000;
 const STEADY_MAX: usize = 16;
 const UPDATES_MAX: usize = 100_000;
-
-/// Its serde form is the JSON that clients get.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Explanation {
-    pub signal: String,
-    pub wave: Wave,
-    pub time_ms: u64,
-    pub changed: bool,
-    /// The signal itself, then its causes and theirs, each once.
-    pub signals: Vec<Account>,
-}
-
-/// What happened to one signal in the wave.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Account {
-    pub name: String,
-    pub kind: String,
-    #[serde(with = "json")]
-    pub before: Value,
-    #[serde(with = "json")]
-    pub value: Value,
-    /// The inputs that changed or were written.
-    pub causes: Vec<String>,
-    pub steady: Vec<Steady>,
-    /// A source's, in the order in which they applied.
-    pub updates: Vec<Written>,
-    /// How many inputs or updates the limits had no room for.
-    pub left_out: usize,
-}
-
-/// An input without news.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Steady {
-    pub name: String,
-    #[serde(with = "json")]
-    pub value: Value,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Written {
-    pub writer: String,
-    pub seq: u64,
-    /// The batch's place in the wave.
-    pub index: u32,
-    pub key: u64,
-    #[serde(with = "json")]
-    pub value: Value,
-    pub at_ms: Option<u64>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub revision: Option<u64>,
-}
 
 /// Its playback starts before the wave, and covers all upstream of the signal.
 pub struct Explainer {

@@ -3,22 +3,8 @@
 use super::archive::{self, Contents};
 use crate::Wave;
 use crate::checkpoint::Bookmark;
+use crate::findings::{Cursor, Page};
 use crate::log::block::{Block, Quarantine};
-use bytes::Bytes;
-
-/// The pages' bytes in a row are an [`Archive`](super::Archive).
-#[derive(Clone, Debug)]
-pub struct Page {
-    pub bytes: Bytes,
-    pub next: Option<Cursor>,
-}
-
-/// The waves that an export has yet to give.
-#[derive(Clone, Copy, Debug)]
-pub struct Cursor {
-    pub(crate) after: Wave,
-    pub(crate) last: Wave,
-}
 
 pub struct Pager {
     /// The checkpoints at both ends, for the first page.

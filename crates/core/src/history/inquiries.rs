@@ -1,13 +1,14 @@
 //! Clients' questions about the past. Each finds its checkpoint through the leader, and is then studied on this node.
 
-use super::aside::{Lister, SetAsideReport};
-use super::explain::{Explainer, Explanation, Search};
-use super::export::{Cursor, Page, Pager};
+use super::aside::Lister;
+use super::explain::{Explainer, Search};
+use super::export::Pager;
 use super::playback::{Playback, Scope};
 use super::study::{Studied, Study, Subject, Yield};
 use super::withheld::Withheld;
 use crate::checkpoint::Bookmark;
 use crate::context::Context;
+use crate::findings::{Cursor, Finding, Inquiry};
 use crate::gateway::Asker;
 use crate::job::JobId;
 use crate::log::piece::Piece;
@@ -17,8 +18,6 @@ use crate::wire::{Answer, Question};
 use crate::{Micros, NodeId, Refusal, Reply, RequestId, Selection, Wave};
 use rand::Rng;
 use std::collections::BTreeMap;
-use std::fmt;
-use std::sync::Arc;
 
 /// Each may hold a copy of the whole graph's state.
 const OPEN_MAX: usize = 16;
@@ -26,44 +25,6 @@ const SEAL_AGAIN_US: Micros = 100_000;
 const SEAL_PATIENCE_US: Micros = 120_000_000;
 /// A search that finds nothing in these waves goes on with ever longer stretches before them.
 const FIRST_STRETCH: Wave = 256;
-
-#[derive(Clone, Debug)]
-pub enum Inquiry {
-    /// Without a wave, it is the last in which the signal changed, or the present if none is left.
-    Explain {
-        signal: String,
-        wave: Option<Wave>,
-    },
-    /// The first page of an archive that covers the waves in `after + 1..=to`. The defaults are the oldest that is kept, and the present.
-    Export {
-        after: Option<Wave>,
-        to: Option<Wave>,
-    },
-    /// The first page of an archive of the present alone.
-    Backup,
-    NextPage(Cursor),
-    /// The readings that these signals have set aside up to the present.
-    SetAside(Selection),
-}
-
-#[derive(Clone, Debug)]
-pub enum Finding {
-    Explanation(Arc<Explanation>),
-    Page(Page),
-    SetAside(SetAsideReport),
-}
-
-impl fmt::Display for Finding {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        match self {
-            Self::Explanation(it) => write!(out, "{} signals explain wave {}", it.signals.len(), it.wave),
-            Self::SetAside(it) => {
-                write!(out, "{} signals have set readings aside by wave {}", it.signals.len(), it.wave)
-            }
-            Self::Page(page) => write!(out, "a page of {} bytes", page.bytes.len()),
-        }
-    }
-}
 
 #[derive(Default)]
 pub struct Inquiries {

@@ -1,16 +1,17 @@
 //! Works through old waves on a node, in jobs that are short enough for live cells to run in between.
 
-use super::aside::{Lister, SetAsideReport};
+use super::aside::Lister;
 use super::evaluator::Bench;
-use super::explain::{Explainer, Explanation, Search};
-use super::export::{Page, Pager};
+use super::explain::{Explainer, Search};
+use super::export::Pager;
 use super::reel::{Haul, Reel};
 use crate::context::Context;
-use crate::job::{JobId, Progress, Task};
+use crate::findings::{Explanation, Page, SetAsideReport};
+use crate::job::{JobId, Task};
 use crate::log::block::{Block, Quarantine};
 use crate::sinks::replay::Replay;
 use crate::view::Outlook;
-use crate::{Frame, Refusal, Wave};
+use crate::{Frame, Progress, Refusal, Wave};
 
 const STINT_NS: u64 = 1_000_000;
 
@@ -89,8 +90,7 @@ impl Study {
         if (haul.is_some() || !is_hungry)
             && let Ok(subject) = std::mem::replace(&mut self.subject, Err(JobId(0)))
         {
-            self.subject =
-                Err(cx.work(Task::Study(Stint { subject, haul, quarantines: outlook.view.quarantines.clone() })));
+            self.subject = Err(cx.work(Stint { subject, haul, quarantines: outlook.view.quarantines.clone() }));
         }
         Ok(())
     }
@@ -108,8 +108,14 @@ impl Subject {
     }
 }
 
-impl Stint {
-    pub fn run(mut self, progress: &Progress, work_ns: &mut u64) -> Studied {
+impl Task for Stint {
+    type Outcome = Studied;
+
+    fn is_patient(&self) -> bool {
+        true
+    }
+
+    fn run(mut self, progress: &Progress, work_ns: &mut u64) -> Studied {
         let blocks = self.haul.map_or(Ok(vec![]), Haul::blocks).map_err(Refusal::Unavailable)?;
         if blocks.iter().any(|Block { parcels, .. }| parcels.contents.len() < parcels.labels().count()) {
             return Ok((Box::new(Subject::Waiting(self.subject, blocks)), Yield::Nothing));

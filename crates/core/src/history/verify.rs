@@ -5,7 +5,7 @@ use super::evaluator::Bench;
 use super::examiner::{Examiner, Mismatch};
 use super::playback::Scope;
 use super::what_if::{Divergence, Rival, WhatIf};
-use crate::job::Progress;
+use crate::Progress;
 use crate::program::batch;
 use serde::Serialize;
 use std::io::Read;

@@ -1,10 +1,9 @@
 //! Runs another graph beside the real one, from the same states and on the same updates.
 
 use super::evaluator::{Bench, Evaluator};
-use super::json;
 use super::playback::Scene;
-use crate::Wave;
 use crate::log::block::Block;
+use crate::{Wave, json};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -5,8 +5,8 @@ use super::intake::{self, Answers};
 use super::{Shard, Stamp};
 use crate::admission::{BYTES_MAX, Gate};
 use crate::context::Context;
-use crate::leader::{COPIED_BYTES_MAX, COPIES_MAX};
 use crate::log::piece::Code;
+use crate::log::quorum::{COPIED_BYTES_MAX, COPIES_MAX};
 use crate::log::roster::{Incarnation, Roster, RosterVersion};
 use crate::plan::CellId;
 use crate::post::Route;
@@ -210,7 +210,7 @@ impl Head {
             // The leader finds the reactor that is to blame.
             Some(first) if first.bytes != bytes => {
                 for (base, bytes) in [(first.base, first.bytes.clone()), (base, bytes)] {
-                    outlook.hand_in(cx, cell, wave, base, CellState::Here(bytes));
+                    cx.hand_in(outlook, cell, wave, base, CellState::Here(bytes));
                 }
             }
             Some(_) => {}
@@ -269,7 +269,7 @@ impl Head {
             is_next &= deposit.is_saved || crate::planted!(cx, ParcelOfferedUnsaved);
             if is_next {
                 let (label, stamp) = (deposit.label.clone(), Stamp::of(&deposit.roster, outlook));
-                outlook.appeal(cx, Appeal::Offer(Offer { shard, label, stamp, incarnation: cx.incarnation }));
+                cx.appeal(outlook, Appeal::Offer(Offer { shard, label, stamp, incarnation: cx.incarnation }));
                 *is_offered = true;
             }
         }
@@ -289,7 +289,7 @@ impl Head {
             deposit.flush(cx, &outlook.view, k, lane, room.as_mut());
             if deposit.is_saved {
                 let state = CellState::Away(deposit.label.clone(), deposit.roster.version);
-                outlook.hand_in(cx, cell, self.checkpoint, *base, state);
+                cx.hand_in(outlook, cell, self.checkpoint, *base, state);
                 *is_reported = true;
             }
         }

@@ -1,13 +1,13 @@
 //! Makes a closed wave's bytes: the whole block, its pieces and the cells' shares. That is five copies of its batches,
 //! so for a bulky wave a job does it, while the leader takes in the next and stays on time with its beats.
 
-use crate::Program;
 use crate::cells::record::Record;
 use crate::cells::shares;
 use crate::context::Context;
 use crate::job::{JobId, Task};
 use crate::log::block::{Block, Term};
 use crate::log::piece::{Code, Piece};
+use crate::{Program, Progress};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -33,6 +33,16 @@ pub struct Assembled {
     pub shares: Record,
 }
 
+impl Task for Assemble {
+    type Outcome = Box<Assembled>;
+    const IS_URGENT: bool = true;
+
+    fn run(self, _: &Progress, work_ns: &mut u64) -> Box<Assembled> {
+        *work_ns += self.bytes() as u64;
+        self.make()
+    }
+}
+
 impl Assemble {
     pub fn bytes(&self) -> usize {
         self.batches.iter().map(Bytes::len).sum()
@@ -47,7 +57,7 @@ impl Assemble {
             + HEAD_BYTES * parcels.labels().count()
     }
 
-    pub fn run(self) -> Box<Assembled> {
+    fn make(self) -> Box<Assembled> {
         let Self { mut block, batches, saving, program, shards } = self;
         let pieces = saving.map(|(ballot, code)| {
             let whole = Piece::with_batches(&block, &batches, ballot);
@@ -79,8 +89,8 @@ impl Assembly {
     pub fn push(&mut self, cx: &mut Context, assemble: Assemble) {
         let bytes = assemble.bytes();
         let stage = match bytes < cx.settings.bulky_block_bytes {
-            true => Stage::Done(assemble.run()),
-            false => Stage::Working(cx.work(Task::Assemble(assemble))),
+            true => Stage::Done(assemble.make()),
+            false => Stage::Working(cx.work(assemble)),
         };
         self.bytes += bytes;
         self.line.push_back((bytes, stage));

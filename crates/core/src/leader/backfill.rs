@@ -9,7 +9,7 @@ use super::recode::{Plan, Rebuilt, Recode, Recoded, Taker};
 use super::refill::Refill;
 use super::saver::{Audience, Saver};
 use crate::context::Context;
-use crate::job::{JobId, Task};
+use crate::job::JobId;
 use crate::log::gather::{Gather, Gathered};
 use crate::log::piece::Piece;
 use crate::log::roster::{Member, Role, Roster, minority};
@@ -168,7 +168,7 @@ impl Backfill {
     }
 
     fn recode(&mut self, cx: &mut Context, recode: Recode) {
-        self.step = Step::Recoding(cx.work(Task::Recode(recode)));
+        self.step = Step::Recoding(cx.work(recode));
     }
 
     pub fn on_recoded(&mut self, cx: &mut Context, job: JobId, recoded: Recoded) {

@@ -1,14 +1,13 @@
 //! The leader's sign of life, which also says how far the log is saved.
 
 use super::Leader;
-use super::pace::IDLE_WAVE_US;
 use super::saver::audience;
 use crate::Micros;
 use crate::context::Context;
 use crate::log::roster::bolder_k;
 use crate::timeout::Timeout;
 use crate::view::Marks;
-use crate::wire::{Beat, Message, Order, Tempo};
+use crate::wire::{Beat, IDLE_WAVE_US, Message, Order, Tempo};
 
 /// Under load a beat is promised this often, so that a stopped leader is missed sooner.
 const BUSY_BEAT_US: Micros = 50_000;

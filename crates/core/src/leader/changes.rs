@@ -5,6 +5,7 @@
 //! whole, so a log has either the old program or the new one.
 
 use super::Leader;
+use super::jobs::{Carry, Pack};
 use super::ledger::Ledger;
 use super::quarantine::Inspector;
 use super::seating::Seating;
@@ -13,7 +14,7 @@ use crate::cells::outlet::Outlet;
 use crate::checkpoint::Checkpoint;
 use crate::context::Context;
 use crate::ingest;
-use crate::job::{JobId, Task};
+use crate::job::JobId;
 use crate::log::roster::Role;
 use crate::program::change::{Bridge, Prepare, check_size};
 use crate::vault::Errand;
@@ -133,7 +134,7 @@ impl Leader {
         let (old, apply) = (self.program.clone(), self.changes.apply.clone());
         let (nodes, entropy, kinds) = (self.cluster_size(), cx.rng.random(), cx.kinds.clone());
         let leader = cx.profile.name.clone();
-        let job = cx.work(Task::Prepare(Box::new(Prepare { old, apply, nodes, entropy, leader, kinds, cells })));
+        let job = cx.work(Prepare { old, apply, nodes, entropy, leader, kinds, cells });
         self.changes.enter(cx, Stage::Preparing(job));
     }
 
@@ -238,7 +239,8 @@ impl Leader {
                 {
                     draft.fill(states);
                     let shards = ingest::shard_count(&cx.settings, bridge.new.graph(), bridge.new.nodes);
-                    *hold = Hold::Carrying(cx.work(Task::Carry(draft, ledger, bridge.clone(), shards)));
+                    *hold =
+                        Hold::Carrying(cx.work(Carry { pack: Pack { draft, ledger }, bridge: bridge.clone(), shards }));
                 }
             }
             // With the old program's waves all saved, no later leader needs to run that program again.

@@ -1,11 +1,13 @@
 //! Takes checkpoints without pausing waves: every cell saves its state after the same wave, and the states go into
 //! the log a chunk at a time.
 
+use super::jobs::Pack;
 use super::ledger::Ledger;
 use crate::checkpoint::{Bookmark, Checkpoint};
 use crate::context::Context;
-use crate::job::{JobId, Task};
+use crate::job::JobId;
 use crate::log::block::{Block, Chunk, Lineage};
+use crate::log::quorum::{COPIED_BYTES_MAX, COPIES_MAX};
 use crate::log::roster::RosterVersion;
 use crate::plan::CellId;
 use crate::timeout::Timeout;
@@ -31,10 +33,6 @@ const BYTES_PER_US_MAX: usize = 16;
 /// Beside a log this many times its size, a checkpoint costs little, and it frees the memory that the log takes.
 const LOG_TO_SIZE_MAX: usize = 4;
 const CHUNK_BYTES_MIN: usize = 16 << 10;
-/// With a bare majority, each node gets nearly the whole block. Past this many copies, one chunk is under way at a
-/// time, of this size for all nodes together. More would hold up the beats behind it.
-pub const COPIES_MAX: usize = 12;
-pub const COPIED_BYTES_MAX: usize = 2 << 20;
 const CHUNKS_MAX: usize = 128;
 /// A large checkpoint takes more chunks than that, rather than slow each wave by more than one of these.
 const GENTLE_CHUNK_BYTES: usize = 128 << 10;
@@ -219,7 +217,7 @@ impl Checkpoints {
     }
 
     pub fn pack(&mut self, cx: &mut Context, draft: Box<Checkpoint>, ledger: Ledger) {
-        self.stage = Stage::Packing(cx.work(Task::Pack(draft, ledger)));
+        self.stage = Stage::Packing(cx.work(Pack { draft, ledger }));
     }
 
     /// Runners start from a new program's first checkpoint at once, as they run any wave before it is saved.

@@ -9,6 +9,7 @@ mod checkpoints;
 mod clock;
 mod enrolment;
 mod fitness;
+pub mod jobs;
 pub mod ledger;
 mod membership;
 mod offers;
@@ -26,9 +27,6 @@ mod takeover;
 mod tree;
 mod views;
 mod waves;
-
-pub use checkpoints::{COPIED_BYTES_MAX, COPIES_MAX};
-pub use pace::IDLE_WAVE_US;
 
 use crate::cells::outlet::{Outlet, Want};
 use crate::checkpoint::Checkpoint;

@@ -2,10 +2,10 @@
 
 use super::peers::Peers;
 use crate::context::Context;
+use crate::wire::IDLE_WAVE_US;
 use crate::{Micros, NodeId, Wave};
 use std::collections::VecDeque;
 
-pub const IDLE_WAVE_US: Micros = 200_000;
 /// The busiest node gets and sends a packet for each of its links in a wave, which is to take a quarter of
 /// its core. For a member behind a root, the leader has only a message to handle.
 const PACKETS_PER_LINK: usize = 8;

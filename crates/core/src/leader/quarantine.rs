@@ -6,11 +6,11 @@
 
 use super::Leader;
 use super::peers::Peer;
-use crate::cells::cell::unpack;
 use crate::context::Context;
 use crate::health::Verdict;
 use crate::log::block::{Block, Quarantine, is_quarantined};
 use crate::plan::CellId;
+use crate::program::cell_state::unpack;
 use crate::wire::{Failure, Report, RunnerReport, Stuck};
 use crate::{Micros, NodeId, Program, Wave};
 use bytes::Bytes;

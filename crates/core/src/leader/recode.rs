@@ -1,9 +1,10 @@
 //! The slow steps of a backfill, as jobs: old blocks are rebuilt, and then cut again with their parcels.
 
+use crate::job::Task;
 use crate::log::block::{Block, Term};
 use crate::log::piece::{Code, Piece, Pile};
 use crate::vault::{Label, Scrap};
-use crate::{NodeId, Wave};
+use crate::{NodeId, Progress, Wave};
 use bytes::Bytes;
 
 pub enum Recode {
@@ -46,8 +47,10 @@ pub struct Taker {
     pub gap: Option<(Wave, Wave)>,
 }
 
-impl Recode {
-    pub fn run(self) -> Recoded {
+impl Task for Recode {
+    type Outcome = Recoded;
+
+    fn run(self, _: &Progress, _: &mut u64) -> Recoded {
         match self {
             Self::Rebuild(piles, ballot) => {
                 let rebuild = |(block, pile): (Option<Block>, &Pile)| {

@@ -2,7 +2,6 @@
 
 use super::assembly::{Assemble, Assembled};
 use super::ledger::{SINKS_MAX, Verdict};
-use super::pace::IDLE_WAVE_US;
 use super::saver::audience;
 use super::{Leader, quarantine};
 use crate::admission::Gate;
@@ -15,7 +14,7 @@ use crate::log::block::{Block, Edict, Parcels};
 use crate::post::Route;
 use crate::program::batch;
 use crate::window::Window;
-use crate::wire::{Answer, Message, Order, Question};
+use crate::wire::{Answer, IDLE_WAVE_US, Message, Order, Question};
 use crate::{Command, Micros, NodeId, Receipt, Refusal, Wave};
 use bytes::Bytes;
 use std::collections::{BTreeSet, VecDeque};

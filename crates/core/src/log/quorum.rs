@@ -6,6 +6,11 @@ use crate::NodeId;
 use crate::context::Context;
 use std::sync::Arc;
 
+/// With a bare majority, each node gets nearly the whole block. Past this many copies, one chunk is under way at a
+/// time, of this size for all nodes together. More would hold up the beats behind it.
+pub const COPIES_MAX: usize = 12;
+pub const COPIED_BYTES_MAX: usize = 2 << 20;
+
 pub struct Quorum {
     pub roster: Arc<Roster>,
     pub code: Code,

@@ -18,7 +18,7 @@ pub use cost::PacketCost;
 pub use groups::{Duty, Groups};
 pub use packet::{Head, Kind};
 pub use relay::Relay;
-pub use transport::{Transport, Unreadable};
+pub use transport::{Packet, Transport, Unreadable};
 
 use crate::Micros;
 

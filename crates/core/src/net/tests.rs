@@ -1,7 +1,8 @@
 //! Transports on a small network with a virtual clock.
 
+use super::Packet;
 use super::Transport;
-use crate::{Class, Micros, NodeId, Output};
+use crate::{Class, Micros, NodeId};
 use bytes::Bytes;
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng};
@@ -61,10 +62,9 @@ impl Network {
                 if now_us.is_multiple_of(TICK_US) {
                     node.tick(now_us, 0, &mut self.random);
                 }
-                let mut outputs = vec![];
-                node.flush(now_us, &mut outputs);
-                for output in outputs {
-                    let Output::Send { to, parts, .. } = output else { unreachable!() };
+                let mut packets = vec![];
+                node.flush(now_us, |packet| packets.push(packet));
+                for Packet { to, parts, .. } in packets {
                     let (to, packet) = ((0..count).find(|&node| id(node) == to).unwrap(), Bytes::from(parts.concat()));
                     self.bytes_sent += packet.len();
                     self.under_way

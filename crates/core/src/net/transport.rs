@@ -9,7 +9,7 @@ use super::path::{MEMORY_US, Step, Via};
 use super::session::Session;
 use crate::timeout::{Slack, Timeout};
 use crate::window::Window;
-use crate::{Class, Micros, NodeId, Output};
+use crate::{Class, Micros, NodeId};
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -51,6 +51,14 @@ pub struct Transport {
 
 /// The packet is none of ours.
 pub struct Unreadable;
+
+pub struct Packet {
+    pub to: NodeId,
+    pub address: Arc<str>,
+    pub class: Class,
+    /// It is these, end to end.
+    pub parts: Vec<Bytes>,
+}
 
 impl Transport {
     pub fn new(address: Arc<str>, run: u32) -> Self {
@@ -211,7 +219,7 @@ impl Transport {
         }
     }
 
-    pub fn flush(&mut self, now_us: Micros, outputs: &mut Vec<Output>) {
+    pub fn flush(&mut self, now_us: Micros, mut write: impl FnMut(Packet)) {
         if take(&mut self.may_send_bulk) {
             self.send_bulk(now_us);
         }
@@ -228,8 +236,7 @@ impl Transport {
             let Some(address) = self.directory.get(&to) else { continue };
             self.load.count(now_us, packets.iter().flat_map(|(_, parts)| parts).map(Bytes::len).sum());
             packets.sort_by_key(|&(class, _)| class);
-            let send = |(class, parts)| Output::Send { to, address: address.clone(), class, parts };
-            outputs.extend(packets.into_iter().map(send));
+            packets.into_iter().for_each(|(class, parts)| write(Packet { to, address: address.clone(), class, parts }));
         }
     }
 

@@ -4,6 +4,7 @@ use super::Node;
 use crate::log::block::Term;
 use crate::net::Unreadable;
 use crate::post::Bundle;
+use crate::spread::unfold;
 use crate::succession::Succession;
 use crate::vault::VaultMessage;
 use crate::wire::{Consumer, Hello, Message, Order, Producer, Promise, Pull, Stream};
@@ -231,7 +232,7 @@ impl Node {
                 self.store.accept(piece, attempt);
             }
             Order::Spread(spread) => {
-                for (to, message) in spread.unfold(self.follower.outlook.as_ref()) {
+                for (to, message) in unfold(*spread, self.follower.outlook.as_ref()) {
                     match to == self.cx.me {
                         true => self.on_message(from, message),
                         false => {

@@ -1,6 +1,7 @@
 //! The node: its parts, and the order in which they act.
 
 mod identity;
+mod jobs;
 mod joining;
 mod messages;
 mod readiness;
@@ -13,7 +14,6 @@ use crate::gateway::{Asker, Gateway};
 use crate::history::inquiries::Inquiries;
 use crate::history::study::Studied;
 use crate::ingest::head::Heads;
-use crate::job::Outcome;
 use crate::leader::Leader;
 use crate::log::store::Store;
 use crate::sinks::{Sinks, Surroundings, Wish};
@@ -261,30 +261,6 @@ impl Node {
             Request::Subscribe { signals, start } => {
                 self.watch(|sinks, around| sinks.open(around, id, signals, Wish::Subscribe(start)));
             }
-        }
-    }
-
-    fn on_done(&mut self, done: Done) {
-        match (*done.outcome, &mut self.leader, &self.follower.outlook) {
-            (Outcome::Ran(ran), _, Some(outlook)) => {
-                for (wave, key, answers) in self.cells.on_ran(&mut self.cx, outlook, done.id, ran, done.took_us) {
-                    self.heads.on_answered(wave, key, answers);
-                }
-            }
-            (Outcome::Studied(studied), ..) => self.on_studied(done.id, studied),
-            (Outcome::Assembled(block), Some(leader), _) => leader.on_assembled(&mut self.cx, done.id, block),
-            (Outcome::Packed(checkpoint, bytes), Some(leader), _) => leader.on_packed(done.id, checkpoint, bytes),
-            (Outcome::Prepared(bridge), Some(leader), _) => {
-                bridge.iter().for_each(|bridge| self.follower.learn(bridge.new.clone()));
-                leader.on_prepared(&mut self.cx, done.id, bridge, done.took_us);
-            }
-            (Outcome::Carried(carried), Some(leader), _) => leader.on_carried(&mut self.cx, done.id, carried),
-            (Outcome::Unpacked(epoch, program), ..) => match self.follower.on_unpacked(&mut self.cx, epoch, program) {
-                Ok(()) => self.adopt_outlook(),
-                Err(reason) => self.cx.output(Output::Halt(Err(reason))),
-            },
-            (Outcome::Recoded(recoded), Some(leader), _) => leader.on_recoded(&mut self.cx, done.id, recoded),
-            _ => {}
         }
     }
 

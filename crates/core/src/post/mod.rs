@@ -6,7 +6,7 @@ mod traits;
 pub use bundle::{Bundle, Origin, describe_packet};
 
 use crate::log::roster::Roster;
-use crate::net::{Duty, Groups, Relay, Transport};
+use crate::net::{Duty, Groups, Packet, Relay, Transport};
 use crate::timeout::Slack;
 use crate::wire::Message;
 use crate::{Class, Config, Micros, NodeId, Output};
@@ -182,6 +182,8 @@ impl Post {
             let key = parts.iter().fold(0, mix);
             self.net.send(to, Class::Bulk, parts, Some(key), now_us);
         }
-        self.net.flush(now_us, outputs);
+        self.net.flush(now_us, |Packet { to, address, class, parts }| {
+            outputs.push(Output::Send { to, address, class, parts })
+        });
     }
 }

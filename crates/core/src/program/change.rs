@@ -1,9 +1,10 @@
 //! The step from one program to the next: what becomes of each signal's state, and of batches that were on their way.
 
+use super::Apply;
 use super::batch::{self, Batch, Entry};
+use super::cell_state;
 use super::{PackedProgram, Program};
-use crate::cells::cell;
-use crate::{Apply, Progress, plan};
+use crate::{Progress, plan};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -43,7 +44,7 @@ pub struct Prepare {
 }
 
 impl Prepare {
-    pub fn run(self, progress: &Progress, work_ns: &mut u64) -> Result<Arc<Bridge>, String> {
+    pub fn bridge(self, progress: &Progress, work_ns: &mut u64) -> Result<Arc<Bridge>, String> {
         let Self { old, apply, nodes, entropy, leader, kinds, cells } = self;
         let (graph, plan) = match apply {
             Some(Apply { graph, drop_state, .. }) => {
@@ -121,7 +122,7 @@ impl Bridge {
         *work_ns += WORK_NS_PER_SIGNAL * graph.len() as u64;
         let mut known = vec![None; graph.len()];
         for (id, state) in (0..).zip(cells) {
-            for (signal, state) in cell::unpack(state)? {
+            for (signal, state) in cell_state::unpack(state)? {
                 if let Some(heir) = self.heirs[signal.index()].filter(|_| self.old.cell_of(signal) == id) {
                     known[heir.index()] = Some(match self.converted.binary_search(&heir) {
                         Ok(_) => {
@@ -163,7 +164,7 @@ impl Bridge {
         // Sinks must hear of a converted value, as of a new signal.
         let fresh =
             self.fresh.iter().chain(&self.converted).copied().filter(|&signal| self.new.cell_of(signal) as usize == id);
-        cell::pack_with_fresh(&held.into_iter().map(state_of).collect::<Vec<_>>(), &fresh.collect::<Vec<_>>())
+        cell_state::pack_with_fresh(&held.into_iter().map(state_of).collect::<Vec<_>>(), &fresh.collect::<Vec<_>>())
     }
 
     /// Packs a batch of the old program for the new one. An error names the source that no longer fits.

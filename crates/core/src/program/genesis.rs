@@ -1,7 +1,7 @@
 //! The state from which a new cluster starts.
 
+use super::cell_state;
 use super::{Part, Program};
-use crate::cells::cell;
 use crate::history::restore::Past;
 use crate::plan;
 use bytes::Bytes;
@@ -46,7 +46,7 @@ impl Genesis {
                 saved(signal).inspect(|_| is_restored = true).or_else(import)
             })?;
             // What starts afresh does so again on each runner. That keeps the first block of a large graph small.
-            cells.push(cell::pack_with_fresh(&if is_restored { engine.save() } else { imports }, &[]));
+            cells.push(cell_state::pack_with_fresh(&if is_restored { engine.save() } else { imports }, &[]));
             let reactors = owned.iter().filter(|&&signal| !graph.is_source(signal));
             known.extend(reactors.map(|&reactor| {
                 let value = engine.value(reactor).expect("a cell has its own reactors' values").clone();

@@ -1,6 +1,8 @@
 //! A graph together with its cut into cells.
 
+mod apply;
 pub mod batch;
+pub mod cell_state;
 pub mod change;
 pub mod codec;
 mod genesis;
@@ -9,6 +11,7 @@ mod packed;
 #[cfg(test)]
 mod tests;
 
+pub use apply::Apply;
 pub use genesis::Genesis;
 pub(crate) use layout::{Contents, Part, Route};
 pub use packed::PackedProgram;

@@ -13,20 +13,6 @@ fn update(source: SignalId) -> Update {
 }
 
 #[test]
-fn a_runner_opens_only_the_sections_around_its_cell() {
-    let Genesis { program, cells, .. } = Genesis::new(generated(Shape::Halvard, 10.0), 100).unwrap();
-    assert_eq!(program.graph.open_len(), 0);
-    let opened_for = |id: usize| {
-        let program = program.pack().unpack(&Kinds::standard()).unwrap();
-        Cell::restore(&program, id as u32, &cells[id], &Default::default()).unwrap();
-        program.graph.open_len()
-    };
-    let mut opened: Vec<usize> = (0..cells.len()).map(opened_for).collect();
-    opened.sort_unstable();
-    assert!(opened[opened.len() / 2] < program.graph.len() / 4, "{opened:?}");
-}
-
-#[test]
 fn every_source_is_routed_to_its_home_and_its_readers() {
     for shape in [Shape::Halvard, Shape::Scrambled] {
         let graph = generated(shape, 1.0);

@@ -1,0 +1,45 @@
+//! Takes the outcome of each job to the part of the node that asked for it.
+
+use super::Node;
+use crate::cells::run::Run;
+use crate::follower::Unpack;
+use crate::history::study::Stint;
+use crate::leader::assembly::Assemble;
+use crate::leader::jobs::{Carry, Pack};
+use crate::leader::recode::Recode;
+use crate::program::change::Prepare;
+use crate::{Done, Output};
+
+impl Node {
+    pub(super) fn on_done(&mut self, mut done: Done) {
+        let (cx, job, took_us) = (&mut self.cx, done.id(), done.took_us);
+        if let Some(ran) = done.take::<Run>() {
+            let Some(outlook) = &self.follower.outlook else { return };
+            for (wave, key, answers) in self.cells.on_ran(cx, outlook, job, ran, took_us) {
+                self.heads.on_answered(wave, key, answers);
+            }
+        } else if let Some(studied) = done.take::<Stint>() {
+            self.on_studied(job, studied);
+        } else if let Some((epoch, program)) = done.take::<Unpack>() {
+            match self.follower.on_unpacked(cx, epoch, program) {
+                Ok(()) => self.adopt_outlook(),
+                Err(reason) => cx.output(Output::Halt(Err(reason))),
+            }
+        } else if let Some(leader) = &mut self.leader {
+            if let Some(block) = done.take::<Assemble>() {
+                leader.on_assembled(cx, job, block);
+            } else if let Some((checkpoint, bytes)) = done.take::<Pack>() {
+                leader.on_packed(job, checkpoint, bytes);
+            } else if let Some(bridge) = done.take::<Prepare>() {
+                bridge.iter().for_each(|bridge| self.follower.learn(bridge.new.clone()));
+                leader.on_prepared(cx, job, bridge, took_us);
+            } else if let Some(carried) = done.take::<Carry>() {
+                leader.on_carried(cx, job, carried);
+            } else if let Some(recoded) = done.take::<Recode>() {
+                leader.on_recoded(cx, job, recoded);
+            } else {
+                unreachable!("every task has a branch here");
+            }
+        }
+    }
+}
