@@ -4,6 +4,7 @@
 //! line: it starts a cluster of itself with `up`, joins one with `node`, and runs in the simulator with `sim`.
 
 mod app;
+#[cfg(feature = "bench")]
 mod bench;
 mod commands;
 mod import;

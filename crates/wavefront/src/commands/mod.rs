@@ -3,6 +3,7 @@
 mod apply;
 mod archive;
 mod aside;
+#[cfg(feature = "bench")]
 mod bench;
 mod demo;
 mod drain;
@@ -37,6 +38,7 @@ pub struct Cli {
 }
 
 #[derive(Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "there is one in a process")]
 enum Command {
     /// Watch a storm pass over a small power grid, on a cluster that is removed afterwards
     Demo(demo::Args),
@@ -69,6 +71,7 @@ enum Command {
     /// Run a cluster in the deterministic simulator, with faults, and check every promise
     Sim(sim::Args),
     /// Play a traffic file against a cluster, measure the latency and check every output
+    #[cfg(feature = "bench")]
     Bench(bench::Args),
     /// Write a graph and traffic files for benchmarks
     Generate(generate::Args),
@@ -98,6 +101,7 @@ impl Cli {
             Command::Export(args) => archive::export(args),
             Command::Backup(args) => archive::backup(args),
             Command::Sim(args) => sim::run(args, app),
+            #[cfg(feature = "bench")]
             Command::Bench(args) => bench::run(args, app),
             Command::Generate(args) => generate::run(args),
             Command::Status(args) => status::run(args),
