@@ -20,6 +20,7 @@ filled from the engine, as I did its bound on undated updates. `tariff`, `close`
 - `bill` gave undated amounts that came while the price was missing the present price, not the late price of their own time. It also showed
   an error until its next news if the first price was dated a second ahead.
 - `so_far` lost the growth of the wave in which its total first had a value.
+- A `window` that had been made longer left out late readings from before its last run, not just those before the last that had expired.
 - A bill's history has one price for a millisecond. With an undated amount and then an undated price in two waves of one millisecond, any
   late price moved the amount to the second wave's price. Keeping the wave in the history would be exact, but costs every undated bill
   memory. Such an amount is now final at the price that it got, and the oracle has the same rule.

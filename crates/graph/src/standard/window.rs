@@ -35,10 +35,11 @@ impl<N: Number> Reactor for Window<N> {
     const VERSION: u32 = 1;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<WindowParams>) -> Result<N> {
-        self.first_ms = self.first_ms.max((wave.time_ms() + 1).saturating_sub(wave.params().ms));
+        let start_ms = (wave.time_ms() + 1).saturating_sub(wave.params().ms);
         let sum = inputs.split_sum(|amount| self.add_dated(amount));
-        while let Some((_, sum)) = self.dated.pop_front_if(|(at_ms, _)| *at_ms < self.first_ms) {
+        while let Some((at_ms, sum)) = self.dated.pop_front_if(|(at_ms, _)| *at_ms < start_ms) {
             self.total.remove_sum(&sum);
+            self.first_ms = at_ms + 1;
         }
         let dated_expiry_ms = self.dated.front().map(|(at_ms, _)| at_ms.saturating_add(wave.params().ms));
         dated_expiry_ms.into_iter().for_each(|expiry_ms| wave.wake_at(expiry_ms));

@@ -4,7 +4,7 @@ use super::kinds::Wide;
 use super::price::{Moment, Price};
 use super::{Growth, Signals, Specs};
 use std::collections::BTreeMap;
-use wavefront_graph::{Graph, SignalId};
+use wavefront_graph::{Graph, SignalId, Value};
 
 pub struct Bill {
     pub price: Price,
@@ -46,6 +46,19 @@ impl Bill {
         dated: impl Iterator<Item = (u64, i128)>,
         growth: &mut Growth,
     ) -> Option<i128> {
+        let mut dated = dated.peekable();
+        // The usual case, in which nothing needs to be kept.
+        if let Price::Other(id, _) = self.price
+            && let Value::Int(price) = signals.values[id.index()]
+            && dated.peek().is_none()
+            && self.entries.is_empty()
+        {
+            let amount = sum + std::mem::take(&mut self.unpriced);
+            self.price.follow(signals);
+            self.owed.add_product(amount, price);
+            growth.add(None, amount.saturating_mul(price.into()));
+            return self.owed.get();
+        }
         let (mut undated, mut touched) = (sum + std::mem::take(&mut self.unpriced), Vec::new());
         let mut add = |moment, date_ms, amount| {
             self.entries.entry(moment).or_insert(Entry { amount: 0, date_ms, charged: (0, None) }).amount += amount;

@@ -201,7 +201,8 @@ impl Model {
                 let meters = inputs.iter().filter(|&&input| signals.has_dates && has_increments(graph, input));
                 let taken_back =
                     meters.flat_map(|&input| signals.changes_of(graph, input)).filter(|it| it.new.is_none());
-                *count += update_count() as i64 - taken_back.count() as i64;
+                // One that was added later may be told to take back what it never counted.
+                *count = (*count + update_count() as i64 - taken_back.count() as i64).max(0);
                 return Value::Int(*count);
             }
             Self::Window { ms, window } => {

@@ -12,7 +12,8 @@ const SMALL_KEYS: u64 = 16;
 pub struct Merger {
     merge: Merge,
     total: Total,
-    is_written: bool,
+    /// The highest of all updates, or 0 before the first.
+    rank: u64,
     /// Whether some reader needs its undated updates one by one.
     pub is_watched: bool,
     small_keys: Vec<Latest>,
@@ -31,11 +32,12 @@ struct Latest {
 struct Rare {
     large_keys: FxHashMap<u64, Latest>,
     known: Known,
+    /// Of the reading that gives a `last` source its value.
+    last_key: u64,
 }
 
 enum Total {
-    /// With the rank and the key of the update that gave it.
-    Last(Value, (u64, u64)),
+    Last(Value),
     Int(i128),
     Float(Box<FloatSum>),
 }
@@ -70,9 +72,9 @@ impl Merger {
                 sum.add(float);
                 Total::Float(sum)
             }
-            _ => Total::Last(initial.clone(), (0, 0)),
+            _ => Total::Last(initial.clone()),
         };
-        Self { merge, total, is_written: false, is_watched: false, small_keys: Vec::new(), rare: None }
+        Self { merge, total, rank: 0, is_watched: false, small_keys: Vec::new(), rare: None }
     }
 
     #[inline]
@@ -104,8 +106,8 @@ impl Merger {
     pub fn remembered(&self) -> Vec<((Moment, u64), i64)> {
         let large_keys = self.rare.iter().flat_map(|rare| rare.large_keys.iter().map(|(&key, latest)| (key, latest)));
         let keys = (0..).zip(&self.small_keys).chain(large_keys).map(|(key, it)| (it.rank, key, it.bits as i64));
-        let last =
-            if let Total::Last(last, (rank, key)) = &self.total { Some((*rank, *key, number(last))) } else { None };
+        let last_key = self.rare.as_ref().map_or(0, |rare| rare.last_key);
+        let last = if let Total::Last(last) = &self.total { Some((self.rank, last_key, number(last))) } else { None };
         let readings = self.known().into_iter().flat_map(Known::readings);
         let all = readings.map(|(key, at_ms, value)| (2 * at_ms, key, number(value))).chain(keys).chain(last);
         all.filter(|&(rank, ..)| rank > 0).map(|(rank, key, value)| (((rank / 2, rank % 2), key), value)).collect()
@@ -123,7 +125,8 @@ impl Merger {
 
     #[inline]
     fn apply(&mut self, key: u64, value: &Value, rank: u64) {
-        self.is_written = true;
+        let highest = self.rank;
+        self.rank = highest.max(rank);
         let bits = match *value {
             Value::Int(int) => int as u64,
             Value::Float(float) => float.to_bits(),
@@ -138,10 +141,10 @@ impl Merger {
             old = std::mem::replace(latest, Latest { bits, rank }).bits;
         }
         match &mut self.total {
-            Total::Last(last, place) => {
-                let own = (rank, if rank % 2 == 1 { 0 } else { key });
-                if own >= *place {
-                    (*last, *place) = (value.clone(), own);
+            Total::Last(last) if rank % 2 == 1 && rank >= highest => last.clone_from(value),
+            Total::Last(last) => {
+                if let Some(rare) = self.rare.as_mut().filter(|rare| (rank, key) >= (highest, rare.last_key)) {
+                    (*last, rare.last_key) = (value.clone(), key);
                 }
             }
             Total::Int(sum) => *sum += i128::from(bits as i64) - i128::from(old as i64),
@@ -158,6 +161,7 @@ impl Merger {
             return self.rare.get_or_insert_default().large_keys.entry(key).or_default();
         }
         if self.small_keys.len() <= key as usize {
+            self.small_keys.reserve_exact(key as usize + 1 - self.small_keys.len());
             self.small_keys.resize(key as usize + 1, Latest::default());
         }
         &mut self.small_keys[key as usize]
@@ -178,8 +182,8 @@ impl Merger {
     /// `None` if it overflows.
     pub fn value(&self, graph: &Graph, source: SignalId) -> Option<Value> {
         match &self.total {
-            _ if !self.is_written => Some(unwritten(graph, source)),
-            Total::Last(last, _) => Some(last.clone()),
+            _ if self.rank == 0 => Some(unwritten(graph, source)),
+            Total::Last(last) => Some(last.clone()),
             Total::Int(sum) => i64::try_from(*sum).ok().map(Value::Int),
             Total::Float(sum) => sum.get().ok().map(Value::Float),
         }

@@ -320,11 +320,18 @@ impl Oracle {
             self.signals.changes[id.index()] = passed;
             self.signals.note_changes(id);
         }
-        (self.signals.counts[id.index()], self.signals.sums[id.index()]) = match has_increments(&self.graph, id) {
+        (self.signals.counts[id.index()], self.signals.sums[id.index()]) = match self.has_increments(id) {
             true => self.signals.tally(&self.graph, id),
             false => (differs.into(), if differs { number.into() } else { 0 }),
         };
         mark(&mut self.signals.news, self.graph.readers(id));
+    }
+
+    fn has_increments(&self, id: SignalId) -> bool {
+        match &self.reactors[id.index() - self.graph.source_count()] {
+            Reactor::Modelled(model) => matches!(model, Model::Register { .. }),
+            _ => has_increments(&self.graph, id),
+        }
     }
 
     fn set(&mut self, id: SignalId, value: Value) -> bool {
@@ -348,7 +355,7 @@ fn take_in(
     time: WaveTime,
     written: &mut Vec<SignalId>,
 ) {
-    let is_first = news.is_empty();
+    let is_first = *news.count == 0;
     merger.write(graph, update, time, &mut news);
     if is_first && !news.is_empty() {
         written.push(update.source);

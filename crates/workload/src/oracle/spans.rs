@@ -9,7 +9,7 @@ pub struct Window {
     waves: VecDeque<(u64, i128)>,
     readings: BTreeMap<u64, i128>,
     total: i128,
-    /// It never falls, so a window that is made longer gets nothing back.
+    /// After the last reading that has left, so that a longer window takes no revision of one that it does not have.
     from_ms: u64,
 }
 
@@ -19,14 +19,18 @@ impl Window {
         let mut undated = sum;
         for (at_ms, amount) in dated {
             undated -= amount;
-            *self.readings.entry(at_ms).or_default() += amount;
+            if at_ms >= self.from_ms {
+                *self.readings.entry(at_ms).or_default() += amount;
+                self.total += amount;
+            }
         }
         self.waves.extend((undated != 0).then_some((now_ms, undated)));
-        self.total += sum;
-        self.from_ms = self.from_ms.max((now_ms + 1).saturating_sub(ms));
-        let expired = self.waves.iter().take_while(|(time_ms, _)| *time_ms < self.from_ms).count();
+        self.total += undated;
+        let start_ms = (now_ms + 1).saturating_sub(ms);
+        let expired = self.waves.iter().take_while(|(time_ms, _)| *time_ms < start_ms).count();
         self.total -= self.waves.drain(..expired).map(|(_, sum)| sum).sum::<i128>();
-        while let Some(oldest) = self.readings.first_entry().filter(|oldest| *oldest.key() < self.from_ms) {
+        while let Some(oldest) = self.readings.first_entry().filter(|oldest| *oldest.key() < start_ms) {
+            self.from_ms = oldest.key() + 1;
             self.total -= oldest.remove();
         }
         self.total
