@@ -7,7 +7,8 @@ use wavefront_graph::limits::DUE_LEAD_MS;
 pub(super) fn in_any_order(draw: &mut Draw, scenario: &mut Scenario) {
     scenario.traffic.dated = draw.pick(&[0.3, 0.9, 1.0, 1.0]);
     if scenario.graph.shape != Shape::Halvard && draw.percent(80) {
-        scenario.graph.shape = Shape::Metering;
+        // Growth that does not fit 64 bits has no date, and which of it fits depends on how it was added up.
+        (scenario.graph.shape, scenario.traffic.odd) = (Shape::Metering, 0.0);
     }
     // Only a run this long reaches the time of a reading that was held through its faults.
     if draw.percent(10) {
