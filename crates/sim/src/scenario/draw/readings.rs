@@ -4,8 +4,12 @@ use super::Draw;
 use crate::scenario::{Scenario, Shape};
 use wavefront_graph::limits::DUE_LEAD_MS;
 
+const STATE_KB: u64 = 2_000;
+
 pub(super) fn in_any_order(draw: &mut Draw, scenario: &mut Scenario) {
     scenario.traffic.dated = draw.pick(&[0.3, 0.9, 1.0, 1.0]);
+    // Remembered readings are state, and a small disk must still hold its checkpoints.
+    scenario.machines.disk_kb = scenario.machines.disk_kb.map(|sizes| sizes.map(|kb| kb + STATE_KB));
     if scenario.graph.shape != Shape::Halvard && draw.percent(80) {
         // Growth that does not fit 64 bits has no date, and which of it fits depends on how it was added up.
         (scenario.graph.shape, scenario.traffic.odd) = (Shape::Metering, 0.0);
