@@ -24,11 +24,8 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, outlook: Option<&Outl
     let is_voter = |member: &Member| {
         let is_current =
             outlook.is_some() && (member.id != cx.me || (member.incarnation == cx.incarnation && disk.has_vote));
-        let has_joined = outlook.is_some_and(|outlook| outlook.marks.saved >= member.joined);
-        is_current
-            && has_joined
-            && member.standing == Standing::Voter
-            && matches!(member.role, Role::Full | Role::Leaving)
+        let is_saved = outlook.is_some_and(|outlook| outlook.marks.saved >= member.joined);
+        is_current && is_saved && member.has_joined() && member.standing == Standing::Voter
     };
     // An eviction is not called off when its node returns, and the roster that follows has no use for that vote.
     let votes =
@@ -53,6 +50,7 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, outlook: Option<&Outl
             zone: member.profile.zone.clone(),
             up: is_up(member.id),
             votes: votes(member),
+            has_joined: member.has_joined(),
             replica: votes(member) && !is_refilling(member) && !is_failing(member.id),
             keeper: outlook.is_some_and(|outlook| outlook.view.keepers.contains(&member.id)),
             draining: member.draining,
@@ -64,12 +62,13 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, outlook: Option<&Outl
     };
     let mut nodes: Vec<NodeStatus> = roster.members.iter().map(node).collect();
     nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
-    let quarantined = outlook.into_iter().flat_map(|Outlook { view, .. }| {
+    let quarantined = outlook.into_iter().flat_map(|Outlook { view, marks, .. }| {
+        // One that is not saved yet may be lost with its leader.
+        let saved = &view.quarantines[..view.quarantines.partition_point(|it| it.logged <= marks.saved)];
         // A later quarantine of the same reactor reaches further back.
-        let stands = |&(place, it): &(usize, &Quarantine)| {
-            !it.is_lifted() && !is_quarantined(&view.quarantines[place + 1..], &it.reactor)
-        };
-        view.quarantines.iter().enumerate().filter(stands).map(|(_, quarantine)| QuarantineStatus {
+        let stands =
+            |&(place, it): &(usize, &Quarantine)| !it.is_lifted() && !is_quarantined(&saved[place + 1..], &it.reactor);
+        saved.iter().enumerate().filter(stands).map(|(_, quarantine)| QuarantineStatus {
             reactor: quarantine.reactor.clone(),
             from_wave: quarantine.from,
             withheld_through_wave: quarantine.is_withheld().then_some(quarantine.logged),

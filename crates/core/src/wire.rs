@@ -281,13 +281,15 @@ pub struct Report {
     pub disk: DiskReport,
 }
 
-/// It changes with each segment at most.
+/// It changes with each segment or checkpoint at most.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct DiskReport {
     /// The disk is filling, and would be better off without the waves up to this one.
     pub crowded_through: Wave,
     /// The waves up to this one are deleted, or about to be.
     pub dropped_through: Wave,
+    /// Some leader has let go of the waves up to this one, so any node may have deleted them.
+    pub expired_through: Wave,
     /// It has lately refused a write, or is frozen.
     pub is_failing: bool,
 }

@@ -76,6 +76,9 @@ pub struct NodeStatus {
     /// Like `replica`, but true already while the node gets its history back.
     #[serde(skip)]
     pub votes: bool,
+    /// Whether its joining has ended, in a roster that may not be saved yet.
+    #[serde(skip)]
+    pub has_joined: bool,
     /// Whether the node stores whole blocks, and so is among the first to succeed the leader.
     pub keeper: bool,
     pub draining: bool,

@@ -206,6 +206,7 @@ impl Cells {
         self.parked.retain(|(since_us, ..)| cx.since(*since_us) < PARKED_US);
         let late = self.seeding.iter().filter(|(_, asked_us)| cx.since(**asked_us) > SEED_AGAIN_US);
         let mut unseeded: Vec<CellId> = late.map(|(&cell, _)| cell).collect();
+        let mut dropped = vec![];
         let history_bytes = cx.settings.history_memory_bytes / self.runners.len().max(1);
         for (&cell, runner) in &mut self.runners {
             let reason = runner.reason_to_restart(cx, outlook);
@@ -213,11 +214,15 @@ impl Cells {
                 Some(reason) => cx.debug(reason, format!("cell {cell} at wave {}", runner.taken)),
                 None => runner.tick(cx, outlook, history_bytes),
             }
-            unseeded.extend(reason.and(Some(cell)));
+            dropped.extend(reason.and(Some(cell)));
+            // One that gave up stays until the seed comes, since a verdict may need its word.
+            if reason.is_some() || (runner.wants_another_try(cx) && !self.seeding.contains_key(&cell)) {
+                unseeded.push(cell);
+            }
         }
-        if !unseeded.is_empty() {
+        if !dropped.is_empty() {
             self.remember_progress();
-            self.runners.retain(|cell, _| !unseeded.contains(cell));
+            self.runners.retain(|cell, _| !dropped.contains(cell));
         }
         unseeded.into_iter().for_each(|cell| self.ask_for_seed(cx, outlook, cell));
     }

@@ -34,7 +34,7 @@ const HELD_UP_MS: u64 = 450;
 const UNSAVED_REPORTED_MAX: usize = 16;
 /// A twin that is this far behind the checkpoint can still compare its outputs.
 const GRACE_MS: u64 = 1000;
-/// A runner that gave up tries again after this, if the leader has come to no verdict.
+/// A runner that gave up asks to try again after this, if the leader has come to no verdict.
 const STUCK_US: Micros = 10_000_000;
 
 pub struct Runner {
@@ -271,14 +271,16 @@ impl Runner {
         self.state = State::Stopped { stuck, since_us: cx.mono_us() };
     }
 
+    pub fn wants_another_try(&self, cx: &Context) -> bool {
+        matches!(self.state, State::Stopped { since_us, .. } if cx.since(since_us) > STUCK_US)
+    }
+
     /// Why this runner should make way for a new one from the latest checkpoint, if it should.
     pub fn reason_to_restart(&self, cx: &Context, outlook: &Outlook) -> Option<&'static str> {
         let is_freed = |stuck: &Stuck| outlook.marks.checkpoint >= stuck.wave;
         let is_astray = cx.is_past(self.sought_us, ASTRAY);
         match &self.state {
-            State::Stopped { stuck, since_us } => {
-                (stuck.as_ref().is_some_and(is_freed) || cx.since(*since_us) > STUCK_US).then_some("runner_retried")
-            }
+            State::Stopped { stuck, .. } => stuck.as_ref().is_some_and(is_freed).then_some("runner_retried"),
             // What it looks for may have been deleted.
             State::Seeding(_) if self.base < outlook.marks.history => Some("runner_left_behind"),
             State::Loading(run, _) if run.first <= outlook.marks.history => Some("runner_left_behind"),

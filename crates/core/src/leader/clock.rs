@@ -6,7 +6,7 @@
 use super::peers::Peers;
 use crate::context::Context;
 use crate::log::election::Clocks;
-use crate::log::roster::{Role, Roster};
+use crate::log::roster::Roster;
 use crate::time::{ClockReading, STEP_MS_MAX};
 use crate::{Micros, NodeId, Wave};
 use std::collections::BTreeSet;
@@ -65,7 +65,7 @@ impl Poll {
 
 /// A node that has yet to join has no say in the time.
 fn voices(roster: &Roster) -> impl Iterator<Item = NodeId> {
-    roster.members.iter().filter(|member| member.role != Role::Learner).map(|member| member.id)
+    roster.members.iter().filter(|member| member.has_joined()).map(|member| member.id)
 }
 
 fn poll(clocks: &Clocks, roster: &Roster) -> Poll {

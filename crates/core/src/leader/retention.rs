@@ -19,7 +19,7 @@ pub struct Retention {
     counted: Option<RosterVersion>,
     /// What more than a minority say: the waves that they would like to be rid of, and those that they have no room for.
     most: (Wave, Wave),
-    /// The last wave that no member had enough of.
+    /// The last wave that no member had enough of, or that an earlier leader let go of.
     lost_through: Wave,
     pub failing_disks: BTreeSet<NodeId>,
     pub sinks_at_risk: Vec<String>,
@@ -28,6 +28,7 @@ pub struct Retention {
 
 impl Retention {
     pub fn on_report(&mut self, from: NodeId, disk: DiskReport) {
+        self.on_lost(disk.expired_through);
         if self.disks.insert(from, disk) != Some(disk) {
             self.counted = None;
         }

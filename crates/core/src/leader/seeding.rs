@@ -165,13 +165,22 @@ impl Leader {
     pub(super) fn send_seeds(&mut self, cx: &mut Context) {
         let mut wanted = std::mem::take(&mut self.seeding.wanted);
         wanted.retain(|&(cell, node), &mut process| {
-            let is_due = self.admits(node, cell, process) && !self.may_hang(cx, cell);
+            let has_given_up = self.peers.runner(node, cell).is_some_and(|runner| runner.stuck.is_some());
+            let must_wait = if has_given_up { self.is_on_trial(cx, cell) } else { self.may_hang(cx, cell) };
+            let is_due = self.admits(node, cell, process) && !must_wait;
             if is_due {
                 self.send_seed(cx, node, cell);
             }
             !is_due && self.seating.seats[cell as usize].contains(&node)
         });
         self.seeding.wanted = wanted;
+    }
+
+    /// A verdict needs the runners to have given up at the same time. If they tried again in turns, it would never come.
+    fn is_on_trial(&self, cx: &Context, cell: CellId) -> bool {
+        let suspicious_us = cx.settings.reactor_timeout_ms.saturating_mul(1000) / SUSPICIOUS_PART;
+        let twins = self.seating.seats[cell as usize].iter().filter(|&&node| self.peers.is_up(node));
+        twins.filter_map(|&node| self.peers.runner(node, cell)).any(|runner| runner.busy_us >= suspicious_us)
     }
 
     /// A new runner would hang as well, and the quarantine would have to wait for its time-out too.

@@ -16,7 +16,7 @@ const VERSION: u8 = 2;
 pub const HEADER_BYTES: usize = 12;
 
 #[derive(Serialize, Deserialize)]
-pub struct Record<R = Arc<Roster>> {
+pub struct Record<R = Arc<Roster>, H = Wave> {
     pub promised: Term,
     /// The latest checkpoint known to be saved.
     pub checkpoint: Wave,
@@ -25,6 +25,8 @@ pub struct Record<R = Arc<Roster>> {
     pub identity: Option<(String, R)>,
     pub pieces: Vec<Piece>,
     pub scraps: Vec<Scrap>,
+    /// Some leader has let go of the history up to this wave. Format 1 lacks it.
+    pub expired_through: H,
 }
 
 /// A roster of format 1.
@@ -38,8 +40,8 @@ struct Unchained {
     evicted: Vec<Arc<str>>,
 }
 
-impl From<Record<Unchained>> for Record {
-    fn from(Record { promised, checkpoint, damaged, identity, pieces, scraps }: Record<Unchained>) -> Self {
+impl From<Record<Unchained, ()>> for Record {
+    fn from(Record { promised, checkpoint, damaged, identity, pieces, scraps, .. }: Record<Unchained, ()>) -> Self {
         let identity =
             identity.map(|(name, Unchained { cluster, version, era, positions_since, members, evicted })| {
                 (
@@ -54,7 +56,7 @@ impl From<Record<Unchained>> for Record {
                     }),
                 )
             });
-        Self { promised, checkpoint, damaged, identity, pieces, scraps }
+        Self { promised, checkpoint, damaged, identity, pieces, scraps, expired_through: 0 }
     }
 }
 
@@ -108,7 +110,7 @@ pub fn scan(bytes: &[u8]) -> impl Iterator<Item = Result<Found, StartError>> {
         }
         offset += HEADER_BYTES + body.len();
         let record = match version {
-            1 => postcard::from_bytes::<Record<Unchained>>(body).map(Record::from),
+            1 => postcard::from_bytes::<Record<Unchained, ()>>(body).map(Record::from),
             VERSION => postcard::from_bytes(body),
             _ => return Some(Err(StartError::UnknownFormat(version))),
         };
@@ -130,6 +132,7 @@ mod tests {
             identity: None,
             pieces: vec![],
             scraps: vec![],
+            expired_through: 0,
         })
     }
 

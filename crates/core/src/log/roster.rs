@@ -127,6 +127,10 @@ impl Member {
         matches!(self.role, Role::Full | Role::Joining) && !self.draining
     }
 
+    pub fn has_joined(&self) -> bool {
+        matches!(self.role, Role::Full | Role::Leaving)
+    }
+
     /// Whether it is on the old side, and on the new.
     fn sides(&self) -> [bool; 2] {
         [Role::Leaving, Role::Joining].map(|only_here| self.role == Role::Full || self.role == only_here)

@@ -213,10 +213,10 @@ impl Store {
         if self.offset >= self.budget.segment_bytes(cx) {
             self.start_segment();
         }
-        let Stored { promised, checkpoint, damaged, segment, .. } = self.state;
+        let Stored { promised, checkpoint, damaged, segment, expired_through, .. } = self.state;
         let identity = self.state.identity.clone().filter(|_| self.offset == 0 || self.synced.roster != roster);
         let (pieces, scraps) = (take(&mut self.queue), self.state.locker.start_append());
-        let record = Record { promised, checkpoint, damaged, identity, pieces, scraps };
+        let record = Record { promised, checkpoint, damaged, identity, pieces, scraps, expired_through };
         let bytes = Bytes::from(record.encode());
         self.queue_bytes = 0;
         let at = DiskRange { segment, offset: self.offset, len: bytes.len() as u64 };

@@ -2,7 +2,7 @@
 
 use super::World;
 use super::phases::Phase;
-use crate::scenario::{Action, Fault};
+use crate::scenario::{Action, Fault, node_named};
 
 /// Other faults wait until the cluster has formed.
 pub(super) fn is_from_the_start(fault: &Fault) -> bool {
@@ -16,7 +16,22 @@ impl World<'_> {
         }
     }
 
+    /// A leader goes by its roster at once, while an operator sees that only when it is saved.
+    pub(super) fn judge_clocks_of_roster(&mut self, leader: usize) {
+        let nodes = self.status(leader).map_or(vec![], |status| status.nodes);
+        self.health.latest_members =
+            nodes.iter().filter(|entry| entry.has_joined).filter_map(|entry| node_named(&entry.name)).collect();
+        self.judge_latest_members();
+    }
+
+    fn judge_latest_members(&mut self) {
+        let members = &self.health.latest_members;
+        let wrong = members.iter().filter(|&&node| self.machines[node].clock.jump_ms != 0).count();
+        self.health.clocks_trusted &= wrong == 0 || 2 * wrong < members.len();
+    }
+
     pub(super) fn judge_clocks(&mut self, sound: usize) {
+        self.judge_latest_members();
         let wrong = || (0..self.machines.len()).filter(|&node| self.machines[node].clock.jump_ms != 0);
         // A node that has yet to join has no say in the time.
         let (wrong_members, members) = match self.phase {

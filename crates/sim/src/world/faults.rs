@@ -201,6 +201,14 @@ impl World<'_> {
         }
     }
 
+    /// A node cannot know that its disk rots until it restarts, and would help to evict the nodes that keep it in a minority.
+    pub(super) fn keep_rot_fair(&mut self) {
+        let rots = |fault: &Active| fault.cut.action == Action::Corrupt;
+        if self.faults.active.iter().any(rots) && self.health.is_minority_at_stake() {
+            self.end_faults(rots);
+        }
+    }
+
     pub(super) fn end_faults(&mut self, mut is_over: impl FnMut(&Active) -> bool) {
         let ended: Vec<Active> = self.faults.active.extract_if(.., |fault| is_over(fault)).collect();
         for Active { cut, .. } in ended {

@@ -70,6 +70,8 @@ pub(crate) struct Health {
     pub doomed: bool,
     /// Whether most clocks within reach have been right all along.
     pub clocks_trusted: bool,
+    /// Those who have joined, by the last roster that a leader made.
+    pub(super) latest_members: Vec<usize>,
 }
 
 impl Health {
@@ -82,6 +84,7 @@ impl Health {
             view: Status::default(),
             doomed: false,
             clocks_trusted: true,
+            latest_members: Vec::new(),
         }
     }
 
@@ -201,6 +204,11 @@ impl Health {
         let own = &self.nodes[node];
         let lost = self.count(Standing::is_lost) + usize::from(!own.is_lost());
         !self.doomed && lost < self.count(Standing::is_staying) - usize::from(own.is_staying())
+    }
+
+    /// Whether evictions that are near would leave the lost disks no minority.
+    pub(super) fn is_minority_at_stake(&self) -> bool {
+        !self.doomed && self.count(Standing::is_lost) >= self.count(Standing::is_staying)
     }
 
     pub(super) fn can_drain(&self, node: usize) -> bool {

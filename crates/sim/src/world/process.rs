@@ -421,6 +421,9 @@ impl World<'_> {
         if name == "checkpoint_saved" {
             self.machines.iter_mut().for_each(|machine| machine.disk.unreplaced_bytes = 0);
         }
+        if name == "roster_changed" {
+            self.judge_clocks_of_roster(node);
+        }
         if name == "bad_packet" {
             self.stage.violate(Promise::Running, format!("n{node} could not read a packet: {detail}"));
         }

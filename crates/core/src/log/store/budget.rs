@@ -94,6 +94,7 @@ impl Store {
         if self.has_room(cx) && limit / 2 > self.budget.dropped.1 {
             self.budget.dropped = (0, 0);
         }
+        self.state.expired_through = self.state.expired_through.max(history);
         self.state.inventory.forget_through(history);
         while self.drop_segment(cx, history, limit).is_some() {}
         while self.state.index.bytes() > limit && self.drop_segment(cx, Wave::MAX, limit).is_some() {}
@@ -158,6 +159,7 @@ impl Store {
         DiskReport {
             crowded_through: self.budget.crowded_through,
             dropped_through: self.budget.dropped_through(),
+            expired_through: self.state.expired_through,
             is_failing: is_frozen || !self.has_room(cx),
         }
     }

@@ -17,6 +17,7 @@ use std::sync::Arc;
 pub struct Stored {
     pub(super) promised: Term,
     pub(super) checkpoint: Wave,
+    pub(super) expired_through: Wave,
     /// The disk has lost something, and the node has not been a voter since.
     pub(super) damaged: bool,
     /// Unreadable bytes may have held waves up to this one.
@@ -61,6 +62,7 @@ impl Stored {
             self.anchors.on_loaded(at, &record, &bytes[range]);
             self.take_stock(at, &record);
             self.advance_checkpoint(record.checkpoint);
+            self.expired_through = self.expired_through.max(record.expired_through);
             record.pieces.into_iter().for_each(|piece| self.remember(piece));
         }
         Ok(())
