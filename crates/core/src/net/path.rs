@@ -105,7 +105,7 @@ impl Path {
         *self = Self { via, recovered_us: Some(now_us), ..Self::default() };
     }
 
-    pub fn tick(&mut self, now_us: Micros, patience_us: Micros) -> Step {
+    pub fn tick(&mut self, now_us: Micros, patience_us: Micros, backs_off: bool) -> Step {
         match &mut self.stall {
             Some(Stall { found: Some(via), has_waited: true, .. }) => {
                 let via = *via;
@@ -117,7 +117,10 @@ impl Path {
                 Step::Wait
             }
             Some(stall) => match stall.pings.try_again(now_us, patience_us) {
-                true => Step::Search { is_repeat: true },
+                true => {
+                    stall.pings = if backs_off { stall.pings } else { Retry::after(now_us) };
+                    Step::Search { is_repeat: true }
+                }
                 false => Step::Wait,
             },
             None if self.owed_us.is_some_and(|owed_us| now_us > owed_us + patience_us) => {

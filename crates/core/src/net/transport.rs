@@ -116,7 +116,8 @@ impl Transport {
                 }
                 Kind::Detour { to, class, detours } => {
                     let packet = self.head(Kind::Detour { to, class, detours }).before([body]);
-                    self.emit_within(to, self.via(to), class, packet, detours.min(DETOURS_MAX));
+                    let onward = self.onward(to).filter(|&third| third != from);
+                    self.emit_within(to, onward, class, packet, detours.min(DETOURS_MAX));
                 }
                 Kind::Ping(sent_us) => self.signal(from, via, Kind::Pong(sent_us)),
                 Kind::Pong(sent_us) => self.on_pong(from, via, sent_us, now_us),
@@ -181,7 +182,9 @@ impl Transport {
             let kind = |ack, segment| Kind::Session { run: self.run, ack, segment };
             packets.extend(session.lone_ack(now_us).map(|(via, ack)| (peer, via, kind(Some(ack), None))));
             session.path.excuse(overslept_us);
-            match session.path.tick(now_us, patience_us) {
+            // Waves wait for the end of a cut, so a search slows down only where there may be very many.
+            let backs_off = self.members.len() > super::LINKS_MAX && self.leader != Some(peer);
+            match session.path.tick(now_us, patience_us, backs_off) {
                 Step::Wait => {}
                 Step::Search { is_repeat } => {
                     packets.push((peer, via, kind(None, Some(session.senders[Class::Control as usize].probe()))));
@@ -208,10 +211,14 @@ impl Transport {
     }
 
     fn search(&mut self, peer: NodeId, stalled: Via, is_repeat: bool, now_us: Micros, rng: &mut impl Rng) {
-        let may_carry = |&node: &NodeId| node != self.me && node != peer && !self.is_stalled(node);
+        let is_third = |&node: &NodeId| node != self.me && node != peer;
+        let may_carry = |node: &NodeId| is_third(node) && !self.is_stalled(*node);
         // When a hub of a large cluster is late, all its peers search at once.
         let count = if is_repeat || self.members.len() <= super::LINKS_MAX { THIRDS } else { 1 };
-        let drawn = self.members.choose_multiple(rng, 4 * THIRDS).copied().filter(may_carry).take(count);
+        let mut drawn: Vec<_> = self.members.choose_multiple(rng, 4 * THIRDS).copied().filter(is_third).collect();
+        // A link that has stalled may be the first to work again.
+        drawn.sort_by_key(|&node| self.is_stalled(node));
+        let drawn = drawn.into_iter().take(count);
         // The leader is the last resort, since it would otherwise carry every search for a node that has died.
         let thirds = drawn.chain(self.leader.filter(|leader| is_repeat && may_carry(leader))).map(Some);
         for via in BTreeSet::from_iter(thirds.chain([None])).into_iter().filter(|&via| via != stalled) {
@@ -278,7 +285,7 @@ impl Transport {
             (None, _) => self.wire.entry(to).or_default().push((class, packet)),
             (Some(third), Some(left)) => {
                 let packet = self.head(Kind::Detour { to, class, detours: left }).before(packet);
-                self.emit_within(third, self.via(third), class, packet, left);
+                self.emit_within(third, self.onward(third), class, packet, left);
             }
             (Some(_), None) => {}
         }
@@ -290,6 +297,11 @@ impl Transport {
 
     fn via(&self, peer: NodeId) -> Via {
         self.sessions.get(&peer)?.path.via
+    }
+
+    /// The way for a leg of a detour. A stalled one is not followed, or each search would have to wait for another.
+    fn onward(&self, peer: NodeId) -> Via {
+        self.via(peer).filter(|_| !self.is_stalled(peer))
     }
 
     pub fn round_trip_us(&self, peer: NodeId) -> Option<Micros> {
