@@ -195,7 +195,7 @@ stayed, so the cluster waited for an operator, as designed. The simulator, which
 - **Joining nodes had a say in the time** (2032666 and nine more). In a joint roster, their wrong clocks and a minority of the members' made a majority. Only the old side counts now.
   The checker also learnt of a finished join up to a poll late, and so took a true majority of wrong clocks for a minority (2023550).
 - **Runners of a hanging reactor tried again in turns** (2021242). Each ran for 10 s and rested for 10 s, so they had never all given up at once, and no checkpoint completed.
-  One that gave up now keeps its word until it gets a seed, and gets none while a twin is still trying.
+  One that gave up now keeps its word until it gets a seed, and gets none while a twin is still trying, or while the verdict waits for its wave (2042751, with a fixed tick).
 - **A new leader offered history that the last had let go of** (2043651, 2009961), since it knew only what the last checkpoint said. Nodes waited for waves that all had deleted, for as
   long as a dead member might have them. Each node now stores and reports how far history has expired.
 - **The simulator was unfair in 2012720.** Two disks of seven rotted unnoticed while three dead nodes were evicted, which left two lost disks of four. Such a fault now ends before the eviction.

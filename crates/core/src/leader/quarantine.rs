@@ -133,6 +133,11 @@ impl Leader {
         Some(Quarantine::new(reactor.into(), wave, wave, cause.into(), false))
     }
 
+    /// Whether a coming wave will quarantine a reactor of the cell.
+    pub(super) fn is_verdict_due(&self, cx: &Context, cell: CellId) -> bool {
+        matches!(self.rule(cx, cell), Ruling::Quarantine { .. })
+    }
+
     fn rule(&self, cx: &Context, cell: CellId) -> Ruling {
         let seats = &self.seating.seats[cell as usize];
         let oaths = seats.iter().filter_map(|&node| self.oath(node, cell));

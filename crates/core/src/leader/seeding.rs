@@ -181,6 +181,7 @@ impl Leader {
         let suspicious_us = cx.settings.reactor_timeout_ms.saturating_mul(1000) / SUSPICIOUS_PART;
         let twins = self.seating.seats[cell as usize].iter().filter(|&&node| self.peers.is_up(node));
         twins.filter_map(|&node| self.peers.runner(node, cell)).any(|runner| runner.busy_us >= suspicious_us)
+            || self.is_verdict_due(cx, cell)
     }
 
     /// A new runner would hang as well, and the quarantine would have to wait for its time-out too.
