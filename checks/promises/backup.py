@@ -26,6 +26,7 @@ class Backup:
             writers.write(session, "backup", seq, _UPDATES)
 
     def restore(self, session: Session) -> None:
+        first_id = session.insist("/v1/status")[1]["cluster_id"]
         # Without TLS, as the certificate need not name this machine.
         writer, session = "writer:backup" if session.keys else "backup", copy.copy(session)
         session.keys = session.ca = None
@@ -38,5 +39,9 @@ class Backup:
             expect("backup", "the seq expected of a writer that went on", refusal.get("expected"), 2)
             status, _ = session.insist(f"/v1/subscribe?signals=*&after={session.last_wave}", nodes=nodes)
             expect("backup", "a sink that resumes", status, 410)
+            is_refused = session.is_refused(
+                "cluster", "write", "in/tx/1", 1, "--cluster-id", first_id, "--timeout-s", 2, nodes=nodes
+            )
+            expect("identity", "a write that names the first cluster is refused", is_refused, True)
             _, frame = session.insist(f"/v1/read?signals={session.load.modelled}", nodes=nodes)
             session.record.add("restored", backup_asked=self._asked, **frame)

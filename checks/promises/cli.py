@@ -11,8 +11,8 @@ from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import faults
-from .cluster import Cluster, own_host
+from . import faults, links
+from .cluster import GROUPS, Cluster, own_host
 from .drive import drive
 from .report import Verdict, judge
 from .session import Session
@@ -24,7 +24,7 @@ class Case:
     nodes: int
     flags: tuple[str, ...] = ()
     tls: bool = False
-    faults: tuple[str, ...] = tuple(faults.FAULTS)
+    faults: tuple[str, ...] = tuple(name for name, fault in faults.FAULTS.items() if not fault.needs_root)
     load: Load = Load()  # noqa: RUF009 (it is frozen)
 
 
@@ -55,7 +55,16 @@ CASES = {
     "evicting": Case(
         5, ("--set", "evict_after_s=2", "--set", "segment_bytes=200000", "--set", "history_memory_bytes=50000")
     ),
-    "short": Case(3, tls=True, faults=("kill-leader", "kill-everyone")),
+    "cut": Case(5, faults=("cut-leader", "cut-minority", "cut-links", "skew-minority", "restart-beside-dead") * 3),
+    "zones": Case(
+        24,
+        ("--set", "relay_from_nodes=1", "--link-delay-ms", "1..50"),
+        faults=(
+            *("kill-leader", "kill-roots", "pause-roots", "cut-roots", "wipe-leader-and-roots", "kill-zone"),
+            *("cut-minority", "old-minority", "restart-beside-dead", "reboot-everyone", "twins-differ"),
+        ),
+    ),
+    "short": Case(3, tls=True, faults=("kill-leader", "kill-everyone", "restart-beside-dead", "twins-differ")),
 }
 DEFAULT_CASES = ["plain", "tls", "large", "bulky", "wide", "flooded"]
 
@@ -79,7 +88,10 @@ def prepare(program: Path, folder: Path, hosts: str | None, load: Load) -> None:
 def _record_locally(session: Session, case: Case, names: list[str]) -> None:
     rng = session.rng(f"faults {case.nodes}")
     rng.shuffle(names)
-    with closing(Cluster(session, "checked", 29000, case.flags)) as cluster:
+    if can_cut := any(faults.FAULTS[name].needs_root for name in names):
+        links.enter_namespace()
+        links.mark_connections(GROUPS)
+    with closing(Cluster(session, "checked", 29000, case.flags, can_cut)) as cluster:
         cluster.found(case.nodes, "--graph", str(session.folder / "graph.json"))
         session.addresses = cluster.addresses()
         for node in cluster.nodes:

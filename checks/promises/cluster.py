@@ -5,6 +5,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,6 +13,8 @@ from .record import Json
 from .session import Session
 
 READY_WITHIN_S = 60
+GROUPS = range(40_000, 40_100)
+"""Where links can be cut, each node runs in a group of its own, by which its connections are known."""
 
 
 def own_host() -> str:
@@ -26,11 +29,35 @@ class Node:
     http: str
     folder: Path
     command: list[str]
+    peer_port: int
+    zone: str
+    group: int | None
     process: subprocess.Popen[bytes] | None = None
 
-    def start(self, *flags: str) -> None:
+    @property
+    def pid(self) -> int:
+        assert self.process
+        return self.process.pid
+
+    def start(self, *flags: str, under: Sequence[str] = ()) -> None:
         with self.folder.with_suffix(".log").open("a") as log:
-            self.process = subprocess.Popen([*self.command, *flags], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            self.process = subprocess.Popen(
+                [*under, *self.command, *flags],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                group=self.group,
+                # SIGXFSZ stays ignored, so that a limit on the size of files is a disk that refuses writes.
+                restore_signals=False,
+            )
+
+    def lose_memory(self) -> None:
+        """What a reboot adds to a crash: the anchor in memory is gone."""
+        own = bytes(self.folder.with_suffix(".anchor"))
+        for anchor in Path(f"/dev/shm/wavefront-{os.geteuid()}").glob("*.anchor"):
+            with suppress(FileNotFoundError):
+                if own in anchor.read_bytes():
+                    anchor.unlink()
 
     def signal(self, number: signal.Signals) -> None:
         if self.process:
@@ -46,10 +73,12 @@ def kill(nodes: Sequence[Node]) -> None:
 
 
 class Cluster:
-    def __init__(self, session: Session, name: str, first_port: int, flags: Sequence[str]) -> None:
+    def __init__(
+        self, session: Session, name: str, first_port: int, flags: Sequence[str], can_cut: bool = False
+    ) -> None:
         self.session, self._name, self._first_port, self._flags = session, name, first_port, flags
         self.nodes: list[Node] = []
-        self._made = 0
+        self._made, self._can_cut = 0, can_cut
 
     def found(self, size: int, *origin: str) -> None:
         for number in range(size):
@@ -62,10 +91,11 @@ class Cluster:
         host, port, folder = own_host(), self._first_port + 2 * number, self.session.folder / f"{self._name}-n{number}"
         join = ",".join(f"{host}:{self._first_port + 2 * other + 1}" for other in range(peers) if other != number)
         command = [str(self.session.program), "node", "--cluster", self._name, "--name", f"n{number}", *self._flags]
-        command += ["--zone", f"zone-{number % 3}", "--dir", str(folder), "--join", join]
+        zone, group = f"zone-{number % 3}", GROUPS[number] if self._can_cut else None
+        command += ["--zone", zone, "--dir", str(folder), "--join", join]
         command += ["--http", f"{host}:{port}", "--listen", f"{host}:{port + 1}"]
         command += ["--tls", str(self.session.keys / "node")] if self.session.keys else []
-        self.nodes.append(Node(f"n{number}", f"{host}:{port}", folder, command))
+        self.nodes.append(Node(f"n{number}", f"{host}:{port}", folder, command, port + 1, zone, group))
         return self.nodes[-1]
 
     def addresses(self) -> list[str]:

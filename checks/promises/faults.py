@@ -1,13 +1,16 @@
 """What is done to the nodes. Each fault starts from a whole cluster."""
 
+import itertools
 import random
+import resource
 import shutil
 import signal
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 
-from . import writers
+from . import links, writers
 from .cluster import READY_WITHIN_S, Cluster, Node, kill
 
 OUTAGE_S = 6
@@ -39,6 +42,27 @@ def _neighbours(cluster: Cluster, rng: random.Random) -> list[Node]:
     """The leader and those listed next, whom a client that goes down its list would all try in turn."""
     at = cluster.nodes.index(cluster.leader_first()[0])
     return (cluster.nodes * 2)[at : at + (len(cluster.nodes) - 1) // 2]
+
+
+def _zone(cluster: Cluster, rng: random.Random) -> list[Node]:
+    zone = cluster.leader_first()[0].zone
+    return [node for node in cluster.nodes if node.zone == zone]
+
+
+def _roots(cluster: Cluster, rng: random.Random) -> list[Node]:
+    """The status does not name the roots of the leader's tree, but they are those to whom it sends the most."""
+    leader, *others = cluster.leader_first()
+    sent = links.bytes_sent_in_a_second(leader)
+    cluster.session.record.add("fan-out", bytes={node.name: sent[node.pid] for node in others})
+    return sorted(others, key=lambda node: -sent[node.pid])[: len(others) // 3]
+
+
+def _leader_and_roots(cluster: Cluster, rng: random.Random) -> list[Node]:
+    return [*_leader(cluster, rng), *_roots(cluster, rng)]
+
+
+def _others(cluster: Cluster, nodes: list[Node]) -> list[Node]:
+    return [node for node in cluster.nodes if node not in nodes]
 
 
 def _intact(node: Node, rng: random.Random) -> None:
@@ -79,6 +103,8 @@ def _crash(*disks: Callable[[Node, random.Random], None], outage_s: float = OUTA
         kill(nodes)
         for node in nodes[: (len(cluster.nodes) - 1) // 2]:
             rng.choice(disks)(node, rng)
+        for node in rng.sample(nodes, rng.choice([0, len(nodes)])):
+            node.lose_memory()
         time.sleep(outage_s)
         for node in nodes:
             node.start()
@@ -98,7 +124,7 @@ def _strand(helpers: int, longest_s: float) -> Harm:
     """All others but `helpers` freeze, and these go on and then lose their disks. That finds a quorum too small."""
 
     def harm(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
-        others = [node for node in cluster.nodes if node not in nodes]
+        others = _others(cluster, nodes)
         for node in rng.sample(others, len(others) - helpers):
             node.signal(signal.SIGSTOP)
         time.sleep(rng.uniform(0.2, longest_s))
@@ -129,14 +155,96 @@ def _roll(disk: Callable[[Node, random.Random], None]) -> Harm:
     return harm
 
 
-def _vouch(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
-    """All crash, and these stay away until the others, on the operator's word, have saved a write."""
-    session, others = cluster.session, [node for node in cluster.nodes if node not in nodes]
-    kill(cluster.nodes)
-    for node in others:
+def _time_service(cluster: Cluster, what: str, limit_s: float, since: float, nodes: list[Node]) -> None:
+    """How long it is until these nodes have saved a write and shown its wave."""
+    session, addresses = cluster.session, [node.http for node in nodes]
+    writers.write(session, f"prober-{time.time_ns()}", 1, [("in/tx/0", 0, 1)], addresses)
+    session.insist("/v1/read?signals=grid/count", nodes=addresses)
+    session.record.add("served", what=what, limit_s=limit_s, since=since)
+
+
+def _restart_beside_dead(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
+    """These stay dead until the others, of whom some or all restart, serve again with no operator."""
+    others = _others(cluster, nodes)
+    kill(nodes)
+    time.sleep(2)
+    kill(restarted := rng.sample(others, rng.randint(1, len(others))))
+    time.sleep(0.1)
+    for node in restarted:
         node.start()
-    for node in others:
-        session.command("recover", "--disk-is-intact", nodes=[node.http])
+    _time_service(cluster, "restarted processes serve beside a dead minority", 2, time.time(), others)
+    for node in nodes:
+        node.start()
+
+
+def _reboot_all_but(cluster: Cluster, dead: list[Node]) -> list[Node]:
+    kill(cluster.nodes)
+    for node in cluster.nodes:
+        node.lose_memory()
+    for node in _others(cluster, dead):
+        node.start()
+    return _others(cluster, dead)
+
+
+def _reboot(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
+    """A tenth stays dead until the others serve again with no operator."""
+    dead = nodes[: len(nodes) // 10]
+    others = _reboot_all_but(cluster, dead)
+    _time_service(cluster, "nine tenths serve after a reboot of all", 10, time.time(), others)
+    for node in dead:
+        node.start()
+
+
+def _cut_off(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
+    links.cut(itertools.product(nodes, _others(cluster, nodes)))
+    time.sleep(OUTAGE_S)
+    links.cut([])
+
+
+def _cut_links(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
+    """Each of these loses only its link to the leader, and must go on serving its own clients."""
+    leader = cluster.leader_first()[0]
+    cut = [node for node in nodes if node != leader]
+    links.cut((leader, node) for node in cut)
+    for node in itertools.islice(itertools.cycle(cut), 4 * OUTAGE_S):
+        _time_service(cluster, "a node with no link to the leader serves", 2, time.time(), [node])
+        time.sleep(0.2)
+    links.cut([])
+
+
+def _fill_disks(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
+    def limit(size: int) -> None:
+        for node in nodes:
+            resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    session = cluster.session
+    limit(0)
+    time.sleep(OUTAGE_S)
+    _, status = session.insist("/v1/status", nodes=[node.http for node in _others(cluster, nodes)])
+    spare = (len(cluster.nodes) - 1) // 2 - len(nodes)
+    session.record.expect("status", f"can_lose with {len(nodes)} full disks", status["can_lose"], spare)
+    for node in nodes:
+        session.record.expect("status", "/readyz with a full disk", session.ask(node.http, "/readyz")[0], 503, 599)
+    limit(resource.RLIM_INFINITY)
+
+
+def _skew_clocks(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
+    """They restart with clocks that are hours off, and then any of them may be elected."""
+    library, offset = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")), rng.choice(["+6h", "-6h"])
+    kill(nodes)
+    for node in nodes:
+        node.start(under=["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1"])
+    cluster.wait_for_replicas()
+    _crash(_intact, outage_s=2)(cluster, _leader(cluster, rng), rng)
+    cluster.wait_for_replicas()
+    _crash(_intact, outage_s=0)(cluster, nodes, rng)
+
+
+def _vouch(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
+    """All reboot, and these stay away until the others, on the operator's word, have saved a write."""
+    session, others = cluster.session, _reboot_all_but(cluster, nodes)
+    time.sleep(2)
+    session.command("recover", "--vouch", nodes=[others[0].http])
     writers.write(session, f"operator-{rng.random()}", 1, [("in/tx/0", 0, 1)])
     for node in nodes:
         _empty(node, rng)
@@ -156,10 +264,13 @@ def _replace(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
         cluster.session.addresses = cluster.addresses()
 
 
-def _hang(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
-    writers.write(cluster.session, "poisoner", 1, [("in/poison", 0, 1)])
-    cluster.session.insist("/v1/read?signals=*")
-    time.sleep(2)
+def _provoke(source: str) -> Harm:
+    def harm(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
+        writers.write(cluster.session, f"provoker-{source}", 1, [(f"in/{source}", 0, 1)])
+        cluster.session.insist("/v1/read?signals=*")
+        time.sleep(2)
+
+    return harm
 
 
 @dataclass(frozen=True)
@@ -167,6 +278,8 @@ class Fault:
     pick: Pick
     harm: Harm
     may_stall: bool = False
+    needs_root: bool = False
+    """Or a program that not every machine has."""
 
 
 FAULTS = {
@@ -189,7 +302,20 @@ FAULTS = {
     "strand-minority": Fault(_minority, _strand(helpers=0, longest_s=3), may_stall=True),
     "strand-majority": Fault(_minority, _strand(helpers=1, longest_s=0.5), may_stall=True),
     "flurry": Fault(_everyone, _flurry, may_stall=True),
-    "hang-reactor": Fault(_any, _hang, may_stall=True),
+    "hang-reactor": Fault(_any, _provoke("poison"), may_stall=True),
+    "twins-differ": Fault(_any, _provoke("whim")),
+    "restart-beside-dead": Fault(_minority, _restart_beside_dead, may_stall=True),
+    "reboot-everyone": Fault(_everyone, _reboot, may_stall=True),
+    "fill-minority": Fault(_minority, _fill_disks),
+    "kill-zone": Fault(_zone, _crash(_intact)),
+    "skew-minority": Fault(_minority, _skew_clocks, needs_root=True),
+    "cut-leader": Fault(_leader, _cut_off, needs_root=True),
+    "cut-minority": Fault(_minority, _cut_off, needs_root=True),
+    "cut-links": Fault(_minority, _cut_links, needs_root=True),
+    "cut-roots": Fault(_roots, _cut_links, needs_root=True),
+    "kill-roots": Fault(_roots, _crash(_intact), needs_root=True),
+    "pause-roots": Fault(_roots, _pause, needs_root=True),
+    "wipe-leader-and-roots": Fault(_leader_and_roots, _crash(_empty), needs_root=True),
 }
 
 

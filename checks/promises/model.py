@@ -99,7 +99,7 @@ class Reactor:
                 if readings:
                     self.deadline_ms = time_ms + 300
                 return self.deadline_ms is not None and self.deadline_ms <= time_ms
-            case "stuck":
+            case "stuck" | "fickle":
                 return Failed(self.spec["name"]) if numbers[0] else 0
             case _:
                 raise ValueError(f"the evaluator has no kind {kind}")

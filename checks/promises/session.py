@@ -96,9 +96,9 @@ class Session:
         """Runs a command of the program as an admin until it succeeds, and returns its output."""
         return self._run(arguments, nodes, None)[1]
 
-    def is_refused(self, words: str, *arguments: object) -> bool:
+    def is_refused(self, words: str, *arguments: object, nodes: list[str] | None = None) -> bool:
         """Runs a command until it succeeds, or fails with these words and so not for want of a node."""
-        return not self._run(arguments, None, words)[0]
+        return not self._run(arguments, nodes, words)[0]
 
     def _run(self, arguments: tuple[object, ...], nodes: list[str] | None, refusal: str | None) -> tuple[bool, str]:
         deadline = time.monotonic() + PATIENCE_S

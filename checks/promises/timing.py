@@ -47,6 +47,9 @@ def figures(record: Record) -> Iterator[Figure]:
         yield figure(f"the sink {sink} has an acknowledged wave", 2, spans)
     loaded = [r["t"] for r in receipts if any(r["t"] < idle["loaded_until"] for idle in record["idle"])]
     yield figure("some write is acknowledged", 5, list(pairwise(sorted(loaded))))
+    for what, limit_s in sorted({(served["what"], served["limit_s"]) for served in record["served"]}):
+        waits = [served["t"] - served["since"] for served in record["served"] if served["what"] == what]
+        yield Figure(what, limit_s, max(waits), "never excused", sum(wait > limit_s for wait in waits), len(waits))
     sent_at = {(sent["writer"], sent["seq"]): sent["t"] for sent in record["sent"]}
     ahead = [(r["t"], r["time_ms"] / 1000) for r in receipts]
     behind = [(r["time_ms"] / 1000, sent_at[r["writer"], r["seq"]]) for r in receipts]

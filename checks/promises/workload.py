@@ -47,7 +47,8 @@ def graph(version: int) -> Json:
     sources: list[Json] = [{"name": f"a-spare/{version}", "initial": version}]
     sources += [{"name": name, "merge": ("sum_by_key", "sum", "last")[at % 3]} for at, name in enumerate(METERS)]
     sources += [
-        {"name": name} for name in ("in/pulse", "in/huge", "in/poison", "in/toil", "in/bulk", "brief/meter", "zero")
+        {"name": name}
+        for name in ("in/pulse", "in/huge", "in/poison", "in/whim", "in/toil", "in/bulk", "brief/meter", "zero")
     ]
     # In a wide graph the default is less than the three days of an export.
     sources += [{"name": f"{series}/meter", "remember": 100} for series in IMPORTED]
@@ -81,6 +82,7 @@ def graph(version: int) -> Json:
     add("own/silent", "silent", ["in/pulse"])
     add("own/after-fragile", "sum", ["feeder/0/fragile", by_meters])
     add("own/after-stuck", "sum", [add("own/stuck", "stuck", ["in/poison"]), "zero"])
+    add("own/after-fickle", "sum", [add("own/fickle", "fickle", ["in/whim"]), "zero"])
     add("own/after-slow", "sum", [add("own/slow", "slow", ["in/toil"]), by_meters])
     add("bulk/chain", "chain", ["in/bulk"])
     for series in (*IMPORTED, "brief"):

@@ -31,17 +31,19 @@ def settled(session: Session, writer: str, seq: int, receipt: Json) -> None:
     session.waves.append(receipt["wave"])
 
 
-def _send(session: Session, batch: Json) -> Json:
-    status, receipt = session.insist("/v1/write", batch, "writer")
+def _send(session: Session, batch: Json, nodes: list[str] | None = None) -> Json:
+    status, receipt = session.insist("/v1/write", batch, "writer", nodes)
     if status != 200:
         raise RuntimeError(f"batch {batch['seq']} got {status} {receipt}")
     settled(session, batch["writer"], batch["seq"], receipt)
     return receipt
 
 
-def write(session: Session, writer: str, seq: int, updates: Sequence[Update | Dated]) -> Json:
+def write(
+    session: Session, writer: str, seq: int, updates: Sequence[Update | Dated], nodes: list[str] | None = None
+) -> Json:
     session.record.add("sent", writer=writer, seq=seq, updates=updates)
-    return _send(session, request(writer, seq, updates))
+    return _send(session, request(writer, seq, updates), nodes)
 
 
 def _repeat_old(session: Session, batch: Json) -> None:

@@ -5,7 +5,7 @@ mod reactors;
 
 use std::process::ExitCode;
 
-use reactors::{Chain, ChainV2, Fragile, Silent, Slow, Stuck};
+use reactors::{Chain, ChainV2, Fickle, Fragile, Silent, Slow, Stuck};
 use wavefront::App;
 
 fn main() -> anyhow::Result<ExitCode> {
@@ -17,6 +17,7 @@ fn main() -> anyhow::Result<ExitCode> {
     Ok(App::new()
         .kind::<Chain>("chain")
         .kind::<ChainV2>("chain_v2")
+        .kind::<Fickle>("fickle")
         .kind::<Fragile>("fragile")
         .kind::<Silent>("silent")
         .kind::<Slow>("slow")

@@ -117,3 +117,17 @@ impl Reactor for Stuck {
         Ok(0)
     }
 }
+
+/// Differs from process to process once its input is not 0.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Fickle;
+
+impl Reactor for Fickle {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        Ok(input.value()? * i64::from(std::process::id()))
+    }
+}
