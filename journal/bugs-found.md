@@ -96,6 +96,8 @@ one runner and links of 1 to 50 ms, 100 seeds each. Up to 32 of the 100 failed w
 
 | What happened | Fix | Scenario |
 |---|---|---|
+| Both links of a node were cut, and one returned. Each search for a way round followed another's stalled detour, left out stalled links, and had slowed to one in 1.2 s. | A leg of a detour leaves a stalled path and never turns back. Stalled links are tried too. Searches slow down only in large clusters. 22 of 40 seeds failed before, and none after. | `searches-wait-for-each-other` |
+| Heavy loss left detours that ran through each other. A packet that had used up its detours was dropped, though every link worked again. | It goes straight instead. 4 of 300 seeds failed before, and none of 1,000 after. | `detours-through-detours` |
 | A job that lasted through a pause was taken for the cell's cost, and waves came a second apart (1009238). | A job counts for at most eight times the usual. | `pause-in-a-job` |
 | A replay waited 3 s for a lost answer, or for a node that was mute or down (1013894, 1025131, and by its log 1077916). | Requests are repeated, and nodes that are down are not waited for. | `lost-request-for-history`, `history-from-a-muted-node` |
 | A runner sought an old parcel that was out of reach, though a later checkpoint was saved (1094553). | It starts from that. | `runner-seeks-an-old-parcel` |

@@ -282,12 +282,12 @@ impl Transport {
 
     fn emit_within(&mut self, to: NodeId, via: Via, class: Class, packet: Vec<Bytes>, detours: u8) {
         match (via, detours.checked_sub(1)) {
-            (None, _) => self.wire.entry(to).or_default().push((class, packet)),
             (Some(third), Some(left)) => {
                 let packet = self.head(Kind::Detour { to, class, detours: left }).before(packet);
                 self.emit_within(third, self.onward(third), class, packet, left);
             }
-            (Some(_), None) => {}
+            // Detours outlast their causes and pile up, so the straight way may well work again.
+            _ => self.wire.entry(to).or_default().push((class, packet)),
         }
     }
 
