@@ -8,7 +8,7 @@ simulator's dates had been switched off.
 reactor has seen only some of a source's readings. So each of its reactors keeps all that it was given, and goes through that again from
 the earliest time that changed. Undated updates still pass as one count and one sum for each source. I did not time the plain way there.
 
-**What is independent.** Sources, `total`, `count`, `window`, `peak`, `bill` and `so_far` were written from the contract, before I read
+**What is independent.** Sources, `total`, `count`, `window`, `peak`, `bill` and `so_far` were written from the specification, before I read
 the engine's code. So was `register`, but its rule had gaps (does a repeat of the high clear a doubt? when does a long dip end?), which I
 filled from the engine, as I did its bound on undated updates. `tariff`, `close`, `energy` and floats run as instances in the oracle.
 `any_order.rs` checks those against plain sums.

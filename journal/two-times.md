@@ -17,7 +17,7 @@ cannot move it, whoever is heard. With all heard, this is the plain median.
 
 | Option | Why not |
 |---|---|
-| Let wave time fall | The contract forbids it, and every window, delay and ending writer's name relies on that |
+| Let wave time fall | It is promised never to, and every window, delay and ending writer's name relies on that |
 | Exactly half speed | A steady clock that is 0.1% slow would break the promise |
 | Believe a jump ahead at once | It cannot be undone: five seconds of a wrong time server would close a day's periods and cost two days at half speed. So the minute's wait stays, unless wave time is ahead already |
 | Wait a minute before a jump back, too | The price would be wrong for a minute after the clocks are mended, and a step back can be undone |
