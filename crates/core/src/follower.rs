@@ -179,6 +179,7 @@ impl Follower {
             echo_us: self.echo.0,
             held_us: cx.since(self.echo.1),
             wall_ms: cx.now.wall_ms,
+            uptime_us: cx.since(cx.started_us),
             symptoms: self.symptoms,
             is_watching,
             generation: self.current().map(|outlook| outlook.program.generation()),

@@ -327,8 +327,14 @@ impl Succession {
                 voter.cx.send(node, Message::Vouch(incarnation));
             }
         }
-        self.campaign.take_if(|campaign| campaign.term().is_none());
+        self.probe_again(voter);
         self.bid_us = voter.cx.mono_us();
+    }
+
+    /// An operator's word outdates the answers to a probe, so the next comes without the usual rest.
+    pub fn probe_again(&mut self, voter: &mut Voter) {
+        self.campaign.take_if(|campaign| campaign.term().is_none());
+        self.schedule(voter, 0);
     }
 
     pub fn tick(&mut self, voter: &mut Voter) {

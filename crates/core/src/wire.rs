@@ -269,6 +269,8 @@ pub struct Report {
     pub echo_us: Micros,
     pub held_us: Micros,
     pub wall_ms: u64,
+    /// How long its process has run.
+    pub uptime_us: Micros,
     pub symptoms: Symptoms,
     /// Whether it has sinks, and so must hear at once when a wave is saved.
     pub is_watching: bool,
@@ -321,11 +323,18 @@ pub struct Stuck {
     pub failure: Failure,
     /// No earlier runner in its process has run that wave to its end.
     pub is_first: bool,
+    /// Its job ran out of time. One that crashed would only do so again at once.
+    pub has_timed_out: bool,
 }
 
 impl Stuck {
     pub fn is_worth_retrying(&self) -> bool {
         matches!(self.failure, Failure::Unfinished { was_patient: false, .. })
+    }
+
+    /// Whether it should try again now, where no quarantine is possible.
+    pub fn may_retry(&self) -> bool {
+        self.is_worth_retrying() || self.has_timed_out
     }
 }
 

@@ -255,16 +255,21 @@ impl Runner {
     }
 
     fn give_up(&mut self, cx: &Context, reactor: SignalId, wave: Wave, failure: Failure) {
-        self.stop(cx, Some(Stuck { reactor, wave, failure, is_first: self.computed_before < wave }));
+        let has_timed_out = failure != Failure::Disagreed && self.busy_us(cx) / 1000 >= cx.settings.reactor_timeout_ms;
+        self.stop(cx, Some(Stuck { reactor, wave, failure, is_first: self.computed_before < wave, has_timed_out }));
+    }
+
+    fn busy_us(&self, cx: &Context) -> Micros {
+        if let State::Busy { since_us, .. } = self.state { cx.since(since_us) } else { 0 }
     }
 
     fn stuck(&self) -> Option<&Stuck> {
         if let State::Stopped { stuck, .. } = &self.state { stuck.as_ref() } else { None }
     }
 
-    /// Whether the seed would give its reactors longer than they had.
+    /// Whether the seed is the leader's word to try again, with the longer time-out.
     pub fn retries_with(&self, seed: &Seed) -> bool {
-        self.stuck().is_some_and(|stuck| stuck.is_worth_retrying() && stuck.wave <= seed.patient_through)
+        self.stuck().is_some_and(|stuck| stuck.may_retry() && stuck.wave <= seed.patient_through)
     }
 
     fn stop(&mut self, cx: &Context, stuck: Option<Stuck>) {
@@ -398,7 +403,7 @@ impl Runner {
             wave: self.computed(),
             released: self.outlet.last(),
             is_paired: self.twins.is_paired(),
-            busy_us: if let State::Busy { since_us, .. } = self.state { cx.since(since_us) } else { 0 },
+            busy_us: self.busy_us(cx),
             work_us,
             turnaround_us,
             backlog: self.runnable(cx) as u64,

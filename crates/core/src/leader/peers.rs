@@ -31,6 +31,8 @@ pub struct Peers {
 #[derive(Default)]
 pub struct Peer {
     pub incarnation: Incarnation,
+    /// How long its process had run at its latest report.
+    pub uptime_us: Option<Micros>,
     pub health: Detector,
     /// When the latest heartbeat was sent that it has answered.
     pub echo_us: Micros,
@@ -176,7 +178,7 @@ impl Peers {
         (peer.whole_through, peer.is_damaged) = (report.whole_through, report.is_damaged);
         peer.lacks_program = report.view > 0 && report.generation.is_none();
         peer.has_synced = report.roster != RosterVersion::default();
-        self.has_changed |= is_new;
+        self.has_changed |= peer.uptime_us.replace(report.uptime_us).is_none() || is_new;
         is_new
     }
 

@@ -146,12 +146,12 @@ impl Leader {
         };
         let wave = stuck.wave;
         let sworn = |node: NodeId| self.oath(node, cell).filter(|oath| oath.wave == wave);
-        let retry = || {
-            let is_hasty = |node: &NodeId| sworn(*node).is_some_and(Stuck::is_worth_retrying);
-            Ruling::Retry(seats.iter().copied().filter(is_hasty).collect())
+        let retry = |test: fn(&Stuck) -> bool| {
+            Ruling::Retry(seats.iter().copied().filter(|&node| sworn(node).is_some_and(test)).collect())
         };
+        // Some runner has finished the wave and no quarantine can reach it, so there is nothing to wait for.
         if wave <= self.checkpoints.collected().max(self.inspector.inherited_checkpoint) {
-            return retry();
+            return retry(Stuck::may_retry);
         }
         let is_unsworn = |node: &NodeId| sworn(*node).is_none() && self.may_run(*node, cell, wave);
         let has_passed = |runner: &RunnerReport| match stuck.failure {
@@ -169,7 +169,7 @@ impl Leader {
         // A twin that got past a time-out shows that the fault may be the other's machine.
         let is_disputed = seats.iter().any(|node| is_unsworn(node) && !is_on_its_way(node));
         match stuck.is_worth_retrying() && (!is_unseen || is_disputed) {
-            true => retry(),
+            true => retry(Stuck::is_worth_retrying),
             false => Ruling::Quarantine { stuck: stuck.clone(), is_withheld: !is_unseen },
         }
     }

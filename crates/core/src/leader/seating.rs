@@ -8,7 +8,7 @@ use crate::log::roster::{Member, Role, Roster, Standing};
 use crate::net::{Groups, LINKS_MAX};
 use crate::plan::{self, CellShape, Host, Seat};
 use crate::{Micros, NodeId, Program};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const KEEPERS_MAX: usize = 5;
 /// A new runner takes over from an old one once it is this close to the present, or as close as the old one.
@@ -16,6 +16,16 @@ const CAUGHT_UP_US: Micros = 100_000;
 const REBALANCE_US: Micros = 1_000_000;
 /// A cell's cost is taken from measurement once it stands out from the noise of handing a job to a thread.
 const MEASURABLE_US: Micros = 1_000;
+
+/// What a new runner faces, which starts from the latest checkpoint.
+pub struct Replay {
+    /// Whether it needs a twin.
+    pub is_paired: bool,
+    /// The time from that checkpoint to the latest wave.
+    pub span_us: Micros,
+    /// The nodes on which such a replay has been too slow.
+    pub overran: BTreeSet<NodeId>,
+}
 
 pub struct Seating {
     pub seats: Vec<Vec<NodeId>>,
@@ -55,7 +65,7 @@ impl Seating {
         cx.since(self.rebalanced_us) > REBALANCE_US || self.seats.iter().any(|seats| seats.len() > cx.settings.runners)
     }
 
-    pub fn review(&mut self, cx: &Context, roster: &Roster, peers: &Peers, pace: &Pace, is_paired: bool) {
+    pub fn review(&mut self, cx: &Context, roster: &Roster, peers: &Peers, pace: &Pace, replay: &Replay) {
         let rebalance = cx.since(self.rebalanced_us) > REBALANCE_US;
         if rebalance {
             self.rebalanced_us = cx.mono_us();
@@ -86,7 +96,10 @@ impl Seating {
         let shuns_suspects = (0..).zip(&self.seats).any(is_starved)
             && 2 * up.iter().filter(|member| is_suspect(member.id)).count() < up.len();
         // A node that has just started may be busy with that, so no cell depends on it while most others have long run.
-        let is_new = |node| roster.member(node).is_some_and(|member| member.standing != Standing::Voter);
+        let is_new = |node| {
+            roster.member(node).is_some_and(|member| member.standing != Standing::Voter)
+                || peers.get(node).and_then(|peer| peer.uptime_us).is_some_and(|us| us < replay.span_us)
+        };
         let shuns_new = 2 * up.iter().filter(|member| is_new(member.id)).count() < up.len();
         for (cell, seats) in (0..).zip(&mut self.seats).filter(|_| shuns_new) {
             seats.retain(|&node| !is_new(node) || peers.runner(node, cell).is_some());
@@ -116,10 +129,11 @@ impl Seating {
                 }
             })
             .collect();
-        // An unwanted twin is better than none, and one that has long run is better than a new one.
-        for takes_new in [false, true] {
-            if is_paired && hosts.iter().filter(|host| !host.draining).count() < 2 {
-                hosts.iter_mut().for_each(|host| host.draining &= !takes_new && is_new(host.id));
+        // An unwanted twin is better than none. First come those that have long run, and last those that were too slow.
+        let reluctance = |node| (replay.overran.contains(&node), is_new(node));
+        for bound in [(false, false), (false, true), (true, true)] {
+            if replay.is_paired && hosts.iter().filter(|host| !host.draining).count() < 2 {
+                hosts.iter_mut().for_each(|host| host.draining &= reluctance(host.id) > bound);
             }
         }
         let current: Vec<Vec<Seat>> = (0..)

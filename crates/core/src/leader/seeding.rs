@@ -57,6 +57,11 @@ impl Seeding {
         self.is_stale && !self.wanted.is_empty()
     }
 
+    /// The nodes that a cell was moved off since the last checkpoint.
+    pub fn overran(&self) -> BTreeSet<NodeId> {
+        self.relieved.values().flatten().copied().collect()
+    }
+
     pub fn forget_before(&mut self, checkpoint: Wave) {
         self.relieved.clear();
         if let Some(enrolment) = &mut self.enrolment {
@@ -204,6 +209,7 @@ impl Leader {
         if let Some(peer) = self.peers.get(node) {
             self.seeding.served.insert((cell, peer.incarnation), cx.mono_us());
             self.seeding.patient.insert(cell, self.last);
+            self.seeding.relieved.entry(cell).or_default().insert(node);
             self.send_seed(cx, node, cell);
             self.peers.mark_slow(cx, node, "runner_overran");
         }

@@ -1,5 +1,6 @@
 //! Tells the nodes the roster and the view, whenever those change.
 
+use super::seating::Replay;
 use super::{Leader, quarantine};
 use crate::context::Context;
 use crate::log::roster::{Member, RosterVersion};
@@ -41,8 +42,12 @@ impl Leader {
         self.review_office(cx);
         let roster = &self.membership.roster;
         if std::mem::take(&mut self.peers.has_changed) {
-            let is_paired = self.wants_pairs(cx);
-            self.seating.review(cx, roster, &self.peers, &self.pace, is_paired);
+            let replay = Replay {
+                is_paired: self.wants_pairs(cx),
+                span_us: self.time_ms.saturating_sub(self.checkpoints.latest.time_ms).saturating_mul(1000),
+                overran: self.seeding.overran(),
+            };
+            self.seating.review(cx, roster, &self.peers, &self.pace, &replay);
             self.seeding.is_stale = true;
             self.told.seated_us = Some(cx.mono_us());
         }

@@ -236,7 +236,10 @@ impl Node {
                 Command::Recover { nodes, accepts_loss } => {
                     self.vote(|it, voter| it.recover(voter, nodes, *accepts_loss))
                 }
-                _ => self.cx.send(self.cx.me, Message::Vouch(self.cx.incarnation)),
+                _ => {
+                    self.cx.send(self.cx.me, Message::Vouch(self.cx.incarnation));
+                    self.vote(Succession::probe_again);
+                }
             }
             return self.cx.reply(id, Reply::Done);
         }
