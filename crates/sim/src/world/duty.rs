@@ -6,7 +6,8 @@
 //!    `docs/guarantees.md`. A majority with intact disks is always enough.
 //! 3. Then each working member that has its disk and reaches a majority owes service to its own clients.
 //! 4. The one exception is a reactor that is given longer than the default time-out, by the settings or because a client
-//!    may have seen its wave. It holds up its whole cell, and so nothing is owed.
+//!    may have seen its wave. It holds up its whole cell, and so nothing is owed. It also holds up the checkpoint that a
+//!    returned node needs to count again, so that time is no part of [`CATCH_UP`].
 //!
 //! A node cannot talk itself out of any of this. Its word that it has caught up only ends [`CATCH_UP`] early.
 
@@ -214,9 +215,10 @@ impl Duty {
     ) {
         let elapsed = now - std::mem::replace(&mut self.assessed_at, now);
         let may_evict = is_saving && self.count(|node| node.place != Place::Outside) > EVICT_TO_MIN;
+        let overruns = facts.iter().any(|facts| facts.overruns);
         for (node, facts) in self.nodes.iter_mut().zip(facts) {
             let is_overdue = node.away_since.is_some_and(|since| now - since + EVICTION_MARGIN >= self.evict_after);
-            node.follow(facts, if is_saving { elapsed } else { 0 }, may_evict && is_overdue);
+            node.follow(facts, if is_saving && !overruns { elapsed } else { 0 }, may_evict && is_overdue);
         }
         let working: Vec<usize> = (0..facts.len()).filter(|&node| facts[node].works).collect();
         if let Some(is_broken) = is_broken {
@@ -226,7 +228,7 @@ impl Duty {
         }
         self.find_who_is_in_touch(now);
         self.find_who_is_connected(&working);
-        keep_since(&mut self.owed_since, self.are_enough && !facts.iter().any(|facts| facts.overruns), now);
+        keep_since(&mut self.owed_since, self.are_enough && !overruns, now);
     }
 
     fn find_who_is_in_touch(&mut self, now: Micros) {
@@ -384,5 +386,17 @@ mod tests {
         let (mut duty, well) = (duty("wwx", &[]), Facts { works: true, ..Facts::default() });
         duty.reassess(3 + CATCH_UP, &[well; 3], true, None::<fn(usize, usize) -> bool>);
         assert_eq!(serving(&duty), [0, 1, 2]);
+    }
+
+    #[test]
+    fn catching_up_pauses_while_a_reactor_is_given_longer() {
+        let (mut duty, well) = (duty("wwx", &[]), Facts { works: true, ..Facts::default() });
+        let mut disk_at = |now, overruns| {
+            duty.reassess(3 + now, &[Facts { overruns, ..well }, well, well], true, None::<fn(usize, usize) -> bool>);
+            duty.disk(2)
+        };
+        assert_eq!(disk_at(CATCH_UP - 1, false), Disk::Lost);
+        assert_eq!(disk_at(2 * CATCH_UP, true), Disk::Lost);
+        assert_eq!(disk_at(2 * CATCH_UP + 1, false), Disk::Intact);
     }
 }
