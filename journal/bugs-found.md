@@ -116,7 +116,7 @@ one runner and links of 1 to 50 ms, 100 seeds each. Up to 32 of the 100 failed w
 | Sinks tried stopped nodes in turn: 5.3 s in Rust with 4 of 9 stopped, and 3.1 s in Python with 7 of 15. | They ask another node every 50 ms, and wait for none: 0.7 and 0.9 s. | |
 | Python's sink closed a stream that was only slow, and gave up each new one before its old waves were computed. | Silent streams stay open until one has a frame. | |
 | A replay ran out of even its longer time, in a wave before a checkpoint that an earlier leader had left in the log. No quarantine can reach such a wave, yet the runner waited 10 s for one. | The leader has it try again at once, unless it crashed. | `slow-replay-of-a-checkpointed-wave` |
-| Nodes whose restart was verified kept their votes, so seating took them for old. A cell tried one busy node after another, for 0.5 s each. | Reports tell the uptime. A node is new until there is a checkpoint from after its start. | `slow-replay-after-verified-restarts` |
+| Nodes whose restart was verified kept their votes, so seating took them for old. A cell tried one busy node after another, for 0.5 s each. | Reports tell the uptime. A node is new until there is a checkpoint from after its start. If most are, those with less than half the median uptime are. | `slow-replay-after-verified-restarts`, `cases/slow-replay-on-all-and-then-a-minority` |
 | With too few wanted nodes for a pair, the one that had just been too slow for the cell was as good as any. | It comes last. | `slow-replay-after-a-power-cut` |
 | After `vouch` on each node, all waited out a probe whose answers were older than that. | The node probes again in its turn. The longest wait in 200 runs fell from 1.5 s to 0.7 s. | `vouched-for-during-a-probe` |
 

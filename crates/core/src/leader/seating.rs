@@ -35,6 +35,22 @@ pub struct Seating {
     rebalanced_us: Micros,
 }
 
+/// The nodes that have started since the checkpoint. If most have, only those that are far younger than most.
+fn newest(up: &[&Member], peers: &Peers, since_checkpoint_us: Micros) -> BTreeSet<NodeId> {
+    let uptime_us = |id| peers.get(id).and_then(|peer| peer.uptime_us);
+    let is_new = |member: &&&Member| {
+        member.standing != Standing::Voter || uptime_us(member.id).is_some_and(|us| us < since_checkpoint_us)
+    };
+    let mut new: BTreeSet<NodeId> = up.iter().filter(is_new).map(|member| member.id).collect();
+    if 2 * new.len() >= up.len() {
+        let mut uptimes_us: Vec<_> = up.iter().map(|member| uptime_us(member.id)).collect();
+        uptimes_us.sort_unstable();
+        let median_us = uptimes_us.get(up.len().saturating_sub(1) / 2).copied().flatten();
+        new.retain(|&id| uptime_us(id).is_some_and(|us| Some(2 * us) < median_us));
+    }
+    new
+}
+
 impl Seating {
     pub fn new(
         cx: &Context,
@@ -96,12 +112,9 @@ impl Seating {
         let shuns_suspects = (0..).zip(&self.seats).any(is_starved)
             && 2 * up.iter().filter(|member| is_suspect(member.id)).count() < up.len();
         // A node that has just started may be busy with that, so no cell depends on it while most others have long run.
-        let is_new = |node| {
-            roster.member(node).is_some_and(|member| member.standing != Standing::Voter)
-                || peers.get(node).and_then(|peer| peer.uptime_us).is_some_and(|us| us < replay.span_us)
-        };
-        let shuns_new = 2 * up.iter().filter(|member| is_new(member.id)).count() < up.len();
-        for (cell, seats) in (0..).zip(&mut self.seats).filter(|_| shuns_new) {
+        let newest = newest(&up, peers, replay.span_us);
+        let is_new = |node| newest.contains(&node);
+        for (cell, seats) in (0..).zip(&mut self.seats) {
             seats.retain(|&node| !is_new(node) || peers.runner(node, cell).is_some());
         }
         let host = |member: &'_ Member| {
@@ -111,7 +124,7 @@ impl Seating {
                 member.draining
                     || member.role == Role::Leaving
                     || peers.is_slow(member.id)
-                    || (shuns_new && is_new(member.id))
+                    || is_new(member.id)
                     || (shuns_suspects && is_suspect(member.id)),
             )
         };
