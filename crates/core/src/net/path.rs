@@ -25,8 +25,10 @@ pub struct Path {
     /// Since when an acknowledgement is owed.
     owed_us: Option<Micros>,
     stall: Option<Stall>,
-    /// When a stall last ended, or the straight way was last tried.
+    /// When a stall last ended.
     recovered_us: Option<Micros>,
+    /// When this detour was taken, or the straight way was last tried.
+    tried_us: Micros,
 }
 
 struct Stall {
@@ -102,7 +104,7 @@ impl Path {
     }
 
     fn take(&mut self, via: Via, now_us: Micros) {
-        *self = Self { via, recovered_us: Some(now_us), ..Self::default() };
+        *self = Self { via, recovered_us: Some(now_us), tried_us: now_us, ..Self::default() };
     }
 
     pub fn tick(&mut self, now_us: Micros, patience_us: Micros, backs_off: bool) -> Step {
@@ -127,8 +129,8 @@ impl Path {
                 self.stall = Some(Stall { pings: Retry::after(now_us), found: None, has_waited: false });
                 Step::Search { is_repeat: false }
             }
-            None if self.via.is_some() && self.recovered_us.is_none_or(|then_us| now_us > then_us + MEMORY_US) => {
-                self.recovered_us = Some(now_us);
+            None if self.via.is_some() && now_us > self.tried_us + MEMORY_US => {
+                self.tried_us = now_us;
                 Step::PingStraight
             }
             None => Step::Wait,

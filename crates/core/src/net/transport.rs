@@ -118,6 +118,10 @@ impl Transport {
                     let packet = self.head(Kind::Detour { to, class, detours }).before([body]);
                     let onward = self.onward(to).filter(|&third| third != from);
                     self.emit_within(to, onward, class, packet, detours.min(DETOURS_MAX));
+                    // Others rely on this node's own detour, so it must notice if that fails.
+                    if let Some(session) = self.sessions.get_mut(&to).filter(|session| session.path.via.is_some()) {
+                        session.path.on_sent(now_us);
+                    }
                 }
                 Kind::Ping(sent_us) => self.signal(from, via, Kind::Pong(sent_us)),
                 Kind::Pong(sent_us) => self.on_pong(from, via, sent_us, now_us),
@@ -188,7 +192,8 @@ impl Transport {
                 Step::Wait => {}
                 Step::Search { is_repeat } => {
                     packets.push((peer, via, kind(None, Some(session.senders[Class::Control as usize].probe()))));
-                    searching.extend(session.oldest_us().map(|_| (peer, via, is_repeat)));
+                    let is_needed = session.oldest_us().is_some() || via.is_some();
+                    searching.extend(is_needed.then_some((peer, via, is_repeat)));
                 }
                 Step::PingStraight => packets.push((peer, None, Kind::Ping(now_us))),
                 Step::Changed => {
