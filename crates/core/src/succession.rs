@@ -7,6 +7,7 @@ use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::log::block::Term;
 use crate::log::election::{Campaign, may_lead};
+use crate::log::holdings::proven_saved;
 use crate::log::piece::Piece;
 use crate::log::roster::{Incarnation, Roster, RosterVersion};
 use crate::log::rules::Mandate;
@@ -34,6 +35,8 @@ const YIELD_US_MAX: Micros = 400_000;
 const PREPARING: Timeout = Timeout::round_trip(600_000);
 /// A new leader copies its log at least this fast, which its first round allows for.
 const COPIED_BYTES_PER_US: usize = 400;
+/// A small machine takes in promises at least this fast.
+const FETCHED_BYTES_PER_US: usize = 25;
 /// Nodes of later rank do not probe while a rival does, or all of a large cluster would.
 const EAGER_RANKS: usize = 24;
 /// The turn of each restarted node of later rank. It may be long before all are back, and a bid dials every member.
@@ -94,7 +97,9 @@ impl Voter<'_> {
         let (me, Some(roster)) = (self.cx.me, self.store.roster()) else { return 0 };
         let keepers = self.follower.outlook.as_ref().map_or(&[][..], |outlook| &outlook.view.keepers);
         let successors = keepers.iter().skip(1);
-        let by_roster = successors.len() + roster.position(me).unwrap_or(0);
+        let (position, first_ranks) = (roster.position(me).unwrap_or(0), roster.members.len().min(8));
+        let is_restarted_keeper = keepers.is_empty() && self.was_keeper();
+        let by_roster = successors.len() + if is_restarted_keeper { position % first_ranks } else { position };
         let is_fit = !has_led
             && keepers.first() != Some(&me)
             && self.store.has_room(self.cx)
@@ -103,13 +108,28 @@ impl Voter<'_> {
             && roster.member(me).is_some_and(|member| !member.draining);
         match is_fit {
             true => successors.clone().position(|&keeper| keeper == me).unwrap_or(by_roster),
-            false => by_roster + roster.members.len().min(8),
+            false => by_roster + first_ranks,
         }
+    }
+
+    /// How long the promises would take to come in, if each brings as many fragments as this node holds.
+    fn fetching_us(&self) -> Micros {
+        let fragments = self.store.pieces_after(self.store.checkpoint()).filter(|piece| piece.index.is_some());
+        (fragments.map(|piece| piece.bytes.len() * usize::from(piece.code.n)).sum::<usize>() / FETCHED_BYTES_PER_US)
+            as Micros
+    }
+
+    /// Whether it got the latest coded block whole.
+    fn was_keeper(&self) -> bool {
+        let coded = self.store.pieces_after(self.store.checkpoint()).rfind(|piece| piece.code.k > 1);
+        coded.is_some_and(|piece| piece.index.is_none())
     }
 
     /// The whole blocks after the checkpoint that are known to be saved.
     fn saved_blocks(&self) -> Vec<Piece> {
-        let Some(outlook) = &self.follower.outlook else { return vec![] };
+        let Some(outlook) = &self.follower.outlook else {
+            return proven_saved(self.store.pieces_after(self.store.checkpoint()));
+        };
         let is_saved = |piece: &Piece| {
             piece.wave <= outlook.marks.saved && outlook.view.lineage.origin(piece.wave) == Some(piece.origin)
         };
@@ -249,13 +269,16 @@ impl Succession {
             let was_ready = campaign.ready_us().is_some();
             let mandate = campaign.on_probed(voter.cx, voter.store, from, probed);
             // Restarted nodes all wait for the same last answers, so a rival of better rank needs its head start anew.
-            if let Some(ready_us) = campaign.ready_us().filter(|_| !was_ready && mandate != Mandate::Voters)
-                && self.best_rival.is_some_and(|rival| rival < (campaign.rank, voter.cx.me))
-            {
+            let Some(ready_us) = campaign.ready_us().filter(|_| !was_ready) else { return };
+            if mandate != Mandate::Voters && self.best_rival.is_some_and(|rival| rival < (campaign.rank, voter.cx.me)) {
                 let turn_us = voter.cx.allow(TURN) * (campaign.rank.min(EAGER_RANKS) as Micros) / 2;
                 self.held_until_us = ready_us + YIELD_US + 2 * voter.store.sync_us + turn_us;
-                campaign.deadline_us = campaign.deadline_us.max(self.held_until_us + 1);
             }
+            // It cannot know whether a keeper is back, which need fetch nothing and so is worth a part of the time.
+            if voter.follower.outlook.is_none() && !voter.was_keeper() {
+                self.held_until_us = self.held_until_us.max(ready_us + voter.fetching_us() / 4);
+            }
+            campaign.deadline_us = campaign.deadline_us.max(self.held_until_us + 1);
         }
     }
 
@@ -271,7 +294,8 @@ impl Succession {
             let log_bytes = voter.store.usage().log_bytes;
             let reading_us =
                 Leader::takeover_us_max(log_bytes).min(earned_us + (log_bytes / COPIED_BYTES_PER_US) as Micros);
-            campaign.prepare(voter.cx, voter.store, own, (voter.cx.allow(PREPARING) << doublings).max(reading_us));
+            let within_us = (voter.cx.allow(PREPARING) << doublings).max(reading_us) + voter.fetching_us();
+            campaign.prepare(voter.cx, voter.store, own, within_us);
         }
     }
 

@@ -40,11 +40,38 @@ impl Holdings {
     }
 }
 
+/// The whole blocks among these pieces, which are in order, that a later one of them calls saved.
+pub fn proven_saved<'a>(pieces: impl DoubleEndedIterator<Item = &'a Piece>) -> Vec<Piece> {
+    let mut wholes = pieces.rev().filter(|piece| piece.index.is_none()).peekable();
+    let Some(last) = wholes.peek() else { return vec![] };
+    let (saved, mut wanted) = (last.saved(), (last.wave, last.origin));
+    // A term makes one line of blocks, so all of its earlier ones are ancestors too.
+    let ancestors = wholes.filter(|piece| {
+        let is_ancestor = piece.wave <= wanted.0 && piece.origin == wanted.1;
+        if is_ancestor {
+            wanted = (piece.wave - 1, piece.parent);
+        }
+        is_ancestor
+    });
+    let mut blocks: Vec<Piece> = ancestors.filter(|piece| piece.wave <= saved).cloned().collect();
+    blocks.reverse();
+    blocks
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::log::recovery::tests::block;
     use proptest::prelude::*;
+
+    #[test]
+    fn only_the_saved_ancestors_of_the_last_block_are_proven() {
+        let blocks = [block(1, 1, 0), block(2, 1, 1), block(3, 1, 1), block(3, 2, 1), block(5, 2, 2)];
+        let last = crate::log::block::Block { saved: 4, ..block(6, 2, 2) };
+        let pieces: Vec<Piece> = blocks.iter().chain([&last]).map(|it| Piece::whole(it, it.origin)).collect();
+        let proven = proven_saved(pieces.iter());
+        assert_eq!(Vec::from_iter(proven.iter().map(|it| (it.wave, it.origin.round()))), [(1, 1), (2, 1), (3, 2)]);
+    }
 
     proptest! {
         #![proptest_config(crate::seeded_cases())]

@@ -64,6 +64,11 @@ impl Piece {
         self.bytes.slice_ref(batches)
     }
 
+    /// The last wave that the block in a whole piece calls saved.
+    pub fn saved(&self) -> Wave {
+        postcard::take_from_bytes::<Head>(&self.bytes).map_or(0, |((_, _, _, saved, ..), _)| saved)
+    }
+
     /// The block in a whole piece.
     pub fn block(&self) -> Option<Block> {
         decode(&self.bytes)

@@ -145,7 +145,7 @@ impl Store {
         }
     }
 
-    pub fn pieces_after(&self, wave: Wave) -> impl Iterator<Item = &Piece> {
+    pub fn pieces_after(&self, wave: Wave) -> impl DoubleEndedIterator<Item = &Piece> {
         self.state.tail.range(wave.saturating_add(1)..).flat_map(|(_, pieces)| pieces)
     }
 
