@@ -24,7 +24,8 @@ use std::mem::take;
 use std::sync::Arc;
 
 /// A parcel must be given its place within so many waves. Disks keep it until then, so small ones allow fewer.
-const HORIZON_WAVES: (Wave, Wave) = (32, 512);
+/// The least is about what is under way on far links.
+const HORIZON_WAVES: (Wave, Wave) = (12, 512);
 /// By then its gateways have asked again, or given up.
 const EXPIRY_US: Micros = 3_000_000;
 /// Counting all copies, a head has as much under way as it has answered in this time, or else the minimum. More would
