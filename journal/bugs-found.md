@@ -120,6 +120,7 @@ one runner and links of 1 to 50 ms, 100 seeds each. Up to 32 of the 100 failed w
 | Nodes whose restart was verified kept their votes, so seating took them for old. A cell tried one busy node after another, for 0.5 s each. | Reports tell the uptime. A node is new until there is a checkpoint from after its start. If most are, those with less than half the median uptime are. | `slow-replay-after-verified-restarts`, `cases/slow-replay-on-all-and-then-a-minority` |
 | With too few wanted nodes for a pair, the one that had just been too slow for the cell was as good as any. | It comes last. | `slow-replay-after-a-power-cut` |
 | After `vouch` on each node, all waited out a probe whose answers were older than that. | The node probes again in its turn. The longest wait in 200 runs fell from 1.5 s to 0.7 s. | `vouched-for-during-a-probe` |
+| After a restart of all nodes, a change and a second election, a sink asked the new runners for frames of the old program before it began a replay. | It replays at once. | `resumed-before-a-change` |
 
 Wrong guesses:
 - Taking the third nodes in turn made detours worse: the probe went through the good one, and the pull through the next.

@@ -304,7 +304,9 @@ impl Watch {
         match &mut self.phase {
             Phase::Live(inlets) => {
                 let is_stranded = |inlet: &Inlet| inlet.is_gone() && (inlet.len() == 0 || self.position.is_none());
-                match (inlets.iter().any(is_stranded), self.position) {
+                // No runner has the frames of an earlier program, so asking would only cost a round trip.
+                let is_too_old = self.position.is_some_and(|position| position < self.since);
+                match (is_too_old || inlets.iter().any(is_stranded), self.position) {
                     (false, _) => Inlet::flush_all(around.cx, inlets),
                     (true, None) => self.go_live(around.outlook),
                     (true, Some(wave)) => self.locate(around, Goal::FramesAfter(wave)),
