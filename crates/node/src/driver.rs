@@ -13,6 +13,7 @@ use mio::{Events, Poll, Token, Waker};
 use std::io::{self, ErrorKind};
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use wavefront_core::{Config, Event, Input, Level, Micros, Node, Now, Output};
 
@@ -154,6 +155,7 @@ impl Driver {
     fn carry_out(&mut self, outputs: &mut Vec<Output>, inputs: &mut Vec<Input>) -> io::Result<()> {
         let now = self.clock.mono_us();
         self.handle.set_cluster(self.node.cluster_id());
+        self.handle.has_leader.store(self.node.has_leader(), Relaxed);
         self.peers.follow_roster(self.node.cluster_id(), |node| self.node.is_member(node), now);
         for output in outputs.drain(..) {
             self.tap.on_output(&output, now);

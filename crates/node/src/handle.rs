@@ -6,7 +6,7 @@ use crate::serving::in_time;
 use parking_lot::RwLock;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use tokio::sync::oneshot;
 use wavefront_core::history::{Finding, Inquiry};
@@ -24,13 +24,21 @@ pub struct Handle {
     program: Arc<RwLock<Option<Arc<Program>>>>,
     /// 0 until the node knows it.
     cluster: Arc<AtomicU64>,
+    /// Whether the node hears a leader.
+    pub(crate) has_leader: Arc<AtomicBool>,
     /// How many subscriptions are open.
     pub(crate) sinks: Arc<AtomicU32>,
 }
 
 impl Handle {
     pub(crate) fn new(mailbox: Arc<Mailbox>) -> Self {
-        Self { mailbox, program: Arc::default(), cluster: Arc::default(), sinks: Arc::default() }
+        Self {
+            mailbox,
+            program: Arc::default(),
+            cluster: Arc::default(),
+            has_leader: Arc::default(),
+            sinks: Arc::default(),
+        }
     }
 
     pub(crate) fn set_program(&self, program: Arc<Program>) {

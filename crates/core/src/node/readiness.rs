@@ -7,6 +7,10 @@ use crate::{Micros, Now, Refusal, Status, status};
 const CUT_OFF_US: Micros = 2_000_000;
 
 impl Node {
+    pub fn has_leader(&self) -> bool {
+        self.succession.has_leader
+    }
+
     fn is_flowing(&self, now: Now) -> bool {
         self.follower.marks.saved > 0 && now.mono_us.saturating_sub(self.follower.saved_us) < CUT_OFF_US
     }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use prost::Message;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tokio::time::timeout;
 use tonic::Status;
@@ -49,16 +50,22 @@ pub fn subscribe(
     start: Start,
     request: SubscribeRequest,
 ) -> BoxStream<'static, Result<SubscribeResponse, Status>> {
+    let has_leader = handle.has_leader.clone();
     let responses = open(handle, start, request).try_flatten_stream().map_err(status).boxed();
-    stream::unfold((responses, false), async |(mut responses, has_frame)| {
-        let response = match has_frame {
-            true => responses.next().await?,
-            false => {
-                timeout(WORKING_EVERY, responses.next()).await.unwrap_or(Some(Ok(SubscribeResponse::default())))?
+    stream::unfold((responses, has_leader, false), async |(mut responses, has_leader, has_frame)| {
+        let response = loop {
+            if has_frame {
+                break responses.next().await?;
+            }
+            match timeout(WORKING_EVERY, responses.next()).await {
+                Ok(response) => break response?,
+                Err(_) if has_leader.load(Relaxed) => break Ok(SubscribeResponse::default()),
+                // It may be cut off, and silence sends the client to look for a node that is not.
+                Err(_) => {}
             }
         };
         let has_frame = has_frame || response.as_ref().is_ok_and(|response| !response.frame.is_empty());
-        Some((response, (responses, has_frame)))
+        Some((response, (responses, has_leader, has_frame)))
     })
     .boxed()
 }
