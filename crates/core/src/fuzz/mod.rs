@@ -4,15 +4,14 @@ mod samples;
 
 pub use samples::samples;
 
-use crate::Stored;
-use crate::checkpoint::Checkpoint;
-use crate::leader::ledger::Ledger;
-use crate::log::piece::{Piece, Pile};
-use crate::log::record::Record;
+use crate::context::bundle::Bundle;
+use crate::log::store::Stored;
 use crate::net::{Head, Transport};
-use crate::post::Bundle;
-use crate::program::cell_state;
-use crate::program::{batch, codec};
+use crate::program::{batch, cell_state, codec};
+use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::dedup_table::Ledger;
+use crate::protocol::fragment::{Piece, Pile};
+use crate::store::record::Record;
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};

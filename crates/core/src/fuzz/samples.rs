@@ -1,13 +1,18 @@
 //! Valid input for every decoder, taken from a short run of a cluster so that it follows the formats.
 
 use super::{Decoder, KINDS};
-use crate::checkpoint::Checkpoint;
-use crate::log::block::Block;
-use crate::log::piece::{Code, Piece};
-use crate::log::record::{Found, scan};
+use crate::context::bundle::describe_packet;
+use crate::context::{DiskOp, Input, Output};
+use crate::log::store::Stored;
+use crate::node::Node;
+use crate::program::Genesis;
 use crate::program::codec::put_bytes;
-use crate::{Config, DiskOp, Genesis, Input, Node, NodeId, Now, Output, Profile, Request, Settings, Stored};
-use crate::{describe_packet, encode};
+use crate::protocol::Request;
+use crate::protocol::block::Block;
+use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::fragment::{Code, Piece};
+use crate::store::record::{Found, scan};
+use crate::types::{Config, NodeId, Now, Profile, Settings, encode};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use wavefront_graph::{Graph, GraphSpec, SignalId, Update, Value};

@@ -1,7 +1,7 @@
 //! The leader's failure detector for one node.
 
-use crate::Micros;
-use crate::timeout::{Slack, Timeout};
+use crate::types::Micros;
+use crate::types::timeout::{Slack, Timeout};
 
 /// A report's delay and some slack. The round trip comes on top, here and below.
 const ANSWER: Timeout = Timeout::one_way(200_000);

@@ -1,6 +1,6 @@
 //! What a node can tell by itself about its links and its share of a processor.
 
-use crate::Micros;
+use crate::types::Micros;
 use serde::{Deserialize, Serialize};
 
 const SLUGGISH_US: Micros = 25_000;

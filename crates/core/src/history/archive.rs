@@ -8,10 +8,10 @@
 use super::evaluator::Bench;
 use super::explain::Explainer;
 use super::playback::{Playback, Scope};
-use crate::checkpoint::{Bookmark, Checkpoint};
-use crate::findings::Explanation;
-use crate::log::block::{Block, Quarantine};
-use crate::{Progress, Wave};
+use crate::protocol::block::{Block, Quarantine};
+use crate::protocol::checkpoint::{Bookmark, Checkpoint};
+use crate::protocol::findings::Explanation;
+use crate::types::{Moment, Progress, Wave};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read};
@@ -33,12 +33,6 @@ pub struct Contents {
     pub first: Bookmark,
     pub last: Bookmark,
     pub quarantines: Vec<Quarantine>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Moment {
-    pub wave: Wave,
-    pub time_ms: u64,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -69,7 +63,7 @@ pub fn head(contents: &Contents) -> Vec<u8> {
 }
 
 pub fn put_section(mut bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
-    let body = crate::encode(value);
+    let body = crate::types::encode(value);
     bytes.extend(u32::try_from(body.len()).expect("a read of the log is bounded").to_le_bytes());
     bytes.extend(crc32c::crc32c(&body).to_le_bytes());
     bytes.extend(body);
@@ -166,7 +160,7 @@ mod tests {
 
     fn archive() -> Vec<u8> {
         let bookmark = Bookmark { wave: 4, time_ms: 0, end: 7, since: 0 };
-        let block = |wave| crate::log::recovery::tests::block(wave, 1, 1);
+        let block = |wave| crate::protocol::block::samples::block(wave, 1, 1);
         let head = head(&Contents { first: bookmark, last: bookmark, quarantines: vec![] });
         put_section(put_section(head, &vec![block(5), block(6)]), &vec![block(7)])
     }
@@ -196,7 +190,7 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(crate::seeded_cases())]
+        #![proptest_config(crate::types::seeded_cases())]
 
         #[test]
         fn a_flipped_bit_is_noticed(bit in 0..archive().len() * 8) {

@@ -1,9 +1,10 @@
 //! The readings that signals have set aside. They are part of the signals' states, so a playback finds them.
 
 use super::playback::{Bench, Playback, Scene};
-use crate::findings::{SetAsideBy, SetAsideReading, SetAsideReport};
-use crate::log::block::Block;
-use crate::{Selection, Wave};
+use crate::protocol::Selection;
+use crate::protocol::block::Block;
+use crate::protocol::findings::{SetAsideBy, SetAsideReading, SetAsideReport};
+use crate::types::Wave;
 use wavefront_graph::{Aside, SetAside, SignalId};
 
 /// Its playback starts before the wave, and covers the selection.

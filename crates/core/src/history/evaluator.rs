@@ -1,10 +1,9 @@
 //! Runs blocks through one engine, which holds only what the wanted signals depend on.
 
-use crate::checkpoint::Checkpoint;
-use crate::log::block::{Block, Quarantine};
-use crate::program::batch;
-use crate::program::cell_state;
-use crate::{Program, Progress};
+use crate::program::{Program, batch, cell_state};
+use crate::protocol::block::{Block, Quarantine};
+use crate::protocol::checkpoint::Checkpoint;
+use crate::types::Progress;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use wavefront_graph::{Engine, Graph, SetAside, SignalId, SignalState, Slot, Value};

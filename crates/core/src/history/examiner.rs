@@ -3,9 +3,9 @@
 
 use super::evaluator::States;
 use super::playback::Scene;
-use crate::checkpoint::Checkpoint;
-use crate::log::block::Block;
-use crate::{Wave, json};
+use crate::protocol::block::Block;
+use crate::protocol::checkpoint::Checkpoint;
+use crate::types::{Wave, json};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use serde::Serialize;

@@ -1,10 +1,10 @@
 //! Why a signal changed in a wave: the inputs that changed, down to the updates and their writers.
 
 use super::playback::{Bench, Playback, Scene};
-use crate::Wave;
-use crate::findings::{Account, Explanation, Steady, Written};
-use crate::log::block::Block;
 use crate::program::batch;
+use crate::protocol::block::Block;
+use crate::protocol::findings::{Account, Explanation, Steady, Written};
+use crate::types::Wave;
 use indexmap::{IndexMap, IndexSet};
 use rustc_hash::FxBuildHasher;
 use wavefront_graph::{SignalId, Value};

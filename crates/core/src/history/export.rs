@@ -1,10 +1,10 @@
 //! An archive leaves a cluster in pages. Saved blocks never change, so any node can give any page.
 
 use super::archive::{self, Contents};
-use crate::Wave;
-use crate::checkpoint::Bookmark;
-use crate::findings::{Cursor, Page};
-use crate::log::block::{Block, Quarantine};
+use crate::protocol::block::{Block, Quarantine};
+use crate::protocol::checkpoint::Bookmark;
+use crate::protocol::findings::{Cursor, Page};
+use crate::types::Wave;
 
 pub struct Pager {
     /// The checkpoints at both ends, for the first page.

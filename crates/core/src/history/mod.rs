@@ -4,22 +4,23 @@
 //! Blocks come off a [`reel`] on a node, or out of an [`Archive`] offline. A [`playback`] runs them.
 
 mod archive;
-mod aside;
+pub(crate) mod aside;
 mod evaluator;
 pub(crate) mod examiner;
-mod explain;
-mod export;
-pub(crate) mod inquiries;
+pub(crate) mod explain;
+pub(crate) mod export;
+pub(crate) mod frames;
+mod log_reader;
 pub(crate) mod playback;
-mod reel;
+pub(crate) mod replay;
 pub(crate) mod restore;
-pub(crate) mod study;
 mod verify;
 mod what_if;
 pub(crate) mod withheld;
 
-pub use crate::findings::*;
-pub use archive::{Archive, ArchiveError, Moment};
+pub use crate::protocol::findings::*;
+pub use crate::types::Moment;
+pub use archive::{Archive, ArchiveError};
 pub use examiner::Mismatch;
 pub use verify::Verdict;
 pub use what_if::{Difference, Divergence, WhatIf};

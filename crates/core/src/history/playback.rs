@@ -3,10 +3,12 @@
 pub use super::evaluator::{Bench, Evaluator};
 
 use super::evaluator::{States, cone};
-use crate::checkpoint::{Bookmark, Checkpoint};
-use crate::ingest::intake::Intake;
-use crate::log::block::Block;
-use crate::{Program, Selection, Wave};
+use crate::dataflow::deduplicator::Intake;
+use crate::program::Program;
+use crate::protocol::Selection;
+use crate::protocol::block::Block;
+use crate::protocol::checkpoint::{Bookmark, Checkpoint};
+use crate::types::Wave;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use wavefront_graph::{Kinds, SignalId, WaveTime};

@@ -1,12 +1,12 @@
 //! Runs an archive again, and compares the outcome with what its cluster computed.
 
-use super::archive::{Archive, ArchiveError, Moment};
+use super::archive::{Archive, ArchiveError};
 use super::evaluator::Bench;
 use super::examiner::{Examiner, Mismatch};
 use super::playback::Scope;
 use super::what_if::{Divergence, Rival, WhatIf};
-use crate::Progress;
 use crate::program::batch;
+use crate::types::{Moment, Progress};
 use serde::Serialize;
 use std::io::Read;
 use wavefront_graph::{ChangePlan, Kinds};

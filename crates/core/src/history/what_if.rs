@@ -2,8 +2,8 @@
 
 use super::evaluator::{Bench, Evaluator};
 use super::playback::Scene;
-use crate::log::block::Block;
-use crate::{Wave, json};
+use crate::protocol::block::Block;
+use crate::types::{Wave, json};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,9 +1,9 @@
 //! Keeps from clients the waves that a quarantine has changed after they may have been seen.
 
 use super::evaluator::cone;
-use crate::log::block::Quarantine;
-use crate::view::Outlook;
-use crate::{Refusal, Wave};
+use crate::protocol::block::Quarantine;
+use crate::protocol::view::Outlook;
+use crate::types::{Refusal, Wave};
 use wavefront_graph::SignalId;
 
 /// The guard of one reader, whose waves rise.

@@ -1,45 +1,11 @@
-//! Ingest shards, for a load that one leader cannot carry. Writers hash to shards, and the log holds only labels.
+//! The way of a write into the log: through a [`gateway`] to the leader, or to a shard.
+//!
+//! Shards are for a load that one leader cannot carry. Writers hash to shards, and the log holds only labels.
 //!
 //! A shard is a cell upstream of all others, with runners like any cell. Its first runner, the [`head`], saves batches
-//! in parcels, knowing nothing about them. Once the leader has put a parcel in a wave, the [`intake`] on each runner
+//! in parcels, knowing nothing about them. Once the leader has put a parcel in a wave, the intake on each runner
 //! drops the repeats and deals out the rest. So a head has no state to lose.
 
-pub mod head;
-pub mod intake;
-
-use crate::Settings;
-use crate::log::roster::{Roster, RosterVersion};
-use crate::view::Outlook;
-use serde::{Deserialize, Serialize};
-use wavefront_graph::Graph;
-
-/// A batch's index has its shard in the top byte.
-const SHARDS_MAX: usize = 256;
-/// Updates come in proportion to sources. This many make about a million a second in a storm.
-const SOURCES_PER_SHARD: usize = 125_000;
-const NODES_PER_SHARD: usize = 8;
-
-pub type Shard = u32;
-
-/// What a batch's way through a shard rests on. When that changes, all that is under way starts again.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stamp {
-    pub roster: RosterVersion,
-    pub generation: u32,
-}
-
-impl Stamp {
-    pub fn of(roster: &Roster, outlook: &Outlook) -> Self {
-        Self { roster: roster.version, generation: outlook.program.generation() }
-    }
-}
-
-/// 0 leaves the batches in the log itself, which is a round trip quicker.
-pub fn shard_count(settings: &Settings, graph: &Graph, nodes: usize) -> usize {
-    let fitting = (graph.source_count() / SOURCES_PER_SHARD).min(nodes / NODES_PER_SHARD);
-    settings.ingest_shards.unwrap_or(if fitting < 2 { 0 } else { fitting }).min(SHARDS_MAX)
-}
-
-pub fn shard_of(writer: &[u8], shards: usize) -> usize {
-    (xxhash_rust::xxh3::xxh3_64(writer) % shards as u64) as usize
-}
+pub mod admission;
+pub mod gateway;
+pub mod primary;

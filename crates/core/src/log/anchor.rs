@@ -4,12 +4,12 @@
 //! that it names has lost nothing, so the restarted node is *verified*. One is kept on disk and written now and then. It
 //! outlasts a power cut, but can only show that a folder is old.
 
-use super::chain::Era;
-use super::record::{self, Record};
-use super::roster::{Member, Roster, RosterVersion};
-use super::rules::{Incarnation, continues, has_lost_change};
-use crate::context::Context;
-use crate::{AnchorWrite, Config, DiskRange, Micros, NodeId, Wave};
+use crate::context::{AnchorWrite, Context, DiskRange};
+use crate::store::record::{self, Record};
+use crate::types::roster::Roster;
+use crate::types::rules::{Incarnation, continues};
+use crate::types::tie::{Sides, Tie};
+use crate::types::{Config, Micros, NodeId, Wave};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -26,46 +26,6 @@ struct Anchor {
     /// The newest segment, and those that an election may need.
     seals: BTreeMap<u64, Seal>,
 }
-
-/// The cluster that a node belongs to, as it last knew it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Tie {
-    pub cluster: u64,
-    pub era: Era,
-    pub version: RosterVersion,
-    pub is_alone: bool,
-    is_joint: bool,
-}
-
-impl Tie {
-    fn of(roster: &Roster) -> Self {
-        Self {
-            cluster: roster.cluster,
-            era: roster.chain.era(),
-            version: roster.version,
-            is_alone: roster.members.len() == 1,
-            is_joint: roster.members.iter().any(Member::is_changing_sides),
-        }
-    }
-
-    pub fn has_outgrown(&self, cluster: u64, era: Era) -> bool {
-        cluster == self.cluster && era.is_outgrown_by(self.era)
-    }
-
-    /// Whether the node has helped to change the sides since this roster.
-    pub fn is_past(&self, roster: &Roster) -> bool {
-        self.cluster == roster.cluster
-            && has_lost_change((self.version, self.era), (roster.version, roster.chain.era()))
-    }
-
-    fn sides(self) -> Sides {
-        (self.cluster, self.era, self.is_joint.then_some(self.version))
-    }
-}
-
-/// What the anchor on disk must never lag in. A joint roster that a later leader takes up outranks rosters that it did
-/// not outrank before, so its version is part of that.
-type Sides = (u64, Era, Option<RosterVersion>);
 
 /// Stands for a segment's records up to some point.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -158,7 +118,7 @@ impl Anchors {
         let claims = || in_memory.iter().chain(&on_disk);
         self.tie = claims().filter_map(|claim| claim.anchor.tie).max_by_key(|tie| tie.version);
         *segment = claims().map(|claim| claim.newest().saturating_add(1)).fold(*segment, u64::max);
-        if crate::planted!(cx, DiskAnchorIgnored) && in_memory.is_none() {
+        if crate::types::planted!(cx, DiskAnchorIgnored) && in_memory.is_none() {
             self.tie = None;
             return Verdict::Unknown;
         }
@@ -167,7 +127,7 @@ impl Anchors {
             on_disk.as_ref().is_none_or(|other| continues(other.anchor.incarnation, claim.anchor.incarnation))
         };
         match in_memory.as_ref().filter(is_latest) {
-            Some(claim) if crate::planted!(cx, AnyFolderVerified) => Verdict::Verified(claim.anchor.incarnation),
+            Some(claim) if crate::types::planted!(cx, AnyFolderVerified) => Verdict::Verified(claim.anchor.incarnation),
             _ if claims().any(|claim| claim.convicts(&self.seals, checkpoint)) => Verdict::Old,
             Some(claim) if !claim.open.contains_key(&claim.newest()) => Verdict::Verified(claim.anchor.incarnation),
             _ => Verdict::Unknown,
@@ -191,7 +151,7 @@ impl Anchors {
         // A change of the members rests only on nodes that cannot forget it.
         let is_durable = tie.map(Tie::sides) != self.durable.0 || cx.mono_us() >= self.durable.1;
         let durable_us = is_durable.then(|| cx.mono_us() + cx.rng.random_range(DURABLE_US));
-        let is_skipped = crate::planted!(cx, AnchorLags) && !is_durable;
+        let is_skipped = crate::types::planted!(cx, AnchorLags) && !is_durable;
         let bytes = if is_skipped { Default::default() } else { record::frame(&anchor, 0).into() };
         self.appending = Some(Appending { anchor, durable_us });
         AnchorWrite { bytes, is_durable }

@@ -1,10 +1,11 @@
 //! Which waves a node has pieces of, and where on its disk.
 
-use super::block::{Lineage, Term};
-use super::piece::Piece;
-use super::roster::widest_k;
-use crate::vault::Inventory;
-use crate::{DiskRange, Wave};
+use crate::context::DiskRange;
+use crate::protocol::block::Lineage;
+use crate::protocol::fragment::Piece;
+use crate::store::Inventory;
+use crate::types::roster::widest_k;
+use crate::types::{Term, Wave};
 use std::collections::BTreeMap;
 
 /// Neighbouring records share an entry up to this size, which keeps the index small.
@@ -247,18 +248,21 @@ mod tests {
 
     #[test]
     fn parcels_that_a_piece_does_not_name_count_as_coded_for_many() {
-        use crate::log::{piece::Code, recovery::tests::block};
+        use crate::protocol::block::samples::block;
+        use crate::protocol::fragment::Code;
         let whole = Piece::whole(&block(1, 1, 0), Term::default());
         let k = |parcels| {
             let piece = Piece { parcels: Some(parcels), ..whole.clone() }.cut(Code { k: 2, n: 40 }).swap_remove(0);
             Entry::of(&piece, &Inventory::default()).k
         };
-        assert_eq!((k(vec![]), k(vec![crate::vault::Key { until: 9, id: 1 }])), (2, 13));
+        assert_eq!((k(vec![]), k(vec![crate::protocol::blob::Key { until: 9, id: 1 }])), (2, 13));
     }
 
     #[test]
     fn a_large_clusters_parcels_are_missing_once_too_few_nodes_stay_for_their_code() {
-        use crate::log::{piece::Code, recovery::tests::block, roster::bolder_k};
+        use crate::protocol::block::samples::block;
+        use crate::protocol::fragment::Code;
+        use crate::types::roster::bolder_k;
         let (code, mut index) = (Code { k: 75, n: 300 }, Index::default());
         let piece = Piece { code, index: Some(0), parcels: None, ..Piece::whole(&block(1, 1, 0), Term::default()) };
         index.add(DiskRange { segment: 0, offset: 0, len: 1 }, vec![Entry::of(&piece, &Inventory::default())]);
@@ -269,7 +273,7 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(crate::seeded_cases())]
+        #![proptest_config(crate::types::seeded_cases())]
 
         #[test]
         fn every_wave_is_either_located_or_in_a_gap(records in prop::collection::vec(prop::collection::vec(1..40u64, 0..6), 0..12)) {

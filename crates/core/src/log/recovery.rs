@@ -1,9 +1,12 @@
 //! How a new leader finds the log in the pieces that it was promised.
 
-use super::block::{Block, Term};
-use super::piece::{Piece, Pile};
-use crate::Wave;
+use crate::protocol::block::Block;
+use crate::protocol::fragment::{Piece, Pile};
+use crate::types::{Micros, Term, Wave};
 use std::collections::BTreeMap;
+
+/// Reading writers' receipts is the slowest part of a takeover, at some 30 bytes in a microsecond.
+const TAKEOVER_BYTES_PER_US_MIN: usize = 2;
 
 pub struct Recovered {
     /// Those after the checkpoint, up to the first wave that cannot be rebuilt.
@@ -32,30 +35,16 @@ pub fn recover(checkpoint: Wave, pieces: impl IntoIterator<Item = Piece>) -> Rec
     Recovered { blocks, saved }
 }
 
+/// The longest that a log of this size can explain. Beyond it, the node stood still for another reason.
+pub fn takeover_us_max(log_bytes: usize) -> Micros {
+    (log_bytes / TAKEOVER_BYTES_PER_US_MIN) as Micros
+}
+
 #[cfg(test)]
-pub mod tests {
+mod tests {
     use super::*;
-    use crate::log::piece::Code;
-
-    fn term(round: u64) -> Term {
-        (0..round).fold(Term::default(), |term, _| term.next(0))
-    }
-
-    pub fn block(wave: Wave, origin: u64, parent: u64) -> Block {
-        let (origin, parent, batches) = (term(origin), term(parent), bytes::Bytes::new());
-        Block {
-            wave,
-            origin,
-            parent,
-            saved: 0,
-            time_ms: 0,
-            checkpoint: false,
-            batches,
-            edicts: vec![],
-            chunk: None,
-            parcels: Default::default(),
-        }
-    }
+    use crate::protocol::block::samples::{block, term};
+    use crate::protocol::fragment::Code;
 
     fn whole(wave: Wave, origin: u64, parent: u64, ballot: u64) -> Piece {
         Piece::whole(&block(wave, origin, parent), term(ballot))

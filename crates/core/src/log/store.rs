@@ -7,13 +7,14 @@ mod stored;
 
 pub use stored::Stored;
 
-use super::block::{Lineage, Term};
-use super::piece::Piece;
-use super::record::Record;
-use super::roster::{Incarnation, Roster, RosterVersion, Testimony};
-use crate::context::Context;
-use crate::vault::{Locker, Scrap};
-use crate::{Config, DiskOp, DiskRange, Micros, NodeId, Output, StartError, Wave};
+use crate::context::{Context, DiskOp, DiskRange, Output};
+use crate::protocol::blob::Scrap;
+use crate::protocol::block::Lineage;
+use crate::protocol::fragment::Piece;
+use crate::store::Locker;
+use crate::store::record::Record;
+use crate::types::roster::{Incarnation, Roster, RosterVersion, Testimony};
+use crate::types::{Config, Micros, NodeId, StartError, Term, Wave};
 use budget::Budget;
 use bytes::Bytes;
 use reads::Reading;
@@ -135,7 +136,7 @@ impl Store {
 
     pub fn testimony(&self, cx: &Context) -> Testimony {
         let (damaged, tie) = (self.state.damaged, self.state.anchors.tie.filter(|_| self.state.damaged));
-        let vouched = self.vouched || crate::planted!(cx, RestartedNodesTrusted);
+        let vouched = self.vouched || crate::types::planted!(cx, RestartedNodesTrusted);
         Testimony { incarnation: cx.incarnation, damaged, tie, vouched }
     }
 
@@ -290,9 +291,9 @@ impl Store {
         !self.failed_within(cx, SPARING_US)
     }
 
-    pub fn usage(&self) -> crate::Usage {
+    pub fn usage(&self) -> crate::types::Usage {
         let Stored { tail_bytes, index, .. } = &self.state;
-        crate::Usage {
+        crate::types::Usage {
             log_bytes: *tail_bytes,
             history_bytes: 0,
             queued_bytes: self.queue_bytes,

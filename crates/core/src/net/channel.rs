@@ -4,7 +4,7 @@
 //! when the receiver has shown it to be missing. So a slow link never gets a second copy.
 
 use super::packet::Place;
-use crate::{Class, Micros};
+use crate::types::{Class, Micros};
 use bytes::Bytes;
 use std::collections::VecDeque;
 
@@ -193,6 +193,7 @@ impl Receiver {
         (self.next, self.gap.take())
     }
 
+    #[cfg(test)]
     pub fn bytes(&self) -> usize {
         self.partial.len()
     }

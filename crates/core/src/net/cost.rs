@@ -1,7 +1,7 @@
 //! What packets cost: on this machine, as its driver measures it, and on the smallest that a node is meant for.
 
-use crate::Micros;
-use crate::window::Window;
+use crate::types::Micros;
+use crate::types::window::Window;
 
 /// The mean is of about this many packets.
 const PACKETS: u64 = 4096;

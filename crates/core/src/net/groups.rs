@@ -1,7 +1,7 @@
 //! In a large cluster the members form groups, each within a zone if that is not too small. A node that talks to all
 //! others then talks to one *relay* in each group, so what it sends crosses each slow link once.
 
-use crate::NodeId;
+use crate::types::NodeId;
 use rustc_hash::FxHashMap;
 
 /// A zone gets groups of its own if they are at least this part of the usual size.

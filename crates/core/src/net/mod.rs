@@ -20,7 +20,7 @@ pub use packet::{Head, Kind};
 pub use relay::Relay;
 pub use transport::{Packet, Transport, Unreadable};
 
-use crate::Micros;
+use crate::types::Micros;
 
 /// A node that serves, or is served by, more than this many others in each wave is a *hub*, and uses relays.
 pub const LINKS_MAX: usize = 32;

@@ -1,6 +1,6 @@
 //! A packet's bytes: a head in postcard, and then whatever it carries, as it is.
 
-use crate::{Class, Micros, NodeId};
+use crate::types::{Class, Micros, NodeId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +56,7 @@ pub struct Ack {
 
 impl<'a> Head<'a> {
     pub fn before(&self, body: impl IntoIterator<Item = Bytes>) -> Vec<Bytes> {
-        [crate::encode_onto(self, Vec::with_capacity(80)).into()].into_iter().chain(body).collect()
+        [crate::types::encode_onto(self, Vec::with_capacity(80)).into()].into_iter().chain(body).collect()
     }
 
     pub fn split(packet: &'a Bytes) -> Option<(Self, Bytes)> {

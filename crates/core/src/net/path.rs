@@ -4,8 +4,8 @@
 //! them takes over only if it answers while the present one still does not. A peer that is merely slow answers on all
 //! paths at once, and a link that is merely full still carries a probe, which goes first.
 
-use crate::timeout::{Retry, Timeout};
-use crate::{Micros, NodeId};
+use crate::types::timeout::{Retry, Timeout};
+use crate::types::{Micros, NodeId};
 
 /// The third node, if there is one.
 pub type Via = Option<NodeId>;

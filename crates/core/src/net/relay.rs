@@ -3,7 +3,7 @@
 //! It waits until all who have lately sent to that receiver have done so again, or else for a part of a wave. So what
 //! only one node sends is never held up.
 
-use crate::{Class, Micros, NodeId};
+use crate::types::{Class, Micros, NodeId};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;

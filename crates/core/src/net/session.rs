@@ -3,7 +3,7 @@
 use super::channel::{Receiver, Sender};
 use super::packet::{Ack, Place};
 use super::path::{Path, Via};
-use crate::{Class, Micros};
+use crate::types::{Class, Micros};
 use bytes::Bytes;
 
 /// Where waves flow both ways, the next comes sooner than this.
@@ -49,6 +49,7 @@ impl Session {
         &self.senders[Class::Bulk as usize]
     }
 
+    #[cfg(test)]
     pub fn bytes(&self) -> usize {
         self.senders.iter().map(|sender| sender.bytes).chain(self.receivers.iter().map(Receiver::bytes)).sum()
     }

@@ -1,8 +1,7 @@
 //! Transports on a small network with a virtual clock.
 
-use super::Packet;
-use super::Transport;
-use crate::{Class, Micros, NodeId};
+use super::{Packet, Transport};
+use crate::types::{Class, Micros, NodeId};
 use bytes::Bytes;
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng};
@@ -80,7 +79,7 @@ impl Network {
 }
 
 proptest! {
-    #![proptest_config(crate::seeded_cases())]
+    #![proptest_config(crate::types::seeded_cases())]
 
     #[test]
     fn each_class_arrives_whole_once_and_in_order(

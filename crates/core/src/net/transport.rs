@@ -7,9 +7,9 @@ use super::cost::Load;
 use super::packet::{Head, Kind, Place};
 use super::path::{MEMORY_US, Step, Via};
 use super::session::Session;
-use crate::timeout::{Slack, Timeout};
-use crate::window::Window;
-use crate::{Class, Micros, NodeId};
+use crate::types::timeout::{Slack, Timeout};
+use crate::types::window::Window;
+use crate::types::{Class, Micros, NodeId};
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -348,6 +348,7 @@ impl Transport {
         self.load.is_heavy(now_us)
     }
 
+    #[cfg(test)]
     pub fn bytes(&self) -> usize {
         self.sessions.values().map(Session::bytes).sum()
     }

@@ -1,8 +1,8 @@
 //! Which cluster this node is of, so that its driver can keep other clusters' nodes and clients away.
 
 use super::Node;
-use crate::wire::Message;
-use crate::{ClusterId, NodeId};
+use crate::protocol::message::Message;
+use crate::types::{ClusterId, NodeId};
 
 pub(super) fn other_cluster(node: &str) -> Message {
     Message::Reject(format!(

@@ -1,14 +1,15 @@
 //! Takes the outcome of each job to the part of the node that asked for it.
 
 use super::Node;
-use crate::cells::run::Run;
-use crate::follower::Unpack;
-use crate::history::study::Stint;
-use crate::leader::assembly::Assemble;
-use crate::leader::jobs::{Carry, Pack};
-use crate::leader::recode::Recode;
+use crate::context::Output;
+use crate::context::job::Done;
+use crate::control::assembly::Assemble;
+use crate::control::jobs::{Carry, Pack};
+use crate::control::recode::Recode;
+use crate::dataflow::run::Run;
+use crate::history::replay::Stint;
+use crate::log::follower::Unpack;
 use crate::program::change::Prepare;
-use crate::{Done, Output};
 
 impl Node {
     pub(super) fn on_done(&mut self, mut done: Done) {

@@ -1,12 +1,12 @@
 //! How a node finds its cluster and is taken in, also one whose roster is long out of date.
 
 use super::Node;
-use crate::context::Context;
-use crate::log::roster::Roster;
+use crate::context::{Context, Output};
 use crate::log::store::Store;
-use crate::program::check_code;
-use crate::wire::{Hello, Message};
-use crate::{Config, Genesis, Micros, NodeId, Output, StartError, Wave};
+use crate::program::{Genesis, check_code};
+use crate::protocol::message::{Hello, Message};
+use crate::types::roster::Roster;
+use crate::types::{Config, Micros, NodeId, StartError, Wave};
 use rand::seq::IndexedRandom;
 use std::sync::Arc;
 

@@ -1,14 +1,16 @@
 //! Takes each message to the part of the node that it is for, and drops those of past terms on the way.
 
 use super::Node;
-use crate::log::block::Term;
+use crate::context::Output;
+use crate::context::bundle::Bundle;
+use crate::control::Leader;
+use crate::dataflow::spread::unfold;
+use crate::log::election::Succession;
 use crate::net::Unreadable;
-use crate::post::Bundle;
-use crate::spread::unfold;
-use crate::succession::Succession;
-use crate::vault::VaultMessage;
-use crate::wire::{Consumer, Hello, Message, Order, Producer, Promise, Pull, Stream};
-use crate::{Class, NodeId, Output};
+use crate::protocol::blob::VaultMessage;
+use crate::protocol::message::{Consumer, Hello, Message, Order, Producer, Promise, Pull, Stream};
+use crate::types::rules::Mandate;
+use crate::types::{Class, NodeId, Term};
 use bytes::Bytes;
 
 impl Node {
@@ -104,8 +106,8 @@ impl Node {
                 }
             }
             Message::Fenced(term, incarnation) => {
-                if let Some(leader) = self.vote(|it, voter| it.on_fenced(voter, from, term, incarnation)) {
-                    self.lead(leader);
+                if let Some(mandate) = self.vote(|it, voter| it.on_fenced(voter, from, term, incarnation)) {
+                    self.take_over(mandate);
                 }
             }
             Message::Vouch(incarnation) => self.store.vouch(cx, incarnation),
@@ -195,7 +197,16 @@ impl Node {
     fn on_promise(&mut self, from: NodeId, promise: Promise) {
         if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == promise.term) {
             leader.on_late_promise(&self.cx, from);
-        } else if let Some(leader) = self.vote(|succession, voter| succession.on_promise(voter, from, promise)) {
+        } else if let Some(mandate) = self.vote(|succession, voter| succession.on_promise(voter, from, promise)) {
+            self.take_over(mandate);
+        }
+    }
+
+    fn take_over(&mut self, mandate: Mandate) {
+        let lead = |cx: &mut _, store: &mut _, follower: &_, campaign: &mut _, mandate| {
+            Leader::take_over(cx, store, follower, campaign, mandate)
+        };
+        if let Some(leader) = self.vote(|succession, voter| succession.take_over(voter, mandate, lead)) {
             self.lead(leader);
         }
     }
@@ -226,7 +237,7 @@ impl Node {
             }
             Order::Program(packed) => self.follower.on_program(cx, packed),
             Order::Store { piece, attempt } => {
-                if crate::planted!(cx, AckBeforeSync) {
+                if crate::types::planted!(cx, AckBeforeSync) {
                     self.follower.on_synced(cx, [(term, attempt)]);
                 }
                 self.store.accept(piece, attempt);
@@ -236,7 +247,7 @@ impl Node {
                     match to == self.cx.me {
                         true => self.on_message(from, message),
                         false => {
-                            let (class, bytes) = (message.class(), crate::encode(&message).into());
+                            let (class, bytes) = (message.class(), crate::types::encode(&message).into());
                             self.cx.post.relay(from, to, class, bytes, self.cx.now.mono_us);
                         }
                     }

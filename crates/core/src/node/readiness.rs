@@ -1,7 +1,7 @@
 //! Whether the node can serve clients, and what it tells of itself.
 
-use super::Node;
-use crate::{Micros, Now, Refusal, Status, status};
+use super::{Node, status};
+use crate::types::{Micros, Now, Refusal, Status};
 
 /// A node that has seen no wave saved for this long sends its clients elsewhere.
 const CUT_OFF_US: Micros = 2_000_000;

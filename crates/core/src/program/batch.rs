@@ -136,10 +136,10 @@ fn digest<'a>(updates: impl ExactSizeIterator<Item = (u64, &'a Update)>) -> u64 
 }
 
 /// Why a batch is refused that was packed for another program than the one in force.
-pub fn stranger_refusal(packed_for: u64, in_force: u64) -> crate::Refusal {
+pub fn stranger_refusal(packed_for: u64, in_force: u64) -> crate::types::Refusal {
     match packed_for == in_force | MISFIT {
-        true => crate::Refusal::Invalid("the batch does not fit the graph".into()),
-        false => crate::Refusal::Unavailable("the graph has changed".into()),
+        true => crate::types::Refusal::Invalid("the batch does not fit the graph".into()),
+        false => crate::types::Refusal::Unavailable("the graph has changed".into()),
     }
 }
 

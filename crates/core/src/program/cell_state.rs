@@ -6,7 +6,7 @@ use wavefront_graph::{SignalId, SignalState};
 type States = Vec<(SignalId, SignalState)>;
 
 pub fn pack_with_fresh(states: &[(SignalId, SignalState)], fresh: &[SignalId]) -> Bytes {
-    crate::encode(&(states, fresh)).into()
+    crate::types::encode(&(states, fresh)).into()
 }
 
 pub fn unpack(state: &[u8]) -> Result<States, String> {

@@ -1,10 +1,8 @@
 //! The step from one program to the next: what becomes of each signal's state, and of batches that were on their way.
 
-use super::Apply;
 use super::batch::{self, Batch, Entry};
-use super::cell_state;
-use super::{PackedProgram, Program};
-use crate::{Progress, plan};
+use super::{Apply, PackedProgram, Program, cell_state, plan};
+use crate::types::Progress;
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -180,7 +180,7 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(crate::seeded_cases())]
+        #![proptest_config(crate::types::seeded_cases())]
 
         #[test]
         fn changes_come_back_as_written(written in prop::collection::vec((any::<u32>().prop_map(SignalId), any_value()), 0..20)) {

@@ -1,9 +1,7 @@
 //! The state from which a new cluster starts.
 
-use super::cell_state;
-use super::{Part, Program};
-use crate::history::restore::Past;
-use crate::plan;
+use super::{Part, Program, cell_state, plan};
+use crate::types::{Moment, Wave};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
@@ -56,5 +54,24 @@ impl Genesis {
         // Cutting has opened all of it, and the founder is to hold no more than any other node.
         let program = program.pack().unpack(graph.kinds()).expect("it was packed with these kinds");
         Ok(Self { nodes, program, cells, past: None })
+    }
+}
+
+/// No cluster makes more waves than this in a millisecond.
+const WAVES_PER_MS: Wave = 1000;
+
+/// What a restored cluster takes over, beside its signals' states.
+pub struct Past {
+    pub end: Moment,
+    /// Encoded, with all shards' writers.
+    pub(crate) ledger: Bytes,
+}
+
+impl Past {
+    /// The wave after which the new cluster begins: the time in microseconds. The old cluster went on after its backup,
+    /// and so may have others that were restored before, but none can have counted that far.
+    pub fn restart(&self, wall_ms: u64) -> Moment {
+        let time_ms = wall_ms.max(self.end.time_ms);
+        Moment { wave: (time_ms * WAVES_PER_MS).max(self.end.wave), time_ms }
     }
 }

@@ -1,7 +1,7 @@
 //! The tables that follow from a graph and its cut. Whoever makes a program works them out once, and folds all that
 //! have an entry for each signal.
 
-use crate::plan::{CellId, Cut};
+use super::plan::{CellId, Cut};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
@@ -94,11 +94,11 @@ pub(super) fn lay_out(graph: &Graph, cut: &Cut) -> (Vec<Part>, Vec<Route>, Index
     }
     let index = Index {
         graph_id: super::graph_id(graph),
-        cut_id: xxh3_64(&crate::encode(cut)),
+        cut_id: xxh3_64(&crate::types::encode(cut)),
         homes: cut.cell_of.chunks(PAGE_LEN).map(|page| Folded::new(&page.to_vec())).collect(),
         routings: stretches.iter().map(Folded::new).collect(),
     };
-    (drafts.into_iter().zip(crate::plan::estimate_ns(graph, cut)).map(Part::of).collect(), routes, index)
+    (drafts.into_iter().zip(crate::program::plan::estimate_ns(graph, cut)).map(Part::of).collect(), routes, index)
 }
 
 impl Index {

@@ -8,18 +8,19 @@ pub mod codec;
 mod genesis;
 mod layout;
 mod packed;
+pub mod plan;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 
 pub use apply::Apply;
-pub use genesis::Genesis;
+pub use genesis::{Genesis, Past};
 pub(crate) use layout::{Contents, Part, Route};
 pub use packed::PackedProgram;
 pub use wavefront_graph::Code;
 pub(crate) use wavefront_graph::check_code;
 
-use crate::plan::{CellId, Cut};
 use layout::Index;
+use plan::{CellId, Cut};
 use std::fmt;
 use std::sync::Arc;
 use wavefront_graph::{Graph, SignalId};

@@ -1,7 +1,7 @@
 //! A program as it is stored and sent.
 
 use super::Program;
-use crate::plan::Cut;
+use super::plan::Cut;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::io::Read;
@@ -24,7 +24,8 @@ pub struct PackedProgram {
 impl Program {
     pub(crate) fn pack(&self) -> PackedProgram {
         let graph = self.graph.fold();
-        let mut plain = crate::encode(&(&graph, self.nodes, &self.removed, &self.cells, &self.routes, &self.index));
+        let mut plain =
+            crate::types::encode(&(&graph, self.nodes, &self.removed, &self.cells, &self.routes, &self.index));
         graph.extras.append_to(&mut plain);
         let frame = zstd::bulk::compress(&plain, 0).expect("there is memory for it");
         let compressed = [FOLDED, &xxh3_64(&frame).to_le_bytes(), &frame].concat().into();

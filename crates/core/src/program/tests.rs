@@ -1,6 +1,4 @@
-use super::{Genesis, PackedProgram, batch};
-use crate::cells::cell::Cell;
-use crate::plan;
+use super::{Genesis, PackedProgram, batch, plan};
 use wavefront_graph::{Graph, GraphSpec, Kinds, SignalId, Update, Value};
 use wavefront_workload::{Shape, Size};
 
@@ -39,7 +37,7 @@ fn every_source_is_routed_to_its_home_and_its_readers() {
     }
 }
 
-fn stored_graph() -> Graph {
+pub fn stored_graph() -> Graph {
     let sources: Vec<_> = (0..300).map(|n| format!("in/{n}")).collect();
     let spec = serde_json::json!({
         "sources": Vec::from_iter(sources.iter().map(|name| serde_json::json!({"name": name}))),
@@ -56,8 +54,6 @@ fn a_stored_program_opens() {
     let program = postcard::from_bytes::<PackedProgram>(stored).unwrap().unpack(graph.kinds()).unwrap();
     assert_eq!(program.graph.to_spec(), graph.to_spec());
     let made = Genesis::new(stored_graph(), 1).unwrap();
-    let cell = Cell::restore(&program, 0, &made.cells[0], &Default::default()).unwrap();
-    assert_eq!(cell.value(program.graph.find("twice").unwrap()), Some(&Value::Int(0)));
     let updates = [update(program.graph.source("in/299").unwrap())];
     assert_eq!(program.batch("writer", 1, &updates).entry, made.program.batch("writer", 1, &updates).entry);
     assert_eq!((program.graph_id(), program.cell_of(updates[0].source)), (made.program.graph_id(), 0));
@@ -68,9 +64,9 @@ fn a_stored_program_opens() {
 fn a_program_from_another_time_zone_database_opens_and_gets_rules() {
     let spec = r#"{"reactors": [{"name": "price", "kind": "tariff", "params": {"zone": "Europe/Oslo", "price": 1}}]}"#;
     let graph = Graph::new(&GraphSpec::from_json(spec).unwrap(), &Kinds::standard()).unwrap();
-    let plain = crate::encode(&(graph.encode_as_written(), plan::cut(&graph, 1), 1_usize, Vec::<String>::new()));
+    let plain = crate::types::encode(&(graph.encode_as_written(), plan::cut(&graph, 1), 1_usize, Vec::<String>::new()));
     let code = vec![("kind tariff", 2025_u64), ("type int", 0)];
-    let stored = crate::encode(&(0_u64, code, zstd::bulk::compress(&plain, 0).unwrap()));
+    let stored = crate::types::encode(&(0_u64, code, zstd::bulk::compress(&plain, 0).unwrap()));
     let mut packed: PackedProgram = postcard::from_bytes(&stored).unwrap();
     packed.complete(&packed.unpack(graph.kinds()).unwrap());
 

@@ -4,9 +4,9 @@
 //! Only after that does it delete unasked. See `journal/small-disks.md`.
 
 use super::Store;
-use crate::context::Context;
-use crate::wire::DiskReport;
-use crate::{DiskOp, Micros, Output, Wave};
+use crate::context::{Context, DiskOp, Output};
+use crate::protocol::message::DiskReport;
+use crate::types::{Micros, Wave};
 
 /// Other programs may fill the disk too.
 const MEASURE_US: Micros = 1_000_000;

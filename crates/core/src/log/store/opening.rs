@@ -2,9 +2,10 @@
 
 use super::{Store, Stored};
 use crate::context::Context;
-use crate::log::anchor::{Tie, Verdict};
-use crate::log::rules::successor;
-use crate::{Config, StartError};
+use crate::log::anchor::Verdict;
+use crate::types::rules::successor;
+use crate::types::tie::Tie;
+use crate::types::{Config, StartError};
 use rand::Rng;
 
 impl Stored {
@@ -55,11 +56,11 @@ impl Store {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::log::block::Term;
-    use crate::log::piece::Piece;
-    use crate::log::recovery::tests::block;
-    use crate::log::rules::continues;
-    use crate::{DiskOp, Output};
+    use crate::context::{DiskOp, Output};
+    use crate::protocol::block::samples::block;
+    use crate::protocol::fragment::Piece;
+    use crate::types::Term;
+    use crate::types::rules::continues;
     use proptest::prelude::*;
     use std::collections::BTreeMap;
 
@@ -105,7 +106,7 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(crate::seeded_cases())]
+        #![proptest_config(crate::types::seeded_cases())]
 
         #[test]
         fn a_folder_that_lacks_any_synced_byte_is_not_verified(

@@ -1,10 +1,10 @@
 //! Serves old pieces from the disk to whoever gathers them.
 
 use super::Store;
-use crate::context::Context;
-use crate::log::record::{self, Found};
-use crate::wire::Message;
-use crate::{DiskOp, DiskRange, NodeId, Output, Wave};
+use crate::context::{Context, DiskOp, DiskRange, Output};
+use crate::protocol::message::Message;
+use crate::store::record::{self, Found};
+use crate::types::{NodeId, Wave};
 use bytes::Bytes;
 
 const READ_BYTES_MAX: u64 = 2 << 20;

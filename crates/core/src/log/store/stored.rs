@@ -1,13 +1,13 @@
 //! What is on a node's disk, as far as it is kept in memory. It is rebuilt from the segments at each start.
 
+use crate::context::DiskRange;
 use crate::log::anchor::Anchors;
-use crate::log::block::Term;
 use crate::log::index::{Entry, Index};
-use crate::log::piece::Piece;
-use crate::log::record::{self, Found, Record};
-use crate::log::roster::Roster;
-use crate::vault::{Inventory, Locker};
-use crate::{DiskRange, StartError, Wave};
+use crate::protocol::fragment::Piece;
+use crate::store::record::{self, Found, Record};
+use crate::store::{Inventory, Locker};
+use crate::types::roster::Roster;
+use crate::types::{StartError, Term, Wave};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -164,7 +164,7 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(crate::seeded_cases())]
+        #![proptest_config(crate::types::seeded_cases())]
 
         #[test]
         fn updates_come_back_as_written(

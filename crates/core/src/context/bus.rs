@@ -1,0 +1,186 @@
+//! Gives messages to the transport: all for one peer together, and those of hubs through relays.
+
+use super::Output;
+use super::bundle::{Bundle, Origin};
+use crate::net::{Duty, Groups, Packet, Relay, Transport};
+use crate::protocol::message::Message;
+use crate::types::roster::Roster;
+use crate::types::timeout::Slack;
+use crate::types::{Class, Config, Micros, NodeId};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// So much of the start of each part tells one bulk message from another.
+const KEY_BYTES: usize = 4096;
+/// A relay is worth its hop if it spares this many packets.
+const COPIES_MIN: usize = 3;
+
+/// How a message travels where there are relays.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Route {
+    Direct,
+    /// From the leader, through the root of the receiver's group, and back the same way.
+    Tree,
+    Root,
+    /// One of many from this node, through a relay of the receiver. Twins take different lanes.
+    FanOut(usize),
+    /// One of many for the receiver, through a relay of this node.
+    FanIn(usize),
+}
+
+pub struct Post {
+    pub me: NodeId,
+    pub net: Transport,
+    origin: Origin,
+    patient_from_nodes: usize,
+    outbox: BTreeMap<(NodeId, Class), Bundle>,
+    /// Each goes alone, so that the transport can drop a repeat.
+    bulk: Vec<(NodeId, Bundle)>,
+    /// What the node says to itself takes the same path through the code, without the wire.
+    pub local: VecDeque<Message>,
+    /// Empty without relays.
+    pub groups: Groups,
+    /// While this node leads: the root through which it reaches each member.
+    pub tree: FxHashMap<NodeId, NodeId>,
+    /// The relay that brought the latest beat.
+    pub root: Option<NodeId>,
+    relay: Relay,
+    /// The least time between two waves. A relay holds a message for a quarter of it at most.
+    pub wave_gap_us: Micros,
+}
+
+impl Post {
+    pub fn new(config: &Config, entropy: u32) -> Self {
+        Self {
+            me: NodeId::of(&config.profile.address),
+            net: Transport::new(config.profile.address.clone(), entropy),
+            origin: Origin { name: crc32c::crc32c(config.cluster.as_bytes()), ..Origin::default() },
+            patient_from_nodes: config.settings.patient_from_nodes,
+            outbox: BTreeMap::new(),
+            bulk: vec![],
+            local: VecDeque::new(),
+            groups: Groups::default(),
+            tree: FxHashMap::default(),
+            root: None,
+            relay: Relay::default(),
+            wave_gap_us: 0,
+        }
+    }
+
+    pub fn learn_roster(&mut self, roster: &Roster) {
+        self.net.slack = Slack::new(roster.members.len(), self.patient_from_nodes);
+        (self.origin.cluster, self.origin.era) = (roster.cluster, roster.chain.era());
+        self.net.members = roster.members.iter().map(|member| self.net.learn(&member.profile.address)).collect();
+    }
+
+    pub fn is_foreign(&self, other: Origin) -> bool {
+        let own = self.origin;
+        other.name != own.name || (other.cluster != own.cluster && other.cluster != 0 && own.cluster != 0)
+    }
+
+    pub fn has_outgrown(&self, other: Origin) -> bool {
+        other.cluster != 0 && other.era.is_outgrown_by(self.origin.era)
+    }
+
+    pub fn is_outgrown_by(&self, other: Origin) -> bool {
+        self.origin.cluster != 0 && other.cluster != 0 && self.origin.era.is_outgrown_by(other.era)
+    }
+
+    fn bundle(&mut self, to: NodeId, class: Class) -> &mut Bundle {
+        match class {
+            Class::Bulk => &mut self.bulk.push_mut((to, Bundle::default())).1,
+            _ => self.outbox.entry((to, class)).or_default(),
+        }
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        match to == self.me {
+            true => self.local.push_back(message),
+            false => self.bundle(to, message.class()).messages.push(message),
+        }
+    }
+
+    pub fn send_by(&mut self, route: Route, to: NodeId, message: Message) {
+        // Bulk is not held, so it gains nothing from a relay.
+        match self.relay_for(route, to).filter(|_| message.class() != Class::Bulk) {
+            Some(relay) => self.entrust(relay, vec![to], &message),
+            None => self.send(to, message),
+        }
+    }
+
+    /// Sends one message of the leader to many nodes, and only once to each root.
+    pub fn multicast(&mut self, nodes: impl IntoIterator<Item = NodeId>, message: &Message) {
+        let mut by_root = BTreeMap::<Option<NodeId>, Vec<NodeId>>::new();
+        nodes.into_iter().for_each(|node| by_root.entry(self.relay_for(Route::Tree, node)).or_default().push(node));
+        for (root, nodes) in by_root {
+            match root.filter(|_| nodes.len() >= COPIES_MIN) {
+                Some(root) => self.entrust(root, nodes, message),
+                None => nodes.into_iter().for_each(|node| self.send(node, message.clone())),
+            }
+        }
+    }
+
+    pub fn relay_for(&self, route: Route, to: NodeId) -> Option<NodeId> {
+        let is_in_reach = |relay| !self.net.is_stalled(relay);
+        match route {
+            _ if to == self.me => None,
+            Route::Direct => None,
+            Route::Root => self.root,
+            Route::Tree => self.tree.get(&to).copied(),
+            Route::FanOut(lane) => self.groups.relay(to, Duty::Out(lane), is_in_reach),
+            Route::FanIn(lane) => self.groups.relay(self.me, Duty::In(lane), is_in_reach),
+        }
+    }
+
+    fn entrust(&mut self, relay: NodeId, to: Vec<NodeId>, message: &Message) {
+        self.bundle(relay, message.class()).entrusted.push((to, crate::types::encode(message).into()));
+    }
+
+    /// Passes on what a node has entrusted to this one.
+    pub fn relay(&mut self, from: NodeId, to: NodeId, class: Class, message: Bytes, now_us: Micros) {
+        match class {
+            Class::Bulk => self.bundle(to, class).relayed.push((from, message)),
+            _ => self.relay.hold(to, (class, from, message), now_us + self.wave_gap_us / 4),
+        }
+    }
+
+    /// Returns how many sessions have changed their path.
+    pub fn tick(&mut self, now_us: Micros, overslept_us: Micros, rng: &mut impl rand::Rng) -> usize {
+        self.relay.tick();
+        self.net.tick(now_us, overslept_us, rng)
+    }
+
+    pub fn deadline_us(&self) -> Micros {
+        self.relay.deadline_us()
+    }
+
+    pub fn flush(&mut self, now_us: Micros, outputs: &mut Vec<Output>) {
+        // A relay's own messages travel with those of its group.
+        for class in [Class::Control, Class::Live] {
+            for (to, message) in self.outbox.remove(&(self.me, class)).into_iter().flat_map(|own| own.entrusted) {
+                to.into_iter().for_each(|to| self.relay(self.me, to, class, message.clone(), now_us));
+            }
+        }
+        for (to, held) in self.relay.release(now_us) {
+            for (class, from, message) in held {
+                self.outbox.entry((to, class)).or_default().relayed.push((from, message));
+            }
+        }
+        for ((to, class), bundle) in take(&mut self.outbox) {
+            self.net.send(to, class, Bundle { origin: self.origin, ..bundle }.encode(), None, now_us);
+        }
+        for (to, bundle) in take(&mut self.bulk) {
+            let parts = Bundle { origin: self.origin, ..bundle }.encode();
+            let mix =
+                |key, part: &Bytes| xxh3_64_with_seed(&part[..part.len().min(KEY_BYTES)], key ^ part.len() as u64);
+            let key = parts.iter().fold(0, mix);
+            self.net.send(to, Class::Bulk, parts, Some(key), now_us);
+        }
+        self.net.flush(now_us, |Packet { to, address, class, parts }| {
+            outputs.push(Output::Send { to, address, class, parts })
+        });
+    }
+}

@@ -1,0 +1,123 @@
+//! The node's inputs and outputs.
+
+use super::job::{Done, Job, JobId};
+use crate::program::Program;
+use crate::protocol::{Reply, Request, RequestId};
+use crate::types::{Class, NodeId, Wave};
+use bytes::Bytes;
+use std::sync::Arc;
+use wavefront_graph::SignalId;
+
+pub enum Input {
+    /// The bytes of one [`Output::Send`], whole. Packets may be lost, repeated or reordered.
+    Packet {
+        from: NodeId,
+        bytes: Bytes,
+    },
+    /// A connection with this peer closed or was refused. Only a hint: it spares a time-out.
+    PeerLost(NodeId),
+    /// This node answered a dial, and is of another cluster.
+    OtherCluster(NodeId),
+    /// The end of the one outstanding [`DiskOp::Append`].
+    Appended(Result<(), String>),
+    /// The end of a [`DiskOp::Read`]: the bytes of each range, or no bytes for one that could not be read.
+    Read {
+        token: u64,
+        chunks: Vec<Bytes>,
+    },
+    /// The end of a [`DiskOp::Measure`], if it can be told.
+    Measured(Option<u64>),
+    Done(Done),
+    /// A reactor passed `reactor_timeout_ms` or tried to abort the process. Its job must never be reported done.
+    Stuck {
+        job: JobId,
+        reactor: SignalId,
+        wave: Wave,
+        cause: String,
+    },
+    Request {
+        id: RequestId,
+        request: Request,
+    },
+    /// The client of a request is gone, or reads too slowly. It gets no more replies.
+    Cancel(RequestId),
+}
+
+pub enum Output {
+    /// Never addressed to the node itself. Those for one peer come together, and are best written together. A driver may
+    /// drop packets for a peer that does not keep up.
+    Send {
+        to: NodeId,
+        address: Arc<str>,
+        class: Class,
+        /// The packet is these, end to end.
+        parts: Vec<Bytes>,
+    },
+    Disk(DiskOp),
+    /// To be run off the node's thread. Jobs are independent of each other.
+    Work(Job),
+    Reply {
+        id: RequestId,
+        reply: Reply,
+    },
+    /// The graph now in force, with which the driver resolves names and encodes batches.
+    Program(Arc<Program>),
+    Event(Event),
+    /// The node has left the cluster (`Ok`), or cannot be part of it.
+    Halt(Result<(), String>),
+}
+
+/// The disk is a set of numbered, append-only segments.
+#[derive(Debug)]
+pub enum DiskOp {
+    /// Write at the segment's end, creating it if `offset` is 0, and sync. One is outstanding at a time.
+    Append {
+        segment: u64,
+        offset: u64,
+        bytes: Bytes,
+        anchor: AnchorWrite,
+    },
+    Read {
+        token: u64,
+        ranges: Vec<DiskRange>,
+    },
+    /// Has no completion.
+    Delete {
+        segment: u64,
+    },
+    /// Asks for the bytes that the segments take and those that are free beside them, after all deletions so far.
+    /// A disk without a limit need not answer.
+    Measure,
+}
+
+/// To be written over the start of the anchors after the append is synced, and before it is reported.
+/// [`Stored::anchored`](crate::log::store::Stored::anchored) gets them back.
+#[derive(Debug, Default)]
+pub struct AnchorWrite {
+    pub bytes: Bytes,
+    /// Whether the anchor on disk is written and synced too, before the one in memory.
+    pub is_durable: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct DiskRange {
+    pub segment: u64,
+    pub offset: u64,
+    pub len: u64,
+}
+
+/// Something rare that happened: a line for the log, and a counter for the simulator.
+#[derive(Clone, Debug)]
+pub struct Event {
+    /// A fixed name in snake case, such as `elected`.
+    pub name: &'static str,
+    pub level: Level,
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Level {
+    Debug,
+    Info,
+    Warn,
+}

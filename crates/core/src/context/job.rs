@@ -1,0 +1,105 @@
+//! Work that is too slow for the node's own thread, or that runs users' code.
+//!
+//! Each layer defines its own [`Task`]s. A [`Job`] hides which one it holds, and the node asks [`Done`] for the outcome.
+
+use crate::types::{Micros, Progress};
+use std::any::Any;
+use std::sync::Arc;
+
+/// What a job costs in the simulator before it does anything.
+const OVERHEAD_NS: u64 = 5_000;
+
+/// A wave that clients may have seen is given up only after this many times `reactor_timeout_ms`.
+const PATIENCE: u64 = 10;
+
+pub(crate) trait Task: Send + 'static {
+    type Outcome: Send;
+
+    /// See [`Job::is_urgent`].
+    const IS_URGENT: bool = false;
+
+    /// Whether its reactors get longer than `reactor_timeout_ms`.
+    fn is_patient(&self) -> bool {
+        false
+    }
+
+    /// Adds an estimate of its cost to `work_ns`.
+    fn run(self, progress: &Progress, work_ns: &mut u64) -> Self::Outcome;
+}
+
+/// Tells apart the outcomes of tasks that have the same type of outcome.
+struct Finished<T: Task>(T::Outcome);
+
+type Work = dyn FnOnce(&Progress, &mut u64) -> Box<dyn Any + Send> + Send;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct JobId(pub u64);
+
+pub struct Job {
+    id: JobId,
+    work: Box<Work>,
+    is_urgent: bool,
+    is_patient: bool,
+    progress: Arc<Progress>,
+}
+
+pub struct Done {
+    id: JobId,
+    outcome: Option<Box<dyn Any + Send>>,
+    work_ns: u64,
+    /// How long [`Job::run`] took. The driver sets it.
+    pub took_us: Micros,
+}
+
+impl Job {
+    pub(crate) fn new<T: Task>(id: JobId, task: T) -> Self {
+        Self {
+            id,
+            is_urgent: T::IS_URGENT,
+            is_patient: task.is_patient(),
+            work: Box::new(|progress, work_ns| Box::new(Finished::<T>(task.run(progress, work_ns)))),
+            progress: Arc::default(),
+        }
+    }
+
+    pub fn id(&self) -> JobId {
+        self.id
+    }
+
+    /// Whether it is brief, runs no reactor, and holds up every write. Then it should not wait behind other jobs.
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
+    }
+
+    /// How many times `reactor_timeout_ms` its reactors may take.
+    pub fn patience(&self) -> u64 {
+        if self.is_patient { PATIENCE } else { 1 }
+    }
+
+    pub fn progress(&self) -> Arc<Progress> {
+        self.progress.clone()
+    }
+
+    pub fn run(self) -> Done {
+        let mut work_ns = OVERHEAD_NS;
+        let outcome = Some((self.work)(&self.progress, &mut work_ns));
+        Done { id: self.id, outcome, work_ns, took_us: 0 }
+    }
+}
+
+impl Done {
+    pub fn id(&self) -> JobId {
+        self.id
+    }
+
+    /// An estimate of the job's cost that depends on nothing but the job.
+    pub fn work_ns(&self) -> u64 {
+        self.work_ns
+    }
+
+    /// The outcome, if the job was such a task.
+    pub(crate) fn take<T: Task>(&mut self) -> Option<T::Outcome> {
+        let outcome = self.outcome.take_if(|outcome| outcome.is::<Finished<T>>())?;
+        outcome.downcast::<Finished<T>>().ok().map(|finished| finished.0)
+    }
+}

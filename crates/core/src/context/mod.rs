@@ -1,0 +1,136 @@
+//! What every part of a node needs: who it is, what time it is, and a way to act.
+
+pub mod blob_cache;
+pub mod bundle;
+pub mod bus;
+mod io;
+pub mod job;
+
+pub use io::*;
+
+use crate::net::PacketCost;
+use crate::program::plan::CellId;
+use crate::protocol::message::{Appeal, CellState, Message};
+use crate::protocol::view::Outlook;
+use crate::protocol::{Reply, RequestId};
+use crate::types::roster::Incarnation;
+use crate::types::timeout::Timeout;
+use crate::types::{Config, Micros, NodeId, Now, Profile, Settings, Wave};
+use blob_cache::Shelf;
+use bus::{Post, Route};
+use job::{Job, JobId, Task};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use wavefront_graph::Kinds;
+
+pub struct Context {
+    pub now: Now,
+    pub me: NodeId,
+    pub incarnation: Incarnation,
+    pub started_us: Micros,
+    pub profile: Profile,
+    pub settings: Settings,
+    pub kinds: Kinds,
+    pub rng: Xoshiro256PlusPlus,
+    pub post: Post,
+    pub packet_cost: PacketCost,
+    pub shelf: Shelf,
+    pub outputs: Vec<Output>,
+    /// How many waves like the recent ones this node's disk has room for.
+    pub disk_waves: Wave,
+    tokens: u64,
+}
+
+impl Context {
+    pub fn new(config: &Config, kinds: Kinds, now: Now) -> Self {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed);
+        Self {
+            now,
+            me: NodeId::of(&config.profile.address),
+            incarnation: rng.random(),
+            started_us: now.mono_us,
+            profile: config.profile.clone(),
+            settings: config.settings.clone(),
+            kinds,
+            // An answer to an earlier run of this node must not pass for one to this run.
+            tokens: rng.random::<u64>() >> 16,
+            post: Post::new(config, rng.random()),
+            packet_cost: PacketCost::default(),
+            rng,
+            shelf: Shelf::default(),
+            outputs: vec![],
+            disk_waves: Wave::MAX,
+        }
+    }
+
+    #[cfg(test)]
+    pub fn for_tests() -> Self {
+        let profile = Profile { name: "n0".into(), address: "n0".into(), http: String::new(), zone: String::new() };
+        let config = Config { cluster: String::new(), profile, join: vec![], seed: 0, settings: Default::default() };
+        Self::new(&config, Kinds::standard(), Now { mono_us: 0, wall_ms: 0 })
+    }
+
+    pub fn mono_us(&self) -> Micros {
+        self.now.mono_us
+    }
+
+    pub fn since(&self, then_us: Micros) -> Micros {
+        self.now.mono_us.saturating_sub(then_us)
+    }
+
+    /// How long that is in a cluster of this size.
+    pub fn allow(&self, timeout: Timeout) -> Micros {
+        self.post.net.slack.allow(timeout)
+    }
+
+    pub fn is_past(&self, then_us: Micros, timeout: Timeout) -> bool {
+        self.since(then_us) > self.allow(timeout)
+    }
+
+    /// A number higher than the last.
+    pub fn token(&mut self) -> u64 {
+        self.tokens += 1;
+        self.tokens
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        self.post.send(to, message);
+    }
+
+    /// Gives the leader a cell's state after `wave`, from a runner that started at `base`.
+    pub fn hand_in(&mut self, outlook: &Outlook, cell: CellId, wave: Wave, base: Wave, state: CellState) {
+        self.appeal(outlook, Appeal::State { generation: outlook.program.generation(), cell, wave, base, state });
+    }
+
+    pub fn appeal(&mut self, outlook: &Outlook, appeal: Appeal) {
+        // Every write of its shard waits for an offer.
+        let route = if matches!(appeal, Appeal::Offer(_)) { Route::Direct } else { Route::Root };
+        self.post.send_by(route, outlook.view.leader, Message::ToLeader(outlook.view.term, appeal));
+    }
+
+    pub fn output(&mut self, output: Output) {
+        self.outputs.push(output);
+    }
+
+    pub fn reply(&mut self, id: RequestId, reply: Reply) {
+        self.outputs.push(Output::Reply { id, reply });
+    }
+
+    pub(crate) fn work(&mut self, task: impl Task) -> JobId {
+        let id = JobId(self.token());
+        self.outputs.push(Output::Work(Job::new(id, task)));
+        id
+    }
+
+    pub fn debug(&mut self, name: &'static str, detail: String) {
+        self.outputs.push(Output::Event(Event { name, level: Level::Debug, detail }));
+    }
+
+    pub fn info(&mut self, name: &'static str, detail: String) {
+        self.outputs.push(Output::Event(Event { name, level: Level::Info, detail }));
+    }
+
+    pub fn warn(&mut self, name: &'static str, detail: String) {
+        self.outputs.push(Output::Event(Event { name, level: Level::Warn, detail }));
+    }
+}

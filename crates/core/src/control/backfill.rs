@@ -1,0 +1,212 @@
+//! Gives nodes their pieces of old blocks and parcels that they missed or lost. No update depends on this, as a
+//! checkpoint has replaced those blocks. It keeps the history that sinks resume from whole through one lost disk after
+//! another.
+//!
+//! A sweep goes through the nodes' gaps a stretch at a time. While one stretch is sent, the next is read.
+
+use super::peers::{Peer, Peers};
+use super::recode::{Plan, Rebuilt, Recode, Recoded, Taker};
+use super::refill::Refill;
+use super::saver::{Audience, Saver};
+use crate::context::Context;
+use crate::context::blob_cache::{Errand, Lost};
+use crate::context::job::JobId;
+use crate::log::block_fetch::{Gather, Gathered};
+use crate::protocol::fragment::Piece;
+use crate::protocol::view::View;
+use crate::types::roster::{Member, Role, Roster, minority};
+use crate::types::timeout::Timeout;
+use crate::types::{Micros, NodeId, Wave};
+
+/// A stretch has as many waves as are likely to come to this, with their parcels.
+const STRETCH_BYTES: usize = 2 << 20;
+const STRETCH_WAVES_MIN: Wave = 128;
+const STRETCH_WAVES_MAX: Wave = 4096;
+/// The leader's thread handles each byte, and must have time for live waves.
+const BYTES_PER_US: usize = 48;
+/// How long the whole blocks of a slower node may take, once the pieces of others would do. Those are slow to join.
+const WHOLE_US: Micros = 50_000;
+/// A node whose disk is further behind than this gets nothing more to write.
+const BEHIND: Timeout = Timeout::one_way(1_000_000);
+/// After a wave that was not found. In this time the history before it expires, if it is lost for good.
+const SKIP_US: Micros = 50_000;
+/// Between two sweeps. It doubles with each that met waves which could not be found.
+const REST_US: Micros = 250_000;
+const DOUBLINGS_MAX: u32 = 4;
+
+#[derive(Default)]
+pub struct Backfill {
+    step: Step,
+    refill: Refill,
+    /// This sweep has dealt with all waves before this one.
+    cursor: Wave,
+    stretch_waves: Wave,
+    /// When the last stretch began, and when the next may.
+    began_us: Micros,
+    resume_us: Micros,
+    /// Whether this sweep has met waves that could not be found, and how many sweeps in a row did before.
+    has_failed: bool,
+    failures: u32,
+    nodes_up: usize,
+}
+
+#[derive(Default)]
+enum Step {
+    #[default]
+    Resting,
+    Gathering(Gather),
+    Recoding(JobId),
+    Fetching(Vec<Rebuilt>, Errand),
+}
+
+fn can_take(cx: &Context, peer: &Peer) -> bool {
+    peer.is_up() && cx.since(peer.synced_attempt) < cx.allow(BEHIND)
+}
+
+impl Backfill {
+    pub fn is_gathering(&self, token: u64) -> bool {
+        matches!(&self.step, Step::Gathering(gather) if gather.token == token)
+    }
+
+    pub fn on_fetched(&mut self, view: &View, from: NodeId, pieces: Vec<Piece>) {
+        if let Step::Gathering(gather) = &mut self.step {
+            gather.on_fetched(view, from, pieces);
+        }
+    }
+
+    /// Whether the history up to this member's latest change has yet to reach enough of those that stay.
+    pub fn needs(&self, cx: &Context, roster: &Roster, peers: &Peers, leaver: &Member) -> bool {
+        let (mut staying, mut lacking, mut filling) = (0, 0, 0);
+        for member in roster.members.iter().filter(|member| member.is_staying()) {
+            let lacks = peers.get(member.id).is_none_or(|peer| !peer.is_up() || peer.whole_through + 1 < leaver.since);
+            staying += 1;
+            lacking += usize::from(lacks);
+            filling += usize::from(lacks && peers.keeps_up(cx, member));
+        }
+        // What sweep after sweep cannot find with the leaver's help is not worth waiting for.
+        let can_help = leaver.role != Role::Learner && peers.is_up(leaver.id) && self.failures < 2;
+        can_help && (lacking > minority(staying) || 4 * filling >= staying)
+    }
+
+    /// Only a sweep that is under way needs a finer clock than the ticks.
+    pub fn deadline_us(&self, cx: &Context) -> Micros {
+        let is_paced = matches!(self.step, Step::Resting) && self.cursor > 0 && self.resume_us > cx.mono_us();
+        self.refill.deadline_us().min(if is_paced { self.resume_us } else { Micros::MAX })
+    }
+
+    /// Gives a wave that no member has enough of, so that history cannot reach back past it.
+    pub fn flush(
+        &mut self,
+        cx: &mut Context,
+        audience: Audience,
+        saver: &mut Saver,
+        view: &View,
+        history: Wave,
+    ) -> Option<Wave> {
+        self.refill.flush(cx, audience, saver);
+        // Sinks may be waiting to learn whether the node that is back has what the others lack.
+        if std::mem::replace(&mut self.nodes_up, view.up.len()) < view.up.len() {
+            (self.failures, self.resume_us) = (0, self.resume_us.min(cx.mono_us() + REST_US));
+        }
+        match &mut self.step {
+            Step::Resting if cx.mono_us() >= self.resume_us && self.refill.is_hungry() => {
+                self.begin(cx, audience.peers, view, history);
+            }
+            Step::Gathering(gather) if gather.is_answered() || cx.since(self.began_us) > WHOLE_US => {
+                match gather.poll(cx, view) {
+                    Gathered::Waiting => {}
+                    Gathered::Missing { all_answered } => {
+                        // A member that is down may hold the wave, so it is waited for as long as it is a member.
+                        let for_good = all_answered && audience.peers.all().all(|(id, _)| gather.has_asked(id));
+                        let (first, last) = (gather.first, gather.last);
+                        return self.skip(cx, first, last, Lost { for_good });
+                    }
+                    Gathered::Blocks(piles) => self.recode(cx, Recode::Rebuild(piles, audience.term)),
+                }
+            }
+            Step::Fetching(blocks, errand) => match errand.poll_coded(&mut cx.shelf, cx.now.mono_us) {
+                Ok(None) => {}
+                Ok(Some(parcels)) => {
+                    let recode = Recode::Cut(std::mem::take(blocks), parcels, plan(cx, audience));
+                    self.recode(cx, recode);
+                }
+                Err(lost) => {
+                    let mut waves = blocks.iter().flat_map(|block| block.labels.iter().map(|_| block.whole.wave));
+                    let wave = waves.nth(errand.found()).unwrap_or(history);
+                    return self.skip(cx, wave, self.cursor - 1, lost);
+                }
+            },
+            _ => {}
+        }
+        None
+    }
+
+    fn begin(&mut self, cx: &mut Context, peers: &Peers, view: &View, history: Wave) {
+        let cursor = self.cursor.max(history + 1);
+        let gaps = peers.all().filter_map(|(_, peer)| peer.gap.filter(|_| can_take(cx, peer)));
+        match gaps.map(|(first, last)| (first.max(cursor), last)).filter(|(first, last)| first <= last).min() {
+            Some((first, last)) => {
+                let last = last.min(first + self.stretch_waves.max(STRETCH_WAVES_MIN) - 1);
+                (self.step, self.began_us) = (Step::Gathering(Gather::start(cx, view, first, last)), cx.mono_us());
+            }
+            // Only then do the nodes' reports show their next gaps.
+            None if self.refill.is_done() => {
+                self.failures = if std::mem::take(&mut self.has_failed) { self.failures + 1 } else { 0 };
+                (self.cursor, self.stretch_waves) = (0, 0);
+                self.resume_us = cx.mono_us() + (REST_US << self.failures.min(DOUBLINGS_MAX));
+            }
+            None => {}
+        }
+    }
+
+    /// Goes on after a wave that was not found, or after its stretch if it may yet be.
+    fn skip(&mut self, cx: &mut Context, wave: Wave, last: Wave, Lost { for_good }: Lost) -> Option<Wave> {
+        cx.debug("history_missing", format!("wave {wave}"));
+        (self.has_failed, self.resume_us) = (self.has_failed || !for_good, cx.mono_us() + SKIP_US);
+        (self.cursor, self.step) = (if for_good { wave } else { last } + 1, Step::Resting);
+        for_good.then_some(wave)
+    }
+
+    fn recode(&mut self, cx: &mut Context, recode: Recode) {
+        self.step = Step::Recoding(cx.work(recode));
+    }
+
+    pub fn on_recoded(&mut self, cx: &mut Context, job: JobId, recoded: Recoded) {
+        match recoded {
+            _ if !matches!(self.step, Step::Recoding(own) if own == job) => {}
+            Recoded::Rebuilt(blocks) => self.fetch(cx, blocks),
+            Recoded::Cut(portions) => {
+                cx.debug("history_backfilled", format!("{} pieces before wave {}", portions.len(), self.cursor));
+                self.refill.push(portions);
+                self.step = Step::Resting;
+            }
+        }
+    }
+
+    fn fetch(&mut self, cx: &Context, mut blocks: Vec<Rebuilt>) {
+        let mut bytes = 0;
+        blocks.retain(|block| {
+            let fits = bytes < 2 * STRETCH_BYTES;
+            bytes += if fits { block.bytes() } else { 0 };
+            fits
+        });
+        let Some(last) = blocks.last() else {
+            return (self.step, self.resume_us) = (Step::Resting, cx.mono_us() + REST_US);
+        };
+        let fitting = (blocks.len() * STRETCH_BYTES / bytes.max(1)) as Wave;
+        self.stretch_waves = fitting.min(2 * self.stretch_waves.max(STRETCH_WAVES_MIN)).min(STRETCH_WAVES_MAX);
+        (self.cursor, self.resume_us) = (last.whole.wave + 1, self.began_us + (bytes / BYTES_PER_US) as Micros);
+        let errand = Errand::new(blocks.iter().flat_map(|block| block.labels.iter().cloned()).collect());
+        self.step = Step::Fetching(blocks, errand);
+    }
+}
+
+fn plan(cx: &Context, audience: Audience) -> Plan {
+    let Audience { roster, peers, keepers, .. } = audience;
+    let takers = (0..).zip(&roster.members).filter_map(|(position, &Member { id, .. })| {
+        let peer = peers.get(id).filter(|peer| can_take(cx, peer))?;
+        Some(Taker { id, position, is_keeper: keepers.contains(&id), gap: peer.gap })
+    });
+    let (code, k_max, positions_since) = (audience.code(cx, usize::MAX), roster.k_max(), roster.positions_since);
+    Plan { takers: takers.collect(), code, k_max, positions_since }
+}

@@ -1,0 +1,345 @@
+//! Puts a new program in force between two waves.
+//!
+//! All that is slow comes first, while waves go on: the program is cut, tried on the latest checkpoint, and unpacked by
+//! every node. Then the leader closes no wave until it has the cells' states, cut anew. They go into the next block,
+//! whole, so a log has either the old program or the new one.
+
+use super::Leader;
+use super::jobs::{Carry, Pack};
+use super::placement::Seating;
+use super::quarantine::Inspector;
+use super::seeding::Seeding;
+use crate::context::Context;
+use crate::context::blob_cache::Errand;
+use crate::context::job::JobId;
+use crate::dataflow::outlet::Outlet;
+use crate::program::change::{Bridge, Prepare, check_size};
+use crate::program::{Apply, Program};
+use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::dedup_table::Ledger;
+use crate::protocol::message::{Answer, Message, Order};
+use crate::protocol::sharding;
+use crate::types::roster::Role;
+use crate::types::{Micros, NodeId, Refusal};
+use bytes::Bytes;
+use rand::Rng;
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::sync::Arc;
+use wavefront_graph::{Graph, SignalId};
+
+/// For making the program and getting it to every node.
+const PREPARING_US: Micros = 60_000_000;
+const OFFER_AGAIN_US: Micros = 1_000_000;
+/// After this a node that ails is no more waited for than one that is down.
+const AILING_US: Micros = 5_000_000;
+/// Waves go on under the old program if the states take this much longer than the trial did.
+const HOLD_US: Micros = 700_000;
+const HOLDS_MAX: u32 = 3;
+/// Between two holds, so that a runner that is missing can be replaced.
+const BREATHER_US: Micros = 2_000_000;
+/// A node that is up has this long to take up the new program before the change is reported without it.
+const ANNOUNCING_US: Micros = 2_000_000;
+/// The graph is cut anew once the cluster has stood this long at twice or half the size that it was cut for.
+const STEADY_US: Micros = 2_000_000;
+const RECUT_AGAIN_US: Micros = 30_000_000;
+
+pub struct Changes {
+    stage: Stage,
+    /// When the stage began.
+    since_us: Micros,
+    /// What was asked for, and by whom. `None` for a new cut of the same graph.
+    apply: Option<Apply>,
+    askers: Vec<(NodeId, u64)>,
+    /// From the previous program to the present one.
+    pub bridge: Option<Arc<Bridge>>,
+    /// The size of cluster that the present cut suits.
+    cut_for: usize,
+    /// The cluster's size, and when that may be acted on.
+    size: (usize, Micros),
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// Fetches the latest checkpoint's parcels, for the trial.
+    Fetching(Box<Checkpoint>, Errand),
+    Preparing(JobId),
+    Offering(Next),
+    Holding(Next, Hold),
+    Announcing,
+}
+
+struct Next {
+    bridge: Arc<Bridge>,
+    trial_us: Micros,
+    /// When each node was last sent the program. `None` once it can run it.
+    offers: BTreeMap<NodeId, Option<Micros>>,
+    holds: u32,
+}
+
+enum Hold {
+    Collecting,
+    Fetching(Box<Checkpoint>, Ledger, Errand),
+    Carrying(JobId),
+    Carried(Box<Checkpoint>, Bytes),
+}
+
+impl Changes {
+    pub fn new(program: &Program) -> Self {
+        let (stage, apply, askers, bridge) = Default::default();
+        Self { stage, since_us: 0, apply, askers, bridge, cut_for: program.nodes, size: (0, 0) }
+    }
+
+    pub fn is_holding(&self) -> bool {
+        matches!(self.stage, Stage::Holding(..))
+    }
+
+    fn enter(&mut self, cx: &Context, stage: Stage) {
+        (self.stage, self.since_us) = (stage, cx.mono_us());
+    }
+}
+
+impl Leader {
+    /// A node asks again and again until it has the outcome. One whose change must wait its turn is not remembered.
+    pub(super) fn on_apply(&mut self, cx: &mut Context, from: NodeId, ticket: u64, apply: Apply) {
+        self.order(cx, from, Order::Working { ticket });
+        let (changes, present) = (&mut self.changes, self.program.graph_id());
+        if !matches!(changes.stage, Stage::Idle) {
+            changes.askers.extend((changes.apply.as_ref() == Some(&apply)).then_some((from, ticket)));
+            return;
+        }
+        changes.askers.push((from, ticket));
+        if apply.graph_id() == present {
+            changes.enter(cx, Stage::Announcing);
+        } else if apply.base.is_some_and(|base| base != present) {
+            self.refuse_change(cx, Refusal::Invalid("the graph has changed since the plan: plan again".into()));
+        } else {
+            self.prepare(cx, Some(apply));
+        }
+    }
+
+    fn prepare(&mut self, cx: &mut Context, apply: Option<Apply>) {
+        let latest = self.checkpoints.latest.clone();
+        let (bytes, errand) = (latest.bytes(), Errand::new(latest.labels()));
+        self.changes.apply = apply;
+        self.changes.enter(cx, Stage::Fetching(latest, errand));
+        // Fetching that much would only burden the cluster.
+        if let Err(cause) = check_size(bytes / 2) {
+            self.refuse_change(cx, Refusal::Invalid(cause));
+        }
+    }
+
+    fn try_out(&mut self, cx: &mut Context, cells: Option<Vec<Bytes>>) {
+        let (old, apply) = (self.program.clone(), self.changes.apply.clone());
+        let (nodes, entropy, kinds) = (self.cluster_size(), cx.rng.random(), cx.kinds.clone());
+        let leader = cx.profile.name.clone();
+        let job = cx.work(Prepare { old, apply, nodes, entropy, leader, kinds, cells });
+        self.changes.enter(cx, Stage::Preparing(job));
+    }
+
+    pub(super) fn cluster_size(&self) -> usize {
+        let members = self.membership.roster.members.iter();
+        members.filter(|member| member.role != Role::Leaving && !member.draining).count().max(1)
+    }
+
+    pub fn on_prepared(&mut self, cx: &mut Context, job: JobId, bridge: Result<Arc<Bridge>, String>, took_us: Micros) {
+        if !matches!(self.changes.stage, Stage::Preparing(preparing) if preparing == job) {
+            return;
+        }
+        match bridge {
+            Err(cause) => self.refuse_change(cx, Refusal::Invalid(cause)),
+            Ok(bridge) if self.changes.apply.is_none() && bridge.new.has_the_cut_of(&bridge.old) => {
+                (self.changes.cut_for, self.changes.stage) = (bridge.new.nodes, Stage::Idle);
+            }
+            Ok(bridge) => {
+                self.changes.stage = Stage::Offering(Next { bridge, trial_us: took_us, offers: [].into(), holds: 0 });
+                self.review_change(cx);
+            }
+        }
+    }
+
+    /// A reactor that hangs or crashes as it starts or migrates costs only the change.
+    pub fn on_stuck(&mut self, cx: &mut Context, job: JobId, reactor: SignalId, cause: &str) {
+        if !matches!(self.changes.stage, Stage::Preparing(own) | Stage::Holding(_, Hold::Carrying(own)) if own == job) {
+            return;
+        }
+        let graph = self.changes.apply.as_ref().and_then(|apply| Graph::decode(&apply.graph, &cx.kinds).ok());
+        let name = graph.map(|graph| graph.name(reactor).to_string()).unwrap_or_default();
+        self.refuse_change(cx, Refusal::Invalid(format!("reactor {name:?} cannot be started: {cause}")));
+    }
+
+    /// A node's word on whether it can run the program that it was sent.
+    pub(super) fn on_fit(&mut self, cx: &mut Context, from: NodeId, epoch: u64, verdict: Result<(), String>) {
+        let Stage::Offering(next) = &mut self.changes.stage else { return };
+        match (verdict, self.membership.roster.member(from)) {
+            _ if epoch != next.bridge.new.epoch() => {}
+            (Ok(()), _) => _ = next.offers.insert(from, None),
+            (Err(cause), Some(member)) => {
+                self.refuse_change(cx, Refusal::Invalid(format!("on {}, {cause}", member.profile.name)));
+            }
+            (Err(_), None) => {}
+        }
+    }
+
+    /// Whether the next wave is to be the old program's last.
+    pub(super) fn is_change_due(&self, cx: &Context) -> bool {
+        let Stage::Offering(next) = &self.changes.stage else { return false };
+        let waited_us = cx.since(self.changes.since_us);
+        let is_passed_over = |node| waited_us > AILING_US + next.trial_us && self.peers.is_slow(node);
+        (next.holds == 0 || waited_us > BREATHER_US)
+            && self.checkpoints.is_idle()
+            && self.peers.up().all(|(node, _)| next.offers.get(&node) == Some(&None) || is_passed_over(node))
+    }
+
+    pub(super) fn hold_waves(&mut self, cx: &mut Context) {
+        if let Stage::Offering(next) = take(&mut self.changes.stage) {
+            cx.debug("change_started", format!("after wave {}", self.last + 1));
+            self.changes.enter(cx, Stage::Holding(next, Hold::Collecting));
+        }
+    }
+
+    /// Every cell's state has come, for an ordinary checkpoint or for the change.
+    pub(super) fn on_collected(&mut self, cx: &mut Context, draft: Box<Checkpoint>, mut ledger: Ledger) {
+        let Stage::Holding(next, hold) = &mut self.changes.stage else {
+            return self.checkpoints.pack(cx, draft, ledger);
+        };
+        ledger.lift_quarantines(&next.bridge);
+        let errand = Errand::new(draft.labels());
+        *hold = Hold::Fetching(draft, ledger, errand);
+    }
+
+    pub fn on_carried(&mut self, cx: &mut Context, job: JobId, carried: Result<(Box<Checkpoint>, Bytes), String>) {
+        let Stage::Holding(_, hold) = &mut self.changes.stage else { return };
+        match carried {
+            _ if !matches!(hold, Hold::Carrying(carrying) if *carrying == job) => {}
+            Ok((checkpoint, bytes)) => *hold = Hold::Carried(checkpoint, bytes),
+            Err(cause) => {
+                self.peers.excuse_hold(cx, self.changes.since_us);
+                self.refuse_change(cx, Refusal::Invalid(cause));
+            }
+        }
+    }
+
+    /// Takes the steps that must not wait for a tick.
+    pub(super) fn advance_change(&mut self, cx: &mut Context) {
+        match &mut self.changes.stage {
+            Stage::Fetching(latest, errand) => {
+                if let Ok(Some(states)) = errand.poll(&mut cx.shelf, cx.now.mono_us) {
+                    latest.fill(states);
+                    // A cluster's first states leave out all that starts afresh.
+                    let cells = (latest.wave > 0).then(|| take(&mut latest.cells));
+                    self.try_out(cx, cells);
+                }
+            }
+            Stage::Holding(Next { bridge, .. }, hold @ Hold::Fetching(..)) => {
+                if let Hold::Fetching(_, _, errand) = hold
+                    && let Ok(Some(states)) = errand.poll(&mut cx.shelf, cx.now.mono_us)
+                    && let Hold::Fetching(mut draft, ledger, _) = std::mem::replace(hold, Hold::Collecting)
+                {
+                    draft.fill(states);
+                    let shards = sharding::shard_count(&cx.settings, bridge.new.graph(), bridge.new.nodes);
+                    *hold =
+                        Hold::Carrying(cx.work(Carry { pack: Pack { draft, ledger }, bridge: bridge.clone(), shards }));
+                }
+            }
+            // With the old program's waves all saved, no later leader needs to run that program again.
+            Stage::Holding(_, Hold::Carried(..)) if self.saver.saved == self.last => self.switch(cx),
+            Stage::Announcing if self.saver.saved > self.checkpoints.latest.since => {
+                let is_known = self.peers.up().all(|(_, peer)| peer.generation == Some(self.program.generation()));
+                if is_known || cx.since(self.changes.since_us) > ANNOUNCING_US {
+                    self.end_change(Answer::Applied(self.checkpoints.latest.since + 1));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn switch(&mut self, cx: &mut Context) {
+        let Stage::Holding(Next { bridge, .. }, Hold::Carried(checkpoint, bytes)) = take(&mut self.changes.stage)
+        else {
+            return;
+        };
+        let (program, held_ms) = (bridge.new.clone(), cx.since(self.changes.since_us) / 1000);
+        let (wave, cells) = (self.last + 1, program.cells.len());
+        let name = if self.changes.apply.is_some() { "graph_changed" } else { "graph_recut" };
+        cx.info(name, format!("from wave {wave}, in {cells} cells, after a hold of {held_ms} ms"));
+        let shards = checkpoint.intakes.len();
+        if shards != self.shards() {
+            self.ledger = Ledger::decode(&checkpoint.ledger).expect("it was encoded just now");
+        }
+        self.checkpoints.switch(checkpoint, bytes);
+        self.ledger.lift_quarantines(&bridge);
+        (self.blocks, self.block_bytes, self.shares) = (Default::default(), 0, Outlet::new(self.last, true));
+        self.seating = Seating::new(cx, &program, shards, vec![], take(&mut self.seating.keepers));
+        self.inspector = Inspector::new(&program, &[]);
+        self.seeding = Seeding::new(cx, &program, &[]);
+        self.pace.restart(cells + shards, self.last);
+        self.peers.excuse_hold(cx, self.changes.since_us);
+        self.peers.forget_runners();
+        (self.changes.bridge, self.changes.cut_for, self.program) = (Some(bridge), program.nodes, program);
+        self.changes.enter(cx, Stage::Announcing);
+        self.publish(cx);
+        self.close_wave(cx);
+    }
+
+    /// Looks at time-outs, and at the cluster's size.
+    pub(super) fn review_change(&mut self, cx: &mut Context) {
+        let (size, waited_us) = (self.cluster_size(), cx.since(self.changes.since_us));
+        if size != self.changes.size.0 {
+            self.changes.size = (size, cx.mono_us() + STEADY_US);
+        }
+        let is_misfit = size >= 2 * self.changes.cut_for || 2 * size <= self.changes.cut_for;
+        let is_stuck = |node, cell| self.peers.runner(node, cell).is_some_and(|runner| runner.stuck.is_some());
+        let is_hung = self.changes.is_holding()
+            && (0..).zip(&self.seating.seats).any(|(cell, seats)| seats.iter().all(|&node| is_stuck(node, cell)));
+        match &mut self.changes.stage {
+            Stage::Idle if is_misfit && cx.mono_us() >= self.changes.size.1 => {
+                self.changes.size.1 = cx.mono_us() + RECUT_AGAIN_US;
+                self.prepare(cx, None);
+            }
+            Stage::Fetching(..) | Stage::Preparing(_) | Stage::Offering(_) if waited_us > PREPARING_US => {
+                self.refuse_change(cx, Refusal::Unavailable("the nodes did not get ready for the change".into()));
+            }
+            Stage::Offering(Next { bridge, offers, trial_us, .. }) => {
+                let is_due = |sent_us: &Micros| cx.since(*sent_us) > OFFER_AGAIN_US + *trial_us;
+                let is_owed = |node: &NodeId| offers.get(node).is_none_or(|sent| sent.as_ref().is_some_and(is_due));
+                let owed: Vec<NodeId> = self.peers.up().map(|(node, _)| node).filter(is_owed).collect();
+                offers.extend(owed.iter().map(|&node| (node, Some(cx.mono_us()))));
+                if !owed.is_empty() {
+                    cx.post.multicast(owed, &Message::FromLeader(self.term, Order::Program(bridge.packed.clone())));
+                }
+            }
+            // Only a new wave can quarantine the reactor.
+            Stage::Holding(..) if is_hung => self.give_up_hold(cx),
+            Stage::Holding(next, _) if waited_us > HOLD_US + next.trial_us + 2 * self.peers.round_trip_max_us() => {
+                self.give_up_hold(cx);
+            }
+            _ => {}
+        }
+    }
+
+    fn give_up_hold(&mut self, cx: &mut Context) {
+        let Stage::Holding(next, _) = take(&mut self.changes.stage) else { return };
+        cx.debug("change_put_off", format!("after wave {}", self.last));
+        self.checkpoints.abandon();
+        self.peers.excuse_hold(cx, self.changes.since_us);
+        match next.holds + 1 {
+            HOLDS_MAX => self.refuse_change(cx, Refusal::Unavailable("the cells are too far behind to change".into())),
+            holds => self.changes.enter(cx, Stage::Offering(Next { holds, ..next })),
+        }
+    }
+
+    fn refuse_change(&mut self, cx: &mut Context, refusal: Refusal) {
+        cx.info("change_refused", refusal.to_string());
+        self.end_change(Answer::Refused(refusal));
+    }
+
+    fn end_change(&mut self, answer: Answer) {
+        (self.changes.stage, self.changes.apply) = (Stage::Idle, None);
+        for (node, ticket) in take(&mut self.changes.askers) {
+            self.desk.answer_after(self.last + 1, node, ticket, vec![answer.clone()]);
+        }
+    }
+}

@@ -1,0 +1,361 @@
+//! Takes checkpoints without pausing waves: every cell saves its state after the same wave, and the states go into
+//! the log a chunk at a time.
+
+use super::jobs::Pack;
+use crate::context::Context;
+use crate::context::job::JobId;
+use crate::program::plan::CellId;
+use crate::protocol::blob::Label;
+use crate::protocol::block::{Block, Chunk, Lineage};
+use crate::protocol::checkpoint::{Bookmark, Checkpoint};
+use crate::protocol::dedup_table::Ledger;
+use crate::protocol::message::CellState;
+use crate::store::quorum::{COPIED_BYTES_MAX, COPIES_MAX};
+use crate::types::roster::RosterVersion;
+use crate::types::timeout::Timeout;
+use crate::types::{Micros, Wave};
+use bytes::Bytes;
+use std::collections::BTreeSet;
+use std::collections::VecDeque;
+use std::mem::replace;
+
+// Every failover replays what came since the checkpoint. These bound that replay.
+const WORK_US_MAX: Micros = 250_000;
+const WAVES_MAX: Wave = 2048;
+const BYTES_MIN: usize = 1 << 20;
+/// About what a wave takes on a disk beside its batches.
+const RECORD_BYTES: usize = 128;
+const BUSY_US_MAX: Micros = 10_000_000;
+const IDLE_US_MAX: Micros = 60_000_000;
+// These bound what checkpoints cost.
+const SPACING_US_MIN: Micros = 400_000;
+const BYTES_PER_US_MAX: usize = 16;
+/// Beside a log this many times its size, a checkpoint costs little, and it frees the memory that the log takes.
+const LOG_TO_SIZE_MAX: usize = 4;
+const CHUNK_BYTES_MIN: usize = 16 << 10;
+const CHUNKS_MAX: usize = 128;
+/// A large checkpoint takes more chunks than that, rather than slow each wave by more than one of these.
+const GENTLE_CHUNK_BYTES: usize = 128 << 10;
+const GENTLE_BYTES_PER_US: usize = 32;
+/// States may get lost on their way. The wait doubles each time, as a cell may also just be slow.
+const COLLECTING: Timeout = Timeout::with_slack_percent(1_500_000, 800);
+/// The leader takes this much itself of the states that do not come through the heads.
+const UNHEARD_BYTES_MAX: usize = 16 << 20;
+const WARNING_GAP_US: Micros = 600_000_000;
+
+pub struct Checkpoints {
+    /// From which runners start. It is saved, unless it is the first of a new program.
+    pub latest: Box<Checkpoint>,
+    /// Those that history can start from, ending with the latest that is saved.
+    bookmarks: VecDeque<Bookmark>,
+    stage: Stage,
+    started: (Wave, Micros),
+    bytes_since: usize,
+    work_since_us: Micros,
+    abandoned: u32,
+    /// The cells that were missing when a checkpoint was abandoned, from the second in a row on.
+    pub unheard: Vec<CellId>,
+    /// An export waits for a checkpoint of this wave or a later one.
+    wanted: Wave,
+    /// The last wave with a chunk.
+    chunk_wave: Wave,
+    /// The oldest position of a named sink as of a saved wave. And the next, with the wave that must be saved first.
+    pinned: Wave,
+    next_pinned: Option<(Wave, Wave)>,
+    next_warning_us: Micros,
+}
+
+enum Stage {
+    Idle,
+    Collecting {
+        draft: Box<Checkpoint>,
+        ledger: Ledger,
+        missing: BTreeSet<CellId>,
+        /// A state in a parcel must be saved under this or a later one.
+        roster: RosterVersion,
+    },
+    Packing(JobId),
+    Writing {
+        draft: Box<Checkpoint>,
+        rest: Bytes,
+        chunk_bytes: usize,
+    },
+    Saving {
+        draft: Box<Checkpoint>,
+        end: Wave,
+    },
+    /// The latest is a new program's first. Its bytes go into the block after its wave.
+    Switching(Bytes),
+    Switched,
+}
+
+impl Checkpoints {
+    /// `known` is the wave of the latest checkpoint that is known to be saved.
+    pub fn new(cx: &Context, latest: Checkpoint, bookmark: Bookmark, known: Wave) -> Self {
+        let is_saved = latest.wave <= known;
+        let bookmarks = latest.earlier.iter().copied().chain(is_saved.then_some(bookmark)).collect();
+        let started = (latest.wave, cx.mono_us());
+        Self {
+            latest: Box::new(latest),
+            bookmarks,
+            stage: if is_saved { Stage::Idle } else { Stage::Switched },
+            started,
+            bytes_since: 0,
+            work_since_us: 0,
+            abandoned: 0,
+            unheard: vec![],
+            wanted: 0,
+            chunk_wave: 0,
+            pinned: 0,
+            next_pinned: None,
+            next_warning_us: 0,
+        }
+    }
+
+    /// The wave of the latest that is saved. Nodes may forget the log before it.
+    pub fn saved(&self) -> Wave {
+        self.bookmarks[self.bookmarks.len() - 1].wave
+    }
+
+    pub fn is_idle(&self) -> bool {
+        matches!(self.stage, Stage::Idle)
+    }
+
+    /// The wave of the latest that has all its states. No quarantine can reach back past it.
+    pub fn collected(&self) -> Wave {
+        if matches!(self.stage, Stage::Idle | Stage::Collecting { .. }) {
+            self.latest.wave
+        } else {
+            self.latest.wave.max(self.started.0)
+        }
+    }
+
+    /// The wave of the last that was begun.
+    pub fn started(&self) -> Wave {
+        self.started.0
+    }
+
+    pub fn is_collecting(&self) -> bool {
+        matches!(self.stage, Stage::Collecting { .. })
+    }
+
+    pub fn has_chunks(&self) -> bool {
+        matches!(self.stage, Stage::Writing { .. })
+    }
+
+    pub fn count(&mut self, batch_bytes: usize, work_us: Micros) {
+        self.bytes_since += batch_bytes;
+        self.work_since_us += work_us;
+    }
+
+    pub fn is_due(&self, cx: &Context, wave: Wave) -> bool {
+        let (since_us, size) = (cx.since(self.started.1), self.latest.bytes());
+        let is_affordable = since_us > SPACING_US_MIN.max((size / BYTES_PER_US_MAX) as Micros)
+            || self.bytes_since > LOG_TO_SIZE_MAX * size.max(8 * BYTES_MIN);
+        let waves = wave - self.started.0;
+        let is_long = self.work_since_us > WORK_US_MAX
+            || waves > WAVES_MAX
+            || self.bytes_since > (LOG_TO_SIZE_MAX * size).clamp(BYTES_MIN, size.max(8 * BYTES_MIN))
+            // History goes a checkpoint at a time, so a small disk needs several.
+            || (waves > cx.disk_waves / 8 && self.bytes_since + waves as usize * RECORD_BYTES > size)
+            || since_us
+                > (if self.bytes_since > 0 { BUSY_US_MAX } else { IDLE_US_MAX }).min(cx.settings.history_s * 250_000);
+        is_affordable && (is_long || self.wanted > self.started.0)
+    }
+
+    /// The ledger must be as it is after this block.
+    pub fn start(
+        &mut self,
+        cx: &mut Context,
+        block: &Block,
+        lineage: &Lineage,
+        ledger: &Ledger,
+        roster: RosterVersion,
+    ) {
+        cx.debug("checkpoint_started", format!("wave {}", block.wave));
+        if let Some(warning) = ledger.crowding().filter(|_| cx.mono_us() >= self.next_warning_us) {
+            cx.warn("writers_crowded", warning);
+            self.next_warning_us = cx.mono_us() + WARNING_GAP_US;
+        }
+        let draft = Box::new(Checkpoint {
+            wave: block.wave,
+            time_ms: block.time_ms,
+            lineage: lineage.clone(),
+            earlier: self.bookmarks.iter().copied().collect(),
+            program: self.latest.program.clone(),
+            since: self.latest.since,
+            ledger: Bytes::new(),
+            cells: vec![Bytes::new(); self.latest.cells.len()],
+            intakes: vec![Bytes::new(); self.latest.intakes.len()],
+            away: vec![],
+        });
+        let ledger = if crate::types::planted!(cx, ReceiptsNotCheckpointed) {
+            ledger.clone().without_writers()
+        } else {
+            ledger.clone()
+        };
+        let missing = (0..(draft.cells.len() + draft.intakes.len()) as CellId).collect();
+        self.stage = Stage::Collecting { draft, ledger, missing, roster };
+        (self.started, self.bytes_since, self.work_since_us) = ((block.wave, cx.mono_us()), 0, 0);
+    }
+
+    /// Gives the draft once it has every cell's state.
+    pub fn on_state(&mut self, cell: CellId, wave: Wave, state: CellState) -> Option<(Box<Checkpoint>, Ledger)> {
+        let Stage::Collecting { draft, missing, roster, .. } = &mut self.stage else { return None };
+        let is_outdated = matches!(&state, CellState::Away(_, under) if under < roster);
+        if draft.wave != wave || is_outdated || !missing.remove(&cell) {
+            return None;
+        }
+        draft.set_state(cell, state);
+        if missing.is_empty()
+            && let Stage::Collecting { draft, ledger, .. } = replace(&mut self.stage, Stage::Idle)
+        {
+            (self.abandoned, self.unheard) = (0, vec![]);
+            return Some((draft, ledger));
+        }
+        None
+    }
+
+    pub fn pack(&mut self, cx: &mut Context, draft: Box<Checkpoint>, ledger: Ledger) {
+        self.stage = Stage::Packing(cx.work(Pack { draft, ledger }));
+    }
+
+    /// Runners start from a new program's first checkpoint at once, as they run any wave before it is saved.
+    pub fn switch(&mut self, first: Box<Checkpoint>, bytes: Bytes) {
+        (self.latest, self.stage) = (first, Stage::Switching(bytes));
+    }
+
+    pub fn on_packed(&mut self, job: JobId, draft: Box<Checkpoint>, bytes: Bytes) {
+        if matches!(self.stage, Stage::Packing(packing) if packing == job) {
+            self.stage =
+                Stage::Writing { draft, chunk_bytes: (bytes.len() / CHUNKS_MAX).max(CHUNK_BYTES_MIN), rest: bytes };
+        }
+    }
+
+    /// The chunk for this wave. The further apart waves are, and the more is in them, the more each takes.
+    pub fn next_chunk(
+        &mut self,
+        wave: Wave,
+        saved: Wave,
+        gap_us: Micros,
+        batch_bytes: usize,
+        copies: usize,
+    ) -> Option<Chunk> {
+        if let Stage::Switching(bytes) = &self.stage {
+            let chunk = Chunk { checkpoint: self.latest.wave, is_last: true, is_change: true, bytes: bytes.clone() };
+            self.stage = Stage::Switched;
+            return Some(chunk);
+        }
+        let Stage::Writing { draft, rest, chunk_bytes } = &mut self.stage else { return None };
+        let gentle = (*chunk_bytes).min(GENTLE_CHUNK_BYTES.max(gap_us as usize * GENTLE_BYTES_PER_US));
+        let mut len = gentle.max(gap_us as usize * BYTES_PER_US_MAX / 16).max(batch_bytes / 2).min(rest.len());
+        if copies > COPIES_MAX {
+            if saved < self.chunk_wave {
+                return None;
+            }
+            len = len.min(COPIED_BYTES_MAX / copies);
+        }
+        self.chunk_wave = wave;
+        let bytes = rest.split_to(len);
+        let chunk = Chunk { checkpoint: draft.wave, is_last: rest.is_empty(), is_change: false, bytes };
+        if chunk.is_last
+            && let Stage::Writing { draft, .. } = replace(&mut self.stage, Stage::Idle)
+        {
+            self.stage = Stage::Saving { draft, end: wave };
+        }
+        Some(chunk)
+    }
+
+    /// The states in parcels of the checkpoint whose last chunk goes into this wave.
+    pub fn labels(&self, wave: Wave) -> Vec<Label> {
+        match &self.stage {
+            Stage::Saving { draft, end } if *end == wave => draft.labels(),
+            _ => vec![],
+        }
+    }
+
+    /// Returns whether there is a new latest checkpoint.
+    pub fn on_saved(&mut self, cx: &mut Context, saved: Wave) -> bool {
+        let end = match self.stage {
+            Stage::Saving { end, .. } if end <= saved => end,
+            Stage::Switched if self.latest.wave < saved => self.latest.wave + 1,
+            _ => return false,
+        };
+        if let Stage::Saving { draft, .. } = replace(&mut self.stage, Stage::Idle) {
+            self.latest = draft;
+        }
+        cx.debug("checkpoint_saved", format!("wave {}, {} bytes", self.latest.wave, self.latest.bytes()));
+        self.bookmarks.push_back(self.latest.bookmark(end));
+        true
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        if matches!(self.stage, Stage::Collecting { .. })
+            && cx.since(self.started.1)
+                > (cx.allow(COLLECTING) + (self.latest.bytes() / BYTES_PER_US_MAX) as Micros) << self.abandoned.min(4)
+        {
+            cx.debug("checkpoint_abandoned", format!("wave {}", self.started.0));
+            self.abandon();
+        }
+    }
+
+    pub fn abandon(&mut self) {
+        if let (Stage::Collecting { missing, .. }, 1..) = (&self.stage, self.abandoned) {
+            let mut bytes = 0;
+            let fits = |&cell: &CellId| {
+                let is_within = bytes < UNHEARD_BYTES_MAX;
+                bytes += self.latest.state(cell).map_or(0, |state| match state {
+                    CellState::Here(bytes) => bytes.len(),
+                    CellState::Away(label, _) => label.len,
+                });
+                is_within
+            };
+            let cells: BTreeSet<CellId> = missing.iter().chain(&self.unheard).copied().collect();
+            self.unheard = cells.into_iter().take_while(fits).collect();
+        }
+        (self.stage, self.abandoned, self.work_since_us) = (Stage::Idle, self.abandoned + 1, WORK_US_MAX + 1);
+    }
+
+    /// The oldest wave that history can start from.
+    pub fn history(&self) -> Wave {
+        self.bookmarks[0].wave
+    }
+
+    /// Takes the named sinks' oldest position as of wave `last`. A commit releases nothing while it may yet be lost.
+    pub fn pin(&mut self, named: Option<Wave>, last: Wave, saved: Wave) {
+        let named = named.unwrap_or(Wave::MAX);
+        let settled = self.next_pinned.take_if(|(_, wave)| *wave <= saved);
+        self.pinned = settled.map_or(self.pinned, |(position, _)| position).min(named);
+        let (next, _) = self.next_pinned.get_or_insert((named, last));
+        *next = named.min(*next);
+    }
+
+    /// Lets go of history that is dropped, and of what no named sink needs if it is older than `time_ms` or crowds the disks.
+    pub fn expire(&mut self, time_ms: u64, crowded_through: Wave, dropped_through: Wave) {
+        while let Some(next) = self.bookmarks.get(1) {
+            let is_unwanted = (next.time_ms <= time_ms || self.history() < crowded_through) && next.wave <= self.pinned;
+            if !is_unwanted && self.history() >= dropped_through {
+                break;
+            }
+            self.bookmarks.pop_front();
+        }
+    }
+
+    /// The first checkpoint that is neither before this wave nor carried. If there is none, one is taken soon.
+    pub fn seal(&mut self, wave: Wave) -> Option<Bookmark> {
+        let found = self.bookmarks.iter().find(|bookmark| bookmark.wave >= wave && !bookmark.is_carried()).copied();
+        if found.is_none() {
+            self.wanted = self.wanted.max(wave).max(self.latest.wave + 1);
+        }
+        found
+    }
+
+    /// The wave of the first checkpoint that is not before this one.
+    pub fn first_from(&self, wave: Wave) -> Option<Wave> {
+        self.bookmarks.iter().map(|bookmark| bookmark.wave).find(|&own| own >= wave)
+    }
+
+    pub fn locate(&self, wave: Wave) -> Option<Bookmark> {
+        self.bookmarks.iter().rev().find(|bookmark| bookmark.wave <= wave).copied()
+    }
+}

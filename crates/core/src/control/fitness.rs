@@ -1,0 +1,50 @@
+//! Finds the nodes that are up but slow: their links stall, or they get little time on a processor.
+
+use super::Leader;
+use super::peers::Peer;
+use crate::context::Context;
+use crate::program::plan::CellId;
+use crate::types::NodeId;
+use crate::types::timeout::Timeout;
+
+/// Symptoms do not matter until a runner, or saving, is this far behind.
+pub const LAG: Timeout = Timeout::one_way(300_000);
+
+pub fn has_symptoms(cx: &Context, node: NodeId, peer: &Peer) -> bool {
+    peer.symptoms.is_any() || cx.post.net.is_flaky(node, cx.mono_us())
+}
+
+impl Leader {
+    pub(super) fn lags(&self, cx: &Context, peer: &Peer) -> bool {
+        peer.runners.iter().any(|runner| self.pace.lag_us(cx, runner.wave) > cx.allow(LAG))
+    }
+
+    /// The intake's head, if it cannot keep up with a twin. It then answers no writer.
+    fn outrun_head(&self, cx: &Context, intake: CellId, seats: &[NodeId]) -> Option<NodeId> {
+        let (&head, twins) = seats.split_first()?;
+        let lag_us = |node| self.peers.runner(node, intake).map(|runner| self.pace.lag_us(cx, runner.wave));
+        let is_current = |&twin| lag_us(twin).is_some_and(|lag_us| lag_us < cx.allow(LAG));
+        let is_behind = self.peers.runner(head, intake)?.backlog > 0 && lag_us(head)? > 3 * cx.allow(LAG);
+        (is_behind && twins.iter().any(is_current)).then_some(head)
+    }
+
+    /// A head says that it cannot save its parcels. Unless the leader's own blocks are prompt, it is not to blame.
+    pub(super) fn on_stranded(&mut self, cx: &mut Context, head: NodeId) {
+        if self.saver.waiting_us(cx) < LAG.base_us {
+            self.peers.mark_slow(cx, head, "head_stranded");
+        }
+    }
+
+    pub(super) fn review_fitness(&mut self, cx: &mut Context) {
+        if self.peers.are_loading(cx) {
+            return;
+        }
+        // One without cells is kept from getting any, which costs nothing.
+        let matters = |peer: &Peer| peer.health.is_slow() || self.lags(cx, peer) || peer.runners.is_empty();
+        let unwell = self.peers.with_rare_symptoms(cx).filter(|(_, peer)| matters(peer));
+        let intakes = (0..).zip(&self.seating.seats).skip(self.program.cells.len());
+        let heads = intakes.filter_map(|(intake, seats)| Some((self.outrun_head(cx, intake, seats)?, "head_outrun")));
+        let found: Vec<_> = unwell.map(|(node, _)| (node, "node_slow")).chain(heads).collect();
+        found.into_iter().for_each(|(node, event)| self.peers.mark_slow(cx, node, event));
+    }
+}

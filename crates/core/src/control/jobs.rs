@@ -1,0 +1,53 @@
+//! The leader's jobs that make a checkpoint's bytes, or prepare a change of the graph.
+
+use crate::context::job::Task;
+use crate::program::change::{Bridge, Prepare};
+use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::dedup_table::Ledger;
+use crate::types::Progress;
+use bytes::Bytes;
+use std::sync::Arc;
+
+pub struct Pack {
+    pub draft: Box<Checkpoint>,
+    pub ledger: Ledger,
+}
+
+/// Packs a checkpoint for the next program, with this many ingest shards.
+pub struct Carry {
+    pub pack: Pack,
+    pub bridge: Arc<Bridge>,
+    pub shards: usize,
+}
+
+impl Task for Pack {
+    type Outcome = (Box<Checkpoint>, Bytes);
+
+    fn run(mut self, _: &Progress, work_ns: &mut u64) -> Self::Outcome {
+        self.draft.ledger = crate::types::encode(&self.ledger).into();
+        let bytes = crate::types::encode_onto(&self.draft, Vec::with_capacity(self.draft.bytes() + 4096));
+        *work_ns += bytes.len() as u64;
+        (self.draft, bytes.into())
+    }
+}
+
+impl Task for Carry {
+    type Outcome = Result<(Box<Checkpoint>, Bytes), String>;
+
+    fn run(self, progress: &Progress, work_ns: &mut u64) -> Self::Outcome {
+        let Self { pack: Pack { mut draft, mut ledger }, bridge, shards } = self;
+        ledger.absorb(&draft.intakes)?;
+        draft.cells = bridge.carry(&draft.cells, progress, work_ns)?;
+        draft.intakes = ledger.share_out(shards);
+        (draft.program, draft.since) = (bridge.packed.clone(), draft.wave);
+        Ok(Pack { draft, ledger }.run(progress, work_ns))
+    }
+}
+
+impl Task for Prepare {
+    type Outcome = Result<Arc<Bridge>, String>;
+
+    fn run(self, progress: &Progress, work_ns: &mut u64) -> Self::Outcome {
+        self.bridge(progress, work_ns)
+    }
+}

@@ -1,0 +1,272 @@
+//! Changes the roster. Each change is complete once a checkpoint of a later wave is saved: from then on, nothing
+//! that is still needed rests on how things were before.
+
+use super::peers::{Peer, Peers};
+use crate::context::Context;
+use crate::protocol::message::{Hello, Message};
+use crate::types::roster::{Incarnation, MEMBERS_MAX, Member, Role, Roster, Standing, minority};
+use crate::types::{Micros, NodeId, Wave};
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Fewer could not survive the loss of even one node.
+const EVICT_TO_MIN: usize = 3;
+/// A member that has been silent for this long may have to make way for a newcomer.
+const REPLACE_US: Micros = 10_000_000;
+/// How many evicted nodes are called, and how often.
+const EVICTED_MAX: usize = 16;
+const CALL_US: Micros = 15_000_000;
+
+pub struct Membership {
+    pub roster: Arc<Roster>,
+    /// The wave of the latest checkpoint that was both started and saved in this term.
+    pub settled: Wave,
+    /// The first wave under the present sides. They change again only once that is settled.
+    sides_since: Wave,
+    /// Nodes that have said hello. They are taken in once they answer a beat, which shows that both ways are open.
+    applicants: BTreeMap<NodeId, Hello>,
+    hellos: BTreeMap<NodeId, Hello>,
+    pub wants_checkpoint: bool,
+    call_us: Micros,
+}
+
+impl Membership {
+    pub fn new(roster: Roster, first_wave: Wave) -> Self {
+        let (roster, applicants, hellos) = (Arc::new(roster), BTreeMap::new(), BTreeMap::new());
+        Self { roster, settled: 0, sides_since: first_wave, applicants, hellos, wants_checkpoint: false, call_us: 0 }
+    }
+
+    /// Returns whether the node is to be sent a beat.
+    pub fn on_hello(&mut self, cx: &mut Context, peers: &Peers, saved: Wave, hello: Hello) -> Result<bool, String> {
+        let (id, incarnation) = (NodeId::of(&hello.profile.address), hello.incarnation);
+        self.roster.admits(&hello.profile, |other| peers.is_up(other))?;
+        if hello.is_leaving && self.roster.member(id).is_none() {
+            // Until a block is saved under the roster without it, an election may still need the leaver.
+            if saved >= self.sides_since {
+                cx.send(id, Message::Farewell { incarnation });
+            }
+            return Ok(false);
+        }
+        if self.roster.member(id).is_none_or(|member| member.profile != hello.profile) {
+            if self.applicants.len() == MEMBERS_MAX {
+                self.applicants.clear();
+            }
+            self.applicants.insert(id, hello);
+        }
+        Ok(true)
+    }
+
+    pub fn on_answer(&mut self, from: NodeId, incarnation: Incarnation) {
+        self.hellos.extend(self.applicants.remove_entry(&from).filter(|(_, hello)| hello.incarnation == incarnation));
+    }
+
+    /// An evicted node that returns may know none of the present members. Any packet from a later era makes it ask for
+    /// the roster.
+    fn call_evicted(&mut self, cx: &mut Context) {
+        if cx.mono_us() >= self.call_us {
+            self.call_us = cx.mono_us() + CALL_US;
+            for address in &self.roster.evicted {
+                let node = cx.post.net.learn(address);
+                cx.send(node, Message::Outranked(Default::default()));
+            }
+        }
+    }
+
+    /// Of two nodes with one name, the one that is down is meant.
+    pub fn drain(&mut self, peers: &Peers, name: &str, next_wave: Wave) -> Result<(), String> {
+        let mut members = self.roster.members.clone();
+        let stays = |member: &Member| member.role == Role::Full && !member.draining && member.profile.name != name;
+        let is_last = !members.iter().any(stays);
+        let named =
+            members.iter_mut().filter(|member| member.profile.name == name).min_by_key(|member| peers.is_up(member.id));
+        let member = named.ok_or_else(|| format!("no node is called {name:?}: the status lists their names"))?;
+        if is_last && !member.draining {
+            return Err(format!("{name} is the last node that is staying: add another before you drain it"));
+        }
+        if !std::mem::replace(&mut member.draining, true) {
+            member.since = next_wave;
+            self.replace(members, &[], None, next_wave);
+        }
+        Ok(())
+    }
+
+    /// `changed_ms` is the time, if the sides change.
+    fn replace(&mut self, mut members: Vec<Member>, removed: &[Member], changed_ms: Option<u64>, next_wave: Wave) {
+        members.sort_by_key(|member| member.id);
+        let is_same = members.iter().map(|member| member.id).eq(self.roster.members.iter().map(|member| member.id));
+        let positions_since = if is_same { self.roster.positions_since } else { next_wave };
+        let newly_evicted = removed.iter().filter(|member| !member.draining && member.role != Role::Learner);
+        let mut evicted = self.roster.evicted.clone();
+        evicted.extend(newly_evicted.map(|member| member.profile.address.clone()));
+        evicted.retain(|address| members.iter().all(|member| member.profile.address != *address));
+        evicted.drain(..evicted.len().saturating_sub(EVICTED_MAX));
+        let (term, count) = self.roster.version;
+        let (version, chain) = ((term, count + 1), &self.roster.chain);
+        self.sides_since = changed_ms.map_or(self.sides_since, |_| next_wave);
+        self.roster = Arc::new(Roster {
+            cluster: self.roster.cluster,
+            version,
+            chain: changed_ms.map_or_else(|| chain.clone(), |wall_ms| chain.extended(version, wall_ms)),
+            positions_since,
+            members,
+            evicted,
+        });
+    }
+
+    /// Makes every change that is now safe. `is_needed` tells whether a draining node still has cells or history to pass on.
+    pub fn review(&mut self, cx: &mut Context, peers: &Peers, next_wave: Wave, is_needed: impl Fn(&Member) -> bool) {
+        self.call_evicted(cx);
+        let mut changes_sides = false;
+        let mut draft = Draft { members: Cow::Borrowed(&self.roster.members), next_wave, is_waiting: false };
+        draft.greet(cx, std::mem::take(&mut self.hellos));
+        draft.follow_incarnations(cx, peers, self.settled);
+
+        let is_gone = |member: &Member| peers.get(member.id).is_some_and(|peer| peer.is_gone(cx));
+        let is_drained = |member: &Member| member.draining && !is_needed(member) && member.id != cx.me;
+        let mut removed =
+            draft.remove(|member| member.role == Role::Learner && (is_gone(member) || is_drained(member)));
+        if draft.members.iter().any(Member::is_changing_sides) {
+            draft.is_waiting |= self.settled < self.sides_since;
+            let is_held = |member: &Member| member.role == Role::Leaving && member.draining && is_needed(member);
+            if self.settled >= self.sides_since && draft.call_off_eviction(cx, peers) {
+                changes_sides = true;
+            } else if self.settled >= self.sides_since
+                && (!draft.members.iter().any(is_held) || draft.only_learners_stay())
+            {
+                draft.admit_joiners();
+                removed.extend(draft.remove(|member| member.role == Role::Leaving));
+                changes_sides = true;
+            }
+        } else if let Some(joint) = draft.joint(cx, &self.roster, peers, is_gone, is_drained) {
+            match self.settled >= self.sides_since {
+                true => (draft.members, changes_sides) = (Cow::Owned(joint), true),
+                false => draft.is_waiting = true,
+            }
+        }
+        self.wants_checkpoint = draft.is_waiting;
+        if let Cow::Owned(members) = draft.members {
+            self.replace(members, &removed, changes_sides.then_some(cx.now.wall_ms), next_wave);
+        }
+        for member in removed {
+            cx.info(if member.draining { "node_left" } else { "node_evicted" }, member.profile.name);
+        }
+    }
+}
+
+/// The next roster's members, copied only if something changes.
+struct Draft<'a> {
+    members: Cow<'a, [Member]>,
+    next_wave: Wave,
+    /// Whether a change waits for a checkpoint.
+    is_waiting: bool,
+}
+
+impl Draft<'_> {
+    fn greet(&mut self, cx: &mut Context, hellos: BTreeMap<NodeId, Hello>) {
+        for (id, Hello { profile, incarnation, .. }) in hellos {
+            match self.members.to_mut().iter_mut().find(|member| member.id == id) {
+                Some(member) => member.profile = profile,
+                None => {
+                    cx.info("node_joined", profile.name.clone());
+                    self.members.to_mut().push(Member::newcomer(profile, incarnation, self.next_wave));
+                }
+            }
+        }
+    }
+
+    fn follow_incarnations(&mut self, cx: &mut Context, peers: &Peers, settled: Wave) {
+        for position in 0..self.members.len() {
+            let member = &self.members[position];
+            let Some(peer) = peers.get(member.id).filter(|peer| peer.is_up()) else { continue };
+            if peer.incarnation != member.incarnation {
+                cx.info("node_returned", member.profile.name.clone());
+                self.members.to_mut()[position].restart(peer.incarnation, self.next_wave);
+                self.is_waiting |= self.members[position].standing != Standing::Voter;
+            } else if member.since > settled {
+                self.is_waiting |= member.standing != Standing::Voter || member.draining;
+            } else if member.standing != Standing::Voter && peer.has_synced {
+                cx.debug("node_readmitted", member.profile.name.clone());
+                self.members.to_mut()[position].standing = Standing::Voter;
+            }
+        }
+    }
+
+    fn remove(&mut self, test: impl Fn(&Member) -> bool) -> Vec<Member> {
+        match self.members.iter().any(&test) {
+            true => self.members.to_mut().extract_if(.., |member| test(member)).collect(),
+            false => vec![],
+        }
+    }
+
+    /// Leavers would then wait in vain to hand over, since learners can join only once they have left.
+    fn only_learners_stay(&self) -> bool {
+        !self.members.iter().any(Member::is_staying)
+            && self.members.iter().any(|member| member.role == Role::Learner && !member.draining)
+    }
+
+    /// To evict a node that has come back would lower how many can be lost. A joint roster leads only to one of its
+    /// sides, so the others stay too, until the next change.
+    fn call_off_eviction(&mut self, cx: &mut Context, peers: &Peers) -> bool {
+        let is_back = |member: &&Member| member.role == Role::Leaving && !member.draining && peers.is_up(member.id);
+        let Some(back) = self.members.iter().find(is_back) else { return false };
+        cx.info("eviction_called_off", back.profile.name.clone());
+        for member in self.members.to_mut().iter_mut().filter(|member| member.is_changing_sides()) {
+            member.role = if member.role == Role::Leaving { Role::Full } else { Role::Learner };
+        }
+        true
+    }
+
+    fn admit_joiners(&mut self) {
+        for member in self.members.to_mut().iter_mut().filter(|member| member.role == Role::Joining) {
+            (member.role, member.joined) = (Role::Full, self.next_wave);
+        }
+    }
+
+    /// The members of a joint roster that adds nodes, or else of one that removes some. It does both only with one
+    /// leaver, so that every quorum holds a full member, who can lead.
+    fn joint(
+        &self,
+        cx: &Context,
+        roster: &Roster,
+        peers: &Peers,
+        is_gone: impl Fn(&Member) -> bool,
+        is_drained: impl Fn(&Member) -> bool,
+    ) -> Option<Vec<Member>> {
+        let joins = |member: &Member| {
+            member.role == Role::Learner
+                && member.standing == Standing::Voter
+                && !member.draining
+                && peers.counts(member)
+                && peers.get(member.id).is_some_and(|peer| peer.has_synced && !peer.is_damaged)
+        };
+        let leaves = |member: &Member| member.role == Role::Full && (is_drained(member) || is_gone(member));
+        let is_joining = self.members.iter().any(joins);
+        if !is_joining && !self.members.iter().any(leaves) {
+            return None;
+        }
+        let mut joint =
+            Roster { members: self.members.to_vec(), evicted: vec![], chain: Default::default(), ..*roster };
+        let mut full = joint.members.iter().filter(|member| member.role == Role::Full).count();
+        for member in &mut joint.members {
+            if is_joining && joins(member) {
+                member.role = Role::Joining;
+            } else if !is_joining && leaves(member) && (member.draining || full > EVICT_TO_MIN) {
+                (member.role, member.since, full) = (Role::Leaving, self.next_wave, full - 1);
+            }
+        }
+        // Beside a dead member, two of three must not become three of four: the newcomer takes its place instead.
+        let staying = joint.members.iter().filter(|member| member.role != Role::Learner);
+        let (size, up) =
+            staying.fold((0, 0), |(size, up), member| (size + 1, up + usize::from(peers.is_up(member.id))));
+        if is_joining && size % 2 == 0 && up < size && up == size - minority(size) {
+            let replace_us = REPLACE_US.min(cx.settings.evict_after_s.saturating_mul(1_000_000));
+            let is_dead = |peer: &Peer| !peer.is_up() && cx.since(peer.health.heard_us) > replace_us;
+            let mut fulls = joint.members.iter_mut().filter(|member| member.role == Role::Full);
+            let dead = fulls.find(|member| peers.get(member.id).is_some_and(is_dead))?;
+            (dead.role, dead.since) = (Role::Leaving, self.next_wave);
+        }
+        let can_go_on = joint.spare(|_, member| peers.keeps_up(cx, member)).is_some();
+        (can_go_on && joint.members.iter().any(Member::is_changing_sides)).then_some(joint.members)
+    }
+}

@@ -1,0 +1,300 @@
+//! The node that orders waves. It also decides everything else that needs one mind: the roster, who runs which cell,
+//! and when to take a checkpoint.
+
+pub mod assembly;
+mod backfill;
+mod changes;
+mod checkpoints;
+mod clock;
+mod enrolment;
+mod fitness;
+mod heartbeats;
+pub mod jobs;
+mod membership;
+mod offers;
+mod pace;
+mod peers;
+mod placement;
+mod quarantine;
+pub mod recode;
+mod refill;
+mod resignation;
+mod retention;
+mod saver;
+mod seeding;
+mod takeover;
+mod tree;
+mod views;
+mod waves;
+
+use crate::context::Context;
+use crate::context::job::JobId;
+use crate::dataflow::outlet::{Outlet, Want};
+use crate::health::Symptoms;
+use crate::program::Program;
+use crate::program::plan::CellId;
+use crate::protocol::block::{Block, Lineage, rewinds};
+use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::dedup_table::Ledger;
+use crate::protocol::fragment::Piece;
+use crate::protocol::message::{Appeal, CellState, Consumer, Hello, Message, Order, Pull, Question, Report, Stream};
+use crate::protocol::sharding::Stamp;
+use crate::protocol::view::Course;
+use crate::types::roster::Member;
+use crate::types::{Micros, NodeId, Term, Wave};
+use bytes::Bytes;
+use quarantine::Evidence;
+use saver::{Saver, audience};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+/// Nodes that fail together are dealt with together.
+const RESEAT_US: Micros = 5_000;
+
+pub struct Leader {
+    pub term: Term,
+    /// The last block's wave and time.
+    last: Wave,
+    time_ms: u64,
+    lineage: Lineage,
+    program: Arc<Program>,
+    /// The blocks since the checkpoint, and each cell's share of them.
+    blocks: VecDeque<Block>,
+    block_bytes: usize,
+    shares: Outlet,
+    desk: waves::Desk,
+    assembly: assembly::Assembly,
+    offers: offers::Offers,
+    /// Those that have asked for the program, so that each group gets one copy.
+    lacking_program: BTreeSet<NodeId>,
+    ledger: Ledger,
+    saver: Saver,
+    pace: pace::Pace,
+    clock: clock::Clock,
+    checkpoints: checkpoints::Checkpoints,
+    changes: changes::Changes,
+    membership: membership::Membership,
+    peers: peers::Peers,
+    /// Since when it has been far worse off than the others.
+    ailing_us: Option<Micros>,
+    reason_to_resign: Option<&'static str>,
+    seating: placement::Seating,
+    seeding: seeding::Seeding,
+    inspector: quarantine::Inspector,
+    backfill: backfill::Backfill,
+    told: views::Told,
+    /// When the next beat is owed to the nodes that are up, and when the others were last called.
+    beat_us: Micros,
+    called_us: Micros,
+    beats: u64,
+    written_us: Micros,
+    /// Whether waves were saved that the nodes with sinks have not heard of.
+    must_announce: bool,
+    retention: retention::Retention,
+}
+
+impl Leader {
+    pub fn program(&self) -> &Arc<Program> {
+        &self.program
+    }
+
+    pub fn course(&self) -> Course {
+        let rewinds = rewinds(self.ledger.quarantines_in_force(self.saver.saved));
+        Course { term: self.term, generation: self.program.generation(), rewinds }
+    }
+
+    fn shards(&self) -> usize {
+        self.checkpoints.latest.intakes.len()
+    }
+
+    fn stamp(&self) -> Stamp {
+        Stamp { roster: self.membership.roster.version, generation: self.program.generation() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.block_bytes + self.shares.bytes() + self.saver.bytes() + self.assembly.bytes + self.desk.bytes
+    }
+
+    pub fn deadline_us(&self, cx: &Context) -> Micros {
+        let reseat_us = self
+            .told
+            .seated_us
+            .filter(|_| self.peers.has_changed)
+            .map_or(Micros::MAX, |seated_us| seated_us + RESEAT_US);
+        self.wave_due_us(cx).min(self.beat_us).min(reseat_us).min(self.backfill.deadline_us(cx))
+    }
+
+    pub fn on_appeal(&mut self, cx: &mut Context, from: NodeId, appeal: Appeal) {
+        match appeal {
+            Appeal::Report(report) => self.on_report(cx, from, report),
+            Appeal::WantProgram => _ = self.lacking_program.insert(from),
+            Appeal::WantSeed(cell, process) => self.on_want_seed(cx, from, cell, process),
+            Appeal::Offer(offer) => self.offers.push(from, offer, self.stamp()),
+            Appeal::Stranded => self.on_stranded(cx, from),
+            Appeal::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
+            Appeal::State { generation, .. } | Appeal::Trails { generation, .. }
+                if generation != self.program.generation() => {}
+            Appeal::State { cell, wave, base, state, .. } => {
+                if let CellState::Here(state) = &state {
+                    self.inspect(cx, (cell, Evidence::State), wave, base, state);
+                }
+                self.on_state(cx, cell, wave, state);
+            }
+            Appeal::Trails { cell, wave, base, trails, .. } => {
+                self.inspect(cx, (cell, Evidence::Trails), wave, base, &trails)
+            }
+            Appeal::Ask { incarnation, ticket, question } => {
+                if let Some(peer) =
+                    self.peers.get_mut(from).filter(|peer| peer.incarnation == incarnation && peer.ticket < ticket)
+                {
+                    peer.ticket = ticket;
+                    match question {
+                        Question::Apply(apply) => self.on_apply(cx, from, ticket, apply),
+                        question => self.desk.push(cx, from, ticket, question, &self.saver.window),
+                    }
+                }
+            }
+        }
+    }
+
+    fn inspect(&mut self, cx: &Context, subject: (CellId, Evidence), wave: Wave, base: Wave, state: &Bytes) {
+        if base >= quarantine::last_disagreement(&self.ledger.quarantines) {
+            self.inspector.on_state(cx, &self.program, subject, wave, state);
+        }
+    }
+
+    fn on_state(&mut self, cx: &mut Context, cell: CellId, wave: Wave, state: CellState) {
+        if let Some((draft, ledger)) = self.checkpoints.on_state(cell, wave, state) {
+            self.on_collected(cx, draft, ledger);
+        }
+    }
+
+    fn on_report(&mut self, cx: &mut Context, from: NodeId, mut report: Report) {
+        if report.generation != Some(self.program.generation()) {
+            report.runners.clear();
+        }
+        self.inspector.on_report(self.peers.get(from), &report);
+        let before = self.saver.saved;
+        self.membership.on_answer(from, report.incarnation);
+        let pipeline_us = || 2 * self.peers.round_trip_max_us() + 6 * self.pace.cells_us;
+        self.saver.on_report(cx, pipeline_us, from, &report);
+        self.retention.on_report(from, report.disk);
+        let (roster, view, attempt) = (report.roster, report.view, report.synced_attempts.iter().copied().max());
+        let is_new = self.peers.on_report(cx, from, report);
+        if let Some(peer) = self.peers.get_mut(from) {
+            peer.synced_attempt = peer.synced_attempt.max(attempt.unwrap_or(0));
+        }
+        self.tell_again(cx, from, (roster, view), is_new);
+        if self.saver.saved > before {
+            self.on_saved(cx, before);
+        }
+    }
+
+    pub fn on_hello(&mut self, cx: &mut Context, hello: Hello) -> Result<(), String> {
+        let id = NodeId::of(&hello.profile.address);
+        if self.membership.on_hello(cx, &self.peers, self.saver.saved, hello)? {
+            self.order(cx, id, Order::Beat(self.next_beat(cx)));
+        }
+        Ok(())
+    }
+
+    pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, pull: Pull) {
+        if let (Consumer::Cell(cell), Some(after)) = (stream.consumer, pull.after)
+            && self.admits_pull(cx, from, cell)
+        {
+            self.shares.on_pull(cx, from, stream, Want::Part(cell as usize), after, &pull);
+        }
+    }
+
+    pub fn on_peer_lost(&mut self, cx: &mut Context, node: NodeId) {
+        if !self.is_crowded_by_start(cx) {
+            self.peers.mark_down(cx, node);
+        }
+    }
+
+    pub fn on_packed(&mut self, job: JobId, checkpoint: Box<Checkpoint>, bytes: Bytes) {
+        self.checkpoints.on_packed(job, checkpoint, bytes);
+    }
+
+    pub fn is_gathering(&self, token: u64) -> bool {
+        self.backfill.is_gathering(token)
+    }
+
+    pub fn on_fetched(&mut self, from: NodeId, pieces: Vec<Piece>) {
+        if let Some(view) = &self.told.view {
+            self.backfill.on_fetched(view, from, pieces);
+        }
+    }
+
+    pub fn on_recoded(&mut self, cx: &mut Context, job: JobId, recoded: recode::Recoded) {
+        self.backfill.on_recoded(cx, job, recoded);
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros, symptoms: Symptoms) {
+        self.peers.tick(cx, overslept_us + self.start_up_us(cx));
+        self.clock.adjust(cx, &self.membership.roster, &self.peers, self.last);
+        self.review_own_health(cx, symptoms);
+        self.review_fitness(cx);
+        self.relieve_slow_runners(cx);
+        self.checkpoints.tick(cx);
+        self.review_change(cx);
+        self.send_seeds(cx);
+        self.review_history(cx);
+        self.lineage.forget_before(self.checkpoints.history());
+        self.review_membership(cx);
+        self.peers.has_changed |= self.seating.is_due(cx);
+        self.publish(cx);
+        self.saver.retry(cx, audience!(self));
+    }
+
+    fn mend_history(&mut self, cx: &mut Context) {
+        if let Some(view) = &self.told.view {
+            let lost = self.backfill.flush(cx, audience!(self), &mut self.saver, view, self.checkpoints.history());
+            self.retention.on_lost(lost.unwrap_or(0));
+        }
+    }
+
+    /// An error says why this node can no longer lead.
+    pub fn flush(&mut self, cx: &mut Context) -> Result<(), &'static str> {
+        if self.peers.has_changed && self.told.seated_us.is_none_or(|seated_us| cx.since(seated_us) >= RESEAT_US) {
+            self.publish(cx);
+            self.saver.retry(cx, audience!(self));
+        }
+        self.reason_to_resign.map_or(Ok(()), Err)?;
+        if !self.lacking_program.is_empty() && !cx.post.net.is_bulk_queued() {
+            let program = Message::FromLeader(self.term, Order::Program(self.checkpoints.latest.program.clone()));
+            cx.post.multicast(std::mem::take(&mut self.lacking_program), &program);
+        }
+        self.advance_change(cx);
+        self.pace.review(cx, &self.peers, &self.seating.seats, self.saver.latency_us, self.shards() > 0);
+        if cx.mono_us() >= self.wave_due_us(cx) {
+            self.close_wave(cx);
+        } else if cx.mono_us() >= self.beat_us {
+            self.beat(cx, true);
+        } else if self.must_announce {
+            self.beat(cx, false);
+        }
+        self.shares.flush(cx);
+        self.mend_history(cx);
+        Ok(())
+    }
+
+    pub fn resign(self, cx: &mut Context) {
+        self.peers.all().for_each(|(node, _)| self.order(cx, node, Order::Resign));
+    }
+
+    fn review_membership(&mut self, cx: &mut Context) {
+        let roster = self.membership.roster.clone();
+        let is_needed = |member: &&Member| {
+            self.seating.is_seated(member.id) || self.backfill.needs(cx, &roster, &self.peers, member)
+        };
+        let needed: Vec<NodeId> =
+            roster.members.iter().filter(|member| member.draining).filter(is_needed).map(|member| member.id).collect();
+        self.membership.review(cx, &self.peers, self.last + 1, |member| needed.contains(&member.id));
+        self.publish_roster(cx);
+    }
+
+    fn order(&self, cx: &mut Context, to: NodeId, order: Order) {
+        cx.send(to, Message::FromLeader(self.term, order));
+    }
+}

@@ -1,0 +1,109 @@
+//! How long a wave stays open, and whether writes are let in. Waves merge only here, before they have a number.
+
+use super::peers::Peers;
+use crate::context::Context;
+use crate::protocol::message::IDLE_WAVE_US;
+use crate::types::{Micros, NodeId, Wave};
+use std::collections::VecDeque;
+
+/// The busiest node gets and sends a packet for each of its links in a wave, which is to take a quarter of
+/// its core. For a member behind a root, the leader has only a message to handle.
+const PACKETS_PER_LINK: usize = 8;
+const PACKETS_PER_MEMBER: usize = 2;
+/// Waves closer than this only queue for the disks.
+const WAVE_US: Micros = 400;
+/// Writes are refused while some cell's faster runner is further behind than this.
+const LAG_US_MAX: Micros = 1_000_000;
+/// With ingest shards, so that a parcel's time is not up before it is saved.
+const SHARDED_WAVE_US: Micros = 4_000;
+const CLOSED_MAX: usize = 4096;
+const REVIEW_US: Micros = 10_000;
+/// The quickest save of two such spans stands for the cost of the path.
+const BASELINE_US: Micros = 5_000_000;
+
+#[derive(Default)]
+pub struct Pace {
+    /// The least time between two waves.
+    pub gap_us: Micros,
+    /// And the least that the slowest cell can keep up with.
+    pub cells_us: Micros,
+    pub has_room: bool,
+    /// What a wave costs the slowest cell.
+    pub work_us: Micros,
+    /// The latest waves, and when each was closed.
+    closed: VecDeque<(Wave, Micros)>,
+    /// The last wave that each cell had released, when one of its runners last reported.
+    reached: Vec<Wave>,
+    reviewed_us: Micros,
+    baselines_us: [Option<Micros>; 2],
+    baseline_since_us: Micros,
+}
+
+impl Pace {
+    pub fn closed_us(&self) -> Option<Micros> {
+        self.closed.back().map(|&(_, closed_us)| closed_us)
+    }
+
+    pub fn on_closed(&mut self, cx: &Context, wave: Wave) {
+        if self.closed.len() == CLOSED_MAX {
+            self.closed.pop_front();
+        }
+        self.closed.push_back((wave, cx.mono_us()));
+    }
+
+    /// For a new program, whose cells all start after this wave.
+    pub fn restart(&mut self, cells: usize, wave: Wave) {
+        (self.reached, self.has_room) = (vec![wave; cells], true);
+    }
+
+    /// How long ago the wave after this one was closed, as far as this leader knows.
+    pub fn lag_us(&self, cx: &Context, wave: Wave) -> Micros {
+        let first = self.closed.front().map_or(0, |&(first, _)| first);
+        self.closed.get((wave + 1).saturating_sub(first) as usize).map_or(0, |&(_, closed_us)| cx.since(closed_us))
+    }
+
+    pub fn review(&mut self, cx: &Context, peers: &Peers, seats: &[Vec<NodeId>], save_us: Micros, is_sharded: bool) {
+        if cx.since(self.reviewed_us) < REVIEW_US && self.gap_us > 0 {
+            return;
+        }
+        self.reviewed_us = cx.mono_us();
+        let (mut cells_us, mut work_us) = (0, 0);
+        self.reached.resize(seats.len(), 0);
+        for ((cell, seats), reached) in (0..).zip(seats).zip(&mut self.reached) {
+            let runners = || seats.iter().filter_map(|&node| peers.runner(node, cell));
+            let Some(ahead) = runners().max_by_key(|runner| runner.wave) else { continue };
+            // A slower twin is waited for a little, or it would fall behind for good and be no use in a failure.
+            let needs_us = || runners().map(|runner| runner.turnaround_us * (10 + runner.backlog) / 8);
+            let least_us = ahead.turnaround_us * (10 + ahead.backlog) / 8;
+            let most_us = if ahead.is_paired { Micros::MAX } else { least_us * 3 / 2 };
+            cells_us = cells_us.max(needs_us().max().unwrap_or(0).min(most_us));
+            (work_us, *reached) = (work_us.max(ahead.work_us), runners().map(|it| it.released).fold(0, Wave::max));
+        }
+        let nodes = peers.up().count();
+        let links = if cx.post.tree.is_empty() { nodes } else { cx.post.groups.largest() };
+        let packets = (PACKETS_PER_LINK * links).max(PACKETS_PER_MEMBER * nodes);
+        let messages_us = WAVE_US + cx.packet_cost.of(packets).min(IDLE_WAVE_US);
+        let queues_us = (save_us.saturating_sub(self.baseline_us(cx, save_us)) / 4).min(IDLE_WAVE_US);
+        self.cells_us = cells_us.min(LAG_US_MAX);
+        self.gap_us = cx
+            .settings
+            .fixed_tick_us
+            .unwrap_or(self.cells_us.max(messages_us).max(queues_us))
+            .max(if is_sharded { SHARDED_WAVE_US } else { 1 });
+        (self.work_us, self.has_room) = (work_us, self.lag_us(cx, self.released()) < LAG_US_MAX);
+    }
+
+    /// The last wave that all cells have released.
+    pub fn released(&self) -> Wave {
+        self.reached.iter().copied().min().unwrap_or(0)
+    }
+
+    /// A long path is not overload, so only what a save takes beyond its best counts.
+    fn baseline_us(&mut self, cx: &Context, save_us: Micros) -> Micros {
+        if cx.since(self.baseline_since_us) > BASELINE_US {
+            (self.baselines_us, self.baseline_since_us) = ([None, self.baselines_us[0]], cx.mono_us());
+        }
+        self.baselines_us[0] = Some(self.baselines_us[0].map_or(save_us, |least| least.min(save_us)));
+        self.baselines_us.into_iter().flatten().min().unwrap_or(save_us)
+    }
+}

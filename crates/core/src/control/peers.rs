@@ -1,0 +1,241 @@
+//! What the leader knows of each member, itself included.
+
+use super::fitness::has_symptoms;
+use crate::context::Context;
+use crate::health::{Detector, ROUND_TRIP_US_MAX, Symptoms, Verdict};
+use crate::net::{LINKS_MAX, least_of_late};
+use crate::program::plan::CellId;
+use crate::protocol::message::{Report, RunnerReport};
+use crate::types::roster::{Incarnation, Member, Roster, RosterVersion};
+use crate::types::timeout::Timeout;
+use crate::types::{Micros, NodeId, Wave};
+use std::collections::BTreeMap;
+
+/// With this share of the members, a tenth of those that a block needs may be slow.
+const NEAR_PERCENT: usize = 58;
+/// A node whose disk is further behind than this is not counted on when a block is cut.
+const PROMPT_US: Micros = 450_000;
+/// The last machines of a large cluster need this much longer than the others to unpack the program.
+const LOADING: Timeout = Timeout::with_slack_percent(0, 800);
+
+#[derive(Default)]
+pub struct Peers {
+    by_id: BTreeMap<NodeId, Peer>,
+    /// Whether a node has come or gone since this was last cleared.
+    pub has_changed: bool,
+    loading_until_us: Micros,
+    /// The round trip within which a majority lies, with some to spare.
+    pub near_us: Micros,
+}
+
+#[derive(Default)]
+pub struct Peer {
+    pub incarnation: Incarnation,
+    /// How long its process had run at its latest report.
+    pub uptime_us: Option<Micros>,
+    pub health: Detector,
+    /// When the latest heartbeat was sent that it has answered.
+    pub echo_us: Micros,
+    pub symptoms: Symptoms,
+    pub clock_offset_ms: Option<i64>,
+    /// The latest attempt that it has synced. Attempts are numbered by the time at which they were made.
+    pub synced_attempt: u64,
+    /// When it was last sent the roster, and the view.
+    pub roster_told_us: Micros,
+    pub view_told_us: Micros,
+    pub ticket: u64,
+    pub is_watching: bool,
+    pub generation: Option<u32>,
+    /// It has a view of this term, and cannot act on it yet.
+    lacks_program: bool,
+    pub runners: Vec<RunnerReport>,
+    /// It has its share of the history up to this wave, and room for that of the gap.
+    pub whole_through: Wave,
+    pub gap: Option<(Wave, Wave)>,
+    /// Whether its disk has yet to lose the mark of being empty or damaged.
+    pub is_damaged: bool,
+    /// Whether its disk has taken anything in this run.
+    pub has_synced: bool,
+}
+
+impl Peer {
+    /// Whether it has been silent for long enough to be evicted.
+    pub fn is_gone(&self, cx: &Context) -> bool {
+        !self.is_up() && cx.since(self.health.heard_us) > cx.settings.evict_after_s * 1_000_000
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.health.verdict() != Verdict::Down
+    }
+}
+
+impl Peers {
+    pub fn insert(&mut self, id: NodeId, incarnation: Incarnation, is_up: bool, heard_us: Micros) {
+        let health = Detector::new(is_up, heard_us);
+        self.by_id.insert(id, Peer { incarnation, health, synced_attempt: heard_us, ..Peer::default() });
+        self.has_changed = true;
+    }
+
+    /// A beat goes to all that are up.
+    pub fn expect_answers(&mut self, cx: &Context) {
+        self.by_id.values_mut().for_each(|peer| peer.health.on_heartbeat_sent(cx.mono_us(), cx.post.net.slack));
+    }
+
+    pub fn follow_roster(&mut self, cx: &Context, roster: &Roster) {
+        self.by_id.retain(|&id, _| roster.member(id).is_some());
+        for member in &roster.members {
+            if !self.by_id.contains_key(&member.id) {
+                self.insert(member.id, member.incarnation, false, cx.mono_us());
+            }
+        }
+        self.has_changed = true;
+    }
+
+    pub fn get(&self, id: NodeId) -> Option<&Peer> {
+        self.by_id.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: NodeId) -> Option<&mut Peer> {
+        self.by_id.get_mut(&id)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
+        self.by_id.iter().map(|(&id, peer)| (id, peer))
+    }
+
+    pub fn up(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
+        self.all().filter(|(_, peer)| peer.is_up())
+    }
+
+    pub fn is_up(&self, id: NodeId) -> bool {
+        self.get(id).is_some_and(|peer| peer.is_up())
+    }
+
+    pub fn verdict(&self, id: NodeId) -> Verdict {
+        self.get(id).map_or(Verdict::Down, |peer| peer.health.verdict())
+    }
+
+    pub fn is_slow(&self, id: NodeId) -> bool {
+        self.get(id).is_some_and(|peer| peer.health.is_slow())
+    }
+
+    /// None if most have symptoms, since there is then no better place for their work.
+    pub fn with_rare_symptoms<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (NodeId, &'a Peer)> {
+        let unwell = || self.up().filter(|&(node, peer)| has_symptoms(cx, node, peer));
+        let are_rare = 2 * unwell().count() <= self.up().count();
+        unwell().filter(move |_| are_rare)
+    }
+
+    /// Whether the member is up, in the incarnation whose acknowledgements count.
+    pub fn counts(&self, member: &Member) -> bool {
+        self.get(member.id).is_some_and(|peer| peer.is_up() && member.counts(peer.incarnation))
+    }
+
+    pub fn answers(&self, member: &Member) -> bool {
+        self.counts(member) && self.verdict(member.id) < Verdict::Suspect
+    }
+
+    pub fn keeps_up(&self, cx: &Context, member: &Member) -> bool {
+        let has_synced_lately = |peer: &Peer| cx.since(peer.synced_attempt) < PROMPT_US + peer.health.path_us();
+        self.answers(member) && self.get(member.id).is_some_and(has_synced_lately)
+    }
+
+    /// One on flaky links syncs some recent block, but hardly the one that is waited for.
+    pub fn is_prompt(&self, cx: &Context, member: &Member) -> bool {
+        self.keeps_up(cx, member) && self.get(member.id).is_some_and(|peer| !peer.symptoms.has_flaky_links)
+    }
+
+    pub fn runner(&self, id: NodeId, cell: CellId) -> Option<&RunnerReport> {
+        let runners = &self.get(id)?.runners;
+        runners.binary_search_by_key(&cell, |runner| runner.cell).ok().map(|position| &runners[position])
+    }
+
+    pub fn round_trip_max_us(&self) -> Micros {
+        self.up().filter_map(|(_, peer)| peer.health.round_trip_us).max().unwrap_or(0).min(ROUND_TRIP_US_MAX)
+    }
+
+    /// Returns whether the node is newly up, or newly restarted.
+    pub fn on_report(&mut self, cx: &Context, id: NodeId, report: Report) -> bool {
+        let Some(peer) = self.by_id.get_mut(&id) else { return false };
+        let is_restarted = peer.incarnation != report.incarnation;
+        // A report that others have overtaken may even be from an earlier incarnation.
+        if report.echo_us < peer.echo_us {
+            return false;
+        }
+        if is_restarted {
+            (peer.incarnation, peer.ticket) = (report.incarnation, 0);
+        }
+        if report.echo_us > peer.echo_us {
+            let sample_us = cx.since(report.echo_us).saturating_sub(report.held_us);
+            peer.health.round_trip_us = Some(least_of_late(peer.health.round_trip_us, sample_us));
+            peer.clock_offset_ms = (sample_us < ROUND_TRIP_US_MAX).then(|| cx.now.clock_offset_ms(report.wall_ms));
+            peer.echo_us = report.echo_us;
+        }
+        peer.health.on_answer(report.echo_us);
+        let is_new = (is_restarted || !peer.is_up()) && peer.health.revive(cx.since(report.echo_us), cx.post.net.slack);
+        (peer.is_watching, peer.runners, peer.gap) = (report.is_watching, report.runners, report.gap);
+        (peer.generation, peer.symptoms) = (report.generation, report.symptoms);
+        (peer.whole_through, peer.is_damaged) = (report.whole_through, report.is_damaged);
+        peer.lacks_program = report.view > 0 && report.generation.is_none();
+        peer.has_synced = report.roster != RosterVersion::default();
+        self.has_changed |= peer.uptime_us.replace(report.uptime_us).is_none() || is_new;
+        is_new
+    }
+
+    /// Nobody's disk was slow just because there was nothing to sync since then.
+    pub fn excuse_hold(&mut self, cx: &Context, since_us: Micros) {
+        for peer in self.by_id.values_mut() {
+            peer.synced_attempt = (peer.synced_attempt + cx.since(since_us)).min(cx.mono_us());
+        }
+    }
+
+    pub fn forget_runners(&mut self) {
+        self.by_id.values_mut().for_each(|peer| peer.runners.clear());
+        self.has_changed = true;
+    }
+
+    pub fn mark_down(&mut self, cx: &mut Context, id: NodeId) {
+        if let Some(peer) = self.by_id.get_mut(&id).filter(|peer| peer.is_up() && id != cx.me) {
+            peer.health.mark_down();
+            (peer.runners, self.has_changed) = (vec![], true);
+        }
+    }
+
+    pub fn mark_slow(&mut self, cx: &mut Context, id: NodeId, event: &'static str) {
+        let Some(peer) = self.by_id.get_mut(&id) else { return };
+        if !peer.health.is_slow() {
+            cx.debug(event, String::new());
+            self.has_changed = true;
+        }
+        peer.health.mark_slow(cx.mono_us());
+    }
+
+    /// Whether a large cluster is unpacking the program, which leaves its machines no time for anything else.
+    pub fn are_loading(&self, cx: &Context) -> bool {
+        cx.mono_us() < self.loading_until_us
+    }
+
+    /// It begins only when most nodes lack the program, so a few that restart hide no failure of others.
+    fn watch_loading(&mut self, cx: &Context) {
+        let lacking = self.up().filter(|(_, peer)| peer.lacks_program && !cx.is_past(peer.echo_us, LOADING)).count();
+        if lacking > if self.are_loading(cx) { LINKS_MAX } else { self.up().count() / 2 } {
+            self.loading_until_us = cx.mono_us() + cx.allow(LOADING);
+        }
+    }
+
+    /// Time in which the leader itself did not run is not held against anyone.
+    pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros) {
+        self.watch_loading(cx);
+        let mut round_trips: Vec<_> = self.up().map(|(_, peer)| peer.health.path_us()).collect();
+        let enough = (self.by_id.len() * NEAR_PERCENT / 100).min(round_trips.len().saturating_sub(1));
+        round_trips.sort_unstable();
+        self.near_us = round_trips.get(enough).map_or(Micros::MAX, |&us| us + us / 4);
+        let mut silent = vec![];
+        for (&id, peer) in &mut self.by_id {
+            let before = peer.health.verdict();
+            silent.extend(peer.health.tick(cx.mono_us(), overslept_us, cx.post.net.slack).then_some(id));
+            self.has_changed |= peer.health.verdict() != before;
+        }
+        silent.into_iter().for_each(|id| self.mark_down(cx, id));
+    }
+}

@@ -1,0 +1,215 @@
+//! Decides who runs each cell and who keeps whole blocks.
+
+use super::pace::Pace;
+use super::peers::Peers;
+use crate::context::Context;
+use crate::health::Verdict;
+use crate::net::{Groups, LINKS_MAX};
+use crate::program::Program;
+use crate::program::plan::{self, CellShape, Host, Seat};
+use crate::types::roster::{Member, Role, Roster, Standing};
+use crate::types::{Micros, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
+
+const KEEPERS_MAX: usize = 5;
+/// A new runner takes over from an old one once it is this close to the present, or as close as the old one.
+const CAUGHT_UP_US: Micros = 100_000;
+const REBALANCE_US: Micros = 1_000_000;
+/// A cell's cost is taken from measurement once it stands out from the noise of handing a job to a thread.
+const MEASURABLE_US: Micros = 1_000;
+
+/// What a new runner faces, which starts from the latest checkpoint.
+pub struct Replay {
+    /// Whether it needs a twin.
+    pub is_paired: bool,
+    /// The time from that checkpoint to the latest wave.
+    pub span_us: Micros,
+    /// The nodes on which such a replay has been too slow.
+    pub overran: BTreeSet<NodeId>,
+}
+
+pub struct Seating {
+    pub seats: Vec<Vec<NodeId>>,
+    pub keepers: Vec<NodeId>,
+    shapes: Vec<CellShape>,
+
+    rebalanced_us: Micros,
+}
+
+/// The nodes that have started since the checkpoint. If most have, only those that are far younger than most.
+fn newest(up: &[&Member], peers: &Peers, since_checkpoint_us: Micros) -> BTreeSet<NodeId> {
+    let uptime_us = |id| peers.get(id).and_then(|peer| peer.uptime_us);
+    let is_new = |member: &&&Member| {
+        member.standing != Standing::Voter || uptime_us(member.id).is_some_and(|us| us < since_checkpoint_us)
+    };
+    let mut new: BTreeSet<NodeId> = up.iter().filter(is_new).map(|member| member.id).collect();
+    if 2 * new.len() >= up.len() {
+        let mut uptimes_us: Vec<_> = up.iter().map(|member| uptime_us(member.id)).collect();
+        uptimes_us.sort_unstable();
+        let median_us = uptimes_us.get(up.len().saturating_sub(1) / 2).copied().flatten();
+        new.retain(|&id| uptime_us(id).is_some_and(|us| Some(2 * us) < median_us));
+    }
+    new
+}
+
+impl Seating {
+    pub fn new(
+        cx: &Context,
+        program: &Program,
+        shards: usize,
+        mut seats: Vec<Vec<NodeId>>,
+        keepers: Vec<NodeId>,
+    ) -> Self {
+        seats.resize(program.cells.len() + shards, vec![]);
+        let shape = |part: &crate::program::Part| CellShape {
+            upstream: part.upstream.clone(),
+            reactors: part.reactors,
+            cost_ns: part.estimate_ns,
+            is_intake: false,
+        };
+        // An intake counts as the costliest of cells, which keeps it apart from other intakes.
+        let cost_ns = program.cells.iter().map(|part| part.estimate_ns).max().unwrap_or(1);
+        let intakes = (0..shards).map(|_| CellShape { cost_ns, is_intake: true, ..CellShape::default() });
+        let shapes: Vec<CellShape> = program.cells.iter().map(shape).chain(intakes).collect();
+        Self { seats, keepers, shapes, rebalanced_us: cx.mono_us() }
+    }
+
+    pub fn is_seated(&self, node: NodeId) -> bool {
+        self.seats.iter().any(|seats| seats.contains(&node))
+    }
+
+    pub fn is_due(&self, cx: &Context) -> bool {
+        cx.since(self.rebalanced_us) > REBALANCE_US || self.seats.iter().any(|seats| seats.len() > cx.settings.runners)
+    }
+
+    pub fn review(&mut self, cx: &Context, roster: &Roster, peers: &Peers, pace: &Pace, replay: &Replay) {
+        let rebalance = cx.since(self.rebalanced_us) > REBALANCE_US;
+        if rebalance {
+            self.rebalanced_us = cx.mono_us();
+            self.measure(peers, pace);
+        }
+        let up: Vec<&Member> = roster.members.iter().filter(|member| peers.is_up(member.id)).collect();
+        // A zone's members are about equally far, and the least time is the one with the fewest queues in it.
+        let mut zones = BTreeMap::<&str, Micros>::new();
+        for member in up.iter().filter(|member| member.id != cx.me) {
+            let measured = peers.get(member.id).and_then(|peer| peer.health.round_trip_us);
+            if let Some(us) = measured.into_iter().chain(cx.post.net.round_trip_us(member.id)).min() {
+                zones.entry(&member.profile.zone).and_modify(|least| *least = us.min(*least)).or_insert(us);
+            }
+        }
+        let unknown_us = zones.values().copied().max().unwrap_or(0);
+        let round_trip_us = |member: &Member| match zones.get(&*member.profile.zone) {
+            _ if member.id == cx.me => 0,
+            us => us.copied().unwrap_or(unknown_us),
+        };
+        self.choose_keepers(cx, &up, round_trip_us);
+        let roots = self.roots(cx, roster, peers);
+        // Outputs stand still while a cell has too few runners that are not suspect, so it gets another before they are given up.
+        let is_suspect = |node| peers.verdict(node) >= Verdict::Suspect;
+        let is_starved = |(cell, seats): (u32, &Vec<NodeId>)| {
+            let needs_two = seats.iter().any(|&node| peers.runner(node, cell).is_some_and(|runner| runner.is_paired));
+            seats.iter().filter(|&&node| !is_suspect(node)).count() <= usize::from(needs_two)
+        };
+        let shuns_suspects = (0..).zip(&self.seats).any(is_starved)
+            && 2 * up.iter().filter(|member| is_suspect(member.id)).count() < up.len();
+        // A node that has just started may be busy with that, so no cell depends on it while most others have long run.
+        let newest = newest(&up, peers, replay.span_us);
+        let is_new = |node| newest.contains(&node);
+        for (cell, seats) in (0..).zip(&mut self.seats) {
+            seats.retain(|&node| !is_new(node) || peers.runner(node, cell).is_some());
+        }
+        let host = |member: &'_ Member| {
+            (
+                member.id,
+                round_trip_us(member),
+                member.draining
+                    || member.role == Role::Leaving
+                    || peers.is_slow(member.id)
+                    || is_new(member.id)
+                    || (shuns_suspects && is_suspect(member.id)),
+            )
+        };
+        let mut hosts: Vec<Host> = up
+            .iter()
+            .map(|member| {
+                let (id, round_trip_us, draining) = host(member);
+                Host {
+                    id,
+                    zone: &member.profile.zone,
+                    round_trip_us,
+                    is_leader: id == cx.me,
+                    is_root: roots.contains(&id),
+                    draining,
+                }
+            })
+            .collect();
+        // An unwanted twin is better than none. First come those that have long run, and last those that were too slow.
+        let reluctance = |node| (replay.overran.contains(&node), is_new(node));
+        for bound in [(false, false), (false, true), (true, true)] {
+            if replay.is_paired && hosts.iter().filter(|host| !host.draining).count() < 2 {
+                hosts.iter_mut().for_each(|host| host.draining &= reluctance(host.id) > bound);
+            }
+        }
+        let current: Vec<Vec<Seat>> = (0..)
+            .zip(&self.seats)
+            .map(|(cell, seats)| {
+                let lag_us = |node| peers.runner(node, cell).map(|runner| pace.lag_us(cx, runner.wave));
+                let least_us = seats.iter().filter_map(|&node| lag_us(node)).min().unwrap_or(0);
+                let is_close = |lag_us| lag_us <= least_us + CAUGHT_UP_US + pace.gap_us;
+                seats.iter().map(|&node| Seat { node, caught_up: lag_us(node).is_some_and(is_close) }).collect()
+            })
+            .collect();
+        if !(crate::types::planted!(cx, NoRepair) && self.seats.iter().all(|seats| !seats.is_empty())) {
+            self.seats = plan::place(&self.shapes, &hosts, &current, cx.settings.runners.max(1), rebalance);
+        }
+    }
+
+    /// Those who are roots, or will be once relays are in use.
+    fn roots(&self, cx: &Context, roster: &Roster, peers: &Peers) -> Vec<NodeId> {
+        if roster.members.len() <= LINKS_MAX {
+            return vec![];
+        }
+        let may_relay = |id| id != cx.me && peers.is_up(id) && !peers.is_slow(id);
+        Groups::new(roster.zones(), &self.keepers, may_relay).roots().collect()
+    }
+
+    /// Costs are taken from measurement only where some node is really busy, and then for all, so that they compare.
+    /// Otherwise a move would cost more than it gains.
+    fn measure(&mut self, peers: &Peers, pace: &Pace) {
+        let measured = |(cell, seats): (u32, &Vec<NodeId>)| {
+            seats
+                .iter()
+                .filter_map(|&node| peers.runner(node, cell))
+                .map(|runner| runner.work_us)
+                .filter(|&us| us > 0)
+                .min()
+        };
+        let measured_us: Vec<Option<Micros>> = (0..).zip(&self.seats).map(measured).collect();
+        let is_busy = peers
+            .up()
+            .any(|(_, peer)| 2 * peer.runners.iter().map(|runner| runner.work_us).sum::<Micros>() > pace.gap_us);
+        if is_busy && measured_us.iter().any(|&us| us > Some(MEASURABLE_US)) {
+            for (shape, measured_us) in self.shapes.iter_mut().zip(measured_us) {
+                shape.cost_ns = measured_us.map_or(shape.cost_ns, |us| us * 1000);
+            }
+        }
+    }
+
+    /// The leader, those who were keepers before, and then the nearest in the zones with the fewest.
+    fn choose_keepers(&mut self, cx: &Context, up: &[&Member], round_trip_us: impl Fn(&Member) -> Micros) {
+        let is_fit =
+            |member: &Member| member.role == Role::Full && !member.draining && member.standing == Standing::Voter;
+        let mut chosen: Vec<&Member> = vec![];
+        while chosen.len() < KEEPERS_MAX {
+            let preference = |member: &&&Member| {
+                let before = self.keepers.iter().position(|&keeper| keeper == member.id).unwrap_or(usize::MAX);
+                let in_zone = chosen.iter().filter(|keeper| keeper.profile.zone == member.profile.zone).count();
+                (member.id != cx.me, !is_fit(member), before, in_zone, round_trip_us(member))
+            };
+            let others = up.iter().filter(|member| chosen.iter().all(|keeper| keeper.id != member.id));
+            let Some(next) = others.min_by_key(preference) else { break };
+            chosen.push(next);
+        }
+        self.keepers = chosen.iter().map(|keeper| keeper.id).collect();
+    }
+}

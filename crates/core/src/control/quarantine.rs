@@ -1,0 +1,205 @@
+//! Finds reactors that must be taken out of service: those that never finish a wave, and those whose twins disagree.
+//!
+//! Such a reactor becomes an error from the wave that its runners cannot release. That changes nothing that a client has
+//! seen only if no runner has ever released the wave. Where this cannot be shown, the runners try again for longer. If
+//! they still fail, the waves up to the present are withheld from all who depend on the reactor.
+
+use super::Leader;
+use super::peers::Peer;
+use crate::context::Context;
+use crate::health::Verdict;
+use crate::program::Program;
+use crate::program::cell_state::unpack;
+use crate::program::plan::CellId;
+use crate::protocol::block::{Block, Quarantine, is_quarantined};
+use crate::protocol::message::{Failure, Report, RunnerReport, Stuck};
+use crate::types::{Micros, NodeId, Wave};
+use bytes::Bytes;
+use wavefront_graph::SignalId;
+
+const DISAGREED: &str = "its twins disagreed: a reactor must depend on nothing but its inputs and its saved state";
+
+/// A reactor that is not deterministic makes all downstream of it differ too. This leaves time to hear of the first.
+const BLAME_AFTER_US: Micros = 300_000;
+
+/// Only like is compared with like.
+#[derive(Clone, Copy)]
+pub enum Evidence {
+    State,
+    Trails,
+}
+
+pub struct Inspector {
+    /// For each cell, the first evidence of each kind that came for the latest checkpoint.
+    states: Vec<[Option<(Wave, Bytes)>; 2]>,
+    /// The wave of the last whole checkpoint that an earlier leader left in the log. Some node may yet start from it.
+    inherited_checkpoint: Wave,
+    /// Whether a runner has given up since the last wave.
+    pub has_news: bool,
+    suspect: Option<(SignalId, Micros)>,
+}
+
+/// Runners that started before this wave may have taken in a disagreement.
+pub fn last_disagreement(quarantines: &[Quarantine]) -> Wave {
+    quarantines.iter().filter(|quarantine| !quarantine.rewinds()).map(|quarantine| quarantine.from).max().unwrap_or(0)
+}
+
+impl Inspector {
+    pub fn new(program: &Program, blocks: &[Block]) -> Self {
+        let chunks = blocks.iter().filter_map(|block| block.chunk.as_ref());
+        let inherited_checkpoint =
+            chunks.filter(|chunk| chunk.is_last).map(|chunk| chunk.checkpoint).fold(0, Wave::max);
+        Self { states: vec![[None, None]; program.cells.len()], inherited_checkpoint, has_news: false, suspect: None }
+    }
+
+    pub fn on_report(&mut self, sender: Option<&Peer>, report: &Report) {
+        let stuck = |runners: &[RunnerReport]| runners.iter().filter(|runner| runner.stuck.is_some()).count();
+        self.has_news |= sender.is_some_and(|sender| stuck(&report.runners) > stuck(&sender.runners));
+    }
+
+    pub fn on_state(
+        &mut self,
+        cx: &Context,
+        program: &Program,
+        (cell, evidence): (CellId, Evidence),
+        wave: Wave,
+        state: &Bytes,
+    ) {
+        let Some(slot) = self.states.get_mut(cell as usize).map(|kinds| &mut kinds[evidence as usize]) else { return };
+        let first = match slot {
+            Some((seen, first)) if *seen == wave => first,
+            Some((seen, _)) if *seen > wave => return,
+            slot => return *slot = Some((wave, state.clone())),
+        };
+        if first == state {
+            return;
+        }
+        let twins = unpack(first).unwrap_or_default().into_iter().zip(unpack(state).unwrap_or_default());
+        let mut differing = twins.filter(|(one, other)| one != other).map(|((signal, _), _)| signal);
+        if let Some(reactor) =
+            differing.find(|&signal| !program.graph().is_source(signal) && program.cell_of(signal) == cell)
+        {
+            let (earliest, _) = self.suspect.get_or_insert((reactor, cx.mono_us()));
+            *earliest = reactor.min(*earliest);
+        }
+    }
+}
+
+/// What to do about a cell whose runner has given up.
+enum Ruling {
+    Wait,
+    Retry(Vec<NodeId>),
+    Quarantine { stuck: Stuck, is_withheld: bool },
+}
+
+impl Leader {
+    /// A quarantine for the block of this wave, if one is called for.
+    pub(super) fn verdict(&mut self, cx: &mut Context, wave: Wave) -> Option<Quarantine> {
+        self.inspector.has_news = false;
+        if self.ledger.pending_rewind(self.saver.saved).is_some() {
+            return None;
+        }
+        for cell in 0..self.program.cells.len() as CellId {
+            match self.rule(cx, cell) {
+                Ruling::Wait => {}
+                Ruling::Retry(nodes) => nodes.into_iter().for_each(|node| self.give_longer(cx, node, cell)),
+                Ruling::Quarantine { stuck, is_withheld } => {
+                    if is_withheld {
+                        cx.warn("waves_withheld", format!("{} to {wave}", stuck.wave));
+                        // Some of its states may rest on those waves.
+                        if self.checkpoints.is_collecting() {
+                            self.checkpoints.abandon();
+                        }
+                    }
+                    let cause = match stuck.failure {
+                        Failure::Unfinished { cause, .. } => cause,
+                        Failure::Disagreed => DISAGREED.into(),
+                    };
+                    let reactor = self.program.graph().name(stuck.reactor).into();
+                    return Some(Quarantine::new(reactor, stuck.wave, wave, cause, is_withheld));
+                }
+            }
+        }
+        // These have given good outputs so far, which replay from the last checkpoint.
+        let runners =
+            (0..).zip(&self.seating.seats).flat_map(|(cell, seats)| seats.iter().map(move |&node| (node, cell)));
+        let unsaved =
+            runners.filter_map(|(node, cell)| self.peers.runner(node, cell)).flat_map(|runner| &runner.unsaved);
+        let suspect = &mut self.inspector.suspect;
+        let differing = std::iter::from_fn(|| suspect.take_if(|(_, since_us)| cx.since(*since_us) > BLAME_AFTER_US));
+        let (reactor, cause) = (unsaved.map(|(reactor, cause)| (*reactor, &**cause)))
+            .chain(differing.map(|(reactor, _)| (reactor, DISAGREED)))
+            .map(|(reactor, cause)| (self.program.graph().name(reactor), cause))
+            .find(|(reactor, _)| !is_quarantined(&self.ledger.quarantines, reactor))?;
+        Some(Quarantine::new(reactor.into(), wave, wave, cause.into(), false))
+    }
+
+    /// Whether a coming wave will quarantine a reactor of the cell.
+    pub(super) fn is_verdict_due(&self, cx: &Context, cell: CellId) -> bool {
+        matches!(self.rule(cx, cell), Ruling::Quarantine { .. })
+    }
+
+    fn rule(&self, cx: &Context, cell: CellId) -> Ruling {
+        let seats = &self.seating.seats[cell as usize];
+        let oaths = seats.iter().filter_map(|&node| self.oath(node, cell));
+        let Some(stuck) = oaths.min_by_key(|stuck| (stuck.wave, stuck.is_worth_retrying())) else {
+            return Ruling::Wait;
+        };
+        let wave = stuck.wave;
+        let sworn = |node: NodeId| self.oath(node, cell).filter(|oath| oath.wave == wave);
+        let retry = |test: fn(&Stuck) -> bool| {
+            Ruling::Retry(seats.iter().copied().filter(|&node| sworn(node).is_some_and(test)).collect())
+        };
+        // Some runner has finished the wave and no quarantine can reach it, so there is nothing to wait for.
+        if wave <= self.checkpoints.collected().max(self.inspector.inherited_checkpoint) {
+            return retry(Stuck::may_retry);
+        }
+        let is_unsworn = |node: &NodeId| sworn(*node).is_none() && self.may_run(*node, cell, wave);
+        let has_passed = |runner: &RunnerReport| match stuck.failure {
+            Failure::Unfinished { .. } => runner.wave >= wave,
+            Failure::Disagreed => runner.released >= wave,
+        };
+        let is_on_its_way = |node: &NodeId| is_unsworn(node) && !self.peers.runner(*node, cell).is_some_and(has_passed);
+        let is_unseen = self.is_unseen(cx, cell, stuck, |_| false);
+        // A twin that ails is waited for only if the proof needs its word.
+        let is_awaited =
+            |node: &NodeId| is_on_its_way(node) && !(is_unseen && self.peers.verdict(*node) != Verdict::Up);
+        if seats.iter().any(is_awaited) && self.is_unseen(cx, cell, stuck, is_on_its_way) {
+            return Ruling::Wait;
+        }
+        // A twin that got past a time-out shows that the fault may be the other's machine.
+        let is_disputed = seats.iter().any(|node| is_unsworn(node) && !is_on_its_way(node));
+        match stuck.is_worth_retrying() && (!is_unseen || is_disputed) {
+            true => retry(Stuck::is_worth_retrying),
+            false => Ruling::Quarantine { stuck: stuck.clone(), is_withheld: !is_unseen },
+        }
+    }
+
+    /// The word of a runner that has given up, unless it may have started again since.
+    fn oath(&self, node: NodeId, cell: CellId) -> Option<&Stuck> {
+        let runner = self.peers.runner(node, cell)?;
+        let stuck = runner.stuck.as_ref().filter(|_| self.has_reported_since_served(node, cell))?;
+        let name = self.program.graph().name(stuck.reactor);
+        let is_answered = |known: &Quarantine| known.reactor == name && known.from <= stuck.wave && !known.is_lifted();
+        (!self.ledger.quarantines.iter().any(is_answered)).then_some(stuck)
+    }
+
+    /// Whether no process can have released the wave, now or under an earlier leader, if the nodes in `granted` swear too.
+    fn is_unseen(&self, cx: &Context, cell: CellId, stuck: &Stuck, granted: impl Fn(&NodeId) -> bool) -> bool {
+        let Some(candidates) = self.candidates(cell, stuck.wave) else { return false };
+        let seats = &self.seating.seats[cell as usize];
+        // Those that may have released it, and those that may have given a twin the outputs to do so.
+        let (mut unknown, mut seconders) = (0, 0);
+        for (process, _) in candidates.processes {
+            let node = seats.iter().find(|&&node| self.peers.get(node).is_some_and(|peer| peer.incarnation == process));
+            let oath = node.and_then(|&node| self.oath(node, cell)).filter(|it| it.wave == stuck.wave && it.is_first);
+            match oath.or(node.filter(|node| granted(node)).and(Some(stuck))) {
+                Some(oath) => seconders += usize::from(oath.failure == Failure::Disagreed),
+                None => unknown += 1,
+            }
+        }
+        let is_paired = candidates.are_paired
+            && seats.iter().any(|&node| self.peers.runner(node, cell).is_some_and(|it| it.is_paired));
+        unknown == 0 || (is_paired && unknown + seconders == 1) || crate::types::planted!(cx, EarlierRunnersForgotten)
+    }
+}

@@ -1,0 +1,120 @@
+//! The slow steps of a backfill, as jobs: old blocks are rebuilt, and then cut again with their parcels.
+
+use crate::context::job::Task;
+use crate::protocol::blob::{Label, Scrap};
+use crate::protocol::block::Block;
+use crate::protocol::fragment::{Code, Piece, Pile};
+use crate::types::{NodeId, Progress, Term, Wave};
+use bytes::Bytes;
+
+pub enum Recode {
+    /// With the ballot for the new pieces.
+    Rebuild(Vec<Pile>, Term),
+    /// With the contents of all their parcels, each with the code that it was found in.
+    Cut(Vec<Rebuilt>, Vec<(Bytes, Code)>, Plan),
+}
+
+pub enum Recoded {
+    Rebuilt(Vec<Rebuilt>),
+    Cut(Vec<Portion>),
+}
+
+pub struct Rebuilt {
+    /// In the code that it was found in.
+    pub whole: Piece,
+    pub labels: Vec<Label>,
+}
+
+/// What one node gets of one wave.
+pub struct Portion {
+    pub node: NodeId,
+    pub piece: Piece,
+    pub scraps: Vec<Scrap>,
+}
+
+pub struct Plan {
+    pub takers: Vec<Taker>,
+    /// For what cannot keep its code.
+    pub code: Code,
+    pub k_max: usize,
+    pub positions_since: Wave,
+}
+
+pub struct Taker {
+    pub id: NodeId,
+    pub position: u16,
+    pub is_keeper: bool,
+    pub gap: Option<(Wave, Wave)>,
+}
+
+impl Task for Recode {
+    type Outcome = Recoded;
+
+    fn run(self, _: &Progress, _: &mut u64) -> Recoded {
+        match self {
+            Self::Rebuild(piles, ballot) => {
+                let rebuild = |(block, pile): (Option<Block>, &Pile)| {
+                    let (block, code) = block.zip(pile.code())?;
+                    let labels = block.parcels.labels().cloned().collect();
+                    Some(Rebuilt { whole: Piece { code, ..Piece::whole(&block, ballot) }, labels })
+                };
+                Recoded::Rebuilt(Pile::rebuild_all(&piles).zip(&piles).map_while(rebuild).collect())
+            }
+            Self::Cut(blocks, parcels, plan) => {
+                let mut parcels = &parcels[..];
+                let cut =
+                    |block: &Rebuilt| plan.cut(block, parcels.split_off(..block.labels.len()).unwrap_or_default());
+                Recoded::Cut(blocks.iter().flat_map(cut).collect())
+            }
+        }
+    }
+}
+
+impl Rebuilt {
+    pub fn bytes(&self) -> usize {
+        self.whole.bytes.len() + self.labels.iter().map(|label| label.len).sum::<usize>()
+    }
+}
+
+impl Plan {
+    fn cut(&self, Rebuilt { whole, labels }: &Rebuilt, parcels: &[(Bytes, Code)]) -> Vec<Portion> {
+        let lacks = |taker: &Taker| taker.gap.is_some_and(|(first, last)| (first..=last).contains(&whole.wave));
+        let lacking = self.takers.iter().filter(|taker| lacks(taker)).count();
+        if lacking == 0 {
+            return vec![];
+        }
+        // Pieces of a new code are of no use beside the old ones, and after a change of positions they may repeat
+        // them. Then everyone gets one.
+        let mut is_for_all = false;
+        let mut cut = |bytes: &Bytes, old: Code| {
+            let code = self.code_for(bytes.len(), old, lacking);
+            is_for_all |= code.k > 1 && (code != old || whole.wave < self.positions_since);
+            (code, code.cut(bytes))
+        };
+        let block = cut(&whole.bytes, whole.code);
+        let cuts: Vec<_> = parcels.iter().map(|(content, code)| cut(content, *code)).collect();
+        let portion = |taker: &Taker| {
+            let part = |is_keeper: bool, all: &Bytes, (code, shards): &(Code, Vec<Bytes>)| match code.k == 1
+                || (is_keeper && lacks(taker))
+            {
+                true => (*code, None, all.clone()),
+                false => (*code, Some(taker.position), shards[usize::from(taker.position)].clone()),
+            };
+            let scraps = labels.iter().zip(parcels).zip(&cuts).map(|((label, (content, _)), cut)| {
+                let (code, index, bytes) = part(label.keepers.contains(&taker.id), content, cut);
+                Scrap { key: label.key, code, index, bytes }
+            });
+            let (code, index, bytes) = part(taker.is_keeper, &whole.bytes, &block);
+            let piece = Piece { code, index, bytes, parcels: whole.parcels.clone(), ..*whole };
+            Portion { node: taker.id, piece, scraps: scraps.collect() }
+        };
+        self.takers.iter().filter(|taker| is_for_all || lacks(taker)).map(portion).collect()
+    }
+
+    /// The old code stays if it suits the roster, unless a new one for all takes fewer bytes than it does for a few.
+    fn code_for(&self, bytes: usize, old: Code, lacking: usize) -> Code {
+        let new = Code::fitting(bytes, self.code.k.into(), self.code.n.into());
+        let is_cheaper = lacking * usize::from(new.k) <= usize::from(old.k) * usize::from(new.n);
+        if old.n == new.n && usize::from(old.k) <= self.k_max && is_cheaper { old } else { new }
+    }
+}

@@ -1,0 +1,111 @@
+//! Sends nodes what a backfill has cut for them, a burst at a time, as fast as their links and disks take it beside
+//! the live waves.
+
+use super::recode::Portion;
+use super::saver::{Audience, Saver};
+use crate::context::Context;
+use crate::protocol::blob::Scrap;
+use crate::protocol::fragment::Piece;
+use crate::protocol::message::{Message, Order};
+use crate::types::timeout::Timeout;
+use crate::types::{Micros, NodeId};
+use std::collections::{BTreeMap, VecDeque};
+
+/// A burst's bytes, for all nodes together. They double while it takes less than this much longer than a live block,
+/// and halve if it takes twice that.
+const BURST_BYTES_MIN: usize = 256 << 10;
+const BURST_BYTES_MAX: usize = 2 << 20;
+const DELAY_US: Micros = 25_000;
+const PATIENCE: Timeout = Timeout::one_way(500_000);
+
+#[derive(Default)]
+pub struct Refill {
+    queue: VecDeque<Portion>,
+    queued_bytes: usize,
+    burst_bytes: usize,
+    burst: Option<Burst>,
+    resume_us: Micros,
+}
+
+struct Burst {
+    /// It is also when the burst was sent.
+    attempt: u64,
+    nodes: Vec<NodeId>,
+    is_full: bool,
+}
+
+fn weigh(Portion { piece, scraps, .. }: &Portion) -> usize {
+    // Headers count, since a piece may have only a few bytes.
+    scraps.iter().map(|scrap| &scrap.bytes).chain([&piece.bytes]).map(|bytes| bytes.len() + 32).sum()
+}
+
+impl Refill {
+    pub fn push(&mut self, portions: Vec<Portion>) {
+        self.queued_bytes += portions.iter().map(weigh).sum::<usize>();
+        self.queue.extend(portions);
+    }
+
+    pub fn is_hungry(&self) -> bool {
+        self.queued_bytes < BURST_BYTES_MAX
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.queue.is_empty() && self.burst.is_none()
+    }
+
+    pub fn deadline_us(&self) -> Micros {
+        if self.queue.is_empty() || self.burst.is_some() { Micros::MAX } else { self.resume_us }
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, audience: Audience, saver: &mut Saver) {
+        if self.is_done() {
+            return;
+        }
+        let usual_us = saver.latency_us.max(audience.peers.round_trip_max_us());
+        if let Some(Burst { attempt, is_full, .. }) = self.burst.take_if(|burst| burst.is_over(cx, audience)) {
+            let delay_us = cx.since(attempt).saturating_sub(usual_us);
+            if delay_us > 2 * DELAY_US {
+                self.burst_bytes /= 2;
+            } else if delay_us < DELAY_US && is_full {
+                self.burst_bytes *= 2;
+            }
+            // Whatever held it up is left to the live waves for as long again.
+            self.resume_us = cx.mono_us() + delay_us;
+        }
+        if cx.mono_us() >= self.deadline_us() {
+            match saver.waiting_us(cx) > 2 * usual_us + DELAY_US {
+                true => self.resume_us = cx.mono_us() + DELAY_US,
+                false => self.send(cx, audience, saver.next_attempt(cx)),
+            }
+        }
+    }
+
+    fn send(&mut self, cx: &mut Context, audience: Audience, attempt: u64) {
+        self.burst_bytes = self.burst_bytes.clamp(BURST_BYTES_MIN, BURST_BYTES_MAX);
+        let (mut bytes, mut by_node) = (0, BTreeMap::<NodeId, (Vec<Piece>, Vec<Scrap>)>::new());
+        while let Some(portion) = self.queue.pop_front_if(|_| bytes < self.burst_bytes) {
+            bytes += weigh(&portion);
+            if audience.peers.is_up(portion.node) {
+                let (pieces, scraps) = by_node.entry(portion.node).or_default();
+                pieces.push(portion.piece);
+                scraps.extend(portion.scraps);
+            }
+        }
+        self.queued_bytes -= bytes;
+        self.burst =
+            Some(Burst { attempt, nodes: by_node.keys().copied().collect(), is_full: bytes >= self.burst_bytes });
+        for (node, (pieces, scraps)) in by_node {
+            let refill = Message::FromLeader(audience.term, Order::Refill { pieces, scraps, attempt });
+            cx.send(node, refill);
+        }
+    }
+}
+
+impl Burst {
+    /// What was lost on the way stays a gap, for the next sweep.
+    fn is_over(&self, cx: &Context, audience: Audience) -> bool {
+        let peers = self.nodes.iter().filter_map(|&node| audience.peers.get(node));
+        let awaited = peers.filter(|peer| peer.is_up() && peer.synced_attempt < self.attempt).count();
+        awaited <= self.nodes.len() / 4 || cx.is_past(self.attempt, PATIENCE)
+    }
+}

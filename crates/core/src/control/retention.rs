@@ -1,0 +1,94 @@
+//! Decides how much history the cluster offers, by its age, the named sinks and what the nodes say of their disks.
+
+use super::Leader;
+use crate::context::Context;
+use crate::protocol::message::DiskReport;
+use crate::types::roster::{Roster, RosterVersion, minority};
+use crate::types::{NodeId, Wave};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Of the sinks that lose their history, so many are named at a time.
+const NAMED_MAX: usize = 100;
+/// A checkpoint frees the log before it. After fewer waves than this, it would take more room than it frees.
+const WAVES_MIN: Wave = 64;
+
+#[derive(Default)]
+pub struct Retention {
+    disks: BTreeMap<NodeId, DiskReport>,
+    /// The roster for which `most` was worked out, unless a disk has changed since.
+    counted: Option<RosterVersion>,
+    /// What more than a minority say: the waves that they would like to be rid of, and those that they have no room for.
+    most: (Wave, Wave),
+    /// The last wave that no member had enough of, or that an earlier leader let go of.
+    lost_through: Wave,
+    pub failing_disks: BTreeSet<NodeId>,
+    pub sinks_at_risk: Vec<String>,
+    pub sinks_without_history: Vec<String>,
+}
+
+impl Retention {
+    pub fn on_report(&mut self, from: NodeId, disk: DiskReport) {
+        self.on_lost(disk.expired_through);
+        if self.disks.insert(from, disk) != Some(disk) {
+            self.counted = None;
+        }
+    }
+
+    pub fn on_lost(&mut self, wave: Wave) {
+        self.lost_through = self.lost_through.max(wave);
+    }
+
+    /// History outlasts any minority of the disks, so the smallest few decide nothing.
+    fn count(&mut self, roster: &Roster) {
+        if self.counted.replace(roster.version) == Some(roster.version) {
+            return;
+        }
+        self.disks.retain(|&id, _| roster.member(id).is_some());
+        let most = |wave: fn(&DiskReport) -> Wave| {
+            let mut waves: Vec<Wave> = self.disks.values().map(wave).collect();
+            waves.sort_unstable();
+            waves.into_iter().nth_back(minority(roster.members.len())).unwrap_or(0)
+        };
+        self.most = (most(|disk| disk.crowded_through), most(|disk| disk.dropped_through));
+        self.failing_disks = self.disks.iter().filter(|(_, disk)| disk.is_failing).map(|(&id, _)| id).collect();
+    }
+}
+
+impl Leader {
+    pub(super) fn review_history(&mut self, cx: &mut Context) {
+        let (retention, checkpoints, sinks) = (&mut self.retention, &mut self.checkpoints, &self.ledger.sinks);
+        retention.count(&self.membership.roster);
+        let (crowded, dropped) = retention.most;
+        // A sink that has lost its history holds on to none.
+        let held = sinks.values().copied().filter(|&wave| wave >= checkpoints.history()).min();
+        checkpoints.pin(held, self.last, self.saver.saved);
+        let oldest_ms = self.time_ms.saturating_sub(cx.settings.history_s * 1000);
+        checkpoints.expire(oldest_ms, crowded, dropped.max(retention.lost_through));
+
+        let history = checkpoints.history();
+        let latest = checkpoints.latest.wave;
+        if crowded > latest && self.last > latest + WAVES_MIN {
+            checkpoints.seal(self.last);
+        }
+        let safe = if crowded > history { checkpoints.first_from(crowded).unwrap_or(latest) } else { history };
+        let named = |waves: std::ops::Range<Wave>| -> Vec<String> {
+            let within = sinks.iter().filter(|(_, wave)| waves.contains(wave));
+            within.take(NAMED_MAX).map(|(name, _)| name.clone()).collect()
+        };
+        for sink in newly(&mut retention.sinks_at_risk, named(history..safe)) {
+            cx.warn("sink_at_risk", format!("the disks are filling with what the sink {sink:?} has yet to commit"));
+        }
+        for sink in newly(&mut retention.sinks_without_history, named(0..history)) {
+            cx.warn(
+                "sink_history_gone",
+                format!("the sink {sink:?} is behind the history, which now begins after wave {history}"),
+            );
+        }
+    }
+}
+
+/// Replaces a sorted list, and gives those that were not in it.
+fn newly(known: &mut Vec<String>, names: Vec<String>) -> Vec<String> {
+    let before = std::mem::replace(known, names);
+    known.iter().filter(|name| before.binary_search(name).is_err()).cloned().collect()
+}

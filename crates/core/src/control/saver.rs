@@ -1,0 +1,289 @@
+//! Sends each block's pieces out and counts who has synced them.
+
+use super::assembly::Assembly;
+use super::peers::Peers;
+use super::views::OVERTAKING;
+use crate::context::Context;
+use crate::context::bus::Route;
+use crate::net::LINKS_MAX;
+use crate::protocol::fragment::{Code, Piece};
+use crate::protocol::message::{Message, Order, Report, Spread};
+use crate::store::quorum::Quorum;
+use crate::types::roster::{Member, Roster};
+use crate::types::timeout::Timeout;
+use crate::types::window::Window;
+use crate::types::{Class, Micros, NodeId, Term, Wave};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+const UNSAVED_BLOCKS_MAX: usize = 512;
+/// Within this range, as much may be unsaved as was lately saved in [`WINDOW`] and the pipeline's own time. More would only
+/// queue for the links and disks, until they seemed to have failed.
+const UNSAVED_BYTES: (usize, usize) = (1 << 20, 64 << 20);
+const WINDOW: Timeout = Timeout::round_trip(100_000);
+const RETRY_US_MIN: Micros = 200_000;
+const RETRY_US_MAX: Micros = 1_000_000;
+/// How often a block is sent again without waiting, because it cannot reach its quorum.
+const EARLY_RETRIES: u32 = 6;
+/// Earlier attempts stay open, or a disk slower than the retries would never save anything.
+const ATTEMPTS_MAX: usize = 4;
+/// Copies for lagging nodes that come to this much would hold up those that are waited for, and the beats.
+const WASTE_BYTES: usize = 1 << 20;
+/// The leader's own pieces and shares come to about this many times the block.
+const ROOTS_MAX: usize = 12;
+/// A piece of this size costs its node little more than the packet and the sync that any does.
+const SMALL_PIECE_BYTES: usize = 8 << 10;
+
+pub struct Saver {
+    pub saved: Wave,
+    /// From `saved + 1` on.
+    pending: VecDeque<Pending>,
+    bytes: usize,
+    pub window: Window,
+    waves_by_attempt: BTreeMap<u64, Wave>,
+    last_attempt: u64,
+    /// A running mean of the time from sending a block until it has its quorum.
+    pub latency_us: Micros,
+}
+
+/// By root.
+pub type Spreads = BTreeMap<NodeId, Spread>;
+
+struct Pending {
+    whole: Piece,
+    /// In the latest code, so that sending it again costs the leader little. None while only roots have cut it.
+    pieces: Vec<Piece>,
+    attempts: Vec<Attempt>,
+    made_us: Micros,
+    sent_us: Micros,
+    retries: u32,
+    has_quorum: bool,
+}
+
+/// One encoding of a block, for one roster.
+struct Attempt {
+    id: u64,
+    quorum: Quorum,
+}
+
+/// Who gets pieces.
+#[derive(Clone, Copy)]
+pub struct Audience<'a> {
+    pub term: Term,
+    pub roster: &'a Arc<Roster>,
+    pub peers: &'a Peers,
+    pub keepers: &'a [NodeId],
+}
+
+/// A leader's audience. Unlike a method, this leaves its other fields free to be changed.
+macro_rules! audience {
+    ($leader:expr) => {
+        $crate::control::saver::Audience {
+            term: $leader.term,
+            roster: &$leader.membership.roster,
+            peers: &$leader.peers,
+            keepers: &$leader.seating.keepers,
+        }
+    };
+}
+pub(super) use audience;
+
+impl Audience<'_> {
+    /// Where roots do the cutting, small pieces are cut so that the nearest nodes suffice to save them.
+    pub fn code(&self, cx: &Context, bytes: usize) -> Code {
+        let k_within = |round_trip_us: Micros| {
+            let is_near =
+                |member: &Member| self.peers.get(member.id).is_some_and(|it| it.health.path_us() <= round_trip_us);
+            self.roster.code_k(|_, member| is_near(member) && self.peers.is_prompt(cx, member))
+        };
+        let k = match self.peers.up().nth(self.keepers.len()) {
+            None => 1,
+            Some(_) if self.are_cut_by_roots(cx) && bytes / SMALL_PIECE_BYTES < self.roster.members.len() => {
+                k_within(self.peers.near_us).max(bytes / SMALL_PIECE_BYTES).min(k_within(Micros::MAX))
+            }
+            Some(_) => k_within(Micros::MAX),
+        };
+        Code::fitting(bytes, k, self.roster.members.len())
+    }
+
+    pub fn are_cut_by_roots(&self, cx: &Context) -> bool {
+        !cx.post.tree.is_empty() && cx.post.groups.len() <= ROOTS_MAX
+    }
+
+    /// For a bulky block nobody is a keeper, unless roots get it whole anyway. It is halved at least, if one of all members may then still be slow. That
+    /// goes on once one is, since whole copies would overload the rest.
+    pub fn for_block(self, cx: &Context, batch_bytes: usize, bytes: usize) -> (Self, Code) {
+        if batch_bytes < cx.settings.bulky_block_bytes
+            || (self.are_cut_by_roots(cx) && self.roster.members.len() > LINKS_MAX)
+        {
+            return (self, self.code(cx, bytes));
+        }
+        let can_halve = self.roster.k_max() > 1
+            && self.roster.spare(|_, _| true) >= Some(2)
+            && self.roster.spare(|_, member| self.peers.is_prompt(cx, member)) >= Some(1);
+        let audience = Self { keepers: &[], ..self };
+        let k = audience.code(cx, bytes).k.max(1 + u16::from(can_halve));
+        (audience, Code::fitting(bytes, k.into(), self.roster.members.len()))
+    }
+
+    /// How many times its size the pieces of a large block come to.
+    pub fn copies(&self, cx: &Context) -> usize {
+        self.peers.up().count() / usize::from(self.code(cx, usize::MAX).k)
+    }
+
+    /// Whether whole copies had better go only to the members that keep up: those suffice, and the rest would take long.
+    fn can_skip_laggards(&self, cx: &Context, bytes: usize) -> bool {
+        let lags = |member: &&Member| self.peers.is_up(member.id) && !self.peers.keeps_up(cx, member);
+        self.roster.members.iter().filter(lags).count() * bytes >= WASTE_BYTES
+            && self.roster.saves(1, |_, member| self.peers.is_prompt(cx, member))
+    }
+}
+
+impl Saver {
+    pub fn new(saved: Wave) -> Self {
+        Self {
+            saved,
+            pending: VecDeque::new(),
+            bytes: 0,
+            window: Window::default(),
+            waves_by_attempt: BTreeMap::new(),
+            last_attempt: 0,
+            latency_us: 0,
+        }
+    }
+
+    /// How long the oldest block that is not saved has waited.
+    pub fn waiting_us(&self, cx: &Context) -> Micros {
+        self.pending.front().map_or(0, |oldest| cx.since(oldest.made_us))
+    }
+
+    /// With the blocks that are on their way here.
+    pub fn is_full(&self, cx: &Context, assembly: &Assembly) -> bool {
+        self.pending.len() + assembly.len() >= UNSAVED_BLOCKS_MAX || self.bytes + assembly.bytes >= self.bytes_max(cx)
+    }
+
+    pub fn bytes_max(&self, cx: &Context) -> usize {
+        self.window.bytes(cx.mono_us()).clamp(UNSAVED_BYTES.0, UNSAVED_BYTES.1)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Gives what is left to the roots.
+    pub fn push(&mut self, cx: &mut Context, audience: Audience, whole: Piece, pieces: Vec<Piece>) -> Spreads {
+        self.bytes += whole.bytes.len();
+        self.pending.push_back(Pending {
+            whole,
+            pieces,
+            attempts: vec![],
+            made_us: cx.mono_us(),
+            sent_us: 0,
+            retries: 0,
+            has_quorum: false,
+        });
+        self.scatter(cx, audience, self.pending.len() - 1)
+    }
+
+    /// A number that no other attempt has. It is about the present time.
+    pub fn next_attempt(&mut self, cx: &Context) -> u64 {
+        self.last_attempt = cx.mono_us().max(self.last_attempt + 1);
+        self.last_attempt
+    }
+
+    fn scatter(&mut self, cx: &mut Context, audience: Audience, position: usize) -> Spreads {
+        let id = self.next_attempt(cx);
+        let pending = &mut self.pending[position];
+        let (audience, code) = audience.for_block(cx, pending.whole.batches().len(), pending.whole.bytes.len());
+        // Laggards have been sent a piece already. They get a copy too if the block is late once more.
+        let falls_back_to_copies = pending.attempts.last().is_some_and(|last| last.quorum.code.k > 1) && code.k == 1;
+        let skips_laggards = falls_back_to_copies && audience.can_skip_laggards(cx, pending.whole.bytes.len());
+        let is_outdated =
+            |Attempt { quorum, .. }: &Attempt| quorum.code != code || quorum.roster.version != audience.roster.version;
+        if pending.attempts.last().is_none_or(is_outdated) {
+            if pending.attempts.len() == ATTEMPTS_MAX {
+                self.waves_by_attempt.remove(&pending.attempts.remove(0).id);
+            }
+            self.waves_by_attempt.insert(id, pending.whole.wave);
+            pending.attempts.push(Attempt { id, quorum: Quorum::new(audience.roster, code) });
+        }
+        let sent_us = std::mem::replace(&mut pending.sent_us, cx.mono_us());
+        let attempt = &pending.attempts[pending.attempts.len() - 1];
+        let (is_first, mut spreads) = (pending.retries == 0, Spreads::new());
+        let (attempt, quorum, are_cut_by_roots) = (attempt.id, &attempt.quorum, audience.are_cut_by_roots(cx));
+        for (place, member) in (0..).zip(&audience.roster.members) {
+            let root = cx.post.relay_for(Route::Tree, member.id);
+            let is_on_its_way =
+                attempt != id && cx.post.net.is_sending(root.unwrap_or(member.id), Class::Live, sent_us);
+            let is_skipped = skips_laggards && !audience.peers.keeps_up(cx, member);
+            if !audience.peers.is_up(member.id) || quorum.holds(place.into()) || is_on_its_way || is_skipped {
+                continue;
+            }
+            let place = (!audience.keepers.contains(&member.id)).then_some(place);
+            if let Some(root) = root.filter(|_| is_first && are_cut_by_roots) {
+                spreads
+                    .entry(root)
+                    .or_insert_with(|| Spread::of(&pending.whole, code, attempt))
+                    .holders
+                    .push((member.id, place));
+                continue;
+            }
+            if place.is_some() && pending.pieces.first().is_none_or(|piece| piece.code != code) {
+                pending.pieces = pending.whole.cut(code);
+            }
+            let piece =
+                place.map_or(Piece { code, ..pending.whole.clone() }, |at| pending.pieces[usize::from(at)].clone());
+            // The root may be what failed.
+            let route = if is_first && place.is_some() { Route::Tree } else { Route::Direct };
+            cx.post.send_by(route, member.id, Message::FromLeader(audience.term, Order::Store { piece, attempt }));
+        }
+        spreads
+    }
+
+    /// Sends blocks again that are late, or that cannot reach their quorum with the nodes that are left.
+    pub fn retry(&mut self, cx: &mut Context, audience: Audience) {
+        for position in 0..self.pending.len() {
+            let pending = &mut self.pending[position];
+            let Some(Attempt { quorum, .. }) = pending.attempts.last().filter(|_| !pending.has_quorum) else {
+                continue;
+            };
+            let patience_us = ((4 * self.latency_us).clamp(RETRY_US_MIN, RETRY_US_MAX / 2) << pending.retries.min(4))
+                .min(RETRY_US_MAX);
+            // A node that has synced a later block has missed this one.
+            let later_us = pending.sent_us + cx.allow(OVERTAKING);
+            let is_doomed = || {
+                let is_on_its_way = |id| audience.peers.get(id).is_some_and(|peer| peer.synced_attempt <= later_us);
+                !quorum.roster.saves(quorum.code.k.into(), |position, member| {
+                    quorum.holds(position) || (audience.peers.answers(member) && is_on_its_way(member.id))
+                }) && audience.roster.spare(|_, member| audience.peers.answers(member)).is_some()
+            };
+            if cx.is_past(pending.sent_us, Timeout::one_way(patience_us))
+                || (pending.retries < EARLY_RETRIES && is_doomed())
+            {
+                pending.retries += 1;
+                cx.debug("block_sent_again", format!("wave {}", pending.whole.wave));
+                self.scatter(cx, audience, position);
+            }
+        }
+    }
+
+    /// `pipeline_us` is the time for which waves are under way when none waits in a queue.
+    pub fn on_report(&mut self, cx: &Context, pipeline_us: impl Fn() -> Micros, from: NodeId, report: &Report) {
+        for id in &report.synced_attempts {
+            let Some(&wave) = self.waves_by_attempt.get(id) else { continue };
+            let pending = &mut self.pending[(wave - self.saved - 1) as usize];
+            let Some(attempt) = pending.attempts.iter_mut().find(|attempt| attempt.id == *id) else { continue };
+            // A saved block also proves that its roster is on a quorum of disks.
+            let has_roster = report.roster >= attempt.quorum.roster.version;
+            if !pending.has_quorum && has_roster && attempt.quorum.count_in(cx, from, report.incarnation) {
+                pending.has_quorum = true;
+                self.latency_us = (7 * self.latency_us + cx.since(attempt.id)) / 8;
+            }
+        }
+        while let Some(pending) = self.pending.pop_front_if(|pending| pending.has_quorum) {
+            (self.saved, self.bytes) = (self.saved + 1, self.bytes - pending.whole.bytes.len());
+            pending.attempts.iter().for_each(|attempt| _ = self.waves_by_attempt.remove(&attempt.id));
+            self.window.count(cx.mono_us(), pending.whole.bytes.len(), cx.allow(WINDOW) + pipeline_us());
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! Starts runners from the latest checkpoint, once the log names them.
+
+use super::Leader;
+use super::enrolment::{Candidates, Enrolment};
+use crate::context::Context;
+use crate::health::Verdict;
+use crate::program::Program;
+use crate::program::plan::CellId;
+use crate::protocol::block::{Block, Edict, Runners};
+use crate::protocol::message::{Message, Order, RunnerReport, Seed, Stuck};
+use crate::types::roster::Incarnation;
+use crate::types::{Micros, NodeId, Wave};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A standard kind may run out of time too, if its cell is expected to take more than this part of it.
+const COSTLY_PART: u64 = 10;
+/// A job that has taken this part of the time-out may hang. On a busy processor, its watchdog takes as many times longer.
+const SUSPICIOUS_PART: u64 = 4;
+/// How often a cell moves off a slow runner. Without an end, a reactor that hangs everywhere would never time out.
+const RELIEFS_MAX: usize = 4;
+
+pub struct Seeding {
+    /// `None` for a program of standard kinds, which always finish and never disagree.
+    enrolment: Option<Enrolment>,
+    /// The last wave of earlier leaders.
+    inherited: Wave,
+    /// The wave in which all cells were last enrolled, and whether some cell's processes may have changed since the last.
+    enrolled: Wave,
+    pub is_stale: bool,
+    wanted: BTreeMap<(CellId, NodeId), Incarnation>,
+    /// When each runner was last granted shares or more time, in this term.
+    served: BTreeMap<(CellId, Incarnation), Micros>,
+    /// The cells that were given longer, and up to which wave.
+    patient: BTreeMap<CellId, Wave>,
+    /// The slow nodes that each cell was moved off since the last checkpoint.
+    relieved: BTreeMap<CellId, BTreeSet<NodeId>>,
+}
+
+impl Seeding {
+    pub fn new(cx: &Context, program: &Program, blocks: &[Block]) -> Self {
+        let costly_ns = cx.settings.reactor_timeout_ms.saturating_mul(1_000_000) / COSTLY_PART;
+        let may_be_stopped = cx.settings.compare_standard_kinds
+            || !program.graph().own_kinds().is_empty()
+            || program.cells.iter().any(|part| part.estimate_ns > costly_ns);
+        Self {
+            enrolment: may_be_stopped.then(|| Enrolment::new(program.cells.len(), blocks)),
+            inherited: blocks.last().map_or(0, |block| block.wave),
+            enrolled: 0,
+            is_stale: true,
+            wanted: BTreeMap::new(),
+            served: BTreeMap::new(),
+            patient: BTreeMap::new(),
+            relieved: BTreeMap::new(),
+        }
+    }
+
+    pub fn wants_wave(&self) -> bool {
+        self.is_stale && !self.wanted.is_empty()
+    }
+
+    /// The nodes that a cell was moved off since the last checkpoint.
+    pub fn overran(&self) -> BTreeSet<NodeId> {
+        self.relieved.values().flatten().copied().collect()
+    }
+
+    pub fn forget_before(&mut self, checkpoint: Wave) {
+        self.relieved.clear();
+        if let Some(enrolment) = &mut self.enrolment {
+            enrolment.forget_before(checkpoint);
+            self.served.retain(|&(cell, process), _| enrolment.names(cell, process));
+        }
+    }
+}
+
+impl Leader {
+    /// Whether compared cells are to have two runners at least.
+    pub(super) fn wants_pairs(&self, cx: &Context) -> bool {
+        self.seeding.enrolment.is_some() && cx.settings.runners > 1 && self.cluster_size() > 1
+    }
+
+    /// Runners go on alone only once the log says that they may.
+    pub(super) fn is_paired(&self, cx: &Context) -> bool {
+        self.wants_pairs(cx) || self.seeding.enrolment.as_ref().is_some_and(|it| it.counts_on_pairs(self.saver.saved))
+    }
+
+    /// A replay must not be the first to give the values of a wave that a quarantine may yet take for unseen.
+    pub(super) fn released(&self) -> Wave {
+        let released = self.seeding.enrolment.as_ref().map_or(Wave::MAX, |_| self.pace.released());
+        released.clamp(self.checkpoints.saved().min(self.saver.saved), self.saver.saved)
+    }
+
+    /// The entries for the block of this wave. The block after a checkpoint has all, as a new leader reads no earlier one.
+    pub(super) fn enrol(&mut self, cx: &Context, wave: Wave) -> Vec<Edict> {
+        let (wants_pairs, Seeding { enrolment, enrolled, is_stale, .. }) = (self.wants_pairs(cx), &mut self.seeding);
+        let is_first = *enrolled <= self.checkpoints.started();
+        let Some(enrolment) = enrolment.as_mut().filter(|_| std::mem::take(is_stale) || is_first) else {
+            return vec![];
+        };
+        *enrolled = if is_first { wave } else { *enrolled };
+        let mut edicts = vec![];
+        for (cell, seats) in (0..).zip(&self.seating.seats).take(self.program.cells.len()) {
+            let (latest, peers) = (enrolment.latest(cell), &self.peers);
+            let processes = seats.iter().filter_map(|&node| Some(peers.get(node)?.incarnation)).collect();
+            // A runner that was alone goes on so until it has the view.
+            let have_paired = seats.iter().all(|&node| peers.runner(node, cell).is_some_and(|runner| runner.is_paired));
+            let are_paired = wants_pairs && (have_paired || latest.is_none_or(|latest| latest.are_paired));
+            let runners = Runners { cell, processes, are_paired };
+            if is_first || latest != Some(&runners) {
+                enrolment.push(wave, runners.clone());
+                edicts.push(Edict::Enrol(runners));
+            }
+        }
+        edicts
+    }
+
+    fn enrolment_of(&self, cell: CellId) -> Option<&Enrolment> {
+        self.seeding.enrolment.as_ref().filter(|_| (cell as usize) < self.program.cells.len())
+    }
+
+    /// Whether the process may run the cell now. While a quarantine is being saved, no runner may start without it.
+    fn admits(&self, node: NodeId, cell: CellId, process: Incarnation) -> bool {
+        let saved = self.saver.saved;
+        self.enrolment_of(cell).is_none_or(|enrolment| {
+            self.seating.seats[cell as usize].contains(&node)
+                && enrolment.admits(cell, process, saved)
+                && self.ledger.pending_rewind(saved).is_none()
+        })
+    }
+
+    pub(super) fn admits_pull(&mut self, cx: &Context, node: NodeId, cell: CellId) -> bool {
+        let process = self.peers.get(node).map_or(0, |peer| peer.incarnation);
+        let is_admitted = self.admits(node, cell, process);
+        if is_admitted && self.enrolment_of(cell).is_some() {
+            self.seeding.served.insert((cell, process), cx.mono_us());
+        }
+        is_admitted
+    }
+
+    fn served_us(&self, node: NodeId, cell: CellId) -> Option<Micros> {
+        self.seeding.served.get(&(cell, self.peers.get(node)?.incarnation)).copied()
+    }
+
+    pub(super) fn has_reported_since_served(&self, node: NodeId, cell: CellId) -> bool {
+        self.peers.get(node).map(|peer| peer.echo_us) > self.served_us(node, cell)
+    }
+
+    /// The processes that may have run this wave of the cell. `None` if the log does not tell.
+    pub(super) fn candidates(&self, cell: CellId, wave: Wave) -> Option<Candidates> {
+        let mut candidates = self.enrolment_of(cell)?.candidates(cell, wave)?;
+        let Seeding { inherited, served, .. } = &self.seeding;
+        candidates.processes.retain(|&(process, since)| since <= *inherited || served.contains_key(&(cell, process)));
+        Some(candidates)
+    }
+
+    /// Whether the node has a runner that has been given this wave or will be, as far as this leader can know.
+    pub(super) fn may_run(&self, node: NodeId, cell: CellId, wave: Wave) -> bool {
+        let is_own =
+            |&(process, _): &(Incarnation, _)| self.peers.get(node).is_some_and(|it| it.incarnation == process);
+        !self.seeding.wanted.contains_key(&(cell, node))
+            && self.candidates(cell, wave).is_none_or(|candidates| candidates.processes.iter().any(is_own))
+    }
+
+    pub(super) fn on_want_seed(&mut self, cx: &mut Context, node: NodeId, cell: CellId, process: Incarnation) {
+        if self.enrolment_of(cell).is_none() {
+            return self.send_seed(cx, node, cell);
+        }
+        self.seeding.wanted.insert((cell, node), process);
+        self.send_seeds(cx);
+    }
+
+    pub(super) fn send_seeds(&mut self, cx: &mut Context) {
+        let mut wanted = std::mem::take(&mut self.seeding.wanted);
+        wanted.retain(|&(cell, node), &mut process| {
+            let has_given_up = self.peers.runner(node, cell).is_some_and(|runner| runner.stuck.is_some());
+            let must_wait = if has_given_up { self.is_on_trial(cx, cell) } else { self.may_hang(cx, cell) };
+            let is_due = self.admits(node, cell, process) && !must_wait;
+            if is_due {
+                self.send_seed(cx, node, cell);
+            }
+            !is_due && self.seating.seats[cell as usize].contains(&node)
+        });
+        self.seeding.wanted = wanted;
+    }
+
+    /// A verdict needs the runners to have given up at the same time. If they tried again in turns, it would never come.
+    fn is_on_trial(&self, cx: &Context, cell: CellId) -> bool {
+        let suspicious_us = cx.settings.reactor_timeout_ms.saturating_mul(1000) / SUSPICIOUS_PART;
+        let twins = self.seating.seats[cell as usize].iter().filter(|&&node| self.peers.is_up(node));
+        twins.filter_map(|&node| self.peers.runner(node, cell)).any(|runner| runner.busy_us >= suspicious_us)
+            || self.is_verdict_due(cx, cell)
+    }
+
+    /// A new runner would hang as well, and the quarantine would have to wait for its time-out too.
+    fn may_hang(&self, cx: &Context, cell: CellId) -> bool {
+        let timeout_us = cx.settings.reactor_timeout_ms.saturating_mul(1000);
+        let suspicious_us = timeout_us / SUSPICIOUS_PART..timeout_us.saturating_mul(SUSPICIOUS_PART + 1);
+        let is_suspicious = |runner: &RunnerReport| {
+            let has_hung = runner.stuck.as_ref().is_some_and(Stuck::is_worth_retrying);
+            runner.is_paired && (has_hung || suspicious_us.contains(&runner.busy_us))
+        };
+        let mut twins =
+            self.seating.seats[cell as usize].iter().filter(|&&node| self.peers.verdict(node) == Verdict::Up);
+        twins.any(|&node| {
+            self.peers.runner(node, cell).is_some_and(|it| is_suspicious(it) && it.wave >= self.patient_through(cell))
+        })
+    }
+
+    /// Has a runner that ran out of time start again, with more of it.
+    pub(super) fn give_longer(&mut self, cx: &mut Context, node: NodeId, cell: CellId) {
+        if let Some(peer) = self.peers.get(node) {
+            self.seeding.served.insert((cell, peer.incarnation), cx.mono_us());
+            self.seeding.patient.insert(cell, self.last);
+            self.seeding.relieved.entry(cell).or_default().insert(node);
+            self.send_seed(cx, node, cell);
+            self.peers.mark_slow(cx, node, "runner_overran");
+        }
+    }
+
+    /// A runner that is given longer may be on a busy machine, and its cell need not wait for it while others are free.
+    pub(super) fn relieve_slow_runners(&mut self, cx: &mut Context) {
+        let slow_us = cx.settings.reactor_timeout_ms.saturating_mul(1000) / 2;
+        let runners = self.peers.up().flat_map(|(node, peer)| peer.runners.iter().map(move |runner| (node, runner)));
+        let is_slow = |it: &RunnerReport| it.busy_us > slow_us && it.wave < self.patient_through(it.cell);
+        let slow: Vec<_> = runners.filter(|(_, it)| is_slow(it)).map(|(node, it)| (node, it.cell)).collect();
+        for (node, cell) in slow {
+            let left = self.seeding.relieved.entry(cell).or_default();
+            if left.len() < RELIEFS_MAX && left.insert(node) {
+                self.peers.mark_slow(cx, node, "runner_overran");
+            }
+        }
+    }
+
+    /// Where enough processes are gone to have released the inherited waves, a time-out could only end in another try.
+    fn patient_through(&self, cell: CellId) -> Wave {
+        let Seeding { inherited, patient, .. } = &self.seeding;
+        let seated = self.seating.seats[cell as usize].iter().filter_map(|&node| self.peers.get(node));
+        let is_gone = |(process, _): &&(Incarnation, _)| seated.clone().all(|peer| peer.incarnation != *process);
+        let is_beyond_proof = |it: Candidates| it.processes.iter().filter(is_gone).count() > usize::from(it.are_paired);
+        let at_first = if self.candidates(cell, *inherited).is_some_and(is_beyond_proof) { *inherited } else { 0 };
+        patient.get(&cell).copied().unwrap_or(at_first)
+    }
+
+    fn send_seed(&self, cx: &mut Context, node: NodeId, cell: CellId) {
+        let latest = &self.checkpoints.latest;
+        if let Some(state) = latest.state(cell) {
+            let (generation, wave, time_ms) = (self.program.generation(), latest.wave, latest.time_ms);
+            let patient_through = self.patient_through(cell);
+            let seed = Order::Seed(Seed { generation, cell, wave, time_ms, state, patient_through });
+            cx.send(node, Message::FromLeader(self.term, seed));
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! How a term begins: from a genesis, or from the log that an election has found.
+
+use super::Leader;
+use super::changes::Changes;
+use super::checkpoints::Checkpoints;
+use super::clock::Clock;
+use super::membership::Membership;
+use super::peers::Peers;
+use super::placement::Seating;
+use super::quarantine::Inspector;
+use super::saver::Saver;
+use super::seeding::Seeding;
+use crate::context::Context;
+use crate::dataflow::outlet::Outlet;
+use crate::log::election::campaign::{Campaign, Clocks};
+use crate::log::follower::Follower;
+use crate::log::recovery::{Recovered, recover};
+use crate::log::store::Store;
+use crate::program::{Genesis, Program};
+use crate::protocol::block::{Block, Chunk, Edict, Lineage};
+use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::dedup_table::Ledger;
+use crate::protocol::sharding;
+use crate::protocol::view::View;
+use crate::types::roster::Roster;
+use crate::types::rules::Mandate;
+use crate::types::timeout::Timeout;
+use crate::types::{Micros, Moment, NodeId, Term, Wave};
+use bytes::Bytes;
+use std::sync::Arc;
+use wavefront_graph::WaveTime;
+
+/// A node that did not promise may only be slower than the quorum, but it has had its chance already.
+const HEAD_START_US: Micros = 300_000;
+
+/// It is suspect once it has taken twice as long as the quorum, and this.
+const STRAGGLING: Timeout = Timeout::one_way(30_000);
+
+/// What a leader starts from.
+struct Estate {
+    roster: Roster,
+    peers: Peers,
+    checkpoint: Wave,
+    /// All blocks after the checkpoint, of which those up to `saved` are known to be saved.
+    blocks: Vec<Block>,
+    saved: Wave,
+    clocks: Clocks,
+    /// Those that need not be unpacked.
+    programs: Vec<Arc<Program>>,
+    view: Option<Arc<View>>,
+}
+
+impl Leader {
+    /// The first block holds the whole first checkpoint, so whatever is saved can be recovered.
+    pub fn found(cx: &mut Context, genesis: Genesis, roster: Roster, clocks: Clocks) -> Self {
+        let clock_ms = Clock::first_ms(cx, &clocks, &roster);
+        let (origin, mut lineage) = (roster.version.0, Lineage::default());
+        let (Moment { wave, time_ms }, mut ledger) = match genesis.past {
+            Some(past) => {
+                let start = past.restart(clock_ms);
+                cx.info("restored", format!("wave {} of the backup is now wave {}", past.end.wave, start.wave));
+                lineage.extend(start.wave, origin);
+                (start, Ledger::decode(&past.ledger).expect("the restore has encoded it"))
+            }
+            None => (Moment { wave: 0, time_ms: clock_ms }, Ledger::default()),
+        };
+        let intakes = ledger.share_out(sharding::shard_count(&cx.settings, genesis.program.graph(), genesis.nodes));
+        let checkpoint = Checkpoint {
+            wave,
+            time_ms,
+            lineage,
+            earlier: vec![],
+            program: genesis.program.pack(),
+            since: 0,
+            ledger: crate::types::encode(&ledger).into(),
+            cells: genesis.cells,
+            intakes,
+            away: vec![],
+        };
+        let chunk = Some(Chunk {
+            checkpoint: wave,
+            is_last: true,
+            is_change: false,
+            bytes: crate::types::encode(&checkpoint).into(),
+        });
+        let (parent, batches) = (Term::default(), Bytes::new());
+        let block = Block {
+            wave: wave + 1,
+            origin,
+            parent,
+            saved: wave,
+            time_ms,
+            checkpoint: false,
+            batches,
+            edicts: Vec::from_iter(WaveTime::from(time_ms).then(time_ms, clock_ms).clocks.map(Edict::Clocks)),
+            chunk,
+            parcels: Default::default(),
+        };
+        let mut peers = Peers::default();
+        roster.members.iter().for_each(|member| peers.insert(member.id, member.incarnation, true, cx.mono_us()));
+        cx.info(
+            "founded",
+            format!(
+                "{} nodes, {} cells, {} ingest shards, a graph of {} bytes",
+                roster.members.len(),
+                checkpoint.cells.len(),
+                checkpoint.intakes.len(),
+                checkpoint.program.bytes()
+            ),
+        );
+        let (blocks, programs) = (vec![block], vec![genesis.program]);
+        let estate = Estate { roster, peers, checkpoint: wave, blocks, saved: wave, clocks, programs, view: None };
+        Self::new(cx, estate).expect("the checkpoint was made just now")
+    }
+
+    pub fn take_over(
+        cx: &mut Context,
+        store: &Store,
+        follower: &Follower,
+        campaign: &Campaign,
+        mandate: Mandate,
+    ) -> Result<Self, String> {
+        let tally = &campaign.tally;
+        let (term, checkpoint) = (store.promised(), store.checkpoint());
+        let Recovered { mut blocks, saved } = recover(checkpoint, tally.pieces.iter().cloned());
+        let saved = saved.max(tally.saved);
+        if crate::types::planted!(cx, TailNotRecovered) {
+            blocks.retain(|block| block.wave <= saved);
+        }
+        let next_wave = checkpoint + blocks.len() as Wave + 1;
+        if next_wave <= saved {
+            return Err(format!("the disks that hold wave {next_wave}: it was saved, and too little of it is left"));
+        }
+        let Some(roster) = store.roster() else { return Err("a roster".into()) };
+        let roster = campaign.first_roster(roster, term, next_wave, mandate);
+
+        let view = follower.outlook.as_ref().map(|outlook| outlook.view.clone());
+        let (mut peers, election_us) = (Peers::default(), cx.since(tally.since_us));
+        for member in &roster.members {
+            let was_up = view.as_ref().is_some_and(|view| view.is_up(member.id) && view.leader != member.id);
+            let has_promised = tally.promised.contains_key(&member.id);
+            let heard_us = cx.mono_us().saturating_sub(if has_promised { 0 } else { HEAD_START_US });
+            peers.insert(
+                member.id,
+                member.incarnation,
+                has_promised || (was_up && !tally.lost.contains(&member.id)),
+                heard_us,
+            );
+            if !has_promised {
+                let peer = peers.get_mut(member.id).expect("it was inserted just now");
+                peer.health.await_promise(cx.mono_us(), election_us + cx.allow(STRAGGLING));
+            }
+        }
+        let clocks = tally.clocks.clone();
+        let programs = follower.programs().cloned().collect();
+        let leader = Self::new(cx, Estate { roster, peers, checkpoint, blocks, saved, clocks, programs, view })?;
+        cx.info(
+            "elected",
+            format!("round {}, from wave {next_wave}, saved {saved}, checkpoint {checkpoint}", term.round()),
+        );
+        if mandate != Mandate::Voters {
+            cx.debug("elected_by_restarted_nodes", String::new());
+        }
+        Ok(leader)
+    }
+
+    pub fn on_late_promise(&mut self, cx: &Context, from: NodeId) {
+        self.peers.get_mut(from).into_iter().for_each(|peer| peer.health.on_promise(cx.mono_us()));
+    }
+
+    fn new(cx: &mut Context, estate: Estate) -> Result<Self, String> {
+        let Estate { roster, mut peers, checkpoint: known, mut blocks, saved, clocks, programs, view } = estate;
+        // A change of program is in force if its block is in the log. All before that block was saved first.
+        let changes = blocks.iter().filter_map(|block| block.chunk.as_ref()).filter(|chunk| chunk.is_change);
+        let checkpoint = changes.map(|chunk| chunk.checkpoint).fold(known, Wave::max);
+        blocks.retain(|block| block.wave > checkpoint);
+        let found = Checkpoint::find(checkpoint, &blocks);
+        let (mut latest, bookmark) = found.ok_or_else(|| match saved {
+            0 => "a new founding: the first never finished, so nothing was saved; empty the data folders".into(),
+            _ => format!("the disks that hold the checkpoint of wave {checkpoint}"),
+        })?;
+        let program = match programs.into_iter().find(|program| program.epoch() == latest.program.epoch) {
+            Some(program) => program,
+            // A node that cannot run the graph halts, as it would if a leader had sent it.
+            None => (latest.program.unpack(&cx.kinds))
+                .inspect_err(|cause| cx.output(crate::context::Output::Halt(Err(cause.clone()))))?,
+        };
+        latest.program.complete(&program);
+        for zone in program.graph().outdated_zones() {
+            cx.warn("zone_outdated", format!("this program has newer rules for {zone}: apply the graph again"));
+        }
+        let (mut ledger, shards) = (Ledger::decode(&latest.ledger)?, latest.intakes.len());
+        let (term, mut lineage) = (roster.version.0, latest.lineage.clone());
+        for block in &blocks {
+            ledger.replay(block);
+            lineage.extend(block.wave, block.origin);
+        }
+        let (last, time) = blocks.last().map_or((checkpoint, latest.time_ms.into()), |it| (it.wave, it.time()));
+        lineage.extend(last + 1, term);
+
+        let view = view.filter(|view| view.epoch == program.epoch());
+        let (mut seats, keepers) = view.map(|view| (view.seats.clone(), view.keepers.clone())).unwrap_or_default();
+        // Runners start again with the term, so this is the time to take cells from nodes on flaky links at no cost.
+        let slow: Vec<NodeId> = peers.with_rare_symptoms(cx).map(|(node, _)| node).collect();
+        slow.iter().for_each(|&node| peers.mark_slow(cx, node, "node_slow"));
+        seats.iter_mut().for_each(|seats| seats.retain(|node| !slow.contains(node)));
+        cx.post.learn_roster(&roster);
+        let mut leader = Self {
+            term,
+            last: checkpoint,
+            time_ms: time.time_ms,
+            lineage,
+            blocks: Default::default(),
+            block_bytes: 0,
+            shares: Outlet::of_the_log(checkpoint),
+            desk: Default::default(),
+            assembly: Default::default(),
+            offers: Default::default(),
+            lacking_program: Default::default(),
+            ledger,
+            saver: Saver::new(saved),
+            pace: Default::default(),
+            clock: Clock::new(cx, (last, time), &clocks, &roster),
+            checkpoints: Checkpoints::new(cx, latest, bookmark, known),
+            changes: Changes::new(&program),
+            membership: Membership::new(roster, last + 1),
+            peers,
+            seating: Seating::new(cx, &program, shards, seats, keepers),
+            seeding: Seeding::new(cx, &program, &blocks),
+            inspector: Inspector::new(&program, &blocks),
+            backfill: Default::default(),
+            ailing_us: None,
+            reason_to_resign: None,
+            beats: 0,
+            program,
+            told: Default::default(),
+            beat_us: 0,
+            called_us: 0,
+            written_us: cx.mono_us(),
+            must_announce: false,
+            retention: Default::default(),
+        };
+        leader.publish(cx);
+        blocks.into_iter().for_each(|block| leader.append(cx, block.clone(), vec![block.batches]));
+        Ok(leader)
+    }
+}

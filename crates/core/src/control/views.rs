@@ -1,0 +1,135 @@
+//! Tells the nodes the roster and the view, whenever those change.
+
+use super::placement::Replay;
+use super::{Leader, quarantine};
+use crate::context::Context;
+use crate::protocol::message::{Consumer, Message, Order};
+use crate::protocol::view::{View, Warnings};
+use crate::types::roster::{Member, RosterVersion};
+use crate::types::timeout::Timeout;
+use crate::types::{Micros, NodeId};
+use std::sync::Arc;
+
+/// A node that lacks the roster or the view this long after they were sent gets them again.
+const TELL_AGAIN: Timeout = Timeout::round_trip(250_000);
+const TELL_AGAIN_AT_START: Timeout = Timeout::with_slack_percent(250_000, 800);
+/// Or as soon as it has answered something that was sent this much later. Only relays let one pass the other.
+pub const OVERTAKING: Timeout = Timeout::round_trip(60_000);
+
+/// What the nodes were last sent.
+#[derive(Default)]
+pub struct Told {
+    pub roster: RosterVersion,
+    pub view: Option<Arc<View>>,
+    pub seated_us: Option<Micros>,
+}
+
+impl Leader {
+    /// A roster must reach the nodes before any block that is sent under it.
+    pub(super) fn publish_roster(&mut self, cx: &mut Context) {
+        let roster = self.membership.roster.clone();
+        if std::mem::replace(&mut self.told.roster, roster.version) != roster.version {
+            cx.debug("roster_changed", format!("{} members", roster.members.len()));
+            cx.post.learn_roster(&roster);
+            self.peers.follow_roster(cx, &roster);
+            self.tell_all(cx, true, false);
+        }
+    }
+
+    /// Brings the seats up to date with the nodes that are up, and tells the nodes what has changed.
+    pub(super) fn publish(&mut self, cx: &mut Context) {
+        self.publish_roster(cx);
+        self.review_office(cx);
+        let roster = &self.membership.roster;
+        if std::mem::take(&mut self.peers.has_changed) {
+            let replay = Replay {
+                is_paired: self.wants_pairs(cx),
+                span_us: self.time_ms.saturating_sub(self.checkpoints.latest.time_ms).saturating_mul(1000),
+                overran: self.seeding.overran(),
+            };
+            self.seating.review(cx, roster, &self.peers, &self.pace, &replay);
+            self.seeding.is_stale = true;
+            self.told.seated_us = Some(cx.mono_us());
+        }
+
+        let told = self.told.view.as_deref();
+        let disagreement = quarantine::last_disagreement(&self.ledger.quarantines);
+        let has_relays = self.wants_relays(cx);
+        self.grow_tree(cx);
+        let mut view = View {
+            term: self.term,
+            version: told.map_or(0, |view| view.version),
+            leader: cx.me,
+            epoch: self.program.epoch(),
+            since: self.checkpoints.latest.since,
+            lineage: self.lineage.clone(),
+            up: self.peers.up().map(|(node, _)| node).collect(),
+            keepers: self.seating.keepers.clone(),
+            has_relays,
+            slow: self
+                .peers
+                .up()
+                .map(|(node, _)| node)
+                .filter(|&node| has_relays && self.peers.is_slow(node))
+                .collect(),
+            seats: self.seating.seats.clone(),
+            is_paired: self.is_paired(cx),
+            quarantines: self.ledger.quarantines_in_force(self.saver.saved).to_vec(),
+            resync: if self.checkpoints.latest.wave >= disagreement { disagreement } else { 0 },
+            first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
+            awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up()),
+            unheard: self.checkpoints.unheard.clone(),
+            warnings: Warnings {
+                wrong_clocks: self.clock.wrong.clone(),
+                failing_disks: self.retention.failing_disks.clone(),
+                sinks_at_risk: self.retention.sinks_at_risk.clone(),
+                sinks_without_history: self.retention.sinks_without_history.clone(),
+            },
+        };
+        if told == Some(&view) {
+            return;
+        }
+        let went_down = |member: &&Member| told.is_some_and(|told| told.is_up(member.id)) && !view.is_up(member.id);
+        roster.members.iter().filter(went_down).for_each(|member| cx.info("node_down", member.profile.name.clone()));
+        view.version += 1;
+        self.shares.retain_pullers(
+            |node, stream| matches!(stream.consumer, Consumer::Cell(cell) if view.seats[cell as usize].contains(&node)),
+        );
+        self.told.view = Some(Arc::new(view));
+        self.tell_all(cx, false, true);
+    }
+
+    fn tell_all(&mut self, cx: &mut Context, roster: bool, view: bool) {
+        let nodes: Vec<NodeId> = self.peers.up().map(|(node, _)| node).collect();
+        self.tell(cx, &nodes, roster, view);
+    }
+
+    fn tell(&mut self, cx: &mut Context, nodes: &[NodeId], roster: bool, view: bool) {
+        let checkpoint = self.checkpoints.saved();
+        let roster = roster.then(|| Order::Roster { roster: self.membership.roster.clone(), checkpoint });
+        for order in roster.into_iter().chain(self.told.view.clone().filter(|_| view).map(Order::View)) {
+            for &node in nodes {
+                match (self.peers.get_mut(node), &order) {
+                    (Some(peer), Order::Roster { .. }) => peer.roster_told_us = cx.mono_us(),
+                    (Some(peer), _) => peer.view_told_us = cx.mono_us(),
+                    _ => {}
+                }
+            }
+            cx.post.multicast(nodes.iter().copied(), &Message::FromLeader(self.term, order));
+        }
+    }
+
+    /// Makes up for a roster or a view that a report shows to be missing. A node that is newly up gets the next view.
+    pub(super) fn tell_again(&mut self, cx: &mut Context, node: NodeId, has: (RosterVersion, u64), is_new: bool) {
+        let Some(peer) = self.peers.get(node) else { return };
+        let patience = if self.is_crowded_by_start(cx) { TELL_AGAIN_AT_START } else { TELL_AGAIN };
+        let is_lost = |told_us: Micros, answered_us: Micros| {
+            answered_us > told_us + cx.allow(OVERTAKING)
+                || cx.since(told_us) > cx.allow(patience) + peer.health.round_trip_us.unwrap_or(0)
+        };
+        let roster = has.0 < self.told.roster && (is_new || is_lost(peer.roster_told_us, peer.synced_attempt));
+        let lacks_view = self.told.view.as_ref().is_some_and(|told| has.1 < told.version);
+        let view = lacks_view && !is_new && is_lost(peer.view_told_us, peer.echo_us);
+        self.tell(cx, &[node], roster, view);
+    }
+}

@@ -1,0 +1,362 @@
+//! Makes waves out of what the nodes ask, and answers once they are saved.
+
+use super::assembly::{Assemble, Assembled};
+use super::saver::audience;
+use super::{Leader, quarantine};
+use crate::context::Context;
+use crate::context::bus::Route;
+use crate::context::job::JobId;
+use crate::dataflow::outlet::Outlet;
+use crate::dataflow::record::Record;
+use crate::dataflow::shares;
+use crate::ingest::admission::Gate;
+use crate::program::batch;
+use crate::protocol::Command;
+use crate::protocol::block::{Block, Edict, Parcels};
+use crate::protocol::dedup_table::{SINKS_MAX, Verdict};
+use crate::protocol::message::{Answer, IDLE_WAVE_US, Message, Order, Question};
+use crate::types::window::Window;
+use crate::types::{Micros, NodeId, Receipt, Refusal, Wave};
+use bytes::Bytes;
+use std::collections::{BTreeSet, VecDeque};
+
+/// Questions past this are dropped, and their nodes ask again.
+const ASKED_BYTES_MAX: usize = 128 << 20;
+const ASKED_MAX: usize = 1 << 18;
+/// A wave holds no more than gets saved in this time, so that sending one never keeps the leader from its beats. Batches past
+/// that wait for the next.
+const FULL_WAVE_US: Micros = 25_000;
+const WAVE_BYTES_MIN: usize = 256 << 10;
+/// Large waves make a checkpoint slow, and with it a failover, so past the first limit they are only for reactors that
+/// take long over each.
+const WAVE_BYTES_MAX: (usize, usize) = (3 << 20, 16 << 20);
+/// Shares outlive the checkpoint by this much, for the sake of a twin that is a little slow.
+const SHARES_GRACE_MS: u64 = 1000;
+const SHARES_GRACE_BYTES: usize = 64 << 20;
+
+#[derive(Default)]
+pub struct Desk {
+    asked: VecDeque<Asked>,
+    /// Whether the last wave was full.
+    has_leftovers: bool,
+    pub bytes: usize,
+    admitted_bytes: usize,
+    /// Every answer, a refusal too, waits for a wave that was made after the question. Once that is saved, no later
+    /// leader can have known better.
+    held: VecDeque<(Wave, NodeId, u64, Vec<Answer>)>,
+}
+
+struct Asked {
+    from: NodeId,
+    ticket: u64,
+    question: Question,
+    since_us: Micros,
+    /// If not, its new batches are refused. They still wait their turn, since those that were saved before get receipts.
+    has_room: bool,
+}
+
+impl Desk {
+    pub fn answer_after(&mut self, wave: Wave, node: NodeId, ticket: u64, answers: Vec<Answer>) {
+        self.held.push_back((wave, node, ticket, answers));
+    }
+
+    /// `saved` is what has lately been saved.
+    pub fn push(&mut self, cx: &mut Context, from: NodeId, ticket: u64, question: Question, saved: &Window) {
+        if self.bytes < ASKED_BYTES_MAX && self.asked.len() < ASKED_MAX {
+            let bytes = if let Question::Writes { entries, .. } = &question { entries.len() } else { 0 };
+            let waited_us = self.asked.front().map_or(0, |oldest| cx.since(oldest.since_us));
+            let has_room = bytes == 0 || Gate::LEADER.admits_beside(cx, self.admitted_bytes, waited_us, saved);
+            (self.bytes, self.admitted_bytes) =
+                (self.bytes + bytes, self.admitted_bytes + if has_room { bytes } else { 0 });
+            self.asked.push_back(Asked { from, ticket, question, since_us: cx.mono_us(), has_room });
+        }
+    }
+
+    fn pop(&mut self) -> Option<Asked> {
+        let asked = self.asked.pop_front()?;
+        let bytes = if let Question::Writes { entries, .. } = &asked.question { entries.len() } else { 0 };
+        (self.bytes, self.admitted_bytes) =
+            (self.bytes - bytes, self.admitted_bytes - if asked.has_room { bytes } else { 0 });
+        Some(asked)
+    }
+}
+
+/// A wave that is being made.
+struct Draft {
+    /// For the next batch.
+    receipt: Receipt,
+    batches: Vec<Bytes>,
+    bytes: usize,
+    edicts: Vec<Edict>,
+    /// For the question in hand.
+    has_room: bool,
+}
+
+impl Draft {
+    /// Adds a stretch of entries.
+    fn take(&mut self, entries: Bytes) {
+        self.bytes += entries.len();
+        self.batches.extend((!entries.is_empty()).then_some(entries));
+    }
+}
+
+impl Leader {
+    /// When the next wave is to be closed.
+    pub(super) fn wave_due_us(&self, cx: &Context) -> Micros {
+        let Some(closed_us) = self.pace.closed_us() else { return 0 };
+        let wants_checkpoint = self.membership.wants_checkpoint && self.checkpoints.is_idle();
+        let is_asked = !self.desk.asked.is_empty()
+            || !self.offers.is_empty()
+            || self.desk.held.back().is_some_and(|held| held.0 > self.last);
+        let has_business = is_asked
+            || self.checkpoints.has_chunks()
+            || wants_checkpoint
+            || self.is_change_due(cx)
+            || self.seeding.wants_wave()
+            || self.inspector.has_news;
+        // A parcel that just misses its wave would wait for a whole one.
+        let gap_us = self.pace.gap_us * if self.offers.is_any_missing() { 5 } else { 4 } / 4;
+        match cx.settings.fixed_tick_us {
+            _ if self.saver.is_full(cx, &self.assembly) || self.changes.is_holding() => Micros::MAX,
+            Some(tick_us) => closed_us + tick_us.clamp(1, IDLE_WAVE_US),
+            // A full wave is worth its packets, and only the cells need their time.
+            None if self.desk.has_leftovers => closed_us + self.pace.cells_us.max(1),
+            None if has_business => closed_us + gap_us,
+            None => closed_us + IDLE_WAVE_US.max(gap_us),
+        }
+    }
+
+    pub(super) fn close_wave(&mut self, cx: &mut Context) {
+        let time = self.clock.next(cx);
+        let receipt = Receipt { wave: self.last + 1, time_ms: time.time_ms, index: 0 };
+        let edicts = Vec::from_iter(time.clocks.map(Edict::Clocks));
+        let mut draft = Draft { receipt, batches: vec![], bytes: 0, edicts, has_room: true };
+        let is_for_reactors = self.pace.cells_us > IDLE_WAVE_US / 8;
+        let bytes_max = self
+            .saver
+            .window
+            .bytes_in(cx.mono_us(), FULL_WAVE_US.max(2 * self.pace.cells_us))
+            .clamp(WAVE_BYTES_MIN, if is_for_reactors { WAVE_BYTES_MAX.1 } else { WAVE_BYTES_MAX.0 });
+        while draft.bytes < bytes_max
+            && let Some(Asked { from, ticket, question, has_room, .. }) = self.desk.pop()
+        {
+            draft.has_room = has_room && self.pace.has_room;
+            let answers = self.answer(cx, &mut draft, question);
+            self.desk.answer_after(receipt.wave, from, ticket, answers);
+        }
+        self.desk.has_leftovers = !self.desk.asked.is_empty();
+        if let Some(verdict) = self.verdict(cx, receipt.wave) {
+            cx.warn("quarantined", format!("{}: {}", verdict.reactor, verdict.cause));
+            self.decree(&mut draft, Edict::Quarantine(verdict));
+        }
+        draft.edicts.extend(self.enrol(cx, receipt.wave));
+        let offered = self.offers.take(receipt.wave, self.stamp());
+        let bytes = draft.bytes + offered.iter().map(|(_, label)| label.len).sum::<usize>();
+        if bytes > 0 {
+            self.written_us = cx.mono_us();
+        }
+
+        let Receipt { wave, time_ms, .. } = receipt;
+        self.checkpoints.count(bytes, self.pace.work_us);
+        let is_mending = self.checkpoints.latest.wave < quarantine::last_disagreement(&self.ledger.quarantines);
+        if self.is_change_due(cx) {
+            self.hold_waves(cx);
+        }
+        let is_wanted = self.changes.is_holding()
+            || self.membership.wants_checkpoint
+            || is_mending
+            || self.checkpoints.is_due(cx, wave);
+        let copies = if self.checkpoints.has_chunks() { audience!(self).copies(cx) } else { 1 };
+        let block = Block {
+            wave,
+            origin: self.term,
+            parent: self.lineage.origin(wave - 1).unwrap_or_default(),
+            saved: self.saver.saved,
+            time_ms,
+            checkpoint: is_wanted && self.checkpoints.is_idle(),
+            batches: Bytes::new(),
+            edicts: draft.edicts,
+            chunk: self.checkpoints.next_chunk(wave, self.saver.saved, self.pace.gap_us, draft.bytes, copies),
+            parcels: Parcels { batches: offered, states: self.checkpoints.labels(wave), contents: vec![] },
+        };
+        if block.checkpoint {
+            self.checkpoints.start(cx, &block, &self.lineage, &self.ledger, self.membership.roster.version);
+        }
+        self.pace.on_closed(cx, wave);
+        self.publish_roster(cx);
+        self.beat(cx, true);
+        self.append(cx, block, draft.batches);
+    }
+
+    /// Has a block assembled, and then saved and run.
+    pub(super) fn append(&mut self, cx: &mut Context, block: Block, batches: Vec<Bytes>) {
+        (self.last, self.time_ms) = (block.wave, block.time_ms);
+        let mut assemble =
+            Assemble { block, batches, saving: None, program: self.program.clone(), shards: self.shards() };
+        if self.last > self.saver.saved {
+            let code = || audience!(self).for_block(cx, assemble.bytes(), assemble.block_bytes()).1;
+            assemble.saving = Some((self.term, (!audience!(self).are_cut_by_roots(cx)).then(code)));
+        }
+        self.assembly.push(cx, assemble);
+        self.take_assembled(cx);
+    }
+
+    pub fn on_assembled(&mut self, cx: &mut Context, job: JobId, assembled: Box<Assembled>) {
+        self.assembly.on_done(job, assembled);
+        self.take_assembled(cx);
+    }
+
+    /// Starts saving blocks and, unless told to wait for that, running them.
+    fn take_assembled(&mut self, cx: &mut Context) {
+        while let Some(Assembled { block, pieces, shares }) = self.assembly.pop() {
+            let spreads = pieces.map(|(whole, pieces)| self.saver.push(cx, audience!(self), whole, pieces));
+            self.block_bytes += block.batches.len();
+            let wave = block.wave;
+            self.blocks.push_back(Block { chunk: None, ..block });
+            self.deal(cx, Some((wave, shares)));
+            self.send_to_roots(cx, wave, spreads.unwrap_or_default());
+        }
+    }
+
+    fn deal(&mut self, cx: &Context, mut ready: Option<(Wave, Record)>) {
+        let quarantines = self.ledger.quarantines_in_force(self.saver.saved);
+        ready.take_if(|(wave, _)| quarantines.iter().any(|quarantine| quarantine.from == *wave));
+        let undealt = self.blocks.partition_point(|block| block.wave <= self.shares.last());
+        // No runner that has missed a quarantine gets as far as the wave that logs it.
+        let fence = self.ledger.pending_rewind(self.saver.saved).map_or(Wave::MAX, |quarantine| quarantine.logged - 1);
+        let last = if cx.settings.speculate { fence } else { fence.min(self.saver.saved) };
+        for block in self.blocks.range(undealt..).take_while(|block| block.wave <= last) {
+            let shares = match ready.take_if(|(wave, _)| *wave == block.wave) {
+                Some((_, shares)) => shares,
+                None => shares::deal(&self.program, self.checkpoints.latest.intakes.len(), block, quarantines),
+            };
+            self.shares.push(shares);
+        }
+    }
+
+    fn answer(&mut self, cx: &Context, draft: &mut Draft, question: Question) -> Vec<Answer> {
+        let answer = match question {
+            Question::Writes { epoch, entries } => {
+                return self.admit_all(cx, draft, epoch, &entries);
+            }
+            Question::Command(Command::ConfirmGraph { id }) if id != self.program.graph_id() => {
+                Answer::Refused(Refusal::Unavailable("the graph has changed".into()))
+            }
+            Question::Command(command) => self
+                .command(draft, command)
+                .map_or_else(|cause| Answer::Refused(Refusal::Invalid(cause)), |()| Answer::Done),
+            Question::Apply(_) => unreachable!("a change does not wait at the desk"),
+            Question::Fresh { sink } => Answer::Fresh {
+                wave: draft.receipt.wave,
+                position: sink.and_then(|sink| self.ledger.sinks.get(&sink).copied()),
+            },
+            Question::Locate(wave) | Question::Seal(Some(wave)) if wave > self.last => {
+                Answer::Refused(Refusal::yet_to_come(wave, self.last))
+            }
+            Question::Locate(wave) | Question::Seal(Some(wave)) if wave < self.checkpoints.history() => {
+                Answer::Refused(Refusal::HistoryGone { oldest: self.checkpoints.history() })
+            }
+            Question::Locate(wave) => Answer::Located(self.checkpoints.locate(wave).expect("history reaches that far")),
+            Question::Seal(wave) => {
+                let wave = wave.unwrap_or(draft.receipt.wave);
+                self.checkpoints.seal(wave).map_or(Answer::Fresh { wave, position: None }, Answer::Located)
+            }
+        };
+        vec![answer]
+    }
+
+    fn admit_all(&mut self, cx: &Context, draft: &mut Draft, epoch: u64, entries: &Bytes) -> Vec<Answer> {
+        // Its gateway has yet to hear of the shards, which alone know the writers now.
+        if self.shards() > 0 {
+            let refusal = |_| Answer::Refused(Refusal::Unavailable("the graph has changed".into()));
+            return batch::entries(entries).map(refusal).collect();
+        }
+        if epoch != self.program.epoch() {
+            return batch::entries(entries).map(|entry| self.admit_stranger(cx, draft, epoch, &entry)).collect();
+        }
+        let (mut answers, mut admitted) = (vec![], 0..0);
+        for entry in batch::entries(entries) {
+            let (receipt, is_admitted) = match self.ledger.admit(&entry, draft.receipt, draft.has_room) {
+                Verdict::Refused(refusal) => (Err(refusal), false),
+                Verdict::Repeat(receipt) => (Ok(receipt), crate::types::planted!(cx, RetryAppliedTwice)),
+                Verdict::New => (Ok(draft.receipt), true),
+            };
+            answers.push(receipt.map_or_else(Answer::Refused, Answer::Saved));
+            let end = admitted.end + entry.whole.len();
+            if is_admitted {
+                (admitted.end, draft.receipt.index) = (end, draft.receipt.index + 1);
+            } else {
+                draft.take(entries.slice(std::mem::replace(&mut admitted, end..end)));
+            }
+        }
+        draft.take(entries.slice(admitted));
+        answers
+    }
+
+    /// A batch that was not packed for this program. Even if it no longer fits, it may have been saved when it did.
+    #[cold]
+    fn admit_stranger(&mut self, cx: &Context, draft: &mut Draft, epoch: u64, entry: &batch::Entry) -> Answer {
+        let bridge = self.changes.bridge.as_ref().filter(|bridge| bridge.old.epoch() == epoch);
+        let refusal = match bridge.map(|bridge| bridge.translate(entry)) {
+            Some(Ok(batch)) => return self.admit_all(cx, draft, batch.epoch, &batch.entry.into()).swap_remove(0),
+            Some(Err(cause)) => Refusal::Invalid(cause),
+            None => batch::stranger_refusal(epoch, self.program.epoch()),
+        };
+        self.ledger.recall(entry, refusal)
+    }
+
+    fn command(&mut self, draft: &mut Draft, command: Command) -> Result<(), String> {
+        match command {
+            Command::CommitSink { wave, .. } if wave > self.last => {
+                return Err(format!("wave {wave} is yet to come: commit a wave that the sink has received"));
+            }
+            Command::CommitSink { sink, .. }
+                if self.ledger.sinks.len() >= SINKS_MAX && !self.ledger.sinks.contains_key(&sink) =>
+            {
+                return Err(format!("there are {SINKS_MAX} named sinks, which is the limit: drop one"));
+            }
+            Command::CommitSink { sink, wave } => self.decree(draft, Edict::CommitSink { sink, wave }),
+            Command::DropSink { sink } => self.decree(draft, Edict::DropSink { sink }),
+            Command::Drain { node } => self.membership.drain(&self.peers, &node, draft.receipt.wave)?,
+            Command::ConfirmGraph { .. } | Command::Vouch | Command::Recover { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn decree(&mut self, draft: &mut Draft, edict: Edict) {
+        self.ledger.enact(&edict);
+        draft.edicts.push(edict);
+    }
+
+    /// Everything that waits for waves up to the saved one. `before` was the saved one last time.
+    pub(super) fn on_saved(&mut self, cx: &mut Context, before: Wave) {
+        let saved = self.saver.saved;
+        let due = self.desk.held.iter().take_while(|(wave, ..)| *wave <= saved);
+        let is_crowd = BTreeSet::from_iter(due.map(|(_, node, ..)| node)).len() > 2 * cx.post.groups.len();
+        let route = if is_crowd { Route::Tree } else { Route::Direct };
+        while let Some((_, node, ticket, answers)) = self.desk.held.pop_front_if(|(wave, ..)| *wave <= saved) {
+            cx.post.send_by(route, node, Message::FromLeader(self.term, Order::Answers { ticket, answers }));
+        }
+        if self.checkpoints.on_saved(cx, saved) {
+            let checkpoint = self.checkpoints.latest.wave;
+            self.membership.settled = checkpoint;
+            self.seeding.forget_before(checkpoint);
+            self.review_membership(cx);
+            while let Some(block) = self.blocks.pop_front_if(|block| block.wave <= checkpoint) {
+                self.block_bytes -= block.batches.len();
+            }
+        }
+        if self.ledger.pending_rewind(before).is_some_and(|quarantine| quarantine.logged <= saved) {
+            self.shares = Outlet::new(self.checkpoints.latest.wave, true);
+            self.publish(cx);
+        }
+        self.send_seeds(cx);
+        self.deal(cx, None);
+        self.shares.trim(
+            self.checkpoints.latest.wave,
+            SHARES_GRACE_BYTES,
+            self.time_ms.saturating_sub(SHARES_GRACE_MS),
+        );
+        self.must_announce = true;
+    }
+}

@@ -1,0 +1,192 @@
+//! One cell's reactors: a wave's share and frames go in, and a record of what changed comes out.
+
+use super::record::Record;
+use crate::program::cell_state::{pack_with_fresh, unpack_with_fresh};
+use crate::program::codec::{self, News};
+use crate::program::plan::CellId;
+use crate::program::{Contents, Program, batch};
+use crate::protocol::message::Slice;
+use crate::types::{Progress, Wave};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use wavefront_graph::{Engine, SignalId, SignalState, Slot, Unsaved, Value};
+use xxhash_rust::xxh3::xxh3_64;
+
+const WORK_NS_PER_BYTE: u64 = 6;
+
+pub struct Cell {
+    program: Arc<Program>,
+    engine: Engine,
+    upstream: usize,
+    /// For each route that ends here, the slots of its sources.
+    routes: FxHashMap<u64, Box<[Slot]>>,
+    /// For each reactor that other cells read, their parts of a record.
+    exports: FxHashMap<SignalId, Box<[usize]>>,
+    /// One for each cell downstream, then hashes of the dated changes for a twin, all changed reactors, and all changed sources.
+    parts: Vec<Vec<u8>>,
+    /// Signals that a change of the graph brought. The next wave reports them, changed or not.
+    fresh: Vec<SignalId>,
+    /// Whether it runs any code that did not come with Wavefront.
+    pub has_own_kinds: bool,
+}
+
+impl Cell {
+    pub fn restore(program: &Arc<Program>, id: CellId, state: &[u8], progress: &Progress) -> Result<Self, String> {
+        let (states, fresh) = unpack_with_fresh(state)?;
+        let (part, mut states) = (&program.cells[id as usize], FxHashMap::from_iter(states));
+        let Contents { owned, routes, readers } = part.contents.read();
+        let owned = owned.to_vec();
+        let mut saved = |signal| states.remove(&signal);
+        let engine = Engine::new_watched(program.graph().clone(), &owned, &mut saved, &progress.reactor);
+        let engine = engine.map_err(|error| error.to_string())?;
+        let slots = |route: u32| {
+            let sources = program.routes[route as usize].sources().iter();
+            sources.map(|&source| engine.slot(source).expect("a cell holds the sources routed to it")).collect()
+        };
+        let routes = routes.into_iter().map(|route| (route.into(), slots(route))).collect();
+        let part_for = |cell| part.downstream.binary_search(cell).expect("a reader's cell is downstream");
+        let reactors = owned.iter().filter(|&&signal| !program.graph().is_source(signal));
+        let own_kinds = program.graph().own_kinds();
+        let has_own_kinds = reactors.clone().any(|&reactor| own_kinds.contains(program.graph().kind(reactor)));
+        let exported = reactors.zip(&readers).filter(|(_, cells)| !cells.is_empty());
+        let exports = exported.map(|(&reactor, cells)| (reactor, cells.iter().map(part_for).collect())).collect();
+        Ok(Self {
+            program: program.clone(),
+            upstream: part.upstream.len(),
+            engine,
+            routes,
+            exports,
+            parts: vec![vec![]; part.downstream.len() + 3],
+            fresh,
+            has_own_kinds,
+        })
+    }
+
+    pub fn value(&self, signal: SignalId) -> Option<&Value> {
+        self.engine.value(signal)
+    }
+
+    /// The same as [`pack_with_fresh`] of all that it saves, with nothing fresh.
+    pub fn save(&self, progress: &Progress) -> Result<Bytes, Unsaved> {
+        let states = self.engine.pack(&progress.reactor)?;
+        Ok(postcard::to_extend::<[SignalId], _>(&[], states).expect("an empty list encodes").into())
+    }
+
+    /// Like a saved state, with nothing in it but each reactor's trail.
+    pub fn trails(&self) -> Bytes {
+        let bare = |(reactor, trail)| (reactor, SignalState { value: Value::Bool(false), state: vec![], trail });
+        pack_with_fresh(&self.engine.trails().map(bare).collect::<Vec<_>>(), &[])
+    }
+
+    /// Runs one wave. `frames` has one from each cell upstream, and then a share from each ingest shard.
+    pub fn step(
+        &mut self,
+        wave: Wave,
+        share: &Slice,
+        frames: &[Bytes],
+        progress: &Progress,
+        work_ns: &mut u64,
+    ) -> Record {
+        let (upstream, shares) = frames.split_at(self.upstream.min(frames.len()));
+        self.engine.begin(wave, share.time);
+        [&share.bytes].into_iter().chain(shares).for_each(|share| self.take_share(share));
+        for (signal, news) in upstream.iter().flat_map(|frame| codec::news(frame)) {
+            let slot = self.engine.slot(signal).expect("a frame holds only what its cell reads");
+            match news {
+                News::Value(value) => self.engine.import(slot, value),
+                News::Dated(change) => self.engine.import_change(slot, *change),
+            }
+        }
+        *work_ns += WORK_NS_PER_BYTE * frames.iter().chain([&share.bytes]).map(Bytes::len).sum::<usize>() as u64;
+
+        let (graph, exports) = (self.program.graph(), &self.exports);
+        let [downstream @ .., dated, reactors, sources] = &mut self.parts[..] else {
+            unreachable!("there are three at least")
+        };
+        progress.wave.store(wave, Relaxed);
+        self.engine.run(&progress.reactor, &mut |signal, value| {
+            if graph.is_source(signal) {
+                return codec::put_change(sources, signal, value);
+            }
+            *work_ns += graph.cost_hint_ns(signal);
+            codec::put_change(reactors, signal, value);
+            for &part in exports.get(&signal).into_iter().flatten() {
+                codec::put_change(&mut downstream[part], signal, value);
+            }
+        });
+        for (signal, change) in self.engine.passed_on() {
+            if self.has_own_kinds {
+                let start = dated.len();
+                codec::put_dated(dated, *signal, change);
+                let hash = xxh3_64(&dated[start..]);
+                dated.truncate(start);
+                codec::put_change(dated, *signal, &Value::Int(hash as i64));
+            }
+            for &part in exports.get(signal).into_iter().flatten() {
+                codec::put_dated(&mut downstream[part], *signal, change);
+            }
+        }
+        while let Some(signal) = self.fresh.pop() {
+            let value = self.engine.value(signal).expect("a cell's fresh signals are its own");
+            codec::put_change(if graph.is_source(signal) { sources } else { reactors }, signal, value);
+        }
+        Record::of_parts(share.time, &mut self.parts)
+    }
+
+    fn take_share<'a>(&mut self, share: &'a [u8]) {
+        for run in batch::runs(share) {
+            let Some(slots) = self.routes.get(&run.route) else {
+                let (reactor, cause) = super::shares::read_quarantine(run.updates);
+                self.engine.quarantine(reactor, cause);
+                continue;
+            };
+            let mut updates = batch::updates(run.updates);
+            let ahead = |mut updates: batch::Updates<'a>| std::iter::from_fn(move || updates.next_int());
+            self.engine.warm(ahead(updates.clone()).map(|(place, ..)| slots[place]));
+            let dated = ahead(updates.clone()).map_while(|(place, key, _, at_ms)| at_ms.map(|_| (slots[place], key)));
+            self.engine.warm_readings(dated);
+            while let Some((place, key, int, at_ms)) = updates.next_int() {
+                self.engine.write_int(slots[place], key, int, at_ms);
+            }
+            for update in updates {
+                self.engine.write(slots[update.place], update.key, update.value, update.at_ms, update.revision);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::program::tests::stored_graph;
+    use crate::program::{Genesis, PackedProgram};
+    use wavefront_graph::{Graph, Kinds};
+    use wavefront_workload::{Shape, Size};
+
+    #[test]
+    fn a_runner_opens_only_the_sections_around_its_cell() {
+        let spec = Shape::Halvard.generate(Size { scale: 10.0, ..Size::default() }).graph;
+        let graph = Graph::new(&spec, &Kinds::standard()).unwrap();
+        let Genesis { program, cells, .. } = Genesis::new(graph, 100).unwrap();
+        assert_eq!(program.graph().open_len(), 0);
+        let opened_for = |id: usize| {
+            let program = program.pack().unpack(&Kinds::standard()).unwrap();
+            Cell::restore(&program, id as u32, &cells[id], &Default::default()).unwrap();
+            program.graph().open_len()
+        };
+        let mut opened: Vec<usize> = (0..cells.len()).map(opened_for).collect();
+        opened.sort_unstable();
+        assert!(opened[opened.len() / 2] < program.graph().len() / 4, "{opened:?}");
+    }
+
+    #[test]
+    fn a_cell_of_a_stored_program_starts() {
+        let (graph, stored) = (stored_graph(), include_bytes!("../../tests/data/folded-program"));
+        let program = postcard::from_bytes::<PackedProgram>(stored).unwrap().unpack(graph.kinds()).unwrap();
+        let made = Genesis::new(graph, 1).unwrap();
+        let cell = Cell::restore(&program, 0, &made.cells[0], &Default::default()).unwrap();
+        assert_eq!(cell.value(program.graph().find("twice").unwrap()), Some(&Value::Int(0)));
+    }
+}

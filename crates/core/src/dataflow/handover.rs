@@ -1,0 +1,93 @@
+//! Gets a runner's state to whoever collects the checkpoint.
+//!
+//! Saving a large state takes about a millisecond for each megabyte. So only one twin does it, while the other's frames
+//! keep the waves going. After a checkpoint that failed, both do.
+
+use crate::context::Context;
+use crate::program::plan::CellId;
+use crate::protocol::message::{Appeal, CellState, Message, ToHead};
+use crate::protocol::view::Outlook;
+use crate::types::{Micros, Wave};
+use bytes::Bytes;
+
+/// At this pace the runners of a large cluster take turns, since all states at once would hold up the waves.
+const BYTES_PER_US: usize = 4;
+const WAIT_US_MAX: Micros = 1_000_000;
+
+pub struct Handover {
+    cell: CellId,
+    /// The checkpoint that the runner started from, and the last that it came to.
+    base: Wave,
+    last: Wave,
+    /// Of the last state that it saw.
+    bytes: usize,
+    /// With when it is due.
+    unsent: Option<(Bytes, Micros)>,
+    ran_us: Micros,
+}
+
+/// What a runner keeps of a wave that asks for a checkpoint.
+pub enum Saved {
+    Whole(Bytes),
+    /// The hashes of its reactors' outputs, by which twins are compared, and the state if it was this one's turn.
+    Shared {
+        trails: Bytes,
+        state: Option<Bytes>,
+    },
+}
+
+impl Handover {
+    pub fn new(cell: CellId, base: Wave, state: &CellState) -> Self {
+        let bytes = if let CellState::Here(state) = state { state.len() } else { 0 };
+        Self { cell, base, last: base, bytes, unsent: None, ran_us: 0 }
+    }
+
+    /// Whether the twins take turns.
+    pub fn is_shared(&self, cx: &Context, outlook: &Outlook) -> bool {
+        // The leader of a large cluster has no time for two copies. Standard kinds' states cannot differ unseen.
+        let is_one_of_many = outlook.view.has_relays && outlook.program.graph().own_kinds().is_empty();
+        (is_one_of_many || self.bytes >= cx.settings.large_state_bytes)
+            && outlook.shards() == 0
+            && outlook.marks.checkpoint >= self.last
+    }
+
+    pub fn push(&mut self, cx: &mut Context, outlook: &Outlook, wave: Wave, saved: Saved) {
+        let Self { cell, base, .. } = *self;
+        self.last = wave;
+        let state = match saved {
+            Saved::Whole(state) => Some(state),
+            Saved::Shared { trails, state } => {
+                cx.debug("saved_in_turns", format!("cell {cell}"));
+                let generation = outlook.program.generation();
+                cx.appeal(outlook, Appeal::Trails { generation, cell, wave, base, trails });
+                state
+            }
+        };
+        self.unsent = state.map(|state| {
+            // Each head has its own turns. The intakes' states are the largest, and all at once would hold up every node.
+            let turn = outlook.shard(cell).unwrap_or(cell / outlook.shards().max(1) as u32) as usize;
+            let seats = &outlook.view.seats[cell as usize];
+            let turn = turn * seats.len() + seats.iter().position(|&node| node == cx.me).unwrap_or(0);
+            let wait_us = if outlook.view.has_relays { (turn * state.len() / BYTES_PER_US) as Micros } else { 0 };
+            self.bytes = state.len();
+            (state, cx.mono_us() + wait_us % WAIT_US_MAX)
+        });
+        self.send(cx, outlook, true);
+    }
+
+    /// Sends what is due, after a wave or else on a tick. If the waves have stopped, the leader may be waiting for it.
+    pub fn send(&mut self, cx: &mut Context, outlook: &Outlook, is_after_wave: bool) {
+        let Self { cell, base, last: wave, .. } = *self;
+        self.ran_us = if is_after_wave { cx.mono_us() } else { self.ran_us };
+        let is_lull = cx.since(self.ran_us) > 3 * cx.post.wave_gap_us;
+        let Some((state, _)) = self.unsent.take_if(|(_, due_us)| is_lull || *due_us <= cx.mono_us()) else { return };
+        let shard = cell.checked_rem(outlook.shards() as u32).filter(|_| !outlook.view.unheard.contains(&cell));
+        let course = outlook.view.course();
+        match shard.and_then(|shard| Some((shard, outlook.head(shard)?))) {
+            Some((shard, head)) => {
+                cx.send(head, Message::ToHead(shard, ToHead::State { course, cell, wave, base, state }))
+            }
+            None => cx.hand_in(outlook, cell, wave, base, CellState::Here(state)),
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! The receiving end of frames. Every runner of a producer sends the same, so the first copy of each wave is kept.
+
+use crate::context::Context;
+use crate::context::bus::Route;
+use crate::net::LINKS_MAX;
+use crate::protocol::message::{Flow, Message, Pull, Slice, Stream};
+use crate::types::timeout::Timeout;
+use crate::types::{Micros, NodeId, Wave};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use wavefront_graph::SignalId;
+
+const QUEUE_BYTES_MAX: usize = 64 << 20;
+const QUEUE_WAVES_MAX: usize = 16_384;
+/// Even an idle cluster makes a wave more often than this.
+const SILENCE: Timeout = Timeout::one_way(450_000);
+const SPARE_AFTER_US: Micros = 200_000;
+/// A spare is let go after this, once the own lane has caught up.
+const SPARE_FOR_US: Micros = 3_000_000;
+const UNANSWERED: Timeout = Timeout::round_trip(250_000);
+
+pub struct Inlet {
+    pub stream: Stream,
+    /// Whether the producer has so many consumers that it is reached through relays.
+    pub is_from_hub: bool,
+    signals: Option<Arc<[SignalId]>>,
+    /// The latest wave here. `None` until the values come that a snapshot starts from.
+    received: Option<Wave>,
+    queue: VecDeque<Slice>,
+    bytes: usize,
+    feeds: Vec<Feed>,
+    is_due: bool,
+    /// Whether the consumer has so many producers that it is reached through relays.
+    is_crowded: bool,
+}
+
+/// One runner of the producer.
+struct Feed {
+    node: NodeId,
+    state: FeedState,
+    is_own_lane: bool,
+    /// The latest wave that it has sent.
+    reached: Wave,
+    since_us: Micros,
+    pulled_us: Micros,
+    /// The number of the last pull.
+    pull: u16,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum FeedState {
+    /// Pulled only if another feed fails.
+    Spare,
+    /// It is to send what comes after the frames here, or only to say how far it has sent.
+    Due,
+    Doubted,
+    Pulled,
+    Flowing,
+    Gone,
+}
+
+impl Inlet {
+    pub fn new(stream: Stream, after: Option<Wave>, signals: Option<Arc<[SignalId]>>) -> Self {
+        Self {
+            stream,
+            is_from_hub: false,
+            signals,
+            received: after,
+            queue: VecDeque::new(),
+            bytes: 0,
+            feeds: vec![],
+            is_due: false,
+            is_crowded: false,
+        }
+    }
+
+    /// Follows the producer's runners: all of them, or at first only the one in `lane`.
+    pub fn aim(&mut self, nodes: &[NodeId], lane: Option<usize>) {
+        self.feeds.retain(|feed| nodes.contains(&feed.node));
+        for (seat, &node) in nodes.iter().enumerate() {
+            let is_own_lane = lane.is_none_or(|lane| lane % nodes.len() == seat);
+            let state = if is_own_lane { FeedState::Due } else { FeedState::Spare };
+            match self.feeds.iter_mut().find(|feed| feed.node == node) {
+                Some(feed) if feed.state == FeedState::Spare => (feed.state, feed.is_own_lane) = (state, is_own_lane),
+                Some(feed) => feed.is_own_lane = is_own_lane,
+                None => {
+                    self.feeds.push(Feed { node, state, is_own_lane, reached: 0, since_us: 0, pulled_us: 0, pull: 0 })
+                }
+            }
+        }
+        self.is_due = true;
+    }
+
+    pub fn received(&self) -> Option<Wave> {
+        self.received
+    }
+
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The wave of the frame that [`Self::pop`] gives next.
+    pub fn front(&self) -> Option<Wave> {
+        Some(self.received? + 1 - self.queue.len() as Wave)
+    }
+
+    /// The wave time between the oldest and the newest frame that wait here.
+    pub fn span_ms(&self) -> u64 {
+        self.queue
+            .back()
+            .zip(self.queue.front())
+            .map_or(0, |(last, first)| last.time.time_ms.saturating_sub(first.time.time_ms))
+    }
+
+    pub fn pop(&mut self) -> Option<Slice> {
+        self.queue.pop_front().inspect(|frame| self.bytes -= frame.bytes.len())
+    }
+
+    /// Whether no runner has the frames that are needed next.
+    pub fn is_gone(&self) -> bool {
+        !self.feeds.is_empty() && self.feeds.iter().all(|feed| feed.state == FeedState::Gone)
+    }
+
+    fn is_full(&self) -> bool {
+        self.bytes > QUEUE_BYTES_MAX || self.queue.len() > QUEUE_WAVES_MAX
+    }
+
+    pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, flow: Flow) {
+        let Some(position) = self.feeds.iter().position(|feed| feed.node == from && feed.state != FeedState::Spare)
+        else {
+            return cx.post.send_by(self.route(), from, Message::Stop(self.stream));
+        };
+        let is_full = self.is_full();
+        let feed = &mut self.feeds[position];
+        let state = match (flow, self.received) {
+            (Flow::Values { wave, values }, None) => {
+                self.received = Some(wave);
+                self.push(values);
+                FeedState::Flowing
+            }
+            (Flow::Values { .. }, Some(_)) => FeedState::Flowing,
+            (Flow::Gone { after }, received) if Some(after) == received => FeedState::Gone,
+            (Flow::Gone { .. }, _) => FeedState::Due,
+            (Flow::Frames { .. }, _) if is_full => FeedState::Due,
+            (Flow::Frames { pull, first, frames, more }, Some(received)) if first <= received.saturating_add(1) => {
+                feed.reached = (first + frames.len() as Wave).saturating_sub(1);
+                let is_answer = pull == feed.pull;
+                let fresh = frames.into_iter().skip((received.saturating_add(1) - first) as usize);
+                self.received = Some(received + fresh.len() as Wave);
+                fresh.for_each(|frame| self.push(frame));
+                match (is_answer, more) {
+                    (false, _) => return,
+                    (true, true) => FeedState::Due,
+                    (true, false) => FeedState::Flowing,
+                }
+            }
+            // They were on their way when the gap was reported.
+            (Flow::Frames { pull, .. }, _) if pull != feed.pull => return,
+            (Flow::Frames { .. }, _) => {
+                cx.debug("frames_missed", String::new());
+                FeedState::Due
+            }
+        };
+        (self.feeds[position].state, self.feeds[position].since_us) = (state, cx.mono_us());
+        self.is_due |= state == FeedState::Due;
+        if state == FeedState::Gone {
+            self.call_spares();
+        }
+    }
+
+    fn push(&mut self, frame: Slice) {
+        self.bytes += frame.bytes.len();
+        self.queue.push_back(frame);
+    }
+
+    pub fn call_spares(&mut self) {
+        for feed in self.feeds.iter_mut().filter(|feed| feed.state == FeedState::Spare) {
+            (feed.state, self.is_due) = (FeedState::Due, true);
+        }
+    }
+
+    /// Or every hiccup would double some shares for good.
+    fn release_spares(&mut self, cx: &mut Context) {
+        let is_current = |feed: &Feed| feed.state == FeedState::Flowing && Some(feed.reached) >= self.received;
+        if self.feeds.iter().any(|feed| feed.is_own_lane && is_current(feed)) {
+            for feed in self.feeds.iter_mut().filter(|feed| !feed.is_own_lane && feed.state == FeedState::Flowing) {
+                if cx.since(feed.pulled_us) > SPARE_FOR_US {
+                    cx.debug("spare_released", String::new());
+                    feed.state = FeedState::Spare;
+                }
+            }
+        }
+    }
+
+    /// Pulls again from feeds that have gone quiet.
+    /// `is_owed` says that the producer is known to have had waves to run.
+    pub fn tick(&mut self, cx: &mut Context, is_owed: bool) {
+        self.release_spares(cx);
+        let mut is_starving = false;
+        let has_spare = self.feeds.iter().any(|feed| feed.state == FeedState::Spare);
+        let silence_us = if is_owed && has_spare { SPARE_AFTER_US } else { cx.allow(SILENCE) };
+        for feed in &mut self.feeds {
+            is_starving |= match feed.state {
+                FeedState::Flowing | FeedState::Gone if cx.since(feed.since_us) > silence_us => {
+                    is_owed || !cx.post.net.slack.is_large_cluster()
+                }
+                FeedState::Pulled if cx.is_past(feed.since_us, UNANSWERED) => true,
+                _ => continue,
+            };
+            (feed.state, self.is_due) = (FeedState::Doubted, true);
+        }
+        if is_starving {
+            self.call_spares();
+        }
+    }
+
+    /// Sends the pulls that are due, for all inlets of one consumer.
+    pub fn flush_all(cx: &mut Context, inlets: &mut [Self]) {
+        let is_crowded = 2 * inlets.len() > LINKS_MAX;
+        inlets.iter_mut().for_each(|inlet| inlet.flush(cx, is_crowded));
+    }
+
+    /// Towards the producer.
+    fn route(&self) -> Route {
+        match (self.is_from_hub, self.is_crowded) {
+            (true, _) => Route::FanIn(0),
+            (_, true) => Route::FanOut(0),
+            _ => Route::Direct,
+        }
+    }
+
+    fn flush(&mut self, cx: &mut Context, is_crowded: bool) {
+        if !self.is_due || self.is_full() {
+            return;
+        }
+        (self.is_due, self.is_crowded) = (false, is_crowded);
+        let route = self.route();
+        for feed in &mut self.feeds {
+            match feed.state {
+                FeedState::Due => (feed.pull, feed.pulled_us) = (cx.token() as u16, cx.mono_us()),
+                FeedState::Doubted => {}
+                _ => continue,
+            }
+            (feed.state, feed.since_us) = (FeedState::Pulled, cx.mono_us());
+            let pull = Pull { number: feed.pull, after: self.received, signals: self.signals.clone(), is_crowded };
+            cx.post.send_by(route, feed.node, Message::Pull(self.stream, pull));
+        }
+    }
+}

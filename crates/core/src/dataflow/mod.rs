@@ -1,0 +1,246 @@
+//! The runners on this node. Failover, migration, rollback and catching up are all one step: start a runner from the
+//! latest checkpoint and let it pull the waves since.
+
+pub mod cell;
+pub mod deduplicator;
+mod handover;
+pub mod inlet;
+pub mod outlet;
+pub mod record;
+pub mod run;
+mod runner;
+pub mod shares;
+mod snapshots;
+pub mod spread;
+mod twins;
+
+use crate::context::Context;
+use crate::context::job::JobId;
+use crate::program::plan::CellId;
+use crate::program::{Program, generation};
+use crate::protocol::blob::Key;
+use crate::protocol::block::Quarantine;
+use crate::protocol::message::{Appeal, Flow, Message, Producer, Pull, RunnerReport, Seed, Stream};
+use crate::protocol::view::Outlook;
+use crate::types::{Micros, NodeId, Usage, Wave};
+use deduplicator::Answers;
+
+use bytes::Bytes;
+use run::Ran;
+use runner::Runner;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use wavefront_graph::SignalId;
+
+const SEED_AGAIN_US: Micros = 500_000;
+/// Pulls can outrun the view or the seed that lets this node answer them. The consumer repeats one that is dropped.
+const PARKED_MAX: usize = 4096;
+const PARKED_US: Micros = 500_000;
+
+#[derive(Default)]
+pub struct Cells {
+    runners: BTreeMap<CellId, Runner>,
+    /// Cells whose state was asked for, and when.
+    seeding: BTreeMap<CellId, Micros>,
+    parked: VecDeque<(Micros, NodeId, Stream, Pull)>,
+    /// By epoch and cell, the last wave that an earlier runner in this process has run.
+    computed: BTreeMap<(u64, CellId), Wave>,
+    /// What runners had released that are starting again for a quarantine.
+    emitted: BTreeMap<CellId, BTreeMap<Wave, Bytes>>,
+}
+
+/// The cells that may have run waves that would differ with this quarantine.
+fn rewound(program: &Program, quarantine: &Quarantine) -> BTreeSet<CellId> {
+    let mut found = Vec::from_iter(program.graph().find(&quarantine.reactor).map(|reactor| program.cell_of(reactor)));
+    let mut cells = BTreeSet::new();
+    while let Some(cell) = found.pop() {
+        if cells.insert(cell) && quarantine.is_withheld() {
+            found.extend(&program.cells[cell as usize].downstream);
+        }
+    }
+    cells
+}
+
+impl Cells {
+    pub fn on_outlook(&mut self, cx: &mut Context, old: Option<&Outlook>, new: &Outlook) {
+        let seated: Vec<CellId> = new.view.cells_on(cx.me).collect();
+        let is_same_course = old.is_some_and(|old| old.view.course() == new.view.course());
+        self.remember_progress();
+        // A new program may be lost with its leader, and the last one then runs again.
+        self.computed.retain(|&(epoch, _), _| generation(epoch) + 1 >= new.program.generation());
+        self.runners.retain(|_, _| old.is_some_and(|old| old.view.epoch == new.view.epoch));
+        self.seeding.retain(|cell, _| is_same_course && seated.contains(cell));
+        self.runners.retain(|cell, runner| {
+            let is_on_course = old.is_some_and(|old| old.view.lineage.agrees(&new.view.lineage, runner.taken));
+            if !is_on_course {
+                cx.debug("runner_rolled_back", format!("cell {cell} from wave {}", runner.taken));
+            }
+            // It could not give a runner that starts from the new leader's checkpoint the frames since.
+            let is_ahead =
+                old.is_none_or(|old| old.view.term != new.view.term) && runner.base > new.view.first_checkpoint;
+            seated.contains(cell) && !is_ahead && (is_on_course || crate::types::planted!(cx, NoRollback))
+        });
+        self.emitted.retain(|cell, _| old.is_some_and(|old| old.view.epoch == new.view.epoch) && seated.contains(cell));
+        let rewinds = new.view.quarantines.iter().filter(|quarantine| quarantine.rewinds());
+        for quarantine in rewinds.skip(old.map_or(0, |old| old.view.course().rewinds as usize)) {
+            self.rewind(new, quarantine);
+        }
+        for cell in seated {
+            match self.runners.get_mut(&cell) {
+                Some(runner) => runner.follow(cx, new),
+                None if self.seeding.contains_key(&cell) => {}
+                None => self.ask_for_seed(cx, new, cell),
+            }
+        }
+        self.unpark(cx, new);
+    }
+
+    /// Must be called before any runner is dropped.
+    fn remember_progress(&mut self) {
+        for (&cell, runner) in &self.runners {
+            let computed = self.computed.entry((runner.epoch, cell)).or_default();
+            *computed = runner.computed().max(*computed);
+        }
+    }
+
+    fn rewind(&mut self, outlook: &Outlook, quarantine: &Quarantine) {
+        for cell in rewound(&outlook.program, quarantine) {
+            if let Some(runner) = self.runners.get_mut(&cell) {
+                runner.twins.emitted.retain(|&wave, _| wave < quarantine.from);
+                if runner.taken >= quarantine.from {
+                    self.emitted.insert(cell, std::mem::take(&mut runner.twins.emitted));
+                    self.runners.remove(&cell);
+                }
+            }
+            self.emitted.entry(cell).and_modify(|emitted| emitted.retain(|&wave, _| wave < quarantine.from));
+            // Those waves never left the cell.
+            if let Some(computed) =
+                self.computed.get_mut(&(outlook.view.epoch, cell)).filter(|_| !quarantine.is_withheld())
+            {
+                *computed = (quarantine.from - 1).min(*computed);
+            }
+        }
+    }
+
+    fn ask_for_seed(&mut self, cx: &mut Context, outlook: &Outlook, cell: CellId) {
+        self.seeding.insert(cell, cx.mono_us());
+        cx.appeal(outlook, Appeal::WantSeed(cell, cx.incarnation));
+    }
+
+    pub fn on_seed(&mut self, cx: &mut Context, outlook: &Outlook, seed: Seed) {
+        let cell = seed.cell;
+        let is_retry = self.runners.get(&cell).is_some_and(|runner| runner.retries_with(&seed));
+        if self.seeding.remove(&cell).is_some() || is_retry {
+            cx.debug(
+                if is_retry { "runner_given_longer" } else { "runner_started" },
+                format!("cell {cell} from wave {}", seed.wave),
+            );
+            self.remember_progress();
+            let computed_before = self.computed.get(&(outlook.view.epoch, cell)).copied().unwrap_or(0);
+            let mut runner = Runner::new(cx, outlook, seed, computed_before);
+            runner.twins.emitted = self.emitted.remove(&cell).unwrap_or_default();
+            self.runners.insert(cell, runner);
+            self.unpark(cx, outlook);
+        }
+    }
+
+    pub fn on_pull(&mut self, cx: &mut Context, outlook: Option<&Outlook>, from: NodeId, stream: Stream, pull: Pull) {
+        if self.parked.len() < PARKED_MAX {
+            self.offer(cx, outlook, (cx.mono_us(), from, stream, pull));
+        }
+    }
+
+    fn offer(&mut self, cx: &mut Context, outlook: Option<&Outlook>, pull: (Micros, NodeId, Stream, Pull)) {
+        let (_, from, stream, _) = pull;
+        match (outlook.filter(|outlook| outlook.view.course() == stream.course), self.producer(stream)) {
+            (Some(outlook), Some(runner)) => runner.on_pull(cx, outlook, from, stream, pull.3),
+            _ => self.parked.push_back(pull),
+        }
+    }
+
+    fn unpark(&mut self, cx: &mut Context, outlook: &Outlook) {
+        std::mem::take(&mut self.parked).into_iter().for_each(|pull| self.offer(cx, Some(outlook), pull));
+    }
+
+    fn producer(&mut self, stream: Stream) -> Option<&mut Runner> {
+        let Producer::Cell(cell) = stream.producer else { return None };
+        self.runners.get_mut(&cell)
+    }
+
+    pub fn on_stop(&mut self, from: NodeId, stopped: Stream) {
+        if let Some(runner) = self.producer(stopped) {
+            runner.on_stop(from, stopped);
+        }
+    }
+
+    pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, cell: CellId, stream: Stream, flow: Flow) {
+        match self.runners.get_mut(&cell) {
+            Some(runner) => runner.on_flow(cx, from, stream, flow),
+            // A stop could overtake the new runner's pull.
+            None if self.seeding.contains_key(&cell) => {}
+            None => cx.send(from, Message::Stop(stream)),
+        }
+    }
+
+    /// Gives an intake's answers to each parcel, with its wave.
+    pub fn on_ran(
+        &mut self,
+        cx: &mut Context,
+        outlook: &Outlook,
+        job: JobId,
+        ran: Result<Ran, String>,
+        took_us: Micros,
+    ) -> Vec<(Wave, Key, Answers)> {
+        let runner = self.runners.values_mut().find(|runner| runner.has_job(job));
+        runner.map_or(vec![], |runner| runner.on_ran(cx, outlook, ran, took_us))
+    }
+
+    pub fn has_job(&self, job: JobId) -> bool {
+        self.runners.values().any(|runner| runner.has_job(job))
+    }
+
+    pub fn on_stuck(&mut self, cx: &Context, job: JobId, reactor: SignalId, wave: Wave, cause: String) {
+        if let Some(runner) = self.runners.values_mut().find(|runner| runner.has_job(job)) {
+            runner.on_stuck(cx, reactor, wave, cause);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, outlook: &Outlook) {
+        self.parked.retain(|(since_us, ..)| cx.since(*since_us) < PARKED_US);
+        let late = self.seeding.iter().filter(|(_, asked_us)| cx.since(**asked_us) > SEED_AGAIN_US);
+        let mut unseeded: Vec<CellId> = late.map(|(&cell, _)| cell).collect();
+        let mut dropped = vec![];
+        let history_bytes = cx.settings.history_memory_bytes / self.runners.len().max(1);
+        for (&cell, runner) in &mut self.runners {
+            let reason = runner.reason_to_restart(cx, outlook);
+            match reason {
+                Some(reason) => cx.debug(reason, format!("cell {cell} at wave {}", runner.taken)),
+                None => runner.tick(cx, outlook, history_bytes),
+            }
+            dropped.extend(reason.and(Some(cell)));
+            // One that gave up stays until the seed comes, since a verdict may need its word.
+            if reason.is_some() || (runner.wants_another_try(cx) && !self.seeding.contains_key(&cell)) {
+                unseeded.push(cell);
+            }
+        }
+        if !dropped.is_empty() {
+            self.remember_progress();
+            self.runners.retain(|cell, _| !dropped.contains(cell));
+        }
+        unseeded.into_iter().for_each(|cell| self.ask_for_seed(cx, outlook, cell));
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) {
+        self.runners.values_mut().for_each(|runner| runner.flush(cx, outlook));
+    }
+
+    pub fn reports(&self, cx: &Context) -> Vec<RunnerReport> {
+        self.runners.values().map(|runner| runner.report(cx)).collect()
+    }
+
+    pub fn add_usage(&self, usage: &mut Usage) {
+        for runner in self.runners.values() {
+            usage.history_bytes += runner.outlet.bytes();
+            usage.queued_bytes += runner.queued_bytes();
+        }
+    }
+}

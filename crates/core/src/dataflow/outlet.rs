@@ -1,0 +1,238 @@
+//! The sending end of frames: recent records, and who has pulled them.
+
+use super::record::Record;
+use crate::context::Context;
+use crate::context::bus::Route;
+use crate::net::LINKS_MAX;
+use crate::program::plan::CellId;
+use crate::program::{Program, codec};
+use crate::protocol::message::{Consumer, Flow, Message, Pull, Slice, Stream};
+use crate::types::{Micros, NodeId, Wave};
+use fixedbitset::FixedBitSet;
+use std::collections::{BTreeMap, VecDeque};
+use wavefront_graph::SignalId;
+
+/// Consumers that are further behind must ask for the rest. They share this, which bounds the work of one turn.
+const BURST_BYTES_MAX: usize = 4 << 20;
+/// Or one that is far away would never catch up.
+const BURST_WAVES_MIN: usize = 8;
+const BURST_WAVES_MAX: usize = 2048;
+/// A consumer that has not asked for the rest by then may be gone.
+const PAUSED_US_MAX: Micros = 8_000_000;
+
+pub struct Outlet {
+    /// The wave before the first record.
+    floor: Wave,
+    /// Whether it has so many consumers that it reaches them through relays.
+    is_hub: bool,
+    /// Its runner's lane. The log has none.
+    pub lane: Option<usize>,
+    records: VecDeque<Record>,
+    bytes: usize,
+    pullers: BTreeMap<(NodeId, Consumer), Puller>,
+    is_dirty: bool,
+}
+
+struct Puller {
+    stream: Stream,
+    want: Want,
+    sent: Wave,
+    is_crowded: bool,
+    /// It gets no more until it asks.
+    is_paused: bool,
+    /// The number of the pull that was granted, and when that last came.
+    pull: u16,
+    pulled_us: Micros,
+}
+
+/// What of each record a consumer gets.
+pub enum Want {
+    Part(usize),
+    Signals { set: FixedBitSet, has_sources: bool },
+}
+
+impl Want {
+    pub fn signals(program: &Program, signals: &[SignalId]) -> Self {
+        let has_sources = signals.first().is_some_and(|&first| program.graph().is_source(first));
+        Self::Signals { set: signals.iter().map(|signal| signal.index()).collect(), has_sources }
+    }
+
+    pub fn cut(&self, record: &Record) -> Slice {
+        record.slice(match self {
+            Self::Part(index) => record.part(*index),
+            Self::Signals { set, has_sources } => {
+                codec::select(record.changes(*has_sources), |signal| set.contains(signal.index())).into()
+            }
+        })
+    }
+}
+
+fn route(lane: Option<usize>, is_hub: bool, is_crowded: bool) -> Route {
+    match lane {
+        None => Route::Tree,
+        Some(lane) if is_hub => Route::FanOut(lane),
+        Some(lane) if is_crowded => Route::FanIn(lane),
+        Some(_) => Route::Direct,
+    }
+}
+
+impl Outlet {
+    pub fn new(floor: Wave, is_hub: bool) -> Self {
+        let (records, pullers) = Default::default();
+        Self { floor, is_hub, lane: Some(0), records, bytes: 0, pullers, is_dirty: false }
+    }
+
+    pub fn of_the_log(floor: Wave) -> Self {
+        Self { lane: None, ..Self::new(floor, true) }
+    }
+
+    pub fn last(&self) -> Wave {
+        self.floor + self.records.len() as Wave
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn push(&mut self, record: Record) {
+        self.bytes += record.weight();
+        self.records.push_back(record);
+        self.is_dirty = true;
+    }
+
+    /// Drops the oldest records, up to `wave` at most, until those left fit in `bytes` and are newer than `time_ms`.
+    pub fn trim(&mut self, wave: Wave, bytes: usize, time_ms: u64) {
+        while self.floor < wave {
+            let Some(record) = self.records.pop_front_if(|record| self.bytes > bytes || record.time.time_ms < time_ms)
+            else {
+                break;
+            };
+            (self.floor, self.bytes) = (self.floor + 1, self.bytes - record.weight());
+        }
+    }
+
+    /// Always answers, so that the consumer knows that the link works.
+    pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, want: Want, after: Wave, pull: &Pull) {
+        let none_after =
+            |sent: Wave, more| Flow::Frames { pull: pull.number, first: sent.saturating_add(1), frames: vec![], more };
+        let old = self.pullers.get_mut(&(from, stream.consumer));
+        if let Some(old) = old.filter(|old| (old.stream, old.pull) == (stream, pull.number)) {
+            cx.debug("feed_probed", String::new());
+            old.pulled_us = cx.mono_us();
+            let position = none_after(old.sent, old.is_paused);
+            return self.answer(cx, from, stream, pull, position);
+        }
+        let (is_crowded, pulled_us) = (pull.is_crowded, cx.mono_us());
+        let puller = Puller { stream, want, sent: after, is_crowded, is_paused: false, pull: pull.number, pulled_us };
+        self.pullers.insert((from, stream.consumer), puller);
+        (self.is_dirty, self.is_hub) = (true, self.is_hub || self.pullers.len() > LINKS_MAX);
+        if after >= self.last() {
+            self.answer(cx, from, stream, pull, none_after(after, false));
+        }
+    }
+
+    /// It takes the way of the frames, and so overtakes none.
+    pub fn answer(&self, cx: &mut Context, to: NodeId, stream: Stream, pull: &Pull, flow: Flow) {
+        cx.post.send_by(route(self.lane, self.is_hub, pull.is_crowded), to, Message::Flow(stream, flow));
+    }
+
+    pub fn retain_pullers(&mut self, keep: impl Fn(NodeId, Stream) -> bool) {
+        self.pullers.retain(|&(node, _), puller| keep(node, puller.stream));
+    }
+
+    /// Leaves it to others to send the newest record to the cells that have all before it. `delegate` says whether one will.
+    pub fn delegate(&mut self, mut delegate: impl FnMut(NodeId, CellId, u16) -> bool) {
+        let last = self.last();
+        for (&(node, consumer), puller) in
+            self.pullers.iter_mut().filter(|(_, it)| it.sent + 1 == last && !it.is_paused)
+        {
+            if matches!(consumer, Consumer::Cell(cell) if delegate(node, cell, puller.pull)) {
+                puller.sent = last;
+            }
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        if !std::mem::take(&mut self.is_dirty) {
+            return;
+        }
+        let last = self.last();
+        let behind = self.pullers.values().filter(|puller| last.saturating_sub(puller.sent) > BURST_WAVES_MIN as Wave);
+        let share = BURST_BYTES_MAX / behind.count().max(1);
+        self.pullers.retain(|&(node, _), puller| {
+            let Puller { stream, want, sent, is_crowded, is_paused, .. } = puller;
+            if *sent >= last || *is_paused {
+                return !*is_paused || cx.since(puller.pulled_us) < PAUSED_US_MAX;
+            }
+            let Some(skipped) = sent.checked_sub(self.floor) else {
+                cx.send(node, Message::Flow(*stream, Flow::Gone { after: *sent }));
+                return false;
+            };
+            let (first, mut frames, mut bytes) = (*sent + 1, vec![], 0);
+            for record in self.records.range(skipped as usize..).take(BURST_WAVES_MAX) {
+                let frame = want.cut(record);
+                // A filter reads the whole record, however little of it is wanted.
+                bytes += if matches!(want, Want::Part(_)) { frame.bytes.len() } else { record.bytes.len() };
+                frames.push(frame);
+                if bytes > BURST_BYTES_MAX || (bytes > share && frames.len() >= BURST_WAVES_MIN) {
+                    break;
+                }
+            }
+            *sent += frames.len() as Wave;
+            let more = *sent < last;
+            *is_paused = more;
+            let flow = Flow::Frames { pull: puller.pull, first, frames, more };
+            cx.post.send_by(route(self.lane, self.is_hub, *is_crowded), node, Message::Flow(*stream, flow));
+            true
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::message::Producer;
+    use crate::protocol::view::Course;
+
+    const FRAME_BYTES: usize = 16 << 10;
+
+    fn long_backlog() -> (Context, Outlet) {
+        let mut outlet = Outlet::new(0, false);
+        (0..1000).for_each(|_| outlet.push(Record::of_parts(0.into(), &mut [vec![0; FRAME_BYTES]])));
+        (Context::for_tests(), outlet)
+    }
+
+    /// How many frames these consumers get together.
+    fn pull(cx: &mut Context, outlet: &mut Outlet, consumers: u32, number: u16, after: Wave) -> usize {
+        let course = Course { term: Default::default(), generation: 0, rewinds: 0 };
+        let pull = Pull { number, after: Some(after), signals: None, is_crowded: false };
+        for consumer in (0..consumers).map(Consumer::Cell) {
+            let stream = Stream { course, producer: Producer::Log, consumer };
+            outlet.on_pull(cx, cx.me, stream, Want::Part(0), after, &pull);
+        }
+        outlet.flush(cx);
+        let count =
+            |message| if let Message::Flow(_, Flow::Frames { frames, .. }) = message { frames.len() } else { 0 };
+        cx.post.local.drain(..).map(count).sum()
+    }
+
+    #[test]
+    fn consumers_that_are_behind_share_one_burst() {
+        let (mut cx, mut outlet) = long_backlog();
+        let frames = pull(&mut cx, &mut outlet, 10, 1, 0);
+        assert!(frames.abs_diff(BURST_BYTES_MAX / FRAME_BYTES) <= 10, "{frames}");
+    }
+
+    #[test]
+    fn a_burst_is_sent_again_at_once_for_a_new_pull_and_never_for_a_repeated_one() {
+        let (mut cx, mut outlet) = long_backlog();
+        let burst = pull(&mut cx, &mut outlet, 1, 1, 0);
+        assert!(burst > 0);
+        for now_ms in [400, 600, 1500, 60_000] {
+            cx.now.mono_us = now_ms * 1000;
+            assert_eq!(pull(&mut cx, &mut outlet, 1, 1, 0), 0, "at {now_ms} ms");
+        }
+        assert_eq!(pull(&mut cx, &mut outlet, 1, 2, 0), burst);
+        assert_eq!(pull(&mut cx, &mut outlet, 1, 3, burst as Wave), burst);
+    }
+}

@@ -1,0 +1,421 @@
+//! One live copy of a cell. It starts from a checkpoint, and runs a wave once it holds a frame from every producer.
+
+use super::deduplicator::Answers;
+use super::handover::Handover;
+use super::inlet::Inlet;
+use super::outlet::{Outlet, Want};
+use super::run::{Body, Ran, Run};
+use super::shares;
+use super::snapshots::Snapshots;
+use super::twins::{Computed, Twins};
+use crate::context::blob_cache::Errand;
+use crate::context::job::JobId;
+use crate::context::{Context, Output};
+use crate::net::LINKS_MAX;
+use crate::program::plan::CellId;
+use crate::protocol::blob::Key;
+use crate::protocol::block::is_quarantined;
+use crate::protocol::message::{
+    CellState, Consumer, Failure, Flow, Producer, Pull, RunnerReport, Seed, Slice, Stream, Stuck,
+};
+use crate::protocol::view::Outlook;
+use crate::types::timeout::Timeout;
+use crate::types::{Micros, NodeId, Wave};
+use bytes::Bytes;
+use wavefront_graph::WaveTime;
+use wavefront_graph::{SignalId, Unsaved};
+
+/// A job's first frame waits for its last, so a backlog is run in stretches of about this length.
+const JOB_US_MAX: Micros = 4_000;
+const JOB_WAVES_MAX: usize = 512;
+/// A job counts for no more than eight times the usual and this. One pause must not slow the waves down for seconds.
+const JOB_US_LEAP: Micros = 20_000;
+/// A fetch from the keepers and then from everyone takes less.
+const ASTRAY: Timeout = Timeout::round_trip(500_000);
+const HELD_UP_MS: u64 = 450;
+const UNSAVED_REPORTED_MAX: usize = 16;
+/// A twin that is this far behind the checkpoint can still compare its outputs.
+const GRACE_MS: u64 = 1000;
+/// A runner that gave up asks to try again after this, if the leader has come to no verdict.
+const STUCK_US: Micros = 10_000_000;
+
+pub struct Runner {
+    id: CellId,
+    pub epoch: u64,
+    /// The checkpoint that it started from.
+    pub base: Wave,
+    /// The last wave that was handed to a job.
+    pub taken: Wave,
+    /// The last wave that an earlier runner in this process has run.
+    computed_before: Wave,
+    patient_through: Wave,
+    time: WaveTime,
+    state: State,
+    /// When it last began to fetch something.
+    sought_us: Micros,
+    handover: Handover,
+    /// They hold up checkpoints until the leader has put them in quarantine.
+    unsaved: Unsaved,
+    /// The log's first, then one for each cell upstream and for each intake.
+    inlets: Vec<Inlet>,
+    pub outlet: Outlet,
+    pub twins: Twins,
+    snapshots: Snapshots,
+    /// Its place among the cell's runners.
+    seat: usize,
+    work_us: Micros,
+    turnaround_us: Micros,
+}
+
+enum State {
+    /// Fetches the state to start from.
+    Seeding(Errand),
+    Idle(Body),
+    /// An intake fetches the parcels that the shares of its next job name.
+    Loading(Run, Errand),
+    Busy {
+        job: JobId,
+        since_us: Micros,
+        is_typical: bool,
+    },
+    Stopped {
+        stuck: Option<Stuck>,
+        since_us: Micros,
+    },
+}
+
+/// The log and the intakes feed every cell.
+fn is_hub(outlook: &Outlook, producer: Producer) -> bool {
+    let Producer::Cell(cell) = producer else { return true };
+    outlook.program.cells.get(cell as usize).is_none_or(|part| 2 * part.downstream.len() > LINKS_MAX)
+}
+
+impl Runner {
+    pub fn new(cx: &Context, outlook: &Outlook, seed: Seed, computed_before: Wave) -> Self {
+        let Seed { cell: id, wave: base, time_ms, state, patient_through, .. } = seed;
+        let mut runner = Self {
+            id,
+            base,
+            epoch: outlook.view.epoch,
+            taken: base,
+            computed_before,
+            patient_through,
+            time: WaveTime { time_ms, clocks: None },
+            handover: Handover::new(id, base, &state),
+            unsaved: vec![],
+            state: match state {
+                CellState::Here(state) => State::Idle(Body::Saved(state)),
+                CellState::Away(label, _) => State::Seeding(Errand::new(vec![label])),
+            },
+            sought_us: cx.mono_us(),
+            inlets: vec![],
+            outlet: Outlet::new(base, is_hub(outlook, Producer::Cell(id))),
+            twins: Twins::new(id, base),
+            snapshots: Snapshots::default(),
+            seat: 0,
+            work_us: 0,
+            turnaround_us: 0,
+        };
+        runner.follow(cx, outlook);
+        runner
+    }
+
+    /// Turns to the runners of this view. Frames of another term may be of waves that are no longer in the log.
+    pub fn follow(&mut self, cx: &Context, outlook: &Outlook) {
+        let (view, course, consumer) = (&outlook.view, outlook.view.course(), Consumer::Cell(self.id));
+        if self.inlets.first().is_none_or(|inlet| inlet.stream.course != course) {
+            let intakes = outlook.intake(0)..outlook.view.seats.len() as CellId;
+            let part = outlook.program.cells.get(self.id as usize);
+            let upstream = part
+                .into_iter()
+                .flat_map(|part| part.upstream.iter().copied().chain(intakes.clone()))
+                .map(Producer::Cell);
+            let inlet = |producer| Inlet::new(Stream { course, producer, consumer }, Some(self.taken), None);
+            self.inlets = [Producer::Log].into_iter().chain(upstream).map(inlet).collect();
+            self.snapshots = Snapshots::default();
+        }
+        let lane = view.seats[self.id as usize].iter().position(|&node| node == cx.me);
+        self.seat = lane.unwrap_or(0);
+        for inlet in &mut self.inlets {
+            inlet.is_from_hub = is_hub(outlook, inlet.stream.producer);
+            // Shares are most of all bytes, and a twin on the other lane covers for an intake that fails.
+            let is_paired = cx.settings.paired_lanes || inlet.stream.producer >= Producer::Cell(outlook.intake(0));
+            inlet.aim(view.producers(&inlet.stream.producer), lane.filter(|_| is_paired));
+        }
+        self.outlet.retain_pullers(|node, stream| stream.course == course && view.is_up(node));
+        self.twins.follow(cx, outlook);
+    }
+
+    /// The last wave that it has run to its end.
+    pub fn computed(&self) -> Wave {
+        self.twins.computed()
+    }
+
+    pub fn on_stop(&mut self, from: NodeId, stopped: Stream) {
+        for outlet in [&mut self.outlet, &mut self.twins.outlet] {
+            outlet.retain_pullers(|node, stream| (node, stream) != (from, stopped));
+        }
+    }
+
+    pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, stream: Stream, flow: Flow) {
+        if stream.producer == Producer::Cell(self.id) {
+            self.twins.on_flow(cx, from, stream, flow);
+        } else if let Ok(position) = self.inlets.binary_search_by_key(&stream.producer, |inlet| inlet.stream.producer)
+            && self.inlets[position].stream == stream
+        {
+            self.inlets[position].on_flow(cx, from, flow);
+        }
+    }
+
+    pub fn on_pull(&mut self, cx: &mut Context, outlook: &Outlook, from: NodeId, stream: Stream, pull: Pull) {
+        match (stream.consumer, pull.after, pull.signals.clone()) {
+            (Consumer::Cell(twin), Some(after), _) if twin == self.id => {
+                self.twins.on_pull(cx, from, stream, after, &pull)
+            }
+            (Consumer::Cell(consumer), Some(after), _) => {
+                let own = outlook.program.cells.get(self.id as usize);
+                if let Ok(part) = own.map_or(Ok(consumer as usize), |own| own.downstream.binary_search(&consumer)) {
+                    self.outlet.on_pull(cx, from, stream, Want::Part(part), after, &pull);
+                }
+            }
+            (_, Some(after), Some(signals)) => {
+                self.outlet.on_pull(cx, from, stream, Want::signals(&outlook.program, &signals), after, &pull);
+            }
+            (_, None, Some(signals)) => self.snapshots.push(from, stream, signals, pull),
+            _ => {}
+        }
+    }
+
+    pub fn has_job(&self, id: JobId) -> bool {
+        matches!(self.state, State::Busy { job, .. } if job == id)
+    }
+
+    pub fn on_ran(
+        &mut self,
+        cx: &mut Context,
+        outlook: &Outlook,
+        ran: Result<Ran, String>,
+        took_us: Micros,
+    ) -> Vec<(Wave, Key, Answers)> {
+        let Ran { body, records, states, unsaved, answers } = match ran {
+            Ok(ran) => ran,
+            Err(error) => {
+                // It read back when it was saved, so the code on this node is other code.
+                cx.output(Output::Halt(Err(format!("this program cannot run cell {}: {error}", self.id))));
+                self.stop(cx, None);
+                return vec![];
+            }
+        };
+        if let State::Busy { since_us, is_typical: true, .. } = self.state {
+            let blend = |mean: Micros, total: Micros| {
+                (3 * mean + (total / records.len() as Micros).min(8 * mean + JOB_US_LEAP)) / 4
+            };
+            self.work_us = blend(self.work_us, took_us);
+            self.turnaround_us = blend(self.turnaround_us, cx.since(since_us));
+        }
+        if matches!(&body, Body::Reactors(cell) if cell.has_own_kinds || cx.settings.compare_standard_kinds) {
+            self.twins.compare_from_now_on(cx, outlook);
+        }
+        self.state = State::Idle(body);
+        if !unsaved.is_empty() {
+            self.unsaved = unsaved;
+        }
+        let graph = outlook.program.graph();
+        self.unsaved.retain(|(reactor, _)| !is_quarantined(&outlook.view.quarantines, graph.name(*reactor)));
+        self.time = records.last().map_or(self.time, |record| record.time);
+        self.handover.send(cx, outlook, true);
+        let mut states = states.into_iter().peekable();
+        for (wave, record) in (self.computed() + 1..).zip(records) {
+            let state = states.next_if(|(saved_after, _)| *saved_after == wave).map(|(_, state)| state);
+            self.twins.push(Computed { record, state });
+        }
+        self.release(cx, outlook);
+        answers
+    }
+
+    fn release(&mut self, cx: &mut Context, outlook: &Outlook) {
+        while self.stuck().is_none_or(|stuck| stuck.failure != Failure::Disagreed)
+            && let Some(released) = self.twins.release()
+        {
+            let wave = self.outlet.last() + 1;
+            match released {
+                Ok(Computed { record, state }) => {
+                    self.outlet.push(record);
+                    state.into_iter().for_each(|state| self.handover.push(cx, outlook, wave, state));
+                }
+                Err(reactor) => {
+                    cx.warn("twins_disagree", format!("{} in wave {wave}", outlook.program.graph().name(reactor)));
+                    self.give_up(cx, reactor, wave, Failure::Disagreed);
+                }
+            }
+        }
+    }
+
+    pub fn on_stuck(&mut self, cx: &Context, reactor: SignalId, wave: Wave, cause: String) {
+        let was_patient = self.computed() < self.patient_through;
+        self.give_up(cx, reactor, wave, Failure::Unfinished { cause, was_patient });
+    }
+
+    fn give_up(&mut self, cx: &Context, reactor: SignalId, wave: Wave, failure: Failure) {
+        let has_timed_out = failure != Failure::Disagreed && self.busy_us(cx) / 1000 >= cx.settings.reactor_timeout_ms;
+        self.stop(cx, Some(Stuck { reactor, wave, failure, is_first: self.computed_before < wave, has_timed_out }));
+    }
+
+    fn busy_us(&self, cx: &Context) -> Micros {
+        if let State::Busy { since_us, .. } = self.state { cx.since(since_us) } else { 0 }
+    }
+
+    fn stuck(&self) -> Option<&Stuck> {
+        if let State::Stopped { stuck, .. } = &self.state { stuck.as_ref() } else { None }
+    }
+
+    /// Whether the seed is the leader's word to try again, with the longer time-out.
+    pub fn retries_with(&self, seed: &Seed) -> bool {
+        self.stuck().is_some_and(|stuck| stuck.may_retry() && stuck.wave <= seed.patient_through)
+    }
+
+    fn stop(&mut self, cx: &Context, stuck: Option<Stuck>) {
+        self.state = State::Stopped { stuck, since_us: cx.mono_us() };
+    }
+
+    pub fn wants_another_try(&self, cx: &Context) -> bool {
+        matches!(self.state, State::Stopped { since_us, .. } if cx.since(since_us) > STUCK_US)
+    }
+
+    /// Why this runner should make way for a new one from the latest checkpoint, if it should.
+    pub fn reason_to_restart(&self, cx: &Context, outlook: &Outlook) -> Option<&'static str> {
+        let is_freed = |stuck: &Stuck| outlook.marks.checkpoint >= stuck.wave;
+        let is_astray = cx.is_past(self.sought_us, ASTRAY);
+        match &self.state {
+            State::Stopped { stuck, .. } => stuck.as_ref().is_some_and(is_freed).then_some("runner_retried"),
+            // What it looks for may have been deleted.
+            State::Seeding(_) if self.base < outlook.marks.history => Some("runner_left_behind"),
+            State::Loading(run, _) if run.first <= outlook.marks.history => Some("runner_left_behind"),
+            // Or it may be out of reach, while a later checkpoint has no need of it.
+            State::Seeding(_) if is_astray && self.base < outlook.marks.checkpoint => Some("runner_left_behind"),
+            State::Loading(run, _) if is_astray && run.first <= outlook.marks.checkpoint => Some("runner_left_behind"),
+            _ if self.base < outlook.view.resync => Some("runner_resynced"),
+            _ => {
+                (self.inlets.iter().any(Inlet::is_gone) || self.twins.is_left_behind()).then_some("runner_left_behind")
+            }
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, outlook: &Outlook, history_bytes: usize) {
+        self.handover.send(cx, outlook, false);
+        // Intakes wait for nothing but the log, so one that is waves behind most others has failed.
+        let is_intake = |inlet: &Inlet| inlet.stream.producer >= Producer::Cell(outlook.intake(0));
+        let mut reached: Vec<_> = self.inlets.iter().filter(|inlet| is_intake(inlet)).map(Inlet::received).collect();
+        reached.sort_unstable();
+        let usual = reached.get(reached.len() / 2).copied().flatten();
+        // A lane that crawls is never silent. In a large cluster, twice the shares would only add to an overload.
+        let is_held_up = self.inlets[0].span_ms() > HELD_UP_MS && !cx.post.net.slack.is_large_cluster();
+        for inlet in &mut self.inlets {
+            if is_held_up && inlet.len() == 0 {
+                inlet.call_spares();
+            }
+            let is_owed = is_intake(inlet) && inlet.received().map(|wave| wave + 1) < usual;
+            inlet.tick(cx, is_owed);
+        }
+        self.twins.tick(cx, outlook.marks.checkpoint);
+        for (outlet, kept_ms) in [(&mut self.outlet, cx.settings.history_s * 1000), (&mut self.twins.outlet, GRACE_MS)]
+        {
+            outlet.trim(outlook.marks.checkpoint, history_bytes, self.time.time_ms.saturating_sub(kept_ms));
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) {
+        self.release(cx, outlook);
+        if let State::Idle(Body::Reactors(cell)) = &self.state {
+            self.snapshots.take(cell, self.twins.computed(), self.time);
+        }
+        self.snapshots.send(cx, &outlook.program, &mut self.outlet);
+        self.outlet.lane = Some(self.seat);
+        self.outlet.flush(cx);
+        self.fetch(cx);
+        self.dispatch(cx, outlook);
+        self.fetch(cx);
+        self.twins.flush(cx);
+        // The leader takes a pull for a sign that a runner has started again.
+        if self.stuck().is_none() {
+            Inlet::flush_all(cx, &mut self.inlets);
+        }
+    }
+
+    /// How many waves could run now. This is the whole rule against glitches.
+    fn runnable(&self, cx: &Context) -> usize {
+        let awaited =
+            self.inlets.len() - usize::from(crate::types::planted!(cx, FrameNotAwaited) && self.inlets.len() > 1);
+        self.inlets[..awaited].iter().map(Inlet::len).min().unwrap_or(0)
+    }
+
+    fn dispatch(&mut self, cx: &mut Context, outlook: &Outlook) {
+        let State::Idle(body) = &self.state else { return };
+        let is_live = !matches!(body, Body::Saved(_));
+        let count = self.runnable(cx).min(JOB_WAVES_MAX).min(1 + (JOB_US_MAX / (self.work_us + 1)) as usize);
+        // Until its cost is known, a restored cell runs one wave at a time.
+        let count = if is_live && self.turnaround_us > 0 { count } else { count.min(usize::from(is_live)) };
+        if count == 0 && is_live {
+            return;
+        }
+        let Some((log, upstream)) = self.inlets.split_first_mut() else { return };
+        let mut frames = || upstream.iter_mut().filter_map(|inlet| Some(inlet.pop()?.bytes)).collect();
+        let waves: Vec<(Slice, Vec<Bytes>)> = (0..count).filter_map(|_| Some((log.pop()?, frames()))).collect();
+        let State::Idle(body) = self.take_state() else { unreachable!("it was idle above") };
+        let seats = outlook.view.seats[self.id as usize].len();
+        let turns = self.handover.is_shared(cx, outlook).then_some((self.seat, seats));
+        let (first, is_patient) = (self.taken + 1, self.taken < self.patient_through);
+        let run = Run { program: outlook.program.clone(), id: self.id, body, first, waves, turns, is_patient };
+        self.taken += count as Wave;
+        match outlook.shard(self.id) {
+            None => self.start(cx, run),
+            Some(_) => {
+                let errand =
+                    Errand::new(run.waves.iter().flat_map(|(share, _)| shares::labels(&share.bytes)).collect());
+                (self.state, self.sought_us) = (State::Loading(run, errand), cx.mono_us());
+            }
+        }
+    }
+
+    fn take_state(&mut self) -> State {
+        std::mem::replace(&mut self.state, State::Stopped { stuck: None, since_us: 0 })
+    }
+
+    fn fetch(&mut self, cx: &mut Context) {
+        let (State::Seeding(errand) | State::Loading(_, errand)) = &mut self.state else { return };
+        let Ok(Some(contents)) = errand.poll(&mut cx.shelf, cx.now.mono_us) else { return };
+        let mut contents = contents.into_iter();
+        let State::Loading(mut run, _) = self.take_state() else {
+            return self.state = State::Idle(Body::Saved(contents.next().unwrap_or_default()));
+        };
+        for (share, parcels) in &mut run.waves {
+            parcels.extend(contents.by_ref().take(shares::labels(&share.bytes).count()));
+        }
+        self.start(cx, run);
+    }
+
+    fn start(&mut self, cx: &mut Context, run: Run) {
+        let is_typical = !matches!(run.body, Body::Saved(_)) && run.waves.iter().all(|(share, _)| !share.checkpoint);
+        self.state = State::Busy { job: cx.work(run), since_us: cx.mono_us(), is_typical };
+    }
+
+    pub fn report(&self, cx: &Context) -> RunnerReport {
+        let Self { id: cell, work_us, turnaround_us, .. } = *self;
+        RunnerReport {
+            cell,
+            wave: self.computed(),
+            released: self.outlet.last(),
+            is_paired: self.twins.is_paired(),
+            busy_us: self.busy_us(cx),
+            work_us,
+            turnaround_us,
+            backlog: self.runnable(cx) as u64,
+            unsaved: self.unsaved.iter().take(UNSAVED_REPORTED_MAX).cloned().collect(),
+            stuck: self.stuck().cloned(),
+        }
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.inlets.iter().map(Inlet::bytes).sum::<usize>() + self.twins.queued_bytes()
+    }
+}

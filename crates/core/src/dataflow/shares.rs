@@ -1,0 +1,77 @@
+//! Deals a block's updates out to the cells that read them.
+
+use super::record::Record;
+use crate::program::plan::CellId;
+use crate::program::{Program, batch, codec};
+use crate::protocol::blob::Label;
+use crate::protocol::block::{Block, Quarantine};
+use wavefront_graph::{SignalId, WaveTime};
+
+/// A record with one part for each cell, and then the labels for each shard's intake.
+pub fn deal(program: &Program, shards: usize, block: &Block, quarantines: &[Quarantine]) -> Record {
+    let starting = quarantines.iter().filter(|quarantine| quarantine.from == block.wave);
+    let starting = starting.filter_map(|quarantine| Some((program.graph().find(&quarantine.reactor)?, quarantine)));
+    let notices = starting.map(|(id, quarantine)| ([program.cell_of(id)], notice(program, id, &quarantine.cause)));
+    let labels = block
+        .parcels
+        .batches
+        .iter()
+        .map(|(shard, label)| ([program.cells.len() as CellId + shard], crate::types::encode(label)));
+    let extras: Vec<_> = notices.chain(labels).collect();
+    let runs =
+        extras.iter().map(|(cell, bytes)| (&cell[..], &bytes[..])).chain(runs(program, batch::entries(&block.batches)));
+    Record { checkpoint: block.checkpoint, ..sort(program.cells.len() + shards, block.time(), runs) }
+}
+
+/// What an intake has let in.
+pub fn deal_batches(program: &Program, time: WaveTime, entries: Vec<batch::Entry>) -> Record {
+    sort(program.cells.len(), time, runs(program, entries.into_iter()))
+}
+
+/// Reads an intake's part.
+pub fn labels(mut part: &[u8]) -> impl Iterator<Item = Label> {
+    std::iter::from_fn(move || {
+        let (label, rest) = postcard::take_from_bytes(part).ok()?;
+        part = rest;
+        Some(label)
+    })
+}
+
+fn runs<'a>(
+    program: &'a Program,
+    entries: impl Iterator<Item = batch::Entry<'a>>,
+) -> impl Iterator<Item = (&'a [CellId], &'a [u8])> {
+    let runs = entries.flat_map(|entry| batch::runs(entry.runs));
+    runs.map(|run| (&program.routes[run.route as usize].cells[..], run.whole))
+}
+
+fn sort<'a>(parts: usize, time: WaveTime, runs: impl Iterator<Item = (&'a [CellId], &'a [u8])>) -> Record {
+    let mut by_cell: Vec<Vec<&[u8]>> = vec![vec![]; parts];
+    let mut total = 0;
+    for (cells, run) in runs {
+        cells.iter().for_each(|&cell| by_cell[cell as usize].push(run));
+        total += cells.len() * run.len();
+    }
+    if total == 0 {
+        return Record { time, checkpoint: false, bytes: Default::default(), ends: [].into() };
+    }
+    let mut bytes = Vec::with_capacity(total);
+    let append = |runs: Vec<&[u8]>| {
+        runs.into_iter().for_each(|run| bytes.extend_from_slice(run));
+        bytes.len() as u32
+    };
+    let ends = by_cell.into_iter().map(append).collect();
+    Record { time, checkpoint: false, bytes: bytes.into(), ends }
+}
+
+/// A quarantine travels as a run on a route that does not exist, so every runner meets it in the same wave.
+fn notice(program: &Program, reactor: SignalId, cause: &str) -> Vec<u8> {
+    let mut run = vec![];
+    codec::put_varint(&mut run, program.routes.len() as u64);
+    codec::put_bytes(&mut run, &crate::types::encode(&(reactor, cause)));
+    run
+}
+
+pub fn read_quarantine(notice: &[u8]) -> (SignalId, &str) {
+    postcard::from_bytes(notice).expect("a run on no route is a notice")
+}

@@ -1,0 +1,151 @@
+//! Old frames, computed again.
+//!
+//! A user's reactor may now give other values than it did. So its frames wait until the next checkpoint bears them out.
+
+use super::examiner::Examiner;
+use super::playback::{Bench, Playback, Scene, Scope};
+use super::replay::{Study, Subject};
+use crate::protocol::block::Block;
+use crate::protocol::checkpoint::Bookmark;
+use crate::protocol::view::Outlook;
+use crate::protocol::{Frame, Selection};
+use crate::types::{Refusal, Wave};
+use fixedbitset::FixedBitSet;
+use std::collections::VecDeque;
+use wavefront_graph::{Kinds, SignalId};
+
+pub struct Replay {
+    pub playback: Playback,
+    goal: Goal,
+    wanted: Wanted,
+    examiner: Box<Examiner>,
+    /// The last checkpoint that there is to compare with, if it may be needed.
+    evidence: Wave,
+    /// For the program of this epoch, the replay's reactors of a user's kinds.
+    doubted: (Option<u64>, FixedBitSet),
+    /// Each with the wave up to which the replay must be borne out first.
+    waiting: VecDeque<(Wave, Frame)>,
+    has_snapshot: bool,
+}
+
+#[derive(Clone, Copy)]
+pub enum Goal {
+    FramesAfter(Wave),
+    SnapshotAt(Wave),
+}
+
+impl Goal {
+    /// The latest wave whose checkpoint it can start from.
+    pub fn wave(self) -> Wave {
+        let (Self::FramesAfter(wave) | Self::SnapshotAt(wave)) = self;
+        wave
+    }
+}
+
+/// The selection in the program that the playback has reached.
+struct Wanted {
+    selection: Selection,
+    set: FixedBitSet,
+}
+
+impl Replay {
+    pub fn study(outlook: &Outlook, selection: Selection, goal: Goal, bookmark: Bookmark, kinds: &Kinds) -> Study {
+        let may_doubt = bookmark.since != outlook.view.since || !outlook.program.graph().own_kinds().is_empty();
+        let evidence = if may_doubt { outlook.marks.checkpoint } else { 0 };
+        let (scope, known) = (Scope::Selected(selection.clone()), Some(selection.program.clone()));
+        let replay = Self {
+            playback: Playback::new(bookmark, kinds.clone(), scope, known),
+            goal,
+            wanted: Wanted::new(selection),
+            examiner: Examiner::after(bookmark.wave).into(),
+            evidence,
+            doubted: Default::default(),
+            waiting: VecDeque::new(),
+            has_snapshot: false,
+        };
+        let last = match goal {
+            Goal::SnapshotAt(wave) if wave > evidence => wave.max(bookmark.end),
+            _ => Wave::MAX,
+        };
+        Study::new(Subject::Frames(replay), bookmark.wave, last)
+    }
+
+    pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Vec<Frame>, Refusal> {
+        self.playback.feed(blocks).map_err(Refusal::Invalid)?;
+        let mut frames = vec![];
+        loop {
+            if let (Goal::SnapshotAt(wave), Some(scene)) = (self.goal, &self.playback.scene)
+                && scene.wave == wave
+                && !std::mem::replace(&mut self.has_snapshot, true)
+            {
+                let selection = self.wanted.selection.on(&scene.program);
+                self.hold(frame(&selection, scene, true, &selection.signals));
+            }
+            while let Some((_, frame)) = self.waiting.pop_front_if(|(wave, _)| *wave <= self.examiner.compared) {
+                frames.push(frame);
+            }
+            let is_done = self.has_snapshot && self.waiting.is_empty();
+            if is_done || !bench.has_time() || !self.step(bench).map_err(Refusal::Invalid)? {
+                return Ok(frames);
+            }
+            if !self.examiner.mismatches.is_empty() {
+                return Err(Refusal::HistoryGone { oldest: self.examiner.compared });
+            }
+        }
+    }
+
+    /// Runs the next wave, if it is here.
+    fn step(&mut self, bench: &mut Bench) -> Result<bool, String> {
+        let Some((block, scene)) = self.playback.advance()? else { return Ok(false) };
+        let frame = match self.goal {
+            Goal::FramesAfter(wave) if block.wave > wave => Some(self.wanted.step(&block, scene, bench)),
+            _ => {
+                scene.evaluator.step(&block, bench, |_| {});
+                None
+            }
+        };
+        let (epoch, doubted) = &mut self.doubted;
+        if self.evidence > 0 && epoch.replace(scene.program.epoch()) != Some(scene.program.epoch()) {
+            let (graph, own_kinds) = (scene.program.graph(), scene.program.graph().own_kinds());
+            let held = graph.ids().filter(|&signal| scene.evaluator.value(signal).is_some());
+            *doubted = held.filter(|&signal| own_kinds.contains(graph.kind(signal))).map(SignalId::index).collect();
+        }
+        if !doubted.is_empty() || !self.waiting.is_empty() {
+            self.examiner.on_block(block, scene, |signal| doubted.contains(signal.index()))?;
+        }
+        frame.into_iter().for_each(|frame| self.hold(frame));
+        Ok(true)
+    }
+
+    fn hold(&mut self, frame: Frame) {
+        let is_doubted = frame.wave <= self.evidence && !self.doubted.1.is_empty();
+        self.waiting.push_back((if is_doubted { frame.wave } else { 0 }, frame));
+    }
+}
+
+impl Wanted {
+    fn new(selection: Selection) -> Self {
+        Self { set: selection.signals.iter().map(|signal| signal.index()).collect(), selection }
+    }
+
+    fn step(&mut self, block: &Block, scene: &mut Scene, bench: &mut Bench) -> Frame {
+        if self.selection.program.epoch() != scene.program.epoch() {
+            *self = Self::new(self.selection.on(&scene.program));
+        }
+        let mut changed = vec![];
+        scene
+            .evaluator
+            .step(block, bench, |signal| changed.extend(self.set.contains(signal.index()).then_some(signal)));
+        if block.wave == scene.since + 1 {
+            changed.extend(scene.fresh.iter().filter(|signal| self.set.contains(signal.index())));
+            changed.sort_unstable();
+            changed.dedup();
+        }
+        frame(&self.selection, scene, false, &changed)
+    }
+}
+
+fn frame(selection: &Selection, scene: &Scene, snapshot: bool, signals: &[SignalId]) -> Frame {
+    let value = |&signal| (signal, scene.evaluator.value(signal).expect("the scope holds the selection").clone());
+    selection.frame(scene.wave, scene.time, snapshot, signals.iter().map(value).collect(), scene.since)
+}

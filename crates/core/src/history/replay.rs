@@ -1,0 +1,142 @@
+//! Works through old waves on a node, in jobs that are short enough for live cells to run in between.
+
+use super::aside::Lister;
+use super::evaluator::Bench;
+use super::explain::{Explainer, Search};
+use super::export::Pager;
+use super::frames::Replay;
+use super::log_reader::{Haul, Reel};
+use crate::context::Context;
+use crate::context::job::{JobId, Task};
+use crate::protocol::Frame;
+use crate::protocol::block::{Block, Quarantine};
+use crate::protocol::findings::{Explanation, Page, SetAsideReport};
+use crate::protocol::view::Outlook;
+use crate::types::{Progress, Refusal, Wave};
+
+const STINT_NS: u64 = 1_000_000;
+
+pub struct Study {
+    pub reel: Reel,
+    /// The subject, or the job that has it.
+    subject: Result<Box<Subject>, JobId>,
+    /// How many quarantines had withheld waves when it began to run.
+    withheld: Option<usize>,
+}
+
+pub enum Subject {
+    Frames(Replay),
+    Explain(Explainer),
+    Search(Search),
+    SetAside(Lister),
+    Export(Pager),
+    /// Its job met blocks whose parcels must be fetched first.
+    Waiting(Box<Subject>, Vec<Block>),
+}
+
+/// What a job has found.
+pub enum Yield {
+    Nothing,
+    Frames(Vec<Frame>),
+    Explanation(Explanation),
+    LastChange(Option<Wave>),
+    SetAside(SetAsideReport),
+    Page(Page),
+}
+
+/// One job of a study.
+pub struct Stint {
+    subject: Box<Subject>,
+    haul: Option<Haul>,
+    quarantines: Vec<Quarantine>,
+}
+
+pub type Studied = Result<(Box<Subject>, Yield), Refusal>;
+
+impl Study {
+    /// Reads the waves in `after + 1..=last`.
+    pub fn new(subject: Subject, after: Wave, last: Wave) -> Self {
+        Self { reel: Reel::new(after, last), subject: Ok(Box::new(subject)), withheld: None }
+    }
+
+    pub fn job(&self) -> Option<JobId> {
+        self.subject.as_ref().err().copied()
+    }
+
+    pub fn resume(&mut self, subject: Box<Subject>) {
+        self.subject = Ok(match *subject {
+            Subject::Waiting(subject, blocks) => {
+                self.reel.refill(blocks);
+                subject
+            }
+            _ => subject,
+        });
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) -> Result<(), Refusal> {
+        let Ok(subject) = &self.subject else { return Ok(()) };
+        let withheld = outlook.view.quarantines.iter().filter(|quarantine| quarantine.is_withheld()).count();
+        if *self.withheld.get_or_insert(withheld) != withheld {
+            return Err(Refusal::Unavailable(
+                "a reactor was quarantined in waves that may have been run already".into(),
+            ));
+        }
+        // An export begins with the quarantines, and this node has all of them once it knows of the last checkpoint.
+        if matches!(**subject, Subject::Export(Pager { ends: Some((_, last)), .. }) if last.wave > outlook.marks.checkpoint)
+        {
+            return Ok(());
+        }
+        let is_hungry = subject.is_hungry();
+        let haul = if is_hungry { self.reel.poll(cx, outlook)? } else { None };
+        if (haul.is_some() || !is_hungry)
+            && let Ok(subject) = std::mem::replace(&mut self.subject, Err(JobId(0)))
+        {
+            self.subject = Err(cx.work(Stint { subject, haul, quarantines: outlook.view.quarantines.clone() }));
+        }
+        Ok(())
+    }
+}
+
+impl Subject {
+    fn is_hungry(&self) -> bool {
+        match self {
+            Self::Frames(Replay { playback, .. })
+            | Self::Explain(Explainer { playback, .. })
+            | Self::SetAside(Lister { playback, .. })
+            | Self::Search(Search { playback, .. }) => playback.is_hungry(),
+            Self::Export(_) | Self::Waiting(..) => true,
+        }
+    }
+}
+
+impl Task for Stint {
+    type Outcome = Studied;
+
+    fn is_patient(&self) -> bool {
+        true
+    }
+
+    fn run(mut self, progress: &Progress, work_ns: &mut u64) -> Studied {
+        let blocks = self.haul.map_or(Ok(vec![]), Haul::blocks).map_err(Refusal::Unavailable)?;
+        if blocks.iter().any(|Block { parcels, .. }| parcels.contents.len() < parcels.labels().count()) {
+            return Ok((Box::new(Subject::Waiting(self.subject, blocks)), Yield::Nothing));
+        }
+        let mut bench = Bench { quarantines: &self.quarantines, progress, work_ns: 0, budget_ns: STINT_NS };
+        let found = match &mut *self.subject {
+            Subject::Frames(replay) => Ok(Yield::Frames(replay.run(blocks, &mut bench)?)),
+            Subject::Explain(explainer) => {
+                explainer.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::Explanation))
+            }
+            Subject::Search(search) => {
+                search.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::LastChange))
+            }
+            Subject::SetAside(lister) => {
+                lister.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::SetAside))
+            }
+            Subject::Waiting(..) => Ok(Yield::Nothing),
+            Subject::Export(pager) => Ok(Yield::Page(pager.run(&blocks, &self.quarantines))),
+        };
+        *work_ns += bench.work_ns;
+        Ok((self.subject, found.map_err(Refusal::Invalid)?))
+    }
+}

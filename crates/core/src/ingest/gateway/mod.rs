@@ -1,0 +1,164 @@
+//! Takes clients' writes and commands to whoever leads, or to their shards, and brings the answers back. Repeats are
+//! dropped there, so asking again is always safe.
+
+mod line;
+mod queue;
+mod shards;
+
+use super::admission::Gate;
+use crate::context::Context;
+use crate::context::bus::Route;
+use crate::protocol::message::{Answer, Appeal, Message, Question};
+use crate::protocol::view::Outlook;
+use crate::protocol::{Reply, RequestId};
+use crate::types::roster::Roster;
+use crate::types::timeout::Timeout;
+use crate::types::window::Window;
+use crate::types::{NodeId, Receipt, Refusal, Term};
+use line::Line;
+use queue::{Copies, Pending};
+use shards::Shards;
+
+/// As much may be on its way to the leader as was lately answered in this time.
+const WINDOW: Timeout = Timeout::urgent(200_000);
+
+#[derive(Default)]
+pub struct Gateway {
+    /// Its questions rest on the term, and on the root that they go through.
+    leader: Line<Client, (Term, Option<NodeId>)>,
+    shards: Shards,
+    pub bytes: usize,
+    window: Window,
+    /// Answers for the node's watches.
+    pub for_watches: Vec<(u64, Answer)>,
+}
+
+/// A request, and if it is a [`Request::WriteMany`](crate::protocol::Request::WriteMany), how many answers are its own.
+pub type Client = (RequestId, Option<usize>);
+
+pub enum Asker {
+    Clients(Vec<Client>),
+    /// For each batch, its request and its place in that.
+    Batches(Vec<(RequestId, usize)>),
+    Watch(u64),
+}
+
+impl From<Vec<Client>> for Asker {
+    fn from(clients: Vec<Client>) -> Self {
+        Self::Clients(clients)
+    }
+}
+
+impl From<Vec<(RequestId, usize)>> for Asker {
+    fn from(places: Vec<(RequestId, usize)>) -> Self {
+        Self::Batches(places)
+    }
+}
+
+fn outcome(answer: Answer) -> Result<Receipt, Refusal> {
+    match answer {
+        Answer::Saved(receipt) => Ok(receipt),
+        Answer::Refused(refusal) => Err(refusal),
+        _ => Err(Refusal::Unavailable("the leader's answer does not fit a write".into())),
+    }
+}
+
+/// A refusal does not, as a later copy may be taken. Nor may a command's asker go on while a copy is under way.
+fn holds_for_later_copies(answer: &Answer) -> bool {
+    matches!(answer, Answer::Saved(_) | Answer::Fresh { .. } | Answer::Located(_))
+}
+
+/// Answers a client with its own of these.
+fn reply(cx: &mut Context, (id, count): Client, mut answers: impl Iterator<Item = Answer>) {
+    let reply = match count {
+        Some(count) => Reply::Written(answers.take(count).map(outcome).collect()),
+        None => match answers.next() {
+            Some(Answer::Saved(receipt)) => Reply::Saved(receipt),
+            Some(Answer::Refused(refusal)) => Reply::Refused(refusal),
+            Some(Answer::Applied(wave)) => Reply::Applied(wave),
+            Some(_) => Reply::Done,
+            None => return,
+        },
+    };
+    cx.reply(id, reply);
+}
+
+impl Gateway {
+    pub fn write(&mut self, cx: &mut Context, client: Client, epoch: u64, entries: Vec<u8>) {
+        let has_room = match self.shards.is_empty() {
+            true => Gate::GATEWAY.admits_beside(cx, self.bytes, self.leader.queue.waiting_us(cx), &self.window),
+            false => Gate::GATEWAY.admits(cx, self.bytes, 0),
+        };
+        if !has_room {
+            return cx.reply(client.0, Reply::Refused(Refusal::Overloaded));
+        }
+        if !self.shards.is_empty() && !entries.is_empty() {
+            return self.bytes += self.shards.write(cx, client, epoch, &entries);
+        }
+        self.bytes += entries.len();
+        self.leader.add(cx, client, epoch, entries.into());
+    }
+
+    pub fn ask(&mut self, cx: &Context, asker: Asker, question: Question) {
+        self.leader.queue.push(cx, asker, question);
+    }
+
+    pub fn on_outlook(&mut self, cx: &mut Context, outlook: &Outlook) {
+        let stranded = self.shards.resize(cx, outlook.shards());
+        self.give_up(cx, stranded, "the graph has changed");
+    }
+
+    pub fn on_answers(&mut self, cx: &mut Context, ticket: u64, answers: Vec<Answer>) {
+        let mut remove =
+            |copies| self.leader.queue.remove(ticket, copies).or_else(|| self.shards.remove(ticket, copies));
+        // Where saving takes longer than a question waits, only earlier copies are ever answered.
+        let stands = || answers.iter().all(holds_for_later_copies);
+        if let Some(pending) = remove(Copies::Latest).or_else(|| stands().then(|| remove(Copies::Earlier))?) {
+            self.settle(cx, pending, answers);
+        }
+    }
+
+    pub fn on_working(&mut self, ticket: u64) {
+        self.leader.queue.on_working(ticket);
+    }
+
+    fn settle(&mut self, cx: &mut Context, pending: Pending, answers: impl IntoIterator<Item = Answer>) {
+        if let Question::Writes { entries, .. } = &pending.question {
+            self.bytes -= entries.len();
+            self.window.count(cx.mono_us(), entries.len(), cx.allow(WINDOW));
+        }
+        let (mut answers, times_sent) = (answers.into_iter(), pending.times_sent());
+        match pending.asker {
+            Asker::Watch(watch) => self.for_watches.extend(answers.next().map(|answer| (watch, answer))),
+            Asker::Clients(clients) => clients.into_iter().for_each(|client| reply(cx, client, &mut answers)),
+            Asker::Batches(places) => self.shards.settle(cx, places.into_iter().zip(answers), times_sent),
+        }
+    }
+
+    fn give_up(&mut self, cx: &mut Context, questions: Vec<Pending>, cause: &str) {
+        for pending in questions {
+            self.settle(cx, pending, std::iter::repeat(Answer::Refused(Refusal::Unavailable(cause.into()))));
+        }
+    }
+
+    pub fn on_leader_lost(&mut self) {
+        self.leader.queue.ask_again();
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        let mut late = self.leader.queue.tick(cx);
+        late.extend(self.shards.tick(cx));
+        self.give_up(cx, late, "no leader with a majority has answered this node");
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, leader: Option<(NodeId, Term)>, cluster: Option<(&Outlook, &Roster)>) {
+        self.leader.close(cx);
+        self.shards.flush(cx, cluster);
+        let Some((leader, term)) = leader else { return };
+        self.leader.queue.flush(cx, (term, cx.post.root), |cx, ticket, pending| {
+            let question = pending.question.clone();
+            let ask = Message::ToLeader(term, Appeal::Ask { incarnation: cx.incarnation, ticket, question });
+            cx.post.send_by(Route::Root, leader, ask);
+        });
+    }
+}

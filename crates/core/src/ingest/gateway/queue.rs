@@ -1,0 +1,113 @@
+//! Questions for one place, in order. They are sent again when another node takes that place, or no answer comes.
+
+use super::Asker;
+use crate::context::Context;
+use crate::protocol::message::Question;
+use crate::types::Micros;
+use crate::types::timeout::Timeout;
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
+
+const ASK_AGAIN: Timeout = Timeout::one_way(1_000_000);
+/// Where only sinks wait. Their questions cost little, and they have 2 s in all.
+const SINKS_ASK_AGAIN: Timeout = Timeout::round_trip(400_000);
+const GIVE_UP_US: Micros = 3_000_000;
+
+/// `T` tells one holder of the place from the next.
+pub struct Queue<T> {
+    unsent: VecDeque<Pending>,
+    /// By ticket.
+    sent: BTreeMap<u64, Pending>,
+    /// Those that are being worked on. They hold up no others.
+    working: BTreeMap<u64, Pending>,
+    asked: Option<T>,
+}
+
+pub struct Pending {
+    pub question: Question,
+    pub asker: Asker,
+    /// One for each time that it was sent.
+    tickets: Vec<u64>,
+    since_us: Micros,
+    sent_us: Micros,
+}
+
+/// Which of a question's tickets are looked at.
+#[derive(Clone, Copy)]
+pub enum Copies {
+    Latest,
+    Earlier,
+}
+
+impl Pending {
+    pub fn times_sent(&self) -> usize {
+        self.tickets.len()
+    }
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        Self { unsent: VecDeque::new(), sent: BTreeMap::new(), working: BTreeMap::new(), asked: None }
+    }
+}
+
+impl<T: Copy + PartialEq> Queue<T> {
+    pub fn push(&mut self, cx: &Context, asker: Asker, question: Question) {
+        self.unsent.push_back(Pending { question, asker, tickets: vec![], since_us: cx.mono_us(), sent_us: 0 });
+    }
+
+    /// How long the oldest question that was sent has waited.
+    pub fn waiting_us(&self, cx: &Context) -> Micros {
+        self.sent.values().next().map_or(0, |oldest| cx.since(oldest.since_us))
+    }
+
+    pub fn remove(&mut self, ticket: u64, copies: Copies) -> Option<Pending> {
+        match copies {
+            Copies::Latest => self.sent.remove(&ticket).or_else(|| self.working.remove(&ticket)),
+            Copies::Earlier => {
+                let mut resent = self.sent.extract_if(ticket.., |_, pending| pending.tickets.contains(&ticket));
+                resent.next().map(|(_, pending)| pending)
+            }
+        }
+    }
+
+    pub fn on_working(&mut self, ticket: u64) {
+        self.working.extend(self.sent.remove_entry(&ticket));
+    }
+
+    /// Everything goes again, in its first order, so that a writer's batches do not overtake each other.
+    pub fn ask_again(&mut self) {
+        take(&mut self.sent).into_values().rev().for_each(|pending| self.unsent.push_front(pending));
+    }
+
+    pub fn abandon(mut self) -> impl Iterator<Item = Pending> {
+        self.ask_again();
+        self.unsent.into_iter()
+    }
+
+    /// Gives the questions that have waited too long.
+    pub fn tick(&mut self, cx: &mut Context) -> Vec<Pending> {
+        let is_light = self.sent.values().all(|pending| matches!(pending.asker, Asker::Watch(_)));
+        let patience = if is_light { SINKS_ASK_AGAIN } else { ASK_AGAIN };
+        if self.sent.values().next().is_some_and(|oldest| cx.is_past(oldest.sent_us, patience)) {
+            cx.debug("asked_again", String::new());
+            self.ask_again();
+        }
+        let now_us = cx.mono_us();
+        let overdue = self.working.extract_if(.., |_, pending| pending.sent_us + ASK_AGAIN.base_us < now_us);
+        self.unsent.extend(overdue.map(|(_, pending)| Pending { since_us: now_us, ..pending }));
+        std::iter::from_fn(|| self.unsent.pop_front_if(|pending| pending.since_us + GIVE_UP_US < now_us)).collect()
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, holder: T, mut send: impl FnMut(&mut Context, u64, &Pending)) {
+        if self.asked.replace(holder) != Some(holder) {
+            self.ask_again();
+        }
+        for mut pending in self.unsent.drain(..) {
+            let ticket = cx.token();
+            send(cx, ticket, &pending);
+            pending.tickets.push(ticket);
+            self.sent.insert(ticket, Pending { sent_us: cx.mono_us(), ..pending });
+        }
+    }
+}

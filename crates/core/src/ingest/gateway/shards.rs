@@ -1,0 +1,168 @@
+//! Sends each batch to the head of its writer's shard, and puts a request's answers together again.
+
+use super::Client;
+use super::line::Line;
+use super::queue::{Copies, Pending};
+use crate::context::Context;
+use crate::context::bus::Route;
+use crate::ingest::admission::Gate;
+use crate::program::batch;
+use crate::protocol::RequestId;
+use crate::protocol::message::{Answer, Message, Question, ToHead};
+use crate::protocol::sharding::{self, Stamp};
+use crate::protocol::view::Outlook;
+use crate::types::roster::Roster;
+use crate::types::{NodeId, Refusal};
+use rustc_hash::FxHashMap;
+
+/// What a question rests on: the head, the stamp, and the relay.
+type Way = (NodeId, Stamp, Option<NodeId>);
+
+#[derive(Default)]
+pub struct Shards {
+    lines: Vec<Line<(RequestId, usize), Way>>,
+    /// For each line, the batches since its queue was last seen to move.
+    bytes_behind: Vec<usize>,
+    requests: FxHashMap<RequestId, Request>,
+}
+
+struct Request {
+    client: Client,
+    answers: Vec<Answer>,
+    missing: usize,
+}
+
+impl Shards {
+    pub fn is_empty(&self) -> bool {
+        self.lines.is_empty()
+    }
+
+    /// Gives the questions that were for another number of shards.
+    pub fn resize(&mut self, cx: &Context, count: usize) -> Vec<Pending> {
+        if count == self.lines.len() {
+            return vec![];
+        }
+        self.lines.iter_mut().for_each(|line| line.close(cx));
+        self.bytes_behind = vec![0; count];
+        let old = std::mem::replace(&mut self.lines, (0..count).map(|_| Line::default()).collect());
+        old.into_iter().flat_map(|line| line.queue.abandon()).collect()
+    }
+
+    /// Returns the bytes that it took.
+    pub fn write(&mut self, cx: &mut Context, client: Client, epoch: u64, entries: &[u8]) -> usize {
+        let (mut answers, mut missing, mut bytes) = (vec![], 0, 0);
+        for entry in batch::entries(entries) {
+            let shard = sharding::shard_of(entry.writer, self.lines.len());
+            let (line, bytes_behind) = (&mut self.lines[shard], &mut self.bytes_behind[shard]);
+            let waited_us = line.queue.waiting_us(cx);
+            let is_queued = Gate::LINE.is_queued(cx, waited_us);
+            *bytes_behind = if is_queued { *bytes_behind + entry.whole.len() } else { 0 };
+            answers.push(Answer::Refused(Refusal::Overloaded));
+            if !Gate::LINE.admits(cx, *bytes_behind, waited_us) {
+                continue;
+            }
+            line.add(cx, (client.0, answers.len() - 1), epoch, entry.whole.into());
+            (missing, bytes) = (missing + 1, bytes + entry.whole.len());
+        }
+        match missing {
+            0 => super::reply(cx, client, answers.into_iter()),
+            _ => _ = self.requests.insert(client.0, Request { client, answers, missing }),
+        }
+        bytes
+    }
+
+    pub fn remove(&mut self, ticket: u64, copies: Copies) -> Option<Pending> {
+        self.lines.iter_mut().find_map(|line| line.queue.remove(ticket, copies))
+    }
+
+    pub fn settle(
+        &mut self,
+        cx: &mut Context,
+        answers: impl Iterator<Item = ((RequestId, usize), Answer)>,
+        times_sent: usize,
+    ) {
+        for ((id, place), mut answer) in answers {
+            // These say that the request saved nothing, but an earlier copy may still be on its way into the log.
+            if times_sent > 1
+                && matches!(
+                    answer,
+                    Answer::Refused(Refusal::Overloaded | Refusal::SequenceGap { .. } | Refusal::Invalid(_))
+                )
+            {
+                cx.debug("refusal_in_doubt", String::new());
+                answer = Answer::Refused(Refusal::Unavailable("the writer's shard was changing hands".into()));
+            }
+            let Some(request) = self.requests.get_mut(&id) else { continue };
+            (request.answers[place], request.missing) = (answer, request.missing - 1);
+            if request.missing == 0
+                && let Some(Request { client, answers, .. }) = self.requests.remove(&id)
+            {
+                super::reply(cx, client, answers.into_iter());
+            }
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) -> Vec<Pending> {
+        self.lines.iter_mut().flat_map(|line| line.queue.tick(cx)).collect()
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, cluster: Option<(&Outlook, &Roster)>) {
+        for (shard, line) in (0..).zip(&mut self.lines) {
+            line.close(cx);
+            let Some((outlook, roster)) = cluster else { continue };
+            let Some(head) = outlook.head(shard) else { continue };
+            let (stamp, route) = (Stamp::of(roster, outlook), Route::FanIn(shard as usize));
+            line.queue.flush(cx, (head, stamp, cx.post.relay_for(route, head)), |cx, ticket, pending| {
+                let (Some(member), Question::Writes { epoch, entries }) = (roster.member(head), &pending.question)
+                else {
+                    return;
+                };
+                let (incarnations, epoch, entries) = ((member.incarnation, cx.incarnation), *epoch, entries.clone());
+                let ask = ToHead::Ask { incarnations, stamp, ticket, epoch, entries };
+                cx.post.send_by(route, head, Message::ToHead(shard, ask));
+            });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::context::Output;
+    use crate::program::codec::{put_bytes, put_varint};
+    use crate::protocol::Reply;
+
+    /// What a client hears when its batch has gone to this many heads in turn, and the last refuses it.
+    fn refusal_after(heads: u64, refusal: Refusal) -> Refusal {
+        let cx = &mut Context::for_tests();
+        let mut entry = vec![];
+        put_bytes(&mut entry, b"writer");
+        put_varint(&mut entry, 1);
+        entry.extend([0; 8]);
+        put_bytes(&mut entry, &[]);
+
+        let mut gateway = crate::ingest::gateway::Gateway::default();
+        gateway.shards.resize(cx, 1);
+        gateway.write(cx, (7, None), 0, entry);
+        let (line, stamp) = (&mut gateway.shards.lines[0], Stamp { roster: Default::default(), generation: 0 });
+        line.close(cx);
+        let mut last_ticket = 0;
+        for head in 0..heads {
+            line.queue.flush(cx, (NodeId(head), stamp, None), |_, ticket, _| last_ticket = ticket);
+        }
+        gateway.on_answers(cx, last_ticket, vec![Answer::Refused(refusal)]);
+        match cx.outputs.pop() {
+            Some(Output::Reply { id: 7, reply: Reply::Refused(refusal) }) => refusal,
+            _ => panic!("the client was not refused"),
+        }
+    }
+
+    #[test]
+    fn a_batch_that_was_sent_twice_is_not_told_that_it_saved_nothing() {
+        for refusal in [Refusal::Overloaded, Refusal::SequenceGap { expected: 3 }, Refusal::Invalid("no".into())] {
+            assert_eq!(refusal_after(1, refusal.clone()), refusal);
+            assert!(matches!(refusal_after(2, refusal), Refusal::Unavailable(_)));
+        }
+        assert_eq!(refusal_after(2, Refusal::SequenceReused), Refusal::SequenceReused);
+    }
+}

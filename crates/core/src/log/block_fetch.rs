@@ -1,0 +1,120 @@
+//! Reads a run of saved blocks back from the cluster's disks.
+
+use crate::context::Context;
+use crate::protocol::fragment::{Piece, Pile};
+use crate::protocol::message::Message;
+use crate::protocol::view::View;
+use crate::types::timeout::Timeout;
+use crate::types::{Micros, NodeId, Wave};
+use rand::seq::IteratorRandom;
+use std::collections::{BTreeMap, BTreeSet};
+
+const KEEPER_PATIENCE_US: Micros = 250_000;
+/// All are asked again after this, and then after twice as long. A packet may be lost, or a gap have been filled.
+const AGAIN: Timeout = Timeout::round_trip(300_000);
+const PATIENCE_US: Micros = 3_000_000;
+
+pub struct Gather {
+    pub token: u64,
+    pub first: Wave,
+    pub last: Wave,
+    piles: BTreeMap<Wave, Pile>,
+    awaited: BTreeSet<NodeId>,
+    /// Who was asked last.
+    asked: BTreeSet<NodeId>,
+    asked_all: bool,
+    asked_us: Micros,
+    again: Timeout,
+}
+
+pub enum Gathered {
+    Waiting,
+    /// Enough pieces of the first block and of some that follow it.
+    Blocks(Vec<Pile>),
+    /// With everyone who is up having answered, or not.
+    Missing {
+        all_answered: bool,
+    },
+}
+
+impl Gather {
+    /// Asks one keeper first: its blocks are whole, and the rest are spared the reading.
+    pub fn start(cx: &mut Context, view: &View, first: Wave, last: Wave) -> Self {
+        let token = cx.token();
+        let (piles, awaited, asked) = Default::default();
+        let mut gather =
+            Self { token, first, last, piles, awaited, asked, asked_all: false, asked_us: 0, again: AGAIN };
+        let keeper = match view.keepers.contains(&cx.me) {
+            true => Some(cx.me),
+            false => view.keepers.iter().copied().filter(|&keeper| keeper != view.leader).choose(&mut cx.rng),
+        };
+        gather.ask(cx, keeper);
+        gather
+    }
+
+    fn ask(&mut self, cx: &mut Context, nodes: impl IntoIterator<Item = NodeId>) {
+        (self.awaited, self.asked_us) = (nodes.into_iter().collect(), cx.mono_us());
+        self.asked = self.awaited.clone();
+        self.send(cx, &self.awaited);
+    }
+
+    fn send(&self, cx: &mut Context, nodes: &BTreeSet<NodeId>) {
+        for &node in nodes {
+            cx.send(node, Message::Fetch { token: self.token, first: self.first, last: self.last });
+        }
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.awaited.is_empty()
+    }
+
+    /// Whether all were asked twice, and at least half have answered.
+    pub fn awaits_stragglers(&self) -> bool {
+        self.again.base_us > AGAIN.base_us && 2 * self.awaited.len() <= self.asked.len()
+    }
+
+    pub fn has_asked(&self, node: NodeId) -> bool {
+        self.asked.contains(&node)
+    }
+
+    pub fn on_fetched(&mut self, view: &View, from: NodeId, pieces: Vec<Piece>) {
+        self.awaited.remove(&from);
+        for piece in pieces.into_iter().filter(|piece| view.lineage.origin(piece.wave) == Some(piece.origin)) {
+            self.piles.entry(piece.wave).or_default().add(piece);
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, view: &View) -> Gathered {
+        let is_whole = |wave: &Wave| self.piles.get(wave).is_some_and(|pile| pile.code().is_some());
+        let count = (self.first..=self.last).take_while(is_whole).count();
+        if count > 0 {
+            return Gathered::Blocks(std::mem::take(&mut self.piles).into_values().take(count).collect());
+        }
+        for gone in self.awaited.extract_if(.., |&node| !view.is_up(node)) {
+            self.asked.remove(&gone);
+        }
+        let patience_us = if self.asked_all { PATIENCE_US } else { KEEPER_PATIENCE_US };
+        if !self.awaited.is_empty() && cx.since(self.asked_us) < patience_us {
+            if self.asked_all && cx.is_past(self.asked_us, self.again) {
+                self.again = self.again.doubled(1);
+                // While most have yet to answer, the disks are busy.
+                self.send(cx, if self.awaits_stragglers() { &self.asked } else { &self.awaited });
+            }
+            return Gathered::Waiting;
+        }
+        // A spared leader is asked once the others have too little.
+        if self.asked_all && cx.since(self.asked_us) < patience_us && self.asked.insert(view.leader) {
+            self.awaited.insert(view.leader);
+            self.send(cx, &self.awaited);
+            return Gathered::Waiting;
+        }
+        if std::mem::replace(&mut self.asked_all, true) {
+            return Gathered::Missing { all_answered: self.awaited.is_empty() };
+        }
+        cx.debug("gathered_from_all", format!("wave {}", self.first));
+        // Its beats would queue behind the blocks, and where there are pieces, the others seldom need it.
+        let spared = Some(view.leader).filter(|&leader| leader != cx.me && view.up.len() > view.keepers.len());
+        self.ask(cx, view.up.iter().copied().filter(|&node| Some(node) != spared));
+        Gathered::Waiting
+    }
+}

@@ -1,0 +1,338 @@
+//! One node's bid to lead: a probe that disturbs nobody, then promises that seal off every earlier term, and then, if
+//! the bid rests on restarted nodes while others are silent, a fence against rivals.
+
+use super::survey::Survey;
+use crate::context::Context;
+use crate::log::store::Store;
+use crate::log::time::HELD_UP_MS;
+use crate::protocol::fragment::Piece;
+use crate::protocol::holdings::Holdings;
+use crate::protocol::message::{ClockReading, Message, Probed, Promise};
+use crate::types::roster::{Incarnation, Role, Roster, RosterVersion, Standing, Testimony};
+use crate::types::rules::{Mandate, continues};
+use crate::types::timeout::Timeout;
+use crate::types::{Micros, NodeId, Term, Wave};
+use rand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// Those who have not answered are asked again after this.
+const ASK_AGAIN: Timeout = Timeout::round_trip(120_000);
+/// A bid that could do without some nodes only by trusting restarted disks waits this long for them.
+const STRAGGLERS: Timeout = Timeout::round_trip(200_000);
+const PROBING_US: Micros = 1_000_000;
+/// Nobody waits for a candidate while it syncs its own promise, so its disk may take long.
+const SYNCING_US: Micros = 10_000_000;
+
+pub struct Campaign {
+    phase: Phase,
+    pub rank: usize,
+    /// This node has yet to hear a leader, so others may still be starting.
+    awaits_stragglers: bool,
+    pub probed: Survey,
+    highest: Term,
+    /// When the others were last asked, or a promise last came.
+    moved_us: Micros,
+    pub deadline_us: Micros,
+    /// What nobody need send.
+    have: Holdings,
+    /// The time for the promises, and again for the fence.
+    within_us: Micros,
+    /// What the log in the promises so far was found to lack.
+    pub lack: Option<String>,
+    /// The newest roster that the probe found.
+    probed_roster: RosterVersion,
+    pub tally: Tally,
+}
+
+/// A bid goes through these in order. It ends in the last two, or when its time is up.
+enum Phase {
+    /// From `enough_us` on, the answers are enough to ask for promises.
+    Probing {
+        token: u64,
+        enough_us: Option<Micros>,
+    },
+    /// It syncs its own promise. A candidate that could forget its term might go on to help a lower one win.
+    Pledging(Term),
+    /// From `enough_us` on, the promises are enough to raise a fence.
+    Collecting {
+        term: Term,
+        enough_us: Option<Micros>,
+    },
+    Fencing(Fence),
+}
+
+/// A rival that nobody hears may hold promises that a disk has since forgotten. Once enough nodes have synced a roster
+/// that names the new runs, any quorum of the rival's includes one of them, and so it learns that those are void.
+struct Fence {
+    roster: Arc<Roster>,
+    /// The promisers that this roster names.
+    counted: BTreeMap<NodeId, Testimony>,
+    synced: BTreeSet<NodeId>,
+}
+
+/// All that the promises brought.
+#[derive(Default)]
+pub struct Tally {
+    pub promised: BTreeMap<NodeId, Testimony>,
+    pub clocks: Clocks,
+    pub pieces: Vec<Piece>,
+    pub saved: Wave,
+    /// When they were asked for.
+    pub since_us: Micros,
+    pub lost: BTreeSet<NodeId>,
+}
+
+/// The promisers' clocks, each less this node's steady one.
+#[derive(Clone, Default)]
+pub struct Clocks {
+    /// The best of their readings of the last leader's.
+    pub kept: Option<ClockReading>,
+    pub walls_ms: BTreeMap<NodeId, i64>,
+}
+
+impl Clocks {
+    /// It was read at some time since `asked_us`, which may be long ago if this node stood still. So it counts as
+    /// agreeing with this node's clock as far as that delay can explain.
+    fn add_wall(&mut self, cx: &Context, from: NodeId, wall_ms: u64, asked_us: Micros) {
+        let (behind_ms, delay_ms) = (cx.now.wall_ms.saturating_sub(wall_ms), cx.since(asked_us) / 1000);
+        let held_ms = if behind_ms <= delay_ms + HELD_UP_MS { behind_ms.min(delay_ms) } else { 0 };
+        self.walls_ms.insert(from, cx.now.clock_offset_ms(wall_ms + held_ms));
+    }
+}
+
+pub fn may_lead(roster: &Roster, node: NodeId) -> bool {
+    roster.member(node).is_some_and(|member| member.role == Role::Full)
+}
+
+impl Campaign {
+    pub fn start(cx: &mut Context, store: &Store, rank: usize, awaits_stragglers: bool) -> Self {
+        cx.debug("campaign", format!("rank {rank}"));
+        let mut campaign = Self {
+            phase: Phase::Probing { token: cx.rng.random(), enough_us: None },
+            rank,
+            awaits_stragglers,
+            probed: Survey::default(),
+            highest: Term::default(),
+            moved_us: 0,
+            deadline_us: cx.mono_us() + PROBING_US,
+            have: Holdings::default(),
+            within_us: 0,
+            lack: None,
+            probed_roster: RosterVersion::default(),
+            tally: Tally::default(),
+        };
+        campaign.ask(cx, store);
+        campaign
+    }
+
+    /// `None` while it only probes.
+    pub fn term(&self) -> Option<Term> {
+        match &self.phase {
+            Phase::Probing { .. } => None,
+            Phase::Pledging(term) | Phase::Collecting { term, .. } => Some(*term),
+            Phase::Fencing(fence) => Some(fence.roster.version.0),
+        }
+    }
+
+    /// When it is time to [`Self::prepare`].
+    pub fn ready_us(&self) -> Option<Micros> {
+        if let Phase::Probing { enough_us, .. } = self.phase { enough_us } else { None }
+    }
+
+    /// When it is time to [`Self::raise_fence`].
+    pub fn fence_us(&self) -> Option<Micros> {
+        if let Phase::Collecting { enough_us, .. } = self.phase { enough_us } else { None }
+    }
+
+    /// Sends this phase's question to those who have yet to answer it.
+    fn ask(&mut self, cx: &mut Context, store: &Store) {
+        let Some(roster) = store.roster() else { return };
+        let (members, within_us) =
+            (roster.members.iter().map(|it| it.id), self.deadline_us.saturating_sub(cx.mono_us()));
+        let (question, asked): (_, Vec<NodeId>) = match &self.phase {
+            &Phase::Probing { token, .. } => (
+                Message::Probe { token, rank: self.rank, roster: roster.version },
+                members.filter(|&id| self.probed.get(id).is_none()).collect(),
+            ),
+            Phase::Pledging(_) => return,
+            &Phase::Collecting { term, .. } => (
+                Message::Prepare { term, have: self.have.clone(), roster: self.probed_roster, within_us },
+                members.filter(|id| !self.tally.promised.contains_key(id)).collect(),
+            ),
+            Phase::Fencing(Fence { roster, counted, synced }) => (
+                Message::Fence { roster: roster.clone(), checkpoint: store.checkpoint(), within_us },
+                counted.keys().copied().filter(|id| !synced.contains(id)).collect(),
+            ),
+        };
+        // The longer that promises are given, the longer they may be on their way.
+        self.moved_us = cx.mono_us() + if self.term().is_some() { within_us / 8 } else { 0 };
+        asked.into_iter().for_each(|node| cx.send(node, question.clone()));
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, store: &Store) {
+        // Promises may be large, so none is asked for again while others still come.
+        if cx.since(self.moved_us) >= cx.allow(ASK_AGAIN) {
+            self.ask(cx, store);
+        }
+    }
+
+    pub fn on_peer_lost(&mut self, node: NodeId) {
+        self.tally.lost.insert(node);
+    }
+
+    pub fn on_probed(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, probed: Probed) -> Mandate {
+        let Phase::Probing { token, enough_us } = &mut self.phase else { return Mandate::None };
+        if probed.token != *token {
+            return Mandate::None;
+        }
+        if let Some(roster) = probed.roster {
+            store.adopt(cx, roster, probed.checkpoint);
+        }
+        self.highest = self.highest.max(probed.promised);
+        self.probed.insert(from, probed.testimony);
+        let roster = store.roster().filter(|roster| may_lead(roster, cx.me));
+        let mandate = roster.map_or(Mandate::None, |roster| self.probed.mandate(cx, roster));
+        *enough_us = match mandate {
+            Mandate::None => None,
+            Mandate::Most if self.awaits_stragglers => enough_us.or(Some(cx.mono_us() + cx.allow(STRAGGLERS))),
+            _ => Some(cx.mono_us()),
+        };
+        self.deadline_us = self.deadline_us.max(enough_us.map_or(0, |enough_us| enough_us + 1));
+        mandate
+    }
+
+    /// If this bid needs promises from nearly everyone, how many rounds have had no winner. The slowest disk then sets the
+    /// pace, and a candidate cannot learn it from its own bids, as each round has another in front.
+    pub fn rounds_failed_among_all(&self, cx: &Context, store: &Store) -> u32 {
+        let needs_all = |roster: &&Arc<Roster>| self.probed.mandate(cx, roster) != Mandate::Voters;
+        let last_led = store.roster().filter(needs_all).map(|roster| roster.version.0);
+        last_led.map_or(0, |term| self.highest.round().saturating_sub(term.round()) as u32)
+    }
+
+    /// Asks for promises. `own` are whole, saved blocks after the checkpoint, which nobody need send.
+    pub fn prepare(&mut self, cx: &mut Context, store: &mut Store, own: Vec<Piece>, within_us: Micros) {
+        let term = self.highest.max(store.promised()).next(cx.rng.random());
+        store.promise(term);
+        cx.debug("pledged", format!("round {}", term.round()));
+        (self.phase, self.within_us, self.deadline_us) = (Phase::Pledging(term), within_us, cx.mono_us() + SYNCING_US);
+        (self.have, self.tally.pieces) = Holdings::of(store.checkpoint(), own);
+        self.tally.saved = self.have.through;
+        self.probed_roster = store.roster().map(|roster| roster.version).unwrap_or_default();
+    }
+
+    fn enter(&mut self, cx: &mut Context, store: &Store, phase: Phase) {
+        (self.phase, self.deadline_us) = (phase, cx.mono_us() + self.within_us);
+        self.ask(cx, store);
+    }
+
+    pub fn on_synced(&mut self, cx: &mut Context, store: &Store) {
+        if let Phase::Pledging(term) = self.phase
+            && store.synced.promised >= term
+        {
+            self.tally.since_us = cx.mono_us();
+            self.enter(cx, store, Phase::Collecting { term, enough_us: None });
+        }
+    }
+
+    /// Gives the mandate with which it may take over now.
+    pub fn on_promise(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, promise: Promise) -> Mandate {
+        store.advance_checkpoint(promise.checkpoint);
+        if let Some(roster) = promise.roster {
+            store.adopt(cx, roster, promise.checkpoint);
+        }
+        self.moved_us = self.moved_us.max(cx.mono_us());
+        let tally = &mut self.tally;
+        tally.promised.insert(from, promise.testimony);
+        tally.lost.remove(&from);
+        tally.clocks.kept = tally.clocks.kept.max(promise.clock.map(|clock| clock.kept(cx.now)));
+        tally.clocks.add_wall(cx, from, promise.wall_ms, tally.since_us);
+        tally.saved = tally.saved.max(promise.saved);
+        tally.pieces.extend(promise.pieces);
+
+        let roster = store.roster().filter(|roster| may_lead(roster, cx.me));
+        let mandate = roster.map_or(Mandate::None, |roster| self.mandate(cx, roster));
+        let are_all_in = self.probed.nodes().all(|id| self.tally.promised.contains_key(&id));
+        match &mut self.phase {
+            Phase::Collecting { enough_us, .. } if mandate == Mandate::Most && !crate::types::planted!(cx, NoFence) => {
+                let due_us = cx.mono_us() + if are_all_in { 0 } else { cx.allow(STRAGGLERS) };
+                *enough_us = Some(enough_us.unwrap_or(self.deadline_us).min(due_us));
+                Mandate::None
+            }
+            Phase::Collecting { enough_us, .. } => {
+                *enough_us = None;
+                mandate
+            }
+            _ => self.fenced(cx),
+        }
+    }
+
+    fn mandate(&self, cx: &Context, roster: &Roster) -> Mandate {
+        let (promised, old_images) = (|id| self.tally.promised.get(&id).copied(), cx.settings.old_images_max);
+        match roster.mandate(old_images, promised) {
+            Mandate::Voters => Mandate::Voters,
+            _ if roster.version != self.probed_roster => Mandate::None,
+            _ => roster.mandate(old_images, |id| self.steady(id)),
+        }
+    }
+
+    /// The promise of a node that has forgotten nothing since the probe. Any other may have promised a rival meanwhile.
+    fn steady(&self, id: NodeId) -> Option<Testimony> {
+        let (then, now) = (self.probed.get(id)?, self.tally.promised.get(&id)?);
+        continues(then.incarnation, now.incarnation).then_some(*now)
+    }
+
+    pub fn raise_fence(&mut self, cx: &mut Context, store: &Store) {
+        let Some((term, roster)) = self.term().zip(store.roster()) else { return };
+        cx.debug("fence_raised", format!("{} promises", self.tally.promised.len()));
+        let counted = self.probed.nodes().filter_map(|id| Some((id, self.steady(id)?))).collect();
+        // Whoever leads next begins the changes that are under way again, so any wave will do here.
+        let roster = self.first_roster(roster, term, store.checkpoint() + 1, Mandate::None).into();
+        self.enter(cx, store, Phase::Fencing(Fence { roster, counted, synced: BTreeSet::new() }));
+    }
+
+    pub fn on_fenced(&mut self, cx: &Context, from: NodeId, incarnation: Incarnation) -> Mandate {
+        if let Phase::Fencing(fence) = &mut self.phase
+            && fence.counted.get(&from).is_some_and(|said| continues(said.incarnation, incarnation))
+        {
+            fence.synced.insert(from);
+        }
+        self.fenced(cx)
+    }
+
+    /// The fence holds once those who have synced it would be enough for the election by themselves.
+    fn fenced(&self, cx: &Context) -> Mandate {
+        let Phase::Fencing(Fence { roster, counted, synced }) = &self.phase else { return Mandate::None };
+        let said = |id| counted.get(&id).copied().filter(|_| synced.contains(&id));
+        roster.mandate(cx.settings.old_images_max, said).min(Mandate::Most)
+    }
+
+    /// The roster under the new term. Changes that were under way start again, since their waves may have been cut off.
+    pub fn first_roster(&self, roster: &Roster, term: Term, next_wave: Wave, mandate: Mandate) -> Roster {
+        let fence = if let Phase::Fencing(fence) = &self.phase { Some(fence) } else { None };
+        let roster = fence.map_or(roster, |fence| &fence.roster);
+        let mut roster = Roster { version: (term, fence.is_some().into()), ..roster.clone() };
+        for member in &mut roster.members {
+            member.since = next_wave;
+            if let Some(said) = self.tally.promised.get(&member.id) {
+                member.restart(said.incarnation, next_wave);
+            }
+            // Without a majority of voters, the syncs of the others must count.
+            let is_witness = matches!(mandate, Mandate::Most | Mandate::Everyone)
+                && self.steady(member.id).is_some()
+                && fence.is_none_or(|fence| fence.counted.contains_key(&member.id));
+            if member.standing == Standing::Returning && is_witness {
+                member.standing = Standing::Witness;
+            }
+        }
+        roster
+    }
+
+    /// Says why the bid has failed.
+    pub fn obstacle(&self, cx: &Context, roster: &Roster) -> String {
+        match self.term() {
+            Some(_) => self.lack.clone().unwrap_or_else(|| "the nodes' promises to a new leader".into()),
+            None => self.probed.obstacle(cx, roster),
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! A node's tie to the leader: what it has been told, and its reports back. The leader's own node has one too.
+
+use super::store::Store;
+use super::time::Timekeeper;
+use crate::context::Context;
+use crate::context::bus::Route;
+use crate::context::job::Task;
+use crate::health::Symptoms;
+use crate::program::{PackedProgram, Program};
+use crate::protocol::message::{Appeal, Beat, IDLE_WAVE_US, Message, Report, RunnerReport};
+use crate::protocol::view::{Marks, Outlook, View};
+use crate::types::{Micros, NodeId, Progress, Term};
+use std::sync::Arc;
+use wavefront_graph::Kinds;
+
+/// A report rides with the next acknowledgement. It goes alone only if the disk keeps a beat waiting this long.
+const REPORT_DELAY_US: Micros = 40_000;
+/// It doubles with each request, as a program may be large.
+const PROGRAM_AGAIN_US: Micros = 400_000;
+
+#[derive(Default)]
+pub struct Follower {
+    /// Whose orders came last.
+    pub leader: Option<(NodeId, Term)>,
+    pub outlook: Option<Outlook>,
+    /// The last two that came, the newer first. One of them may be yet to come into force.
+    programs: [Option<Arc<Program>>; 2],
+    /// The epoch of the program that a job is unpacking.
+    unpacking: Option<u64>,
+    /// The newest view, which may still wait for its program.
+    view: Option<Arc<View>>,
+    /// When the program may be asked for again, and how often it has been.
+    program_asked: (Micros, u32),
+    pub marks: Marks,
+    /// When the saved wave last rose.
+    pub saved_us: Micros,
+    /// The latest beat's `sent_us`, and when it came.
+    echo: (Micros, Micros),
+    pub time: Timekeeper,
+    /// The relay that has brought the message in hand.
+    pub relay: Option<NodeId>,
+    /// The latest beat to all.
+    serial: u64,
+    has_missed_beat: bool,
+    synced_attempts: Vec<u64>,
+    report_us: Option<Micros>,
+    reported_watching: bool,
+    pub symptoms: Symptoms,
+}
+
+impl Follower {
+    pub fn follow(&mut self, cx: &mut Context, leader: NodeId, term: Term) {
+        if self.leader.replace((leader, term)) != Some((leader, term)) {
+            (self.echo, self.synced_attempts, self.program_asked) = ((0, cx.mono_us()), vec![], (0, 0));
+            (self.serial, cx.post.root) = (0, None);
+            self.report_us = Some(cx.mono_us());
+        }
+    }
+
+    /// The outlook, if it is of the latest leader's term.
+    pub fn current(&self) -> Option<&Outlook> {
+        self.outlook.as_ref().filter(|outlook| self.leader.is_some_and(|(_, term)| term == outlook.view.term))
+    }
+
+    pub fn on_beat(&mut self, cx: &mut Context, term: Term, beat: Beat) {
+        if (beat.serial, self.relay.is_some()) > (self.serial, cx.post.root.is_some()) {
+            (self.serial, cx.post.root, self.has_missed_beat) = (beat.serial, self.relay, false);
+        }
+        cx.post.wave_gap_us = beat.tempo.gap_us.min(IDLE_WAVE_US);
+        if beat.marks.saved > self.marks.saved {
+            self.saved_us = cx.mono_us();
+        }
+        self.marks.raise(beat.marks);
+        self.time.on_beat(cx, beat.clock, beat.ahead_ms);
+        // Frames of an older term must not be released by a newer term's progress, nor any past a quarantine.
+        if let Some(outlook) = self.outlook.as_mut().filter(|it| it.view.term == term && it.view.covers(&self.marks)) {
+            outlook.marks = self.marks;
+        }
+        if beat.sent_us > self.echo.0 {
+            self.echo = (beat.sent_us, cx.mono_us());
+        }
+        self.report_us.get_or_insert(cx.mono_us() + REPORT_DELAY_US);
+    }
+
+    pub fn on_view(&mut self, view: Arc<View>) {
+        if self.view.as_ref().is_none_or(|own| (own.term, own.version) < (view.term, view.version)) {
+            self.view = Some(view);
+        }
+    }
+
+    pub fn programs(&self) -> impl Iterator<Item = &Arc<Program>> {
+        self.outlook.iter().map(|outlook| &outlook.program).chain(self.programs.iter().flatten())
+    }
+
+    fn program(&self, epoch: u64) -> Option<&Arc<Program>> {
+        self.programs().find(|program| program.epoch() == epoch)
+    }
+
+    pub fn learn(&mut self, program: Arc<Program>) {
+        (self.programs, self.program_asked) = ([Some(program), self.programs[0].take()], (0, 0));
+    }
+
+    pub fn on_program(&mut self, cx: &mut Context, packed: PackedProgram) {
+        if self.program(packed.epoch).is_some() {
+            self.appeal(cx, Appeal::Fit(packed.epoch, Ok(())));
+        } else if self.unpacking.replace(packed.epoch) != Some(packed.epoch) {
+            cx.work(Unpack(packed, cx.kinds.clone()));
+        }
+    }
+
+    /// An error says why this node cannot run the program in force.
+    pub fn on_unpacked(
+        &mut self,
+        cx: &mut Context,
+        epoch: u64,
+        program: Result<Arc<Program>, String>,
+    ) -> Result<(), String> {
+        self.unpacking.take_if(|unpacking| *unpacking == epoch);
+        let verdict = program.map(|program| self.learn(program));
+        self.appeal(cx, Appeal::Fit(epoch, verdict.clone()));
+        if self.view.as_ref().is_some_and(|view| view.epoch == epoch) { verdict } else { Ok(()) }
+    }
+
+    fn appeal(&self, cx: &mut Context, appeal: Appeal) {
+        if let Some((leader, term)) = self.leader {
+            cx.post.send_by(Route::Root, leader, Message::ToLeader(term, appeal));
+        }
+    }
+
+    /// Gives the outlook of the newest view, if that is not yet in force and its program is here.
+    pub fn next_outlook(&mut self, cx: &mut Context) -> Option<Outlook> {
+        let view = self
+            .view
+            .as_ref()
+            .filter(|view| self.leader == Some((view.leader, view.term)) && view.covers(&self.marks))?;
+        if self.outlook.as_ref().is_some_and(|outlook| Arc::ptr_eq(&outlook.view, view)) {
+            return None;
+        }
+        let program = self.program(view.epoch).cloned();
+        let (again_us, requests) = self.program_asked;
+        if program.is_some() {
+            self.program_asked = (0, 0);
+        } else if cx.mono_us() >= again_us {
+            self.program_asked = (cx.mono_us() + (PROGRAM_AGAIN_US << requests.min(3)), requests + 1);
+            self.appeal(cx, Appeal::WantProgram);
+        }
+        Some(Outlook { view: view.clone(), program: program?, marks: self.marks })
+    }
+
+    pub fn on_synced(&mut self, cx: &Context, attempts: impl IntoIterator<Item = (Term, u64)>) {
+        let current = self.leader.map(|(_, term)| term);
+        self.synced_attempts.extend(attempts.into_iter().filter(|&(term, _)| Some(term) == current).map(|(_, id)| id));
+        if !self.synced_attempts.is_empty() {
+            self.report_us = Some(cx.mono_us());
+        }
+    }
+
+    /// A leader that has restarted answers a report by resigning. One that is only late must not get more to do.
+    pub fn on_beat_missed(&mut self, cx: &Context) {
+        if !std::mem::replace(&mut self.has_missed_beat, true) {
+            self.report_us = Some(cx.mono_us());
+        }
+    }
+
+    pub fn is_report_due(&self, cx: &Context, is_watching: bool) -> bool {
+        self.report_us.is_some_and(|due_us| due_us <= cx.mono_us()) || (is_watching && !self.reported_watching)
+    }
+
+    pub fn report(&mut self, cx: &mut Context, store: &Store, runners: Vec<RunnerReport>, is_watching: bool) {
+        (self.report_us, self.reported_watching) = (None, is_watching);
+        let Some((_, term)) = self.leader else { return };
+        let gap = store.gap(self.marks.history);
+        let report = Report {
+            incarnation: cx.incarnation,
+            roster: store.synced.roster,
+            view: self.view.as_ref().filter(|view| view.term == term).map_or(0, |view| view.version),
+            synced_attempts: std::mem::take(&mut self.synced_attempts),
+            echo_us: self.echo.0,
+            held_us: cx.since(self.echo.1),
+            wall_ms: cx.now.wall_ms,
+            uptime_us: cx.since(cx.started_us),
+            symptoms: self.symptoms,
+            is_watching,
+            generation: self.current().map(|outlook| outlook.program.generation()),
+            runners: if self.current().is_some() { runners } else { vec![] },
+            is_damaged: !store.synced.is_sound,
+            whole_through: gap.map_or(store.checkpoint(), |(first, _)| first - 1),
+            gap: gap.filter(|_| store.has_room(cx)),
+            disk: store.disk_report(cx),
+        };
+        self.appeal(cx, Appeal::Report(report));
+    }
+}
+
+pub struct Unpack(PackedProgram, Kinds);
+
+impl Task for Unpack {
+    /// With the program's epoch.
+    type Outcome = (u64, Result<Arc<Program>, String>);
+
+    fn run(self, _: &Progress, _: &mut u64) -> Self::Outcome {
+        let Self(packed, kinds) = self;
+        (packed.epoch, packed.unpack(&kinds))
+    }
+}

@@ -1,0 +1,415 @@
+//! The seats of all cells and the load that they put on each node, during one call of [`place`](super::place).
+
+use super::{CellShape, Host, Seat};
+use crate::program::plan::CROWD_REACTORS;
+use crate::types::NodeId;
+use std::cmp::Reverse;
+
+/// What any cell costs in a wave: the hand-off to its thread and back.
+const HAND_OFF_NS: u64 = 20_000;
+/// What a link adds to a node's load. A message costs more, but not on the threads that run cells.
+const LINK_NS: u64 = 5_000;
+/// The leader's own work, besides its links, as a part of the average node's load.
+const LEADER_PART: u64 = 16;
+/// What a zone's network carries for a head, for its twin and for the leader, in multiples of one shard's batches.
+/// A twin counts for more than its bytes, as it gets each parcel in one burst.
+const HEAD_TRAFFIC: u64 = 7;
+const TWIN_TRAFFIC: u64 = 4;
+const LEADER_TRAFFIC: u64 = 4;
+/// With shards, nodes this close count as equally near. Else every hub would go to the leader's machine.
+const NEAR_US: u64 = 10_000;
+/// This part of the nodes is near the leader, and those a good deal further are far. Each cell has a near runner, so the
+/// first copy of a frame crosses no long link.
+const NEAR_PART: usize = 3;
+const FAR_US: u64 = 5_000;
+/// A node with more work than this in each wave sets the pace of the waves, which costs more than a long link does.
+const NEAR_LOAD_NS_MAX: u64 = 2_000_000;
+/// Keeps sums of measured costs in range.
+const COST_NS_MAX: u64 = 1 << 40;
+
+/// A seat, with its node as an index.
+#[derive(Clone, Copy)]
+struct Runner {
+    host: usize,
+    caught_up: bool,
+}
+
+struct Row {
+    lanes: Vec<Option<Runner>>,
+    /// Seats that wait to take over a lane.
+    arriving: Vec<Runner>,
+    /// The load of one runner.
+    weight: u64,
+}
+
+struct Slot {
+    id: NodeId,
+    zone: usize,
+    round_trip_us: u64,
+    is_far: bool,
+    draining: bool,
+    /// The lane that this node should serve.
+    lane: Option<usize>,
+    /// As they will be once the moves under way are over.
+    load: u64,
+    reactors: u64,
+}
+
+pub(super) struct Board<'a> {
+    shapes: &'a [CellShape],
+    rows: Vec<Row>,
+    /// In order of id.
+    hosts: Vec<Slot>,
+    /// Zones with a node that is not draining.
+    open_zones: usize,
+    leader: Option<usize>,
+    reactors_max: u64,
+}
+
+impl<'a> Board<'a> {
+    pub fn new(shapes: &'a [CellShape], hosts: &[Host], current: &[Vec<Seat>], runners: usize) -> Self {
+        let mut hosts: Vec<&Host> = hosts.iter().collect();
+        hosts.sort_unstable_by_key(|host| host.id);
+        hosts.dedup_by_key(|host| host.id);
+        let (mut slots, open_zones) = slots(&hosts);
+        if shapes.iter().any(|shape| shape.is_intake) {
+            slots.iter_mut().for_each(|slot| slot.round_trip_us -= slot.round_trip_us % NEAR_US);
+        }
+        let open = slots.iter().filter(|slot| !slot.draining).count();
+        let lanes = runners.max(1).min(open);
+
+        let mut links: Vec<usize> = shapes.iter().map(|shape| shape.upstream.len()).collect();
+        for &upstream in shapes.iter().flat_map(|shape| &shape.upstream) {
+            links[upstream as usize] += 1;
+        }
+        let row = |(cell, shape): (usize, &CellShape)| {
+            let links_ns = (links[cell] * lanes).min(2 * slots.len()) as u64 * LINK_NS;
+            let weight = shape.cost_ns.min(COST_NS_MAX) + HAND_OFF_NS + links_ns;
+            let mut row = Row::new(current.get(cell).map_or(&[], Vec::as_slice), &slots, lanes, weight);
+            // A lost head's twin succeeds it. A new runner could answer no writer until it had caught up.
+            if shape.is_intake {
+                row.lanes.sort_by_key(Option::is_none);
+            }
+            row
+        };
+        let rows: Vec<Row> = shapes.iter().enumerate().map(row).collect();
+        let mean = |total: u64| total * lanes as u64 / open.max(1) as u64;
+        let reactors_max = CROWD_REACTORS.max(2 * mean(shapes.iter().map(|shape| u64::from(shape.reactors)).sum()));
+        let leader_ns = mean(rows.iter().map(|row| row.weight).sum()) / LEADER_PART + slots.len() as u64 * LINK_NS;
+
+        let leader = hosts.iter().position(|host| host.is_leader);
+        let mut board = Self { shapes, rows, hosts: slots, open_zones, leader, reactors_max };
+        for (slot, _) in board.hosts.iter_mut().zip(&hosts).filter(|(_, host)| host.is_leader || host.is_root) {
+            slot.load = leader_ns;
+        }
+        for cell in 0..shapes.len() {
+            for lane in 0..lanes {
+                if let Some(runner) = board.rows[cell].lanes[lane] {
+                    board.charge(cell, runner.host);
+                    board.hosts[runner.host].lane.get_or_insert(lane);
+                }
+            }
+        }
+        board.deal_lanes(lanes);
+        board
+    }
+
+    /// Gives each idle node a lane. The first lane gets those nearest to the leader, so that one runner of every cell
+    /// hears of a wave early.
+    fn deal_lanes(&mut self, lanes: usize) {
+        let mut idle: Vec<&mut Slot> = Vec::new();
+        let mut members = vec![0; lanes];
+        for slot in self.hosts.iter_mut().filter(|slot| !slot.draining) {
+            match slot.lane {
+                Some(lane) => members[lane] += 1,
+                None => idle.push(slot),
+            }
+        }
+        let quota = (idle.len() + members.iter().sum::<usize>()).div_ceil(lanes.max(1));
+        idle.sort_by_key(|slot| slot.round_trip_us);
+        let vacancies = (0..lanes).flat_map(|lane| std::iter::repeat_n(lane, quota.saturating_sub(members[lane])));
+        for (slot, lane) in idle.into_iter().zip(vacancies) {
+            slot.lane = Some(if slot.is_far { lane.max(1) } else { lane });
+        }
+    }
+
+    pub fn cells(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub fn weight(&self, cell: usize) -> u64 {
+        self.rows[cell].weight
+    }
+
+    pub fn is_intake(&self, cell: usize) -> bool {
+        self.shapes[cell].is_intake
+    }
+
+    pub fn load(&self, host: usize) -> u64 {
+        self.hosts[host].load
+    }
+
+    pub fn lightest_load(&self) -> u64 {
+        self.hosts.iter().filter(|slot| !slot.draining).map(|slot| slot.load).min().unwrap_or(0)
+    }
+
+    pub fn moves(&self) -> usize {
+        self.rows.iter().map(|row| row.arriving.len()).sum()
+    }
+
+    /// As (cell, lane).
+    pub fn empty_lanes(&self) -> Vec<(usize, usize)> {
+        let lanes = self.rows.iter().enumerate().flat_map(|(cell, row)| (0..row.lanes.len()).map(move |l| (cell, l)));
+        lanes.filter(|&(cell, lane)| self.rows[cell].lanes[lane].is_none()).collect()
+    }
+
+    /// The seats of cells at rest, as (cell, lane, host). An intake stays, since a new head makes its writers wait.
+    pub fn movable_seats(&self) -> impl Iterator<Item = (usize, usize, usize)> {
+        let rows = self.rows.iter().enumerate().filter(|&(cell, row)| row.at_rest() && !self.is_intake(cell));
+        rows.flat_map(|(cell, row)| row.seated().map(move |(lane, runner)| (cell, lane, runner.host)))
+    }
+
+    /// A lane on a draining node, unless the cell is moving already.
+    pub fn draining_lane(&self, cell: usize) -> Option<usize> {
+        let row = &self.rows[cell];
+        let lane = row.seated().find(|(_, runner)| self.hosts[runner.host].draining)?.0;
+        row.arriving.is_empty().then_some(lane)
+    }
+
+    /// A lane of a cell at rest that shares its zone with another, while some zone has none.
+    pub fn lane_in_shared_zone(&self, cell: usize) -> Option<usize> {
+        let row = &self.rows[cell];
+        let shared = row.seated().filter(|&(lane, runner)| self.clashes(cell, lane, runner.host) > 0);
+        let lane = shared.max_by_key(|(_, runner)| self.load(runner.host))?.0;
+        (self.open_zones > 1 && row.at_rest()).then_some(lane)
+    }
+
+    /// Whether another of the cell's lanes is near the leader.
+    pub fn is_near_without(&self, cell: usize, lane: usize) -> bool {
+        self.rows[cell].seated().any(|(other, runner)| other != lane && self.is_near(runner.host))
+    }
+
+    pub fn is_near(&self, host: usize) -> bool {
+        !self.hosts[host].is_far
+    }
+
+    /// Whether so much more work on the host is a fair price for being near.
+    pub fn can_stay_near(&self, host: usize, more_ns: u64) -> bool {
+        self.is_near(host) && self.load(host) + more_ns <= NEAR_LOAD_NS_MAX
+    }
+
+    /// The lane to move, for a cell at rest that has only far runners.
+    pub fn far_lane(&self, cell: usize) -> Option<usize> {
+        let (row, is_far) = (&self.rows[cell], !self.is_near_without(cell, usize::MAX) && !self.is_intake(cell));
+        row.seated().map(|(lane, _)| lane).next().filter(|_| is_far && row.at_rest())
+    }
+
+    pub fn has_far_hosts(&self) -> bool {
+        (0..self.hosts.len()).any(|host| !self.is_near(host))
+    }
+
+    /// How many of the cell's other lanes are in the host's zone.
+    pub fn clashes(&self, cell: usize, lane: usize, host: usize) -> usize {
+        let others = self.rows[cell].seated().filter(|&(other, _)| other != lane);
+        others.filter(|(_, runner)| self.hosts[runner.host].zone == self.hosts[host].zone).count()
+    }
+
+    pub fn would_crowd(&self, cell: usize, host: usize) -> bool {
+        let held = self.hosts[host].reactors;
+        held > 0 && held + u64::from(self.shapes[cell].reactors) > self.reactors_max
+    }
+
+    /// The node that should get a new seat for this lane: by zone, then by load, then by distance from the leader.
+    /// An intake goes first of all to a zone whose network has little to carry.
+    pub fn best_host(&self, cell: usize, lane: usize, suits: impl Fn(usize) -> bool) -> Option<usize> {
+        let row = &self.rows[cell];
+        let mut feeds = vec![false; self.hosts.len()];
+        for &upstream in &self.shapes[cell].upstream {
+            if let Some(runner) = self.rows[upstream as usize].lanes[lane] {
+                feeds[runner.host] = true;
+            }
+        }
+        let (lagging_zone, needs_near) = (self.lagging_zone(row.weight), !self.is_near_without(cell, lane));
+        let traffic = self.shapes[cell].is_intake.then(|| self.traffic_by_zone(cell));
+        let free = (0..self.hosts.len()).filter(|&host| !self.hosts[host].draining && suits(host) && !row.uses(host));
+        free.min_by_key(|&host| {
+            let slot = &self.hosts[host];
+            // Together these weigh less than the cell, so they never leave a node idle beside one with two cells.
+            let other_lane = if slot.lane == Some(lane) { 0 } else { row.weight / 4 };
+            let extra_hop = if feeds[host] { 0 } else { row.weight / 16 };
+            let other_zone = if lagging_zone == Some(slot.zone) { 0 } else { row.weight / 2 };
+            let detour = if needs_near && !self.can_stay_near(host, row.weight) { NEAR_LOAD_NS_MAX } else { 0 };
+            let load = slot.load + other_lane + extra_hop + other_zone + detour;
+            let traffic = traffic.as_ref().map(|zones| zones[slot.zone]);
+            (self.clashes(cell, lane, host), self.would_crowd(cell, host), traffic, load, slot.round_trip_us)
+        })
+    }
+
+    /// What the leader and the other intakes put on each open zone, for a thousand of its nodes.
+    fn traffic_by_zone(&self, except: usize) -> Vec<u64> {
+        // The last is for the zones that are draining.
+        let mut zones = vec![(0, 0); self.open_zones + 1];
+        self.hosts.iter().for_each(|slot| zones[slot.zone].1 += 1);
+        let intakes = (0..self.cells()).filter(|&cell| cell != except && self.shapes[cell].is_intake);
+        let seats = intakes.flat_map(|cell| self.rows[cell].seated());
+        let senders = seats.map(|(lane, runner)| (runner.host, if lane == 0 { HEAD_TRAFFIC } else { TWIN_TRAFFIC }));
+        for (host, traffic) in senders.chain(self.leader.map(|host| (host, LEADER_TRAFFIC))) {
+            zones[self.hosts[host].zone].0 += traffic;
+        }
+        zones.into_iter().map(|(traffic, nodes)| 1000 * traffic / nodes.max(1)).collect()
+    }
+
+    /// The zone that holds half of the least loaded nodes, if there is one. Unless it gets a seat of the next cell, its
+    /// nodes are left over at the end, and cannot be each other's twins.
+    fn lagging_zone(&self, weight: u64) -> Option<usize> {
+        let bound = self.lightest_load() + weight * 3 / 4;
+        let mut lagging = vec![0; self.open_zones];
+        for slot in self.hosts.iter().filter(|slot| !slot.draining && slot.load < bound) {
+            lagging[slot.zone] += 1;
+        }
+        let total: usize = lagging.iter().sum();
+        lagging.iter().position(|&nodes| nodes > 1 && 2 * nodes >= total)
+    }
+
+    /// Fills an empty lane.
+    pub fn seat(&mut self, cell: usize, lane: usize) {
+        if let Some(host) = self.best_host(cell, lane, |_| true) {
+            self.rows[cell].lanes[lane] = Some(Runner { host, caught_up: false });
+            self.charge(cell, host);
+        }
+    }
+
+    pub fn unseat(&mut self, cell: usize, lane: usize) {
+        if let Some(runner) = self.rows[cell].lanes[lane].take() {
+            self.refund(cell, runner.host);
+        }
+    }
+
+    pub fn start_move(&mut self, cell: usize, lane: usize, taker: usize) {
+        self.rows[cell].arriving.push(Runner { host: taker, caught_up: false });
+        self.shift_load(cell, lane, taker);
+    }
+
+    /// Lets the cell's arriving seats take over if they are ready, and otherwise books the load as if they had.
+    pub fn finish_move(&mut self, cell: usize) {
+        let mut booked = false;
+        for runner in std::mem::take(&mut self.rows[cell].arriving) {
+            let row = &self.rows[cell];
+            if let Some(lane) = row.lanes.iter().position(Option::is_none) {
+                self.rows[cell].lanes[lane] = Some(runner);
+                self.charge(cell, runner.host);
+            } else if self.hosts[runner.host].draining {
+                // Called off, unless this seat is still needed to keep the cell running.
+                if runner.caught_up && row.seated().any(|(_, other)| !other.caught_up) {
+                    self.rows[cell].arriving.push(runner);
+                }
+            } else if !booked && let Some(lane) = self.least_wanted_lane(cell, runner.host) {
+                self.shift_load(cell, lane, runner.host);
+                let others_live = self.rows[cell].seated().all(|(other, stays)| other == lane || stays.caught_up);
+                if runner.caught_up && others_live {
+                    self.rows[cell].lanes[lane] = Some(runner);
+                } else {
+                    self.rows[cell].arriving.push(runner);
+                    booked = true;
+                }
+            } else {
+                self.rows[cell].arriving.push(runner);
+            }
+        }
+    }
+
+    /// Whether a new seat on `taker` would end up relieving `giver`, or a node that is just as busy.
+    pub fn would_relieve(&self, cell: usize, giver: usize, taker: usize) -> bool {
+        let leaver = self.least_wanted_lane(cell, taker).and_then(|lane| self.rows[cell].lanes[lane]);
+        leaver.is_some_and(|leaver| self.load(leaver.host) >= self.load(giver))
+    }
+
+    fn least_wanted_lane(&self, cell: usize, taker: usize) -> Option<usize> {
+        let worst = self.rows[cell].seated().max_by_key(|&(lane, runner)| {
+            let slot = &self.hosts[runner.host];
+            let clashes_after = self.clashes(cell, lane, taker);
+            let stays_near = self.is_near(taker) || self.is_near_without(cell, lane) || !self.is_near(runner.host);
+            (slot.draining, Reverse(clashes_after), stays_near, self.clashes(cell, lane, runner.host), slot.load)
+        });
+        worst.map(|(lane, _)| lane)
+    }
+
+    fn shift_load(&mut self, cell: usize, lane: usize, taker: usize) {
+        if let Some(giver) = self.rows[cell].lanes[lane] {
+            self.refund(cell, giver.host);
+        }
+        self.charge(cell, taker);
+    }
+
+    fn charge(&mut self, cell: usize, host: usize) {
+        self.hosts[host].load += self.rows[cell].weight;
+        self.hosts[host].reactors += u64::from(self.shapes[cell].reactors);
+    }
+
+    fn refund(&mut self, cell: usize, host: usize) {
+        self.hosts[host].load -= self.rows[cell].weight;
+        self.hosts[host].reactors -= u64::from(self.shapes[cell].reactors);
+    }
+
+    pub fn into_nodes(self) -> Vec<Vec<NodeId>> {
+        self.rows.iter().map(|row| row.runners().map(|runner| self.hosts[runner.host].id).collect()).collect()
+    }
+}
+
+/// The hosts without any load, and the number of zones that can take work.
+fn slots(hosts: &[&Host]) -> (Vec<Slot>, usize) {
+    // The cells have to run somewhere.
+    let all_draining = hosts.iter().all(|host| host.draining);
+    let mut zones: Vec<&str> = hosts.iter().filter(|h| all_draining || !h.draining).map(|host| host.zone).collect();
+    zones.sort_unstable();
+    zones.dedup();
+    let mut round_trips: Vec<u64> = hosts.iter().filter(|host| !host.draining).map(|host| host.round_trip_us).collect();
+    round_trips.sort_unstable();
+    let near_us = round_trips.get(round_trips.len() / NEAR_PART).copied().unwrap_or(0);
+    let slot = |host: &&Host| Slot {
+        id: host.id,
+        zone: zones.binary_search(&host.zone).unwrap_or(zones.len()),
+        round_trip_us: host.round_trip_us,
+        is_far: host.round_trip_us > 3 * near_us / 2 + FAR_US,
+        draining: host.draining && !all_draining,
+        lane: None,
+        load: 0,
+        reactors: 0,
+    };
+    (hosts.iter().map(slot).collect(), zones.len())
+}
+
+impl Row {
+    /// Keeps the seats on nodes that are up, each in the lane that it had.
+    fn new(seats: &[Seat], hosts: &[Slot], lanes: usize, weight: u64) -> Self {
+        let mut row = Self { lanes: vec![None; lanes], arriving: Vec::new(), weight };
+        for (lane, seat) in seats.iter().enumerate() {
+            let Ok(host) = hosts.binary_search_by_key(&seat.node, |slot| slot.id) else { continue };
+            let runner = Runner { host, caught_up: seat.caught_up };
+            if row.uses(host) {
+                continue;
+            }
+            match row.lanes.get_mut(lane) {
+                Some(place) => *place = Some(runner),
+                None => row.arriving.push(runner),
+            }
+        }
+        row
+    }
+
+    fn seated(&self) -> impl Iterator<Item = (usize, Runner)> {
+        self.lanes.iter().enumerate().filter_map(|(lane, runner)| Some((lane, (*runner)?)))
+    }
+
+    fn runners(&self) -> impl Iterator<Item = &Runner> {
+        self.lanes.iter().flatten().chain(&self.arriving)
+    }
+
+    fn uses(&self, host: usize) -> bool {
+        self.runners().any(|runner| runner.host == host)
+    }
+
+    fn at_rest(&self) -> bool {
+        self.arriving.is_empty() && self.runners().all(|runner| runner.caught_up)
+    }
+}

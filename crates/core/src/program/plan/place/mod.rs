@@ -1,0 +1,168 @@
+//! Seats cells on nodes.
+//!
+//! The function keeps no state, so the seats themselves tell what is under way. Seat *i* of a cell is its lane *i*. A
+//! seat beyond the lanes is a move: once it has caught up, it takes over the lane of the seat that is least wanted.
+
+mod board;
+#[cfg(test)]
+mod tests;
+
+use super::CellId;
+use crate::types::NodeId;
+use board::Board;
+use std::cmp::Reverse;
+
+/// Moves under way at once in a small cluster. Each copies a cell's state and replays the log.
+const MOVES_MIN: usize = 2;
+/// A large cluster may have one more move under way for this many nodes.
+const NODES_PER_MOVE: usize = 12;
+/// A move must leave the taker below this share of what the giver had, so that noise moves nothing back.
+const GAIN_PERCENT: u64 = 85;
+/// And below it by this much. A cheap cell's measured cost swings by more than its size.
+const GAIN_NS_MIN: u64 = 50_000;
+
+/// What placement knows of a cell.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CellShape {
+    pub upstream: Vec<CellId>,
+    pub reactors: u32,
+    /// Work per wave: an estimate at first, and measured later.
+    pub cost_ns: u64,
+    /// An ingest shard's, whose runners send far more bytes than any other.
+    pub is_intake: bool,
+}
+
+/// A node that is up.
+#[derive(Clone, Copy, Debug)]
+pub struct Host<'a> {
+    pub id: NodeId,
+    pub zone: &'a str,
+    /// To the leader.
+    pub round_trip_us: u64,
+    pub is_leader: bool,
+    /// Whether it passes each wave on to its group, which is as much work as the leader's.
+    pub is_root: bool,
+    pub draining: bool,
+}
+
+/// One runner of a cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seat {
+    pub node: NodeId,
+    pub caught_up: bool,
+}
+
+/// The next seats of each cell. `current` is the last answer, in the same order, or empty at first.
+///
+/// Every cell gets `runners` seats on different nodes, and in different zones where there are enough. A seat on a node
+/// that is up is dropped only once another has caught up in its place. Without `rebalance`, only draining moves a cell.
+pub fn place(
+    cells: &[CellShape],
+    hosts: &[Host],
+    current: &[Vec<Seat>],
+    runners: usize,
+    rebalance: bool,
+) -> Vec<Vec<NodeId>> {
+    let mut board = Board::new(cells, hosts, current, runners);
+    for cell in 0..cells.len() {
+        board.finish_move(cell);
+    }
+    fill(&mut board);
+    for cell in 0..cells.len() {
+        if let Some(lane) = board.draining_lane(cell)
+            && let Some(taker) = board.best_host(cell, lane, |_| true)
+        {
+            board.start_move(cell, lane, taker);
+        }
+    }
+    if rebalance {
+        let moves_max = MOVES_MIN + hosts.len() / NODES_PER_MOVE;
+        for _ in board.moves()..moves_max {
+            if !separate_zones(&mut board) && !bring_near(&mut board) && !lighten(&mut board) {
+                break;
+            }
+        }
+    }
+    board.into_nodes()
+}
+
+/// Fills every empty lane, the intakes and then the heaviest cells first.
+fn fill(board: &mut Board) {
+    let (mut empty, has_far_hosts) = (board.empty_lanes(), board.has_far_hosts());
+    // Heads, and then their twins, choose their zones while those still have idle nodes.
+    empty.sort_by_key(|&(cell, lane)| {
+        // The first lane takes the near nodes, and leaves the others to the far ones.
+        let is_later = lane > 0 && has_far_hosts;
+        (if board.is_intake(cell) { lane } else { usize::MAX }, is_later, Reverse(board.weight(cell)))
+    });
+    for &(cell, lane) in &empty {
+        board.seat(cell, lane);
+    }
+    // Zones can corner the last choices, and a seat that nobody has heard of yet is free to change.
+    if empty.len() > 1 {
+        for &(cell, lane) in &empty {
+            board.unseat(cell, lane);
+            board.seat(cell, lane);
+        }
+    }
+}
+
+/// Starts one move that takes a runner out of its twin's zone, if there is one to make.
+fn separate_zones(board: &mut Board) -> bool {
+    for cell in 0..board.cells() {
+        if let Some(lane) = board.lane_in_shared_zone(cell)
+            && let Some(taker) = board.best_host(cell, lane, |host| board.clashes(cell, lane, host) == 0)
+        {
+            board.start_move(cell, lane, taker);
+            return true;
+        }
+    }
+    false
+}
+
+/// Starts one move that gives a cell a runner near the leader, if there is one to make.
+fn bring_near(board: &mut Board) -> bool {
+    for cell in 0..board.cells() {
+        if let Some(lane) = board.far_lane(cell)
+            && let Some(taker) = board.best_host(cell, lane, |host| !board.would_crowd(cell, host))
+            && board.can_stay_near(taker, board.weight(cell))
+        {
+            board.start_move(cell, lane, taker);
+            return true;
+        }
+    }
+    false
+}
+
+/// Starts one move off the busiest node that a move would clearly help, if there is one.
+///
+/// Each such move lowers the sum of the squared loads, so they come to an end while costs stand still.
+fn lighten(board: &mut Board) -> bool {
+    let lightest = board.lightest_load();
+    let mut options = Vec::new();
+    for (cell, lane, giver) in board.movable_seats() {
+        let (load, weight) = (board.load(giver), board.weight(cell));
+        let bound = (load / 100 * GAIN_PERCENT).min(load.saturating_sub(GAIN_NS_MIN));
+        // An idle node is worth any move that does not just make another one idle.
+        let bound = if lightest == 0 && load > weight { bound.max(weight) } else { bound };
+        if lightest + weight <= bound {
+            options.push((Reverse(load), (load - weight).max(lightest + weight), cell, lane, giver, bound - weight));
+        }
+    }
+    options.sort_unstable();
+    for (_, _, cell, lane, giver, taker_load_max) in options {
+        let clashes = board.clashes(cell, lane, giver);
+        let suits = |host| {
+            board.load(host) <= taker_load_max
+                && board.clashes(cell, lane, host) <= clashes
+                && !board.would_crowd(cell, host)
+                && (board.is_near(host) || !board.can_stay_near(giver, 0) || board.is_near_without(cell, lane))
+                && board.would_relieve(cell, giver, host)
+        };
+        if let Some(taker) = board.best_host(cell, lane, suits) {
+            board.start_move(cell, lane, taker);
+            return true;
+        }
+    }
+    false
+}

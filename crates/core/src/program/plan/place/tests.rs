@@ -1,0 +1,226 @@
+use super::*;
+use proptest::prelude::*;
+
+const ZONES: [&str; 4] = ["a", "b", "c", "d"];
+
+/// A leader that calls `place` again and again.
+struct Cluster {
+    cells: Vec<CellShape>,
+    hosts: Vec<Host<'static>>,
+    seats: Vec<Vec<Seat>>,
+    runners: usize,
+}
+
+fn host(id: u64, zones: usize) -> Host<'static> {
+    let zone = ZONES[id as usize % zones];
+    Host {
+        id: NodeId(id),
+        zone,
+        round_trip_us: id * 7919 % 100_000,
+        is_leader: id == 0,
+        is_root: false,
+        draining: false,
+    }
+}
+
+fn independent(costs_ns: impl IntoIterator<Item = u64>) -> Vec<CellShape> {
+    costs_ns.into_iter().map(|cost_ns| CellShape { reactors: 10, cost_ns, ..CellShape::default() }).collect()
+}
+
+impl Cluster {
+    fn new(cells: Vec<CellShape>, nodes: u64, zones: usize, runners: usize) -> Self {
+        let hosts = (0..nodes).map(|id| host(id, zones)).collect();
+        let mut cluster = Self { seats: vec![Vec::new(); cells.len()], cells, hosts, runners };
+        cluster.step(false);
+        cluster.catch_up();
+        cluster
+    }
+
+    /// Places once, checks what must hold after any call, and tells whether anything changed.
+    fn step(&mut self, rebalance: bool) -> bool {
+        let next = place(&self.cells, &self.hosts, &self.seats, self.runners, rebalance);
+        let reversed: Vec<_> = self.hosts.iter().rev().copied().collect();
+        assert_eq!(next, place(&self.cells, &reversed, &self.seats, self.runners, rebalance));
+        let (lanes, mut changed) = (self.lanes(), false);
+        for (seats, nodes) in self.seats.iter_mut().zip(next) {
+            let is_up = |node| self.hosts.iter().any(|host| host.id == node);
+            assert!(nodes.len() >= lanes && nodes.len() <= self.runners + 1);
+            assert!(nodes.iter().enumerate().all(|(i, &node)| is_up(node) && !nodes[..i].contains(&node)));
+            let live = |seats: &[Seat]| seats.iter().filter(|seat| seat.caught_up && is_up(seat.node)).count();
+            let seat = |node| Seat { node, caught_up: seats.contains(&Seat { node, caught_up: true }) };
+            let next: Vec<Seat> = nodes.into_iter().map(seat).collect();
+            assert!(live(&next) >= live(seats).min(lanes), "a live runner was dropped too early");
+            changed |= *seats != next;
+            *seats = next;
+        }
+        changed
+    }
+
+    fn lanes(&self) -> usize {
+        let open = self.hosts.iter().filter(|host| !host.draining).count();
+        self.runners.min(if open == 0 { self.hosts.len() } else { open })
+    }
+
+    fn catch_up(&mut self) {
+        self.seats.iter_mut().flatten().for_each(|seat| seat.caught_up = true);
+    }
+
+    fn settle(&mut self) {
+        let settled = (0..500).any(|_| {
+            self.catch_up();
+            !self.step(true)
+        });
+        assert!(settled, "the seats never came to rest");
+    }
+
+    fn cost_on(&self, node: u64) -> u64 {
+        let here = |seats: &[Seat]| seats.iter().any(|seat| seat.node == NodeId(node));
+        self.cells.iter().zip(&self.seats).filter(|(_, seats)| here(seats)).map(|(cell, _)| cell.cost_ns).sum()
+    }
+
+    fn host(&self, node: NodeId) -> &Host<'static> {
+        self.hosts.iter().find(|host| host.id == node).unwrap()
+    }
+}
+
+#[test]
+fn a_new_seat_takes_the_lane_of_the_lost_one() {
+    let mut cluster = Cluster::new(independent([1000]), 6, 3, 2);
+    let (lost, kept) = (cluster.seats[0][0], cluster.seats[0][1]);
+    cluster.hosts.retain(|host| host.id != lost.node);
+    cluster.step(false);
+    assert_eq!(cluster.seats[0][1], kept);
+    assert_ne!(cluster.host(cluster.seats[0][0].node).zone, cluster.host(kept.node).zone);
+}
+
+#[test]
+fn a_draining_node_keeps_its_seat_until_the_new_one_has_caught_up() {
+    let mut cluster = Cluster::new(independent([1000]), 6, 3, 2);
+    let before = cluster.seats[0].clone();
+    cluster.hosts[before[0].node.0 as usize].draining = true;
+    assert!(cluster.step(false));
+    assert!(!cluster.step(false));
+    assert_eq!(cluster.seats[0][..2], before);
+    let arriving = cluster.seats[0][2].node;
+    cluster.catch_up();
+    cluster.step(false);
+    assert_eq!(cluster.seats[0], [Seat { node: arriving, caught_up: true }, before[1]]);
+}
+
+#[test]
+fn nodes_that_return_get_work_again() {
+    for (cells, nodes, lost) in [(12, 5, 2), (20, 9, 4), (105, 150, 74)] {
+        let mut cluster = Cluster::new(independent(vec![50_000; cells]), nodes, 3, 2);
+        let away = cluster.hosts.split_off((nodes - lost) as usize);
+        cluster.settle();
+        cluster.hosts.extend(away);
+        cluster.settle();
+        assert!((1..nodes).all(|node| cluster.cost_on(node) > 0), "{nodes} nodes");
+    }
+}
+
+#[test]
+fn a_hot_spot_is_spread() {
+    let mut cluster = Cluster::new(independent(vec![1_000_000; 32]), 8, 1, 1);
+    for (cell, seats) in cluster.cells.iter_mut().zip(&cluster.seats) {
+        cell.cost_ns *= if seats[0].node == NodeId(3) { 8 } else { 1 };
+    }
+    cluster.settle();
+    assert!((0..8).all(|node| cluster.cost_on(node) <= 9_000_000));
+}
+
+#[test]
+fn noise_in_the_costs_moves_nothing() {
+    let mut cluster = Cluster::new(independent(vec![1_000_000; 20]), 9, 3, 2);
+    cluster.settle();
+    for round in 0..50u64 {
+        for (cell, shape) in (0..).zip(&mut cluster.cells) {
+            shape.cost_ns = 950_000 + (round * 31 + cell * 17) % 11 * 10_000;
+        }
+        assert!(!cluster.step(true));
+    }
+}
+
+#[test]
+fn a_node_of_a_large_cluster_serves_one_lane() {
+    let cluster = Cluster::new(independent(vec![50_000; 105]), 150, 3, 2);
+    let serves = |node, lane: usize| cluster.seats.iter().any(|seats| seats[lane].node == NodeId(node));
+    assert!((0..150).filter(|&node| serves(node, 0) && serves(node, 1)).count() <= 5);
+}
+
+proptest! {
+    #![proptest_config(crate::types::seeded_cases())]
+
+    #[test]
+    fn any_churn_ends_in_full_spread_seats_at_rest(
+        costs in prop::collection::vec((0..2_000_000u64, any::<u32>()), 1..24),
+        (nodes, zones, runners) in (1..12u64, 1..=4usize, 1..=3usize),
+        events in prop::collection::vec((0..6u8, 0..12u64), 0..40),
+    ) {
+        let mut cells = independent(costs.iter().map(|&(cost_ns, _)| cost_ns));
+        for (id, (cell, (_, links))) in (0..).zip(cells.iter_mut().zip(costs)) {
+            cell.upstream = (0..id).filter(|other| links >> other & 3 == 0).collect();
+        }
+        let mut cluster = Cluster::new(cells, nodes, zones, runners);
+        for (event, node) in events {
+            match (event, cluster.hosts.iter().position(|host| host.id == NodeId(node))) {
+                (0 | 1, None) => cluster.hosts.push(host(node, zones)),
+                (1, Some(index)) => drop(cluster.hosts.remove(index)),
+                (2, Some(index)) => cluster.hosts[index].draining ^= true,
+                (3, _) => cluster.catch_up(),
+                _ => cluster.seats.iter_mut().flatten().for_each(|seat| seat.caught_up |= seat.node == NodeId(node)),
+            }
+            cluster.step(event % 2 == 0);
+        }
+        cluster.settle();
+
+        let all_draining = cluster.hosts.iter().all(|host| host.draining);
+        let open: Vec<_> = cluster.hosts.iter().filter(|host| all_draining || !host.draining).collect();
+        let open_zones = ZONES.iter().filter(|&&zone| open.iter().any(|host| host.zone == zone)).count();
+        for seats in &cluster.seats {
+            prop_assert_eq!(seats.len(), cluster.lanes());
+            prop_assert!(seats.iter().all(|seat| open.iter().any(|host| host.id == seat.node)));
+            let used = ZONES.iter().filter(|&&zone| seats.iter().any(|seat| cluster.host(seat.node).zone == zone));
+            prop_assert_eq!(used.count(), open_zones.min(seats.len()));
+        }
+    }
+}
+
+#[test]
+fn heads_get_a_zone_each_away_from_the_leader() {
+    let zones: Vec<String> = (0..54).map(|zone| zone.to_string()).collect();
+    let hosts: Vec<Host> = (0..1000).map(|id| Host { zone: &zones[id as usize % 54], ..host(id, 1) }).collect();
+    let intake = CellShape { cost_ns: 1000, is_intake: true, ..CellShape::default() };
+    let cells = [independent([1000; 700]), vec![intake; 32]].concat();
+    let seats = place(&cells, &hosts, &[], 2, false);
+    let in_zone = |lane: usize, zone| seats[700..].iter().filter(|seats| seats[lane].0 % 54 == zone).count();
+    assert_eq!(in_zone(0, 0), 0);
+    for zone in 0..54 {
+        assert!(matches!((in_zone(0, zone), in_zone(1, zone)), (1, 0) | (0, 0..=2)), "zone {zone}");
+    }
+}
+
+#[test]
+fn twins_do_not_pile_up_in_the_few_zones_without_a_head() {
+    let zones: Vec<String> = (0..38).map(|zone| zone.to_string()).collect();
+    let host = |node: u64| Host {
+        id: NodeId(node),
+        zone: &zones[node as usize % 38],
+        round_trip_us: 0,
+        is_leader: node == 0,
+        is_root: false,
+        draining: false,
+    };
+    let intakes = vec![CellShape { is_intake: true, ..CellShape::default() }; 32];
+    let seats = place(&intakes, &Vec::from_iter((0..1000).map(host)), &[], 2, false);
+    assert!((0..38).all(|zone| seats.iter().flatten().filter(|node| node.0 % 38 == zone).count() <= 2));
+}
+
+#[test]
+fn a_lost_head_is_succeeded_by_its_twin() {
+    let mut cluster = Cluster::new(vec![CellShape { is_intake: true, ..CellShape::default() }], 5, 3, 2);
+    let [head, twin] = cluster.seats[0][..] else { panic!("it has two runners") };
+    cluster.hosts.retain(|host| host.id != head.node);
+    cluster.step(false);
+    assert_eq!(cluster.seats[0][0], twin);
+}

@@ -1,0 +1,208 @@
+//! The log's entries, and how one history is told from another.
+
+use super::blob::Label;
+use super::sharding::Shard;
+use crate::program::plan::CellId;
+use crate::types::roster::Incarnation;
+use crate::types::{Term, Wave};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use wavefront_graph::{Clocks, WaveTime};
+
+/// One wave. `(wave, origin)` names it, and with it all blocks before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Block {
+    pub wave: Wave,
+    pub origin: Term,
+    /// The origin of the block before.
+    pub parent: Term,
+    /// Every block up to here was saved when this one was made.
+    pub saved: Wave,
+    pub time_ms: u64,
+    /// Whether cells save their state after this wave.
+    pub checkpoint: bool,
+    pub batches: Bytes,
+    pub edicts: Vec<Edict>,
+    pub chunk: Option<Chunk>,
+    pub parcels: Parcels,
+}
+
+impl Block {
+    pub fn time(&self) -> WaveTime {
+        let clocks = self.edicts.iter().find_map(|edict| if let Edict::Clocks(it) = edict { Some(*it) } else { None });
+        WaveTime { time_ms: self.time_ms, clocks }
+    }
+}
+
+/// What a block rests on outside the log, in a cluster with ingest shards.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Parcels {
+    /// In order of shard.
+    pub batches: Vec<(Shard, Label)>,
+    /// The cells' states of the checkpoint that ends in this block.
+    pub states: Vec<Label>,
+    /// Those of the batches, then of the states. Empty in the log, and fetched by whoever reads history.
+    pub contents: Vec<Bytes>,
+}
+
+impl Parcels {
+    pub fn labels(&self) -> impl Iterator<Item = &Label> {
+        self.batches.iter().map(|(_, label)| label).chain(&self.states)
+    }
+}
+
+/// A change of the log's own state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Edict {
+    CommitSink {
+        sink: String,
+        wave: Wave,
+    },
+    DropSink {
+        sink: String,
+    },
+    Quarantine(Quarantine),
+    Enrol(Runners),
+    /// Every block of format 2 has one.
+    Clocks(Clocks),
+}
+
+/// The processes that may run a cell from this block on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Runners {
+    pub cell: CellId,
+    pub processes: Vec<Incarnation>,
+    /// If the cell's outputs are compared, none of them releases a wave without a twin.
+    pub are_paired: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quarantine {
+    pub reactor: String,
+    /// The first wave in which the reactor is an error. For one that could not finish a wave, it lies before `logged`.
+    pub from: Wave,
+    pub logged: Wave,
+    pub cause: String,
+    /// Format 1 has a bool here, which is the lowest bit.
+    flags: u8,
+}
+
+impl Quarantine {
+    const LIFTED: u8 = 1;
+    const WITHHELD: u8 = 2;
+
+    pub fn new(reactor: String, from: Wave, logged: Wave, cause: String, is_withheld: bool) -> Self {
+        Self { reactor, from, logged, cause, flags: if is_withheld { Self::WITHHELD } else { 0 } }
+    }
+
+    /// Whether waves must be run again for it.
+    pub fn rewinds(&self) -> bool {
+        self.from < self.logged
+    }
+
+    /// A client may have seen other values in `from..logged`, so nobody gets those waves of what depends on the reactor.
+    pub fn is_withheld(&self) -> bool {
+        self.flags & Self::WITHHELD != 0
+    }
+
+    /// A change of the graph has since removed or replaced the reactor.
+    pub fn is_lifted(&self) -> bool {
+        self.flags & Self::LIFTED != 0
+    }
+
+    pub fn lift(&mut self) {
+        self.flags |= Self::LIFTED;
+    }
+}
+
+pub fn is_quarantined(quarantines: &[Quarantine], reactor: &str) -> bool {
+    quarantines.iter().any(|quarantine| quarantine.reactor == reactor && !quarantine.is_lifted())
+}
+
+pub fn rewinds<'a>(quarantines: impl IntoIterator<Item = &'a Quarantine>) -> u32 {
+    quarantines.into_iter().filter(|quarantine| quarantine.rewinds()).count() as u32
+}
+
+/// A part of a checkpoint. The parts come in order, in blocks of one origin.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub checkpoint: Wave,
+    pub is_last: bool,
+    /// This is the whole first checkpoint of a new program, which is in force from this block on.
+    pub is_change: bool,
+    pub bytes: Bytes,
+}
+
+/// The origin of every block of one history, as the first wave of each term. The last term has no end.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lineage(Vec<(Wave, Term)>);
+
+impl Lineage {
+    pub fn origin(&self, wave: Wave) -> Option<Term> {
+        self.0.iter().rev().find(|(first, _)| *first <= wave).map(|&(_, term)| term)
+    }
+
+    /// The first and the last wave of that origin.
+    pub fn span(&self, origin: Term) -> Option<(Wave, Wave)> {
+        let position = self.0.iter().rposition(|&(_, term)| term == origin)?;
+        Some((self.0[position].0, self.0.get(position + 1).map_or(Wave::MAX, |(next, _)| next - 1)))
+    }
+
+    /// Whether both histories are known to hold the same blocks up to this wave.
+    pub fn agrees(&self, other: &Self, wave: Wave) -> bool {
+        wave == 0 || self.origin(wave).is_some_and(|origin| other.origin(wave) == Some(origin))
+    }
+
+    pub fn extend(&mut self, wave: Wave, origin: Term) {
+        if self.0.last().is_none_or(|&(_, last)| last != origin) {
+            self.0.push((wave, origin));
+        }
+    }
+
+    pub fn forget_before(&mut self, wave: Wave) {
+        let needed = self.0.partition_point(|&(first, _)| first <= wave).saturating_sub(1);
+        self.0.drain(..needed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn histories_agree_up_to_their_fork() {
+        let (first, mut old) = (Term::default().next(7), Lineage::default());
+        old.extend(1, first);
+        let mut new = old.clone();
+        new.extend(10, first.next(3));
+        assert!(old.agrees(&new, 9));
+        assert!(!old.agrees(&new, 10));
+        new.forget_before(10);
+        assert!(!old.agrees(&new, 9), "a forgotten origin proves nothing");
+    }
+}
+
+#[cfg(test)]
+pub mod samples {
+    use super::*;
+
+    pub fn term(round: u64) -> Term {
+        (0..round).fold(Term::default(), |term, _| term.next(0))
+    }
+
+    pub fn block(wave: Wave, origin: u64, parent: u64) -> Block {
+        let (origin, parent, batches) = (term(origin), term(parent), bytes::Bytes::new());
+        Block {
+            wave,
+            origin,
+            parent,
+            saved: 0,
+            time_ms: 0,
+            checkpoint: false,
+            batches,
+            edicts: vec![],
+            chunk: None,
+            parcels: Default::default(),
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! The Reed-Solomon code behind [`Code::cut`].
+//!
+//! `reed-solomon-simd` keeps its output the same between versions only for whole chunks, so it never sees anything else.
+//! A shard's last chunk is filled up here with numbers that are 0. The code of zeros is zeros, so they are not stored.
+
+use super::fragment::Code;
+use bytes::Bytes;
+use reed_solomon_simd::ReedSolomonEncoder;
+use std::collections::BTreeMap;
+
+/// The code treats each chunk of a shard by itself: the low bytes of 32 numbers, and then their high bytes.
+const CHUNK_BYTES: usize = 64;
+/// Of all shards together, what is coded at a time.
+const STRIPES_BYTES: usize = 128 << 10;
+
+/// Stripes stay in the cache, and give the same as one pass.
+pub fn parity(data: &[Bytes], count: usize) -> Result<Vec<Vec<u8>>, reed_solomon_simd::Error> {
+    let stripe_len = (STRIPES_BYTES / (data.len() + count)).max(1024).next_multiple_of(CHUNK_BYTES);
+    let (len, mut row) = (data[0].len(), vec![]);
+    let mut shards: Vec<Vec<u8>> = (0..count).map(|_| Vec::with_capacity(len)).collect();
+    let mut encoder = ReedSolomonEncoder::new(data.len(), count, stripe_len.min(len).next_multiple_of(CHUNK_BYTES))?;
+    for start in (0..len).step_by(stripe_len) {
+        let stripe = start..len.min(start + stripe_len);
+        encoder.reset(data.len(), count, stripe.len().next_multiple_of(CHUNK_BYTES))?;
+        for shard in data {
+            let mut part = &shard[stripe.clone()];
+            if part.len() % CHUNK_BYTES != 0 {
+                row.clear();
+                widen(part, &mut row);
+                part = &row;
+            }
+            encoder.add_original_shard(part)?;
+        }
+        let encoded = encoder.encode()?;
+        shards.iter_mut().zip(encoded.recovery_iter()).for_each(|(shard, row)| narrow(row, stripe.len(), shard));
+    }
+    Ok(shards)
+}
+
+/// What is at hand of some bytes that were cut.
+#[derive(Default)]
+pub struct Shards {
+    /// Those of different codes never mix.
+    by_code: BTreeMap<Code, BTreeMap<u16, Bytes>>,
+    whole: Option<(Code, Bytes)>,
+}
+
+impl Shards {
+    pub fn add(&mut self, code: Code, index: Option<u16>, bytes: Bytes) {
+        match index.filter(|_| code.k > 1) {
+            None => (self.whole, self.by_code) = (Some((code, bytes)), BTreeMap::new()),
+            Some(_) if self.code().is_some() => {}
+            Some(index) => _ = self.by_code.entry(code).or_default().insert(index, bytes),
+        }
+    }
+
+    /// The code in which they can be joined, if there are enough.
+    pub fn code(&self) -> Option<Code> {
+        let enough = self.by_code.iter().find(|(code, shards)| shards.len() >= usize::from(code.k));
+        self.whole.as_ref().map(|(code, _)| code).or(enough.map(|(code, _)| code)).copied()
+    }
+}
+
+/// Gives the bytes of each that has enough, with some zeros after them.
+///
+/// Setting up a decoder takes as long as decoding hundreds of small blocks, so all that have the same shards of the same
+/// code share one.
+pub fn join(all: &[&Shards]) -> Vec<Option<Bytes>> {
+    let mut joined: Vec<_> = all.iter().map(|shards| Some(shards.whole.as_ref()?.1.clone())).collect();
+    let mut alike = BTreeMap::<(Code, Vec<u16>), Vec<(usize, Vec<&[u8]>)>>::new();
+    for (place, shards) in all.iter().enumerate() {
+        let Some((&code, found)) = shards.code().and_then(|code| shards.by_code.get_key_value(&code)) else { continue };
+        let parts: Vec<&[u8]> = found.values().map(|part| &part[..]).collect();
+        if joined[place].is_none() && parts.iter().all(|part| part.len() == parts[0].len() && part.len() % 2 == 0) {
+            alike.entry((code, found.keys().copied().collect())).or_default().push((place, parts));
+        }
+    }
+    for ((code, indexes), group) in alike {
+        let Some(restored) = restore(code, &indexes, &group) else { continue };
+        let mut offset = 0;
+        for (place, parts) in group {
+            let len = parts[0].len();
+            let mut bytes = Vec::with_capacity(len * parts.len());
+            for index in 0..code.k {
+                match indexes.binary_search(&index) {
+                    Ok(position) => bytes.extend_from_slice(parts[position]),
+                    Err(_) => narrow(&restored[&index.into()][offset..], len, &mut bytes),
+                }
+            }
+            (joined[place], offset) = (Some(bytes.into()), offset + len.next_multiple_of(CHUNK_BYTES));
+        }
+    }
+    joined
+}
+
+/// The data shards that are missing, each with those of the whole group end to end.
+fn restore(code: Code, indexes: &[u16], group: &[(usize, Vec<&[u8]>)]) -> Option<BTreeMap<usize, Vec<u8>>> {
+    if indexes.iter().all(|&index| index < code.k) {
+        return Some(BTreeMap::new());
+    }
+    let row = |(position, &index): (usize, &u16)| {
+        let mut row = vec![];
+        group.iter().for_each(|(_, parts)| widen(parts[position], &mut row));
+        (usize::from(index), row)
+    };
+    let k = usize::from(code.k);
+    let (data, parity): (Vec<_>, Vec<_>) = indexes.iter().enumerate().map(row).partition(|&(index, _)| index < k);
+    let parity = parity.into_iter().map(|(index, row)| (index - k, row));
+    Some(reed_solomon_simd::decode(k, usize::from(code.n).checked_sub(k)?, data, parity).ok()?.into_iter().collect())
+}
+
+/// Appends a shard, with its last chunk filled up.
+fn widen(shard: &[u8], row: &mut Vec<u8>) {
+    let (chunks, tail) = shard.split_at(shard.len() - shard.len() % CHUNK_BYTES);
+    row.extend_from_slice(chunks);
+    for half in tail.chunks((tail.len() / 2).max(1)) {
+        row.extend_from_slice(half);
+        row.resize(row.len() + CHUNK_BYTES / 2 - half.len(), 0);
+    }
+}
+
+/// Undoes [`widen`] for the shard of this length at the start of the row.
+fn narrow(row: &[u8], len: usize, bytes: &mut Vec<u8>) {
+    let (chunks, last) = row.split_at(len - len % CHUNK_BYTES);
+    bytes.extend_from_slice(chunks);
+    last.chunks(CHUNK_BYTES / 2).take(2).for_each(|half| bytes.extend_from_slice(&half[..len % CHUNK_BYTES / 2]));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    /// Fragments of one block may be cut by different releases, and must fit together.
+    #[test]
+    fn fragments_of_any_length_are_those_of_format_1() {
+        let mut checksum = 0;
+        for (len, k, n) in [(48, 2, 7), (130, 2, 5), (256, 2, 7), (1_001, 38, 150), (300_007, 3, 9)] {
+            let content: Bytes = (0..len).map(|at: usize| (at % 251 + at / 4093) as u8).collect();
+            for shard in (Code { k, n }).cut(&content) {
+                assert_eq!(shard.len(), len.div_ceil(k.into()).next_multiple_of(2));
+                checksum = crc32c::crc32c_append(checksum, &shard);
+            }
+        }
+        assert_eq!(checksum, 1_055_772_996);
+    }
+
+    proptest! {
+        #![proptest_config(crate::types::seeded_cases())]
+
+        #[test]
+        fn many_are_joined_at_once_whatever_their_lengths_and_codes(
+            contents in prop::collection::vec((prop::collection::vec(any::<u8>(), 1..700), 1..4u16, 0..3u16), 1..12),
+        ) {
+            let cut = |(content, k, first): &(Vec<u8>, u16, u16)| {
+                let (code, mut shards) = (Code { k: *k, n: 7 }, Shards::default());
+                for (index, shard) in (0..).zip(code.cut(&content.clone().into())).skip(2 * usize::from(*first)) {
+                    shards.add(code, Some(index), shard);
+                }
+                shards
+            };
+            let all: Vec<Shards> = contents.iter().map(cut).collect();
+            for ((content, ..), joined) in contents.iter().zip(join(&all.iter().collect::<Vec<_>>())) {
+                prop_assert_eq!(&joined.unwrap()[..content.len()], &content[..]);
+            }
+        }
+    }
+}

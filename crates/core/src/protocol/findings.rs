@@ -1,0 +1,139 @@
+//! What clients ask about the past, and what they are told.
+
+use super::Selection;
+use crate::types::{Wave, json};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::sync::Arc;
+use wavefront_graph::{Cause, Value};
+
+#[derive(Clone, Debug)]
+pub enum Inquiry {
+    /// Without a wave, it is the last in which the signal changed, or the present if none is left.
+    Explain {
+        signal: String,
+        wave: Option<Wave>,
+    },
+    /// The first page of an archive that covers the waves in `after + 1..=to`. The defaults are the oldest that is kept, and the present.
+    Export {
+        after: Option<Wave>,
+        to: Option<Wave>,
+    },
+    /// The first page of an archive of the present alone.
+    Backup,
+    NextPage(Cursor),
+    /// The readings that these signals have set aside up to the present.
+    SetAside(Selection),
+}
+
+#[derive(Clone, Debug)]
+pub enum Finding {
+    Explanation(Arc<Explanation>),
+    Page(Page),
+    SetAside(SetAsideReport),
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Explanation(it) => write!(out, "{} signals explain wave {}", it.signals.len(), it.wave),
+            Self::SetAside(it) => {
+                write!(out, "{} signals have set readings aside by wave {}", it.signals.len(), it.wave)
+            }
+            Self::Page(page) => write!(out, "a page of {} bytes", page.bytes.len()),
+        }
+    }
+}
+
+/// Its serde form is the JSON that clients get.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Explanation {
+    pub signal: String,
+    pub wave: Wave,
+    pub time_ms: u64,
+    pub changed: bool,
+    /// The signal itself, then its causes and theirs, each once.
+    pub signals: Vec<Account>,
+}
+
+/// What happened to one signal in the wave.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Account {
+    pub name: String,
+    pub kind: String,
+    #[serde(with = "json")]
+    pub before: Value,
+    #[serde(with = "json")]
+    pub value: Value,
+    /// The inputs that changed or were written.
+    pub causes: Vec<String>,
+    pub steady: Vec<Steady>,
+    /// A source's, in the order in which they applied.
+    pub updates: Vec<Written>,
+    /// How many inputs or updates the limits had no room for.
+    pub left_out: usize,
+}
+
+/// An input without news.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Steady {
+    pub name: String,
+    #[serde(with = "json")]
+    pub value: Value,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Written {
+    pub writer: String,
+    pub seq: u64,
+    /// The batch's place in the wave.
+    pub index: u32,
+    pub key: u64,
+    #[serde(with = "json")]
+    pub value: Value,
+    pub at_ms: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
+}
+
+/// Its serde form is the JSON that clients get.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SetAsideReport {
+    pub wave: Wave,
+    /// Only those that have set some reading aside.
+    pub signals: Vec<SetAsideBy>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SetAsideBy {
+    pub name: String,
+    /// Of all time.
+    pub count: u64,
+    /// The latest, oldest first.
+    pub readings: Vec<SetAsideReading>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SetAsideReading {
+    pub wave: Wave,
+    pub key: u64,
+    pub at_ms: u64,
+    #[serde(with = "json")]
+    pub value: Value,
+    pub cause: Cause,
+}
+
+/// The pages' bytes in a row are an [`Archive`](crate::history::Archive).
+#[derive(Clone, Debug)]
+pub struct Page {
+    pub bytes: Bytes,
+    pub next: Option<Cursor>,
+}
+
+/// The waves that an export has yet to give.
+#[derive(Clone, Copy, Debug)]
+pub struct Cursor {
+    pub(crate) after: Wave,
+    pub(crate) last: Wave,
+}

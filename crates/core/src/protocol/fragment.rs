@@ -1,0 +1,196 @@
+//! Blocks cut into pieces, and pieces put together again.
+
+use super::blob::Key;
+use super::block::{Block, Chunk};
+use super::erasure::{self, Shards};
+use crate::program::codec::put_varint;
+use crate::types::{Term, Wave};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// In a larger cluster so many hold each parcel that a few who missed it do not matter.
+const NAMING_NODES_MAX: u16 = 32;
+
+/// Any `k` of `n` pieces rebuild a block. With `k` = 1 every piece is the whole block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Code {
+    pub k: u16,
+    pub n: u16,
+}
+
+/// What one node holds of a block.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Piece {
+    pub wave: Wave,
+    pub origin: Term,
+    pub parent: Term,
+    /// The term of the leader that sent it.
+    pub ballot: Term,
+    pub code: Code,
+    /// `None` for the whole block, which can stand in for any piece.
+    pub index: Option<u16>,
+    /// Those that the block names, by which a node can tell that it missed one. `None` if they are left out.
+    pub parcels: Option<Vec<Key>>,
+    pub bytes: Bytes,
+}
+
+/// The fields of a [`Block`] before its batches.
+type Head = (Wave, Term, Term, Wave, u64, bool);
+
+impl Piece {
+    pub fn whole(block: &Block, ballot: Term) -> Self {
+        Self::with_batches(block, std::slice::from_ref(&block.batches), ballot)
+    }
+
+    /// The whole of a block that has these parts, joined, for its batches. They are copied once.
+    pub fn with_batches(block: &Block, parts: &[Bytes], ballot: Term) -> Self {
+        let bare = crate::types::encode(&Block { batches: Bytes::new(), ..block.clone() });
+        let ((_, _), tail) = postcard::take_from_bytes::<(Head, &[u8])>(&bare).expect("a block starts like this");
+        let (head, len) = (&bare[..bare.len() - tail.len() - 1], parts.iter().map(Bytes::len).sum::<usize>());
+        let mut bytes = Vec::with_capacity(bare.len() + len + 8);
+        bytes.extend_from_slice(head);
+        put_varint(&mut bytes, len as u64);
+        parts.iter().for_each(|part| bytes.extend_from_slice(part));
+        bytes.extend_from_slice(tail);
+        let (bytes, code) = (bytes.into(), Code { k: 1, n: 1 });
+        let parcels = Some(block.parcels.labels().map(|label| label.key).collect());
+        Self { wave: block.wave, origin: block.origin, parent: block.parent, ballot, code, index: None, parcels, bytes }
+    }
+
+    /// The batches in a whole piece, without a copy.
+    pub fn batches(&self) -> Bytes {
+        let ((_, batches), _) =
+            postcard::take_from_bytes::<(Head, &[u8])>(&self.bytes).expect("a block starts like this");
+        self.bytes.slice_ref(batches)
+    }
+
+    /// The last wave that the block in a whole piece calls saved.
+    pub fn saved(&self) -> Wave {
+        postcard::take_from_bytes::<Head>(&self.bytes).map_or(0, |((_, _, _, saved, ..), _)| saved)
+    }
+
+    /// The block in a whole piece.
+    pub fn block(&self) -> Option<Block> {
+        decode(&self.bytes)
+    }
+
+    /// Cuts a whole piece into one piece for each of `code.n` nodes.
+    pub fn cut(&self, code: Code) -> Vec<Self> {
+        let parcels = || self.parcels.as_ref().filter(|keys| keys.is_empty() || code.n <= NAMING_NODES_MAX).cloned();
+        let piece =
+            |(bytes, index)| Self { code, index: (code.k > 1).then_some(index), parcels: parcels(), bytes, ..*self };
+        code.cut(&self.bytes).into_iter().zip(0..).map(piece).collect()
+    }
+}
+
+impl Code {
+    /// Below this a piece's header would outweigh what coding saves.
+    const BYTES_MIN: usize = 48;
+
+    pub fn fitting(bytes: usize, k: usize, n: usize) -> Self {
+        Self { k: if bytes < Self::BYTES_MIN { 1 } else { k.clamp(1, n) as u16 }, n: n as u16 }
+    }
+
+    /// One shard for each node. Joined again, they end in some zeros.
+    pub fn cut(self, bytes: &Bytes) -> Vec<Bytes> {
+        let (k, n) = (usize::from(self.k), usize::from(self.n));
+        if k == 1 {
+            return vec![bytes.clone(); n];
+        }
+        let shard_len = bytes.len().div_ceil(k).next_multiple_of(2);
+        let data = |index: usize| {
+            let shard = bytes.slice(bytes.len().min(index * shard_len)..bytes.len().min((index + 1) * shard_len));
+            match shard_len - shard.len() {
+                0 => shard,
+                short => [&shard[..], &vec![0; short]].concat().into(),
+            }
+        };
+        let mut shards: Vec<Bytes> = (0..k).map(data).collect();
+        if n > k {
+            shards
+                .extend(erasure::parity(&shards, n - k).expect("a roster fits the code").into_iter().map(Bytes::from));
+        }
+        shards
+    }
+}
+
+/// The pieces found so far of one block.
+#[derive(Default)]
+pub struct Pile {
+    shards: Shards,
+    pub ballot: Term,
+}
+
+impl Pile {
+    pub fn add(&mut self, piece: Piece) {
+        self.ballot = self.ballot.max(piece.ballot);
+        self.shards.add(piece.code, piece.index, piece.bytes);
+    }
+
+    pub fn code(&self) -> Option<Code> {
+        self.shards.code()
+    }
+
+    pub fn rebuild(&self) -> Option<Block> {
+        Self::rebuild_all(std::slice::from_ref(self)).next()?
+    }
+
+    /// A block's encoding ends by itself, so the padding needs no length.
+    pub fn rebuild_all(piles: &[Self]) -> impl Iterator<Item = Option<Block>> {
+        let joined = erasure::join(&piles.iter().map(|pile| &pile.shards).collect::<Vec<_>>());
+        joined.into_iter().map(|bytes| decode(&bytes?))
+    }
+}
+
+/// Without a copy of the batches or the chunk.
+fn decode(bytes: &Bytes) -> Option<Block> {
+    let (head, batches, edicts, chunk, parcels): (Head, &[u8], _, Option<(_, _, _, &[u8])>, _) =
+        postcard::from_bytes(bytes).ok()?;
+    let (wave, origin, parent, saved, time_ms, checkpoint) = head;
+    let chunk = chunk.map(|(checkpoint, is_last, is_change, part)| Chunk {
+        checkpoint,
+        is_last,
+        is_change,
+        bytes: bytes.slice_ref(part),
+    });
+    Some(Block {
+        wave,
+        origin,
+        parent,
+        saved,
+        time_ms,
+        checkpoint,
+        batches: bytes.slice_ref(batches),
+        edicts,
+        chunk,
+        parcels,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #![proptest_config(crate::types::seeded_cases())]
+
+        #[test]
+        fn any_k_pieces_rebuild_a_block_and_fewer_do_not(
+            (seed, len) in (any::<u8>(), prop_oneof![4 => 0..200usize, 1 => 0..400_000usize]),
+            order in (2..40usize).prop_flat_map(|n| Just((0..n).collect::<Vec<_>>()).prop_shuffle()),
+            k in any::<prop::sample::Index>(),
+        ) {
+            let batches: Vec<u8> = (0..len).map(|at| (at % 251 + at / 4093) as u8 ^ seed).collect();
+            let block = Block { batches: batches.clone().into(), ..crate::protocol::block::samples::block(1, 1, 0) };
+            let k = 1 + k.index(order.len());
+            let pieces = Piece::whole(&block, block.origin).cut(Code { k: k as u16, n: order.len() as u16 });
+            let mut pile = Pile::default();
+            for &index in &order[..k] {
+                prop_assert!(pile.rebuild().is_none());
+                pile.add(pieces[index].clone());
+            }
+            prop_assert_eq!(pile.rebuild().unwrap().batches, batches);
+        }
+    }
+}

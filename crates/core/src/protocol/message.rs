@@ -1,0 +1,467 @@
+//! Everything that nodes say to each other.
+
+use super::Command;
+use super::blob::{Label, Scrap, VaultMessage};
+use super::checkpoint::Bookmark;
+use super::fragment::{self, Piece};
+use super::holdings::Holdings;
+use super::sharding::{Shard, Stamp};
+use super::view::{Course, Marks, View};
+use crate::health::Symptoms;
+use crate::program::plan::CellId;
+use crate::program::{Apply, Code, PackedProgram};
+use crate::types::roster::{Incarnation, Roster, RosterVersion, Testimony};
+use crate::types::{Micros, NodeId, Now, Profile, Receipt, Refusal, Term, Wave};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use wavefront_graph::SignalId;
+
+#[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
+pub enum Message {
+    // Finding the cluster.
+    Hello(Hello),
+    /// The receiver cannot be a member, for this reason.
+    Reject(String),
+    /// The receiver is drained and out of the roster.
+    Farewell {
+        incarnation: Incarnation,
+    },
+
+    /// The receiver's roster is so old that nothing that it says is heard. This one has replaced it.
+    Outgrown {
+        roster: Arc<Roster>,
+        checkpoint: Wave,
+    },
+
+    // Elections.
+    Probe {
+        token: u64,
+        rank: usize,
+        roster: RosterVersion,
+    },
+    Probed(Probed),
+    Prepare {
+        term: Term,
+        have: Holdings,
+        roster: RosterVersion,
+        within_us: Micros,
+    },
+    Promise(Promise),
+    /// The receiver is to sync this roster of the candidate's term, which names the runs that promised.
+    Fence {
+        roster: Arc<Roster>,
+        checkpoint: Wave,
+        within_us: Micros,
+    },
+    Fenced(Term, Incarnation),
+    /// An operator vouches for the disk of this run.
+    Vouch(Incarnation),
+    /// The sender has promised this term, and so ignores the receiver's.
+    Outranked(Term),
+
+    FromLeader(Term, Order),
+    ToLeader(Term, Appeal),
+
+    // Ingest shards.
+    ToHead(Shard, ToHead),
+    FromHead {
+        ticket: u64,
+        answers: Vec<Answer>,
+    },
+    Vault(VaultMessage),
+
+    // Old blocks.
+    Fetch {
+        token: u64,
+        first: Wave,
+        last: Wave,
+    },
+    Fetched {
+        token: u64,
+        pieces: Vec<Piece>,
+    },
+
+    // Frames.
+    Pull(Stream, Pull),
+    Stop(Stream),
+    Flow(Stream, Flow),
+}
+
+#[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
+pub enum Order {
+    Beat(Beat),
+    Roster {
+        roster: Arc<Roster>,
+        checkpoint: Wave,
+    },
+    View(Arc<View>),
+    /// The one in force, or the next.
+    Program(PackedProgram),
+    /// A piece to sync.
+    Store {
+        piece: Piece,
+        attempt: u64,
+    },
+    /// For a root to turn into the pieces and shares of its group.
+    Spread(Box<Spread>),
+    /// Pieces of old history, with the scraps of all parcels that they name.
+    Refill {
+        pieces: Vec<Piece>,
+        scraps: Vec<Scrap>,
+        attempt: u64,
+    },
+    /// The state of a cell at the latest checkpoint.
+    Seed(Seed),
+    Answers {
+        ticket: u64,
+        answers: Vec<Answer>,
+    },
+    /// The answer will take a while.
+    Working {
+        ticket: u64,
+    },
+    Resign,
+}
+
+#[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
+pub enum Appeal {
+    Report(Report),
+    WantProgram,
+    /// Whether the node can run the program of this epoch.
+    Fit(u64, Result<(), String>),
+    WantSeed(CellId, Incarnation),
+    Offer(Offer),
+    /// The head on this node reaches too few nodes to save a parcel.
+    Stranded,
+    /// `base` is the checkpoint from which the runner started.
+    State {
+        generation: u32,
+        cell: CellId,
+        wave: Wave,
+        base: Wave,
+        state: CellState,
+    },
+    /// Tickets rise. One that comes after a higher one is dropped, so a refusal stays true.
+    Ask {
+        incarnation: Incarnation,
+        ticket: u64,
+        question: Question,
+    },
+    /// What twins are compared by if they take turns at saving.
+    Trails {
+        generation: u32,
+        cell: CellId,
+        wave: Wave,
+        base: Wave,
+        trails: Bytes,
+    },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Seed {
+    pub generation: u32,
+    pub cell: CellId,
+    pub wave: Wave,
+    pub time_ms: u64,
+    pub state: CellState,
+    /// Its reactors get longer up to this wave. A runner that has run out of time there starts again for that.
+    pub patient_through: Wave,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum CellState {
+    Here(Bytes),
+    /// In a parcel that was saved under this roster.
+    Away(Label, RosterVersion),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum ToHead {
+    /// Batches that were packed for `epoch`. The incarnations are the head's and the gateway's.
+    Ask { incarnations: (Incarnation, Incarnation), stamp: Stamp, ticket: u64, epoch: u64, entries: Bytes },
+    /// A cell's state, to be saved for the leader.
+    State { course: Course, cell: CellId, wave: Wave, base: Wave, state: Bytes },
+}
+
+/// A saved parcel of batches, for the next wave.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Offer {
+    pub shard: Shard,
+    pub label: Label,
+    pub stamp: Stamp,
+    pub incarnation: Incarnation,
+}
+
+/// The longest that a cluster goes without a wave.
+pub const IDLE_WAVE_US: Micros = 200_000;
+
+/// What heads go by: the least time between two waves, whether writes are let in, and the code for parcels.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Tempo {
+    pub gap_us: Micros,
+    pub has_room: bool,
+    pub k: usize,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Hello {
+    pub profile: Profile,
+    pub incarnation: Incarnation,
+    pub code: Code,
+    pub has_roster: bool,
+    /// Its folder has none, but its anchor says that it was a member.
+    pub had_roster: bool,
+    /// Its roster says that it is draining. With that disk it never joins again.
+    pub is_leaving: bool,
+    pub is_forwarded: bool,
+    pub wall_ms: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Probed {
+    pub token: u64,
+    pub testimony: Testimony,
+    pub promised: Term,
+    pub checkpoint: Wave,
+    /// If it is newer than the candidate's.
+    pub roster: Option<Arc<Roster>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Promise {
+    pub term: Term,
+    pub testimony: Testimony,
+    pub checkpoint: Wave,
+    pub saved: Wave,
+    /// As the last leader kept it.
+    pub clock: Option<ClockReading>,
+    pub wall_ms: u64,
+    pub roster: Option<Arc<Roster>>,
+    pub pieces: Vec<Piece>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Beat {
+    pub marks: Marks,
+    pub clock: ClockReading,
+    /// Wave time less the clocks.
+    pub ahead_ms: i64,
+    pub sent_us: Micros,
+    /// Counts the beats to all, so that a node can tell how many it misses.
+    pub serial: u64,
+    /// The next beat comes within this time.
+    pub next_us: Micros,
+    /// The longest round trip to a node, by which candidates take turns.
+    pub round_trip_us: Micros,
+    pub tempo: Tempo,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Report {
+    pub incarnation: Incarnation,
+    /// The roster that is synced, and the version of this term's view.
+    pub roster: RosterVersion,
+    pub view: u64,
+    pub synced_attempts: Vec<u64>,
+    /// The latest beat's `sent_us`, and how long ago it came.
+    pub echo_us: Micros,
+    pub held_us: Micros,
+    pub wall_ms: u64,
+    /// How long its process has run.
+    pub uptime_us: Micros,
+    pub symptoms: Symptoms,
+    /// Whether it has sinks, and so must hear at once when a wave is saved.
+    pub is_watching: bool,
+    /// Of the program that the node runs in this term.
+    pub generation: Option<u32>,
+    pub runners: Vec<RunnerReport>,
+    pub is_damaged: bool,
+    pub whole_through: Wave,
+    pub gap: Option<(Wave, Wave)>,
+    pub disk: DiskReport,
+}
+
+/// It changes with each segment or checkpoint at most.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct DiskReport {
+    /// The disk is filling, and would be better off without the waves up to this one.
+    pub crowded_through: Wave,
+    /// The waves up to this one are deleted, or about to be.
+    pub dropped_through: Wave,
+    /// Some leader has let go of the waves up to this one, so any node may have deleted them.
+    pub expired_through: Wave,
+    /// It has lately refused a write, or is frozen.
+    pub is_failing: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RunnerReport {
+    pub cell: CellId,
+    /// The last wave that it has run, and the last that it has let its consumers have.
+    pub wave: Wave,
+    pub released: Wave,
+    /// Whether it waits for a twin before it does.
+    pub is_paired: bool,
+    /// For how long its present job has run.
+    pub busy_us: Micros,
+    /// For one wave: the time spent running it, and that with the wait for a thread.
+    pub work_us: Micros,
+    pub turnaround_us: Micros,
+    /// Waves that could run but have not.
+    pub backlog: u64,
+    pub stuck: Option<Stuck>,
+    pub unsaved: wavefront_graph::Unsaved,
+}
+
+/// A runner's word that it will never release this wave.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Stuck {
+    pub reactor: SignalId,
+    pub wave: Wave,
+    pub failure: Failure,
+    /// No earlier runner in its process has run that wave to its end.
+    pub is_first: bool,
+    /// Its job ran out of time. One that crashed would only do so again at once.
+    pub has_timed_out: bool,
+}
+
+impl Stuck {
+    pub fn is_worth_retrying(&self) -> bool {
+        matches!(self.failure, Failure::Unfinished { was_patient: false, .. })
+    }
+
+    /// Whether it should try again now, where no quarantine is possible.
+    pub fn may_retry(&self) -> bool {
+        self.is_worth_retrying() || self.has_timed_out
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum Failure {
+    /// The reactor did not return, so no twin has this runner's outputs either.
+    Unfinished { cause: String, was_patient: bool },
+    /// A twin gave it another value.
+    Disagreed,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Question {
+    /// Gets an answer for each batch.
+    Writes {
+        epoch: u64,
+        entries: Bytes,
+    },
+    Command(Command),
+    Apply(Apply),
+    /// Asks for a wave that is later than all that were saved before, and for a named sink's position.
+    Fresh {
+        sink: Option<String>,
+    },
+    /// Asks for the latest checkpoint that is not after this wave.
+    Locate(Wave),
+    /// Asks for the first checkpoint that is not before this wave, or the present one. If there is none yet, one is
+    /// taken, and the answer is `Fresh`, with the wave to ask for again.
+    Seal(Option<Wave>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Answer {
+    Saved(Receipt),
+    Done,
+    Applied(Wave),
+    Fresh { wave: Wave, position: Option<Wave> },
+    Located(Bookmark),
+    Refused(Refusal),
+}
+
+/// Frames of one course, from one producer to one consumer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stream {
+    pub course: Course,
+    pub producer: Producer,
+    pub consumer: Consumer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Producer {
+    /// The leader, with each cell's share of the updates.
+    Log,
+    Cell(CellId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Consumer {
+    Cell(CellId),
+    /// A random number, since another watch may want other signals.
+    Watch(u64),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Pull {
+    /// A pull that repeats the last one's number only asks how far the frames were sent. So frames are sent again only
+    /// when the consumer has seen a gap, and never because they are slow.
+    pub number: u16,
+    /// `None` asks for the signals' present values first.
+    pub after: Option<Wave>,
+    /// What a watch wants, in rising order.
+    pub signals: Option<Arc<[SignalId]>>,
+    /// Whether the consumer has so many producers that their frames should come through relays.
+    pub is_crowded: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Flow {
+    /// Frames of `first` and the waves after it, for the pull of that number. With `more`, the rest wait for another.
+    Frames { pull: u16, first: Wave, frames: Vec<Slice>, more: bool },
+    /// All the wanted values at one wave.
+    Values { wave: Wave, values: Slice },
+    /// The producer no longer holds the frames after this wave.
+    Gone { after: Wave },
+}
+
+/// What one consumer needs of one wave. With no bytes it only says that the wave is complete.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Slice {
+    pub time: wavefront_graph::WaveTime,
+    pub checkpoint: bool,
+    pub bytes: Bytes,
+}
+
+/// A wave on its way through a group's root, with a list of who is owed what.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Spread {
+    pub whole: Piece,
+    pub code: fragment::Code,
+    pub attempt: u64,
+    /// Each with its place in the roster, unless it keeps the whole.
+    pub holders: Vec<(NodeId, Option<u16>)>,
+    /// Each with its cell and the number of its pull, in this course.
+    pub course: Option<Course>,
+    pub runners: Vec<(NodeId, CellId, u16)>,
+}
+
+impl Spread {
+    pub fn of(whole: &Piece, code: fragment::Code, attempt: u64) -> Self {
+        Self { whole: whole.clone(), code, attempt, holders: vec![], course: None, runners: vec![] }
+    }
+}
+
+/// The median of the clocks. A message that was held up understates it, so of two the greater is the better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// Rises when the median is set back, which outdates all earlier readings.
+    pub set_back: Wave,
+    /// Unix time in a message, and an offset from the steady clock while it is kept.
+    pub ms: i64,
+}
+
+impl ClockReading {
+    pub fn kept(self, now: Now) -> Self {
+        Self { ms: now.clock_offset_ms(self.ms as u64), ..self }
+    }
+
+    pub fn shown(self, now: Now) -> Self {
+        Self { ms: now.clock_ms(self.ms) as i64, ..self }
+    }
+}

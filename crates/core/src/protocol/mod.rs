@@ -1,0 +1,19 @@
+//! What nodes say to each other and to clients, and what they store: plain data, which sends nothing and keeps no time.
+
+pub mod blob;
+pub mod block;
+pub mod checkpoint;
+pub mod dedup_table;
+mod delivery;
+pub mod erasure;
+pub mod findings;
+pub mod fragment;
+pub mod holdings;
+pub mod message;
+mod requests;
+mod selection;
+pub mod sharding;
+pub mod view;
+
+pub use requests::*;
+pub use selection::*;

@@ -1,0 +1,114 @@
+//! What clients ask of a node, and its answers.
+
+use super::Selection;
+use super::findings::{Finding, Inquiry};
+use crate::program::batch::{Batch, Batches};
+use crate::program::{Apply, Program};
+use crate::types::{Receipt, Refusal, Wave};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use wavefront_graph::{SignalId, Value};
+
+/// Chosen by the driver, rising, and never used twice in one run of a node.
+pub type RequestId = u64;
+
+pub enum Request {
+    /// Gets [`Reply::Saved`] or a refusal. A writer may have many in flight, sent in order to one node.
+    Write(Batch),
+    /// Like one write after another. Gets [`Reply::Written`], or one refusal for all.
+    WriteMany(Batches),
+    /// Gets one snapshot frame: a fresh one, or the one of wave `at`.
+    Read { signals: Selection, at: Option<Wave> },
+    /// Gets a frame for every wave, empty ones too, until it is cancelled or refused.
+    Subscribe { signals: Selection, start: Start },
+    /// Gets [`Reply::Done`] once the command has taken effect and is saved.
+    Command(Command),
+    /// Gets [`Reply::Found`].
+    Inquire(Inquiry),
+    /// Gets [`Reply::Applied`] once the graph is in force, be it by this request or an earlier one.
+    Apply(Apply),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Start {
+    Snapshot,
+    After(Wave),
+    /// After the position that this named sink committed, or after `at_least` if that is later. With neither, a snapshot.
+    Named {
+        sink: String,
+        at_least: Option<Wave>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Raises a named sink's position. The cluster keeps the history after it, within the disk budget.
+    CommitSink {
+        sink: String,
+        wave: Wave,
+    },
+    DropSink {
+        sink: String,
+    },
+    /// Moves all work off the node of this name and takes it out of the roster. It then halts.
+    Drain {
+        node: String,
+    },
+    /// Changes nothing. It is refused, as one to send again, unless the graph of this id is in force.
+    ConfirmGraph {
+        id: u64,
+    },
+    /// The operator's word that this node's disk holds all that the node ever synced. Acts on this node alone.
+    Vouch,
+    /// The same word for these nodes, as this node last heard from them. It then bids to lead, and so renews
+    /// [`Status::stall`](crate::types::Status::stall). Those that know of damage are left out unless the loss is accepted.
+    Recover {
+        nodes: Vec<String>,
+        accepts_loss: bool,
+    },
+}
+
+#[derive(Clone)]
+pub enum Reply {
+    Saved(Receipt),
+    /// Each batch's outcome, in order.
+    Written(Vec<Result<Receipt, Refusal>>),
+    /// Subscribers with the same selection share a frame.
+    Frame(Arc<Frame>),
+    Done,
+    Found(Finding),
+    /// The graph has been in force since this wave.
+    Applied(Wave),
+    /// Ends the request.
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Frame {
+    /// The one in force in this wave, to which the signals' numbers belong.
+    pub program: Arc<Program>,
+    pub wave: Wave,
+    pub time_ms: u64,
+    /// The median of the nodes' clocks, if the wave logged another than `time_ms`. A snapshot does not tell.
+    pub clock_ms: Option<u64>,
+    pub snapshot: bool,
+    /// In rising order of signal.
+    pub values: Vec<(SignalId, Value)>,
+    /// The selected signals that a change of the graph removed in this wave.
+    pub removed: Vec<String>,
+}
+
+impl Frame {
+    pub fn is_empty(&self) -> bool {
+        self.values.is_empty() && self.removed.is_empty()
+    }
+
+    /// Roughly the memory that holding it costs.
+    pub fn weight_bytes(&self) -> usize {
+        let text_bytes = |(_, value): &(SignalId, Value)| match value {
+            Value::Json(text) | Value::Error(text) => text.len(),
+            _ => 0,
+        };
+        size_of::<Self>() + size_of_val(&self.values[..]) + self.values.iter().map(text_bytes).sum::<usize>()
+    }
+}

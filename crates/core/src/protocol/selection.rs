@@ -1,0 +1,69 @@
+//! The signals that a sink asks for.
+
+use super::Frame;
+use crate::program::Program;
+use crate::types::Wave;
+use std::fmt;
+use std::sync::Arc;
+use wavefront_graph::{GraphError, SignalId, Value, WaveTime, pattern_matches};
+
+/// Patterns, and the signals of one program that they match.
+#[derive(Clone)]
+pub struct Selection {
+    pub program: Arc<Program>,
+    pub patterns: Arc<[String]>,
+    /// In rising order.
+    pub signals: Arc<[SignalId]>,
+}
+
+impl fmt::Debug for Selection {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.patterns.fmt(out)
+    }
+}
+
+impl Selection {
+    /// Every pattern must match a signal.
+    pub fn new(program: Arc<Program>, patterns: &[&str]) -> Result<Self, GraphError> {
+        let signals = program.graph().select(patterns)?.into();
+        Ok(Self { program, patterns: patterns.iter().map(|&pattern| pattern.to_owned()).collect(), signals })
+    }
+
+    /// A pattern may match nothing here, since it may in the graph before or after.
+    pub fn lenient(program: Arc<Program>, patterns: Arc<[String]>) -> Self {
+        let (graph, mut signals) = (program.graph(), vec![]);
+        for pattern in patterns.iter() {
+            match pattern.contains('*') {
+                true => signals.extend(graph.select(&[pattern]).unwrap_or_default()),
+                false => signals.extend(graph.find(pattern)),
+            }
+        }
+        signals.sort_unstable();
+        signals.dedup();
+        Self { program, patterns, signals: signals.into() }
+    }
+
+    /// The same patterns in another program.
+    pub fn on(&self, program: &Arc<Program>) -> Self {
+        match program.graph_id() == self.program.graph_id() {
+            true => Self { program: program.clone(), ..self.clone() },
+            false => Self::lenient(program.clone(), self.patterns.clone()),
+        }
+    }
+
+    /// `since` is the last wave before this program.
+    pub(crate) fn frame(
+        &self,
+        wave: Wave,
+        time: WaveTime,
+        snapshot: bool,
+        values: Vec<(SignalId, Value)>,
+        since: Wave,
+    ) -> Frame {
+        let is_wanted = |name: &&String| self.patterns.iter().any(|pattern| pattern_matches(pattern, name));
+        let removed = if wave == since + 1 && !snapshot { &self.program.removed[..] } else { &[] };
+        let removed = removed.iter().filter(is_wanted).cloned().collect();
+        let clock_ms = Some(time.clock_ms()).filter(|&clock_ms| clock_ms != time.time_ms && !snapshot);
+        Frame { program: self.program.clone(), wave, time_ms: time.time_ms, clock_ms, snapshot, values, removed }
+    }
+}

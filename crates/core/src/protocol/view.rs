@@ -1,0 +1,151 @@
+//! What the leader tells every node about the cluster, and what a node knows as a result.
+
+use super::block::{Lineage, Quarantine, rewinds};
+use super::message::Producer;
+use super::sharding::Shard;
+use crate::net::Groups;
+use crate::program::Program;
+use crate::program::plan::CellId;
+use crate::types::roster::Roster;
+use crate::types::{NodeId, Term, Wave};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// None of this is in the log: any runner computes the same, so only speed depends on who runs what.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub term: Term,
+    pub version: u64,
+    pub leader: NodeId,
+    pub epoch: u64,
+    /// The last wave before that program.
+    pub since: Wave,
+    pub lineage: Lineage,
+    /// In order of id.
+    pub up: Vec<NodeId>,
+    /// The nodes that get whole blocks, in the order in which they would succeed the leader.
+    pub keepers: Vec<NodeId>,
+    /// Whether hubs send through relays, and the nodes that are up but too slow to be one.
+    pub has_relays: bool,
+    pub slow: Vec<NodeId>,
+    /// The runners of each cell: the program's cells, and then the intake of each ingest shard.
+    pub seats: Vec<Vec<NodeId>>,
+    /// Whether runners whose outputs are compared must wait for a twin. If not, the cluster has room for none.
+    pub is_paired: bool,
+    pub quarantines: Vec<Quarantine>,
+    /// Runners that started from an earlier checkpoint start again, because twins have disagreed.
+    pub resync: Wave,
+    /// The checkpoint with which the term began. The last leader may have handed out a later one.
+    pub first_checkpoint: Wave,
+    /// Whether a member is down that may yet return with history that the others lack.
+    pub awaits_absent: bool,
+    /// The cells whose states have not come for several checkpoints in a row. They go to the leader, past any head.
+    pub unheard: Vec<CellId>,
+    pub warnings: Warnings,
+}
+
+/// What only the leader can tell, and each node's status shows. It is rarely anything.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Warnings {
+    pub wrong_clocks: BTreeSet<NodeId>,
+    pub failing_disks: BTreeSet<NodeId>,
+    pub sinks_at_risk: Vec<String>,
+    pub sinks_without_history: Vec<String>,
+}
+
+/// One program in one term. Cells' numbers, and frames, mean nothing in another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Course {
+    pub term: Term,
+    pub generation: u32,
+    /// How many quarantines have had waves run again.
+    pub rewinds: u32,
+}
+
+impl View {
+    pub fn course(&self) -> Course {
+        Course {
+            term: self.term,
+            generation: crate::program::generation(self.epoch),
+            rewinds: rewinds(&self.quarantines),
+        }
+    }
+
+    /// Whether it has every quarantine of the waves that the marks call saved. No wave may be served without them.
+    pub fn covers(&self, marks: &Marks) -> bool {
+        self.quarantines.len() >= marks.quarantines
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.up.binary_search(&node).is_ok()
+    }
+
+    pub fn producers(&self, producer: &Producer) -> &[NodeId] {
+        match producer {
+            Producer::Log => std::slice::from_ref(&self.leader),
+            Producer::Cell(cell) => &self.seats[*cell as usize],
+        }
+    }
+
+    pub fn cells_on(&self, node: NodeId) -> impl Iterator<Item = CellId> {
+        (0..).zip(&self.seats).filter(move |(_, seats)| seats.contains(&node)).map(|(cell, _)| cell)
+    }
+}
+
+/// A view with its program, and how far the log has come in its term.
+#[derive(Clone)]
+pub struct Outlook {
+    pub view: Arc<View>,
+    pub program: Arc<Program>,
+    pub marks: Marks,
+}
+
+impl Outlook {
+    /// The leader and the heads have enough to send, so they relay nothing.
+    pub fn groups(&self, roster: &Roster) -> Groups {
+        let (view, heads) = (&self.view, Vec::from_iter((0..self.shards() as Shard).filter_map(|it| self.head(it))));
+        let may_relay = |id| view.is_up(id) && id != view.leader && !heads.contains(&id) && !view.slow.contains(&id);
+        Groups::new(roster.zones(), &view.keepers, may_relay)
+    }
+
+    pub fn shards(&self) -> usize {
+        self.view.seats.len() - self.program.cells.len()
+    }
+
+    pub fn intake(&self, shard: Shard) -> CellId {
+        self.program.cells.len() as CellId + shard
+    }
+
+    /// The shard whose intake this cell is.
+    pub fn shard(&self, cell: CellId) -> Option<Shard> {
+        cell.checked_sub(self.intake(0))
+    }
+
+    pub fn head(&self, shard: Shard) -> Option<NodeId> {
+        self.view.seats[self.intake(shard) as usize].first().copied()
+    }
+}
+
+/// `history <= checkpoint <= released <= saved`. None of them ever falls within a term.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Marks {
+    /// The oldest wave that a sink can resume after.
+    pub history: Wave,
+    pub checkpoint: Wave,
+    /// Every cell has let go of the waves up to here, so a replay of them is not the first to give their values.
+    pub released: Wave,
+    pub saved: Wave,
+    /// How many quarantines are saved.
+    pub quarantines: usize,
+}
+
+impl Marks {
+    pub fn raise(&mut self, other: Self) {
+        self.history = self.history.max(other.history);
+        self.checkpoint = self.checkpoint.max(other.checkpoint);
+        self.released = self.released.max(other.released);
+        self.saved = self.saved.max(other.saved);
+        self.quarantines = self.quarantines.max(other.quarantines);
+    }
+}

@@ -1,0 +1,161 @@
+//! The scraps on a node's disk. They share the records, and so the syncs, of its pieces of the log.
+
+use super::record::{self, Found};
+use crate::context::bus::Route;
+use crate::context::{Context, DiskOp, DiskRange, Output};
+use crate::protocol::blob::{Key, Scrap, VaultMessage};
+use crate::protocol::fragment::Code;
+use crate::protocol::message::Message;
+use crate::types::{NodeId, Wave};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+
+/// Neighbouring records share an entry up to this size, which keeps the index small.
+const EXTENT_BYTES: u64 = 256 << 10;
+/// Waves this close together share a span.
+const NEAR_WAVES: Wave = 8;
+const READS_MAX: usize = 256;
+
+#[derive(Default)]
+pub struct Locker {
+    queue: Vec<Scrap>,
+    /// For the scraps in the queue, and for those that are being written.
+    queued: Vec<Owed>,
+    appending: Vec<Owed>,
+    extents: Vec<Extent>,
+    reads: BTreeMap<u64, (NodeId, Vec<Key>)>,
+}
+
+struct Extent {
+    at: DiskRange,
+    /// They cover each scrap's `until`. New batches, cells' states and refills lie side by side but are far apart in
+    /// waves, so with one span a fetch would read most of the disk.
+    spans: Vec<(Wave, Wave)>,
+}
+
+impl Extent {
+    fn cover(&mut self, until: Wave) {
+        let is_near = |(first, last): &&mut (Wave, Wave)| until.clamp(*first, *last).abs_diff(until) <= NEAR_WAVES;
+        match self.spans.iter_mut().rfind(is_near) {
+            Some((first, last)) => (*first, *last) = (until.min(*first), until.max(*last)),
+            None => self.spans.push((until, until)),
+        }
+    }
+}
+
+/// An acknowledgement.
+struct Owed {
+    to: NodeId,
+    key: Key,
+    code: Code,
+    lane: usize,
+}
+
+impl Locker {
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn accept(&mut self, to: NodeId, scrap: Scrap, lane: usize) {
+        self.queued.push(Owed { to, key: scrap.key, code: scrap.code, lane });
+        self.queue.push(scrap);
+    }
+
+    /// Nobody waits to hear of these.
+    pub fn accept_old(&mut self, scraps: Vec<Scrap>) {
+        self.queue.extend(scraps);
+    }
+
+    pub fn drop_queue(&mut self) {
+        (self.queue, self.queued) = (vec![], vec![]);
+    }
+
+    pub fn start_append(&mut self) -> Vec<Scrap> {
+        self.appending = take(&mut self.queued);
+        take(&mut self.queue)
+    }
+
+    pub fn on_synced(&mut self, cx: &mut Context) {
+        for Owed { to, key, code, lane } in take(&mut self.appending) {
+            let kept = VaultMessage::Kept { key, code, incarnation: cx.incarnation };
+            cx.post.send_by(Route::FanIn(lane), to, Message::Vault(kept));
+        }
+    }
+
+    /// Indexes a record, and returns the last wave that may rest on it.
+    pub fn note(&mut self, at: DiskRange, keys: impl Iterator<Item = Key>) -> Wave {
+        let mut most = 0;
+        for Key { until, .. } in keys {
+            self.extent_for(at).cover(until);
+            most = most.max(until);
+        }
+        most
+    }
+
+    /// For the newest record.
+    fn extent_for(&mut self, at: DiskRange) -> &mut Extent {
+        let len_from = |start: DiskRange| at.offset + at.len - start.offset;
+        match self.extents.last_mut() {
+            Some(Extent { at: last, .. })
+                if last.segment == at.segment && len_from(*last) <= EXTENT_BYTES.max(last.len) =>
+            {
+                last.len = len_from(*last)
+            }
+            _ => self.extents.push(Extent { at, spans: vec![] }),
+        }
+        self.extents.last_mut().expect("it was found or pushed")
+    }
+
+    pub fn forget(&mut self, segment: u64) {
+        self.extents.retain(|extent| extent.at.segment != segment);
+    }
+
+    fn ranges_for(&self, keys: &[Key]) -> Vec<DiskRange> {
+        let waves: BTreeSet<Wave> = keys.iter().map(|key| key.until).collect();
+        let is_wanted = |&(first, last): &(Wave, Wave)| waves.range(first..=last).next().is_some();
+        self.extents.iter().filter(|extent| extent.spans.iter().any(is_wanted)).map(|extent| extent.at).collect()
+    }
+
+    pub fn on_fetch(&mut self, cx: &mut Context, asker: NodeId, keys: Vec<Key>) {
+        let (ranges, token) = (self.ranges_for(&keys), cx.token());
+        if ranges.is_empty() {
+            cx.send(asker, Message::Vault(VaultMessage::Fetched { keys, scraps: vec![] }));
+        } else if self.reads.len() < READS_MAX {
+            self.reads.insert(token, (asker, keys));
+            cx.output(Output::Disk(DiskOp::Read { token, ranges }));
+        }
+    }
+
+    pub fn on_read(&mut self, cx: &mut Context, token: u64, chunks: &[Bytes]) {
+        let Some((asker, mut keys)) = self.reads.remove(&token) else { return };
+        keys.sort_unstable();
+        let records = chunks.iter().flat_map(|chunk| record::scan(chunk));
+        let scraps =
+            records.flat_map(|found| if let Ok(Found::Record(_, record)) = found { record.scraps } else { vec![] });
+        let scraps = scraps.filter(|scrap| keys.binary_search(&scrap.key).is_ok()).collect();
+        cx.send(asker, Message::Vault(VaultMessage::Fetched { keys, scraps }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fetch_reads_only_the_record_with_its_scrap_although_old_and_new_ones_are_mixed() {
+        let key = |until| Key { until, id: 0 };
+        for len in [EXTENT_BYTES, 2 * EXTENT_BYTES] {
+            let (mut locker, record) =
+                (Locker::default(), |number| DiskRange { segment: 0, offset: number * len, len });
+            for number in 0..100 {
+                let untils = [5000 + 3 * number, 3 * number, 5001 + 3 * number];
+                assert_eq!(locker.note(record(number), untils.map(key).into_iter()), untils[2]);
+            }
+            for until in [120, 5120, 5121] {
+                let ranges: Vec<_> = locker.ranges_for(&[key(until)]).iter().map(|at| (at.offset, at.len)).collect();
+                assert_eq!(ranges, [(40 * len, len)]);
+            }
+        }
+    }
+}

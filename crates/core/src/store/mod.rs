@@ -1,0 +1,15 @@
+//! What the log and the blobs share on a disk, and the blob store: bytes that any node saves on all nodes, as safely
+//! as a block, so that the log need only name them.
+//!
+//! A [`Deposit`] saves a blob and gives a reference to it. Each node finds its fragments through a [`Locker`]. A
+//! [`Errand`](crate::context::blob_cache::Errand) brings blobs back.
+
+mod blob_index;
+mod deposit;
+mod inventory;
+pub mod quorum;
+pub mod record;
+
+pub use blob_index::Locker;
+pub use deposit::Deposit;
+pub use inventory::Inventory;

@@ -1,0 +1,167 @@
+//! The disk format. A segment is a run of records, one for each sync:
+//! `magic(3) version(1) length(4) crc32c(4) postcard(Record)`.
+
+use crate::protocol::blob::Scrap;
+use crate::protocol::fragment::Piece;
+use crate::types::chain::Chain;
+use crate::types::roster::{Member, Roster, RosterVersion};
+use crate::types::{StartError, Term, Wave};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::sync::Arc;
+
+const MAGIC: [u8; 3] = *b"\xF7WF";
+const VERSION: u8 = 2;
+pub const HEADER_BYTES: usize = 12;
+
+#[derive(Serialize, Deserialize)]
+pub struct Record<R = Arc<Roster>, H = Wave> {
+    pub promised: Term,
+    /// The latest checkpoint known to be saved.
+    pub checkpoint: Wave,
+    pub damaged: bool,
+    /// The cluster's name and roster: in a segment's first record, and after a change.
+    pub identity: Option<(String, R)>,
+    pub pieces: Vec<Piece>,
+    pub scraps: Vec<Scrap>,
+    /// Some leader has let go of the history up to this wave. Format 1 lacks it.
+    pub expired_through: H,
+}
+
+/// A roster of format 1.
+#[derive(Deserialize)]
+struct Unchained {
+    cluster: u64,
+    version: RosterVersion,
+    era: u64,
+    positions_since: Wave,
+    members: Vec<Member>,
+    evicted: Vec<Arc<str>>,
+}
+
+impl From<Record<Unchained, ()>> for Record {
+    fn from(Record { promised, checkpoint, damaged, identity, pieces, scraps, .. }: Record<Unchained, ()>) -> Self {
+        let identity =
+            identity.map(|(name, Unchained { cluster, version, era, positions_since, members, evicted })| {
+                (
+                    name,
+                    Arc::new(Roster {
+                        cluster,
+                        version,
+                        chain: Chain::unlinked(era),
+                        positions_since,
+                        members,
+                        evicted,
+                    }),
+                )
+            });
+        Self { promised, checkpoint, damaged, identity, pieces, scraps, expired_through: 0 }
+    }
+}
+
+pub enum Found {
+    Record(Range<usize>, Record),
+    /// Bytes that are no record, with a record after them. A torn write can only be last.
+    Damage,
+}
+
+impl Record {
+    /// No cluster gets this far, so the store may count on from any wave that it reads.
+    fn is_possible(&self) -> bool {
+        self.pieces.iter().map(|piece| piece.wave).chain([self.checkpoint]).all(|wave| wave < Wave::MAX / 2)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let payloads = self.pieces.iter().map(|piece| &piece.bytes).chain(self.scraps.iter().map(|scrap| &scrap.bytes));
+        frame(self, payloads.map(|bytes| bytes.len() + 48).sum())
+    }
+}
+
+pub fn frame(body: &impl Serialize, payload_bytes: usize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(256 + payload_bytes);
+    bytes.extend(MAGIC.into_iter().chain([VERSION]).chain([0; 8]));
+    let mut bytes = crate::types::encode_onto(body, bytes);
+    let len = u32::try_from(bytes.len() - HEADER_BYTES).expect("the store's queue is bounded");
+    bytes[4..8].copy_from_slice(&len.to_le_bytes());
+    let checksum = checksum(&bytes[..8], &bytes[HEADER_BYTES..]);
+    bytes[8..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
+    bytes
+}
+
+fn checksum(header: &[u8], body: &[u8]) -> u32 {
+    crc32c::crc32c_append(crc32c::crc32c(header), body)
+}
+
+/// The version and the body of the intact record at the start of these bytes.
+pub fn unframe(bytes: &[u8]) -> Option<(u8, &[u8])> {
+    let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>().filter(|(header, _)| header[..3] == MAGIC)?;
+    let word = |at: usize| u32::from_le_bytes([header[at], header[at + 1], header[at + 2], header[at + 3]]);
+    let body = rest.get(..word(4) as usize)?;
+    (checksum(&header[..8], body) == word(8)).then_some((header[3], body))
+}
+
+pub fn scan(bytes: &[u8]) -> impl Iterator<Item = Result<Found, StartError>> {
+    let mut offset = 0;
+    std::iter::from_fn(move || {
+        let (start, (version, body)) = (offset..bytes.len()).find_map(|at| Some((at, unframe(&bytes[at..])?)))?;
+        if std::mem::replace(&mut offset, start) != start {
+            return Some(Ok(Found::Damage));
+        }
+        offset += HEADER_BYTES + body.len();
+        let record = match version {
+            1 => postcard::from_bytes::<Record<Unchained, ()>>(body).map(Record::from),
+            VERSION => postcard::from_bytes(body),
+            _ => return Some(Err(StartError::UnknownFormat(version))),
+        };
+        let record = record.ok().filter(Record::is_possible);
+        Some(Ok(record.map_or(Found::Damage, |record| Found::Record(start..offset, record))))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    fn record(checkpoint: Wave) -> Vec<u8> {
+        <Record>::encode(&Record {
+            promised: Term::default(),
+            checkpoint,
+            damaged: false,
+            identity: None,
+            pieces: vec![],
+            scraps: vec![],
+            expired_through: 0,
+        })
+    }
+
+    fn read(bytes: &[u8]) -> Vec<Option<Wave>> {
+        let wave = |found| if let Found::Record(_, record) = found { Some(record.checkpoint) } else { None };
+        scan(bytes).map(|found| wave(found.unwrap())).collect()
+    }
+
+    proptest! {
+        #![proptest_config(crate::types::seeded_cases())]
+
+        #[test]
+        fn a_flipped_bit_inside_is_damage(bit in 0..record(2).len() * 8) {
+            let mut middle = record(2);
+            middle[bit / 8] ^= 1 << (bit % 8);
+            prop_assert_eq!(read(&[record(1), middle, record(3)].concat()), [Some(1), None, Some(3)]);
+        }
+
+        #[test]
+        fn a_torn_tail_is_not(kept in 0..HEADER_BYTES, zeros in 0..100usize) {
+            prop_assert_eq!(read(&[&record(1)[..], &record(2)[..kept], &vec![0; zeros]].concat()), [Some(1)]);
+        }
+    }
+
+    #[test]
+    fn a_later_format_is_refused_by_its_number() {
+        let mut bytes = record(1);
+        bytes[3] = 9;
+        let checksum = checksum(&bytes[..8], &bytes[HEADER_BYTES..]);
+        bytes[8..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
+        assert!(matches!(scan(&bytes).next(), Some(Err(StartError::UnknownFormat(9)))));
+    }
+}

@@ -1,0 +1,126 @@
+//! What a node is told when it starts.
+
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// A node's place in the world. None of it lives in the data folder.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Nodes and data folders of a cluster with another name are refused.
+    pub cluster: String,
+    pub profile: Profile,
+    /// Peer addresses of members, through which a node with an empty disk finds the cluster.
+    pub join: Vec<String>,
+    /// Fresh entropy for every start: it tells this run of the node from all others.
+    pub seed: u64,
+    pub settings: Settings,
+}
+
+/// How a node introduces itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    pub name: String,
+    /// Where peers reach the node. This is its identity.
+    pub address: Arc<str>,
+    /// Where clients reach the node.
+    pub http: String,
+    /// Nodes that may fail together share a zone.
+    pub zone: String,
+}
+
+/// Tunables. The defaults keep every promise. Give all nodes the same.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Live copies of each cell.
+    pub runners: usize,
+    /// Whether a runner listens to one runner of each cell upstream, and to the others only on silence.
+    pub paired_lanes: bool,
+    /// Whether twins also compare the outputs of cells with only standard kinds. That catches a faulty processor before
+    /// a sink sees its work. It is off as each hop then waits for the slower twin; see `journal/twins-that-disagree.md`.
+    pub compare_standard_kinds: bool,
+    /// Whether cells run a wave while it is being saved, rather than afterwards.
+    pub speculate: bool,
+    /// Closes waves at this fixed pace instead of by load.
+    pub fixed_tick_us: Option<u64>,
+    /// A cluster of at least this many nodes sends through relays.
+    pub relay_from_nodes: usize,
+    /// Time-outs grow with each node past this many, and a runner asks a quiet producer how far it is before it pulls again.
+    pub patient_from_nodes: usize,
+    /// How much a node takes in for writers while earlier writes are held up. It refuses the rest.
+    pub queue_bytes: usize,
+    /// How many shards take in the writes, from the founding or the next change of the graph. With 0 the leader does.
+    /// By default it follows the size of the graph and of the cluster.
+    pub ingest_shards: Option<usize>,
+    /// A block with this many bytes of batches is cut into pieces for the keepers too. That halves what five nodes
+    /// write, and makes the next leader collect the pieces.
+    pub bulky_block_bytes: usize,
+    /// Whether a busy node asks for huge pages. They are slow to get where a hypervisor takes free memory back.
+    pub huge_pages: bool,
+    /// Of a cell with this much state, only one runner saves it for each checkpoint, while the other goes on.
+    pub large_state_bytes: usize,
+    /// How far back a sink can resume.
+    pub history_s: u64,
+    /// The most that a node keeps on disk for that.
+    pub history_disk_bytes: u64,
+    /// Recent outputs that a node keeps in memory. Older ones are computed again from the log.
+    pub history_memory_bytes: usize,
+    /// The size at which a node starts a new log file.
+    pub segment_bytes: u64,
+    /// How long a silent node stays a member.
+    pub evict_after_s: u64,
+    /// How many machines may go back to old images at once, anchors and all. The fewer, the more may stay dead after a
+    /// power cut. By default a tenth of the nodes may.
+    pub old_images_max: Option<usize>,
+    /// How long one reactor may take for one wave before it is quarantined.
+    pub reactor_timeout_ms: u64,
+    /// A bug that the simulator is expected to find.
+    #[cfg(feature = "planted-bugs")]
+    #[serde(skip)]
+    pub bug: Option<crate::types::Bug>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            runners: 2,
+            paired_lanes: false,
+            compare_standard_kinds: false,
+            speculate: true,
+            fixed_tick_us: None,
+            relay_from_nodes: 256,
+            patient_from_nodes: 200,
+            queue_bytes: 1 << 20,
+            ingest_shards: None,
+            bulky_block_bytes: 256 << 10,
+            huge_pages: false,
+            large_state_bytes: 512 << 10,
+            history_s: 600,
+            history_disk_bytes: 8 << 30,
+            history_memory_bytes: 16 << 20,
+            segment_bytes: 16 << 20,
+            evict_after_s: 120,
+            old_images_max: None,
+            reactor_timeout_ms: 1_000,
+            #[cfg(feature = "planted-bugs")]
+            bug: None,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("the data folder belongs to the cluster {found:?}, not {expected:?}: give this node an empty folder")]
+    OtherCluster { found: String, expected: String },
+    #[error("the data folder has format version {0}, which this program does not know: use a newer program")]
+    UnknownFormat(u8),
+    #[error("the data folder is empty and no address to join was given: join a cluster, or found a new one")]
+    NothingToJoin,
+    #[error("the data folder holds a cluster already: restore into an empty one, or start the node without a backup")]
+    RestoreOverData,
+    #[error(
+        "this node has been in a cluster and lost its data, so it founds no other: join that cluster or restore a \
+         backup, or to start anew remove the data folder and the anchor beside it"
+    )]
+    FoundedBefore,
+}

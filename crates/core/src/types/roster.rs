@@ -1,0 +1,274 @@
+//! Who belongs to the cluster, and how many of them it takes to save a block or elect a leader.
+
+use super::chain::Chain;
+use super::rules::{Census, Mandate, continues, holders_needed, mandate};
+pub use super::rules::{Incarnation, minority};
+use super::tie::Tie;
+use super::{NodeId, Profile, Term, Wave};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+pub const MEMBERS_MAX: usize = 4096;
+
+pub type RosterVersion = (Term, u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Roster {
+    /// Drawn at the founding. Never 0.
+    pub cluster: u64,
+    pub version: RosterVersion,
+    /// The changes of the sides so far.
+    pub chain: Chain,
+    /// The first wave from which the members have had their present positions, and so the same piece of each block.
+    pub positions_since: Wave,
+    /// In order of id.
+    pub members: Vec<Member>,
+    /// The addresses of the last members that were evicted, the latest last.
+    pub evicted: Vec<Arc<str>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Member {
+    pub id: NodeId,
+    pub profile: Profile,
+    pub incarnation: Incarnation,
+    pub standing: Standing,
+    pub role: Role,
+    /// The first wave after the latest change of this entry. A saved checkpoint from here on completes the change.
+    pub since: Wave,
+    /// The first wave after its joining ended. Until that is saved, an election may still go by the members before it.
+    pub joined: Wave,
+    pub draining: bool,
+}
+
+/// How far an incarnation is believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It may have forgotten a promise, so its acknowledgements do not count.
+    Returning,
+    /// It may have forgotten blocks, so its vote is no proof that a block is absent.
+    Witness,
+    Voter,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// In no quorum yet.
+    Learner,
+    /// Only in the new side's quorums.
+    Joining,
+    Full,
+    /// Only in the old side's quorums.
+    Leaving,
+}
+
+/// A node's answer to a candidate.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    pub incarnation: Incarnation,
+    /// It knows that its disk has lost something.
+    pub damaged: bool,
+    /// Then, where its anchors last saw it.
+    pub tie: Option<Tie>,
+    /// An operator says that it has not.
+    pub vouched: bool,
+}
+
+/// No code for `n` nodes has a larger `k`.
+pub fn widest_k(n: usize) -> usize {
+    bolder_k(k_for(n, n))
+}
+
+/// For the parcels of a large cluster.
+pub fn bolder_k(k: usize) -> usize {
+    k + k / 3
+}
+
+fn k_for(n: usize, prompt: usize) -> usize {
+    (prompt.saturating_sub(minority(n)) / 2).max(n - 2 * minority(n))
+}
+
+impl Member {
+    pub fn newcomer(profile: Profile, incarnation: Incarnation, since: Wave) -> Self {
+        let id = NodeId::of(&profile.address);
+        Self {
+            id,
+            profile,
+            incarnation,
+            standing: Standing::Returning,
+            role: Role::Learner,
+            since,
+            joined: 0,
+            draining: false,
+        }
+    }
+
+    pub fn name_is_taken(&self) -> String {
+        format!("the node at {} is already called {:?}: choose another name", self.profile.address, self.profile.name)
+    }
+
+    pub fn counts(&self, incarnation: Incarnation) -> bool {
+        continues(self.incarnation, incarnation) && self.standing != Standing::Returning
+    }
+
+    pub fn votes(&self, incarnation: Incarnation) -> bool {
+        continues(self.incarnation, incarnation) && self.standing == Standing::Voter
+    }
+
+    /// Notes another run of the node. It keeps its standing only if its anchor has verified it.
+    pub fn restart(&mut self, incarnation: Incarnation, next_wave: Wave) {
+        if !continues(std::mem::replace(&mut self.incarnation, incarnation), incarnation) {
+            (self.standing, self.since) = (Standing::Returning, next_wave);
+        }
+    }
+
+    pub fn is_staying(&self) -> bool {
+        matches!(self.role, Role::Full | Role::Joining) && !self.draining
+    }
+
+    pub fn has_joined(&self) -> bool {
+        matches!(self.role, Role::Full | Role::Leaving)
+    }
+
+    /// Whether it is on the old side, and on the new.
+    fn sides(&self) -> [bool; 2] {
+        [Role::Leaving, Role::Joining].map(|only_here| self.role == Role::Full || self.role == only_here)
+    }
+
+    pub fn is_changing_sides(&self) -> bool {
+        matches!(self.role, Role::Joining | Role::Leaving)
+    }
+}
+
+impl Roster {
+    pub fn position(&self, id: NodeId) -> Option<usize> {
+        self.members.binary_search_by_key(&id, |member| member.id).ok()
+    }
+
+    pub fn member(&self, id: NodeId) -> Option<&Member> {
+        self.position(id).map(|position| &self.members[position])
+    }
+
+    pub fn zones(&self) -> Vec<(&str, NodeId)> {
+        self.members.iter().map(|member| (&*member.profile.zone, member.id)).collect()
+    }
+
+    /// A name may pass to a new address only from a node that is down.
+    pub fn admits(&self, profile: &Profile, is_up: impl Fn(NodeId) -> bool) -> Result<(), String> {
+        let id = NodeId::of(&profile.address);
+        let namesake =
+            self.members.iter().find(|other| other.profile.name == profile.name && other.id != id && is_up(other.id));
+        match namesake {
+            Some(other) => Err(other.name_is_taken()),
+            None if self.members.len() >= MEMBERS_MAX && self.member(id).is_none() => {
+                Err(format!("the cluster has {MEMBERS_MAX} nodes, which is the limit"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// For the old side and the new: its size, and how many of its members pass the test.
+    fn sides(&self, test: impl Fn(usize, &Member) -> bool) -> [(usize, usize); 2] {
+        let mut sides = [(0, 0); 2];
+        for (position, member) in self.members.iter().enumerate() {
+            let passes = usize::from(test(position, member));
+            for (side, is_on) in sides.iter_mut().zip(member.sides()) {
+                if is_on {
+                    *side = (side.0 + 1, side.1 + passes);
+                }
+            }
+        }
+        sides
+    }
+
+    /// Whether `k` pieces are left of those on the holders, whichever minority is lost.
+    pub fn saves(&self, k: usize, holds: impl Fn(usize, &Member) -> bool) -> bool {
+        self.sides(holds).iter().all(|&(n, holders)| holders >= holders_needed(n, k))
+    }
+
+    /// No fewer holders than this save anything.
+    pub fn holders_needed(&self, k: usize) -> usize {
+        self.sides(|_, _| true).iter().map(|&(n, _)| holders_needed(n, k)).max().unwrap_or(k)
+    }
+
+    /// The largest `k` with which a block outlives any minority of the members that are staying, though one lacks it.
+    pub fn k_max(&self) -> usize {
+        let staying = self.members.iter().filter(|member| member.is_staying()).count();
+        (staying - minority(staying)).saturating_sub(1).max(1)
+    }
+
+    /// A `k` that leaves half of the spare nodes free to be slow.
+    pub fn code_k(&self, is_prompt: impl Fn(usize, &Member) -> bool) -> usize {
+        self.sides(is_prompt).map(|(n, prompt)| k_for(n, prompt)).into_iter().min().unwrap_or(1).clamp(1, self.k_max())
+    }
+
+    /// How many of the able members can go before too few are left. `None` if too few are left now.
+    pub fn spare(&self, is_able: impl Fn(usize, &Member) -> bool) -> Option<usize> {
+        let [old, new] = self.sides(is_able).map(|(n, able)| able.checked_sub(n - minority(n)));
+        old.min(new)
+    }
+
+    /// What these answers amount to, if at most `old_images` machines have gone back to old images.
+    pub fn mandate(&self, old_images: Option<usize>, testimony: impl Fn(NodeId) -> Option<Testimony>) -> Mandate {
+        let mut sides = [Census::default(); 2];
+        for member in &self.members {
+            let said = testimony(member.id);
+            for side in sides.iter_mut().zip(member.sides()).filter_map(|(side, is_on)| is_on.then_some(side)) {
+                side.members += 1;
+                match said {
+                    None => {}
+                    Some(said) if member.votes(said.incarnation) => side.voters += 1,
+                    Some(said) if said.vouched => side.vouched += 1,
+                    // It has lost a roster that the candidate lacks, so it proves no more than if it were silent.
+                    Some(said) if said.tie.is_some_and(|tie| tie.is_past(self)) => {}
+                    Some(said) if said.damaged => side.damaged += 1,
+                    Some(_) => side.unverified += 1,
+                }
+            }
+        }
+        mandate(sides, old_images)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn roster(roles: &[Role]) -> Roster {
+        let member = |(id, &role)| Member {
+            id: NodeId(id),
+            profile: Profile { name: String::new(), address: "".into(), http: String::new(), zone: String::new() },
+            incarnation: 1,
+            standing: Standing::Voter,
+            role,
+            since: 0,
+            joined: 0,
+            draining: false,
+        };
+        Roster {
+            cluster: 1,
+            version: RosterVersion::default(),
+            chain: Chain::default(),
+            positions_since: 0,
+            evicted: vec![],
+            members: (0..).zip(roles).map(member).collect(),
+        }
+    }
+
+    #[test]
+    fn a_block_outlives_any_minority_of_150() {
+        let roster = roster(&[Role::Full; 150]);
+        let k = roster.code_k(|_, _| true);
+        assert!(roster.saves(k, |position, _| position < k + 74));
+        assert!(!roster.saves(k, |position, _| position < k + 73));
+        assert_eq!(roster.code_k(|position, _| position < 76), 2);
+    }
+
+    #[test]
+    fn a_joint_roster_needs_both_sides() {
+        let roster = roster(&[Role::Leaving, Role::Leaving, Role::Full, Role::Joining, Role::Joining, Role::Learner]);
+        assert!(!roster.saves(1, |position, _| position < 3));
+        assert!(!roster.saves(1, |position, _| position >= 2));
+        assert!(roster.saves(1, |position, _| (1..4).contains(&position)));
+    }
+}
