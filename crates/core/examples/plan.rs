@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::error::Error;
 use std::path::Path;
 use std::time::Instant;
-use wavefront_core::plan::{CellShape, Cut, Host, Seat, cut, place};
+use wavefront_core::plan::{Assignment, CellShape, Cut, Host, cut, place};
 use wavefront_core::{Genesis, NodeId};
 use wavefront_graph::{Graph, Kinds, SignalId};
 use wavefront_workload::{Shape, Size};
@@ -56,16 +56,16 @@ fn report(name: &str, graph: &Graph, nodes: u64) {
     };
     let hosts: Vec<Host> = (0..nodes).map(host).collect();
     for runners in [1, 2] {
-        let (seats, first_us) = timed(|| place(&cells, &hosts, &[], runners, false));
-        let at_rest = |nodes: &Vec<NodeId>| nodes.iter().map(|&node| Seat { node, caught_up: true }).collect();
-        let current: Vec<Vec<Seat>> = seats.iter().map(at_rest).collect();
+        let (assignments, first_us) = timed(|| place(&cells, &hosts, &[], runners, false));
+        let at_rest = |nodes: &Vec<NodeId>| nodes.iter().map(|&node| Assignment { node, caught_up: true }).collect();
+        let current: Vec<Vec<Assignment>> = assignments.iter().map(at_rest).collect();
         let (_, again_us) = timed(|| place(&cells, &hosts, &current, runners, true));
         println!(
             "| {name} | {nodes} | {runners} | {} | {copies:.2} | {} | {} | {} | {cut_us} | {first_us} / {again_us} |",
             levels(&cells),
-            balance(&cells, &seats, nodes),
-            links(&cells, &seats, nodes),
-            wave_us(&cells, &seats, nodes) / 1000,
+            balance(&cells, &assignments, nodes),
+            links(&cells, &assignments, nodes),
+            wave_us(&cells, &assignments, nodes) / 1000,
         );
     }
 }
@@ -98,10 +98,10 @@ fn levels(cells: &[CellShape]) -> String {
     if widths.len() > 8 { format!("{} in {} levels", cells.len(), widths.len()) } else { widths.join(" ") }
 }
 
-fn balance(cells: &[CellShape], seats: &[Vec<NodeId>], nodes: u64) -> String {
+fn balance(cells: &[CellShape], assignments: &[Vec<NodeId>], nodes: u64) -> String {
     let (mut reactors, mut costs) = (vec![0; nodes as usize], vec![0; nodes as usize]);
-    for (cell, seats) in cells.iter().zip(seats) {
-        for node in seats {
+    for (cell, assignments) in cells.iter().zip(assignments) {
+        for node in assignments {
             reactors[node.0 as usize] += u64::from(cell.reactors);
             costs[node.0 as usize] += cell.cost_ns;
         }
@@ -113,12 +113,12 @@ fn balance(cells: &[CellShape], seats: &[Vec<NodeId>], nodes: u64) -> String {
 }
 
 /// A link is one node sending another the frames of one level. Those can share a message.
-fn links(cells: &[CellShape], seats: &[Vec<NodeId>], nodes: u64) -> String {
+fn links(cells: &[CellShape], assignments: &[Vec<NodeId>], nodes: u64) -> String {
     let levels = level_of(cells);
     let mut links = BTreeSet::new();
-    for (cell, receivers) in cells.iter().zip(seats) {
+    for (cell, receivers) in cells.iter().zip(assignments) {
         for upstream in cell.upstream.iter().map(|&upstream| upstream as usize) {
-            for from in &seats[upstream] {
+            for from in &assignments[upstream] {
                 links.extend(receivers.iter().filter(|&to| to != from).map(|to| (levels[upstream], from.0, to.0)));
             }
         }
@@ -133,12 +133,13 @@ fn links(cells: &[CellShape], seats: &[Vec<NodeId>], nodes: u64) -> String {
 }
 
 /// From the leader to a sink of every cell, on average over the sink's node. Work takes no time; the first frame wins.
-fn wave_us(cells: &[CellShape], seats: &[Vec<NodeId>], nodes: u64) -> u64 {
+fn wave_us(cells: &[CellShape], assignments: &[Vec<NodeId>], nodes: u64) -> u64 {
     let arrival = |done: &[(u64, u64)], to| done.iter().map(|&(from, us)| us + delay_us(from, to)).min().unwrap_or(0);
     let mut done: Vec<Vec<(u64, u64)>> = Vec::new();
-    for (cell, seats) in cells.iter().zip(seats) {
+    for (cell, assignments) in cells.iter().zip(assignments) {
         let frames = |to| cell.upstream.iter().map(|&upstream| arrival(&done[upstream as usize], to)).max();
-        let runners = seats.iter().map(|node| (node.0, frames(node.0).unwrap_or(0).max(delay_us(LEADER, node.0))));
+        let runners =
+            assignments.iter().map(|node| (node.0, frames(node.0).unwrap_or(0).max(delay_us(LEADER, node.0))));
         done.push(runners.collect());
     }
     (0..nodes).map(|sink| done.iter().map(|runners| arrival(runners, sink)).max().unwrap_or(0)).sum::<u64>() / nodes

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use serde_json::{Value, json};
 use wavefront_core::NodeId;
-use wavefront_core::plan::{CellShape, Host, Seat, cut, place};
+use wavefront_core::plan::{Assignment, CellShape, Host, cut, place};
 use wavefront_graph::{Graph, GraphSpec, Kinds, SignalId};
 use wavefront_workload::{Shape, Size};
 
@@ -42,7 +42,7 @@ fn generated(shape: Shape) -> Graph {
 }
 
 /// Rebalances on the first `nodes` nodes until nothing moves, and gives each node's reactors.
-fn settle(cells: &[CellShape], seats: &mut Vec<Vec<Seat>>, nodes: u64, runners: usize) -> Vec<u32> {
+fn settle(cells: &[CellShape], assignments: &mut Vec<Vec<Assignment>>, nodes: u64, runners: usize) -> Vec<u32> {
     let zone = |id| ["a", "b", "c"][id as usize % 3];
     let host = |id| Host {
         id: NodeId(id),
@@ -53,15 +53,15 @@ fn settle(cells: &[CellShape], seats: &mut Vec<Vec<Seat>>, nodes: u64, runners: 
         draining: false,
     };
     let hosts: Vec<Host> = (0..nodes).map(host).collect();
-    let caught_up = |nodes: Vec<NodeId>| nodes.into_iter().map(|node| Seat { node, caught_up: true }).collect();
+    let caught_up = |nodes: Vec<NodeId>| nodes.into_iter().map(|node| Assignment { node, caught_up: true }).collect();
     let settled = (0..20).any(|_| {
-        let next: Vec<_> = place(cells, &hosts, seats, runners, true).into_iter().map(caught_up).collect();
-        std::mem::replace(seats, next) == *seats
+        let next: Vec<_> = place(cells, &hosts, assignments, runners, true).into_iter().map(caught_up).collect();
+        std::mem::replace(assignments, next) == *assignments
     });
     assert!(settled, "cells still move after 20 rounds");
     let mut reactors = vec![0; nodes as usize];
-    for (cell, seats) in cells.iter().zip(seats) {
-        seats.iter().for_each(|seat| reactors[seat.node.0 as usize] += cell.reactors);
+    for (cell, assignments) in cells.iter().zip(assignments) {
+        assignments.iter().for_each(|assignment| reactors[assignment.node.0 as usize] += cell.reactors);
     }
     reactors
 }
@@ -73,9 +73,9 @@ fn halvard_spreads_over_150_nodes_in_four_levels_and_again_after_an_outage() {
         assert_eq!(levels(&cells), 4);
         assert!(cells.iter().map(|cell| cell.upstream.len()).sum::<usize>() <= 160);
         for (runners, busy_min) in [(1, 100), (2, 135)] {
-            let mut seats = Vec::new();
+            let mut assignments = Vec::new();
             for (nodes, busy_min) in [(150, busy_min), (76, 75), (150, busy_min)] {
-                let reactors = settle(&cells, &mut seats, nodes, runners);
+                let reactors = settle(&cells, &mut assignments, nodes, runners);
                 assert!(reactors.iter().filter(|&&count| count > 0).count() >= busy_min, "{reactors:?}");
                 assert!(reactors.iter().all(|&count| count <= 400), "{reactors:?}");
             }
@@ -172,15 +172,20 @@ fn costly_reactors_are_rebalanced_by_measured_cost_on_any_small_cluster() {
         let host =
             |id| Host { id: NodeId(id), zone: "", round_trip_us: 0, is_leader: false, is_root: false, draining: false };
         let hosts: Vec<Host> = (0..nodes as u64).map(host).collect();
-        let mut seats = place(&cells, &hosts, &[], 1, false);
+        let mut assignments = place(&cells, &hosts, &[], 1, false);
         // The worst hot spot: all that one node runs turns out to cost three times the estimate.
-        cells.iter_mut().zip(&seats).filter(|(_, seats)| seats[0].0 == 0).for_each(|(cell, _)| cell.cost_ns *= 3);
+        cells
+            .iter_mut()
+            .zip(&assignments)
+            .filter(|(_, assignments)| assignments[0].0 == 0)
+            .for_each(|(cell, _)| cell.cost_ns *= 3);
         for _ in 0..100 {
-            let caught_up = |nodes: &Vec<NodeId>| nodes.iter().map(|&node| Seat { node, caught_up: true }).collect();
-            seats = place(&cells, &hosts, &seats.iter().map(caught_up).collect::<Vec<_>>(), 1, true);
+            let caught_up =
+                |nodes: &Vec<NodeId>| nodes.iter().map(|&node| Assignment { node, caught_up: true }).collect();
+            assignments = place(&cells, &hosts, &assignments.iter().map(caught_up).collect::<Vec<_>>(), 1, true);
         }
         let mut loads = vec![0; nodes];
-        cells.iter().zip(&seats).for_each(|(cell, seats)| loads[seats[0].0 as usize] += cell.cost_ns);
+        cells.iter().zip(&assignments).for_each(|(cell, assignments)| loads[assignments[0].0 as usize] += cell.cost_ns);
         let (most, total) = (loads.iter().max().unwrap(), loads.iter().sum::<u64>());
         assert!(most * nodes as u64 <= total * 3 / 2, "{loads:?}");
     }

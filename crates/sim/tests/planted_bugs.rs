@@ -13,7 +13,7 @@ fn betrays(bug: Bug, violation: &Violation) -> bool {
     match bug {
         Bug::NoRepair => violation.promise == Promise::Timely,
         // The log then names a parcel that no disk has, which stops the intake or leaves a hole in the history.
-        Bug::ParcelOfferedUnsaved if loses_history || violation.message.contains("no write was acknowledged") => true,
+        Bug::BlobOfferedUnsaved if loses_history || violation.message.contains("no write was acknowledged") => true,
         _ if loses_history => false,
         _ => matches!(violation.promise, Promise::ExactlyOnce | Promise::GlitchFree | Promise::InOrder),
     }

@@ -1,7 +1,7 @@
-//! The parcels that a node has at hand, and those that it is looking for.
+//! The blobs that a node has at hand, and those that it is looking for.
 
-use super::bus::Post;
-use crate::protocol::blob::{Key, Label, Scrap, VaultMessage};
+use super::bus::MessageBus;
+use crate::protocol::blob::{BlobFragment, BlobMessage, BlobRef, Key};
 use crate::protocol::erasure::{self, Shards};
 use crate::protocol::fragment::Code;
 use crate::protocol::message::Message;
@@ -11,7 +11,7 @@ use crate::types::{Micros, NodeId};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A parcel that nobody has asked for in this time is dropped. It is still on the disks.
+/// A blob that nobody has asked for in this time is dropped. It is still on the disks.
 const UNWANTED_US: Micros = 3_000_000;
 /// A search of everyone sets every disk to reading.
 const KEEPER_PATIENCE: Timeout = Timeout::one_way(200_000);
@@ -20,28 +20,28 @@ const OWN_COPY: Timeout = Timeout::with_slack_percent(0, 50);
 /// Those who are silent or newly up are asked after this, and again after as long as the search of everyone has lasted.
 const AGAIN: Timeout = Timeout::round_trip(200_000);
 const PATIENCE_US: Micros = 1_000_000;
-/// How much one errand looks for at a time.
+/// How much one fetch looks for at a time.
 const SOUGHT_MAX: usize = 4096;
 const SOUGHT_BYTES_MAX: usize = 2 << 20;
 /// Answers are waited for as long as they take on a busy link. Each repeated request brings several more copies.
 const BYTES_PER_US_MIN: usize = 4;
 
 #[derive(Default)]
-pub struct Shelf {
-    parcels: BTreeMap<Key, Parcel>,
+pub struct BlobCache {
+    blobs: BTreeMap<Key, Blob>,
     searches: BTreeMap<Key, Search>,
     /// Whether a search may have a step to take. There can be too many to look at in each flush.
     has_news: bool,
 }
 
-struct Parcel {
+struct Blob {
     content: Bytes,
     code: Code,
     wanted_us: Micros,
 }
 
 struct Search {
-    label: Label,
+    blob_ref: BlobRef,
     shards: Shards,
     step: Step,
     /// Who has yet to answer in this step, and when it began.
@@ -61,23 +61,23 @@ enum Step {
     Everyone,
 }
 
-/// Too little of a parcel was found. The search goes on for as long as it is asked for.
+/// Too little of a blob was found. The search goes on for as long as it is asked for.
 #[derive(Clone, Copy)]
 pub struct Lost {
     /// Whether every member has answered.
     pub for_good: bool,
 }
 
-/// Collects some parcels.
+/// Collects some blobs.
 #[derive(Default)]
-pub struct Errand {
-    labels: Vec<Label>,
+pub struct BlobFetch {
+    blob_refs: Vec<BlobRef>,
     contents: Vec<(Bytes, Code)>,
 }
 
-impl Errand {
-    pub fn new(labels: Vec<Label>) -> Self {
-        Self { labels, contents: vec![] }
+impl BlobFetch {
+    pub fn new(blob_refs: Vec<BlobRef>) -> Self {
+        Self { blob_refs, contents: vec![] }
     }
 
     /// How many are here, from the first on.
@@ -85,50 +85,54 @@ impl Errand {
         self.contents.len()
     }
 
-    /// Gives their contents in the labels' order, once all are here.
-    pub fn poll(&mut self, shelf: &mut Shelf, now_us: Micros) -> Result<Option<Vec<Bytes>>, Lost> {
-        let found = self.poll_coded(shelf, now_us)?;
+    /// Gives their contents in the references' order, once all are here.
+    pub fn poll(&mut self, blob_cache: &mut BlobCache, now_us: Micros) -> Result<Option<Vec<Bytes>>, Lost> {
+        let found = self.poll_coded(blob_cache, now_us)?;
         Ok(found.map(|found| found.into_iter().map(|(content, _)| content).collect()))
     }
 
     /// Gives each with the code that it was found in.
-    pub fn poll_coded(&mut self, shelf: &mut Shelf, now_us: Micros) -> Result<Option<Vec<(Bytes, Code)>>, Lost> {
-        while let Some(parcel) = self.labels.get(self.contents.len()).and_then(|it| shelf.parcels.remove(&it.key)) {
-            self.contents.push((parcel.content, parcel.code));
+    pub fn poll_coded(
+        &mut self,
+        blob_cache: &mut BlobCache,
+        now_us: Micros,
+    ) -> Result<Option<Vec<(Bytes, Code)>>, Lost> {
+        while let Some(blob) = self.blob_refs.get(self.contents.len()).and_then(|it| blob_cache.blobs.remove(&it.key)) {
+            self.contents.push((blob.content, blob.code));
         }
-        let missing = &self.labels[self.contents.len()..];
+        let missing = &self.blob_refs[self.contents.len()..];
         let Some(next) = missing.first() else { return Ok(Some(std::mem::take(self).contents)) };
-        // Another errand may have taken it.
-        let search = shelf.searches.get(&next.key).filter(|search| now_us - search.wanted_us < UNWANTED_US / 8);
+        // Another fetch may have taken it.
+        let search = blob_cache.searches.get(&next.key).filter(|search| now_us - search.wanted_us < UNWANTED_US / 8);
         if search.is_none() {
             let mut bytes = 0;
-            for label in missing.iter().take(SOUGHT_MAX) {
-                shelf.seek(label, now_us);
-                bytes += label.len;
+            for blob_ref in missing.iter().take(SOUGHT_MAX) {
+                blob_cache.seek(blob_ref, now_us);
+                bytes += blob_ref.len;
                 if bytes > SOUGHT_BYTES_MAX {
                     break;
                 }
             }
         }
-        shelf.searches.get(&next.key).and_then(|search| search.failure).map_or(Ok(None), Err)
+        blob_cache.searches.get(&next.key).and_then(|search| search.failure).map_or(Ok(None), Err)
     }
 }
 
-impl Shelf {
+impl BlobCache {
     pub fn put(&mut self, key: Key, content: Bytes, code: Code, now_us: Micros) {
         self.searches.remove(&key);
-        self.parcels.insert(key, Parcel { content, code, wanted_us: now_us });
+        self.blobs.insert(key, Blob { content, code, wanted_us: now_us });
     }
 
-    fn seek(&mut self, label: &Label, now_us: Micros) {
-        if let Some(parcel) = self.parcels.get_mut(&label.key) {
-            return parcel.wanted_us = now_us;
+    fn seek(&mut self, blob_ref: &BlobRef, now_us: Micros) {
+        if let Some(blob) = self.blobs.get_mut(&blob_ref.key) {
+            return blob.wanted_us = now_us;
         }
         self.has_news = true;
         let new = || {
-            let (label, (shards, awaited, answered)) = (label.clone(), Default::default());
+            let (blob_ref, (shards, awaited, answered)) = (blob_ref.clone(), Default::default());
             Search {
-                label,
+                blob_ref,
                 shards,
                 step: Step::New,
                 awaited,
@@ -139,10 +143,10 @@ impl Shelf {
                 failure: None,
             }
         };
-        self.searches.entry(label.key).or_insert_with(new).wanted_us = now_us;
+        self.searches.entry(blob_ref.key).or_insert_with(new).wanted_us = now_us;
     }
 
-    pub fn on_fetched(&mut self, from: NodeId, keys: &[Key], scraps: Vec<Scrap>, now_us: Micros) {
+    pub fn on_fetched(&mut self, from: NodeId, keys: &[Key], blob_fragments: Vec<BlobFragment>, now_us: Micros) {
         self.has_news = true;
         for key in keys {
             if let Some(search) = self.searches.get_mut(key) {
@@ -151,10 +155,10 @@ impl Shelf {
             }
         }
         let mut found = BTreeMap::new();
-        for Scrap { key, code, index, bytes } in scraps {
+        for BlobFragment { key, code, index, bytes } in blob_fragments {
             if let Some(search) = self.searches.get_mut(&key) {
                 search.shards.add(code, index, bytes);
-                found.extend(search.shards.code().map(|code| (key, (code, search.label.len))));
+                found.extend(search.shards.code().map(|code| (key, (code, search.blob_ref.len))));
             }
         }
         let joined = erasure::join(&found.keys().map(|key| &self.searches[key].shards).collect::<Vec<_>>());
@@ -166,21 +170,21 @@ impl Shelf {
     }
 
     /// Asks the keepers first: their copies are whole, and the rest are spared the reading.
-    pub fn flush(&mut self, post: &mut Post, view: &View, now_us: Micros) {
+    pub fn flush(&mut self, bus: &mut MessageBus, view: &View, now_us: Micros) {
         if !std::mem::take(&mut self.has_news) {
             return;
         }
         let mut requests = BTreeMap::<NodeId, Vec<Key>>::new();
-        let sought_bytes: usize = self.searches.values().map(|search| search.label.len).sum();
+        let sought_bytes: usize = self.searches.values().map(|search| search.blob_ref.len).sum();
         let sending_us = (sought_bytes.min(SOUGHT_BYTES_MAX) / BYTES_PER_US_MIN) as Micros;
         for (&key, search) in &mut self.searches {
             let (waited_us, all_answered) = (now_us - search.asked_us, search.awaited.is_empty());
             let nodes = match search.step {
-                Step::New if waited_us < post.net.slack.allow(OWN_COPY) && search.label.keepers.contains(&post.me) => {
+                Step::New if waited_us < bus.net.slack.allow(OWN_COPY) && search.blob_ref.keepers.contains(&bus.me) => {
                     continue;
                 }
-                Step::New => &search.label.keepers,
-                Step::Keepers if all_answered || waited_us > post.net.slack.allow(KEEPER_PATIENCE) + sending_us => {
+                Step::New => &search.blob_ref.keepers,
+                Step::Keepers if all_answered || waited_us > bus.net.slack.allow(KEEPER_PATIENCE) + sending_us => {
                     &view.up
                 }
                 Step::Everyone if waited_us > PATIENCE_US + 4 * sending_us => {
@@ -197,7 +201,7 @@ impl Shelf {
                 }
                 _ => continue,
             };
-            (search.answered, search.again_us) = (BTreeSet::new(), post.net.slack.allow(AGAIN) + 2 * sending_us);
+            (search.answered, search.again_us) = (BTreeSet::new(), bus.net.slack.allow(AGAIN) + 2 * sending_us);
             search.awaited = nodes.iter().copied().filter(|&node| view.is_up(node)).collect();
             if search.step == Step::New && search.awaited.is_empty() {
                 (search.step, search.awaited) = (Step::Keepers, view.up.iter().copied().collect());
@@ -206,16 +210,16 @@ impl Shelf {
                 (if search.step == Step::New { Step::Keepers } else { Step::Everyone }, now_us);
             search.awaited.iter().for_each(|&node| requests.entry(node).or_default().push(key));
         }
-        requests.into_iter().for_each(|(node, keys)| post.send(node, Message::Vault(VaultMessage::Fetch(keys))));
+        requests.into_iter().for_each(|(node, keys)| bus.send(node, Message::Blob(BlobMessage::Fetch(keys))));
     }
 
     pub fn tick(&mut self, now_us: Micros) {
         self.has_news = true;
-        self.parcels.retain(|_, parcel| now_us - parcel.wanted_us < UNWANTED_US);
+        self.blobs.retain(|_, blob| now_us - blob.wanted_us < UNWANTED_US);
         self.searches.retain(|_, search| now_us - search.wanted_us < UNWANTED_US);
     }
 
     pub fn bytes(&self) -> usize {
-        self.parcels.values().map(|parcel| parcel.content.len()).sum()
+        self.blobs.values().map(|blob| blob.content.len()).sum()
     }
 }

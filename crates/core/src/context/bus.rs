@@ -31,7 +31,7 @@ pub enum Route {
     FanIn(usize),
 }
 
-pub struct Post {
+pub struct MessageBus {
     pub me: NodeId,
     pub net: Transport,
     origin: Origin,
@@ -45,14 +45,14 @@ pub struct Post {
     pub groups: Groups,
     /// While this node leads: the root through which it reaches each member.
     pub tree: FxHashMap<NodeId, NodeId>,
-    /// The relay that brought the latest beat.
+    /// The relay that brought the latest heartbeat.
     pub root: Option<NodeId>,
     relay: Relay,
     /// The least time between two waves. A relay holds a message for a quarter of it at most.
     pub wave_gap_us: Micros,
 }
 
-impl Post {
+impl MessageBus {
     pub fn new(config: &Config, entropy: u32) -> Self {
         Self {
             me: NodeId::of(&config.profile.address),

@@ -10,14 +10,14 @@ pub use io::*;
 
 use crate::net::PacketCost;
 use crate::program::plan::CellId;
-use crate::protocol::message::{Appeal, CellState, Message};
-use crate::protocol::view::Outlook;
+use crate::protocol::message::{CellState, FollowerMessage, Message};
+use crate::protocol::view::ClusterState;
 use crate::protocol::{Reply, RequestId};
 use crate::types::roster::Incarnation;
 use crate::types::timeout::Timeout;
 use crate::types::{Config, Micros, NodeId, Now, Profile, Settings, Wave};
-use blob_cache::Shelf;
-use bus::{Post, Route};
+use blob_cache::BlobCache;
+use bus::{MessageBus, Route};
 use job::{Job, JobId, Task};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -32,9 +32,9 @@ pub struct Context {
     pub settings: Settings,
     pub kinds: Kinds,
     pub rng: Xoshiro256PlusPlus,
-    pub post: Post,
+    pub bus: MessageBus,
     pub packet_cost: PacketCost,
-    pub shelf: Shelf,
+    pub blob_cache: BlobCache,
     pub outputs: Vec<Output>,
     /// How many waves like the recent ones this node's disk has room for.
     pub disk_waves: Wave,
@@ -54,10 +54,10 @@ impl Context {
             kinds,
             // An answer to an earlier run of this node must not pass for one to this run.
             tokens: rng.random::<u64>() >> 16,
-            post: Post::new(config, rng.random()),
+            bus: MessageBus::new(config, rng.random()),
             packet_cost: PacketCost::default(),
             rng,
-            shelf: Shelf::default(),
+            blob_cache: BlobCache::default(),
             outputs: vec![],
             disk_waves: Wave::MAX,
         }
@@ -80,7 +80,7 @@ impl Context {
 
     /// How long that is in a cluster of this size.
     pub fn allow(&self, timeout: Timeout) -> Micros {
-        self.post.net.slack.allow(timeout)
+        self.bus.net.slack.allow(timeout)
     }
 
     pub fn is_past(&self, then_us: Micros, timeout: Timeout) -> bool {
@@ -94,18 +94,21 @@ impl Context {
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {
-        self.post.send(to, message);
+        self.bus.send(to, message);
     }
 
     /// Gives the leader a cell's state after `wave`, from a runner that started at `base`.
-    pub fn hand_in(&mut self, outlook: &Outlook, cell: CellId, wave: Wave, base: Wave, state: CellState) {
-        self.appeal(outlook, Appeal::State { generation: outlook.program.generation(), cell, wave, base, state });
+    pub fn hand_in(&mut self, cluster_state: &ClusterState, cell: CellId, wave: Wave, base: Wave, state: CellState) {
+        self.tell_leader(
+            cluster_state,
+            FollowerMessage::State { generation: cluster_state.program.generation(), cell, wave, base, state },
+        );
     }
 
-    pub fn appeal(&mut self, outlook: &Outlook, appeal: Appeal) {
+    pub fn tell_leader(&mut self, cluster_state: &ClusterState, message: FollowerMessage) {
         // Every write of its shard waits for an offer.
-        let route = if matches!(appeal, Appeal::Offer(_)) { Route::Direct } else { Route::Root };
-        self.post.send_by(route, outlook.view.leader, Message::ToLeader(outlook.view.term, appeal));
+        let route = if matches!(message, FollowerMessage::Offer(_)) { Route::Direct } else { Route::Root };
+        self.bus.send_by(route, cluster_state.view.leader, Message::ToLeader(cluster_state.view.term, message));
     }
 
     pub fn output(&mut self, output: Output) {

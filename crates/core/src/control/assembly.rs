@@ -1,5 +1,6 @@
-//! Makes a closed wave's bytes: the whole block, its pieces and the cells' shares. That is five copies of its batches,
-//! so for a bulky wave a job does it, while the leader takes in the next and stays on time with its beats.
+//! Makes a closed wave's bytes: the whole block, its fragments and the cells' shares. That is five copies of its
+//! batches, so for a bulky wave a job does it, while the leader takes in the next and stays on time with its
+//! heartbeats.
 
 use crate::context::Context;
 use crate::context::job::{JobId, Task};
@@ -7,14 +8,14 @@ use crate::dataflow::record::Record;
 use crate::dataflow::shares;
 use crate::program::Program;
 use crate::protocol::block::Block;
-use crate::protocol::fragment::{Code, Piece};
+use crate::protocol::fragment::{Code, Fragment};
 use crate::types::{Progress, Term};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// About what an empty block takes, and a parcel's label.
-const HEAD_BYTES: usize = 32;
+/// About what an empty block takes, and a blob's reference.
+const PRIMARY_BYTES: usize = 32;
 
 pub struct Assemble {
     pub block: Block,
@@ -28,8 +29,8 @@ pub struct Assemble {
 
 pub struct Assembled {
     pub block: Block,
-    /// The whole, and its pieces.
-    pub pieces: Option<(Piece, Vec<Piece>)>,
+    /// The whole, and its fragments.
+    pub fragments: Option<(Fragment, Vec<Fragment>)>,
     /// As they are unless a quarantine starts in this wave.
     pub shares: Record,
 }
@@ -51,22 +52,22 @@ impl Assemble {
 
     /// Near enough to choose a code by.
     pub fn block_bytes(&self) -> usize {
-        let Block { chunk, parcels, .. } = &self.block;
-        HEAD_BYTES
+        let Block { chunk, blobs, .. } = &self.block;
+        PRIMARY_BYTES
             + self.bytes()
             + chunk.as_ref().map_or(0, |it| it.bytes.len())
-            + HEAD_BYTES * parcels.labels().count()
+            + PRIMARY_BYTES * blobs.blob_refs().count()
     }
 
     fn make(self) -> Box<Assembled> {
         let Self { mut block, batches, saving, program, shards } = self;
-        let pieces = saving.map(|(ballot, code)| {
-            let whole = Piece::with_batches(&block, &batches, ballot);
+        let fragments = saving.map(|(ballot, code)| {
+            let whole = Fragment::with_batches(&block, &batches, ballot);
             block.batches = whole.batches();
-            let pieces = code.map(|code| whole.cut(code)).unwrap_or_default();
-            (whole, pieces)
+            let fragments = code.map(|code| whole.cut(code)).unwrap_or_default();
+            (whole, fragments)
         });
-        Box::new(Assembled { shares: shares::deal(&program, shards, &block, &[]), block, pieces })
+        Box::new(Assembled { shares: shares::deal(&program, shards, &block, &[]), block, fragments })
     }
 }
 

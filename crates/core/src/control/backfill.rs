@@ -1,4 +1,4 @@
-//! Gives nodes their pieces of old blocks and parcels that they missed or lost. No update depends on this, as a
+//! Gives nodes their fragments of old blocks and blobs that they missed or lost. No update depends on this, as a
 //! checkpoint has replaced those blocks. It keeps the history that sinks resume from whole through one lost disk after
 //! another.
 //!
@@ -9,22 +9,22 @@ use super::recode::{Plan, Rebuilt, Recode, Recoded, Taker};
 use super::refill::Refill;
 use super::saver::{Audience, Saver};
 use crate::context::Context;
-use crate::context::blob_cache::{Errand, Lost};
+use crate::context::blob_cache::{BlobFetch, Lost};
 use crate::context::job::JobId;
-use crate::log::block_fetch::{Gather, Gathered};
-use crate::protocol::fragment::Piece;
+use crate::log::block_fetch::{BlockFetch, FetchState};
+use crate::protocol::fragment::Fragment;
 use crate::protocol::view::View;
 use crate::types::roster::{Member, Role, Roster, minority};
 use crate::types::timeout::Timeout;
 use crate::types::{Micros, NodeId, Wave};
 
-/// A stretch has as many waves as are likely to come to this, with their parcels.
+/// A stretch has as many waves as are likely to come to this, with their blobs.
 const STRETCH_BYTES: usize = 2 << 20;
 const STRETCH_WAVES_MIN: Wave = 128;
 const STRETCH_WAVES_MAX: Wave = 4096;
 /// The leader's thread handles each byte, and must have time for live waves.
 const BYTES_PER_US: usize = 48;
-/// How long the whole blocks of a slower node may take, once the pieces of others would do. Those are slow to join.
+/// How long the whole blocks of a slower node may take, once the fragments of others would do. Those are slow to join.
 const WHOLE_US: Micros = 50_000;
 /// A node whose disk is further behind than this gets nothing more to write.
 const BEHIND: Timeout = Timeout::one_way(1_000_000);
@@ -54,9 +54,9 @@ pub struct Backfill {
 enum Step {
     #[default]
     Resting,
-    Gathering(Gather),
+    Reading(BlockFetch),
     Recoding(JobId),
-    Fetching(Vec<Rebuilt>, Errand),
+    Fetching(Vec<Rebuilt>, BlobFetch),
 }
 
 fn can_take(cx: &Context, peer: &Peer) -> bool {
@@ -64,13 +64,13 @@ fn can_take(cx: &Context, peer: &Peer) -> bool {
 }
 
 impl Backfill {
-    pub fn is_gathering(&self, token: u64) -> bool {
-        matches!(&self.step, Step::Gathering(gather) if gather.token == token)
+    pub fn is_fetching(&self, token: u64) -> bool {
+        matches!(&self.step, Step::Reading(block_fetch) if block_fetch.token == token)
     }
 
-    pub fn on_fetched(&mut self, view: &View, from: NodeId, pieces: Vec<Piece>) {
-        if let Step::Gathering(gather) = &mut self.step {
-            gather.on_fetched(view, from, pieces);
+    pub fn on_fetched(&mut self, view: &View, from: NodeId, fragments: Vec<Fragment>) {
+        if let Step::Reading(block_fetch) = &mut self.step {
+            block_fetch.on_fetched(view, from, fragments);
         }
     }
 
@@ -112,27 +112,27 @@ impl Backfill {
             Step::Resting if cx.mono_us() >= self.resume_us && self.refill.is_hungry() => {
                 self.begin(cx, audience.peers, view, history);
             }
-            Step::Gathering(gather) if gather.is_answered() || cx.since(self.began_us) > WHOLE_US => {
-                match gather.poll(cx, view) {
-                    Gathered::Waiting => {}
-                    Gathered::Missing { all_answered } => {
+            Step::Reading(block_fetch) if block_fetch.is_answered() || cx.since(self.began_us) > WHOLE_US => {
+                match block_fetch.poll(cx, view) {
+                    FetchState::Waiting => {}
+                    FetchState::Missing { all_answered } => {
                         // A member that is down may hold the wave, so it is waited for as long as it is a member.
-                        let for_good = all_answered && audience.peers.all().all(|(id, _)| gather.has_asked(id));
-                        let (first, last) = (gather.first, gather.last);
+                        let for_good = all_answered && audience.peers.all().all(|(id, _)| block_fetch.has_asked(id));
+                        let (first, last) = (block_fetch.first, block_fetch.last);
                         return self.skip(cx, first, last, Lost { for_good });
                     }
-                    Gathered::Blocks(piles) => self.recode(cx, Recode::Rebuild(piles, audience.term)),
+                    FetchState::Blocks(piles) => self.recode(cx, Recode::Rebuild(piles, audience.term)),
                 }
             }
-            Step::Fetching(blocks, errand) => match errand.poll_coded(&mut cx.shelf, cx.now.mono_us) {
+            Step::Fetching(blocks, blob_fetch) => match blob_fetch.poll_coded(&mut cx.blob_cache, cx.now.mono_us) {
                 Ok(None) => {}
-                Ok(Some(parcels)) => {
-                    let recode = Recode::Cut(std::mem::take(blocks), parcels, plan(cx, audience));
+                Ok(Some(blobs)) => {
+                    let recode = Recode::Cut(std::mem::take(blocks), blobs, plan(cx, audience));
                     self.recode(cx, recode);
                 }
                 Err(lost) => {
-                    let mut waves = blocks.iter().flat_map(|block| block.labels.iter().map(|_| block.whole.wave));
-                    let wave = waves.nth(errand.found()).unwrap_or(history);
+                    let mut waves = blocks.iter().flat_map(|block| block.blob_refs.iter().map(|_| block.whole.wave));
+                    let wave = waves.nth(blob_fetch.found()).unwrap_or(history);
                     return self.skip(cx, wave, self.cursor - 1, lost);
                 }
             },
@@ -147,7 +147,7 @@ impl Backfill {
         match gaps.map(|(first, last)| (first.max(cursor), last)).filter(|(first, last)| first <= last).min() {
             Some((first, last)) => {
                 let last = last.min(first + self.stretch_waves.max(STRETCH_WAVES_MIN) - 1);
-                (self.step, self.began_us) = (Step::Gathering(Gather::start(cx, view, first, last)), cx.mono_us());
+                (self.step, self.began_us) = (Step::Reading(BlockFetch::start(cx, view, first, last)), cx.mono_us());
             }
             // Only then do the nodes' reports show their next gaps.
             None if self.refill.is_done() => {
@@ -196,8 +196,8 @@ impl Backfill {
         let fitting = (blocks.len() * STRETCH_BYTES / bytes.max(1)) as Wave;
         self.stretch_waves = fitting.min(2 * self.stretch_waves.max(STRETCH_WAVES_MIN)).min(STRETCH_WAVES_MAX);
         (self.cursor, self.resume_us) = (last.whole.wave + 1, self.began_us + (bytes / BYTES_PER_US) as Micros);
-        let errand = Errand::new(blocks.iter().flat_map(|block| block.labels.iter().cloned()).collect());
-        self.step = Step::Fetching(blocks, errand);
+        let blob_fetch = BlobFetch::new(blocks.iter().flat_map(|block| block.blob_refs.iter().cloned()).collect());
+        self.step = Step::Fetching(blocks, blob_fetch);
     }
 }
 

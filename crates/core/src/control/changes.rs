@@ -6,18 +6,18 @@
 
 use super::Leader;
 use super::jobs::{Carry, Pack};
-use super::placement::Seating;
+use super::placement::Placement;
 use super::quarantine::Inspector;
 use super::seeding::Seeding;
 use crate::context::Context;
-use crate::context::blob_cache::Errand;
+use crate::context::blob_cache::BlobFetch;
 use crate::context::job::JobId;
 use crate::dataflow::outlet::Outlet;
 use crate::program::change::{Bridge, Prepare, check_size};
 use crate::program::{Apply, Program};
 use crate::protocol::checkpoint::Checkpoint;
-use crate::protocol::dedup_table::Ledger;
-use crate::protocol::message::{Answer, Message, Order};
+use crate::protocol::dedup_table::DedupTable;
+use crate::protocol::message::{Answer, LeaderMessage, Message};
 use crate::protocol::sharding;
 use crate::types::roster::Role;
 use crate::types::{Micros, NodeId, Refusal};
@@ -63,8 +63,8 @@ pub struct Changes {
 enum Stage {
     #[default]
     Idle,
-    /// Fetches the latest checkpoint's parcels, for the trial.
-    Fetching(Box<Checkpoint>, Errand),
+    /// Fetches the latest checkpoint's blobs, for the trial.
+    Fetching(Box<Checkpoint>, BlobFetch),
     Preparing(JobId),
     Offering(Next),
     Holding(Next, Hold),
@@ -81,7 +81,7 @@ struct Next {
 
 enum Hold {
     Collecting,
-    Fetching(Box<Checkpoint>, Ledger, Errand),
+    Fetching(Box<Checkpoint>, DedupTable, BlobFetch),
     Carrying(JobId),
     Carried(Box<Checkpoint>, Bytes),
 }
@@ -104,7 +104,7 @@ impl Changes {
 impl Leader {
     /// A node asks again and again until it has the outcome. One whose change must wait its turn is not remembered.
     pub(super) fn on_apply(&mut self, cx: &mut Context, from: NodeId, ticket: u64, apply: Apply) {
-        self.order(cx, from, Order::Working { ticket });
+        self.send(cx, from, LeaderMessage::Working { ticket });
         let (changes, present) = (&mut self.changes, self.program.graph_id());
         if !matches!(changes.stage, Stage::Idle) {
             changes.askers.extend((changes.apply.as_ref() == Some(&apply)).then_some((from, ticket)));
@@ -122,9 +122,9 @@ impl Leader {
 
     fn prepare(&mut self, cx: &mut Context, apply: Option<Apply>) {
         let latest = self.checkpoints.latest.clone();
-        let (bytes, errand) = (latest.bytes(), Errand::new(latest.labels()));
+        let (bytes, blob_fetch) = (latest.bytes(), BlobFetch::new(latest.blob_refs()));
         self.changes.apply = apply;
-        self.changes.enter(cx, Stage::Fetching(latest, errand));
+        self.changes.enter(cx, Stage::Fetching(latest, blob_fetch));
         // Fetching that much would only burden the cluster.
         if let Err(cause) = check_size(bytes / 2) {
             self.refuse_change(cx, Refusal::Invalid(cause));
@@ -201,13 +201,13 @@ impl Leader {
     }
 
     /// Every cell's state has come, for an ordinary checkpoint or for the change.
-    pub(super) fn on_collected(&mut self, cx: &mut Context, draft: Box<Checkpoint>, mut ledger: Ledger) {
+    pub(super) fn on_collected(&mut self, cx: &mut Context, draft: Box<Checkpoint>, mut dedup_table: DedupTable) {
         let Stage::Holding(next, hold) = &mut self.changes.stage else {
-            return self.checkpoints.pack(cx, draft, ledger);
+            return self.checkpoints.pack(cx, draft, dedup_table);
         };
-        ledger.lift_quarantines(&next.bridge);
-        let errand = Errand::new(draft.labels());
-        *hold = Hold::Fetching(draft, ledger, errand);
+        dedup_table.lift_quarantines(&next.bridge);
+        let blob_fetch = BlobFetch::new(draft.blob_refs());
+        *hold = Hold::Fetching(draft, dedup_table, blob_fetch);
     }
 
     pub fn on_carried(&mut self, cx: &mut Context, job: JobId, carried: Result<(Box<Checkpoint>, Bytes), String>) {
@@ -225,8 +225,8 @@ impl Leader {
     /// Takes the steps that must not wait for a tick.
     pub(super) fn advance_change(&mut self, cx: &mut Context) {
         match &mut self.changes.stage {
-            Stage::Fetching(latest, errand) => {
-                if let Ok(Some(states)) = errand.poll(&mut cx.shelf, cx.now.mono_us) {
+            Stage::Fetching(latest, blob_fetch) => {
+                if let Ok(Some(states)) = blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us) {
                     latest.fill(states);
                     // A cluster's first states leave out all that starts afresh.
                     let cells = (latest.wave > 0).then(|| take(&mut latest.cells));
@@ -234,14 +234,17 @@ impl Leader {
                 }
             }
             Stage::Holding(Next { bridge, .. }, hold @ Hold::Fetching(..)) => {
-                if let Hold::Fetching(_, _, errand) = hold
-                    && let Ok(Some(states)) = errand.poll(&mut cx.shelf, cx.now.mono_us)
-                    && let Hold::Fetching(mut draft, ledger, _) = std::mem::replace(hold, Hold::Collecting)
+                if let Hold::Fetching(_, _, blob_fetch) = hold
+                    && let Ok(Some(states)) = blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us)
+                    && let Hold::Fetching(mut draft, dedup_table, _) = std::mem::replace(hold, Hold::Collecting)
                 {
                     draft.fill(states);
                     let shards = sharding::shard_count(&cx.settings, bridge.new.graph(), bridge.new.nodes);
-                    *hold =
-                        Hold::Carrying(cx.work(Carry { pack: Pack { draft, ledger }, bridge: bridge.clone(), shards }));
+                    *hold = Hold::Carrying(cx.work(Carry {
+                        pack: Pack { draft, dedup_table },
+                        bridge: bridge.clone(),
+                        shards,
+                    }));
                 }
             }
             // With the old program's waves all saved, no later leader needs to run that program again.
@@ -265,14 +268,14 @@ impl Leader {
         let (wave, cells) = (self.last + 1, program.cells.len());
         let name = if self.changes.apply.is_some() { "graph_changed" } else { "graph_recut" };
         cx.info(name, format!("from wave {wave}, in {cells} cells, after a hold of {held_ms} ms"));
-        let shards = checkpoint.intakes.len();
+        let shards = checkpoint.deduplicators.len();
         if shards != self.shards() {
-            self.ledger = Ledger::decode(&checkpoint.ledger).expect("it was encoded just now");
+            self.dedup_table = DedupTable::decode(&checkpoint.dedup_table).expect("it was encoded just now");
         }
         self.checkpoints.switch(checkpoint, bytes);
-        self.ledger.lift_quarantines(&bridge);
+        self.dedup_table.lift_quarantines(&bridge);
         (self.blocks, self.block_bytes, self.shares) = (Default::default(), 0, Outlet::new(self.last, true));
-        self.seating = Seating::new(cx, &program, shards, vec![], take(&mut self.seating.keepers));
+        self.placement = Placement::new(cx, &program, shards, vec![], take(&mut self.placement.keepers));
         self.inspector = Inspector::new(&program, &[]);
         self.seeding = Seeding::new(cx, &program, &[]);
         self.pace.restart(cells + shards, self.last);
@@ -293,7 +296,9 @@ impl Leader {
         let is_misfit = size >= 2 * self.changes.cut_for || 2 * size <= self.changes.cut_for;
         let is_stuck = |node, cell| self.peers.runner(node, cell).is_some_and(|runner| runner.stuck.is_some());
         let is_hung = self.changes.is_holding()
-            && (0..).zip(&self.seating.seats).any(|(cell, seats)| seats.iter().all(|&node| is_stuck(node, cell)));
+            && (0..)
+                .zip(&self.placement.assignments)
+                .any(|(cell, assignments)| assignments.iter().all(|&node| is_stuck(node, cell)));
         match &mut self.changes.stage {
             Stage::Idle if is_misfit && cx.mono_us() >= self.changes.size.1 => {
                 self.changes.size.1 = cx.mono_us() + RECUT_AGAIN_US;
@@ -308,7 +313,10 @@ impl Leader {
                 let owed: Vec<NodeId> = self.peers.up().map(|(node, _)| node).filter(is_owed).collect();
                 offers.extend(owed.iter().map(|&node| (node, Some(cx.mono_us()))));
                 if !owed.is_empty() {
-                    cx.post.multicast(owed, &Message::FromLeader(self.term, Order::Program(bridge.packed.clone())));
+                    cx.bus.multicast(
+                        owed,
+                        &Message::FromLeader(self.term, LeaderMessage::Program(bridge.packed.clone())),
+                    );
                 }
             }
             // Only a new wave can quarantine the reactor.

@@ -5,10 +5,10 @@ use super::jobs::Pack;
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::program::plan::CellId;
-use crate::protocol::blob::Label;
+use crate::protocol::blob::BlobRef;
 use crate::protocol::block::{Block, Chunk, Lineage};
 use crate::protocol::checkpoint::{Bookmark, Checkpoint};
-use crate::protocol::dedup_table::Ledger;
+use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::message::CellState;
 use crate::store::quorum::{COPIED_BYTES_MAX, COPIES_MAX};
 use crate::types::roster::RosterVersion;
@@ -39,7 +39,7 @@ const GENTLE_CHUNK_BYTES: usize = 128 << 10;
 const GENTLE_BYTES_PER_US: usize = 32;
 /// States may get lost on their way. The wait doubles each time, as a cell may also just be slow.
 const COLLECTING: Timeout = Timeout::with_slack_percent(1_500_000, 800);
-/// The leader takes this much itself of the states that do not come through the heads.
+/// The leader takes this much itself of the states that do not come through the primaries.
 const UNHEARD_BYTES_MAX: usize = 16 << 20;
 const WARNING_GAP_US: Micros = 600_000_000;
 
@@ -69,9 +69,9 @@ enum Stage {
     Idle,
     Collecting {
         draft: Box<Checkpoint>,
-        ledger: Ledger,
+        dedup_table: DedupTable,
         missing: BTreeSet<CellId>,
-        /// A state in a parcel must be saved under this or a later one.
+        /// A state in a blob must be saved under this or a later one.
         roster: RosterVersion,
     },
     Packing(JobId),
@@ -163,17 +163,17 @@ impl Checkpoints {
         is_affordable && (is_long || self.wanted > self.started.0)
     }
 
-    /// The ledger must be as it is after this block.
+    /// The deduplication table must be as it is after this block.
     pub fn start(
         &mut self,
         cx: &mut Context,
         block: &Block,
         lineage: &Lineage,
-        ledger: &Ledger,
+        dedup_table: &DedupTable,
         roster: RosterVersion,
     ) {
         cx.debug("checkpoint_started", format!("wave {}", block.wave));
-        if let Some(warning) = ledger.crowding().filter(|_| cx.mono_us() >= self.next_warning_us) {
+        if let Some(warning) = dedup_table.crowding().filter(|_| cx.mono_us() >= self.next_warning_us) {
             cx.warn("writers_crowded", warning);
             self.next_warning_us = cx.mono_us() + WARNING_GAP_US;
         }
@@ -184,23 +184,23 @@ impl Checkpoints {
             earlier: self.bookmarks.iter().copied().collect(),
             program: self.latest.program.clone(),
             since: self.latest.since,
-            ledger: Bytes::new(),
+            dedup_table: Bytes::new(),
             cells: vec![Bytes::new(); self.latest.cells.len()],
-            intakes: vec![Bytes::new(); self.latest.intakes.len()],
+            deduplicators: vec![Bytes::new(); self.latest.deduplicators.len()],
             away: vec![],
         });
-        let ledger = if crate::types::planted!(cx, ReceiptsNotCheckpointed) {
-            ledger.clone().without_writers()
+        let dedup_table = if crate::types::planted!(cx, ReceiptsNotCheckpointed) {
+            dedup_table.clone().without_writers()
         } else {
-            ledger.clone()
+            dedup_table.clone()
         };
-        let missing = (0..(draft.cells.len() + draft.intakes.len()) as CellId).collect();
-        self.stage = Stage::Collecting { draft, ledger, missing, roster };
+        let missing = (0..(draft.cells.len() + draft.deduplicators.len()) as CellId).collect();
+        self.stage = Stage::Collecting { draft, dedup_table, missing, roster };
         (self.started, self.bytes_since, self.work_since_us) = ((block.wave, cx.mono_us()), 0, 0);
     }
 
     /// Gives the draft once it has every cell's state.
-    pub fn on_state(&mut self, cell: CellId, wave: Wave, state: CellState) -> Option<(Box<Checkpoint>, Ledger)> {
+    pub fn on_state(&mut self, cell: CellId, wave: Wave, state: CellState) -> Option<(Box<Checkpoint>, DedupTable)> {
         let Stage::Collecting { draft, missing, roster, .. } = &mut self.stage else { return None };
         let is_outdated = matches!(&state, CellState::Away(_, under) if under < roster);
         if draft.wave != wave || is_outdated || !missing.remove(&cell) {
@@ -208,16 +208,16 @@ impl Checkpoints {
         }
         draft.set_state(cell, state);
         if missing.is_empty()
-            && let Stage::Collecting { draft, ledger, .. } = replace(&mut self.stage, Stage::Idle)
+            && let Stage::Collecting { draft, dedup_table, .. } = replace(&mut self.stage, Stage::Idle)
         {
             (self.abandoned, self.unheard) = (0, vec![]);
-            return Some((draft, ledger));
+            return Some((draft, dedup_table));
         }
         None
     }
 
-    pub fn pack(&mut self, cx: &mut Context, draft: Box<Checkpoint>, ledger: Ledger) {
-        self.stage = Stage::Packing(cx.work(Pack { draft, ledger }));
+    pub fn pack(&mut self, cx: &mut Context, draft: Box<Checkpoint>, dedup_table: DedupTable) {
+        self.stage = Stage::Packing(cx.work(Pack { draft, dedup_table }));
     }
 
     /// Runners start from a new program's first checkpoint at once, as they run any wave before it is saved.
@@ -266,10 +266,10 @@ impl Checkpoints {
         Some(chunk)
     }
 
-    /// The states in parcels of the checkpoint whose last chunk goes into this wave.
-    pub fn labels(&self, wave: Wave) -> Vec<Label> {
+    /// The states in blobs of the checkpoint whose last chunk goes into this wave.
+    pub fn blob_refs(&self, wave: Wave) -> Vec<BlobRef> {
         match &self.stage {
-            Stage::Saving { draft, end } if *end == wave => draft.labels(),
+            Stage::Saving { draft, end } if *end == wave => draft.blob_refs(),
             _ => vec![],
         }
     }
@@ -306,7 +306,7 @@ impl Checkpoints {
                 let is_within = bytes < UNHEARD_BYTES_MAX;
                 bytes += self.latest.state(cell).map_or(0, |state| match state {
                     CellState::Here(bytes) => bytes.len(),
-                    CellState::Away(label, _) => label.len,
+                    CellState::Away(blob_ref, _) => blob_ref.len,
                 });
                 is_within
             };

@@ -4,7 +4,7 @@
 //! have to be stopped pay for this.
 
 use crate::program::plan::CellId;
-use crate::protocol::block::{Block, Edict, Runners};
+use crate::protocol::block::{Block, LogCommand, Runners};
 use crate::types::Wave;
 use crate::types::roster::Incarnation;
 
@@ -25,8 +25,8 @@ impl Enrolment {
     pub fn new(cells: usize, blocks: &[Block]) -> Self {
         let mut enrolment = Self { cells: vec![vec![]; cells] };
         for block in blocks {
-            for edict in &block.edicts {
-                if let Edict::Enrol(runners) = edict {
+            for log_command in &block.log_commands {
+                if let LogCommand::Enrol(runners) = log_command {
                     enrolment.push(block.wave, runners.clone());
                 }
             }

@@ -11,7 +11,7 @@ use crate::types::timeout::Timeout;
 pub const LAG: Timeout = Timeout::one_way(300_000);
 
 pub fn has_symptoms(cx: &Context, node: NodeId, peer: &Peer) -> bool {
-    peer.symptoms.is_any() || cx.post.net.is_flaky(node, cx.mono_us())
+    peer.symptoms.is_any() || cx.bus.net.is_flaky(node, cx.mono_us())
 }
 
 impl Leader {
@@ -19,19 +19,19 @@ impl Leader {
         peer.runners.iter().any(|runner| self.pace.lag_us(cx, runner.wave) > cx.allow(LAG))
     }
 
-    /// The intake's head, if it cannot keep up with a twin. It then answers no writer.
-    fn outrun_head(&self, cx: &Context, intake: CellId, seats: &[NodeId]) -> Option<NodeId> {
-        let (&head, twins) = seats.split_first()?;
-        let lag_us = |node| self.peers.runner(node, intake).map(|runner| self.pace.lag_us(cx, runner.wave));
+    /// The deduplicator's primary, if it cannot keep up with a twin. It then answers no writer.
+    fn outrun_primary(&self, cx: &Context, deduplicator: CellId, assignments: &[NodeId]) -> Option<NodeId> {
+        let (&primary, twins) = assignments.split_first()?;
+        let lag_us = |node| self.peers.runner(node, deduplicator).map(|runner| self.pace.lag_us(cx, runner.wave));
         let is_current = |&twin| lag_us(twin).is_some_and(|lag_us| lag_us < cx.allow(LAG));
-        let is_behind = self.peers.runner(head, intake)?.backlog > 0 && lag_us(head)? > 3 * cx.allow(LAG);
-        (is_behind && twins.iter().any(is_current)).then_some(head)
+        let is_behind = self.peers.runner(primary, deduplicator)?.backlog > 0 && lag_us(primary)? > 3 * cx.allow(LAG);
+        (is_behind && twins.iter().any(is_current)).then_some(primary)
     }
 
-    /// A head says that it cannot save its parcels. Unless the leader's own blocks are prompt, it is not to blame.
-    pub(super) fn on_stranded(&mut self, cx: &mut Context, head: NodeId) {
+    /// A primary says that it cannot save its blobs. Unless the leader's own blocks are prompt, it is not to blame.
+    pub(super) fn on_stranded(&mut self, cx: &mut Context, primary: NodeId) {
         if self.saver.waiting_us(cx) < LAG.base_us {
-            self.peers.mark_slow(cx, head, "head_stranded");
+            self.peers.mark_slow(cx, primary, "head_stranded");
         }
     }
 
@@ -42,9 +42,11 @@ impl Leader {
         // One without cells is kept from getting any, which costs nothing.
         let matters = |peer: &Peer| peer.health.is_slow() || self.lags(cx, peer) || peer.runners.is_empty();
         let unwell = self.peers.with_rare_symptoms(cx).filter(|(_, peer)| matters(peer));
-        let intakes = (0..).zip(&self.seating.seats).skip(self.program.cells.len());
-        let heads = intakes.filter_map(|(intake, seats)| Some((self.outrun_head(cx, intake, seats)?, "head_outrun")));
-        let found: Vec<_> = unwell.map(|(node, _)| (node, "node_slow")).chain(heads).collect();
+        let deduplicators = (0..).zip(&self.placement.assignments).skip(self.program.cells.len());
+        let primaries = deduplicators.filter_map(|(deduplicator, assignments)| {
+            Some((self.outrun_primary(cx, deduplicator, assignments)?, "head_outrun"))
+        });
+        let found: Vec<_> = unwell.map(|(node, _)| (node, "node_slow")).chain(primaries).collect();
         found.into_iter().for_each(|(node, event)| self.peers.mark_slow(cx, node, event));
     }
 }

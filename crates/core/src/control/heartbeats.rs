@@ -3,14 +3,14 @@
 use super::Leader;
 use super::saver::audience;
 use crate::context::Context;
-use crate::protocol::message::{Beat, IDLE_WAVE_US, Message, Order, Tempo};
+use crate::protocol::message::{Heartbeat, IDLE_WAVE_US, LeaderMessage, Message, Tempo};
 use crate::protocol::view::Marks;
 use crate::types::Micros;
 use crate::types::roster::bolder_k;
 use crate::types::timeout::Timeout;
 
-/// Under load a beat is promised this often, so that a stopped leader is missed sooner.
-const BUSY_BEAT_US: Micros = 50_000;
+/// Under load a heartbeat is promised this often, so that a stopped leader is missed sooner.
+const BUSY_HEARTBEAT_US: Micros = 50_000;
 const BUSY_US: Micros = 500_000;
 const START_UP: Timeout = Timeout::with_slack_percent(0, 1600);
 
@@ -23,15 +23,16 @@ impl Leader {
 
     /// Whether a large cluster is getting its first roster or its program. The queues then delay and break connections.
     pub(super) fn is_crowded_by_start(&self, cx: &Context) -> bool {
-        cx.post.net.slack.is_large_cluster() && (self.saver.saved == 0 || self.peers.are_loading(cx))
+        cx.bus.net.slack.is_large_cluster() && (self.saver.saved == 0 || self.peers.are_loading(cx))
     }
 
-    /// Heads close on a beat, and share syncs only if it is the same one. So with shards none comes between two waves.
-    fn beat_gap_us(&self, cx: &Context) -> Micros {
+    /// Primaries close on a heartbeat, and share syncs only if it is the same one. So with shards none comes between
+    /// two waves.
+    fn heartbeat_gap_us(&self, cx: &Context) -> Micros {
         match self.shards() {
             _ if cx.since(self.written_us) >= BUSY_US => IDLE_WAVE_US,
-            0 => BUSY_BEAT_US,
-            _ => (self.pace.gap_us * 3 / 2).clamp(BUSY_BEAT_US, IDLE_WAVE_US),
+            0 => BUSY_HEARTBEAT_US,
+            _ => (self.pace.gap_us * 3 / 2).clamp(BUSY_HEARTBEAT_US, IDLE_WAVE_US),
         }
     }
 
@@ -40,23 +41,26 @@ impl Leader {
             return Tempo { gap_us: self.pace.gap_us, ..Tempo::default() };
         }
         let k = usize::from(audience!(self).code(cx, usize::MAX).k);
-        let k = if cx.post.net.slack.is_large_cluster() { bolder_k(k).min(self.membership.roster.k_max()) } else { k };
+        let k = if cx.bus.net.slack.is_large_cluster() { bolder_k(k).min(self.membership.roster.k_max()) } else { k };
         Tempo { gap_us: self.pace.gap_us, has_room: self.pace.has_room, k }
     }
 
-    pub(super) fn next_beat(&self, cx: &Context) -> Beat {
+    pub(super) fn next_heartbeat(&self, cx: &Context) -> Heartbeat {
         let marks = Marks {
             history: self.checkpoints.history(),
             checkpoint: self.checkpoints.saved(),
             released: self.released(),
             saved: self.saver.saved,
-            quarantines: self.ledger.quarantines.partition_point(|quarantine| quarantine.logged <= self.saver.saved),
+            quarantines: self
+                .dedup_table
+                .quarantines
+                .partition_point(|quarantine| quarantine.logged <= self.saver.saved),
         };
-        let (sent_us, next_us) = (cx.mono_us(), self.beat_us.saturating_sub(cx.mono_us()) + self.start_up_us(cx));
+        let (sent_us, next_us) = (cx.mono_us(), self.heartbeat_us.saturating_sub(cx.mono_us()) + self.start_up_us(cx));
         let (clock, round_trip_us) = (self.clock.read(cx), self.peers.round_trip_max_us());
-        Beat {
+        Heartbeat {
             marks,
-            serial: self.beats,
+            serial: self.heartbeats,
             clock,
             ahead_ms: self.clock.ahead_ms(),
             sent_us,
@@ -67,20 +71,20 @@ impl Leader {
     }
 
     /// Tells everyone how far the log is saved, or only the nodes whose sinks wait to hear.
-    pub(super) fn beat(&mut self, cx: &mut Context, to_all: bool) {
+    pub(super) fn heartbeat(&mut self, cx: &mut Context, to_all: bool) {
         let calls_the_absent = to_all && cx.since(self.called_us) >= IDLE_WAVE_US;
         if to_all {
-            self.beats += 1;
+            self.heartbeats += 1;
             self.peers.expect_answers(cx);
-            self.beat_us = cx.mono_us() + self.beat_gap_us(cx);
+            self.heartbeat_us = cx.mono_us() + self.heartbeat_gap_us(cx);
         }
         if calls_the_absent {
             self.called_us = cx.mono_us();
         }
         let called =
             self.peers.all().filter(|(_, peer)| calls_the_absent || (peer.is_up() && (to_all || peer.is_watching)));
-        let beat = Message::FromLeader(self.term, Order::Beat(self.next_beat(cx)));
-        cx.post.multicast(called.map(|(node, _)| node), &beat);
+        let heartbeat = Message::FromLeader(self.term, LeaderMessage::Heartbeat(self.next_heartbeat(cx)));
+        cx.bus.multicast(called.map(|(node, _)| node), &heartbeat);
         self.must_announce = false;
     }
 }

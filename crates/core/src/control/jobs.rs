@@ -3,14 +3,14 @@
 use crate::context::job::Task;
 use crate::program::change::{Bridge, Prepare};
 use crate::protocol::checkpoint::Checkpoint;
-use crate::protocol::dedup_table::Ledger;
+use crate::protocol::dedup_table::DedupTable;
 use crate::types::Progress;
 use bytes::Bytes;
 use std::sync::Arc;
 
 pub struct Pack {
     pub draft: Box<Checkpoint>,
-    pub ledger: Ledger,
+    pub dedup_table: DedupTable,
 }
 
 /// Packs a checkpoint for the next program, with this many ingest shards.
@@ -24,7 +24,7 @@ impl Task for Pack {
     type Outcome = (Box<Checkpoint>, Bytes);
 
     fn run(mut self, _: &Progress, work_ns: &mut u64) -> Self::Outcome {
-        self.draft.ledger = crate::types::encode(&self.ledger).into();
+        self.draft.dedup_table = crate::types::encode(&self.dedup_table).into();
         let bytes = crate::types::encode_onto(&self.draft, Vec::with_capacity(self.draft.bytes() + 4096));
         *work_ns += bytes.len() as u64;
         (self.draft, bytes.into())
@@ -35,12 +35,12 @@ impl Task for Carry {
     type Outcome = Result<(Box<Checkpoint>, Bytes), String>;
 
     fn run(self, progress: &Progress, work_ns: &mut u64) -> Self::Outcome {
-        let Self { pack: Pack { mut draft, mut ledger }, bridge, shards } = self;
-        ledger.absorb(&draft.intakes)?;
+        let Self { pack: Pack { mut draft, mut dedup_table }, bridge, shards } = self;
+        dedup_table.absorb(&draft.deduplicators)?;
         draft.cells = bridge.carry(&draft.cells, progress, work_ns)?;
-        draft.intakes = ledger.share_out(shards);
+        draft.deduplicators = dedup_table.share_out(shards);
         (draft.program, draft.since) = (bridge.packed.clone(), draft.wave);
-        Ok(Pack { draft, ledger }.run(progress, work_ns))
+        Ok(Pack { draft, dedup_table }.run(progress, work_ns))
     }
 }
 

@@ -24,7 +24,7 @@ pub struct Membership {
     pub settled: Wave,
     /// The first wave under the present sides. They change again only once that is settled.
     sides_since: Wave,
-    /// Nodes that have said hello. They are taken in once they answer a beat, which shows that both ways are open.
+    /// Nodes that have said hello. They are taken in once they answer a heartbeat, which shows that both ways are open.
     applicants: BTreeMap<NodeId, Hello>,
     hellos: BTreeMap<NodeId, Hello>,
     pub wants_checkpoint: bool,
@@ -37,7 +37,7 @@ impl Membership {
         Self { roster, settled: 0, sides_since: first_wave, applicants, hellos, wants_checkpoint: false, call_us: 0 }
     }
 
-    /// Returns whether the node is to be sent a beat.
+    /// Returns whether the node is to be sent a heartbeat.
     pub fn on_hello(&mut self, cx: &mut Context, peers: &Peers, saved: Wave, hello: Hello) -> Result<bool, String> {
         let (id, incarnation) = (NodeId::of(&hello.profile.address), hello.incarnation);
         self.roster.admits(&hello.profile, |other| peers.is_up(other))?;
@@ -67,7 +67,7 @@ impl Membership {
         if cx.mono_us() >= self.call_us {
             self.call_us = cx.mono_us() + CALL_US;
             for address in &self.roster.evicted {
-                let node = cx.post.net.learn(address);
+                let node = cx.bus.net.learn(address);
                 cx.send(node, Message::Outranked(Default::default()));
             }
         }

@@ -35,9 +35,11 @@ use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::block::{Block, Lineage, rewinds};
 use crate::protocol::checkpoint::Checkpoint;
-use crate::protocol::dedup_table::Ledger;
-use crate::protocol::fragment::Piece;
-use crate::protocol::message::{Appeal, CellState, Consumer, Hello, Message, Order, Pull, Question, Report, Stream};
+use crate::protocol::dedup_table::DedupTable;
+use crate::protocol::fragment::Fragment;
+use crate::protocol::message::{
+    CellState, Consumer, FollowerMessage, Hello, LeaderMessage, Message, Pull, Question, Report, Stream,
+};
 use crate::protocol::sharding::Stamp;
 use crate::protocol::view::Course;
 use crate::types::roster::Member;
@@ -49,7 +51,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// Nodes that fail together are dealt with together.
-const RESEAT_US: Micros = 5_000;
+const REASSIGN_US: Micros = 5_000;
 
 pub struct Leader {
     pub term: Term,
@@ -67,7 +69,7 @@ pub struct Leader {
     offers: offers::Offers,
     /// Those that have asked for the program, so that each group gets one copy.
     lacking_program: BTreeSet<NodeId>,
-    ledger: Ledger,
+    dedup_table: DedupTable,
     saver: Saver,
     pace: pace::Pace,
     clock: clock::Clock,
@@ -78,15 +80,15 @@ pub struct Leader {
     /// Since when it has been far worse off than the others.
     ailing_us: Option<Micros>,
     reason_to_resign: Option<&'static str>,
-    seating: placement::Seating,
+    placement: placement::Placement,
     seeding: seeding::Seeding,
     inspector: quarantine::Inspector,
     backfill: backfill::Backfill,
     told: views::Told,
-    /// When the next beat is owed to the nodes that are up, and when the others were last called.
-    beat_us: Micros,
+    /// When the next heartbeat is owed to the nodes that are up, and when the others were last called.
+    heartbeat_us: Micros,
     called_us: Micros,
-    beats: u64,
+    heartbeats: u64,
     written_us: Micros,
     /// Whether waves were saved that the nodes with sinks have not heard of.
     must_announce: bool,
@@ -99,12 +101,12 @@ impl Leader {
     }
 
     pub fn course(&self) -> Course {
-        let rewinds = rewinds(self.ledger.quarantines_in_force(self.saver.saved));
+        let rewinds = rewinds(self.dedup_table.quarantines_in_force(self.saver.saved));
         Course { term: self.term, generation: self.program.generation(), rewinds }
     }
 
     fn shards(&self) -> usize {
-        self.checkpoints.latest.intakes.len()
+        self.checkpoints.latest.deduplicators.len()
     }
 
     fn stamp(&self) -> Stamp {
@@ -116,34 +118,34 @@ impl Leader {
     }
 
     pub fn deadline_us(&self, cx: &Context) -> Micros {
-        let reseat_us = self
+        let reassign_us = self
             .told
-            .seated_us
+            .assigned_us
             .filter(|_| self.peers.has_changed)
-            .map_or(Micros::MAX, |seated_us| seated_us + RESEAT_US);
-        self.wave_due_us(cx).min(self.beat_us).min(reseat_us).min(self.backfill.deadline_us(cx))
+            .map_or(Micros::MAX, |assigned_us| assigned_us + REASSIGN_US);
+        self.wave_due_us(cx).min(self.heartbeat_us).min(reassign_us).min(self.backfill.deadline_us(cx))
     }
 
-    pub fn on_appeal(&mut self, cx: &mut Context, from: NodeId, appeal: Appeal) {
-        match appeal {
-            Appeal::Report(report) => self.on_report(cx, from, report),
-            Appeal::WantProgram => _ = self.lacking_program.insert(from),
-            Appeal::WantSeed(cell, process) => self.on_want_seed(cx, from, cell, process),
-            Appeal::Offer(offer) => self.offers.push(from, offer, self.stamp()),
-            Appeal::Stranded => self.on_stranded(cx, from),
-            Appeal::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
-            Appeal::State { generation, .. } | Appeal::Trails { generation, .. }
+    pub fn on_follower_message(&mut self, cx: &mut Context, from: NodeId, message: FollowerMessage) {
+        match message {
+            FollowerMessage::Report(report) => self.on_report(cx, from, report),
+            FollowerMessage::WantProgram => _ = self.lacking_program.insert(from),
+            FollowerMessage::WantSeed(cell, process) => self.on_want_seed(cx, from, cell, process),
+            FollowerMessage::Offer(offer) => self.offers.push(from, offer, self.stamp()),
+            FollowerMessage::Stranded => self.on_stranded(cx, from),
+            FollowerMessage::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
+            FollowerMessage::State { generation, .. } | FollowerMessage::OutputHashes { generation, .. }
                 if generation != self.program.generation() => {}
-            Appeal::State { cell, wave, base, state, .. } => {
+            FollowerMessage::State { cell, wave, base, state, .. } => {
                 if let CellState::Here(state) = &state {
                     self.inspect(cx, (cell, Evidence::State), wave, base, state);
                 }
                 self.on_state(cx, cell, wave, state);
             }
-            Appeal::Trails { cell, wave, base, trails, .. } => {
-                self.inspect(cx, (cell, Evidence::Trails), wave, base, &trails)
+            FollowerMessage::OutputHashes { cell, wave, base, output_hashes, .. } => {
+                self.inspect(cx, (cell, Evidence::OutputHashes), wave, base, &output_hashes)
             }
-            Appeal::Ask { incarnation, ticket, question } => {
+            FollowerMessage::Ask { incarnation, ticket, question } => {
                 if let Some(peer) =
                     self.peers.get_mut(from).filter(|peer| peer.incarnation == incarnation && peer.ticket < ticket)
                 {
@@ -158,14 +160,14 @@ impl Leader {
     }
 
     fn inspect(&mut self, cx: &Context, subject: (CellId, Evidence), wave: Wave, base: Wave, state: &Bytes) {
-        if base >= quarantine::last_disagreement(&self.ledger.quarantines) {
+        if base >= quarantine::last_disagreement(&self.dedup_table.quarantines) {
             self.inspector.on_state(cx, &self.program, subject, wave, state);
         }
     }
 
     fn on_state(&mut self, cx: &mut Context, cell: CellId, wave: Wave, state: CellState) {
-        if let Some((draft, ledger)) = self.checkpoints.on_state(cell, wave, state) {
-            self.on_collected(cx, draft, ledger);
+        if let Some((draft, dedup_table)) = self.checkpoints.on_state(cell, wave, state) {
+            self.on_collected(cx, draft, dedup_table);
         }
     }
 
@@ -193,7 +195,7 @@ impl Leader {
     pub fn on_hello(&mut self, cx: &mut Context, hello: Hello) -> Result<(), String> {
         let id = NodeId::of(&hello.profile.address);
         if self.membership.on_hello(cx, &self.peers, self.saver.saved, hello)? {
-            self.order(cx, id, Order::Beat(self.next_beat(cx)));
+            self.send(cx, id, LeaderMessage::Heartbeat(self.next_heartbeat(cx)));
         }
         Ok(())
     }
@@ -216,13 +218,13 @@ impl Leader {
         self.checkpoints.on_packed(job, checkpoint, bytes);
     }
 
-    pub fn is_gathering(&self, token: u64) -> bool {
-        self.backfill.is_gathering(token)
+    pub fn is_fetching(&self, token: u64) -> bool {
+        self.backfill.is_fetching(token)
     }
 
-    pub fn on_fetched(&mut self, from: NodeId, pieces: Vec<Piece>) {
+    pub fn on_fetched(&mut self, from: NodeId, fragments: Vec<Fragment>) {
         if let Some(view) = &self.told.view {
-            self.backfill.on_fetched(view, from, pieces);
+            self.backfill.on_fetched(view, from, fragments);
         }
     }
 
@@ -242,7 +244,7 @@ impl Leader {
         self.review_history(cx);
         self.lineage.forget_before(self.checkpoints.history());
         self.review_membership(cx);
-        self.peers.has_changed |= self.seating.is_due(cx);
+        self.peers.has_changed |= self.placement.is_due(cx);
         self.publish(cx);
         self.saver.retry(cx, audience!(self));
     }
@@ -256,23 +258,26 @@ impl Leader {
 
     /// An error says why this node can no longer lead.
     pub fn flush(&mut self, cx: &mut Context) -> Result<(), &'static str> {
-        if self.peers.has_changed && self.told.seated_us.is_none_or(|seated_us| cx.since(seated_us) >= RESEAT_US) {
+        if self.peers.has_changed
+            && self.told.assigned_us.is_none_or(|assigned_us| cx.since(assigned_us) >= REASSIGN_US)
+        {
             self.publish(cx);
             self.saver.retry(cx, audience!(self));
         }
         self.reason_to_resign.map_or(Ok(()), Err)?;
-        if !self.lacking_program.is_empty() && !cx.post.net.is_bulk_queued() {
-            let program = Message::FromLeader(self.term, Order::Program(self.checkpoints.latest.program.clone()));
-            cx.post.multicast(std::mem::take(&mut self.lacking_program), &program);
+        if !self.lacking_program.is_empty() && !cx.bus.net.is_bulk_queued() {
+            let program =
+                Message::FromLeader(self.term, LeaderMessage::Program(self.checkpoints.latest.program.clone()));
+            cx.bus.multicast(std::mem::take(&mut self.lacking_program), &program);
         }
         self.advance_change(cx);
-        self.pace.review(cx, &self.peers, &self.seating.seats, self.saver.latency_us, self.shards() > 0);
+        self.pace.review(cx, &self.peers, &self.placement.assignments, self.saver.latency_us, self.shards() > 0);
         if cx.mono_us() >= self.wave_due_us(cx) {
             self.close_wave(cx);
-        } else if cx.mono_us() >= self.beat_us {
-            self.beat(cx, true);
+        } else if cx.mono_us() >= self.heartbeat_us {
+            self.heartbeat(cx, true);
         } else if self.must_announce {
-            self.beat(cx, false);
+            self.heartbeat(cx, false);
         }
         self.shares.flush(cx);
         self.mend_history(cx);
@@ -280,13 +285,13 @@ impl Leader {
     }
 
     pub fn resign(self, cx: &mut Context) {
-        self.peers.all().for_each(|(node, _)| self.order(cx, node, Order::Resign));
+        self.peers.all().for_each(|(node, _)| self.send(cx, node, LeaderMessage::Resign));
     }
 
     fn review_membership(&mut self, cx: &mut Context) {
         let roster = self.membership.roster.clone();
         let is_needed = |member: &&Member| {
-            self.seating.is_seated(member.id) || self.backfill.needs(cx, &roster, &self.peers, member)
+            self.placement.is_assigned(member.id) || self.backfill.needs(cx, &roster, &self.peers, member)
         };
         let needed: Vec<NodeId> =
             roster.members.iter().filter(|member| member.draining).filter(is_needed).map(|member| member.id).collect();
@@ -294,7 +299,7 @@ impl Leader {
         self.publish_roster(cx);
     }
 
-    fn order(&self, cx: &mut Context, to: NodeId, order: Order) {
-        cx.send(to, Message::FromLeader(self.term, order));
+    fn send(&self, cx: &mut Context, to: NodeId, message: LeaderMessage) {
+        cx.send(to, Message::FromLeader(self.term, message));
     }
 }

@@ -1,6 +1,6 @@
-//! The parcels that heads have saved, until the next wave takes them.
+//! The blobs that primaries have saved, until the next wave takes them.
 
-use crate::protocol::blob::Label;
+use crate::protocol::blob::BlobRef;
 use crate::protocol::message::Offer;
 use crate::protocol::sharding::{Shard, Stamp};
 use crate::types::roster::Incarnation;
@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Default)]
 pub struct Offers {
     waiting: Vec<Offer>,
-    /// The last parcel of each head under this stamp. One that was refused a batch must not come again and save it.
+    /// The last blob of each primary under this stamp. One that was refused a batch must not come again and save it.
     last: BTreeMap<(NodeId, Incarnation, Shard), u64>,
     stamp: Option<Stamp>,
     /// The shards that were in the last wave, and have offered nothing since.
@@ -31,18 +31,18 @@ impl Offers {
             self.last.clear();
         }
         let last = self.last.entry((from, offer.incarnation, offer.shard)).or_default();
-        if offer.stamp == present && offer.label.key.id > *last {
-            *last = offer.label.key.id;
+        if offer.stamp == present && offer.blob_ref.key.id > *last {
+            *last = offer.blob_ref.key.id;
             self.missing.remove(&offer.shard);
             self.waiting.push(offer);
         }
     }
 
-    /// A parcel under an older roster is left out: a later checkpoint would be taken to have replaced it.
-    pub fn take(&mut self, wave: Wave, present: Stamp) -> Vec<(Shard, Label)> {
+    /// A blob under an older roster is left out: a later checkpoint would be taken to have replaced it.
+    pub fn take(&mut self, wave: Wave, present: Stamp) -> Vec<(Shard, BlobRef)> {
         self.missing = self.waiting.iter().map(|offer| offer.shard).collect();
         self.waiting.sort_by_key(|offer| offer.shard);
-        let fitting = self.waiting.drain(..).filter(|offer| offer.stamp == present && wave <= offer.label.key.until);
-        fitting.map(|offer| (offer.shard, offer.label)).collect()
+        let fitting = self.waiting.drain(..).filter(|offer| offer.stamp == present && wave <= offer.blob_ref.key.until);
+        fitting.map(|offer| (offer.shard, offer.blob_ref)).collect()
     }
 }

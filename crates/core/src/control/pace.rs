@@ -14,7 +14,7 @@ const PACKETS_PER_MEMBER: usize = 2;
 const WAVE_US: Micros = 400;
 /// Writes are refused while some cell's faster runner is further behind than this.
 const LAG_US_MAX: Micros = 1_000_000;
-/// With ingest shards, so that a parcel's time is not up before it is saved.
+/// With ingest shards, so that a blob's time is not up before it is saved.
 const SHARDED_WAVE_US: Micros = 4_000;
 const CLOSED_MAX: usize = 4096;
 const REVIEW_US: Micros = 10_000;
@@ -62,15 +62,22 @@ impl Pace {
         self.closed.get((wave + 1).saturating_sub(first) as usize).map_or(0, |&(_, closed_us)| cx.since(closed_us))
     }
 
-    pub fn review(&mut self, cx: &Context, peers: &Peers, seats: &[Vec<NodeId>], save_us: Micros, is_sharded: bool) {
+    pub fn review(
+        &mut self,
+        cx: &Context,
+        peers: &Peers,
+        assignments: &[Vec<NodeId>],
+        save_us: Micros,
+        is_sharded: bool,
+    ) {
         if cx.since(self.reviewed_us) < REVIEW_US && self.gap_us > 0 {
             return;
         }
         self.reviewed_us = cx.mono_us();
         let (mut cells_us, mut work_us) = (0, 0);
-        self.reached.resize(seats.len(), 0);
-        for ((cell, seats), reached) in (0..).zip(seats).zip(&mut self.reached) {
-            let runners = || seats.iter().filter_map(|&node| peers.runner(node, cell));
+        self.reached.resize(assignments.len(), 0);
+        for ((cell, assignments), reached) in (0..).zip(assignments).zip(&mut self.reached) {
+            let runners = || assignments.iter().filter_map(|&node| peers.runner(node, cell));
             let Some(ahead) = runners().max_by_key(|runner| runner.wave) else { continue };
             // A slower twin is waited for a little, or it would fall behind for good and be no use in a failure.
             let needs_us = || runners().map(|runner| runner.turnaround_us * (10 + runner.backlog) / 8);
@@ -80,7 +87,7 @@ impl Pace {
             (work_us, *reached) = (work_us.max(ahead.work_us), runners().map(|it| it.released).fold(0, Wave::max));
         }
         let nodes = peers.up().count();
-        let links = if cx.post.tree.is_empty() { nodes } else { cx.post.groups.largest() };
+        let links = if cx.bus.tree.is_empty() { nodes } else { cx.bus.groups.largest() };
         let packets = (PACKETS_PER_LINK * links).max(PACKETS_PER_MEMBER * nodes);
         let messages_us = WAVE_US + cx.packet_cost.of(packets).min(IDLE_WAVE_US);
         let queues_us = (save_us.saturating_sub(self.baseline_us(cx, save_us)) / 4).min(IDLE_WAVE_US);

@@ -76,9 +76,9 @@ impl Peers {
         self.has_changed = true;
     }
 
-    /// A beat goes to all that are up.
+    /// A heartbeat goes to all that are up.
     pub fn expect_answers(&mut self, cx: &Context) {
-        self.by_id.values_mut().for_each(|peer| peer.health.on_heartbeat_sent(cx.mono_us(), cx.post.net.slack));
+        self.by_id.values_mut().for_each(|peer| peer.health.on_heartbeat_sent(cx.mono_us(), cx.bus.net.slack));
     }
 
     pub fn follow_roster(&mut self, cx: &Context, roster: &Roster) {
@@ -172,7 +172,7 @@ impl Peers {
             peer.echo_us = report.echo_us;
         }
         peer.health.on_answer(report.echo_us);
-        let is_new = (is_restarted || !peer.is_up()) && peer.health.revive(cx.since(report.echo_us), cx.post.net.slack);
+        let is_new = (is_restarted || !peer.is_up()) && peer.health.revive(cx.since(report.echo_us), cx.bus.net.slack);
         (peer.is_watching, peer.runners, peer.gap) = (report.is_watching, report.runners, report.gap);
         (peer.generation, peer.symptoms) = (report.generation, report.symptoms);
         (peer.whole_through, peer.is_damaged) = (report.whole_through, report.is_damaged);
@@ -233,7 +233,7 @@ impl Peers {
         let mut silent = vec![];
         for (&id, peer) in &mut self.by_id {
             let before = peer.health.verdict();
-            silent.extend(peer.health.tick(cx.mono_us(), overslept_us, cx.post.net.slack).then_some(id));
+            silent.extend(peer.health.tick(cx.mono_us(), overslept_us, cx.bus.net.slack).then_some(id));
             self.has_changed |= peer.health.verdict() != before;
         }
         silent.into_iter().for_each(|id| self.mark_down(cx, id));

@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::health::Verdict;
 use crate::net::{Groups, LINKS_MAX};
 use crate::program::Program;
-use crate::program::plan::{self, CellShape, Host, Seat};
+use crate::program::plan::{self, Assignment, CellShape, Host};
 use crate::types::roster::{Member, Role, Roster, Standing};
 use crate::types::{Micros, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +19,7 @@ const REBALANCE_US: Micros = 1_000_000;
 const MEASURABLE_US: Micros = 1_000;
 
 /// What a new runner faces, which starts from the latest checkpoint.
-pub struct Replay {
+pub struct FrameReplay {
     /// Whether it needs a twin.
     pub is_paired: bool,
     /// The time from that checkpoint to the latest wave.
@@ -28,8 +28,8 @@ pub struct Replay {
     pub overran: BTreeSet<NodeId>,
 }
 
-pub struct Seating {
-    pub seats: Vec<Vec<NodeId>>,
+pub struct Placement {
+    pub assignments: Vec<Vec<NodeId>>,
     pub keepers: Vec<NodeId>,
     shapes: Vec<CellShape>,
 
@@ -52,37 +52,38 @@ fn newest(up: &[&Member], peers: &Peers, since_checkpoint_us: Micros) -> BTreeSe
     new
 }
 
-impl Seating {
+impl Placement {
     pub fn new(
         cx: &Context,
         program: &Program,
         shards: usize,
-        mut seats: Vec<Vec<NodeId>>,
+        mut assignments: Vec<Vec<NodeId>>,
         keepers: Vec<NodeId>,
     ) -> Self {
-        seats.resize(program.cells.len() + shards, vec![]);
+        assignments.resize(program.cells.len() + shards, vec![]);
         let shape = |part: &crate::program::Part| CellShape {
             upstream: part.upstream.clone(),
             reactors: part.reactors,
             cost_ns: part.estimate_ns,
-            is_intake: false,
+            is_deduplicator: false,
         };
-        // An intake counts as the costliest of cells, which keeps it apart from other intakes.
+        // A deduplicator counts as the costliest of cells, which keeps it apart from other deduplicators.
         let cost_ns = program.cells.iter().map(|part| part.estimate_ns).max().unwrap_or(1);
-        let intakes = (0..shards).map(|_| CellShape { cost_ns, is_intake: true, ..CellShape::default() });
-        let shapes: Vec<CellShape> = program.cells.iter().map(shape).chain(intakes).collect();
-        Self { seats, keepers, shapes, rebalanced_us: cx.mono_us() }
+        let deduplicators = (0..shards).map(|_| CellShape { cost_ns, is_deduplicator: true, ..CellShape::default() });
+        let shapes: Vec<CellShape> = program.cells.iter().map(shape).chain(deduplicators).collect();
+        Self { assignments, keepers, shapes, rebalanced_us: cx.mono_us() }
     }
 
-    pub fn is_seated(&self, node: NodeId) -> bool {
-        self.seats.iter().any(|seats| seats.contains(&node))
+    pub fn is_assigned(&self, node: NodeId) -> bool {
+        self.assignments.iter().any(|assignments| assignments.contains(&node))
     }
 
     pub fn is_due(&self, cx: &Context) -> bool {
-        cx.since(self.rebalanced_us) > REBALANCE_US || self.seats.iter().any(|seats| seats.len() > cx.settings.runners)
+        cx.since(self.rebalanced_us) > REBALANCE_US
+            || self.assignments.iter().any(|assignments| assignments.len() > cx.settings.runners)
     }
 
-    pub fn review(&mut self, cx: &Context, roster: &Roster, peers: &Peers, pace: &Pace, replay: &Replay) {
+    pub fn review(&mut self, cx: &Context, roster: &Roster, peers: &Peers, pace: &Pace, replay: &FrameReplay) {
         let rebalance = cx.since(self.rebalanced_us) > REBALANCE_US;
         if rebalance {
             self.rebalanced_us = cx.mono_us();
@@ -93,7 +94,7 @@ impl Seating {
         let mut zones = BTreeMap::<&str, Micros>::new();
         for member in up.iter().filter(|member| member.id != cx.me) {
             let measured = peers.get(member.id).and_then(|peer| peer.health.round_trip_us);
-            if let Some(us) = measured.into_iter().chain(cx.post.net.round_trip_us(member.id)).min() {
+            if let Some(us) = measured.into_iter().chain(cx.bus.net.round_trip_us(member.id)).min() {
                 zones.entry(&member.profile.zone).and_modify(|least| *least = us.min(*least)).or_insert(us);
             }
         }
@@ -106,17 +107,18 @@ impl Seating {
         let roots = self.roots(cx, roster, peers);
         // Outputs stand still while a cell has too few runners that are not suspect, so it gets another before they are given up.
         let is_suspect = |node| peers.verdict(node) >= Verdict::Suspect;
-        let is_starved = |(cell, seats): (u32, &Vec<NodeId>)| {
-            let needs_two = seats.iter().any(|&node| peers.runner(node, cell).is_some_and(|runner| runner.is_paired));
-            seats.iter().filter(|&&node| !is_suspect(node)).count() <= usize::from(needs_two)
+        let is_starved = |(cell, assignments): (u32, &Vec<NodeId>)| {
+            let needs_two =
+                assignments.iter().any(|&node| peers.runner(node, cell).is_some_and(|runner| runner.is_paired));
+            assignments.iter().filter(|&&node| !is_suspect(node)).count() <= usize::from(needs_two)
         };
-        let shuns_suspects = (0..).zip(&self.seats).any(is_starved)
+        let shuns_suspects = (0..).zip(&self.assignments).any(is_starved)
             && 2 * up.iter().filter(|member| is_suspect(member.id)).count() < up.len();
         // A node that has just started may be busy with that, so no cell depends on it while most others have long run.
         let newest = newest(&up, peers, replay.span_us);
         let is_new = |node| newest.contains(&node);
-        for (cell, seats) in (0..).zip(&mut self.seats) {
-            seats.retain(|&node| !is_new(node) || peers.runner(node, cell).is_some());
+        for (cell, assignments) in (0..).zip(&mut self.assignments) {
+            assignments.retain(|&node| !is_new(node) || peers.runner(node, cell).is_some());
         }
         let host = |member: &'_ Member| {
             (
@@ -150,17 +152,21 @@ impl Seating {
                 hosts.iter_mut().for_each(|host| host.draining &= reluctance(host.id) > bound);
             }
         }
-        let current: Vec<Vec<Seat>> = (0..)
-            .zip(&self.seats)
-            .map(|(cell, seats)| {
+        let current: Vec<Vec<Assignment>> = (0..)
+            .zip(&self.assignments)
+            .map(|(cell, assignments)| {
                 let lag_us = |node| peers.runner(node, cell).map(|runner| pace.lag_us(cx, runner.wave));
-                let least_us = seats.iter().filter_map(|&node| lag_us(node)).min().unwrap_or(0);
+                let least_us = assignments.iter().filter_map(|&node| lag_us(node)).min().unwrap_or(0);
                 let is_close = |lag_us| lag_us <= least_us + CAUGHT_UP_US + pace.gap_us;
-                seats.iter().map(|&node| Seat { node, caught_up: lag_us(node).is_some_and(is_close) }).collect()
+                assignments
+                    .iter()
+                    .map(|&node| Assignment { node, caught_up: lag_us(node).is_some_and(is_close) })
+                    .collect()
             })
             .collect();
-        if !(crate::types::planted!(cx, NoRepair) && self.seats.iter().all(|seats| !seats.is_empty())) {
-            self.seats = plan::place(&self.shapes, &hosts, &current, cx.settings.runners.max(1), rebalance);
+        if !(crate::types::planted!(cx, NoRepair) && self.assignments.iter().all(|assignments| !assignments.is_empty()))
+        {
+            self.assignments = plan::place(&self.shapes, &hosts, &current, cx.settings.runners.max(1), rebalance);
         }
     }
 
@@ -176,15 +182,15 @@ impl Seating {
     /// Costs are taken from measurement only where some node is really busy, and then for all, so that they compare.
     /// Otherwise a move would cost more than it gains.
     fn measure(&mut self, peers: &Peers, pace: &Pace) {
-        let measured = |(cell, seats): (u32, &Vec<NodeId>)| {
-            seats
+        let measured = |(cell, assignments): (u32, &Vec<NodeId>)| {
+            assignments
                 .iter()
                 .filter_map(|&node| peers.runner(node, cell))
                 .map(|runner| runner.work_us)
                 .filter(|&us| us > 0)
                 .min()
         };
-        let measured_us: Vec<Option<Micros>> = (0..).zip(&self.seats).map(measured).collect();
+        let measured_us: Vec<Option<Micros>> = (0..).zip(&self.assignments).map(measured).collect();
         let is_busy = peers
             .up()
             .any(|(_, peer)| 2 * peer.runners.iter().map(|runner| runner.work_us).sum::<Micros>() > pace.gap_us);

@@ -26,7 +26,7 @@ const BLAME_AFTER_US: Micros = 300_000;
 #[derive(Clone, Copy)]
 pub enum Evidence {
     State,
-    Trails,
+    OutputHashes,
 }
 
 pub struct Inspector {
@@ -96,7 +96,7 @@ impl Leader {
     /// A quarantine for the block of this wave, if one is called for.
     pub(super) fn verdict(&mut self, cx: &mut Context, wave: Wave) -> Option<Quarantine> {
         self.inspector.has_news = false;
-        if self.ledger.pending_rewind(self.saver.saved).is_some() {
+        if self.dedup_table.pending_rewind(self.saver.saved).is_some() {
             return None;
         }
         for cell in 0..self.program.cells.len() as CellId {
@@ -121,8 +121,9 @@ impl Leader {
             }
         }
         // These have given good outputs so far, which replay from the last checkpoint.
-        let runners =
-            (0..).zip(&self.seating.seats).flat_map(|(cell, seats)| seats.iter().map(move |&node| (node, cell)));
+        let runners = (0..)
+            .zip(&self.placement.assignments)
+            .flat_map(|(cell, assignments)| assignments.iter().map(move |&node| (node, cell)));
         let unsaved =
             runners.filter_map(|(node, cell)| self.peers.runner(node, cell)).flat_map(|runner| &runner.unsaved);
         let suspect = &mut self.inspector.suspect;
@@ -130,7 +131,7 @@ impl Leader {
         let (reactor, cause) = (unsaved.map(|(reactor, cause)| (*reactor, &**cause)))
             .chain(differing.map(|(reactor, _)| (reactor, DISAGREED)))
             .map(|(reactor, cause)| (self.program.graph().name(reactor), cause))
-            .find(|(reactor, _)| !is_quarantined(&self.ledger.quarantines, reactor))?;
+            .find(|(reactor, _)| !is_quarantined(&self.dedup_table.quarantines, reactor))?;
         Some(Quarantine::new(reactor.into(), wave, wave, cause.into(), false))
     }
 
@@ -140,15 +141,15 @@ impl Leader {
     }
 
     fn rule(&self, cx: &Context, cell: CellId) -> Ruling {
-        let seats = &self.seating.seats[cell as usize];
-        let oaths = seats.iter().filter_map(|&node| self.oath(node, cell));
+        let assignments = &self.placement.assignments[cell as usize];
+        let oaths = assignments.iter().filter_map(|&node| self.oath(node, cell));
         let Some(stuck) = oaths.min_by_key(|stuck| (stuck.wave, stuck.is_worth_retrying())) else {
             return Ruling::Wait;
         };
         let wave = stuck.wave;
         let sworn = |node: NodeId| self.oath(node, cell).filter(|oath| oath.wave == wave);
         let retry = |test: fn(&Stuck) -> bool| {
-            Ruling::Retry(seats.iter().copied().filter(|&node| sworn(node).is_some_and(test)).collect())
+            Ruling::Retry(assignments.iter().copied().filter(|&node| sworn(node).is_some_and(test)).collect())
         };
         // Some runner has finished the wave and no quarantine can reach it, so there is nothing to wait for.
         if wave <= self.checkpoints.collected().max(self.inspector.inherited_checkpoint) {
@@ -164,11 +165,11 @@ impl Leader {
         // A twin that ails is waited for only if the proof needs its word.
         let is_awaited =
             |node: &NodeId| is_on_its_way(node) && !(is_unseen && self.peers.verdict(*node) != Verdict::Up);
-        if seats.iter().any(is_awaited) && self.is_unseen(cx, cell, stuck, is_on_its_way) {
+        if assignments.iter().any(is_awaited) && self.is_unseen(cx, cell, stuck, is_on_its_way) {
             return Ruling::Wait;
         }
         // A twin that got past a time-out shows that the fault may be the other's machine.
-        let is_disputed = seats.iter().any(|node| is_unsworn(node) && !is_on_its_way(node));
+        let is_disputed = assignments.iter().any(|node| is_unsworn(node) && !is_on_its_way(node));
         match stuck.is_worth_retrying() && (!is_unseen || is_disputed) {
             true => retry(Stuck::is_worth_retrying),
             false => Ruling::Quarantine { stuck: stuck.clone(), is_withheld: !is_unseen },
@@ -181,17 +182,18 @@ impl Leader {
         let stuck = runner.stuck.as_ref().filter(|_| self.has_reported_since_served(node, cell))?;
         let name = self.program.graph().name(stuck.reactor);
         let is_answered = |known: &Quarantine| known.reactor == name && known.from <= stuck.wave && !known.is_lifted();
-        (!self.ledger.quarantines.iter().any(is_answered)).then_some(stuck)
+        (!self.dedup_table.quarantines.iter().any(is_answered)).then_some(stuck)
     }
 
     /// Whether no process can have released the wave, now or under an earlier leader, if the nodes in `granted` swear too.
     fn is_unseen(&self, cx: &Context, cell: CellId, stuck: &Stuck, granted: impl Fn(&NodeId) -> bool) -> bool {
         let Some(candidates) = self.candidates(cell, stuck.wave) else { return false };
-        let seats = &self.seating.seats[cell as usize];
+        let assignments = &self.placement.assignments[cell as usize];
         // Those that may have released it, and those that may have given a twin the outputs to do so.
         let (mut unknown, mut seconders) = (0, 0);
         for (process, _) in candidates.processes {
-            let node = seats.iter().find(|&&node| self.peers.get(node).is_some_and(|peer| peer.incarnation == process));
+            let node =
+                assignments.iter().find(|&&node| self.peers.get(node).is_some_and(|peer| peer.incarnation == process));
             let oath = node.and_then(|&node| self.oath(node, cell)).filter(|it| it.wave == stuck.wave && it.is_first);
             match oath.or(node.filter(|node| granted(node)).and(Some(stuck))) {
                 Some(oath) => seconders += usize::from(oath.failure == Failure::Disagreed),
@@ -199,7 +201,7 @@ impl Leader {
             }
         }
         let is_paired = candidates.are_paired
-            && seats.iter().any(|&node| self.peers.runner(node, cell).is_some_and(|it| it.is_paired));
+            && assignments.iter().any(|&node| self.peers.runner(node, cell).is_some_and(|it| it.is_paired));
         unknown == 0 || (is_paired && unknown + seconders == 1) || crate::types::planted!(cx, EarlierRunnersForgotten)
     }
 }

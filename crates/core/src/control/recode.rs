@@ -1,16 +1,16 @@
-//! The slow steps of a backfill, as jobs: old blocks are rebuilt, and then cut again with their parcels.
+//! The slow steps of a backfill, as jobs: old blocks are rebuilt, and then cut again with their blobs.
 
 use crate::context::job::Task;
-use crate::protocol::blob::{Label, Scrap};
+use crate::protocol::blob::{BlobFragment, BlobRef};
 use crate::protocol::block::Block;
-use crate::protocol::fragment::{Code, Piece, Pile};
+use crate::protocol::fragment::{Code, Fragment, Pile};
 use crate::types::{NodeId, Progress, Term, Wave};
 use bytes::Bytes;
 
 pub enum Recode {
-    /// With the ballot for the new pieces.
+    /// With the ballot for the new fragments.
     Rebuild(Vec<Pile>, Term),
-    /// With the contents of all their parcels, each with the code that it was found in.
+    /// With the contents of all their blobs, each with the code that it was found in.
     Cut(Vec<Rebuilt>, Vec<(Bytes, Code)>, Plan),
 }
 
@@ -21,15 +21,15 @@ pub enum Recoded {
 
 pub struct Rebuilt {
     /// In the code that it was found in.
-    pub whole: Piece,
-    pub labels: Vec<Label>,
+    pub whole: Fragment,
+    pub blob_refs: Vec<BlobRef>,
 }
 
 /// What one node gets of one wave.
 pub struct Portion {
     pub node: NodeId,
-    pub piece: Piece,
-    pub scraps: Vec<Scrap>,
+    pub fragment: Fragment,
+    pub blob_fragments: Vec<BlobFragment>,
 }
 
 pub struct Plan {
@@ -55,15 +55,15 @@ impl Task for Recode {
             Self::Rebuild(piles, ballot) => {
                 let rebuild = |(block, pile): (Option<Block>, &Pile)| {
                     let (block, code) = block.zip(pile.code())?;
-                    let labels = block.parcels.labels().cloned().collect();
-                    Some(Rebuilt { whole: Piece { code, ..Piece::whole(&block, ballot) }, labels })
+                    let blob_refs = block.blobs.blob_refs().cloned().collect();
+                    Some(Rebuilt { whole: Fragment { code, ..Fragment::whole(&block, ballot) }, blob_refs })
                 };
                 Recoded::Rebuilt(Pile::rebuild_all(&piles).zip(&piles).map_while(rebuild).collect())
             }
-            Self::Cut(blocks, parcels, plan) => {
-                let mut parcels = &parcels[..];
+            Self::Cut(blocks, blobs, plan) => {
+                let mut blobs = &blobs[..];
                 let cut =
-                    |block: &Rebuilt| plan.cut(block, parcels.split_off(..block.labels.len()).unwrap_or_default());
+                    |block: &Rebuilt| plan.cut(block, blobs.split_off(..block.blob_refs.len()).unwrap_or_default());
                 Recoded::Cut(blocks.iter().flat_map(cut).collect())
             }
         }
@@ -72,18 +72,18 @@ impl Task for Recode {
 
 impl Rebuilt {
     pub fn bytes(&self) -> usize {
-        self.whole.bytes.len() + self.labels.iter().map(|label| label.len).sum::<usize>()
+        self.whole.bytes.len() + self.blob_refs.iter().map(|blob_ref| blob_ref.len).sum::<usize>()
     }
 }
 
 impl Plan {
-    fn cut(&self, Rebuilt { whole, labels }: &Rebuilt, parcels: &[(Bytes, Code)]) -> Vec<Portion> {
+    fn cut(&self, Rebuilt { whole, blob_refs }: &Rebuilt, blobs: &[(Bytes, Code)]) -> Vec<Portion> {
         let lacks = |taker: &Taker| taker.gap.is_some_and(|(first, last)| (first..=last).contains(&whole.wave));
         let lacking = self.takers.iter().filter(|taker| lacks(taker)).count();
         if lacking == 0 {
             return vec![];
         }
-        // Pieces of a new code are of no use beside the old ones, and after a change of positions they may repeat
+        // Fragments of a new code are of no use beside the old ones, and after a change of positions they may repeat
         // them. Then everyone gets one.
         let mut is_for_all = false;
         let mut cut = |bytes: &Bytes, old: Code| {
@@ -92,7 +92,7 @@ impl Plan {
             (code, code.cut(bytes))
         };
         let block = cut(&whole.bytes, whole.code);
-        let cuts: Vec<_> = parcels.iter().map(|(content, code)| cut(content, *code)).collect();
+        let cuts: Vec<_> = blobs.iter().map(|(content, code)| cut(content, *code)).collect();
         let portion = |taker: &Taker| {
             let part = |is_keeper: bool, all: &Bytes, (code, shards): &(Code, Vec<Bytes>)| match code.k == 1
                 || (is_keeper && lacks(taker))
@@ -100,13 +100,13 @@ impl Plan {
                 true => (*code, None, all.clone()),
                 false => (*code, Some(taker.position), shards[usize::from(taker.position)].clone()),
             };
-            let scraps = labels.iter().zip(parcels).zip(&cuts).map(|((label, (content, _)), cut)| {
-                let (code, index, bytes) = part(label.keepers.contains(&taker.id), content, cut);
-                Scrap { key: label.key, code, index, bytes }
+            let blob_fragments = blob_refs.iter().zip(blobs).zip(&cuts).map(|((blob_ref, (content, _)), cut)| {
+                let (code, index, bytes) = part(blob_ref.keepers.contains(&taker.id), content, cut);
+                BlobFragment { key: blob_ref.key, code, index, bytes }
             });
             let (code, index, bytes) = part(taker.is_keeper, &whole.bytes, &block);
-            let piece = Piece { code, index, bytes, parcels: whole.parcels.clone(), ..*whole };
-            Portion { node: taker.id, piece, scraps: scraps.collect() }
+            let fragment = Fragment { code, index, bytes, blobs: whole.blobs.clone(), ..*whole };
+            Portion { node: taker.id, fragment, blob_fragments: blob_fragments.collect() }
         };
         self.takers.iter().filter(|taker| is_for_all || lacks(taker)).map(portion).collect()
     }

@@ -4,9 +4,9 @@
 use super::recode::Portion;
 use super::saver::{Audience, Saver};
 use crate::context::Context;
-use crate::protocol::blob::Scrap;
-use crate::protocol::fragment::Piece;
-use crate::protocol::message::{Message, Order};
+use crate::protocol::blob::BlobFragment;
+use crate::protocol::fragment::Fragment;
+use crate::protocol::message::{LeaderMessage, Message};
 use crate::types::timeout::Timeout;
 use crate::types::{Micros, NodeId};
 use std::collections::{BTreeMap, VecDeque};
@@ -34,9 +34,14 @@ struct Burst {
     is_full: bool,
 }
 
-fn weigh(Portion { piece, scraps, .. }: &Portion) -> usize {
-    // Headers count, since a piece may have only a few bytes.
-    scraps.iter().map(|scrap| &scrap.bytes).chain([&piece.bytes]).map(|bytes| bytes.len() + 32).sum()
+fn weigh(Portion { fragment, blob_fragments, .. }: &Portion) -> usize {
+    // Headers count, since a fragment may have only a few bytes.
+    blob_fragments
+        .iter()
+        .map(|blob_fragment| &blob_fragment.bytes)
+        .chain([&fragment.bytes])
+        .map(|bytes| bytes.len() + 32)
+        .sum()
 }
 
 impl Refill {
@@ -82,20 +87,21 @@ impl Refill {
 
     fn send(&mut self, cx: &mut Context, audience: Audience, attempt: u64) {
         self.burst_bytes = self.burst_bytes.clamp(BURST_BYTES_MIN, BURST_BYTES_MAX);
-        let (mut bytes, mut by_node) = (0, BTreeMap::<NodeId, (Vec<Piece>, Vec<Scrap>)>::new());
+        let (mut bytes, mut by_node) = (0, BTreeMap::<NodeId, (Vec<Fragment>, Vec<BlobFragment>)>::new());
         while let Some(portion) = self.queue.pop_front_if(|_| bytes < self.burst_bytes) {
             bytes += weigh(&portion);
             if audience.peers.is_up(portion.node) {
-                let (pieces, scraps) = by_node.entry(portion.node).or_default();
-                pieces.push(portion.piece);
-                scraps.extend(portion.scraps);
+                let (fragments, blob_fragments) = by_node.entry(portion.node).or_default();
+                fragments.push(portion.fragment);
+                blob_fragments.extend(portion.blob_fragments);
             }
         }
         self.queued_bytes -= bytes;
         self.burst =
             Some(Burst { attempt, nodes: by_node.keys().copied().collect(), is_full: bytes >= self.burst_bytes });
-        for (node, (pieces, scraps)) in by_node {
-            let refill = Message::FromLeader(audience.term, Order::Refill { pieces, scraps, attempt });
+        for (node, (fragments, blob_fragments)) in by_node {
+            let refill =
+                Message::FromLeader(audience.term, LeaderMessage::Refill { fragments, blob_fragments, attempt });
             cx.send(node, refill);
         }
     }

@@ -24,7 +24,7 @@ impl Leader {
         let is_heir = |member: &Member, peer: &Peer| {
             member.id != cx.me && member.standing == Standing::Voter && own.are_far_worse_than(&peer.symptoms)
         };
-        if !own.is_any() || cx.post.net.is_busy(cx.mono_us()) || !self.has_quorum(is_heir) {
+        if !own.is_any() || cx.bus.net.is_busy(cx.mono_us()) || !self.has_quorum(is_heir) {
             return self.ailing_us = None;
         }
         let ailing_us = *self.ailing_us.get_or_insert(cx.mono_us());

@@ -56,7 +56,7 @@ impl Retention {
 
 impl Leader {
     pub(super) fn review_history(&mut self, cx: &mut Context) {
-        let (retention, checkpoints, sinks) = (&mut self.retention, &mut self.checkpoints, &self.ledger.sinks);
+        let (retention, checkpoints, sinks) = (&mut self.retention, &mut self.checkpoints, &self.dedup_table.sinks);
         retention.count(&self.membership.roster);
         let (crowded, dropped) = retention.most;
         // A sink that has lost its history holds on to none.

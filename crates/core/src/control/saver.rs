@@ -1,4 +1,4 @@
-//! Sends each block's pieces out and counts who has synced them.
+//! Sends each block's fragments out and counts who has synced them.
 
 use super::assembly::Assembly;
 use super::peers::Peers;
@@ -6,8 +6,8 @@ use super::views::OVERTAKING;
 use crate::context::Context;
 use crate::context::bus::Route;
 use crate::net::LINKS_MAX;
-use crate::protocol::fragment::{Code, Piece};
-use crate::protocol::message::{Message, Order, Report, Spread};
+use crate::protocol::fragment::{Code, Fragment};
+use crate::protocol::message::{LeaderMessage, Message, Report, Spread};
 use crate::store::quorum::Quorum;
 use crate::types::roster::{Member, Roster};
 use crate::types::timeout::Timeout;
@@ -27,12 +27,12 @@ const RETRY_US_MAX: Micros = 1_000_000;
 const EARLY_RETRIES: u32 = 6;
 /// Earlier attempts stay open, or a disk slower than the retries would never save anything.
 const ATTEMPTS_MAX: usize = 4;
-/// Copies for lagging nodes that come to this much would hold up those that are waited for, and the beats.
+/// Copies for lagging nodes that come to this much would hold up those that are waited for, and the heartbeats.
 const WASTE_BYTES: usize = 1 << 20;
-/// The leader's own pieces and shares come to about this many times the block.
+/// The leader's own fragments and shares come to about this many times the block.
 const ROOTS_MAX: usize = 12;
-/// A piece of this size costs its node little more than the packet and the sync that any does.
-const SMALL_PIECE_BYTES: usize = 8 << 10;
+/// A fragment of this size costs its node little more than the packet and the sync that any does.
+const SMALL_FRAGMENT_BYTES: usize = 8 << 10;
 
 pub struct Saver {
     pub saved: Wave,
@@ -50,9 +50,9 @@ pub struct Saver {
 pub type Spreads = BTreeMap<NodeId, Spread>;
 
 struct Pending {
-    whole: Piece,
+    whole: Fragment,
     /// In the latest code, so that sending it again costs the leader little. None while only roots have cut it.
-    pieces: Vec<Piece>,
+    fragments: Vec<Fragment>,
     attempts: Vec<Attempt>,
     made_us: Micros,
     sent_us: Micros,
@@ -66,7 +66,7 @@ struct Attempt {
     quorum: Quorum,
 }
 
-/// Who gets pieces.
+/// Who gets fragments.
 #[derive(Clone, Copy)]
 pub struct Audience<'a> {
     pub term: Term,
@@ -82,14 +82,14 @@ macro_rules! audience {
             term: $leader.term,
             roster: &$leader.membership.roster,
             peers: &$leader.peers,
-            keepers: &$leader.seating.keepers,
+            keepers: &$leader.placement.keepers,
         }
     };
 }
 pub(super) use audience;
 
 impl Audience<'_> {
-    /// Where roots do the cutting, small pieces are cut so that the nearest nodes suffice to save them.
+    /// Where roots do the cutting, small fragments are cut so that the nearest nodes suffice to save them.
     pub fn code(&self, cx: &Context, bytes: usize) -> Code {
         let k_within = |round_trip_us: Micros| {
             let is_near =
@@ -98,8 +98,8 @@ impl Audience<'_> {
         };
         let k = match self.peers.up().nth(self.keepers.len()) {
             None => 1,
-            Some(_) if self.are_cut_by_roots(cx) && bytes / SMALL_PIECE_BYTES < self.roster.members.len() => {
-                k_within(self.peers.near_us).max(bytes / SMALL_PIECE_BYTES).min(k_within(Micros::MAX))
+            Some(_) if self.are_cut_by_roots(cx) && bytes / SMALL_FRAGMENT_BYTES < self.roster.members.len() => {
+                k_within(self.peers.near_us).max(bytes / SMALL_FRAGMENT_BYTES).min(k_within(Micros::MAX))
             }
             Some(_) => k_within(Micros::MAX),
         };
@@ -107,7 +107,7 @@ impl Audience<'_> {
     }
 
     pub fn are_cut_by_roots(&self, cx: &Context) -> bool {
-        !cx.post.tree.is_empty() && cx.post.groups.len() <= ROOTS_MAX
+        !cx.bus.tree.is_empty() && cx.bus.groups.len() <= ROOTS_MAX
     }
 
     /// For a bulky block nobody is a keeper, unless roots get it whole anyway. It is halved at least, if one of all members may then still be slow. That
@@ -126,7 +126,7 @@ impl Audience<'_> {
         (audience, Code::fitting(bytes, k.into(), self.roster.members.len()))
     }
 
-    /// How many times its size the pieces of a large block come to.
+    /// How many times its size the fragments of a large block come to.
     pub fn copies(&self, cx: &Context) -> usize {
         self.peers.up().count() / usize::from(self.code(cx, usize::MAX).k)
     }
@@ -171,11 +171,11 @@ impl Saver {
     }
 
     /// Gives what is left to the roots.
-    pub fn push(&mut self, cx: &mut Context, audience: Audience, whole: Piece, pieces: Vec<Piece>) -> Spreads {
+    pub fn push(&mut self, cx: &mut Context, audience: Audience, whole: Fragment, fragments: Vec<Fragment>) -> Spreads {
         self.bytes += whole.bytes.len();
         self.pending.push_back(Pending {
             whole,
-            pieces,
+            fragments,
             attempts: vec![],
             made_us: cx.mono_us(),
             sent_us: 0,
@@ -195,7 +195,7 @@ impl Saver {
         let id = self.next_attempt(cx);
         let pending = &mut self.pending[position];
         let (audience, code) = audience.for_block(cx, pending.whole.batches().len(), pending.whole.bytes.len());
-        // Laggards have been sent a piece already. They get a copy too if the block is late once more.
+        // Laggards have been sent a fragment already. They get a copy too if the block is late once more.
         let falls_back_to_copies = pending.attempts.last().is_some_and(|last| last.quorum.code.k > 1) && code.k == 1;
         let skips_laggards = falls_back_to_copies && audience.can_skip_laggards(cx, pending.whole.bytes.len());
         let is_outdated =
@@ -212,9 +212,8 @@ impl Saver {
         let (is_first, mut spreads) = (pending.retries == 0, Spreads::new());
         let (attempt, quorum, are_cut_by_roots) = (attempt.id, &attempt.quorum, audience.are_cut_by_roots(cx));
         for (place, member) in (0..).zip(&audience.roster.members) {
-            let root = cx.post.relay_for(Route::Tree, member.id);
-            let is_on_its_way =
-                attempt != id && cx.post.net.is_sending(root.unwrap_or(member.id), Class::Live, sent_us);
+            let root = cx.bus.relay_for(Route::Tree, member.id);
+            let is_on_its_way = attempt != id && cx.bus.net.is_sending(root.unwrap_or(member.id), Class::Live, sent_us);
             let is_skipped = skips_laggards && !audience.peers.keeps_up(cx, member);
             if !audience.peers.is_up(member.id) || quorum.holds(place.into()) || is_on_its_way || is_skipped {
                 continue;
@@ -228,14 +227,18 @@ impl Saver {
                     .push((member.id, place));
                 continue;
             }
-            if place.is_some() && pending.pieces.first().is_none_or(|piece| piece.code != code) {
-                pending.pieces = pending.whole.cut(code);
+            if place.is_some() && pending.fragments.first().is_none_or(|fragment| fragment.code != code) {
+                pending.fragments = pending.whole.cut(code);
             }
-            let piece =
-                place.map_or(Piece { code, ..pending.whole.clone() }, |at| pending.pieces[usize::from(at)].clone());
+            let fragment = place
+                .map_or(Fragment { code, ..pending.whole.clone() }, |at| pending.fragments[usize::from(at)].clone());
             // The root may be what failed.
             let route = if is_first && place.is_some() { Route::Tree } else { Route::Direct };
-            cx.post.send_by(route, member.id, Message::FromLeader(audience.term, Order::Store { piece, attempt }));
+            cx.bus.send_by(
+                route,
+                member.id,
+                Message::FromLeader(audience.term, LeaderMessage::Store { fragment, attempt }),
+            );
         }
         spreads
     }

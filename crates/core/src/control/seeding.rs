@@ -6,8 +6,8 @@ use crate::context::Context;
 use crate::health::Verdict;
 use crate::program::Program;
 use crate::program::plan::CellId;
-use crate::protocol::block::{Block, Edict, Runners};
-use crate::protocol::message::{Message, Order, RunnerReport, Seed, Stuck};
+use crate::protocol::block::{Block, LogCommand, Runners};
+use crate::protocol::message::{LeaderMessage, Message, RunnerReport, Seed, Stuck};
 use crate::types::roster::Incarnation;
 use crate::types::{Micros, NodeId, Wave};
 use std::collections::{BTreeMap, BTreeSet};
@@ -90,27 +90,28 @@ impl Leader {
     }
 
     /// The entries for the block of this wave. The block after a checkpoint has all, as a new leader reads no earlier one.
-    pub(super) fn enrol(&mut self, cx: &Context, wave: Wave) -> Vec<Edict> {
+    pub(super) fn enrol(&mut self, cx: &Context, wave: Wave) -> Vec<LogCommand> {
         let (wants_pairs, Seeding { enrolment, enrolled, is_stale, .. }) = (self.wants_pairs(cx), &mut self.seeding);
         let is_first = *enrolled <= self.checkpoints.started();
         let Some(enrolment) = enrolment.as_mut().filter(|_| std::mem::take(is_stale) || is_first) else {
             return vec![];
         };
         *enrolled = if is_first { wave } else { *enrolled };
-        let mut edicts = vec![];
-        for (cell, seats) in (0..).zip(&self.seating.seats).take(self.program.cells.len()) {
+        let mut log_commands = vec![];
+        for (cell, assignments) in (0..).zip(&self.placement.assignments).take(self.program.cells.len()) {
             let (latest, peers) = (enrolment.latest(cell), &self.peers);
-            let processes = seats.iter().filter_map(|&node| Some(peers.get(node)?.incarnation)).collect();
+            let processes = assignments.iter().filter_map(|&node| Some(peers.get(node)?.incarnation)).collect();
             // A runner that was alone goes on so until it has the view.
-            let have_paired = seats.iter().all(|&node| peers.runner(node, cell).is_some_and(|runner| runner.is_paired));
+            let have_paired =
+                assignments.iter().all(|&node| peers.runner(node, cell).is_some_and(|runner| runner.is_paired));
             let are_paired = wants_pairs && (have_paired || latest.is_none_or(|latest| latest.are_paired));
             let runners = Runners { cell, processes, are_paired };
             if is_first || latest != Some(&runners) {
                 enrolment.push(wave, runners.clone());
-                edicts.push(Edict::Enrol(runners));
+                log_commands.push(LogCommand::Enrol(runners));
             }
         }
-        edicts
+        log_commands
     }
 
     fn enrolment_of(&self, cell: CellId) -> Option<&Enrolment> {
@@ -121,9 +122,9 @@ impl Leader {
     fn admits(&self, node: NodeId, cell: CellId, process: Incarnation) -> bool {
         let saved = self.saver.saved;
         self.enrolment_of(cell).is_none_or(|enrolment| {
-            self.seating.seats[cell as usize].contains(&node)
+            self.placement.assignments[cell as usize].contains(&node)
                 && enrolment.admits(cell, process, saved)
-                && self.ledger.pending_rewind(saved).is_none()
+                && self.dedup_table.pending_rewind(saved).is_none()
         })
     }
 
@@ -177,7 +178,7 @@ impl Leader {
             if is_due {
                 self.send_seed(cx, node, cell);
             }
-            !is_due && self.seating.seats[cell as usize].contains(&node)
+            !is_due && self.placement.assignments[cell as usize].contains(&node)
         });
         self.seeding.wanted = wanted;
     }
@@ -185,7 +186,7 @@ impl Leader {
     /// A verdict needs the runners to have given up at the same time. If they tried again in turns, it would never come.
     fn is_on_trial(&self, cx: &Context, cell: CellId) -> bool {
         let suspicious_us = cx.settings.reactor_timeout_ms.saturating_mul(1000) / SUSPICIOUS_PART;
-        let twins = self.seating.seats[cell as usize].iter().filter(|&&node| self.peers.is_up(node));
+        let twins = self.placement.assignments[cell as usize].iter().filter(|&&node| self.peers.is_up(node));
         twins.filter_map(|&node| self.peers.runner(node, cell)).any(|runner| runner.busy_us >= suspicious_us)
             || self.is_verdict_due(cx, cell)
     }
@@ -199,7 +200,7 @@ impl Leader {
             runner.is_paired && (has_hung || suspicious_us.contains(&runner.busy_us))
         };
         let mut twins =
-            self.seating.seats[cell as usize].iter().filter(|&&node| self.peers.verdict(node) == Verdict::Up);
+            self.placement.assignments[cell as usize].iter().filter(|&&node| self.peers.verdict(node) == Verdict::Up);
         twins.any(|&node| {
             self.peers.runner(node, cell).is_some_and(|it| is_suspicious(it) && it.wave >= self.patient_through(cell))
         })
@@ -233,8 +234,8 @@ impl Leader {
     /// Where enough processes are gone to have released the inherited waves, a time-out could only end in another try.
     fn patient_through(&self, cell: CellId) -> Wave {
         let Seeding { inherited, patient, .. } = &self.seeding;
-        let seated = self.seating.seats[cell as usize].iter().filter_map(|&node| self.peers.get(node));
-        let is_gone = |(process, _): &&(Incarnation, _)| seated.clone().all(|peer| peer.incarnation != *process);
+        let assigned = self.placement.assignments[cell as usize].iter().filter_map(|&node| self.peers.get(node));
+        let is_gone = |(process, _): &&(Incarnation, _)| assigned.clone().all(|peer| peer.incarnation != *process);
         let is_beyond_proof = |it: Candidates| it.processes.iter().filter(is_gone).count() > usize::from(it.are_paired);
         let at_first = if self.candidates(cell, *inherited).is_some_and(is_beyond_proof) { *inherited } else { 0 };
         patient.get(&cell).copied().unwrap_or(at_first)
@@ -245,7 +246,7 @@ impl Leader {
         if let Some(state) = latest.state(cell) {
             let (generation, wave, time_ms) = (self.program.generation(), latest.wave, latest.time_ms);
             let patient_through = self.patient_through(cell);
-            let seed = Order::Seed(Seed { generation, cell, wave, time_ms, state, patient_through });
+            let seed = LeaderMessage::Seed(Seed { generation, cell, wave, time_ms, state, patient_through });
             cx.send(node, Message::FromLeader(self.term, seed));
         }
     }

@@ -6,7 +6,7 @@ use super::checkpoints::Checkpoints;
 use super::clock::Clock;
 use super::membership::Membership;
 use super::peers::Peers;
-use super::placement::Seating;
+use super::placement::Placement;
 use super::quarantine::Inspector;
 use super::saver::Saver;
 use super::seeding::Seeding;
@@ -17,9 +17,9 @@ use crate::log::follower::Follower;
 use crate::log::recovery::{Recovered, recover};
 use crate::log::store::Store;
 use crate::program::{Genesis, Program};
-use crate::protocol::block::{Block, Chunk, Edict, Lineage};
+use crate::protocol::block::{Block, Chunk, Lineage, LogCommand};
 use crate::protocol::checkpoint::Checkpoint;
-use crate::protocol::dedup_table::Ledger;
+use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::sharding;
 use crate::protocol::view::View;
 use crate::types::roster::Roster;
@@ -31,7 +31,7 @@ use std::sync::Arc;
 use wavefront_graph::WaveTime;
 
 /// A node that did not promise may only be slower than the quorum, but it has had its chance already.
-const HEAD_START_US: Micros = 300_000;
+const PRIMARY_START_US: Micros = 300_000;
 
 /// It is suspect once it has taken twice as long as the quorum, and this.
 const STRAGGLING: Timeout = Timeout::one_way(30_000);
@@ -55,16 +55,17 @@ impl Leader {
     pub fn found(cx: &mut Context, genesis: Genesis, roster: Roster, clocks: Clocks) -> Self {
         let clock_ms = Clock::first_ms(cx, &clocks, &roster);
         let (origin, mut lineage) = (roster.version.0, Lineage::default());
-        let (Moment { wave, time_ms }, mut ledger) = match genesis.past {
+        let (Moment { wave, time_ms }, mut dedup_table) = match genesis.past {
             Some(past) => {
                 let start = past.restart(clock_ms);
                 cx.info("restored", format!("wave {} of the backup is now wave {}", past.end.wave, start.wave));
                 lineage.extend(start.wave, origin);
-                (start, Ledger::decode(&past.ledger).expect("the restore has encoded it"))
+                (start, DedupTable::decode(&past.dedup_table).expect("the restore has encoded it"))
             }
-            None => (Moment { wave: 0, time_ms: clock_ms }, Ledger::default()),
+            None => (Moment { wave: 0, time_ms: clock_ms }, DedupTable::default()),
         };
-        let intakes = ledger.share_out(sharding::shard_count(&cx.settings, genesis.program.graph(), genesis.nodes));
+        let deduplicators =
+            dedup_table.share_out(sharding::shard_count(&cx.settings, genesis.program.graph(), genesis.nodes));
         let checkpoint = Checkpoint {
             wave,
             time_ms,
@@ -72,9 +73,9 @@ impl Leader {
             earlier: vec![],
             program: genesis.program.pack(),
             since: 0,
-            ledger: crate::types::encode(&ledger).into(),
+            dedup_table: crate::types::encode(&dedup_table).into(),
             cells: genesis.cells,
-            intakes,
+            deduplicators,
             away: vec![],
         };
         let chunk = Some(Chunk {
@@ -92,9 +93,11 @@ impl Leader {
             time_ms,
             checkpoint: false,
             batches,
-            edicts: Vec::from_iter(WaveTime::from(time_ms).then(time_ms, clock_ms).clocks.map(Edict::Clocks)),
+            log_commands: Vec::from_iter(
+                WaveTime::from(time_ms).then(time_ms, clock_ms).clocks.map(LogCommand::Clocks),
+            ),
             chunk,
-            parcels: Default::default(),
+            blobs: Default::default(),
         };
         let mut peers = Peers::default();
         roster.members.iter().for_each(|member| peers.insert(member.id, member.incarnation, true, cx.mono_us()));
@@ -104,7 +107,7 @@ impl Leader {
                 "{} nodes, {} cells, {} ingest shards, a graph of {} bytes",
                 roster.members.len(),
                 checkpoint.cells.len(),
-                checkpoint.intakes.len(),
+                checkpoint.deduplicators.len(),
                 checkpoint.program.bytes()
             ),
         );
@@ -122,7 +125,7 @@ impl Leader {
     ) -> Result<Self, String> {
         let tally = &campaign.tally;
         let (term, checkpoint) = (store.promised(), store.checkpoint());
-        let Recovered { mut blocks, saved } = recover(checkpoint, tally.pieces.iter().cloned());
+        let Recovered { mut blocks, saved } = recover(checkpoint, tally.fragments.iter().cloned());
         let saved = saved.max(tally.saved);
         if crate::types::planted!(cx, TailNotRecovered) {
             blocks.retain(|block| block.wave <= saved);
@@ -134,12 +137,12 @@ impl Leader {
         let Some(roster) = store.roster() else { return Err("a roster".into()) };
         let roster = campaign.first_roster(roster, term, next_wave, mandate);
 
-        let view = follower.outlook.as_ref().map(|outlook| outlook.view.clone());
+        let view = follower.cluster_state.as_ref().map(|cluster_state| cluster_state.view.clone());
         let (mut peers, election_us) = (Peers::default(), cx.since(tally.since_us));
         for member in &roster.members {
             let was_up = view.as_ref().is_some_and(|view| view.is_up(member.id) && view.leader != member.id);
             let has_promised = tally.promised.contains_key(&member.id);
-            let heard_us = cx.mono_us().saturating_sub(if has_promised { 0 } else { HEAD_START_US });
+            let heard_us = cx.mono_us().saturating_sub(if has_promised { 0 } else { PRIMARY_START_US });
             peers.insert(
                 member.id,
                 member.incarnation,
@@ -189,22 +192,23 @@ impl Leader {
         for zone in program.graph().outdated_zones() {
             cx.warn("zone_outdated", format!("this program has newer rules for {zone}: apply the graph again"));
         }
-        let (mut ledger, shards) = (Ledger::decode(&latest.ledger)?, latest.intakes.len());
+        let (mut dedup_table, shards) = (DedupTable::decode(&latest.dedup_table)?, latest.deduplicators.len());
         let (term, mut lineage) = (roster.version.0, latest.lineage.clone());
         for block in &blocks {
-            ledger.replay(block);
+            dedup_table.replay(block);
             lineage.extend(block.wave, block.origin);
         }
         let (last, time) = blocks.last().map_or((checkpoint, latest.time_ms.into()), |it| (it.wave, it.time()));
         lineage.extend(last + 1, term);
 
         let view = view.filter(|view| view.epoch == program.epoch());
-        let (mut seats, keepers) = view.map(|view| (view.seats.clone(), view.keepers.clone())).unwrap_or_default();
+        let (mut assignments, keepers) =
+            view.map(|view| (view.assignments.clone(), view.keepers.clone())).unwrap_or_default();
         // Runners start again with the term, so this is the time to take cells from nodes on flaky links at no cost.
         let slow: Vec<NodeId> = peers.with_rare_symptoms(cx).map(|(node, _)| node).collect();
         slow.iter().for_each(|&node| peers.mark_slow(cx, node, "node_slow"));
-        seats.iter_mut().for_each(|seats| seats.retain(|node| !slow.contains(node)));
-        cx.post.learn_roster(&roster);
+        assignments.iter_mut().for_each(|assignments| assignments.retain(|node| !slow.contains(node)));
+        cx.bus.learn_roster(&roster);
         let mut leader = Self {
             term,
             last: checkpoint,
@@ -217,7 +221,7 @@ impl Leader {
             assembly: Default::default(),
             offers: Default::default(),
             lacking_program: Default::default(),
-            ledger,
+            dedup_table,
             saver: Saver::new(saved),
             pace: Default::default(),
             clock: Clock::new(cx, (last, time), &clocks, &roster),
@@ -225,16 +229,16 @@ impl Leader {
             changes: Changes::new(&program),
             membership: Membership::new(roster, last + 1),
             peers,
-            seating: Seating::new(cx, &program, shards, seats, keepers),
+            placement: Placement::new(cx, &program, shards, assignments, keepers),
             seeding: Seeding::new(cx, &program, &blocks),
             inspector: Inspector::new(&program, &blocks),
             backfill: Default::default(),
             ailing_us: None,
             reason_to_resign: None,
-            beats: 0,
+            heartbeats: 0,
             program,
             told: Default::default(),
-            beat_us: 0,
+            heartbeat_us: 0,
             called_us: 0,
             written_us: cx.mono_us(),
             must_announce: false,

@@ -5,7 +5,7 @@ use super::saver::Spreads;
 use crate::context::Context;
 use crate::health::Verdict;
 use crate::net::{Duty, LINKS_MAX};
-use crate::protocol::message::Order;
+use crate::protocol::message::LeaderMessage;
 use crate::types::Wave;
 
 impl Leader {
@@ -17,14 +17,14 @@ impl Leader {
             let round_trips = |zone: Option<&str>| {
                 let near =
                     members.iter().filter(|it| it.id != cx.me && zone.is_none_or(|zone| it.profile.zone == zone));
-                near.filter_map(|member| cx.post.net.round_trip_us(member.id)).collect::<Vec<_>>()
+                near.filter_map(|member| cx.bus.net.round_trip_us(member.id)).collect::<Vec<_>>()
             };
             let own = Some(round_trips(Some(&cx.profile.zone))).filter(|own| !own.is_empty());
             let mut round_trips = own.unwrap_or_else(|| round_trips(None));
             round_trips.sort_unstable();
             round_trips.get(round_trips.len() / 2).is_some_and(|&us| us / 2 <= cx.packet_cost.of(2 * members.len()))
         };
-        let has_relays = cx.post.groups.largest() > 0;
+        let has_relays = cx.bus.groups.largest() > 0;
         members.len() >= cx.settings.relay_from_nodes || (members.len() > LINKS_MAX && (has_relays || is_worth_it()))
     }
 
@@ -34,24 +34,26 @@ impl Leader {
             let health = self.peers.get(node).map(|peer| &peer.health).filter(|_| node != cx.me);
             health.is_some_and(|health| health.verdict() < Verdict::Suspect && !health.is_unheard)
         };
-        let may_relay = |node| is_prompt(node) && !self.peers.is_slow(node) && !cx.post.net.is_stalled(node);
-        let branch = |node| Some((node, cx.post.groups.relay(node, Duty::Root, may_relay)?));
-        cx.post.tree =
+        let may_relay = |node| is_prompt(node) && !self.peers.is_slow(node) && !cx.bus.net.is_stalled(node);
+        let branch = |node| Some((node, cx.bus.groups.relay(node, Duty::Root, may_relay)?));
+        cx.bus.tree =
             self.peers.up().map(|(node, _)| node).filter(|&node| is_prompt(node)).filter_map(branch).collect();
     }
 
     /// Roots deal the shares of a wave that has just been dealt here, unless a quarantine has added to them.
     pub(super) fn send_to_roots(&mut self, cx: &mut Context, wave: Wave, mut spreads: Spreads) {
-        if !spreads.is_empty() && self.shares.last() == wave && self.ledger.quarantines.iter().all(|it| it.from != wave)
+        if !spreads.is_empty()
+            && self.shares.last() == wave
+            && self.dedup_table.quarantines.iter().all(|it| it.from != wave)
         {
             let course = self.course();
             let is_current = |root| self.peers.get(root).is_some_and(|peer| peer.generation == Some(course.generation));
             spreads.iter_mut().for_each(|(&root, spread)| spread.course = is_current(root).then_some(course));
             self.shares.delegate(|node, cell, pull| {
-                let spread = cx.post.tree.get(&node).and_then(|root| spreads.get_mut(root));
+                let spread = cx.bus.tree.get(&node).and_then(|root| spreads.get_mut(root));
                 spread.filter(|it| it.course.is_some()).map(|it| it.runners.push((node, cell, pull))).is_some()
             });
         }
-        spreads.into_iter().for_each(|(root, spread)| self.order(cx, root, Order::Spread(Box::new(spread))));
+        spreads.into_iter().for_each(|(root, spread)| self.send(cx, root, LeaderMessage::Spread(Box::new(spread))));
     }
 }

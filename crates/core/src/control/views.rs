@@ -1,9 +1,9 @@
 //! Tells the nodes the roster and the view, whenever those change.
 
-use super::placement::Replay;
+use super::placement::FrameReplay;
 use super::{Leader, quarantine};
 use crate::context::Context;
-use crate::protocol::message::{Consumer, Message, Order};
+use crate::protocol::message::{Consumer, LeaderMessage, Message};
 use crate::protocol::view::{View, Warnings};
 use crate::types::roster::{Member, RosterVersion};
 use crate::types::timeout::Timeout;
@@ -21,7 +21,7 @@ pub const OVERTAKING: Timeout = Timeout::round_trip(60_000);
 pub struct Told {
     pub roster: RosterVersion,
     pub view: Option<Arc<View>>,
-    pub seated_us: Option<Micros>,
+    pub assigned_us: Option<Micros>,
 }
 
 impl Leader {
@@ -30,30 +30,30 @@ impl Leader {
         let roster = self.membership.roster.clone();
         if std::mem::replace(&mut self.told.roster, roster.version) != roster.version {
             cx.debug("roster_changed", format!("{} members", roster.members.len()));
-            cx.post.learn_roster(&roster);
+            cx.bus.learn_roster(&roster);
             self.peers.follow_roster(cx, &roster);
             self.tell_all(cx, true, false);
         }
     }
 
-    /// Brings the seats up to date with the nodes that are up, and tells the nodes what has changed.
+    /// Brings the assignments up to date with the nodes that are up, and tells the nodes what has changed.
     pub(super) fn publish(&mut self, cx: &mut Context) {
         self.publish_roster(cx);
         self.review_office(cx);
         let roster = &self.membership.roster;
         if std::mem::take(&mut self.peers.has_changed) {
-            let replay = Replay {
+            let replay = FrameReplay {
                 is_paired: self.wants_pairs(cx),
                 span_us: self.time_ms.saturating_sub(self.checkpoints.latest.time_ms).saturating_mul(1000),
                 overran: self.seeding.overran(),
             };
-            self.seating.review(cx, roster, &self.peers, &self.pace, &replay);
+            self.placement.review(cx, roster, &self.peers, &self.pace, &replay);
             self.seeding.is_stale = true;
-            self.told.seated_us = Some(cx.mono_us());
+            self.told.assigned_us = Some(cx.mono_us());
         }
 
         let told = self.told.view.as_deref();
-        let disagreement = quarantine::last_disagreement(&self.ledger.quarantines);
+        let disagreement = quarantine::last_disagreement(&self.dedup_table.quarantines);
         let has_relays = self.wants_relays(cx);
         self.grow_tree(cx);
         let mut view = View {
@@ -64,7 +64,7 @@ impl Leader {
             since: self.checkpoints.latest.since,
             lineage: self.lineage.clone(),
             up: self.peers.up().map(|(node, _)| node).collect(),
-            keepers: self.seating.keepers.clone(),
+            keepers: self.placement.keepers.clone(),
             has_relays,
             slow: self
                 .peers
@@ -72,9 +72,9 @@ impl Leader {
                 .map(|(node, _)| node)
                 .filter(|&node| has_relays && self.peers.is_slow(node))
                 .collect(),
-            seats: self.seating.seats.clone(),
+            assignments: self.placement.assignments.clone(),
             is_paired: self.is_paired(cx),
-            quarantines: self.ledger.quarantines_in_force(self.saver.saved).to_vec(),
+            quarantines: self.dedup_table.quarantines_in_force(self.saver.saved).to_vec(),
             resync: if self.checkpoints.latest.wave >= disagreement { disagreement } else { 0 },
             first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
             awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up()),
@@ -93,7 +93,7 @@ impl Leader {
         roster.members.iter().filter(went_down).for_each(|member| cx.info("node_down", member.profile.name.clone()));
         view.version += 1;
         self.shares.retain_pullers(
-            |node, stream| matches!(stream.consumer, Consumer::Cell(cell) if view.seats[cell as usize].contains(&node)),
+            |node, stream| matches!(stream.consumer, Consumer::Cell(cell) if view.assignments[cell as usize].contains(&node)),
         );
         self.told.view = Some(Arc::new(view));
         self.tell_all(cx, false, true);
@@ -106,16 +106,16 @@ impl Leader {
 
     fn tell(&mut self, cx: &mut Context, nodes: &[NodeId], roster: bool, view: bool) {
         let checkpoint = self.checkpoints.saved();
-        let roster = roster.then(|| Order::Roster { roster: self.membership.roster.clone(), checkpoint });
-        for order in roster.into_iter().chain(self.told.view.clone().filter(|_| view).map(Order::View)) {
+        let roster = roster.then(|| LeaderMessage::Roster { roster: self.membership.roster.clone(), checkpoint });
+        for message in roster.into_iter().chain(self.told.view.clone().filter(|_| view).map(LeaderMessage::View)) {
             for &node in nodes {
-                match (self.peers.get_mut(node), &order) {
-                    (Some(peer), Order::Roster { .. }) => peer.roster_told_us = cx.mono_us(),
+                match (self.peers.get_mut(node), &message) {
+                    (Some(peer), LeaderMessage::Roster { .. }) => peer.roster_told_us = cx.mono_us(),
                     (Some(peer), _) => peer.view_told_us = cx.mono_us(),
                     _ => {}
                 }
             }
-            cx.post.multicast(nodes.iter().copied(), &Message::FromLeader(self.term, order));
+            cx.bus.multicast(nodes.iter().copied(), &Message::FromLeader(self.term, message));
         }
     }
 

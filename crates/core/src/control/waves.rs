@@ -12,9 +12,9 @@ use crate::dataflow::shares;
 use crate::ingest::admission::Gate;
 use crate::program::batch;
 use crate::protocol::Command;
-use crate::protocol::block::{Block, Edict, Parcels};
+use crate::protocol::block::{Blobs, Block, LogCommand};
 use crate::protocol::dedup_table::{SINKS_MAX, Verdict};
-use crate::protocol::message::{Answer, IDLE_WAVE_US, Message, Order, Question};
+use crate::protocol::message::{Answer, IDLE_WAVE_US, LeaderMessage, Message, Question};
 use crate::types::window::Window;
 use crate::types::{Micros, NodeId, Receipt, Refusal, Wave};
 use bytes::Bytes;
@@ -23,8 +23,8 @@ use std::collections::{BTreeSet, VecDeque};
 /// Questions past this are dropped, and their nodes ask again.
 const ASKED_BYTES_MAX: usize = 128 << 20;
 const ASKED_MAX: usize = 1 << 18;
-/// A wave holds no more than gets saved in this time, so that sending one never keeps the leader from its beats. Batches past
-/// that wait for the next.
+/// A wave holds no more than gets saved in this time, so that sending one never keeps the leader from its heartbeats.
+/// Batches past that wait for the next.
 const FULL_WAVE_US: Micros = 25_000;
 const WAVE_BYTES_MIN: usize = 256 << 10;
 /// Large waves make a checkpoint slow, and with it a failover, so past the first limit they are only for reactors that
@@ -87,7 +87,7 @@ struct Draft {
     receipt: Receipt,
     batches: Vec<Bytes>,
     bytes: usize,
-    edicts: Vec<Edict>,
+    log_commands: Vec<LogCommand>,
     /// For the question in hand.
     has_room: bool,
 }
@@ -114,7 +114,7 @@ impl Leader {
             || self.is_change_due(cx)
             || self.seeding.wants_wave()
             || self.inspector.has_news;
-        // A parcel that just misses its wave would wait for a whole one.
+        // A blob that just misses its wave would wait for a whole one.
         let gap_us = self.pace.gap_us * if self.offers.is_any_missing() { 5 } else { 4 } / 4;
         match cx.settings.fixed_tick_us {
             _ if self.saver.is_full(cx, &self.assembly) || self.changes.is_holding() => Micros::MAX,
@@ -129,8 +129,8 @@ impl Leader {
     pub(super) fn close_wave(&mut self, cx: &mut Context) {
         let time = self.clock.next(cx);
         let receipt = Receipt { wave: self.last + 1, time_ms: time.time_ms, index: 0 };
-        let edicts = Vec::from_iter(time.clocks.map(Edict::Clocks));
-        let mut draft = Draft { receipt, batches: vec![], bytes: 0, edicts, has_room: true };
+        let log_commands = Vec::from_iter(time.clocks.map(LogCommand::Clocks));
+        let mut draft = Draft { receipt, batches: vec![], bytes: 0, log_commands, has_room: true };
         let is_for_reactors = self.pace.cells_us > IDLE_WAVE_US / 8;
         let bytes_max = self
             .saver
@@ -147,18 +147,18 @@ impl Leader {
         self.desk.has_leftovers = !self.desk.asked.is_empty();
         if let Some(verdict) = self.verdict(cx, receipt.wave) {
             cx.warn("quarantined", format!("{}: {}", verdict.reactor, verdict.cause));
-            self.decree(&mut draft, Edict::Quarantine(verdict));
+            self.decree(&mut draft, LogCommand::Quarantine(verdict));
         }
-        draft.edicts.extend(self.enrol(cx, receipt.wave));
+        draft.log_commands.extend(self.enrol(cx, receipt.wave));
         let offered = self.offers.take(receipt.wave, self.stamp());
-        let bytes = draft.bytes + offered.iter().map(|(_, label)| label.len).sum::<usize>();
+        let bytes = draft.bytes + offered.iter().map(|(_, blob_ref)| blob_ref.len).sum::<usize>();
         if bytes > 0 {
             self.written_us = cx.mono_us();
         }
 
         let Receipt { wave, time_ms, .. } = receipt;
         self.checkpoints.count(bytes, self.pace.work_us);
-        let is_mending = self.checkpoints.latest.wave < quarantine::last_disagreement(&self.ledger.quarantines);
+        let is_mending = self.checkpoints.latest.wave < quarantine::last_disagreement(&self.dedup_table.quarantines);
         if self.is_change_due(cx) {
             self.hold_waves(cx);
         }
@@ -175,16 +175,16 @@ impl Leader {
             time_ms,
             checkpoint: is_wanted && self.checkpoints.is_idle(),
             batches: Bytes::new(),
-            edicts: draft.edicts,
+            log_commands: draft.log_commands,
             chunk: self.checkpoints.next_chunk(wave, self.saver.saved, self.pace.gap_us, draft.bytes, copies),
-            parcels: Parcels { batches: offered, states: self.checkpoints.labels(wave), contents: vec![] },
+            blobs: Blobs { batches: offered, states: self.checkpoints.blob_refs(wave), contents: vec![] },
         };
         if block.checkpoint {
-            self.checkpoints.start(cx, &block, &self.lineage, &self.ledger, self.membership.roster.version);
+            self.checkpoints.start(cx, &block, &self.lineage, &self.dedup_table, self.membership.roster.version);
         }
         self.pace.on_closed(cx, wave);
         self.publish_roster(cx);
-        self.beat(cx, true);
+        self.heartbeat(cx, true);
         self.append(cx, block, draft.batches);
     }
 
@@ -208,8 +208,8 @@ impl Leader {
 
     /// Starts saving blocks and, unless told to wait for that, running them.
     fn take_assembled(&mut self, cx: &mut Context) {
-        while let Some(Assembled { block, pieces, shares }) = self.assembly.pop() {
-            let spreads = pieces.map(|(whole, pieces)| self.saver.push(cx, audience!(self), whole, pieces));
+        while let Some(Assembled { block, fragments, shares }) = self.assembly.pop() {
+            let spreads = fragments.map(|(whole, fragments)| self.saver.push(cx, audience!(self), whole, fragments));
             self.block_bytes += block.batches.len();
             let wave = block.wave;
             self.blocks.push_back(Block { chunk: None, ..block });
@@ -219,16 +219,17 @@ impl Leader {
     }
 
     fn deal(&mut self, cx: &Context, mut ready: Option<(Wave, Record)>) {
-        let quarantines = self.ledger.quarantines_in_force(self.saver.saved);
+        let quarantines = self.dedup_table.quarantines_in_force(self.saver.saved);
         ready.take_if(|(wave, _)| quarantines.iter().any(|quarantine| quarantine.from == *wave));
         let undealt = self.blocks.partition_point(|block| block.wave <= self.shares.last());
         // No runner that has missed a quarantine gets as far as the wave that logs it.
-        let fence = self.ledger.pending_rewind(self.saver.saved).map_or(Wave::MAX, |quarantine| quarantine.logged - 1);
+        let fence =
+            self.dedup_table.pending_rewind(self.saver.saved).map_or(Wave::MAX, |quarantine| quarantine.logged - 1);
         let last = if cx.settings.speculate { fence } else { fence.min(self.saver.saved) };
         for block in self.blocks.range(undealt..).take_while(|block| block.wave <= last) {
             let shares = match ready.take_if(|(wave, _)| *wave == block.wave) {
                 Some((_, shares)) => shares,
-                None => shares::deal(&self.program, self.checkpoints.latest.intakes.len(), block, quarantines),
+                None => shares::deal(&self.program, self.checkpoints.latest.deduplicators.len(), block, quarantines),
             };
             self.shares.push(shares);
         }
@@ -248,7 +249,7 @@ impl Leader {
             Question::Apply(_) => unreachable!("a change does not wait at the desk"),
             Question::Fresh { sink } => Answer::Fresh {
                 wave: draft.receipt.wave,
-                position: sink.and_then(|sink| self.ledger.sinks.get(&sink).copied()),
+                position: sink.and_then(|sink| self.dedup_table.sinks.get(&sink).copied()),
             },
             Question::Locate(wave) | Question::Seal(Some(wave)) if wave > self.last => {
                 Answer::Refused(Refusal::yet_to_come(wave, self.last))
@@ -276,7 +277,7 @@ impl Leader {
         }
         let (mut answers, mut admitted) = (vec![], 0..0);
         for entry in batch::entries(entries) {
-            let (receipt, is_admitted) = match self.ledger.admit(&entry, draft.receipt, draft.has_room) {
+            let (receipt, is_admitted) = match self.dedup_table.admit(&entry, draft.receipt, draft.has_room) {
                 Verdict::Refused(refusal) => (Err(refusal), false),
                 Verdict::Repeat(receipt) => (Ok(receipt), crate::types::planted!(cx, RetryAppliedTwice)),
                 Verdict::New => (Ok(draft.receipt), true),
@@ -302,7 +303,7 @@ impl Leader {
             Some(Err(cause)) => Refusal::Invalid(cause),
             None => batch::stranger_refusal(epoch, self.program.epoch()),
         };
-        self.ledger.recall(entry, refusal)
+        self.dedup_table.recall(entry, refusal)
     }
 
     fn command(&mut self, draft: &mut Draft, command: Command) -> Result<(), String> {
@@ -311,31 +312,31 @@ impl Leader {
                 return Err(format!("wave {wave} is yet to come: commit a wave that the sink has received"));
             }
             Command::CommitSink { sink, .. }
-                if self.ledger.sinks.len() >= SINKS_MAX && !self.ledger.sinks.contains_key(&sink) =>
+                if self.dedup_table.sinks.len() >= SINKS_MAX && !self.dedup_table.sinks.contains_key(&sink) =>
             {
                 return Err(format!("there are {SINKS_MAX} named sinks, which is the limit: drop one"));
             }
-            Command::CommitSink { sink, wave } => self.decree(draft, Edict::CommitSink { sink, wave }),
-            Command::DropSink { sink } => self.decree(draft, Edict::DropSink { sink }),
+            Command::CommitSink { sink, wave } => self.decree(draft, LogCommand::CommitSink { sink, wave }),
+            Command::DropSink { sink } => self.decree(draft, LogCommand::DropSink { sink }),
             Command::Drain { node } => self.membership.drain(&self.peers, &node, draft.receipt.wave)?,
             Command::ConfirmGraph { .. } | Command::Vouch | Command::Recover { .. } => {}
         }
         Ok(())
     }
 
-    fn decree(&mut self, draft: &mut Draft, edict: Edict) {
-        self.ledger.enact(&edict);
-        draft.edicts.push(edict);
+    fn decree(&mut self, draft: &mut Draft, log_command: LogCommand) {
+        self.dedup_table.enact(&log_command);
+        draft.log_commands.push(log_command);
     }
 
     /// Everything that waits for waves up to the saved one. `before` was the saved one last time.
     pub(super) fn on_saved(&mut self, cx: &mut Context, before: Wave) {
         let saved = self.saver.saved;
         let due = self.desk.held.iter().take_while(|(wave, ..)| *wave <= saved);
-        let is_crowd = BTreeSet::from_iter(due.map(|(_, node, ..)| node)).len() > 2 * cx.post.groups.len();
+        let is_crowd = BTreeSet::from_iter(due.map(|(_, node, ..)| node)).len() > 2 * cx.bus.groups.len();
         let route = if is_crowd { Route::Tree } else { Route::Direct };
         while let Some((_, node, ticket, answers)) = self.desk.held.pop_front_if(|(wave, ..)| *wave <= saved) {
-            cx.post.send_by(route, node, Message::FromLeader(self.term, Order::Answers { ticket, answers }));
+            cx.bus.send_by(route, node, Message::FromLeader(self.term, LeaderMessage::Answers { ticket, answers }));
         }
         if self.checkpoints.on_saved(cx, saved) {
             let checkpoint = self.checkpoints.latest.wave;
@@ -346,7 +347,7 @@ impl Leader {
                 self.block_bytes -= block.batches.len();
             }
         }
-        if self.ledger.pending_rewind(before).is_some_and(|quarantine| quarantine.logged <= saved) {
+        if self.dedup_table.pending_rewind(before).is_some_and(|quarantine| quarantine.logged <= saved) {
             self.shares = Outlet::new(self.checkpoints.latest.wave, true);
             self.publish(cx);
         }

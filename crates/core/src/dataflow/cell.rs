@@ -74,10 +74,11 @@ impl Cell {
         Ok(postcard::to_extend::<[SignalId], _>(&[], states).expect("an empty list encodes").into())
     }
 
-    /// Like a saved state, with nothing in it but each reactor's trail.
-    pub fn trails(&self) -> Bytes {
-        let bare = |(reactor, trail)| (reactor, SignalState { value: Value::Bool(false), state: vec![], trail });
-        pack_with_fresh(&self.engine.trails().map(bare).collect::<Vec<_>>(), &[])
+    /// Like a saved state, with nothing in it but each reactor's output hash.
+    pub fn output_hashes(&self) -> Bytes {
+        let bare =
+            |(reactor, output_hash)| (reactor, SignalState { value: Value::Bool(false), state: vec![], output_hash });
+        pack_with_fresh(&self.engine.output_hashes().map(bare).collect::<Vec<_>>(), &[])
     }
 
     /// Runs one wave. `frames` has one from each cell upstream, and then a share from each ingest shard.

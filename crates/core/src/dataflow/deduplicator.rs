@@ -1,49 +1,49 @@
-//! One shard's writers: parcels go in, and the new batches and everyone's answers come out.
+//! One shard's writers: blobs go in, and the new batches and everyone's answers come out.
 
 use crate::program::batch;
-use crate::protocol::dedup_table::{Ledger, Verdict};
+use crate::protocol::dedup_table::{DedupTable, Verdict};
 use crate::protocol::message::Answer;
 use crate::protocol::sharding::Shard;
 use crate::types::{Receipt, Wave};
 use bytes::Bytes;
 
-pub struct Intake {
+pub struct Deduplicator {
     shard: Shard,
-    ledger: Ledger,
+    dedup_table: DedupTable,
 }
 
-/// For each question in a parcel, an answer for each batch.
+/// For each question in a blob, an answer for each batch.
 pub type Answers = Vec<Vec<Answer>>;
 
-/// A parcel's content: for each question, the epoch that its batches were packed for, and the batches.
+/// A blob's content: for each question, the epoch that its batches were packed for, and the batches.
 pub fn wrap<'a>(questions: impl Iterator<Item = (u64, &'a Bytes)>) -> Bytes {
     let questions: Vec<_> = questions.collect();
     let len: usize = questions.iter().map(|(_, entries)| entries.len() + 16).sum();
     crate::types::encode_onto(&questions, Vec::with_capacity(len)).into()
 }
 
-impl Intake {
+impl Deduplicator {
     pub fn restore(shard: Shard, state: &[u8]) -> Result<Self, String> {
-        Ok(Self { shard, ledger: Ledger::decode(state)? })
+        Ok(Self { shard, dedup_table: DedupTable::decode(state)? })
     }
 
     pub fn save(&self) -> Bytes {
-        crate::types::encode(&self.ledger).into()
+        crate::types::encode(&self.dedup_table).into()
     }
 
-    /// Takes this shard's parcels of one wave, and hands each new batch to `admitted`.
+    /// Takes this shard's blobs of one wave, and hands each new batch to `admitted`.
     pub fn step<'a>(
         &mut self,
         (wave, time_ms, epoch): (Wave, u64, u64),
-        parcels: &'a [Bytes],
+        blobs: &'a [Bytes],
         mut admitted: impl FnMut(u32, batch::Entry<'a>),
     ) -> Vec<Answers> {
         let mut next = Receipt { wave, time_ms, index: self.shard << 24 };
         let mut answer = |packed_for: u64, entry: batch::Entry<'a>| {
             if packed_for != epoch {
-                return self.ledger.recall(&entry, batch::stranger_refusal(packed_for, epoch));
+                return self.dedup_table.recall(&entry, batch::stranger_refusal(packed_for, epoch));
             }
-            match self.ledger.admit(&entry, next, true) {
+            match self.dedup_table.admit(&entry, next, true) {
                 Verdict::Refused(refusal) => Answer::Refused(refusal),
                 Verdict::Repeat(receipt) => Answer::Saved(receipt),
                 Verdict::New => {
@@ -53,9 +53,9 @@ impl Intake {
                 }
             }
         };
-        let unwrap = |parcel: &'a Bytes| postcard::from_bytes::<Vec<(u64, &[u8])>>(parcel).expect("a head wrapped it");
+        let unwrap = |blob: &'a Bytes| postcard::from_bytes::<Vec<(u64, &[u8])>>(blob).expect("a primary wrapped it");
         let mut answers =
             |(packed_for, entries)| batch::entries(entries).map(|entry| answer(packed_for, entry)).collect();
-        parcels.iter().map(|parcel| unwrap(parcel).into_iter().map(&mut answers).collect()).collect()
+        blobs.iter().map(|blob| unwrap(blob).into_iter().map(&mut answers).collect()).collect()
     }
 }

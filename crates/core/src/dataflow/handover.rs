@@ -5,8 +5,8 @@
 
 use crate::context::Context;
 use crate::program::plan::CellId;
-use crate::protocol::message::{Appeal, CellState, Message, ToHead};
-use crate::protocol::view::Outlook;
+use crate::protocol::message::{CellState, FollowerMessage, Message, ToPrimary};
+use crate::protocol::view::ClusterState;
 use crate::types::{Micros, Wave};
 use bytes::Bytes;
 
@@ -31,7 +31,7 @@ pub enum Saved {
     Whole(Bytes),
     /// The hashes of its reactors' outputs, by which twins are compared, and the state if it was this one's turn.
     Shared {
-        trails: Bytes,
+        output_hashes: Bytes,
         state: Option<Bytes>,
     },
 }
@@ -43,51 +43,56 @@ impl Handover {
     }
 
     /// Whether the twins take turns.
-    pub fn is_shared(&self, cx: &Context, outlook: &Outlook) -> bool {
+    pub fn is_shared(&self, cx: &Context, cluster_state: &ClusterState) -> bool {
         // The leader of a large cluster has no time for two copies. Standard kinds' states cannot differ unseen.
-        let is_one_of_many = outlook.view.has_relays && outlook.program.graph().own_kinds().is_empty();
+        let is_one_of_many = cluster_state.view.has_relays && cluster_state.program.graph().own_kinds().is_empty();
         (is_one_of_many || self.bytes >= cx.settings.large_state_bytes)
-            && outlook.shards() == 0
-            && outlook.marks.checkpoint >= self.last
+            && cluster_state.shards() == 0
+            && cluster_state.marks.checkpoint >= self.last
     }
 
-    pub fn push(&mut self, cx: &mut Context, outlook: &Outlook, wave: Wave, saved: Saved) {
+    pub fn push(&mut self, cx: &mut Context, cluster_state: &ClusterState, wave: Wave, saved: Saved) {
         let Self { cell, base, .. } = *self;
         self.last = wave;
         let state = match saved {
             Saved::Whole(state) => Some(state),
-            Saved::Shared { trails, state } => {
+            Saved::Shared { output_hashes, state } => {
                 cx.debug("saved_in_turns", format!("cell {cell}"));
-                let generation = outlook.program.generation();
-                cx.appeal(outlook, Appeal::Trails { generation, cell, wave, base, trails });
+                let generation = cluster_state.program.generation();
+                cx.tell_leader(
+                    cluster_state,
+                    FollowerMessage::OutputHashes { generation, cell, wave, base, output_hashes },
+                );
                 state
             }
         };
         self.unsent = state.map(|state| {
-            // Each head has its own turns. The intakes' states are the largest, and all at once would hold up every node.
-            let turn = outlook.shard(cell).unwrap_or(cell / outlook.shards().max(1) as u32) as usize;
-            let seats = &outlook.view.seats[cell as usize];
-            let turn = turn * seats.len() + seats.iter().position(|&node| node == cx.me).unwrap_or(0);
-            let wait_us = if outlook.view.has_relays { (turn * state.len() / BYTES_PER_US) as Micros } else { 0 };
+            // Each primary has its own turns. The deduplicators' states are the largest, and all at once would hold up
+            // every node.
+            let turn = cluster_state.shard(cell).unwrap_or(cell / cluster_state.shards().max(1) as u32) as usize;
+            let assignments = &cluster_state.view.assignments[cell as usize];
+            let turn = turn * assignments.len() + assignments.iter().position(|&node| node == cx.me).unwrap_or(0);
+            let wait_us = if cluster_state.view.has_relays { (turn * state.len() / BYTES_PER_US) as Micros } else { 0 };
             self.bytes = state.len();
             (state, cx.mono_us() + wait_us % WAIT_US_MAX)
         });
-        self.send(cx, outlook, true);
+        self.send(cx, cluster_state, true);
     }
 
     /// Sends what is due, after a wave or else on a tick. If the waves have stopped, the leader may be waiting for it.
-    pub fn send(&mut self, cx: &mut Context, outlook: &Outlook, is_after_wave: bool) {
+    pub fn send(&mut self, cx: &mut Context, cluster_state: &ClusterState, is_after_wave: bool) {
         let Self { cell, base, last: wave, .. } = *self;
         self.ran_us = if is_after_wave { cx.mono_us() } else { self.ran_us };
-        let is_lull = cx.since(self.ran_us) > 3 * cx.post.wave_gap_us;
+        let is_lull = cx.since(self.ran_us) > 3 * cx.bus.wave_gap_us;
         let Some((state, _)) = self.unsent.take_if(|(_, due_us)| is_lull || *due_us <= cx.mono_us()) else { return };
-        let shard = cell.checked_rem(outlook.shards() as u32).filter(|_| !outlook.view.unheard.contains(&cell));
-        let course = outlook.view.course();
-        match shard.and_then(|shard| Some((shard, outlook.head(shard)?))) {
-            Some((shard, head)) => {
-                cx.send(head, Message::ToHead(shard, ToHead::State { course, cell, wave, base, state }))
+        let shard =
+            cell.checked_rem(cluster_state.shards() as u32).filter(|_| !cluster_state.view.unheard.contains(&cell));
+        let course = cluster_state.view.course();
+        match shard.and_then(|shard| Some((shard, cluster_state.primary(shard)?))) {
+            Some((shard, primary)) => {
+                cx.send(primary, Message::ToPrimary(shard, ToPrimary::State { course, cell, wave, base, state }))
             }
-            None => cx.hand_in(outlook, cell, wave, base, CellState::Here(state)),
+            None => cx.hand_in(cluster_state, cell, wave, base, CellState::Here(state)),
         }
     }
 }

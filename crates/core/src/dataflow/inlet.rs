@@ -77,8 +77,8 @@ impl Inlet {
     /// Follows the producer's runners: all of them, or at first only the one in `lane`.
     pub fn aim(&mut self, nodes: &[NodeId], lane: Option<usize>) {
         self.feeds.retain(|feed| nodes.contains(&feed.node));
-        for (seat, &node) in nodes.iter().enumerate() {
-            let is_own_lane = lane.is_none_or(|lane| lane % nodes.len() == seat);
+        for (assignment, &node) in nodes.iter().enumerate() {
+            let is_own_lane = lane.is_none_or(|lane| lane % nodes.len() == assignment);
             let state = if is_own_lane { FeedState::Due } else { FeedState::Spare };
             match self.feeds.iter_mut().find(|feed| feed.node == node) {
                 Some(feed) if feed.state == FeedState::Spare => (feed.state, feed.is_own_lane) = (state, is_own_lane),
@@ -132,7 +132,7 @@ impl Inlet {
     pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, flow: Flow) {
         let Some(position) = self.feeds.iter().position(|feed| feed.node == from && feed.state != FeedState::Spare)
         else {
-            return cx.post.send_by(self.route(), from, Message::Stop(self.stream));
+            return cx.bus.send_by(self.route(), from, Message::Stop(self.stream));
         };
         let is_full = self.is_full();
         let feed = &mut self.feeds[position];
@@ -206,7 +206,7 @@ impl Inlet {
         for feed in &mut self.feeds {
             is_starving |= match feed.state {
                 FeedState::Flowing | FeedState::Gone if cx.since(feed.since_us) > silence_us => {
-                    is_owed || !cx.post.net.slack.is_large_cluster()
+                    is_owed || !cx.bus.net.slack.is_large_cluster()
                 }
                 FeedState::Pulled if cx.is_past(feed.since_us, UNANSWERED) => true,
                 _ => continue,
@@ -247,7 +247,7 @@ impl Inlet {
             }
             (feed.state, feed.since_us) = (FeedState::Pulled, cx.mono_us());
             let pull = Pull { number: feed.pull, after: self.received, signals: self.signals.clone(), is_crowded };
-            cx.post.send_by(route, feed.node, Message::Pull(self.stream, pull));
+            cx.bus.send_by(route, feed.node, Message::Pull(self.stream, pull));
         }
     }
 }

@@ -20,8 +20,8 @@ use crate::program::plan::CellId;
 use crate::program::{Program, generation};
 use crate::protocol::blob::Key;
 use crate::protocol::block::Quarantine;
-use crate::protocol::message::{Appeal, Flow, Message, Producer, Pull, RunnerReport, Seed, Stream};
-use crate::protocol::view::Outlook;
+use crate::protocol::message::{Flow, FollowerMessage, Message, Producer, Pull, RunnerReport, Seed, Stream};
+use crate::protocol::view::ClusterState;
 use crate::types::{Micros, NodeId, Usage, Wave};
 use deduplicator::Answers;
 
@@ -61,14 +61,14 @@ fn rewound(program: &Program, quarantine: &Quarantine) -> BTreeSet<CellId> {
 }
 
 impl Cells {
-    pub fn on_outlook(&mut self, cx: &mut Context, old: Option<&Outlook>, new: &Outlook) {
-        let seated: Vec<CellId> = new.view.cells_on(cx.me).collect();
+    pub fn on_cluster_state(&mut self, cx: &mut Context, old: Option<&ClusterState>, new: &ClusterState) {
+        let assigned: Vec<CellId> = new.view.cells_on(cx.me).collect();
         let is_same_course = old.is_some_and(|old| old.view.course() == new.view.course());
         self.remember_progress();
         // A new program may be lost with its leader, and the last one then runs again.
         self.computed.retain(|&(epoch, _), _| generation(epoch) + 1 >= new.program.generation());
         self.runners.retain(|_, _| old.is_some_and(|old| old.view.epoch == new.view.epoch));
-        self.seeding.retain(|cell, _| is_same_course && seated.contains(cell));
+        self.seeding.retain(|cell, _| is_same_course && assigned.contains(cell));
         self.runners.retain(|cell, runner| {
             let is_on_course = old.is_some_and(|old| old.view.lineage.agrees(&new.view.lineage, runner.taken));
             if !is_on_course {
@@ -77,14 +77,15 @@ impl Cells {
             // It could not give a runner that starts from the new leader's checkpoint the frames since.
             let is_ahead =
                 old.is_none_or(|old| old.view.term != new.view.term) && runner.base > new.view.first_checkpoint;
-            seated.contains(cell) && !is_ahead && (is_on_course || crate::types::planted!(cx, NoRollback))
+            assigned.contains(cell) && !is_ahead && (is_on_course || crate::types::planted!(cx, NoRollback))
         });
-        self.emitted.retain(|cell, _| old.is_some_and(|old| old.view.epoch == new.view.epoch) && seated.contains(cell));
+        self.emitted
+            .retain(|cell, _| old.is_some_and(|old| old.view.epoch == new.view.epoch) && assigned.contains(cell));
         let rewinds = new.view.quarantines.iter().filter(|quarantine| quarantine.rewinds());
         for quarantine in rewinds.skip(old.map_or(0, |old| old.view.course().rewinds as usize)) {
             self.rewind(new, quarantine);
         }
-        for cell in seated {
+        for cell in assigned {
             match self.runners.get_mut(&cell) {
                 Some(runner) => runner.follow(cx, new),
                 None if self.seeding.contains_key(&cell) => {}
@@ -102,8 +103,8 @@ impl Cells {
         }
     }
 
-    fn rewind(&mut self, outlook: &Outlook, quarantine: &Quarantine) {
-        for cell in rewound(&outlook.program, quarantine) {
+    fn rewind(&mut self, cluster_state: &ClusterState, quarantine: &Quarantine) {
+        for cell in rewound(&cluster_state.program, quarantine) {
             if let Some(runner) = self.runners.get_mut(&cell) {
                 runner.twins.emitted.retain(|&wave, _| wave < quarantine.from);
                 if runner.taken >= quarantine.from {
@@ -114,19 +115,19 @@ impl Cells {
             self.emitted.entry(cell).and_modify(|emitted| emitted.retain(|&wave, _| wave < quarantine.from));
             // Those waves never left the cell.
             if let Some(computed) =
-                self.computed.get_mut(&(outlook.view.epoch, cell)).filter(|_| !quarantine.is_withheld())
+                self.computed.get_mut(&(cluster_state.view.epoch, cell)).filter(|_| !quarantine.is_withheld())
             {
                 *computed = (quarantine.from - 1).min(*computed);
             }
         }
     }
 
-    fn ask_for_seed(&mut self, cx: &mut Context, outlook: &Outlook, cell: CellId) {
+    fn ask_for_seed(&mut self, cx: &mut Context, cluster_state: &ClusterState, cell: CellId) {
         self.seeding.insert(cell, cx.mono_us());
-        cx.appeal(outlook, Appeal::WantSeed(cell, cx.incarnation));
+        cx.tell_leader(cluster_state, FollowerMessage::WantSeed(cell, cx.incarnation));
     }
 
-    pub fn on_seed(&mut self, cx: &mut Context, outlook: &Outlook, seed: Seed) {
+    pub fn on_seed(&mut self, cx: &mut Context, cluster_state: &ClusterState, seed: Seed) {
         let cell = seed.cell;
         let is_retry = self.runners.get(&cell).is_some_and(|runner| runner.retries_with(&seed));
         if self.seeding.remove(&cell).is_some() || is_retry {
@@ -135,30 +136,40 @@ impl Cells {
                 format!("cell {cell} from wave {}", seed.wave),
             );
             self.remember_progress();
-            let computed_before = self.computed.get(&(outlook.view.epoch, cell)).copied().unwrap_or(0);
-            let mut runner = Runner::new(cx, outlook, seed, computed_before);
+            let computed_before = self.computed.get(&(cluster_state.view.epoch, cell)).copied().unwrap_or(0);
+            let mut runner = Runner::new(cx, cluster_state, seed, computed_before);
             runner.twins.emitted = self.emitted.remove(&cell).unwrap_or_default();
             self.runners.insert(cell, runner);
-            self.unpark(cx, outlook);
+            self.unpark(cx, cluster_state);
         }
     }
 
-    pub fn on_pull(&mut self, cx: &mut Context, outlook: Option<&Outlook>, from: NodeId, stream: Stream, pull: Pull) {
+    pub fn on_pull(
+        &mut self,
+        cx: &mut Context,
+        cluster_state: Option<&ClusterState>,
+        from: NodeId,
+        stream: Stream,
+        pull: Pull,
+    ) {
         if self.parked.len() < PARKED_MAX {
-            self.offer(cx, outlook, (cx.mono_us(), from, stream, pull));
+            self.offer(cx, cluster_state, (cx.mono_us(), from, stream, pull));
         }
     }
 
-    fn offer(&mut self, cx: &mut Context, outlook: Option<&Outlook>, pull: (Micros, NodeId, Stream, Pull)) {
+    fn offer(&mut self, cx: &mut Context, cluster_state: Option<&ClusterState>, pull: (Micros, NodeId, Stream, Pull)) {
         let (_, from, stream, _) = pull;
-        match (outlook.filter(|outlook| outlook.view.course() == stream.course), self.producer(stream)) {
-            (Some(outlook), Some(runner)) => runner.on_pull(cx, outlook, from, stream, pull.3),
+        match (
+            cluster_state.filter(|cluster_state| cluster_state.view.course() == stream.course),
+            self.producer(stream),
+        ) {
+            (Some(cluster_state), Some(runner)) => runner.on_pull(cx, cluster_state, from, stream, pull.3),
             _ => self.parked.push_back(pull),
         }
     }
 
-    fn unpark(&mut self, cx: &mut Context, outlook: &Outlook) {
-        std::mem::take(&mut self.parked).into_iter().for_each(|pull| self.offer(cx, Some(outlook), pull));
+    fn unpark(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
+        std::mem::take(&mut self.parked).into_iter().for_each(|pull| self.offer(cx, Some(cluster_state), pull));
     }
 
     fn producer(&mut self, stream: Stream) -> Option<&mut Runner> {
@@ -181,17 +192,17 @@ impl Cells {
         }
     }
 
-    /// Gives an intake's answers to each parcel, with its wave.
+    /// Gives a deduplicator's answers to each blob, with its wave.
     pub fn on_ran(
         &mut self,
         cx: &mut Context,
-        outlook: &Outlook,
+        cluster_state: &ClusterState,
         job: JobId,
         ran: Result<Ran, String>,
         took_us: Micros,
     ) -> Vec<(Wave, Key, Answers)> {
         let runner = self.runners.values_mut().find(|runner| runner.has_job(job));
-        runner.map_or(vec![], |runner| runner.on_ran(cx, outlook, ran, took_us))
+        runner.map_or(vec![], |runner| runner.on_ran(cx, cluster_state, ran, took_us))
     }
 
     pub fn has_job(&self, job: JobId) -> bool {
@@ -204,17 +215,17 @@ impl Cells {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, outlook: &Outlook) {
+    pub fn tick(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
         self.parked.retain(|(since_us, ..)| cx.since(*since_us) < PARKED_US);
         let late = self.seeding.iter().filter(|(_, asked_us)| cx.since(**asked_us) > SEED_AGAIN_US);
         let mut unseeded: Vec<CellId> = late.map(|(&cell, _)| cell).collect();
         let mut dropped = vec![];
         let history_bytes = cx.settings.history_memory_bytes / self.runners.len().max(1);
         for (&cell, runner) in &mut self.runners {
-            let reason = runner.reason_to_restart(cx, outlook);
+            let reason = runner.reason_to_restart(cx, cluster_state);
             match reason {
                 Some(reason) => cx.debug(reason, format!("cell {cell} at wave {}", runner.taken)),
-                None => runner.tick(cx, outlook, history_bytes),
+                None => runner.tick(cx, cluster_state, history_bytes),
             }
             dropped.extend(reason.and(Some(cell)));
             // One that gave up stays until the seed comes, since a verdict may need its word.
@@ -226,11 +237,11 @@ impl Cells {
             self.remember_progress();
             self.runners.retain(|cell, _| !dropped.contains(cell));
         }
-        unseeded.into_iter().for_each(|cell| self.ask_for_seed(cx, outlook, cell));
+        unseeded.into_iter().for_each(|cell| self.ask_for_seed(cx, cluster_state, cell));
     }
 
-    pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) {
-        self.runners.values_mut().for_each(|runner| runner.flush(cx, outlook));
+    pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
+        self.runners.values_mut().for_each(|runner| runner.flush(cx, cluster_state));
     }
 
     pub fn reports(&self, cx: &Context) -> Vec<RunnerReport> {

@@ -133,7 +133,7 @@ impl Outlet {
 
     /// It takes the way of the frames, and so overtakes none.
     pub fn answer(&self, cx: &mut Context, to: NodeId, stream: Stream, pull: &Pull, flow: Flow) {
-        cx.post.send_by(route(self.lane, self.is_hub, pull.is_crowded), to, Message::Flow(stream, flow));
+        cx.bus.send_by(route(self.lane, self.is_hub, pull.is_crowded), to, Message::Flow(stream, flow));
     }
 
     pub fn retain_pullers(&mut self, keep: impl Fn(NodeId, Stream) -> bool) {
@@ -182,7 +182,7 @@ impl Outlet {
             let more = *sent < last;
             *is_paused = more;
             let flow = Flow::Frames { pull: puller.pull, first, frames, more };
-            cx.post.send_by(route(self.lane, self.is_hub, *is_crowded), node, Message::Flow(*stream, flow));
+            cx.bus.send_by(route(self.lane, self.is_hub, *is_crowded), node, Message::Flow(*stream, flow));
             true
         });
     }
@@ -213,7 +213,7 @@ mod tests {
         outlet.flush(cx);
         let count =
             |message| if let Message::Flow(_, Flow::Frames { frames, .. }) = message { frames.len() } else { 0 };
-        cx.post.local.drain(..).map(count).sum()
+        cx.bus.local.drain(..).map(count).sum()
     }
 
     #[test]

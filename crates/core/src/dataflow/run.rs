@@ -1,7 +1,7 @@
 //! A job: some waves in a row for one cell.
 
 use super::cell::Cell;
-use super::deduplicator::{Answers, Intake};
+use super::deduplicator::{Answers, Deduplicator};
 use super::handover::Saved;
 use super::record::Record;
 use super::shares;
@@ -20,9 +20,9 @@ pub struct Run {
     pub id: CellId,
     pub body: Body,
     pub first: Wave,
-    /// For each wave, the share from the log, and the frames or else the parcels that the share names.
+    /// For each wave, the share from the log, and the frames or else the blobs that the share names.
     pub waves: Vec<(Slice, Vec<Bytes>)>,
-    /// If the twins take turns at saving the state: this one's seat, and how many there are.
+    /// If the twins take turns at saving the state: this one's turn, and how many there are.
     pub turns: Option<(usize, usize)>,
     pub is_patient: bool,
 }
@@ -30,7 +30,7 @@ pub struct Run {
 pub enum Body {
     Saved(Bytes),
     Reactors(Box<Cell>),
-    Intake(Box<Intake>),
+    Deduplicator(Box<Deduplicator>),
 }
 
 pub struct Ran {
@@ -54,7 +54,7 @@ impl Task for Run {
         let Self { program, id, body, first, waves, turns, .. } = self;
         let body = match (body, id.checked_sub(program.cells.len() as CellId)) {
             (Body::Saved(state), None) => Body::Reactors(Box::new(Cell::restore(&program, id, &state, progress)?)),
-            (Body::Saved(state), Some(shard)) => Body::Intake(Box::new(Intake::restore(shard, &state)?)),
+            (Body::Saved(state), Some(shard)) => Body::Deduplicator(Box::new(Deduplicator::restore(shard, &state)?)),
             (live, _) => live,
         };
         let mut ran =
@@ -68,15 +68,15 @@ impl Task for Run {
                         Err(unsaved) => ran.unsaved = unsaved,
                     }
                 }
-                Body::Intake(intake) => {
+                Body::Deduplicator(deduplicator) => {
                     let mut admitted = vec![];
-                    let answers = intake
+                    let answers = deduplicator
                         .step((wave, share.time.time_ms, program.epoch()), frames, |_, entry| admitted.push(entry));
-                    *work_ns += frames.iter().map(|parcel| parcel.len() as u64).sum::<u64>();
+                    *work_ns += frames.iter().map(|blob| blob.len() as u64).sum::<u64>();
                     ran.records.push(shares::deal_batches(&program, share.time, admitted));
-                    let labels = shares::labels(&share.bytes);
-                    ran.answers.extend(labels.zip(answers).map(|(label, answers)| (wave, label.key, answers)));
-                    ran.states.extend(share.checkpoint.then(|| (wave, Saved::Whole(intake.save()))));
+                    let blob_refs = shares::blob_refs(&share.bytes);
+                    ran.answers.extend(blob_refs.zip(answers).map(|(blob_ref, answers)| (wave, blob_ref.key, answers)));
+                    ran.states.extend(share.checkpoint.then(|| (wave, Saved::Whole(deduplicator.save()))));
                 }
                 Body::Saved(_) => unreachable!("it was restored above"),
             }
@@ -86,7 +86,7 @@ impl Task for Run {
 }
 
 fn save(cell: &Cell, wave: Wave, turns: Option<(usize, usize)>, progress: &Progress) -> Result<Saved, Unsaved> {
-    let Some((seat, seats)) = turns else { return cell.save(progress).map(Saved::Whole) };
-    let state = (wave as usize % seats == seat).then(|| cell.save(progress)).transpose()?;
-    Ok(Saved::Shared { trails: cell.trails(), state })
+    let Some((assignment, assignments)) = turns else { return cell.save(progress).map(Saved::Whole) };
+    let state = (wave as usize % assignments == assignment).then(|| cell.save(progress)).transpose()?;
+    Ok(Saved::Shared { output_hashes: cell.output_hashes(), state })
 }

@@ -8,7 +8,7 @@ use super::run::{Body, Ran, Run};
 use super::shares;
 use super::snapshots::Snapshots;
 use super::twins::{Computed, Twins};
-use crate::context::blob_cache::Errand;
+use crate::context::blob_cache::BlobFetch;
 use crate::context::job::JobId;
 use crate::context::{Context, Output};
 use crate::net::LINKS_MAX;
@@ -18,7 +18,7 @@ use crate::protocol::block::is_quarantined;
 use crate::protocol::message::{
     CellState, Consumer, Failure, Flow, Producer, Pull, RunnerReport, Seed, Slice, Stream, Stuck,
 };
-use crate::protocol::view::Outlook;
+use crate::protocol::view::ClusterState;
 use crate::types::timeout::Timeout;
 use crate::types::{Micros, NodeId, Wave};
 use bytes::Bytes;
@@ -56,23 +56,23 @@ pub struct Runner {
     handover: Handover,
     /// They hold up checkpoints until the leader has put them in quarantine.
     unsaved: Unsaved,
-    /// The log's first, then one for each cell upstream and for each intake.
+    /// The log's first, then one for each cell upstream and for each deduplicator.
     inlets: Vec<Inlet>,
     pub outlet: Outlet,
     pub twins: Twins,
     snapshots: Snapshots,
     /// Its place among the cell's runners.
-    seat: usize,
+    assignment: usize,
     work_us: Micros,
     turnaround_us: Micros,
 }
 
 enum State {
     /// Fetches the state to start from.
-    Seeding(Errand),
+    Seeding(BlobFetch),
     Idle(Body),
-    /// An intake fetches the parcels that the shares of its next job name.
-    Loading(Run, Errand),
+    /// A deduplicator fetches the blobs that the shares of its next job name.
+    Loading(Run, BlobFetch),
     Busy {
         job: JobId,
         since_us: Micros,
@@ -84,19 +84,19 @@ enum State {
     },
 }
 
-/// The log and the intakes feed every cell.
-fn is_hub(outlook: &Outlook, producer: Producer) -> bool {
+/// The log and the deduplicators feed every cell.
+fn is_hub(cluster_state: &ClusterState, producer: Producer) -> bool {
     let Producer::Cell(cell) = producer else { return true };
-    outlook.program.cells.get(cell as usize).is_none_or(|part| 2 * part.downstream.len() > LINKS_MAX)
+    cluster_state.program.cells.get(cell as usize).is_none_or(|part| 2 * part.downstream.len() > LINKS_MAX)
 }
 
 impl Runner {
-    pub fn new(cx: &Context, outlook: &Outlook, seed: Seed, computed_before: Wave) -> Self {
+    pub fn new(cx: &Context, cluster_state: &ClusterState, seed: Seed, computed_before: Wave) -> Self {
         let Seed { cell: id, wave: base, time_ms, state, patient_through, .. } = seed;
         let mut runner = Self {
             id,
             base,
-            epoch: outlook.view.epoch,
+            epoch: cluster_state.view.epoch,
             taken: base,
             computed_before,
             patient_through,
@@ -105,45 +105,46 @@ impl Runner {
             unsaved: vec![],
             state: match state {
                 CellState::Here(state) => State::Idle(Body::Saved(state)),
-                CellState::Away(label, _) => State::Seeding(Errand::new(vec![label])),
+                CellState::Away(blob_ref, _) => State::Seeding(BlobFetch::new(vec![blob_ref])),
             },
             sought_us: cx.mono_us(),
             inlets: vec![],
-            outlet: Outlet::new(base, is_hub(outlook, Producer::Cell(id))),
+            outlet: Outlet::new(base, is_hub(cluster_state, Producer::Cell(id))),
             twins: Twins::new(id, base),
             snapshots: Snapshots::default(),
-            seat: 0,
+            assignment: 0,
             work_us: 0,
             turnaround_us: 0,
         };
-        runner.follow(cx, outlook);
+        runner.follow(cx, cluster_state);
         runner
     }
 
     /// Turns to the runners of this view. Frames of another term may be of waves that are no longer in the log.
-    pub fn follow(&mut self, cx: &Context, outlook: &Outlook) {
-        let (view, course, consumer) = (&outlook.view, outlook.view.course(), Consumer::Cell(self.id));
+    pub fn follow(&mut self, cx: &Context, cluster_state: &ClusterState) {
+        let (view, course, consumer) = (&cluster_state.view, cluster_state.view.course(), Consumer::Cell(self.id));
         if self.inlets.first().is_none_or(|inlet| inlet.stream.course != course) {
-            let intakes = outlook.intake(0)..outlook.view.seats.len() as CellId;
-            let part = outlook.program.cells.get(self.id as usize);
+            let deduplicators = cluster_state.deduplicator(0)..cluster_state.view.assignments.len() as CellId;
+            let part = cluster_state.program.cells.get(self.id as usize);
             let upstream = part
                 .into_iter()
-                .flat_map(|part| part.upstream.iter().copied().chain(intakes.clone()))
+                .flat_map(|part| part.upstream.iter().copied().chain(deduplicators.clone()))
                 .map(Producer::Cell);
             let inlet = |producer| Inlet::new(Stream { course, producer, consumer }, Some(self.taken), None);
             self.inlets = [Producer::Log].into_iter().chain(upstream).map(inlet).collect();
             self.snapshots = Snapshots::default();
         }
-        let lane = view.seats[self.id as usize].iter().position(|&node| node == cx.me);
-        self.seat = lane.unwrap_or(0);
+        let lane = view.assignments[self.id as usize].iter().position(|&node| node == cx.me);
+        self.assignment = lane.unwrap_or(0);
         for inlet in &mut self.inlets {
-            inlet.is_from_hub = is_hub(outlook, inlet.stream.producer);
-            // Shares are most of all bytes, and a twin on the other lane covers for an intake that fails.
-            let is_paired = cx.settings.paired_lanes || inlet.stream.producer >= Producer::Cell(outlook.intake(0));
+            inlet.is_from_hub = is_hub(cluster_state, inlet.stream.producer);
+            // Shares are most of all bytes, and a twin on the other lane covers for a deduplicator that fails.
+            let is_paired =
+                cx.settings.paired_lanes || inlet.stream.producer >= Producer::Cell(cluster_state.deduplicator(0));
             inlet.aim(view.producers(&inlet.stream.producer), lane.filter(|_| is_paired));
         }
         self.outlet.retain_pullers(|node, stream| stream.course == course && view.is_up(node));
-        self.twins.follow(cx, outlook);
+        self.twins.follow(cx, cluster_state);
     }
 
     /// The last wave that it has run to its end.
@@ -167,19 +168,26 @@ impl Runner {
         }
     }
 
-    pub fn on_pull(&mut self, cx: &mut Context, outlook: &Outlook, from: NodeId, stream: Stream, pull: Pull) {
+    pub fn on_pull(
+        &mut self,
+        cx: &mut Context,
+        cluster_state: &ClusterState,
+        from: NodeId,
+        stream: Stream,
+        pull: Pull,
+    ) {
         match (stream.consumer, pull.after, pull.signals.clone()) {
             (Consumer::Cell(twin), Some(after), _) if twin == self.id => {
                 self.twins.on_pull(cx, from, stream, after, &pull)
             }
             (Consumer::Cell(consumer), Some(after), _) => {
-                let own = outlook.program.cells.get(self.id as usize);
+                let own = cluster_state.program.cells.get(self.id as usize);
                 if let Ok(part) = own.map_or(Ok(consumer as usize), |own| own.downstream.binary_search(&consumer)) {
                     self.outlet.on_pull(cx, from, stream, Want::Part(part), after, &pull);
                 }
             }
             (_, Some(after), Some(signals)) => {
-                self.outlet.on_pull(cx, from, stream, Want::signals(&outlook.program, &signals), after, &pull);
+                self.outlet.on_pull(cx, from, stream, Want::signals(&cluster_state.program, &signals), after, &pull);
             }
             (_, None, Some(signals)) => self.snapshots.push(from, stream, signals, pull),
             _ => {}
@@ -193,7 +201,7 @@ impl Runner {
     pub fn on_ran(
         &mut self,
         cx: &mut Context,
-        outlook: &Outlook,
+        cluster_state: &ClusterState,
         ran: Result<Ran, String>,
         took_us: Micros,
     ) -> Vec<(Wave, Key, Answers)> {
@@ -214,26 +222,26 @@ impl Runner {
             self.turnaround_us = blend(self.turnaround_us, cx.since(since_us));
         }
         if matches!(&body, Body::Reactors(cell) if cell.has_own_kinds || cx.settings.compare_standard_kinds) {
-            self.twins.compare_from_now_on(cx, outlook);
+            self.twins.compare_from_now_on(cx, cluster_state);
         }
         self.state = State::Idle(body);
         if !unsaved.is_empty() {
             self.unsaved = unsaved;
         }
-        let graph = outlook.program.graph();
-        self.unsaved.retain(|(reactor, _)| !is_quarantined(&outlook.view.quarantines, graph.name(*reactor)));
+        let graph = cluster_state.program.graph();
+        self.unsaved.retain(|(reactor, _)| !is_quarantined(&cluster_state.view.quarantines, graph.name(*reactor)));
         self.time = records.last().map_or(self.time, |record| record.time);
-        self.handover.send(cx, outlook, true);
+        self.handover.send(cx, cluster_state, true);
         let mut states = states.into_iter().peekable();
         for (wave, record) in (self.computed() + 1..).zip(records) {
             let state = states.next_if(|(saved_after, _)| *saved_after == wave).map(|(_, state)| state);
             self.twins.push(Computed { record, state });
         }
-        self.release(cx, outlook);
+        self.release(cx, cluster_state);
         answers
     }
 
-    fn release(&mut self, cx: &mut Context, outlook: &Outlook) {
+    fn release(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
         while self.stuck().is_none_or(|stuck| stuck.failure != Failure::Disagreed)
             && let Some(released) = self.twins.release()
         {
@@ -241,10 +249,13 @@ impl Runner {
             match released {
                 Ok(Computed { record, state }) => {
                     self.outlet.push(record);
-                    state.into_iter().for_each(|state| self.handover.push(cx, outlook, wave, state));
+                    state.into_iter().for_each(|state| self.handover.push(cx, cluster_state, wave, state));
                 }
                 Err(reactor) => {
-                    cx.warn("twins_disagree", format!("{} in wave {wave}", outlook.program.graph().name(reactor)));
+                    cx.warn(
+                        "twins_disagree",
+                        format!("{} in wave {wave}", cluster_state.program.graph().name(reactor)),
+                    );
                     self.give_up(cx, reactor, wave, Failure::Disagreed);
                 }
             }
@@ -283,57 +294,60 @@ impl Runner {
     }
 
     /// Why this runner should make way for a new one from the latest checkpoint, if it should.
-    pub fn reason_to_restart(&self, cx: &Context, outlook: &Outlook) -> Option<&'static str> {
-        let is_freed = |stuck: &Stuck| outlook.marks.checkpoint >= stuck.wave;
+    pub fn reason_to_restart(&self, cx: &Context, cluster_state: &ClusterState) -> Option<&'static str> {
+        let is_freed = |stuck: &Stuck| cluster_state.marks.checkpoint >= stuck.wave;
         let is_astray = cx.is_past(self.sought_us, ASTRAY);
         match &self.state {
             State::Stopped { stuck, .. } => stuck.as_ref().is_some_and(is_freed).then_some("runner_retried"),
             // What it looks for may have been deleted.
-            State::Seeding(_) if self.base < outlook.marks.history => Some("runner_left_behind"),
-            State::Loading(run, _) if run.first <= outlook.marks.history => Some("runner_left_behind"),
+            State::Seeding(_) if self.base < cluster_state.marks.history => Some("runner_left_behind"),
+            State::Loading(run, _) if run.first <= cluster_state.marks.history => Some("runner_left_behind"),
             // Or it may be out of reach, while a later checkpoint has no need of it.
-            State::Seeding(_) if is_astray && self.base < outlook.marks.checkpoint => Some("runner_left_behind"),
-            State::Loading(run, _) if is_astray && run.first <= outlook.marks.checkpoint => Some("runner_left_behind"),
-            _ if self.base < outlook.view.resync => Some("runner_resynced"),
+            State::Seeding(_) if is_astray && self.base < cluster_state.marks.checkpoint => Some("runner_left_behind"),
+            State::Loading(run, _) if is_astray && run.first <= cluster_state.marks.checkpoint => {
+                Some("runner_left_behind")
+            }
+            _ if self.base < cluster_state.view.resync => Some("runner_resynced"),
             _ => {
                 (self.inlets.iter().any(Inlet::is_gone) || self.twins.is_left_behind()).then_some("runner_left_behind")
             }
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, outlook: &Outlook, history_bytes: usize) {
-        self.handover.send(cx, outlook, false);
-        // Intakes wait for nothing but the log, so one that is waves behind most others has failed.
-        let is_intake = |inlet: &Inlet| inlet.stream.producer >= Producer::Cell(outlook.intake(0));
-        let mut reached: Vec<_> = self.inlets.iter().filter(|inlet| is_intake(inlet)).map(Inlet::received).collect();
+    pub fn tick(&mut self, cx: &mut Context, cluster_state: &ClusterState, history_bytes: usize) {
+        self.handover.send(cx, cluster_state, false);
+        // Deduplicators wait for nothing but the log, so one that is waves behind most others has failed.
+        let is_deduplicator = |inlet: &Inlet| inlet.stream.producer >= Producer::Cell(cluster_state.deduplicator(0));
+        let mut reached: Vec<_> =
+            self.inlets.iter().filter(|inlet| is_deduplicator(inlet)).map(Inlet::received).collect();
         reached.sort_unstable();
         let usual = reached.get(reached.len() / 2).copied().flatten();
         // A lane that crawls is never silent. In a large cluster, twice the shares would only add to an overload.
-        let is_held_up = self.inlets[0].span_ms() > HELD_UP_MS && !cx.post.net.slack.is_large_cluster();
+        let is_held_up = self.inlets[0].span_ms() > HELD_UP_MS && !cx.bus.net.slack.is_large_cluster();
         for inlet in &mut self.inlets {
             if is_held_up && inlet.len() == 0 {
                 inlet.call_spares();
             }
-            let is_owed = is_intake(inlet) && inlet.received().map(|wave| wave + 1) < usual;
+            let is_owed = is_deduplicator(inlet) && inlet.received().map(|wave| wave + 1) < usual;
             inlet.tick(cx, is_owed);
         }
-        self.twins.tick(cx, outlook.marks.checkpoint);
+        self.twins.tick(cx, cluster_state.marks.checkpoint);
         for (outlet, kept_ms) in [(&mut self.outlet, cx.settings.history_s * 1000), (&mut self.twins.outlet, GRACE_MS)]
         {
-            outlet.trim(outlook.marks.checkpoint, history_bytes, self.time.time_ms.saturating_sub(kept_ms));
+            outlet.trim(cluster_state.marks.checkpoint, history_bytes, self.time.time_ms.saturating_sub(kept_ms));
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) {
-        self.release(cx, outlook);
+    pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
+        self.release(cx, cluster_state);
         if let State::Idle(Body::Reactors(cell)) = &self.state {
             self.snapshots.take(cell, self.twins.computed(), self.time);
         }
-        self.snapshots.send(cx, &outlook.program, &mut self.outlet);
-        self.outlet.lane = Some(self.seat);
+        self.snapshots.send(cx, &cluster_state.program, &mut self.outlet);
+        self.outlet.lane = Some(self.assignment);
         self.outlet.flush(cx);
         self.fetch(cx);
-        self.dispatch(cx, outlook);
+        self.dispatch(cx, cluster_state);
         self.fetch(cx);
         self.twins.flush(cx);
         // The leader takes a pull for a sign that a runner has started again.
@@ -349,7 +363,7 @@ impl Runner {
         self.inlets[..awaited].iter().map(Inlet::len).min().unwrap_or(0)
     }
 
-    fn dispatch(&mut self, cx: &mut Context, outlook: &Outlook) {
+    fn dispatch(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
         let State::Idle(body) = &self.state else { return };
         let is_live = !matches!(body, Body::Saved(_));
         let count = self.runnable(cx).min(JOB_WAVES_MAX).min(1 + (JOB_US_MAX / (self.work_us + 1)) as usize);
@@ -362,17 +376,17 @@ impl Runner {
         let mut frames = || upstream.iter_mut().filter_map(|inlet| Some(inlet.pop()?.bytes)).collect();
         let waves: Vec<(Slice, Vec<Bytes>)> = (0..count).filter_map(|_| Some((log.pop()?, frames()))).collect();
         let State::Idle(body) = self.take_state() else { unreachable!("it was idle above") };
-        let seats = outlook.view.seats[self.id as usize].len();
-        let turns = self.handover.is_shared(cx, outlook).then_some((self.seat, seats));
+        let assignments = cluster_state.view.assignments[self.id as usize].len();
+        let turns = self.handover.is_shared(cx, cluster_state).then_some((self.assignment, assignments));
         let (first, is_patient) = (self.taken + 1, self.taken < self.patient_through);
-        let run = Run { program: outlook.program.clone(), id: self.id, body, first, waves, turns, is_patient };
+        let run = Run { program: cluster_state.program.clone(), id: self.id, body, first, waves, turns, is_patient };
         self.taken += count as Wave;
-        match outlook.shard(self.id) {
+        match cluster_state.shard(self.id) {
             None => self.start(cx, run),
             Some(_) => {
-                let errand =
-                    Errand::new(run.waves.iter().flat_map(|(share, _)| shares::labels(&share.bytes)).collect());
-                (self.state, self.sought_us) = (State::Loading(run, errand), cx.mono_us());
+                let blob_fetch =
+                    BlobFetch::new(run.waves.iter().flat_map(|(share, _)| shares::blob_refs(&share.bytes)).collect());
+                (self.state, self.sought_us) = (State::Loading(run, blob_fetch), cx.mono_us());
             }
         }
     }
@@ -382,14 +396,14 @@ impl Runner {
     }
 
     fn fetch(&mut self, cx: &mut Context) {
-        let (State::Seeding(errand) | State::Loading(_, errand)) = &mut self.state else { return };
-        let Ok(Some(contents)) = errand.poll(&mut cx.shelf, cx.now.mono_us) else { return };
+        let (State::Seeding(blob_fetch) | State::Loading(_, blob_fetch)) = &mut self.state else { return };
+        let Ok(Some(contents)) = blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us) else { return };
         let mut contents = contents.into_iter();
         let State::Loading(mut run, _) = self.take_state() else {
             return self.state = State::Idle(Body::Saved(contents.next().unwrap_or_default()));
         };
-        for (share, parcels) in &mut run.waves {
-            parcels.extend(contents.by_ref().take(shares::labels(&share.bytes).count()));
+        for (share, blobs) in &mut run.waves {
+            blobs.extend(contents.by_ref().take(shares::blob_refs(&share.bytes).count()));
         }
         self.start(cx, run);
     }

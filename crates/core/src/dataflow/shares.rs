@@ -3,37 +3,37 @@
 use super::record::Record;
 use crate::program::plan::CellId;
 use crate::program::{Program, batch, codec};
-use crate::protocol::blob::Label;
+use crate::protocol::blob::BlobRef;
 use crate::protocol::block::{Block, Quarantine};
 use wavefront_graph::{SignalId, WaveTime};
 
-/// A record with one part for each cell, and then the labels for each shard's intake.
+/// A record with one part for each cell, and then the references for each shard's deduplicator.
 pub fn deal(program: &Program, shards: usize, block: &Block, quarantines: &[Quarantine]) -> Record {
     let starting = quarantines.iter().filter(|quarantine| quarantine.from == block.wave);
     let starting = starting.filter_map(|quarantine| Some((program.graph().find(&quarantine.reactor)?, quarantine)));
     let notices = starting.map(|(id, quarantine)| ([program.cell_of(id)], notice(program, id, &quarantine.cause)));
-    let labels = block
-        .parcels
+    let blob_refs = block
+        .blobs
         .batches
         .iter()
-        .map(|(shard, label)| ([program.cells.len() as CellId + shard], crate::types::encode(label)));
-    let extras: Vec<_> = notices.chain(labels).collect();
+        .map(|(shard, blob_ref)| ([program.cells.len() as CellId + shard], crate::types::encode(blob_ref)));
+    let extras: Vec<_> = notices.chain(blob_refs).collect();
     let runs =
         extras.iter().map(|(cell, bytes)| (&cell[..], &bytes[..])).chain(runs(program, batch::entries(&block.batches)));
     Record { checkpoint: block.checkpoint, ..sort(program.cells.len() + shards, block.time(), runs) }
 }
 
-/// What an intake has let in.
+/// What a deduplicator has let in.
 pub fn deal_batches(program: &Program, time: WaveTime, entries: Vec<batch::Entry>) -> Record {
     sort(program.cells.len(), time, runs(program, entries.into_iter()))
 }
 
-/// Reads an intake's part.
-pub fn labels(mut part: &[u8]) -> impl Iterator<Item = Label> {
+/// Reads a deduplicator's part.
+pub fn blob_refs(mut part: &[u8]) -> impl Iterator<Item = BlobRef> {
     std::iter::from_fn(move || {
-        let (label, rest) = postcard::take_from_bytes(part).ok()?;
+        let (blob_ref, rest) = postcard::take_from_bytes(part).ok()?;
         part = rest;
-        Some(label)
+        Some(blob_ref)
     })
 }
 

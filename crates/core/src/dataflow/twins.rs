@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::program::codec;
 use crate::program::plan::CellId;
 use crate::protocol::message::{Consumer, Flow, Producer, Pull, Stream};
-use crate::protocol::view::Outlook;
+use crate::protocol::view::ClusterState;
 use crate::types::{NodeId, Wave};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
@@ -51,9 +51,9 @@ impl Twins {
         }
     }
 
-    pub fn compare_from_now_on(&mut self, cx: &Context, outlook: &Outlook) {
+    pub fn compare_from_now_on(&mut self, cx: &Context, cluster_state: &ClusterState) {
         if !std::mem::replace(&mut self.is_compared, true) {
-            self.follow(cx, outlook);
+            self.follow(cx, cluster_state);
         }
     }
 
@@ -65,13 +65,13 @@ impl Twins {
         self.released + self.held.len() as Wave
     }
 
-    pub fn follow(&mut self, cx: &Context, outlook: &Outlook) {
-        let (view, course) = (&outlook.view, outlook.view.course());
+    pub fn follow(&mut self, cx: &Context, cluster_state: &ClusterState) {
+        let (view, course) = (&cluster_state.view, cluster_state.view.course());
         self.outlet.retain_pullers(|node, stream| stream.course == course && view.is_up(node));
         self.inlet.take_if(|inlet| inlet.stream.course != course || !view.is_paired);
         if self.is_compared && view.is_paired && !crate::types::planted!(cx, TwinNotAwaited) {
             let stream = Stream { course, producer: Producer::Cell(self.cell), consumer: Consumer::Cell(self.cell) };
-            let others = view.seats[self.cell as usize].iter().copied().filter(|&node| node != cx.me);
+            let others = view.assignments[self.cell as usize].iter().copied().filter(|&node| node != cx.me);
             let inlet = self.inlet.get_or_insert_with(|| Inlet::new(stream, Some(self.released), None));
             inlet.aim(&others.collect::<Vec<_>>(), None);
         }

@@ -9,8 +9,8 @@ use crate::log::store::Stored;
 use crate::net::{Head, Transport};
 use crate::program::{batch, cell_state, codec};
 use crate::protocol::checkpoint::Checkpoint;
-use crate::protocol::dedup_table::Ledger;
-use crate::protocol::fragment::{Piece, Pile};
+use crate::protocol::dedup_table::DedupTable;
+use crate::protocol::fragment::{Fragment, Pile};
 use crate::store::record::Record;
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -26,7 +26,7 @@ enum Decoder {
     Segment,
     /// Behind the checksum, which no mutation gets past.
     Record,
-    Pieces,
+    Fragments,
     Batches,
     Checkpoint,
     Graph,
@@ -42,7 +42,7 @@ pub fn decode(input: &[u8]) -> bool {
             Decoder::Packet => packet(bytes),
             Decoder::Segment => load(bytes.to_vec()),
             Decoder::Record => load(postcard::from_bytes::<Record>(bytes).ok()?.encode()),
-            Decoder::Pieces => pieces(bytes),
+            Decoder::Fragments => fragments(bytes),
             Decoder::Batches => batches(bytes),
             Decoder::Checkpoint => checkpoint(bytes),
             Decoder::Graph => graph(bytes),
@@ -72,9 +72,9 @@ fn load(segment: Vec<u8>) -> Option<()> {
     Stored::default().load(0, segment.into()).ok()
 }
 
-fn pieces(bytes: &[u8]) -> Option<()> {
+fn fragments(bytes: &[u8]) -> Option<()> {
     let mut pile = Pile::default();
-    postcard::from_bytes::<Vec<Piece>>(bytes).ok()?.into_iter().for_each(|piece| pile.add(piece));
+    postcard::from_bytes::<Vec<Fragment>>(bytes).ok()?.into_iter().for_each(|fragment| pile.add(fragment));
     pile.rebuild().map(drop)
 }
 
@@ -87,7 +87,7 @@ fn batches(bytes: &[u8]) -> Option<()> {
 
 fn checkpoint(bytes: &[u8]) -> Option<()> {
     let checkpoint: Checkpoint = postcard::from_bytes(bytes).ok()?;
-    postcard::from_bytes::<Ledger>(&checkpoint.ledger).ok()?;
+    postcard::from_bytes::<DedupTable>(&checkpoint.dedup_table).ok()?;
     let program = checkpoint.program.unpack(&KINDS).ok()?;
     checkpoint.cells.iter().try_for_each(|cell| state(program.graph(), cell))
 }

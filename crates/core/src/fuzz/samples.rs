@@ -10,7 +10,7 @@ use crate::program::codec::put_bytes;
 use crate::protocol::Request;
 use crate::protocol::block::Block;
 use crate::protocol::checkpoint::Checkpoint;
-use crate::protocol::fragment::{Code, Piece};
+use crate::protocol::fragment::{Code, Fragment};
 use crate::store::record::{Found, scan};
 use crate::types::{Config, NodeId, Now, Profile, Settings, encode};
 use bytes::Bytes;
@@ -50,11 +50,11 @@ pub fn samples() -> Vec<Vec<u8>> {
         if record.identity.is_some() {
             add(Decoder::Record, &encode(&record));
         }
-        blocks.extend(record.pieces.iter().map(|piece| postcard::from_bytes(&piece.bytes).unwrap()));
+        blocks.extend(record.fragments.iter().map(|fragment| postcard::from_bytes(&fragment.bytes).unwrap()));
     }
     for block in blocks.iter().filter(|block| !block.batches.is_empty()) {
         add(Decoder::Batches, &block.batches);
-        add(Decoder::Pieces, &encode(&Piece::whole(block, block.origin).cut(Code { k: 2, n: 4 }).split_off(1)));
+        add(Decoder::Fragments, &encode(&Fragment::whole(block, block.origin).cut(Code { k: 2, n: 4 }).split_off(1)));
     }
     let chunks = blocks.iter().filter_map(|block| block.chunk.as_ref().filter(|chunk| chunk.is_last));
     for (checkpoint, _) in chunks.filter_map(|chunk| Checkpoint::find(chunk.checkpoint, &blocks)) {

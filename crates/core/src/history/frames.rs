@@ -4,17 +4,17 @@
 
 use super::examiner::Examiner;
 use super::playback::{Bench, Playback, Scene, Scope};
-use super::replay::{Study, Subject};
+use super::replay::{Replay, Subject};
 use crate::protocol::block::Block;
 use crate::protocol::checkpoint::Bookmark;
-use crate::protocol::view::Outlook;
+use crate::protocol::view::ClusterState;
 use crate::protocol::{Frame, Selection};
 use crate::types::{Refusal, Wave};
 use fixedbitset::FixedBitSet;
 use std::collections::VecDeque;
 use wavefront_graph::{Kinds, SignalId};
 
-pub struct Replay {
+pub struct FrameReplay {
     pub playback: Playback,
     goal: Goal,
     wanted: Wanted,
@@ -48,10 +48,17 @@ struct Wanted {
     set: FixedBitSet,
 }
 
-impl Replay {
-    pub fn study(outlook: &Outlook, selection: Selection, goal: Goal, bookmark: Bookmark, kinds: &Kinds) -> Study {
-        let may_doubt = bookmark.since != outlook.view.since || !outlook.program.graph().own_kinds().is_empty();
-        let evidence = if may_doubt { outlook.marks.checkpoint } else { 0 };
+impl FrameReplay {
+    pub fn replay(
+        cluster_state: &ClusterState,
+        selection: Selection,
+        goal: Goal,
+        bookmark: Bookmark,
+        kinds: &Kinds,
+    ) -> Replay {
+        let may_doubt =
+            bookmark.since != cluster_state.view.since || !cluster_state.program.graph().own_kinds().is_empty();
+        let evidence = if may_doubt { cluster_state.marks.checkpoint } else { 0 };
         let (scope, known) = (Scope::Selected(selection.clone()), Some(selection.program.clone()));
         let replay = Self {
             playback: Playback::new(bookmark, kinds.clone(), scope, known),
@@ -67,7 +74,7 @@ impl Replay {
             Goal::SnapshotAt(wave) if wave > evidence => wave.max(bookmark.end),
             _ => Wave::MAX,
         };
-        Study::new(Subject::Frames(replay), bookmark.wave, last)
+        Replay::new(Subject::Frames(replay), bookmark.wave, last)
     }
 
     pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Vec<Frame>, Refusal> {

@@ -1,26 +1,26 @@
 //! The full content of old waves, in order. All of history reads the log through here.
 
 use crate::context::Context;
-use crate::context::blob_cache::{Errand, Lost};
-use crate::log::block_fetch::{Gather, Gathered};
+use crate::context::blob_cache::{BlobFetch, Lost};
+use crate::log::block_fetch::{BlockFetch, FetchState};
 use crate::protocol::block::Block;
-use crate::protocol::fragment::{Piece, Pile};
-use crate::protocol::view::{Marks, Outlook};
+use crate::protocol::fragment::{Fragment, Pile};
+use crate::protocol::view::{ClusterState, Marks};
 use crate::types::{NodeId, Refusal, Wave};
 use std::collections::VecDeque;
 
 const HAUL_WAVES_MAX: Wave = 512;
-/// The parcels of one haul, unless its first block has more.
+/// The blobs of one haul, unless its first block has more.
 const HAUL_BYTES_MAX: usize = 16 << 20;
 
-pub struct Reel {
+pub struct LogReader {
     /// The last wave that was handed out, and the last that is wanted.
     read: Wave,
     last: Wave,
-    gather: Option<Gather>,
-    /// Blocks that name parcels, and the errand for the first so many.
+    block_fetch: Option<BlockFetch>,
+    /// Blocks that name blobs, and the fetch for the first so many.
     unfilled: VecDeque<Block>,
-    errand: Option<Box<(usize, Errand)>>,
+    blob_fetch: Option<Box<(usize, BlobFetch)>>,
 }
 
 /// Some waves in a row, as they came from the disks.
@@ -29,51 +29,53 @@ pub enum Haul {
     Filled(Vec<Block>),
 }
 
-impl Reel {
+impl LogReader {
     pub fn new(after: Wave, last: Wave) -> Self {
-        Self { read: after, last, gather: None, unfilled: VecDeque::new(), errand: None }
+        Self { read: after, last, block_fetch: None, unfilled: VecDeque::new(), blob_fetch: None }
     }
 
     /// The next waves, once they are here. It then asks for more, which come while the caller works on these.
-    pub fn poll(&mut self, cx: &mut Context, outlook: &Outlook) -> Result<Option<Haul>, Refusal> {
+    pub fn poll(&mut self, cx: &mut Context, cluster_state: &ClusterState) -> Result<Option<Haul>, Refusal> {
         if !self.unfilled.is_empty() {
-            return self.fill(cx, outlook);
+            return self.fill(cx, cluster_state);
         }
-        self.ask(cx, outlook);
-        let Some(gather) = &mut self.gather else { return Ok(None) };
-        let (first, oldest) = (self.read + 1, outlook.marks.history);
-        match gather.poll(cx, &outlook.view) {
+        self.ask(cx, cluster_state);
+        let Some(block_fetch) = &mut self.block_fetch else { return Ok(None) };
+        let (first, oldest) = (self.read + 1, cluster_state.marks.history);
+        match block_fetch.poll(cx, &cluster_state.view) {
             // Every node deletes expired waves, so one that is out of reach is not worth waiting for.
-            Gathered::Waiting if first <= oldest && gather.awaits_stragglers() => Err(Refusal::HistoryGone { oldest }),
-            Gathered::Waiting => Ok(None),
-            Gathered::Missing { .. } if first <= oldest => Err(Refusal::HistoryGone { oldest }),
-            Gathered::Missing { .. } => {
+            FetchState::Waiting if first <= oldest && block_fetch.awaits_stragglers() => {
+                Err(Refusal::HistoryGone { oldest })
+            }
+            FetchState::Waiting => Ok(None),
+            FetchState::Missing { .. } if first <= oldest => Err(Refusal::HistoryGone { oldest }),
+            FetchState::Missing { .. } => {
                 Err(Refusal::Unavailable(format!("too few nodes that hold wave {first} answered")))
             }
-            Gathered::Blocks(piles) => {
-                (self.read, self.gather) = (self.read + piles.len() as Wave, None);
-                self.ask(cx, outlook);
+            FetchState::Blocks(piles) => {
+                (self.read, self.block_fetch) = (self.read + piles.len() as Wave, None);
+                self.ask(cx, cluster_state);
                 Ok(Some(Haul::Piles { first, piles }))
             }
         }
     }
 
-    /// Takes a haul's blocks back, to hand them out again with the contents of their parcels.
+    /// Takes a haul's blocks back, to hand them out again with the contents of their blobs.
     pub fn refill(&mut self, blocks: Vec<Block>) {
         self.unfilled = blocks.into();
     }
 
-    fn fill(&mut self, cx: &mut Context, outlook: &Outlook) -> Result<Option<Haul>, Refusal> {
-        let (count, errand) = &mut **self.errand.get_or_insert_with(|| {
-            let (mut labels, mut bytes, mut count) = (vec![], 0, 0);
+    fn fill(&mut self, cx: &mut Context, cluster_state: &ClusterState) -> Result<Option<Haul>, Refusal> {
+        let (count, blob_fetch) = &mut **self.blob_fetch.get_or_insert_with(|| {
+            let (mut blob_refs, mut bytes, mut count) = (vec![], 0, 0);
             while let Some(block) = self.unfilled.get(count).filter(|_| bytes < HAUL_BYTES_MAX) {
-                labels.extend(block.parcels.labels().inspect(|label| bytes += label.len).cloned());
+                blob_refs.extend(block.blobs.blob_refs().inspect(|blob_ref| bytes += blob_ref.len).cloned());
                 count += 1;
             }
-            Box::new((count, Errand::new(labels)))
+            Box::new((count, BlobFetch::new(blob_refs)))
         });
-        let (first, Marks { history, checkpoint, .. }) = (self.unfilled[0].wave, outlook.marks);
-        let mut contents = match errand.poll(&mut cx.shelf, cx.now.mono_us) {
+        let (first, Marks { history, checkpoint, .. }) = (self.unfilled[0].wave, cluster_state.marks);
+        let mut contents = match blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us) {
             Ok(Some(contents)) => contents.into_iter(),
             Ok(None) => return Ok(None),
             Err(_) if first <= history => return Err(Refusal::HistoryGone { oldest: history }),
@@ -81,27 +83,27 @@ impl Reel {
             Err(_) => return Err(Refusal::Unavailable(format!("too few nodes that hold wave {first} answered"))),
         };
         let mut blocks: Vec<Block> = self.unfilled.drain(..*count).collect();
-        for Block { parcels, .. } in &mut blocks {
-            parcels.contents = contents.by_ref().take(parcels.labels().count()).collect();
+        for Block { blobs, .. } in &mut blocks {
+            blobs.contents = contents.by_ref().take(blobs.blob_refs().count()).collect();
         }
-        self.errand = None;
+        self.blob_fetch = None;
         Ok(Some(Haul::Filled(blocks)))
     }
 
-    fn ask(&mut self, cx: &mut Context, outlook: &Outlook) {
-        let last = self.last.min(outlook.marks.released).min(self.read + HAUL_WAVES_MAX);
-        if self.gather.is_none() && self.read < last {
-            self.gather = Some(Gather::start(cx, &outlook.view, self.read + 1, last));
+    fn ask(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
+        let last = self.last.min(cluster_state.marks.released).min(self.read + HAUL_WAVES_MAX);
+        if self.block_fetch.is_none() && self.read < last {
+            self.block_fetch = Some(BlockFetch::start(cx, &cluster_state.view, self.read + 1, last));
         }
     }
 
     pub fn awaits(&self, token: u64) -> bool {
-        self.gather.as_ref().is_some_and(|gather| gather.token == token)
+        self.block_fetch.as_ref().is_some_and(|block_fetch| block_fetch.token == token)
     }
 
-    pub fn on_fetched(&mut self, outlook: &Outlook, from: NodeId, pieces: Vec<Piece>) {
-        if let Some(gather) = &mut self.gather {
-            gather.on_fetched(&outlook.view, from, pieces);
+    pub fn on_fetched(&mut self, cluster_state: &ClusterState, from: NodeId, fragments: Vec<Fragment>) {
+        if let Some(block_fetch) = &mut self.block_fetch {
+            block_fetch.on_fetched(&cluster_state.view, from, fragments);
         }
     }
 }

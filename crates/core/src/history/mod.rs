@@ -1,7 +1,7 @@
 //! The past, computed again from a checkpoint and the blocks since. Storing the inputs costs far less than storing
 //! every change of every signal, and it is as safe as the log itself.
 //!
-//! Blocks come off a [`reel`] on a node, or out of an [`Archive`] offline. A [`playback`] runs them.
+//! Blocks come off a [`log_reader`] on a node, or out of an [`Archive`] offline. A [`playback`] runs them.
 
 mod archive;
 pub(crate) mod aside;

@@ -3,7 +3,7 @@
 pub use super::evaluator::{Bench, Evaluator};
 
 use super::evaluator::{States, cone};
-use crate::dataflow::deduplicator::Intake;
+use crate::dataflow::deduplicator::Deduplicator;
 use crate::program::Program;
 use crate::protocol::Selection;
 use crate::protocol::block::Block;
@@ -41,21 +41,21 @@ pub struct Scene {
     /// The last wave before this program, and the signals that came with it if the scene began there.
     pub since: Wave,
     pub fresh: Vec<SignalId>,
-    intakes: Vec<Intake>,
+    deduplicators: Vec<Deduplicator>,
     /// The index of each batch of this wave, where shards have given them.
     pub indexes: Vec<u32>,
 }
 
 impl Scene {
-    /// Puts the batches in the block that the shards let in from its parcels.
+    /// Puts the batches in the block that the shards let in from its blobs.
     fn take_in(&mut self, block: &mut Block) {
-        let (mut batches, mut contents) = (vec![], &block.parcels.contents[..]);
+        let (mut batches, mut contents) = (vec![], &block.blobs.contents[..]);
         self.indexes.clear();
-        for labels in block.parcels.batches.chunk_by(|one, next| one.0 == next.0) {
-            let parcels = contents.split_off(..labels.len()).unwrap_or_default();
-            self.intakes[labels[0].0 as usize].step(
+        for blob_refs in block.blobs.batches.chunk_by(|one, next| one.0 == next.0) {
+            let blobs = contents.split_off(..blob_refs.len()).unwrap_or_default();
+            self.deduplicators[blob_refs[0].0 as usize].step(
                 (block.wave, block.time_ms, self.program.epoch()),
-                parcels,
+                blobs,
                 |index, entry| {
                     self.indexes.push(index);
                     batches.extend_from_slice(entry.whole);
@@ -110,9 +110,9 @@ impl Playback {
         };
         let states = States::of(checkpoint, &program)?;
         let evaluator = Evaluator::new(program.graph(), &self.scope.owned(&program), &states, &program)?;
-        let intakes = (0..)
-            .zip(&checkpoint.intakes)
-            .map(|(shard, state)| Intake::restore(shard, state))
+        let deduplicators = (0..)
+            .zip(&checkpoint.deduplicators)
+            .map(|(shard, state)| Deduplicator::restore(shard, state))
             .collect::<Result<_, _>>()?;
         self.scene = Some(Scene {
             wave,
@@ -121,7 +121,7 @@ impl Playback {
             evaluator,
             since,
             fresh: states.fresh,
-            intakes,
+            deduplicators,
             indexes: vec![],
         });
         Ok(())

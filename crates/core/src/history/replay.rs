@@ -4,20 +4,20 @@ use super::aside::Lister;
 use super::evaluator::Bench;
 use super::explain::{Explainer, Search};
 use super::export::Pager;
-use super::frames::Replay;
-use super::log_reader::{Haul, Reel};
+use super::frames::FrameReplay;
+use super::log_reader::{Haul, LogReader};
 use crate::context::Context;
 use crate::context::job::{JobId, Task};
 use crate::protocol::Frame;
 use crate::protocol::block::{Block, Quarantine};
 use crate::protocol::findings::{Explanation, Page, SetAsideReport};
-use crate::protocol::view::Outlook;
+use crate::protocol::view::ClusterState;
 use crate::types::{Progress, Refusal, Wave};
 
-const STINT_NS: u64 = 1_000_000;
+const REPLAY_STEP_NS: u64 = 1_000_000;
 
-pub struct Study {
-    pub reel: Reel,
+pub struct Replay {
+    pub log_reader: LogReader,
     /// The subject, or the job that has it.
     subject: Result<Box<Subject>, JobId>,
     /// How many quarantines had withheld waves when it began to run.
@@ -25,12 +25,12 @@ pub struct Study {
 }
 
 pub enum Subject {
-    Frames(Replay),
+    Frames(FrameReplay),
     Explain(Explainer),
     Search(Search),
     SetAside(Lister),
     Export(Pager),
-    /// Its job met blocks whose parcels must be fetched first.
+    /// Its job met blocks whose blobs must be fetched first.
     Waiting(Box<Subject>, Vec<Block>),
 }
 
@@ -44,19 +44,19 @@ pub enum Yield {
     Page(Page),
 }
 
-/// One job of a study.
-pub struct Stint {
+/// One job of a replay.
+pub struct ReplayStep {
     subject: Box<Subject>,
     haul: Option<Haul>,
     quarantines: Vec<Quarantine>,
 }
 
-pub type Studied = Result<(Box<Subject>, Yield), Refusal>;
+pub type Replayed = Result<(Box<Subject>, Yield), Refusal>;
 
-impl Study {
+impl Replay {
     /// Reads the waves in `after + 1..=last`.
     pub fn new(subject: Subject, after: Wave, last: Wave) -> Self {
-        Self { reel: Reel::new(after, last), subject: Ok(Box::new(subject)), withheld: None }
+        Self { log_reader: LogReader::new(after, last), subject: Ok(Box::new(subject)), withheld: None }
     }
 
     pub fn job(&self) -> Option<JobId> {
@@ -66,32 +66,33 @@ impl Study {
     pub fn resume(&mut self, subject: Box<Subject>) {
         self.subject = Ok(match *subject {
             Subject::Waiting(subject, blocks) => {
-                self.reel.refill(blocks);
+                self.log_reader.refill(blocks);
                 subject
             }
             _ => subject,
         });
     }
 
-    pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook) -> Result<(), Refusal> {
+    pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) -> Result<(), Refusal> {
         let Ok(subject) = &self.subject else { return Ok(()) };
-        let withheld = outlook.view.quarantines.iter().filter(|quarantine| quarantine.is_withheld()).count();
+        let withheld = cluster_state.view.quarantines.iter().filter(|quarantine| quarantine.is_withheld()).count();
         if *self.withheld.get_or_insert(withheld) != withheld {
             return Err(Refusal::Unavailable(
                 "a reactor was quarantined in waves that may have been run already".into(),
             ));
         }
         // An export begins with the quarantines, and this node has all of them once it knows of the last checkpoint.
-        if matches!(**subject, Subject::Export(Pager { ends: Some((_, last)), .. }) if last.wave > outlook.marks.checkpoint)
+        if matches!(**subject, Subject::Export(Pager { ends: Some((_, last)), .. }) if last.wave > cluster_state.marks.checkpoint)
         {
             return Ok(());
         }
         let is_hungry = subject.is_hungry();
-        let haul = if is_hungry { self.reel.poll(cx, outlook)? } else { None };
+        let haul = if is_hungry { self.log_reader.poll(cx, cluster_state)? } else { None };
         if (haul.is_some() || !is_hungry)
             && let Ok(subject) = std::mem::replace(&mut self.subject, Err(JobId(0)))
         {
-            self.subject = Err(cx.work(Stint { subject, haul, quarantines: outlook.view.quarantines.clone() }));
+            self.subject =
+                Err(cx.work(ReplayStep { subject, haul, quarantines: cluster_state.view.quarantines.clone() }));
         }
         Ok(())
     }
@@ -100,7 +101,7 @@ impl Study {
 impl Subject {
     fn is_hungry(&self) -> bool {
         match self {
-            Self::Frames(Replay { playback, .. })
+            Self::Frames(FrameReplay { playback, .. })
             | Self::Explain(Explainer { playback, .. })
             | Self::SetAside(Lister { playback, .. })
             | Self::Search(Search { playback, .. }) => playback.is_hungry(),
@@ -109,19 +110,19 @@ impl Subject {
     }
 }
 
-impl Task for Stint {
-    type Outcome = Studied;
+impl Task for ReplayStep {
+    type Outcome = Replayed;
 
     fn is_patient(&self) -> bool {
         true
     }
 
-    fn run(mut self, progress: &Progress, work_ns: &mut u64) -> Studied {
+    fn run(mut self, progress: &Progress, work_ns: &mut u64) -> Replayed {
         let blocks = self.haul.map_or(Ok(vec![]), Haul::blocks).map_err(Refusal::Unavailable)?;
-        if blocks.iter().any(|Block { parcels, .. }| parcels.contents.len() < parcels.labels().count()) {
+        if blocks.iter().any(|Block { blobs, .. }| blobs.contents.len() < blobs.blob_refs().count()) {
             return Ok((Box::new(Subject::Waiting(self.subject, blocks)), Yield::Nothing));
         }
-        let mut bench = Bench { quarantines: &self.quarantines, progress, work_ns: 0, budget_ns: STINT_NS };
+        let mut bench = Bench { quarantines: &self.quarantines, progress, work_ns: 0, budget_ns: REPLAY_STEP_NS };
         let found = match &mut *self.subject {
             Subject::Frames(replay) => Ok(Yield::Frames(replay.run(blocks, &mut bench)?)),
             Subject::Explain(explainer) => {

@@ -15,7 +15,7 @@ impl<R: Read> Archive<R> {
         let genesis = Graph::decode(&program.graph().encode(), kinds).and_then(|graph| {
             Genesis::with_states(graph, nodes, |signal| states.get(program.graph(), signal).cloned())
         });
-        let past = Some(Past { end, ledger: crate::types::encode(&checkpoint.whole_ledger()?).into() });
+        let past = Some(Past { end, dedup_table: crate::types::encode(&checkpoint.whole_dedup_table()?).into() });
         Ok(Genesis { past, ..genesis.map_err(|error| error.to_string())? })
     }
 }

@@ -2,7 +2,7 @@
 
 use super::evaluator::cone;
 use crate::protocol::block::Quarantine;
-use crate::protocol::view::Outlook;
+use crate::protocol::view::ClusterState;
 use crate::types::{Refusal, Wave};
 use wavefront_graph::SignalId;
 
@@ -13,31 +13,33 @@ pub struct Withheld {
     cleared: Vec<Wave>,
 }
 
-fn all(outlook: &Outlook) -> impl Iterator<Item = &Quarantine> {
-    outlook.view.quarantines.iter().filter(|quarantine| quarantine.is_withheld())
+fn all(cluster_state: &ClusterState) -> impl Iterator<Item = &Quarantine> {
+    cluster_state.view.quarantines.iter().filter(|quarantine| quarantine.is_withheld())
 }
 
 /// From this wave on, anybody can have a snapshot.
-pub fn end(outlook: &Outlook) -> Wave {
-    all(outlook).map(|quarantine| quarantine.logged).max().unwrap_or(0)
+pub fn end(cluster_state: &ClusterState) -> Wave {
+    all(cluster_state).map(|quarantine| quarantine.logged).max().unwrap_or(0)
 }
 
 impl Withheld {
     /// A frame that is no snapshot also tells of the wave before it.
     pub fn check(
         &mut self,
-        outlook: &Outlook,
+        cluster_state: &ClusterState,
         signals: &[SignalId],
         wave: Wave,
         is_snapshot: bool,
     ) -> Result<(), Refusal> {
-        let graph = outlook.program.graph();
-        for quarantine in all(outlook).filter(|it| (it.from..it.logged + Wave::from(!is_snapshot)).contains(&wave)) {
+        let graph = cluster_state.program.graph();
+        for quarantine in
+            all(cluster_state).filter(|it| (it.from..it.logged + Wave::from(!is_snapshot)).contains(&wave))
+        {
             if self.cleared.contains(&quarantine.logged) {
                 continue;
             }
             // Under an earlier graph, any signal may have depended on it.
-            let reactor = graph.find(&quarantine.reactor).filter(|_| quarantine.from > outlook.view.since);
+            let reactor = graph.find(&quarantine.reactor).filter(|_| quarantine.from > cluster_state.view.since);
             if reactor.is_none_or(|reactor| cone(graph, signals.iter().copied()).contains(&reactor)) {
                 return Err(Refusal::HistoryGone { oldest: quarantine.logged });
             }

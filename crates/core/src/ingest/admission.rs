@@ -24,8 +24,8 @@ impl Gate {
     pub const LEADER: Self = Self { event: "refused_at_leader", ..Self::GATEWAY };
     /// A gateway's way to one shard, which may have stopped answering.
     pub const LINE: Self = Self { patience: Timeout::urgent(600_000), divisor: 32, event: "refused_for_shard" };
-    /// Each byte that a head takes is sent some twenty times.
-    pub const HEAD: Self = Self { patience: Timeout::urgent(300_000), divisor: 4, event: "refused_at_head" };
+    /// Each byte that a primary takes is sent some twenty times.
+    pub const PRIMARY: Self = Self { patience: Timeout::urgent(300_000), divisor: 4, event: "refused_at_head" };
 
     pub fn is_queued(&self, cx: &Context, waited_us: Micros) -> bool {
         waited_us > cx.allow(self.patience)

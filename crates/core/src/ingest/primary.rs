@@ -1,4 +1,4 @@
-//! Makes parcels for the shards that this node runs. A head tries nothing twice: whatever goes wrong, the gateways ask
+//! Makes blobs for the shards that this node runs. A primary tries nothing twice: whatever goes wrong, the gateways ask
 //! again.
 
 use super::admission::{BYTES_MAX, Gate};
@@ -7,11 +7,11 @@ use crate::context::bus::Route;
 use crate::dataflow::deduplicator::{self, Answers};
 use crate::program::batch;
 use crate::program::plan::CellId;
-use crate::protocol::blob::{Key, Label};
+use crate::protocol::blob::{BlobRef, Key};
 use crate::protocol::fragment::Code;
-use crate::protocol::message::{Answer, Appeal, Beat, CellState, Message, Offer, Tempo, ToHead};
+use crate::protocol::message::{Answer, CellState, FollowerMessage, Heartbeat, Message, Offer, Tempo, ToPrimary};
 use crate::protocol::sharding::{Shard, Stamp};
-use crate::protocol::view::Outlook;
+use crate::protocol::view::ClusterState;
 use crate::store::Deposit;
 use crate::store::quorum::{COPIED_BYTES_MAX, COPIES_MAX};
 use crate::types::recent::Recent;
@@ -24,38 +24,38 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
 
-/// A parcel must be given its place within so many waves. Disks keep it until then, so small ones allow fewer.
+/// A blob must be given its place within so many waves. Disks keep it until then, so small ones allow fewer.
 /// The least is about what is under way on far links.
 const HORIZON_WAVES: (Wave, Wave) = (12, 512);
 /// By then its gateways have asked again, or given up.
 const EXPIRY_US: Micros = 3_000_000;
-/// Counting all copies, a head has as much under way as it has answered in this time, or else the minimum. More would
-/// fill its links until it seemed to have failed.
+/// Counting all copies, a primary has as much under way as it has answered in this time, or else the minimum. More
+/// would fill its links until it seemed to have failed.
 const WINDOW: Timeout = Timeout::one_way(500_000);
 const SENT_BYTES_MIN: usize = 12 << 20;
 /// Cells' states must not crowd out batches.
 const STATE_BYTES_PER_US: usize = 3;
 
 #[derive(Default)]
-pub struct Heads {
-    heads: BTreeMap<Shard, Head>,
+pub struct Primaries {
+    primaries: BTreeMap<Shard, Primary>,
     /// The last questions of each gateway. One that comes twice must not be refused once and saved once.
     tickets: BTreeMap<(NodeId, Incarnation, Shard), Recent>,
     tempo: Tempo,
-    /// The serial of the latest beat to all nodes, and whether it has come since the last flush.
-    beat: u64,
-    has_beat: bool,
+    /// The serial of the latest heartbeat to all nodes, and whether it has come since the last flush.
+    heartbeat: u64,
+    has_heartbeat: bool,
     /// When to flush again, as of the last flush.
     pub deadline_us: Option<Micros>,
 }
 
 #[derive(Default)]
-struct Head {
+struct Primary {
     open: Vec<Asked>,
     closed_us: Micros,
     answered: Window,
     /// In the order in which they were made, which a writer's batches must keep.
-    parcels: VecDeque<Parcel>,
+    blobs: VecDeque<Blob>,
     roster: RosterVersion,
     /// The checkpoint that cells are sending their states for, and each cell's first.
     checkpoint: Wave,
@@ -70,7 +70,7 @@ struct Asked {
     since_us: Micros,
 }
 
-struct Parcel {
+struct Blob {
     deposit: Deposit,
     askers: Vec<(NodeId, u64)>,
     is_offered: bool,
@@ -85,113 +85,127 @@ struct State {
     is_reported: bool,
 }
 
-impl Heads {
-    pub fn on_outlook(&mut self, cx: &Context, old: Option<&Outlook>, new: &Outlook) {
+impl Primaries {
+    pub fn on_cluster_state(&mut self, cx: &Context, old: Option<&ClusterState>, new: &ClusterState) {
         if old.is_none_or(|old| old.view.course() != new.view.course()) {
-            self.heads.values_mut().for_each(|head| *head = Head { open: take(&mut head.open), ..Head::default() });
+            self.primaries
+                .values_mut()
+                .for_each(|primary| *primary = Primary { open: take(&mut primary.open), ..Primary::default() });
         }
         // A twin is ready too, since a gateway may hear first that it has taken over.
         let own: Vec<Shard> = new.view.cells_on(cx.me).filter_map(|cell| new.shard(cell)).collect();
-        self.heads.retain(|shard, _| own.contains(shard));
-        own.into_iter().for_each(|shard| _ = self.heads.entry(shard).or_default());
+        self.primaries.retain(|shard, _| own.contains(shard));
+        own.into_iter().for_each(|shard| _ = self.primaries.entry(shard).or_default());
     }
 
-    pub fn on_beat(&mut self, beat: Beat) {
-        self.has_beat |= beat.serial != self.beat;
-        (self.tempo, self.beat) = (beat.tempo, beat.serial);
+    pub fn on_heartbeat(&mut self, heartbeat: Heartbeat) {
+        self.has_heartbeat |= heartbeat.serial != self.heartbeat;
+        (self.tempo, self.heartbeat) = (heartbeat.tempo, heartbeat.serial);
     }
 
     /// Whether it must hear at once when a wave is saved.
     pub fn is_watching(&self, cx: &Context) -> bool {
-        self.heads.values().any(|head| head.closed_us > 0 && cx.since(head.closed_us) < EXPIRY_US)
+        self.primaries.values().any(|primary| primary.closed_us > 0 && cx.since(primary.closed_us) < EXPIRY_US)
     }
 
-    pub fn on_message(&mut self, cx: &mut Context, outlook: &Outlook, from: NodeId, shard: Shard, message: ToHead) {
-        let Some(head) = self.heads.get_mut(&shard) else { return };
+    pub fn on_message(
+        &mut self,
+        cx: &mut Context,
+        cluster_state: &ClusterState,
+        from: NodeId,
+        shard: Shard,
+        message: ToPrimary,
+    ) {
+        let Some(primary) = self.primaries.get_mut(&shard) else { return };
         match message {
-            ToHead::Ask { incarnations: (own, theirs), stamp, ticket, epoch, entries } => {
+            ToPrimary::Ask { incarnations: (own, theirs), stamp, ticket, epoch, entries } => {
                 if own != cx.incarnation || !self.tickets.entry((from, theirs, shard)).or_default().insert(ticket) {
                     return;
                 }
-                if self.tempo.has_room && head.has_room(cx, copies(outlook, self.tempo.k)) {
-                    head.open.push(Asked { asker: (from, ticket), stamp, epoch, entries, since_us: cx.mono_us() });
+                if self.tempo.has_room && primary.has_room(cx, copies(cluster_state, self.tempo.k)) {
+                    primary.open.push(Asked { asker: (from, ticket), stamp, epoch, entries, since_us: cx.mono_us() });
                 } else {
                     let refusals = batch::entries(&entries).map(|_| Answer::Refused(Refusal::Overloaded));
                     answer(cx, (from, ticket), refusals.collect());
                 }
             }
-            ToHead::State { course, .. } if course != outlook.view.course() => {}
-            ToHead::State { cell, wave, base, state, .. } => head.on_state(cx, outlook, cell, wave, base, state),
+            ToPrimary::State { course, .. } if course != cluster_state.view.course() => {}
+            ToPrimary::State { cell, wave, base, state, .. } => {
+                primary.on_state(cx, cluster_state, cell, wave, base, state)
+            }
         }
     }
 
     pub fn on_kept(&mut self, cx: &Context, from: NodeId, key: Key, code: Code, incarnation: Incarnation) {
-        for Head { parcels, states, .. } in self.heads.values_mut() {
+        for Primary { blobs, states, .. } in self.primaries.values_mut() {
             let states = states.values_mut().filter_map(|state| state.deposit.as_mut());
-            for deposit in parcels.iter_mut().map(|parcel| &mut parcel.deposit).chain(states) {
+            for deposit in blobs.iter_mut().map(|blob| &mut blob.deposit).chain(states) {
                 deposit.on_kept(cx, from, key, code, incarnation);
             }
         }
     }
 
     pub fn on_answered(&mut self, wave: Wave, key: Key, answers: Answers) {
-        let mut parcels = self.heads.values_mut().flat_map(|head| &mut head.parcels);
-        if let Some(parcel) = parcels.find(|parcel| parcel.deposit.label.key == key) {
-            parcel.outcome = Some((wave, answers));
+        let mut blobs = self.primaries.values_mut().flat_map(|primary| &mut primary.blobs);
+        if let Some(blob) = blobs.find(|blob| blob.deposit.blob_ref.key == key) {
+            blob.outcome = Some((wave, answers));
         }
     }
 
     pub fn tick(&mut self, cx: &Context, roster: &Roster) {
         // A gateway may be ahead of the roster here, so only what the roster has outlived is forgotten.
-        if self.tickets.len() > 4 * roster.members.len() * self.heads.len().max(1) {
+        if self.tickets.len() > 4 * roster.members.len() * self.primaries.len().max(1) {
             self.tickets
                 .retain(|&(node, run, _), _| roster.member(node).is_some_and(|member| member.incarnation == run));
         }
-        for head in self.heads.values_mut() {
-            head.open.retain(|asked| cx.since(asked.since_us) < EXPIRY_US);
-            head.parcels.retain(|parcel| cx.since(parcel.deposit.made_us) < EXPIRY_US);
+        for primary in self.primaries.values_mut() {
+            primary.open.retain(|asked| cx.since(asked.since_us) < EXPIRY_US);
+            primary.blobs.retain(|blob| cx.since(blob.deposit.made_us) < EXPIRY_US);
         }
     }
 
-    /// The roster and the outlook must be of one term.
-    pub fn flush(&mut self, cx: &mut Context, outlook: &Outlook, roster: &Arc<Roster>) {
-        // Heads that close on the same beat take the same lane, and so share the relays' packets and the disks' syncs.
-        let (lane, unbidden_us) = (self.beat as usize, self.tempo.gap_us * 3 / 2);
-        let gap_us = if take(&mut self.has_beat) { self.tempo.gap_us / 2 } else { unbidden_us };
-        // With a bare majority each node gets nearly the whole of a state, and all at once would hold up the beats.
-        let mut room = (outlook.view.up.len() > COPIES_MAX * self.tempo.k)
-            .then(|| COPIED_BYTES_MAX.saturating_sub(self.heads.values().map(Head::state_bytes_under_way).sum()));
-        for (&shard, head) in &mut self.heads {
-            head.forget_before(Stamp::of(roster, outlook));
-            if head.is_waiting() && cx.since(head.closed_us) >= gap_us {
-                head.close(cx, outlook, roster, shard);
+    /// The roster and the cluster state must be of one term.
+    pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState, roster: &Arc<Roster>) {
+        // Primaries that close on the same heartbeat take the same lane, and so share the relays' packets and the
+        // disks' syncs.
+        let (lane, unbidden_us) = (self.heartbeat as usize, self.tempo.gap_us * 3 / 2);
+        let gap_us = if take(&mut self.has_heartbeat) { self.tempo.gap_us / 2 } else { unbidden_us };
+        // With a bare majority each node gets nearly the whole of a state, and all at once would hold up the
+        // heartbeats.
+        let mut room = (cluster_state.view.up.len() > COPIES_MAX * self.tempo.k).then(|| {
+            COPIED_BYTES_MAX.saturating_sub(self.primaries.values().map(Primary::state_bytes_under_way).sum())
+        });
+        for (&shard, primary) in &mut self.primaries {
+            primary.forget_before(Stamp::of(roster, cluster_state));
+            if primary.is_waiting() && cx.since(primary.closed_us) >= gap_us {
+                primary.close(cx, cluster_state, roster, shard);
             }
-            head.advance(cx, outlook, shard, self.tempo.k, lane, &mut room);
-            let due_us = head.is_waiting().then_some(head.closed_us + unbidden_us);
+            primary.advance(cx, cluster_state, shard, self.tempo.k, lane, &mut room);
+            let due_us = primary.is_waiting().then_some(primary.closed_us + unbidden_us);
             self.deadline_us = self.deadline_us.into_iter().chain(due_us).min();
         }
     }
 
     pub fn bytes(&self) -> usize {
-        self.heads.values().map(Head::bytes).sum()
+        self.primaries.values().map(Primary::bytes).sum()
     }
 }
 
-impl Head {
+impl Primary {
     fn bytes(&self) -> usize {
         let open = self.open.iter().map(|asked| asked.entries.len());
-        open.chain(self.parcels.iter().map(|parcel| parcel.deposit.label.len)).sum()
+        open.chain(self.blobs.iter().map(|blob| blob.deposit.blob_ref.len)).sum()
     }
 
     fn has_room(&self, cx: &mut Context, copies: usize) -> bool {
         let waited_us = self.oldest().map_or(0, |oldest| cx.since(oldest.deposit.made_us));
         let bytes_max = (self.answered.bytes(cx.mono_us()).max(SENT_BYTES_MIN) / copies).min(BYTES_MAX);
-        Gate::HEAD.admits_within(cx, self.bytes(), waited_us, bytes_max)
+        Gate::PRIMARY.admits_within(cx, self.bytes(), waited_us, bytes_max)
     }
 
     /// One that was offered under an earlier roster may never get a wave, so its age shows no queue.
-    fn oldest(&self) -> Option<&Parcel> {
-        self.parcels.iter().find(|parcel| parcel.deposit.roster.version == self.roster)
+    fn oldest(&self) -> Option<&Blob> {
+        self.blobs.iter().find(|blob| blob.deposit.roster.version == self.roster)
     }
 
     fn state_bytes_under_way(&self) -> usize {
@@ -202,7 +216,15 @@ impl Head {
         !self.open.is_empty() || self.states.values().any(|state| state.deposit.is_none())
     }
 
-    fn on_state(&mut self, cx: &mut Context, outlook: &Outlook, cell: CellId, wave: Wave, base: Wave, bytes: Bytes) {
+    fn on_state(
+        &mut self,
+        cx: &mut Context,
+        cluster_state: &ClusterState,
+        cell: CellId,
+        wave: Wave,
+        base: Wave,
+        bytes: Bytes,
+    ) {
         if wave > self.checkpoint {
             (self.checkpoint, self.states) = (wave, BTreeMap::new());
         }
@@ -212,38 +234,39 @@ impl Head {
             // The leader finds the reactor that is to blame.
             Some(first) if first.bytes != bytes => {
                 for (base, bytes) in [(first.base, first.bytes.clone()), (base, bytes)] {
-                    cx.hand_in(outlook, cell, wave, base, CellState::Here(bytes));
+                    cx.hand_in(cluster_state, cell, wave, base, CellState::Here(bytes));
                 }
             }
             Some(_) => {}
         }
     }
 
-    /// The leader takes only parcels that were saved under its present roster, and gateways ask again for each.
+    /// The leader takes only blobs that were saved under its present roster, and gateways ask again for each.
     fn forget_before(&mut self, stamp @ Stamp { roster, .. }: Stamp) {
         self.roster = roster;
         self.open.retain(|asked| asked.stamp >= stamp);
-        self.parcels.retain(|parcel| parcel.deposit.roster.version == roster || parcel.is_offered);
+        self.blobs.retain(|blob| blob.deposit.roster.version == roster || blob.is_offered);
         for state in self.states.values_mut().filter(|state| !state.is_reported) {
             state.deposit.take_if(|deposit| deposit.roster.version != roster);
         }
     }
 
-    fn close(&mut self, cx: &mut Context, outlook: &Outlook, roster: &Arc<Roster>, shard: Shard) {
+    fn close(&mut self, cx: &mut Context, cluster_state: &ClusterState, roster: &Arc<Roster>, shard: Shard) {
         let mut budget = cx.since(self.closed_us).min(100_000) as usize * STATE_BYTES_PER_US + 1;
         self.closed_us = cx.mono_us();
         let deposit = |cx: &mut Context, until: Wave, bytes: Bytes, is_awaited: bool| {
-            let keepers = outlook.view.seats[outlook.intake(shard) as usize].clone();
-            let label = Label { key: Key { until, id: cx.token() }, len: bytes.len(), keepers };
-            Deposit::new(cx, roster, label, bytes, is_awaited)
+            let keepers = cluster_state.view.assignments[cluster_state.deduplicator(shard) as usize].clone();
+            let blob_ref = BlobRef { key: Key { until, id: cx.token() }, len: bytes.len(), keepers };
+            Deposit::new(cx, roster, blob_ref, bytes, is_awaited)
         };
-        let asked: Vec<Asked> = self.open.extract_if(.., |asked| asked.stamp == Stamp::of(roster, outlook)).collect();
+        let asked: Vec<Asked> =
+            self.open.extract_if(.., |asked| asked.stamp == Stamp::of(roster, cluster_state)).collect();
         if !asked.is_empty() {
             let content = deduplicator::wrap(asked.iter().map(|asked| (asked.epoch, &asked.entries)));
             let horizon = (cx.disk_waves / 8).clamp(HORIZON_WAVES.0, HORIZON_WAVES.1);
-            let deposit = deposit(cx, outlook.marks.saved + horizon, content, true);
+            let deposit = deposit(cx, cluster_state.marks.saved + horizon, content, true);
             let askers = asked.iter().map(|asked| asked.asker).collect();
-            self.parcels.push_back(Parcel { deposit, askers, is_offered: false, outcome: None });
+            self.blobs.push_back(Blob { deposit, askers, is_offered: false, outcome: None });
         }
         for state in self.states.values_mut().filter(|state| state.deposit.is_none()) {
             if budget > 0 {
@@ -256,53 +279,56 @@ impl Head {
     fn advance(
         &mut self,
         cx: &mut Context,
-        outlook: &Outlook,
+        cluster_state: &ClusterState,
         shard: Shard,
         k: usize,
         lane: usize,
         room: &mut Option<usize>,
     ) {
         let mut is_next = true;
-        for Parcel { deposit, is_offered, .. } in self.parcels.iter_mut().filter(|parcel| !parcel.is_offered) {
+        for Blob { deposit, is_offered, .. } in self.blobs.iter_mut().filter(|blob| !blob.is_offered) {
             // Only the oldest is sent again, since the others may just be queued behind it.
             if is_next || !deposit.is_sent() {
-                deposit.flush(cx, &outlook.view, k, lane, None);
+                deposit.flush(cx, &cluster_state.view, k, lane, None);
             }
-            is_next &= deposit.is_saved || crate::types::planted!(cx, ParcelOfferedUnsaved);
+            is_next &= deposit.is_saved || crate::types::planted!(cx, BlobOfferedUnsaved);
             if is_next {
-                let (label, stamp) = (deposit.label.clone(), Stamp::of(&deposit.roster, outlook));
-                cx.appeal(outlook, Appeal::Offer(Offer { shard, label, stamp, incarnation: cx.incarnation }));
+                let (blob_ref, stamp) = (deposit.blob_ref.clone(), Stamp::of(&deposit.roster, cluster_state));
+                cx.tell_leader(
+                    cluster_state,
+                    FollowerMessage::Offer(Offer { shard, blob_ref, stamp, incarnation: cx.incarnation }),
+                );
                 *is_offered = true;
             }
         }
         let is_final =
-            |parcel: &mut Parcel| parcel.outcome.as_ref().is_some_and(|(wave, _)| *wave <= outlook.marks.saved);
-        while let Some(position) = self.parcels.iter_mut().position(is_final) {
+            |blob: &mut Blob| blob.outcome.as_ref().is_some_and(|(wave, _)| *wave <= cluster_state.marks.saved);
+        while let Some(position) = self.blobs.iter_mut().position(is_final) {
             // Those that it has overtaken were lost on their way, and the leader would no longer take them.
-            let last = self.parcels.drain(..=position).next_back();
-            let Some(Parcel { deposit, askers, outcome: Some((_, answers)), .. }) = last else { break };
-            self.answered.count(cx.mono_us(), deposit.label.len * copies(outlook, k), cx.allow(WINDOW));
+            let last = self.blobs.drain(..=position).next_back();
+            let Some(Blob { deposit, askers, outcome: Some((_, answers)), .. }) = last else { break };
+            self.answered.count(cx.mono_us(), deposit.blob_ref.len * copies(cluster_state, k), cx.allow(WINDOW));
             askers.into_iter().zip(answers).for_each(|(asker, answers)| answer(cx, asker, answers));
         }
         for (&cell, State { base, deposit, is_reported, .. }) in
             self.states.iter_mut().filter(|(_, it)| !it.is_reported)
         {
             let Some(deposit) = deposit else { continue };
-            deposit.flush(cx, &outlook.view, k, lane, room.as_mut());
+            deposit.flush(cx, &cluster_state.view, k, lane, room.as_mut());
             if deposit.is_saved {
-                let state = CellState::Away(deposit.label.clone(), deposit.roster.version);
-                cx.hand_in(outlook, cell, self.checkpoint, *base, state);
+                let state = CellState::Away(deposit.blob_ref.clone(), deposit.roster.version);
+                cx.hand_in(cluster_state, cell, self.checkpoint, *base, state);
                 *is_reported = true;
             }
         }
     }
 }
 
-/// How many times a parcel's bytes go out. It is more, the more nodes are missing.
-fn copies(outlook: &Outlook, k: usize) -> usize {
-    outlook.view.up.len().div_ceil(k.max(1)).max(1)
+/// How many times a blob's bytes go out. It is more, the more nodes are missing.
+fn copies(cluster_state: &ClusterState, k: usize) -> usize {
+    cluster_state.view.up.len().div_ceil(k.max(1)).max(1)
 }
 
 fn answer(cx: &mut Context, (node, ticket): (NodeId, u64), answers: Vec<Answer>) {
-    cx.post.send_by(Route::FanOut(0), node, Message::FromHead { ticket, answers });
+    cx.bus.send_by(Route::FanOut(0), node, Message::FromPrimary { ticket, answers });
 }

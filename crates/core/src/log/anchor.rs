@@ -38,7 +38,11 @@ struct Seal {
 
 impl Seal {
     fn extended(self, at: DiskRange, record: &Record, bytes: &[u8]) -> Self {
-        let waves = record.pieces.iter().map(|piece| piece.wave).chain(record.scraps.iter().map(|it| it.key.until));
+        let waves = record
+            .fragments
+            .iter()
+            .map(|fragment| fragment.wave)
+            .chain(record.blob_fragments.iter().map(|it| it.key.until));
         // A record's header holds its checksum.
         let hash = crc32c::crc32c_append(self.hash, &bytes[..record::HEADER_BYTES]);
         Self { end: at.offset + at.len, hash, last_wave: waves.fold(self.last_wave, Wave::max) }

@@ -1,7 +1,7 @@
 //! Reads a run of saved blocks back from the cluster's disks.
 
 use crate::context::Context;
-use crate::protocol::fragment::{Piece, Pile};
+use crate::protocol::fragment::{Fragment, Pile};
 use crate::protocol::message::Message;
 use crate::protocol::view::View;
 use crate::types::timeout::Timeout;
@@ -14,7 +14,7 @@ const KEEPER_PATIENCE_US: Micros = 250_000;
 const AGAIN: Timeout = Timeout::round_trip(300_000);
 const PATIENCE_US: Micros = 3_000_000;
 
-pub struct Gather {
+pub struct BlockFetch {
     pub token: u64,
     pub first: Wave,
     pub last: Wave,
@@ -27,9 +27,9 @@ pub struct Gather {
     again: Timeout,
 }
 
-pub enum Gathered {
+pub enum FetchState {
     Waiting,
-    /// Enough pieces of the first block and of some that follow it.
+    /// Enough fragments of the first block and of some that follow it.
     Blocks(Vec<Pile>),
     /// With everyone who is up having answered, or not.
     Missing {
@@ -37,19 +37,19 @@ pub enum Gathered {
     },
 }
 
-impl Gather {
+impl BlockFetch {
     /// Asks one keeper first: its blocks are whole, and the rest are spared the reading.
     pub fn start(cx: &mut Context, view: &View, first: Wave, last: Wave) -> Self {
         let token = cx.token();
         let (piles, awaited, asked) = Default::default();
-        let mut gather =
+        let mut block_fetch =
             Self { token, first, last, piles, awaited, asked, asked_all: false, asked_us: 0, again: AGAIN };
         let keeper = match view.keepers.contains(&cx.me) {
             true => Some(cx.me),
             false => view.keepers.iter().copied().filter(|&keeper| keeper != view.leader).choose(&mut cx.rng),
         };
-        gather.ask(cx, keeper);
-        gather
+        block_fetch.ask(cx, keeper);
+        block_fetch
     }
 
     fn ask(&mut self, cx: &mut Context, nodes: impl IntoIterator<Item = NodeId>) {
@@ -77,18 +77,20 @@ impl Gather {
         self.asked.contains(&node)
     }
 
-    pub fn on_fetched(&mut self, view: &View, from: NodeId, pieces: Vec<Piece>) {
+    pub fn on_fetched(&mut self, view: &View, from: NodeId, fragments: Vec<Fragment>) {
         self.awaited.remove(&from);
-        for piece in pieces.into_iter().filter(|piece| view.lineage.origin(piece.wave) == Some(piece.origin)) {
-            self.piles.entry(piece.wave).or_default().add(piece);
+        for fragment in
+            fragments.into_iter().filter(|fragment| view.lineage.origin(fragment.wave) == Some(fragment.origin))
+        {
+            self.piles.entry(fragment.wave).or_default().add(fragment);
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, view: &View) -> Gathered {
+    pub fn poll(&mut self, cx: &mut Context, view: &View) -> FetchState {
         let is_whole = |wave: &Wave| self.piles.get(wave).is_some_and(|pile| pile.code().is_some());
         let count = (self.first..=self.last).take_while(is_whole).count();
         if count > 0 {
-            return Gathered::Blocks(std::mem::take(&mut self.piles).into_values().take(count).collect());
+            return FetchState::Blocks(std::mem::take(&mut self.piles).into_values().take(count).collect());
         }
         for gone in self.awaited.extract_if(.., |&node| !view.is_up(node)) {
             self.asked.remove(&gone);
@@ -100,21 +102,21 @@ impl Gather {
                 // While most have yet to answer, the disks are busy.
                 self.send(cx, if self.awaits_stragglers() { &self.asked } else { &self.awaited });
             }
-            return Gathered::Waiting;
+            return FetchState::Waiting;
         }
         // A spared leader is asked once the others have too little.
         if self.asked_all && cx.since(self.asked_us) < patience_us && self.asked.insert(view.leader) {
             self.awaited.insert(view.leader);
             self.send(cx, &self.awaited);
-            return Gathered::Waiting;
+            return FetchState::Waiting;
         }
         if std::mem::replace(&mut self.asked_all, true) {
-            return Gathered::Missing { all_answered: self.awaited.is_empty() };
+            return FetchState::Missing { all_answered: self.awaited.is_empty() };
         }
         cx.debug("gathered_from_all", format!("wave {}", self.first));
-        // Its beats would queue behind the blocks, and where there are pieces, the others seldom need it.
+        // Its heartbeats would queue behind the blocks, and where there are fragments, the others seldom need it.
         let spared = Some(view.leader).filter(|&leader| leader != cx.me && view.up.len() > view.keepers.len());
         self.ask(cx, view.up.iter().copied().filter(|&node| Some(node) != spared));
-        Gathered::Waiting
+        FetchState::Waiting
     }
 }

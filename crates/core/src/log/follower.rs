@@ -7,22 +7,22 @@ use crate::context::bus::Route;
 use crate::context::job::Task;
 use crate::health::Symptoms;
 use crate::program::{PackedProgram, Program};
-use crate::protocol::message::{Appeal, Beat, IDLE_WAVE_US, Message, Report, RunnerReport};
-use crate::protocol::view::{Marks, Outlook, View};
+use crate::protocol::message::{FollowerMessage, Heartbeat, IDLE_WAVE_US, Message, Report, RunnerReport};
+use crate::protocol::view::{ClusterState, Marks, View};
 use crate::types::{Micros, NodeId, Progress, Term};
 use std::sync::Arc;
 use wavefront_graph::Kinds;
 
-/// A report rides with the next acknowledgement. It goes alone only if the disk keeps a beat waiting this long.
+/// A report rides with the next acknowledgement. It goes alone only if the disk keeps a heartbeat waiting this long.
 const REPORT_DELAY_US: Micros = 40_000;
 /// It doubles with each request, as a program may be large.
 const PROGRAM_AGAIN_US: Micros = 400_000;
 
 #[derive(Default)]
 pub struct Follower {
-    /// Whose orders came last.
+    /// Whose messages came last.
     pub leader: Option<(NodeId, Term)>,
-    pub outlook: Option<Outlook>,
+    pub cluster_state: Option<ClusterState>,
     /// The last two that came, the newer first. One of them may be yet to come into force.
     programs: [Option<Arc<Program>>; 2],
     /// The epoch of the program that a job is unpacking.
@@ -34,14 +34,14 @@ pub struct Follower {
     pub marks: Marks,
     /// When the saved wave last rose.
     pub saved_us: Micros,
-    /// The latest beat's `sent_us`, and when it came.
+    /// The latest heartbeat's `sent_us`, and when it came.
     echo: (Micros, Micros),
     pub time: Timekeeper,
     /// The relay that has brought the message in hand.
     pub relay: Option<NodeId>,
-    /// The latest beat to all.
+    /// The latest heartbeat to all.
     serial: u64,
-    has_missed_beat: bool,
+    has_missed_heartbeat: bool,
     synced_attempts: Vec<u64>,
     report_us: Option<Micros>,
     reported_watching: bool,
@@ -52,32 +52,36 @@ impl Follower {
     pub fn follow(&mut self, cx: &mut Context, leader: NodeId, term: Term) {
         if self.leader.replace((leader, term)) != Some((leader, term)) {
             (self.echo, self.synced_attempts, self.program_asked) = ((0, cx.mono_us()), vec![], (0, 0));
-            (self.serial, cx.post.root) = (0, None);
+            (self.serial, cx.bus.root) = (0, None);
             self.report_us = Some(cx.mono_us());
         }
     }
 
-    /// The outlook, if it is of the latest leader's term.
-    pub fn current(&self) -> Option<&Outlook> {
-        self.outlook.as_ref().filter(|outlook| self.leader.is_some_and(|(_, term)| term == outlook.view.term))
+    /// The cluster state, if it is of the latest leader's term.
+    pub fn current(&self) -> Option<&ClusterState> {
+        self.cluster_state
+            .as_ref()
+            .filter(|cluster_state| self.leader.is_some_and(|(_, term)| term == cluster_state.view.term))
     }
 
-    pub fn on_beat(&mut self, cx: &mut Context, term: Term, beat: Beat) {
-        if (beat.serial, self.relay.is_some()) > (self.serial, cx.post.root.is_some()) {
-            (self.serial, cx.post.root, self.has_missed_beat) = (beat.serial, self.relay, false);
+    pub fn on_heartbeat(&mut self, cx: &mut Context, term: Term, heartbeat: Heartbeat) {
+        if (heartbeat.serial, self.relay.is_some()) > (self.serial, cx.bus.root.is_some()) {
+            (self.serial, cx.bus.root, self.has_missed_heartbeat) = (heartbeat.serial, self.relay, false);
         }
-        cx.post.wave_gap_us = beat.tempo.gap_us.min(IDLE_WAVE_US);
-        if beat.marks.saved > self.marks.saved {
+        cx.bus.wave_gap_us = heartbeat.tempo.gap_us.min(IDLE_WAVE_US);
+        if heartbeat.marks.saved > self.marks.saved {
             self.saved_us = cx.mono_us();
         }
-        self.marks.raise(beat.marks);
-        self.time.on_beat(cx, beat.clock, beat.ahead_ms);
+        self.marks.raise(heartbeat.marks);
+        self.time.on_heartbeat(cx, heartbeat.clock, heartbeat.ahead_ms);
         // Frames of an older term must not be released by a newer term's progress, nor any past a quarantine.
-        if let Some(outlook) = self.outlook.as_mut().filter(|it| it.view.term == term && it.view.covers(&self.marks)) {
-            outlook.marks = self.marks;
+        if let Some(cluster_state) =
+            self.cluster_state.as_mut().filter(|it| it.view.term == term && it.view.covers(&self.marks))
+        {
+            cluster_state.marks = self.marks;
         }
-        if beat.sent_us > self.echo.0 {
-            self.echo = (beat.sent_us, cx.mono_us());
+        if heartbeat.sent_us > self.echo.0 {
+            self.echo = (heartbeat.sent_us, cx.mono_us());
         }
         self.report_us.get_or_insert(cx.mono_us() + REPORT_DELAY_US);
     }
@@ -89,7 +93,7 @@ impl Follower {
     }
 
     pub fn programs(&self) -> impl Iterator<Item = &Arc<Program>> {
-        self.outlook.iter().map(|outlook| &outlook.program).chain(self.programs.iter().flatten())
+        self.cluster_state.iter().map(|cluster_state| &cluster_state.program).chain(self.programs.iter().flatten())
     }
 
     fn program(&self, epoch: u64) -> Option<&Arc<Program>> {
@@ -102,7 +106,7 @@ impl Follower {
 
     pub fn on_program(&mut self, cx: &mut Context, packed: PackedProgram) {
         if self.program(packed.epoch).is_some() {
-            self.appeal(cx, Appeal::Fit(packed.epoch, Ok(())));
+            self.tell_leader(cx, FollowerMessage::Fit(packed.epoch, Ok(())));
         } else if self.unpacking.replace(packed.epoch) != Some(packed.epoch) {
             cx.work(Unpack(packed, cx.kinds.clone()));
         }
@@ -117,23 +121,23 @@ impl Follower {
     ) -> Result<(), String> {
         self.unpacking.take_if(|unpacking| *unpacking == epoch);
         let verdict = program.map(|program| self.learn(program));
-        self.appeal(cx, Appeal::Fit(epoch, verdict.clone()));
+        self.tell_leader(cx, FollowerMessage::Fit(epoch, verdict.clone()));
         if self.view.as_ref().is_some_and(|view| view.epoch == epoch) { verdict } else { Ok(()) }
     }
 
-    fn appeal(&self, cx: &mut Context, appeal: Appeal) {
+    fn tell_leader(&self, cx: &mut Context, message: FollowerMessage) {
         if let Some((leader, term)) = self.leader {
-            cx.post.send_by(Route::Root, leader, Message::ToLeader(term, appeal));
+            cx.bus.send_by(Route::Root, leader, Message::ToLeader(term, message));
         }
     }
 
-    /// Gives the outlook of the newest view, if that is not yet in force and its program is here.
-    pub fn next_outlook(&mut self, cx: &mut Context) -> Option<Outlook> {
+    /// Gives the cluster state of the newest view, if that is not yet in force and its program is here.
+    pub fn next_cluster_state(&mut self, cx: &mut Context) -> Option<ClusterState> {
         let view = self
             .view
             .as_ref()
             .filter(|view| self.leader == Some((view.leader, view.term)) && view.covers(&self.marks))?;
-        if self.outlook.as_ref().is_some_and(|outlook| Arc::ptr_eq(&outlook.view, view)) {
+        if self.cluster_state.as_ref().is_some_and(|cluster_state| Arc::ptr_eq(&cluster_state.view, view)) {
             return None;
         }
         let program = self.program(view.epoch).cloned();
@@ -142,9 +146,9 @@ impl Follower {
             self.program_asked = (0, 0);
         } else if cx.mono_us() >= again_us {
             self.program_asked = (cx.mono_us() + (PROGRAM_AGAIN_US << requests.min(3)), requests + 1);
-            self.appeal(cx, Appeal::WantProgram);
+            self.tell_leader(cx, FollowerMessage::WantProgram);
         }
-        Some(Outlook { view: view.clone(), program: program?, marks: self.marks })
+        Some(ClusterState { view: view.clone(), program: program?, marks: self.marks })
     }
 
     pub fn on_synced(&mut self, cx: &Context, attempts: impl IntoIterator<Item = (Term, u64)>) {
@@ -156,8 +160,8 @@ impl Follower {
     }
 
     /// A leader that has restarted answers a report by resigning. One that is only late must not get more to do.
-    pub fn on_beat_missed(&mut self, cx: &Context) {
-        if !std::mem::replace(&mut self.has_missed_beat, true) {
+    pub fn on_heartbeat_missed(&mut self, cx: &Context) {
+        if !std::mem::replace(&mut self.has_missed_heartbeat, true) {
             self.report_us = Some(cx.mono_us());
         }
     }
@@ -181,14 +185,14 @@ impl Follower {
             uptime_us: cx.since(cx.started_us),
             symptoms: self.symptoms,
             is_watching,
-            generation: self.current().map(|outlook| outlook.program.generation()),
+            generation: self.current().map(|cluster_state| cluster_state.program.generation()),
             runners: if self.current().is_some() { runners } else { vec![] },
             is_damaged: !store.synced.is_sound,
             whole_through: gap.map_or(store.checkpoint(), |(first, _)| first - 1),
             gap: gap.filter(|_| store.has_room(cx)),
             disk: store.disk_report(cx),
         };
-        self.appeal(cx, Appeal::Report(report));
+        self.tell_leader(cx, FollowerMessage::Report(report));
     }
 }
 

@@ -34,7 +34,7 @@ impl Founding {
             return Err(other.name_is_taken());
         }
         // The first cells are placed by distance.
-        cx.post.net.ping(member.id, cx.now.mono_us);
+        cx.bus.net.ping(member.id, cx.now.mono_us);
         self.members.insert(member.id, member);
         Ok(())
     }

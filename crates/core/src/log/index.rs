@@ -1,8 +1,8 @@
-//! Which waves a node has pieces of, and where on its disk.
+//! Which waves a node has fragments of, and where on its disk.
 
 use crate::context::DiskRange;
 use crate::protocol::block::Lineage;
-use crate::protocol::fragment::Piece;
+use crate::protocol::fragment::Fragment;
 use crate::store::Inventory;
 use crate::types::roster::widest_k;
 use crate::types::{Term, Wave};
@@ -19,7 +19,7 @@ pub struct Index {
     standard: Standard,
 }
 
-/// Which pieces count as held, as far as that is known.
+/// Which fragments count as held, as far as that is known.
 #[derive(Default)]
 struct Standard {
     /// Those that need more nodes than this to rebuild their block are of no use.
@@ -38,23 +38,23 @@ impl Standard {
     }
 }
 
-/// What the index notes of a piece.
+/// What the index notes of a fragment.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Entry {
     origin: Term,
     wave: Wave,
-    /// How many such pieces rebuild the block and its parcels.
+    /// How many such fragments rebuild the block and its blobs.
     k: usize,
 }
 
 impl Entry {
-    pub fn of(piece: &Piece, inventory: &Inventory) -> Self {
-        let k = if piece.index.is_none() { 1 } else { piece.code.k.into() };
-        let k = match &piece.parcels {
+    pub fn of(fragment: &Fragment, inventory: &Inventory) -> Self {
+        let k = if fragment.index.is_none() { 1 } else { fragment.code.k.into() };
+        let k = match &fragment.blobs {
             Some(keys) => keys.iter().filter_map(|key| inventory.k(key)).fold(k, usize::max),
-            None => k.max(widest_k(piece.code.n.into())),
+            None => k.max(widest_k(fragment.code.n.into())),
         };
-        Self { origin: piece.origin, wave: piece.wave, k }
+        Self { origin: fragment.origin, wave: fragment.wave, k }
     }
 }
 
@@ -69,7 +69,7 @@ struct Extent {
     first: Wave,
     last: Wave,
     origin: Term,
-    /// The largest among its pieces.
+    /// The largest among its fragments.
     k: usize,
     is_damaged: bool,
     offset: u64,
@@ -77,7 +77,7 @@ struct Extent {
 }
 
 impl Index {
-    /// Notes a record with these pieces.
+    /// Notes a record with these fragments.
     pub fn add(&mut self, at: DiskRange, mut entries: Vec<Entry>) {
         let (segment, end) = (self.segments.entry(at.segment).or_default(), at.offset + at.len);
         segment.bytes = segment.bytes.max(end);
@@ -141,7 +141,7 @@ impl Index {
         self.segments.entry(segment).and_modify(|segment| segment.last_wave = segment.last_wave.max(wave));
     }
 
-    /// Where to read the pieces from `first` on: up to `last`, or until `bytes_max` are reached.
+    /// Where to read the fragments from `first` on: up to `last`, or until `bytes_max` are reached.
     pub fn locate(&self, first: Wave, last: Wave, bytes_max: u64) -> Vec<DiskRange> {
         let segments = self.segments.iter().filter(|(_, segment)| segment.last_wave >= first);
         let mut found: Vec<(u64, &Extent)> = segments
@@ -162,7 +162,7 @@ impl Index {
         within_limit.map(|(segment, at)| DiskRange { segment, offset: at.offset, len: at.end - at.offset }).collect()
     }
 
-    /// The first run of waves in `first..=last` of which there is no piece.
+    /// The first run of waves in `first..=last` of which there is no fragment.
     pub fn gap(&self, first: Wave, last: Wave) -> Option<(Wave, Wave)> {
         let start = self.held.range(..=first).next_back().map_or(first, |(_, &end)| first.max(end + 1));
         let end = self.held.range(start..).next().map_or(last, |(&next, _)| last.min(next - 1));
@@ -225,7 +225,7 @@ mod tests {
     }
 
     #[test]
-    fn pieces_of_an_abandoned_branch_are_missing() {
+    fn fragments_of_an_abandoned_branch_are_missing() {
         let (mut index, mut lineage) = (Index::default(), Lineage::default());
         index.add(DiskRange { segment: 0, offset: 0, len: 1 }, (1..=5).map(|wave| entry(wave, 1)).collect());
         lineage.extend(1, Term::default());
@@ -235,7 +235,7 @@ mod tests {
     }
 
     #[test]
-    fn a_piece_is_missing_once_too_few_nodes_stay_to_use_it() {
+    fn a_fragment_is_missing_once_too_few_nodes_stay_to_use_it() {
         let (mut index, at) = (Index::default(), |offset| DiskRange { segment: 0, offset, len: 1 });
         index.add(at(0), vec![entry(1, 4), entry(2, 4)]);
         index.limit_k(4);
@@ -247,25 +247,26 @@ mod tests {
     }
 
     #[test]
-    fn parcels_that_a_piece_does_not_name_count_as_coded_for_many() {
+    fn blobs_that_a_fragment_does_not_name_count_as_coded_for_many() {
         use crate::protocol::block::samples::block;
         use crate::protocol::fragment::Code;
-        let whole = Piece::whole(&block(1, 1, 0), Term::default());
-        let k = |parcels| {
-            let piece = Piece { parcels: Some(parcels), ..whole.clone() }.cut(Code { k: 2, n: 40 }).swap_remove(0);
-            Entry::of(&piece, &Inventory::default()).k
+        let whole = Fragment::whole(&block(1, 1, 0), Term::default());
+        let k = |blobs| {
+            let fragment = Fragment { blobs: Some(blobs), ..whole.clone() }.cut(Code { k: 2, n: 40 }).swap_remove(0);
+            Entry::of(&fragment, &Inventory::default()).k
         };
         assert_eq!((k(vec![]), k(vec![crate::protocol::blob::Key { until: 9, id: 1 }])), (2, 13));
     }
 
     #[test]
-    fn a_large_clusters_parcels_are_missing_once_too_few_nodes_stay_for_their_code() {
+    fn a_large_clusters_blobs_are_missing_once_too_few_nodes_stay_for_their_code() {
         use crate::protocol::block::samples::block;
         use crate::protocol::fragment::Code;
         use crate::types::roster::bolder_k;
         let (code, mut index) = (Code { k: 75, n: 300 }, Index::default());
-        let piece = Piece { code, index: Some(0), parcels: None, ..Piece::whole(&block(1, 1, 0), Term::default()) };
-        index.add(DiskRange { segment: 0, offset: 0, len: 1 }, vec![Entry::of(&piece, &Inventory::default())]);
+        let fragment =
+            Fragment { code, index: Some(0), blobs: None, ..Fragment::whole(&block(1, 1, 0), Term::default()) };
+        index.add(DiskRange { segment: 0, offset: 0, len: 1 }, vec![Entry::of(&fragment, &Inventory::default())]);
         index.limit_k(bolder_k(75));
         assert_eq!(index.gap(1, 1), None);
         index.limit_k(bolder_k(75) - 1);

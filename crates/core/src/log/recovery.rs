@@ -1,7 +1,7 @@
-//! How a new leader finds the log in the pieces that it was promised.
+//! How a new leader finds the log in the fragments that it was promised.
 
 use crate::protocol::block::Block;
-use crate::protocol::fragment::{Piece, Pile};
+use crate::protocol::fragment::{Fragment, Pile};
 use crate::types::{Micros, Term, Wave};
 use std::collections::BTreeMap;
 
@@ -15,10 +15,10 @@ pub struct Recovered {
     pub saved: Wave,
 }
 
-pub fn recover(checkpoint: Wave, pieces: impl IntoIterator<Item = Piece>) -> Recovered {
+pub fn recover(checkpoint: Wave, fragments: impl IntoIterator<Item = Fragment>) -> Recovered {
     let mut waves = BTreeMap::<Wave, BTreeMap<(Term, Term), Pile>>::new();
-    for piece in pieces.into_iter().filter(|piece| piece.wave > checkpoint) {
-        waves.entry(piece.wave).or_default().entry((piece.origin, piece.parent)).or_default().add(piece);
+    for fragment in fragments.into_iter().filter(|fragment| fragment.wave > checkpoint) {
+        waves.entry(fragment.wave).or_default().entry((fragment.origin, fragment.parent)).or_default().add(fragment);
     }
     let mut blocks: Vec<Block> = vec![];
     for wave in checkpoint + 1.. {
@@ -46,12 +46,12 @@ mod tests {
     use crate::protocol::block::samples::{block, term};
     use crate::protocol::fragment::Code;
 
-    fn whole(wave: Wave, origin: u64, parent: u64, ballot: u64) -> Piece {
-        Piece::whole(&block(wave, origin, parent), term(ballot))
+    fn whole(wave: Wave, origin: u64, parent: u64, ballot: u64) -> Fragment {
+        Fragment::whole(&block(wave, origin, parent), term(ballot))
     }
 
-    fn origins(pieces: impl IntoIterator<Item = Piece>) -> Vec<u64> {
-        recover(0, pieces).blocks.iter().map(|block| block.origin.round()).collect()
+    fn origins(fragments: impl IntoIterator<Item = Fragment>) -> Vec<u64> {
+        recover(0, fragments).blocks.iter().map(|block| block.origin.round()).collect()
     }
 
     #[test]
@@ -66,14 +66,14 @@ mod tests {
 
     #[test]
     fn a_block_beyond_a_hole_tells_that_the_hole_was_saved() {
-        let later = Piece::whole(&Block { saved: 2, ..block(3, 1, 1) }, term(1));
+        let later = Fragment::whole(&Block { saved: 2, ..block(3, 1, 1) }, term(1));
         let Recovered { blocks, saved } = recover(0, [whole(1, 1, 0, 1), later]);
         assert_eq!((blocks.len(), saved), (1, 2));
     }
 
     #[test]
-    fn pieces_of_two_codes_do_not_add_up() {
-        let piece = |k| whole(2, 1, 1, 1).cut(Code { k, n: 5 }).swap_remove(k.into());
-        assert_eq!(origins([whole(1, 1, 0, 1), piece(2), piece(3), whole(3, 1, 1, 1)]), [1]);
+    fn fragments_of_two_codes_do_not_add_up() {
+        let fragment = |k| whole(2, 1, 1, 1).cut(Code { k, n: 5 }).swap_remove(k.into());
+        assert_eq!(origins([whole(1, 1, 0, 1), fragment(2), fragment(3), whole(3, 1, 1, 1)]), [1]);
     }
 }

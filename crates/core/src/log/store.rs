@@ -1,4 +1,4 @@
-//! A node's share of the log: its promise, the roster and its pieces. Nothing is confirmed before it is synced.
+//! A node's share of the log: its promise, the roster and its fragments. Nothing is confirmed before it is synced.
 
 mod budget;
 mod opening;
@@ -8,10 +8,10 @@ mod stored;
 pub use stored::Stored;
 
 use crate::context::{Context, DiskOp, DiskRange, Output};
-use crate::protocol::blob::Scrap;
+use crate::protocol::blob::BlobFragment;
 use crate::protocol::block::Lineage;
-use crate::protocol::fragment::Piece;
-use crate::store::Locker;
+use crate::protocol::fragment::Fragment;
+use crate::store::BlobIndex;
 use crate::store::record::Record;
 use crate::types::roster::{Incarnation, Roster, RosterVersion, Testimony};
 use crate::types::{Config, Micros, NodeId, StartError, Term, Wave};
@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
 
-/// Pieces that wait for the disk. Past this they are dropped, and the node counts as slow.
+/// Fragments that wait for the disk. Past this they are dropped, and the node counts as slow.
 const QUEUE_BYTES_MAX: usize = 128 << 20;
 /// Gaps this close to the first count as one with it, since each repair takes several round trips.
 const REPAIR_RUN_WAVES: Wave = 128;
@@ -60,7 +60,7 @@ pub struct Store {
     /// The first roster in which this run of the node was a voter.
     first_vote: Option<RosterVersion>,
     offset: u64,
-    queue: Vec<Piece>,
+    queue: Vec<Fragment>,
     queue_bytes: usize,
     queued_acks: Vec<(Term, u64)>,
     appending: Option<Appending>,
@@ -125,7 +125,7 @@ impl Store {
             (self.state.damaged, self.vouched) = (false, false);
             self.first_vote.get_or_insert(roster.version);
         }
-        cx.post.learn_roster(&roster);
+        cx.bus.learn_roster(&roster);
         self.state.identity = Some((self.cluster.clone(), roster));
     }
 
@@ -146,44 +146,53 @@ impl Store {
         }
     }
 
-    pub fn pieces_after(&self, wave: Wave) -> impl DoubleEndedIterator<Item = &Piece> {
-        self.state.tail.range(wave.saturating_add(1)..).flat_map(|(_, pieces)| pieces)
+    pub fn fragments_after(&self, wave: Wave) -> impl DoubleEndedIterator<Item = &Fragment> {
+        self.state.tail.range(wave.saturating_add(1)..).flat_map(|(_, fragments)| fragments)
     }
 
-    /// Queues a piece for the disk. The attempt comes back from [`Self::on_appended`] once it is synced.
-    pub fn accept(&mut self, piece: Piece, attempt: u64) {
-        // A slow disk is why a piece comes again, and writing it twice would not help.
-        let (ack, appending) = ((piece.ballot, attempt), self.appending.iter().flat_map(|append| &append.acks));
+    /// Queues a fragment for the disk. The attempt comes back from [`Self::on_appended`] once it is synced.
+    pub fn accept(&mut self, fragment: Fragment, attempt: u64) {
+        // A slow disk is why a fragment comes again, and writing it twice would not help.
+        let (ack, appending) = ((fragment.ballot, attempt), self.appending.iter().flat_map(|append| &append.acks));
         if self.queue_bytes > QUEUE_BYTES_MAX || appending.chain(&self.queued_acks).any(|known| *known == ack) {
             return;
         }
         self.queued_acks.push(ack);
-        self.queue_bytes += piece.bytes.len();
-        self.state.remember(piece.clone());
-        self.queue.push(piece);
+        self.queue_bytes += fragment.bytes.len();
+        self.state.remember(fragment.clone());
+        self.queue.push(fragment);
     }
 
-    /// Queues old history. It all goes into one record, so a node that has a block has its parcels too.
-    pub fn accept_refill(&mut self, cx: &Context, pieces: Vec<Piece>, scraps: Vec<Scrap>, ack: (Term, u64)) {
+    /// Queues old history. It all goes into one record, so a node that has a block has its blobs too.
+    pub fn accept_refill(
+        &mut self,
+        cx: &Context,
+        fragments: Vec<Fragment>,
+        blob_fragments: Vec<BlobFragment>,
+        ack: (Term, u64),
+    ) {
         if self.queue_bytes <= QUEUE_BYTES_MAX && self.has_room_for_refill(cx) {
-            let payloads = pieces.iter().map(|piece| &piece.bytes).chain(scraps.iter().map(|scrap| &scrap.bytes));
+            let payloads = fragments
+                .iter()
+                .map(|fragment| &fragment.bytes)
+                .chain(blob_fragments.iter().map(|blob_fragment| &blob_fragment.bytes));
             self.queue_bytes += payloads.map(Bytes::len).sum::<usize>();
             self.queued_acks.push(ack);
-            self.queue.extend(pieces);
-            self.state.locker.accept_old(scraps);
+            self.queue.extend(fragments);
+            self.state.blob_index.accept_old(blob_fragments);
         }
     }
 
-    /// Queues a scrap for the disk. Its sender hears once it is synced.
-    pub fn accept_scrap(&mut self, from: NodeId, scrap: Scrap, lane: usize) {
+    /// Queues a fragment for the disk. Its sender hears once it is synced.
+    pub fn accept_blob_fragment(&mut self, from: NodeId, blob_fragment: BlobFragment, lane: usize) {
         if self.queue_bytes <= QUEUE_BYTES_MAX {
-            self.queue_bytes += scrap.bytes.len();
-            self.state.locker.accept(from, scrap, lane);
+            self.queue_bytes += blob_fragment.bytes.len();
+            self.state.blob_index.accept(from, blob_fragment, lane);
         }
     }
 
-    pub fn locker(&mut self) -> &mut Locker {
-        &mut self.state.locker
+    pub fn blob_index(&mut self) -> &mut BlobIndex {
+        &mut self.state.blob_index
     }
 
     fn roster_version(&self) -> RosterVersion {
@@ -192,7 +201,7 @@ impl Store {
 
     fn is_current(&self) -> bool {
         self.queue.is_empty()
-            && self.state.locker.is_idle()
+            && self.state.blob_index.is_idle()
             && (self.synced.promised, self.synced.roster) == (self.promised(), self.roster_version())
     }
 
@@ -216,8 +225,8 @@ impl Store {
         }
         let Stored { promised, checkpoint, damaged, segment, expired_through, .. } = self.state;
         let identity = self.state.identity.clone().filter(|_| self.offset == 0 || self.synced.roster != roster);
-        let (pieces, scraps) = (take(&mut self.queue), self.state.locker.start_append());
-        let record = Record { promised, checkpoint, damaged, identity, pieces, scraps, expired_through };
+        let (fragments, blob_fragments) = (take(&mut self.queue), self.state.blob_index.start_append());
+        let record = Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, expired_through };
         let bytes = Bytes::from(record.encode());
         self.queue_bytes = 0;
         let at = DiskRange { segment, offset: self.offset, len: bytes.len() as u64 };
@@ -246,12 +255,12 @@ impl Store {
             self.shed(cx);
             return vec![];
         }
-        self.budget.on_synced(cx, at.len, record.pieces.len());
+        self.budget.on_synced(cx, at.len, record.fragments.len());
         (self.offset, self.synced) = (at.offset + at.len, synced);
         self.sync_us = cx.since(since_us);
         self.state.anchors.on_synced();
         self.state.take_stock(at, &record);
-        self.state.locker.on_synced(cx);
+        self.state.blob_index.on_synced(cx);
         acks
     }
 
@@ -271,7 +280,7 @@ impl Store {
         self.failed_us.is_some_and(|failed_us| cx.since(failed_us) < span_us)
     }
 
-    /// The first run of waves of the history on offer that this node has no useful piece of, or lacks parcels of.
+    /// The first run of waves of the history on offer that this node has no useful fragment of, or lacks blobs of.
     pub fn gap(&self, history: Wave) -> Option<(Wave, Wave)> {
         let (first, last) = (history.max(self.budget.dropped_through()) + 1, self.checkpoint());
         let Stored { index, inventory, .. } = &self.state;

@@ -1,4 +1,4 @@
-//! How the leader's reading of the clocks reaches the next leader: each node keeps it from the beats.
+//! How the leader's reading of the clocks reaches the next leader: each node keeps it from the heartbeats.
 
 use crate::context::Context;
 use crate::protocol::message::ClockReading;
@@ -6,7 +6,7 @@ use crate::types::Micros;
 
 /// Clocks that are this close agree, and a correction up to this size is no jump.
 pub const STEP_MS_MAX: u64 = 1000;
-/// A first beat whose time is further than this behind the wall clock may have been held up.
+/// A first heartbeat whose time is further than this behind the wall clock may have been held up.
 pub const HELD_UP_MS: u64 = 700;
 /// Steady clocks drift apart by less than a millisecond in this time.
 const DRIFT_US: Micros = 200_000;
@@ -20,8 +20,8 @@ pub struct Timekeeper {
 }
 
 impl Timekeeper {
-    /// The estimate begins with a beat that the wall clock bears out, and sinks only slowly.
-    pub fn on_beat(&mut self, cx: &Context, reading: ClockReading, ahead_ms: i64) {
+    /// The estimate begins with a heartbeat that the wall clock bears out, and sinks only slowly.
+    pub fn on_heartbeat(&mut self, cx: &Context, reading: ClockReading, ahead_ms: i64) {
         self.ahead_ms = ahead_ms;
         self.kept.take_if(|kept| kept.set_back < reading.set_back);
         if let Some(kept) = self.kept.as_mut().filter(|_| cx.since(self.sunk_us) > DRIFT_US) {

@@ -7,7 +7,7 @@ use crate::control::assembly::Assemble;
 use crate::control::jobs::{Carry, Pack};
 use crate::control::recode::Recode;
 use crate::dataflow::run::Run;
-use crate::history::replay::Stint;
+use crate::history::replay::ReplayStep;
 use crate::log::follower::Unpack;
 use crate::program::change::Prepare;
 
@@ -15,15 +15,15 @@ impl Node {
     pub(super) fn on_done(&mut self, mut done: Done) {
         let (cx, job, took_us) = (&mut self.cx, done.id(), done.took_us);
         if let Some(ran) = done.take::<Run>() {
-            let Some(outlook) = &self.follower.outlook else { return };
-            for (wave, key, answers) in self.cells.on_ran(cx, outlook, job, ran, took_us) {
-                self.heads.on_answered(wave, key, answers);
+            let Some(cluster_state) = &self.follower.cluster_state else { return };
+            for (wave, key, answers) in self.cells.on_ran(cx, cluster_state, job, ran, took_us) {
+                self.primaries.on_answered(wave, key, answers);
             }
-        } else if let Some(studied) = done.take::<Stint>() {
-            self.on_studied(job, studied);
+        } else if let Some(replayed) = done.take::<ReplayStep>() {
+            self.on_replayed(job, replayed);
         } else if let Some((epoch, program)) = done.take::<Unpack>() {
             match self.follower.on_unpacked(cx, epoch, program) {
-                Ok(()) => self.adopt_outlook(),
+                Ok(()) => self.adopt_cluster_state(),
                 Err(reason) => cx.output(Output::Halt(Err(reason))),
             }
         } else if let Some(leader) = &mut self.leader {

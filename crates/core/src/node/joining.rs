@@ -25,14 +25,14 @@ pub(super) fn start(
     genesis: Option<Genesis>,
 ) -> Result<(Vec<NodeId>, Option<Genesis>), StartError> {
     let old = store.old_addresses().filter(|&address| *address != *config.profile.address).take(OLD_CONTACTS_MAX);
-    let join: Vec<NodeId> = config.join.iter().map(String::as_str).chain(old).map(|it| cx.post.net.learn(it)).collect();
+    let join: Vec<NodeId> = config.join.iter().map(String::as_str).chain(old).map(|it| cx.bus.net.learn(it)).collect();
     let restores = genesis.as_ref().is_some_and(|genesis| genesis.past.is_some());
     let has_data = store.roster().is_some() || store.old_addresses().next().is_some();
     // The leader calls its members, so one that had company need not know where they are.
     let is_stranded = join.is_empty() && store.lost_tie().is_none_or(|tie| tie.is_alone);
     match store.roster() {
         _ if restores && has_data => return Err(StartError::RestoreOverData),
-        Some(roster) => cx.post.learn_roster(roster),
+        Some(roster) => cx.bus.learn_roster(roster),
         None if genesis.is_none() && is_stranded => return Err(StartError::NothingToJoin),
         None if genesis.is_none() || restores || !store.has_files() => return Ok((join, genesis)),
         None if is_stranded => return Err(StartError::FoundedBefore),
@@ -47,7 +47,7 @@ impl Node {
         let roster = self.store.roster();
         let is_listed =
             roster.and_then(|roster| roster.member(self.cx.me)).is_some_and(|me| me.profile == self.cx.profile);
-        if (is_listed && self.succession.has_leader) || self.cx.mono_us() < self.hello_us {
+        if (is_listed && self.election.has_leader) || self.cx.mono_us() < self.hello_us {
             return;
         }
         self.hello_us = self.cx.mono_us() + HELLO_US;
@@ -68,7 +68,7 @@ impl Node {
     }
 
     pub(super) fn on_hello(&mut self, hello: Hello) {
-        let (node, leader) = (self.cx.post.net.learn(&hello.profile.address), self.heard_leader());
+        let (node, leader) = (self.cx.bus.net.learn(&hello.profile.address), self.heard_leader());
         // The cluster exists already: this node was its founder, and has lost its disk.
         if self.founding.take_if(|founding| founding.gives_way_to(&hello)).is_some() {
             let name = &hello.profile.name;
@@ -79,7 +79,7 @@ impl Node {
         }
         let founded = self.founding.as_ref().map(|founding| &founding.genesis.program);
         let program = founded.or(self.leader.as_ref().map(|leader| leader.program()));
-        let program = program.or(self.follower.current().map(|outlook| &outlook.program));
+        let program = program.or(self.follower.current().map(|cluster_state| &cluster_state.program));
         let fits = program.map_or(Ok(()), |program| check_code(&program.graph().code_ids(), &hello.code));
         let verdict = match (&mut self.founding, &mut self.leader, leader) {
             (None, None, None) => Ok(()),
@@ -87,9 +87,10 @@ impl Node {
             (Some(founding), ..) => founding.on_hello(&mut self.cx, hello),
             (_, Some(leader), _) => leader.on_hello(&mut self.cx, hello),
             (.., Some(leader)) => {
-                let roster = self.store.roster().zip(self.follower.outlook.as_ref());
-                let verdict = roster
-                    .map_or(Ok(()), |(roster, outlook)| roster.admits(&hello.profile, |id| outlook.view.is_up(id)));
+                let roster = self.store.roster().zip(self.follower.cluster_state.as_ref());
+                let verdict = roster.map_or(Ok(()), |(roster, cluster_state)| {
+                    roster.admits(&hello.profile, |id| cluster_state.view.is_up(id))
+                });
                 if verdict.is_ok() && !hello.is_forwarded {
                     self.cx.send(leader, Message::Hello(Hello { is_forwarded: true, ..hello }));
                 }
@@ -129,7 +130,7 @@ impl Node {
     /// Neither side of a fork ever follows the other. The later one began with disks that had forgotten the earlier.
     /// Clocks tell which that is, and may be wrong, so a node whose side works and that the other can spare goes on.
     fn on_fork(&mut self, other: &Roster, is_later: bool) {
-        if is_later && (other.member(self.cx.me).is_some() || !self.succession.has_leader) {
+        if is_later && (other.member(self.cx.me).is_some() || !self.election.has_leader) {
             self.cx.output(Output::Halt(Err(RAN_BY_ITSELF.into())));
         } else if self.cx.mono_us() >= self.fork_warning_us {
             self.fork_warning_us = self.cx.mono_us() + FORK_WARNING_US;

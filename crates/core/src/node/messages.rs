@@ -5,20 +5,20 @@ use crate::context::Output;
 use crate::context::bundle::Bundle;
 use crate::control::Leader;
 use crate::dataflow::spread::unfold;
-use crate::log::election::Succession;
+use crate::log::election::Election;
 use crate::net::Unreadable;
-use crate::protocol::blob::VaultMessage;
-use crate::protocol::message::{Consumer, Hello, Message, Order, Producer, Promise, Pull, Stream};
+use crate::protocol::blob::BlobMessage;
+use crate::protocol::message::{Consumer, Hello, LeaderMessage, Message, Producer, Promise, Pull, Stream};
 use crate::types::rules::Mandate;
 use crate::types::{Class, NodeId, Term};
 use bytes::Bytes;
 
 impl Node {
     pub(super) fn on_packet(&mut self, packet: Bytes) -> Result<(), Unreadable> {
-        let Some((from, class, bytes)) = self.cx.post.net.receive(packet, self.cx.now.mono_us)? else { return Ok(()) };
+        let Some((from, class, bytes)) = self.cx.bus.net.receive(packet, self.cx.now.mono_us)? else { return Ok(()) };
         let Bundle { origin, messages, entrusted, relayed } = Bundle::decode(&bytes).ok_or(Unreadable)?;
-        let (is_foreign, is_ahead) = (self.cx.post.is_foreign(origin), self.cx.post.is_outgrown_by(origin));
-        let is_behind = self.cx.post.has_outgrown(origin)
+        let (is_foreign, is_ahead) = (self.cx.bus.is_foreign(origin), self.cx.bus.is_outgrown_by(origin));
+        let is_behind = self.cx.bus.has_outgrown(origin)
             || self.store.lost_tie().is_some_and(|it| it.has_outgrown(origin.cluster, origin.era));
         let mut is_unheard = !is_foreign && (is_behind || is_ahead) && entrusted.len() + relayed.len() > 0;
         for message in messages {
@@ -63,7 +63,7 @@ impl Node {
         for to in nodes {
             match to == self.cx.me {
                 true => self.on_relayed(from, to, &message)?,
-                false => self.cx.post.relay(from, to, class, message.clone(), self.cx.now.mono_us),
+                false => self.cx.bus.relay(from, to, class, message.clone(), self.cx.now.mono_us),
             }
         }
         Ok(())
@@ -91,18 +91,18 @@ impl Node {
 
             Message::Probe { token, rank, roster } => {
                 self.founding = None;
-                self.vote(|succession, voter| succession.on_probe(voter, from, token, rank, roster));
+                self.vote(|election, voter| election.on_probe(voter, from, token, rank, roster));
             }
-            Message::Probed(probed) => self.vote(|succession, voter| succession.on_probed(voter, from, probed)),
+            Message::Probed(probed) => self.vote(|election, voter| election.on_probed(voter, from, probed)),
             Message::Prepare { term, have, roster, within_us } => {
                 if self.heed(from, term) {
-                    self.vote(|succession, voter| succession.on_prepare(voter, from, term, have, roster, within_us));
+                    self.vote(|election, voter| election.on_prepare(voter, from, term, have, roster, within_us));
                 }
             }
             Message::Promise(promise) => self.on_promise(from, promise),
             Message::Fence { roster, checkpoint, within_us } => {
                 if self.heed(from, roster.version.0) {
-                    self.vote(|succession, voter| succession.on_fence(voter, from, roster, checkpoint, within_us));
+                    self.vote(|election, voter| election.on_fence(voter, from, roster, checkpoint, within_us));
                 }
             }
             Message::Fenced(term, incarnation) => {
@@ -117,38 +117,42 @@ impl Node {
                 }
             }
 
-            Message::FromLeader(term, order) => self.on_order(from, term, order),
-            Message::ToLeader(term, appeal) => {
+            Message::FromLeader(term, message) => self.on_leader_message(from, term, message),
+            Message::ToLeader(term, message) => {
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
-                    leader.on_appeal(cx, from, appeal);
+                    leader.on_follower_message(cx, from, message);
                 } else {
                     // It has restarted, or its resignation was lost.
-                    cx.send(from, Message::FromLeader(term, Order::Resign));
+                    cx.send(from, Message::FromLeader(term, LeaderMessage::Resign));
                 }
             }
 
-            Message::ToHead(shard, message) => {
-                if let Some(outlook) = &self.follower.outlook {
-                    self.heads.on_message(cx, outlook, from, shard, message);
+            Message::ToPrimary(shard, message) => {
+                if let Some(cluster_state) = &self.follower.cluster_state {
+                    self.primaries.on_message(cx, cluster_state, from, shard, message);
                 }
             }
-            Message::FromHead { ticket, answers } => self.gateway.on_answers(cx, ticket, answers),
-            Message::Vault(message) => self.on_vault(from, message),
+            Message::FromPrimary { ticket, answers } => self.gateway.on_answers(cx, ticket, answers),
+            Message::Blob(message) => self.on_blob(from, message),
 
             Message::Fetch { token, first, last } => self.store.on_fetch(cx, from, token, first, last),
-            Message::Fetched { token, pieces } => match (&mut self.leader, &self.follower.outlook) {
-                (Some(leader), _) if leader.is_gathering(token) => leader.on_fetched(from, pieces),
-                (_, Some(outlook)) if self.inquiries.is_gathering(token) => {
-                    self.inquiries.on_fetched(outlook, from, token, pieces)
+            Message::Fetched { token, fragments } => match (&mut self.leader, &self.follower.cluster_state) {
+                (Some(leader), _) if leader.is_fetching(token) => leader.on_fetched(from, fragments),
+                (_, Some(cluster_state)) if self.inquiries.is_fetching(token) => {
+                    self.inquiries.on_fetched(cluster_state, from, token, fragments)
                 }
-                (_, Some(outlook)) => self.sinks.on_fetched(outlook, from, token, pieces),
+                (_, Some(cluster_state)) => self.sinks.on_fetched(cluster_state, from, token, fragments),
                 _ => {}
             },
 
             Message::Pull(stream, pull) => self.on_pull(from, stream, pull),
             Message::Stop(stream) => self.cells.on_stop(from, stream),
             Message::Flow(stream, flow) => match stream.consumer {
-                _ if self.follower.outlook.as_ref().is_none_or(|outlook| outlook.view.term != stream.course.term) => {}
+                _ if self
+                    .follower
+                    .cluster_state
+                    .as_ref()
+                    .is_none_or(|cluster_state| cluster_state.view.term != stream.course.term) => {}
                 Consumer::Cell(cell) => self.cells.on_flow(cx, from, cell, stream, flow),
                 Consumer::Watch(token) => self.sinks.on_flow(cx, from, token, stream, flow),
             },
@@ -160,22 +164,29 @@ impl Node {
         match (stream.producer, &mut self.leader) {
             (Producer::Log, Some(leader)) if leader.course() == stream.course => leader.on_pull(cx, from, stream, pull),
             (Producer::Log, _) => {}
-            (Producer::Cell(_), _) => self.cells.on_pull(cx, self.follower.outlook.as_ref(), from, stream, pull),
+            (Producer::Cell(_), _) => self.cells.on_pull(cx, self.follower.cluster_state.as_ref(), from, stream, pull),
         }
     }
 
-    fn on_vault(&mut self, from: NodeId, message: VaultMessage) {
+    fn on_blob(&mut self, from: NodeId, message: BlobMessage) {
         let cx = &mut self.cx;
         match message {
-            VaultMessage::Keep { scrap, is_awaited, lane, .. } => {
+            BlobMessage::Keep { blob_fragment, is_awaited, lane, .. } => {
                 if is_awaited {
-                    cx.shelf.put(scrap.key, scrap.bytes.clone(), scrap.code, cx.now.mono_us);
+                    cx.blob_cache.put(
+                        blob_fragment.key,
+                        blob_fragment.bytes.clone(),
+                        blob_fragment.code,
+                        cx.now.mono_us,
+                    );
                 }
-                self.store.accept_scrap(from, scrap, lane);
+                self.store.accept_blob_fragment(from, blob_fragment, lane);
             }
-            VaultMessage::Kept { key, code, incarnation } => self.heads.on_kept(cx, from, key, code, incarnation),
-            VaultMessage::Fetch(keys) => self.store.locker().on_fetch(cx, from, keys),
-            VaultMessage::Fetched { keys, scraps } => cx.shelf.on_fetched(from, &keys, scraps, cx.now.mono_us),
+            BlobMessage::Kept { key, code, incarnation } => self.primaries.on_kept(cx, from, key, code, incarnation),
+            BlobMessage::Fetch(keys) => self.store.blob_index().on_fetch(cx, from, keys),
+            BlobMessage::Fetched { keys, blob_fragments } => {
+                cx.blob_cache.on_fetched(from, &keys, blob_fragments, cx.now.mono_us)
+            }
         }
     }
 
@@ -189,7 +200,7 @@ impl Node {
         self.founding = None;
         if self.leader.as_ref().is_some_and(|leader| leader.term < term) {
             self.step_down("a later term has begun");
-            self.vote(Succession::release);
+            self.vote(Election::release);
         }
         true
     }
@@ -197,7 +208,7 @@ impl Node {
     fn on_promise(&mut self, from: NodeId, promise: Promise) {
         if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == promise.term) {
             leader.on_late_promise(&self.cx, from);
-        } else if let Some(mandate) = self.vote(|succession, voter| succession.on_promise(voter, from, promise)) {
+        } else if let Some(mandate) = self.vote(|election, voter| election.on_promise(voter, from, promise)) {
             self.take_over(mandate);
         }
     }
@@ -206,15 +217,15 @@ impl Node {
         let lead = |cx: &mut _, store: &mut _, follower: &_, campaign: &mut _, mandate| {
             Leader::take_over(cx, store, follower, campaign, mandate)
         };
-        if let Some(leader) = self.vote(|succession, voter| succession.take_over(voter, mandate, lead)) {
+        if let Some(leader) = self.vote(|election, voter| election.take_over(voter, mandate, lead)) {
             self.lead(leader);
         }
     }
 
-    fn on_order(&mut self, from: NodeId, term: Term, order: Order) {
-        if matches!(order, Order::Resign) {
-            if self.follower.leader == Some((from, term)) && self.succession.has_leader {
-                self.vote(Succession::release);
+    fn on_leader_message(&mut self, from: NodeId, term: Term, message: LeaderMessage) {
+        if matches!(message, LeaderMessage::Resign) {
+            if self.follower.leader == Some((from, term)) && self.election.has_leader {
+                self.vote(Election::release);
             }
             return;
         }
@@ -223,45 +234,49 @@ impl Node {
         }
         let cx = &mut self.cx;
         self.follower.follow(cx, from, term);
-        match order {
-            Order::Beat(beat) => {
-                self.succession.on_beat(cx, from, term, beat);
-                self.follower.on_beat(cx, term, beat);
-                self.heads.on_beat(beat);
-                self.store.advance_checkpoint(beat.marks.checkpoint);
+        match message {
+            LeaderMessage::Heartbeat(heartbeat) => {
+                self.election.on_heartbeat(cx, from, term, heartbeat);
+                self.follower.on_heartbeat(cx, term, heartbeat);
+                self.primaries.on_heartbeat(heartbeat);
+                self.store.advance_checkpoint(heartbeat.marks.checkpoint);
             }
-            Order::Roster { roster, checkpoint } => self.store.adopt(cx, roster, checkpoint),
-            Order::View(view) => {
+            LeaderMessage::Roster { roster, checkpoint } => self.store.adopt(cx, roster, checkpoint),
+            LeaderMessage::View(view) => {
                 self.follower.on_view(view);
-                self.adopt_outlook();
+                self.adopt_cluster_state();
             }
-            Order::Program(packed) => self.follower.on_program(cx, packed),
-            Order::Store { piece, attempt } => {
+            LeaderMessage::Program(packed) => self.follower.on_program(cx, packed),
+            LeaderMessage::Store { fragment, attempt } => {
                 if crate::types::planted!(cx, AckBeforeSync) {
                     self.follower.on_synced(cx, [(term, attempt)]);
                 }
-                self.store.accept(piece, attempt);
+                self.store.accept(fragment, attempt);
             }
-            Order::Spread(spread) => {
-                for (to, message) in unfold(*spread, self.follower.outlook.as_ref()) {
+            LeaderMessage::Spread(spread) => {
+                for (to, message) in unfold(*spread, self.follower.cluster_state.as_ref()) {
                     match to == self.cx.me {
                         true => self.on_message(from, message),
                         false => {
                             let (class, bytes) = (message.class(), crate::types::encode(&message).into());
-                            self.cx.post.relay(from, to, class, bytes, self.cx.now.mono_us);
+                            self.cx.bus.relay(from, to, class, bytes, self.cx.now.mono_us);
                         }
                     }
                 }
             }
-            Order::Refill { pieces, scraps, attempt } => self.store.accept_refill(cx, pieces, scraps, (term, attempt)),
-            Order::Seed(seed) => {
-                if let Some(outlook) = self.follower.current().filter(|it| it.program.generation() == seed.generation) {
-                    self.cells.on_seed(cx, outlook, seed);
+            LeaderMessage::Refill { fragments, blob_fragments, attempt } => {
+                self.store.accept_refill(cx, fragments, blob_fragments, (term, attempt))
+            }
+            LeaderMessage::Seed(seed) => {
+                if let Some(cluster_state) =
+                    self.follower.current().filter(|it| it.program.generation() == seed.generation)
+                {
+                    self.cells.on_seed(cx, cluster_state, seed);
                 }
             }
-            Order::Answers { ticket, answers } => self.gateway.on_answers(cx, ticket, answers),
-            Order::Working { ticket } => self.gateway.on_working(ticket),
-            Order::Resign => {}
+            LeaderMessage::Answers { ticket, answers } => self.gateway.on_answers(cx, ticket, answers),
+            LeaderMessage::Working { ticket } => self.gateway.on_working(ticket),
+            LeaderMessage::Resign => {}
         }
     }
 }

@@ -11,10 +11,10 @@ use crate::context::job::JobId;
 use crate::context::{Context, Input, Output};
 use crate::control::Leader;
 use crate::dataflow::Cells;
-use crate::history::replay::Studied;
+use crate::history::replay::Replayed;
 use crate::ingest::gateway::{Asker, Gateway};
-use crate::ingest::primary::Heads;
-use crate::log::election::{Succession, Voter};
+use crate::ingest::primary::Primaries;
+use crate::log::election::{Election, Voter};
 use crate::log::follower::Follower;
 use crate::log::founding::Founding;
 use crate::log::store::{Store, Stored};
@@ -38,12 +38,12 @@ pub struct Node {
     join: Vec<NodeId>,
     store: Store,
     follower: Follower,
-    succession: Succession,
+    election: Election,
     founding: Option<Founding>,
     leader: Option<Box<Leader>>,
     gateway: Gateway,
     cells: Cells,
-    heads: Heads,
+    primaries: Primaries,
     sinks: Sinks,
     inquiries: Inquiries,
     tick_us: Micros,
@@ -64,20 +64,20 @@ impl Node {
         let mut store = Store::new(&mut cx, &config, stored)?;
         let (join, genesis) = joining::start(&mut cx, &config, &store, genesis)?;
         let follower = Follower::default();
-        let succession = Succession::new(&mut Voter { cx: &mut cx, store: &mut store, follower: &follower });
-        let (founding, leader, gateway, cells, heads, sinks, inquiries) = Default::default();
+        let election = Election::new(&mut Voter { cx: &mut cx, store: &mut store, follower: &follower });
+        let (founding, leader, gateway, cells, primaries, sinks, inquiries) = Default::default();
         let (tick_us, hello_us) = (now.mono_us, now.mono_us);
         let mut node = Self {
             cx,
             join,
             store,
             follower,
-            succession,
+            election,
             founding,
             leader,
             gateway,
             cells,
-            heads,
+            primaries,
             sinks,
             inquiries,
             tick_us,
@@ -102,20 +102,21 @@ impl Node {
             Input::Appended(outcome) => {
                 let attempts = self.store.on_appended(&mut self.cx, outcome);
                 self.follower.on_synced(&self.cx, attempts);
-                self.vote(Succession::on_synced);
+                self.vote(Election::on_synced);
             }
             Input::Read { token, chunks } => {
                 self.store.on_read(&mut self.cx, token, &chunks);
-                self.store.locker().on_read(&mut self.cx, token, &chunks);
+                self.store.blob_index().on_read(&mut self.cx, token, &chunks);
             }
             Input::Measured(room) => self.store.on_measured(&self.cx, room),
             Input::Done(done) => self.on_done(done),
             Input::Stuck { job, reactor, wave, cause } => {
                 // The job may be of an earlier program.
-                let outlook = self.follower.outlook.as_ref().filter(|_| self.cells.has_job(job));
-                let name = outlook.map_or("a reactor", |outlook| outlook.program.graph().name(reactor));
+                let cluster_state = self.follower.cluster_state.as_ref().filter(|_| self.cells.has_job(job));
+                let name =
+                    cluster_state.map_or("a reactor", |cluster_state| cluster_state.program.graph().name(reactor));
                 self.cx.warn("reactor_stuck", format!("{name} in wave {wave}: {cause}"));
-                self.on_studied(job, Err(Refusal::Unavailable(cause.clone())));
+                self.on_replayed(job, Err(Refusal::Unavailable(cause.clone())));
                 self.leader.iter_mut().for_each(|leader| leader.on_stuck(&mut self.cx, job, reactor, &cause));
                 self.cells.on_stuck(&self.cx, job, reactor, wave, cause);
             }
@@ -139,23 +140,23 @@ impl Node {
             self.tick();
         }
         loop {
-            while let Some(message) = self.cx.post.local.pop_front() {
+            while let Some(message) = self.cx.bus.local.pop_front() {
                 self.on_message(self.cx.me, message);
             }
             self.advance();
-            if self.cx.post.local.is_empty() {
+            if self.cx.bus.local.is_empty() {
                 break;
             }
         }
         self.store.flush(&mut self.cx);
         outputs.append(&mut self.cx.outputs);
-        self.cx.post.flush(now.mono_us, outputs);
+        self.cx.bus.flush(now.mono_us, outputs);
         let wave_us = self.leader.as_ref().map_or(Micros::MAX, |leader| leader.deadline_us(&self.cx));
         self.tick_us
-            .min(self.succession.deadline_us())
+            .min(self.election.deadline_us())
             .min(wave_us)
-            .min(self.cx.post.deadline_us())
-            .min(self.heads.deadline_us.unwrap_or(Micros::MAX))
+            .min(self.cx.bus.deadline_us())
+            .min(self.primaries.deadline_us.unwrap_or(Micros::MAX))
     }
 
     fn advance(&mut self) {
@@ -167,12 +168,12 @@ impl Node {
         if let Some(Err(reason)) = self.leader.as_mut().map(|leader| leader.flush(&mut self.cx)) {
             self.step_down(reason);
         }
-        if !self.cx.post.local.is_empty() {
+        if !self.cx.bus.local.is_empty() {
             return;
         }
-        self.vote(Succession::flush);
-        if let Some(outlook) = &self.follower.outlook {
-            self.cells.flush(&mut self.cx, outlook);
+        self.vote(Election::flush);
+        if let Some(cluster_state) = &self.follower.cluster_state {
+            self.cells.flush(&mut self.cx, cluster_state);
         }
         self.serve(|sinks, inquiries, around| {
             for (token, answer) in std::mem::take(&mut around.gateway.for_watches) {
@@ -184,16 +185,16 @@ impl Node {
             sinks.flush(around);
             inquiries.flush(around);
         });
-        let cluster = self.follower.current().filter(|_| self.succession.has_leader).zip(self.store.roster());
-        let cluster = cluster.filter(|(outlook, roster)| roster.version.0 == outlook.view.term);
-        self.heads.deadline_us = None;
-        if let Some((outlook, roster)) = cluster {
-            self.heads.flush(&mut self.cx, outlook, roster);
-            self.cx.shelf.flush(&mut self.cx.post, &outlook.view, self.cx.now.mono_us);
+        let cluster = self.follower.current().filter(|_| self.election.has_leader).zip(self.store.roster());
+        let cluster = cluster.filter(|(cluster_state, roster)| roster.version.0 == cluster_state.view.term);
+        self.primaries.deadline_us = None;
+        if let Some((cluster_state, roster)) = cluster {
+            self.primaries.flush(&mut self.cx, cluster_state, roster);
+            self.cx.blob_cache.flush(&mut self.cx.bus, &cluster_state.view, self.cx.now.mono_us);
         }
-        let leader = self.follower.leader.filter(|_| self.succession.has_leader);
-        self.gateway.flush(&mut self.cx, leader, cluster.map(|(outlook, roster)| (outlook, &**roster)));
-        let is_watching = self.sinks.is_watching() || self.heads.is_watching(&self.cx);
+        let leader = self.follower.leader.filter(|_| self.election.has_leader);
+        self.gateway.flush(&mut self.cx, leader, cluster.map(|(cluster_state, roster)| (cluster_state, &**roster)));
+        let is_watching = self.sinks.is_watching() || self.primaries.is_watching(&self.cx);
         if self.follower.is_report_due(&self.cx, is_watching) {
             let runners = self.cells.reports(&self.cx);
             self.follower.report(&mut self.cx, &self.store, runners, is_watching);
@@ -203,26 +204,26 @@ impl Node {
     fn tick(&mut self) {
         let overslept_us = self.cx.since(self.tick_us);
         self.tick_us = self.cx.mono_us() + TICK_US;
-        self.cx.post.net.leader = self.follower.leader.map(|(leader, _)| leader);
-        for _ in 0..self.cx.post.tick(self.cx.now.mono_us, overslept_us, &mut self.cx.rng) {
+        self.cx.bus.net.leader = self.follower.leader.map(|(leader, _)| leader);
+        for _ in 0..self.cx.bus.tick(self.cx.now.mono_us, overslept_us, &mut self.cx.rng) {
             self.cx.debug("detour", String::new());
         }
         self.follower.symptoms.on_tick(overslept_us);
-        self.follower.symptoms.has_flaky_links = self.cx.post.net.are_most_flaky(self.cx.now.mono_us);
+        self.follower.symptoms.has_flaky_links = self.cx.bus.net.are_most_flaky(self.cx.now.mono_us);
         if let Some(leader) = &mut self.leader {
             leader.tick(&mut self.cx, overslept_us, self.follower.symptoms);
         }
-        self.vote(Succession::tick);
-        if self.succession.is_beat_late(&self.cx) {
-            self.follower.on_beat_missed(&self.cx);
+        self.vote(Election::tick);
+        if self.election.is_heartbeat_late(&self.cx) {
+            self.follower.on_heartbeat_missed(&self.cx);
         }
         self.store.trim(&mut self.cx, self.follower.marks.history);
         self.gateway.tick(&mut self.cx);
-        self.cx.shelf.tick(self.cx.now.mono_us);
-        self.store.roster().into_iter().for_each(|roster| self.heads.tick(&self.cx, roster));
-        self.adopt_outlook();
-        if let Some(outlook) = self.follower.current().filter(|_| self.succession.has_leader) {
-            self.cells.tick(&mut self.cx, outlook);
+        self.cx.blob_cache.tick(self.cx.now.mono_us);
+        self.store.roster().into_iter().for_each(|roster| self.primaries.tick(&self.cx, roster));
+        self.adopt_cluster_state();
+        if let Some(cluster_state) = self.follower.current().filter(|_| self.election.has_leader) {
+            self.cells.tick(&mut self.cx, cluster_state);
         }
         match self.cut_off() {
             Some(refusal) => {
@@ -242,7 +243,7 @@ impl Node {
                 }
                 _ => {
                     self.cx.send(self.cx.me, Message::Vouch(self.cx.incarnation));
-                    self.vote(Succession::probe_again);
+                    self.vote(Election::probe_again);
                 }
             }
             return self.cx.reply(id, Reply::Done);
@@ -271,16 +272,16 @@ impl Node {
         }
     }
 
-    fn on_studied(&mut self, job: JobId, studied: Studied) {
+    fn on_replayed(&mut self, job: JobId, replayed: Replayed) {
         self.serve(|sinks, inquiries, around| {
-            if let Some(studied) = inquiries.on_studied(around, job, studied) {
-                sinks.on_studied(around, job, studied);
+            if let Some(replayed) = inquiries.on_replayed(around, job, replayed) {
+                sinks.on_replayed(around, job, replayed);
             }
         });
     }
 
     fn on_peer_lost(&mut self, node: NodeId) {
-        if !self.cx.post.net.on_disconnected(node) {
+        if !self.cx.bus.net.on_disconnected(node) {
             return;
         }
         if let Some(leader) = &mut self.leader {
@@ -289,7 +290,7 @@ impl Node {
         if self.heard_leader() == Some(node) {
             self.gateway.on_leader_lost();
         }
-        self.vote(|succession, voter| succession.on_peer_lost(voter, node));
+        self.vote(|election, voter| election.on_peer_lost(voter, node));
     }
 
     fn lead(&mut self, leader: Leader) {
@@ -300,32 +301,32 @@ impl Node {
     fn step_down(&mut self, reason: &str) {
         if let Some(leader) = self.leader.take() {
             self.cx.info("stepped_down", reason.into());
-            self.cx.post.tree.clear();
+            self.cx.bus.tree.clear();
             leader.resign(&mut self.cx);
         }
     }
 
-    fn adopt_outlook(&mut self) {
-        let Some(new) = self.follower.next_outlook(&mut self.cx) else { return };
-        let old = self.follower.outlook.as_ref();
+    fn adopt_cluster_state(&mut self) {
+        let Some(new) = self.follower.next_cluster_state(&mut self.cx) else { return };
+        let old = self.follower.cluster_state.as_ref();
         if old.is_none_or(|old| old.view.epoch != new.view.epoch) {
             self.cx.output(Output::Program(new.program.clone()));
         }
         let roster = self.store.roster().filter(|_| new.view.has_relays);
-        self.cx.post.groups = roster.map(|roster| new.groups(roster)).unwrap_or_default();
+        self.cx.bus.groups = roster.map(|roster| new.groups(roster)).unwrap_or_default();
         for &node in old.iter().flat_map(|old| &old.view.up).filter(|&&node| !new.view.is_up(node)) {
-            self.cx.post.net.on_down(node);
+            self.cx.bus.net.on_down(node);
         }
         self.store.follow(&new.view.lineage);
-        self.cells.on_outlook(&mut self.cx, old, &new);
-        self.heads.on_outlook(&self.cx, old, &new);
-        self.gateway.on_outlook(&mut self.cx, &new);
-        self.sinks.on_outlook(&new);
-        self.follower.outlook = Some(new);
+        self.cells.on_cluster_state(&mut self.cx, old, &new);
+        self.primaries.on_cluster_state(&self.cx, old, &new);
+        self.gateway.on_cluster_state(&mut self.cx, &new);
+        self.sinks.on_cluster_state(&new);
+        self.follower.cluster_state = Some(new);
     }
 
-    fn vote<T>(&mut self, act: impl FnOnce(&mut Succession, &mut Voter) -> T) -> T {
-        act(&mut self.succession, &mut Voter { cx: &mut self.cx, store: &mut self.store, follower: &self.follower })
+    fn vote<T>(&mut self, act: impl FnOnce(&mut Election, &mut Voter) -> T) -> T {
+        act(&mut self.election, &mut Voter { cx: &mut self.cx, store: &mut self.store, follower: &self.follower })
     }
 
     fn watch(&mut self, act: impl FnOnce(&mut Sinks, &mut Surroundings)) {
@@ -333,16 +334,16 @@ impl Node {
     }
 
     fn serve(&mut self, act: impl FnOnce(&mut Sinks, &mut Inquiries, &mut Surroundings)) {
-        if let Some(outlook) = &self.follower.outlook {
+        if let Some(cluster_state) = &self.follower.cluster_state {
             act(
                 &mut self.sinks,
                 &mut self.inquiries,
-                &mut Surroundings { cx: &mut self.cx, outlook, gateway: &mut self.gateway },
+                &mut Surroundings { cx: &mut self.cx, cluster_state, gateway: &mut self.gateway },
             );
         }
     }
 
     fn heard_leader(&self) -> Option<NodeId> {
-        self.follower.leader.filter(|_| self.succession.has_leader).map(|(node, _)| node)
+        self.follower.leader.filter(|_| self.election.has_leader).map(|(node, _)| node)
     }
 }

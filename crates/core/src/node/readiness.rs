@@ -8,7 +8,7 @@ const CUT_OFF_US: Micros = 2_000_000;
 
 impl Node {
     pub fn has_leader(&self) -> bool {
-        self.succession.has_leader
+        self.election.has_leader
     }
 
     fn is_flowing(&self, now: Now) -> bool {
@@ -17,7 +17,7 @@ impl Node {
 
     /// Clients may wait through an election, but not on a node that has long been out of touch.
     pub(super) fn cut_off(&self) -> Option<Refusal> {
-        let is_useful = self.follower.outlook.is_some() && self.is_flowing(self.cx.now);
+        let is_useful = self.follower.cluster_state.is_some() && self.is_flowing(self.cx.now);
         (!is_useful).then(|| Refusal::Unavailable("this node is not in touch with a leader and a majority".into()))
     }
 
@@ -26,9 +26,9 @@ impl Node {
             format!("{} more nodes to join before the cluster is founded", founding.missing())
         } else if self.store.roster().is_none() {
             "an answer from a leader, through the addresses to join".into()
-        } else if !self.succession.has_leader {
-            let candidate = self.succession.candidate().and_then(|node| self.store.roster()?.member(node));
-            match (&self.succession.obstacle, candidate) {
+        } else if !self.election.has_leader {
+            let candidate = self.election.candidate().and_then(|node| self.store.roster()?.member(node));
+            match (&self.election.obstacle, candidate) {
                 (Some(obstacle), _) => obstacle.clone(),
                 (None, Some(it)) => format!("a leader to be elected; the status of {} may say more", it.profile.name),
                 (None, None) => "a leader to be elected".into(),
@@ -43,25 +43,28 @@ impl Node {
     }
 
     pub fn status(&self, now: Now) -> Status {
-        let outlook = self.follower.current().filter(|_| self.succession.has_leader);
+        let cluster_state = self.follower.current().filter(|_| self.election.has_leader);
         let missing_history = self.store.gap(self.follower.marks.history);
         let disk = status::Disk {
             has_vote: self.store.has_synced_vote(),
             is_failing: self.store.disk_report(&self.cx).is_failing,
             first_gap: missing_history.map(|gap| gap.0),
         };
-        let cluster =
-            self.store.roster().map(|roster| status::describe(&self.cx, roster, disk, outlook)).unwrap_or_default();
+        let cluster = self
+            .store
+            .roster()
+            .map(|roster| status::describe(&self.cx, roster, disk, cluster_state))
+            .unwrap_or_default();
         let (waiting_for, marks, mut usage) = (self.waiting_for(now), self.follower.marks, self.store.usage());
         self.cells.add_usage(&mut usage);
         usage.queued_bytes +=
-            self.gateway.bytes + self.heads.bytes() + self.cx.shelf.bytes() + self.sinks.queued_bytes();
+            self.gateway.bytes + self.primaries.bytes() + self.cx.blob_cache.bytes() + self.sinks.queued_bytes();
         usage.log_bytes += self.leader.as_ref().map_or(0, |leader| leader.bytes());
         Status {
             name: self.cx.profile.name.clone(),
             ready: waiting_for.is_none(),
             waiting_for,
-            stall: self.store.roster().and_then(|roster| self.succession.stall(&self.cx, roster)),
+            stall: self.store.roster().and_then(|roster| self.election.stall(&self.cx, roster)),
             saved_wave: marks.saved,
             checkpoint_wave: marks.checkpoint,
             history_wave: marks.history,

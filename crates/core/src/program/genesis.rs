@@ -48,7 +48,7 @@ impl Genesis {
             let reactors = owned.iter().filter(|&&signal| !graph.is_source(signal));
             known.extend(reactors.map(|&reactor| {
                 let value = engine.value(reactor).expect("a cell has its own reactors' values").clone();
-                (reactor, SignalState { value, state: vec![], trail: 0 })
+                (reactor, SignalState { value, state: vec![], output_hash: 0 })
             }));
         }
         // Cutting has opened all of it, and the founder is to hold no more than any other node.
@@ -64,7 +64,7 @@ const WAVES_PER_MS: Wave = 1000;
 pub struct Past {
     pub end: Moment,
     /// Encoded, with all shards' writers.
-    pub(crate) ledger: Bytes,
+    pub(crate) dedup_table: Bytes,
 }
 
 impl Past {

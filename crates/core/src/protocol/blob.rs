@@ -8,40 +8,40 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Key {
-    /// Disks keep the parcel as long as they keep this wave, so no later wave may rest on it.
+    /// Disks keep the blob as long as they keep this wave, so no later wave may rest on it.
     pub until: Wave,
     pub id: u64,
 }
 
-/// What it takes to find a parcel.
+/// What it takes to find a blob.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Label {
+pub struct BlobRef {
     pub key: Key,
     pub len: usize,
     /// The nodes that were sent it whole.
     pub keepers: Vec<NodeId>,
 }
 
-/// What one node holds of a parcel.
+/// What one node holds of a blob.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Scrap {
+pub struct BlobFragment {
     pub key: Key,
     pub code: Code,
-    /// `None` for the whole parcel.
+    /// `None` for the whole blob.
     pub index: Option<u16>,
     pub bytes: Bytes,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub enum VaultMessage {
-    /// With `is_awaited`, a runner on the receiver is about to need the parcel.
+pub enum BlobMessage {
+    /// With `is_awaited`, a runner on the receiver is about to need the blob.
     Keep {
-        scrap: Scrap,
+        blob_fragment: BlobFragment,
         is_awaited: bool,
         is_bulk: bool,
         lane: usize,
     },
-    /// The scrap is synced.
+    /// The fragment is synced.
     Kept {
         key: Key,
         code: Code,
@@ -50,6 +50,6 @@ pub enum VaultMessage {
     Fetch(Vec<Key>),
     Fetched {
         keys: Vec<Key>,
-        scraps: Vec<Scrap>,
+        blob_fragments: Vec<BlobFragment>,
     },
 }

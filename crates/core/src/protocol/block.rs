@@ -1,6 +1,6 @@
 //! The log's entries, and how one history is told from another.
 
-use super::blob::Label;
+use super::blob::BlobRef;
 use super::sharding::Shard;
 use crate::program::plan::CellId;
 use crate::types::roster::Incarnation;
@@ -22,38 +22,41 @@ pub struct Block {
     /// Whether cells save their state after this wave.
     pub checkpoint: bool,
     pub batches: Bytes,
-    pub edicts: Vec<Edict>,
+    pub log_commands: Vec<LogCommand>,
     pub chunk: Option<Chunk>,
-    pub parcels: Parcels,
+    pub blobs: Blobs,
 }
 
 impl Block {
     pub fn time(&self) -> WaveTime {
-        let clocks = self.edicts.iter().find_map(|edict| if let Edict::Clocks(it) = edict { Some(*it) } else { None });
+        let clocks = self
+            .log_commands
+            .iter()
+            .find_map(|log_command| if let LogCommand::Clocks(it) = log_command { Some(*it) } else { None });
         WaveTime { time_ms: self.time_ms, clocks }
     }
 }
 
 /// What a block rests on outside the log, in a cluster with ingest shards.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Parcels {
+pub struct Blobs {
     /// In order of shard.
-    pub batches: Vec<(Shard, Label)>,
+    pub batches: Vec<(Shard, BlobRef)>,
     /// The cells' states of the checkpoint that ends in this block.
-    pub states: Vec<Label>,
+    pub states: Vec<BlobRef>,
     /// Those of the batches, then of the states. Empty in the log, and fetched by whoever reads history.
     pub contents: Vec<Bytes>,
 }
 
-impl Parcels {
-    pub fn labels(&self) -> impl Iterator<Item = &Label> {
-        self.batches.iter().map(|(_, label)| label).chain(&self.states)
+impl Blobs {
+    pub fn blob_refs(&self) -> impl Iterator<Item = &BlobRef> {
+        self.batches.iter().map(|(_, blob_ref)| blob_ref).chain(&self.states)
     }
 }
 
 /// A change of the log's own state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Edict {
+pub enum LogCommand {
     CommitSink {
         sink: String,
         wave: Wave,
@@ -200,9 +203,9 @@ pub mod samples {
             time_ms: 0,
             checkpoint: false,
             batches,
-            edicts: vec![],
+            log_commands: vec![],
             chunk: None,
-            parcels: Default::default(),
+            blobs: Default::default(),
         }
     }
 }

@@ -1,8 +1,8 @@
 //! All of a cluster's state after one wave. It is saved in chunks inside later blocks.
 
-use super::blob::Label;
+use super::blob::BlobRef;
 use super::block::{Block, Lineage};
-use super::dedup_table::Ledger;
+use super::dedup_table::DedupTable;
 use super::message::CellState;
 use crate::program::PackedProgram;
 use crate::program::plan::CellId;
@@ -20,13 +20,13 @@ pub struct Checkpoint<State = Bytes> {
     pub program: PackedProgram,
     /// The last wave before that program. If it is `wave`, the states are what the program starts from.
     pub since: Wave,
-    pub ledger: Bytes,
+    pub dedup_table: Bytes,
     /// The state of each cell.
     pub cells: Vec<State>,
-    /// The writers of each ingest shard. With any, the ledger has none.
-    pub intakes: Vec<Bytes>,
-    /// The cells and intakes whose states are not here but in parcels.
-    pub away: Vec<(CellId, Label)>,
+    /// The writers of each ingest shard. With any, the deduplication table has none.
+    pub deduplicators: Vec<Bytes>,
+    /// The cells and deduplicators whose states are not here but in blobs.
+    pub away: Vec<(CellId, BlobRef)>,
 }
 
 /// Where in the log a checkpoint lies.
@@ -55,8 +55,7 @@ impl Checkpoint {
             parts.push(&chunk.bytes[..]);
             if chunk.is_last {
                 let mut checkpoint = Self::decode(&parts.concat().into())?;
-                if let Some(states) =
-                    block.parcels.contents.get(block.parcels.batches.len()..).filter(|it| !it.is_empty())
+                if let Some(states) = block.blobs.contents.get(block.blobs.batches.len()..).filter(|it| !it.is_empty())
                 {
                     checkpoint.fill(states.to_vec());
                 }
@@ -69,10 +68,20 @@ impl Checkpoint {
 
     /// Without a copy of the cells' states.
     fn decode(bytes: &Bytes) -> Option<Self> {
-        let Checkpoint::<&[u8]> { wave, time_ms, lineage, earlier, program, since, ledger, cells, intakes, away } =
-            postcard::from_bytes(bytes).ok()?;
+        let Checkpoint::<&[u8]> {
+            wave,
+            time_ms,
+            lineage,
+            earlier,
+            program,
+            since,
+            dedup_table,
+            cells,
+            deduplicators,
+            away,
+        } = postcard::from_bytes(bytes).ok()?;
         let cells = cells.into_iter().map(|state| bytes.slice_ref(state)).collect();
-        Some(Self { wave, time_ms, lineage, earlier, program, since, ledger, cells, intakes, away })
+        Some(Self { wave, time_ms, lineage, earlier, program, since, dedup_table, cells, deduplicators, away })
     }
 
     pub fn bookmark(&self, end: Wave) -> Bookmark {
@@ -85,39 +94,39 @@ impl Checkpoint {
     }
 
     pub fn bytes(&self) -> usize {
-        let here = self.cells.iter().chain(&self.intakes).chain([&self.ledger]).map(Bytes::len);
-        here.chain(self.away.iter().map(|(_, label)| label.len)).sum()
+        let here = self.cells.iter().chain(&self.deduplicators).chain([&self.dedup_table]).map(Bytes::len);
+        here.chain(self.away.iter().map(|(_, blob_ref)| blob_ref.len)).sum()
     }
 
     pub fn state(&self, cell: CellId) -> Option<CellState> {
         match self.away.iter().find(|(id, _)| *id == cell) {
-            Some((_, label)) => Some(CellState::Away(label.clone(), Default::default())),
-            None => self.cells.iter().chain(&self.intakes).nth(cell as usize).cloned().map(CellState::Here),
+            Some((_, blob_ref)) => Some(CellState::Away(blob_ref.clone(), Default::default())),
+            None => self.cells.iter().chain(&self.deduplicators).nth(cell as usize).cloned().map(CellState::Here),
         }
     }
 
     pub fn set_state(&mut self, cell: CellId, state: CellState) {
         match (state, (cell as usize).checked_sub(self.cells.len())) {
-            (CellState::Away(label, _), _) => self.away.push((cell, label)),
-            (CellState::Here(bytes), Some(shard)) => self.intakes[shard] = bytes,
+            (CellState::Away(blob_ref, _), _) => self.away.push((cell, blob_ref)),
+            (CellState::Here(bytes), Some(shard)) => self.deduplicators[shard] = bytes,
             (CellState::Here(bytes), None) => self.cells[cell as usize] = bytes,
         }
     }
 
-    pub fn labels(&self) -> Vec<Label> {
-        self.away.iter().map(|(_, label)| label.clone()).collect()
+    pub fn blob_refs(&self) -> Vec<BlobRef> {
+        self.away.iter().map(|(_, blob_ref)| blob_ref.clone()).collect()
     }
 
-    /// Takes in the contents of [`Self::labels`].
+    /// Takes in the contents of [`Self::blob_refs`].
     pub fn fill(&mut self, contents: Vec<Bytes>) {
         for ((cell, _), state) in std::mem::take(&mut self.away).into_iter().zip(contents) {
             self.set_state(cell, CellState::Here(state));
         }
     }
 
-    /// The ledger with all shards' writers.
-    pub fn whole_ledger(&self) -> Result<Ledger, String> {
-        let mut ledger = Ledger::decode(&self.ledger)?;
-        ledger.absorb(&self.intakes).map(|()| ledger)
+    /// The deduplication table with all shards' writers.
+    pub fn whole_dedup_table(&self) -> Result<DedupTable, String> {
+        let mut dedup_table = DedupTable::decode(&self.dedup_table)?;
+        dedup_table.absorb(&self.deduplicators).map(|()| dedup_table)
     }
 }

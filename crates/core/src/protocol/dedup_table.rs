@@ -1,7 +1,7 @@
 //! The log's own state: which batches each writer has had saved, named sinks' positions, and quarantines.
 //! It is a function of the blocks, so a new leader arrives at the same.
 
-use super::block::{Block, Edict, Quarantine};
+use super::block::{Block, LogCommand, Quarantine};
 use super::message::Answer;
 use super::sharding;
 use crate::program::batch::{self, Entry};
@@ -24,7 +24,7 @@ pub const SINKS_MAX: usize = 10_000;
 
 /// A clone shares the writers' receipts, so a checkpoint takes one without holding up the wave.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct DedupTable {
     writers: IndexMap<Bytes, Arc<Writer>, FxBuildHasher>,
     pub sinks: BTreeMap<String, Wave>,
     pub quarantines: Vec<Quarantine>,
@@ -50,7 +50,7 @@ pub enum Verdict {
     Refused(Refusal),
 }
 
-impl Ledger {
+impl DedupTable {
     /// Gives the batch this receipt if it is its writer's next and there is room.
     pub fn admit(&mut self, entry: &Entry, receipt: Receipt, has_room: bool) -> Verdict {
         let known = self.writers.get_index_of(entry.writer);
@@ -97,7 +97,7 @@ impl Ledger {
     }
 
     /// Forgets some writers that have ended, and tells whether there is room. If it forgets one there is, so only a
-    /// batch that goes into the log changes the ledger.
+    /// batch that goes into the log changes the deduplication table.
     fn make_room(&mut self, newcomer: &[u8], time_ms: u64) -> bool {
         let before = self.writers.len();
         for draw in 0..SWEEP_DRAWS {
@@ -130,32 +130,34 @@ impl Ledger {
         postcard::from_bytes(bytes).map_err(|error| format!("the writers' saved receipts are unreadable: {error}"))
     }
 
-    /// Takes the writers over from the intakes with these states.
-    pub fn absorb(&mut self, intakes: &[Bytes]) -> Result<(), String> {
-        intakes.iter().try_for_each(|state| Self::decode(state).map(|intake| self.writers.extend(intake.writers)))
+    /// Takes the writers over from the deduplicators with these states.
+    pub fn absorb(&mut self, deduplicators: &[Bytes]) -> Result<(), String> {
+        deduplicators
+            .iter()
+            .try_for_each(|state| Self::decode(state).map(|deduplicator| self.writers.extend(deduplicator.writers)))
     }
 
-    /// Hands the writers to this many intakes, if any, and gives their states.
+    /// Hands the writers to this many deduplicators, if any, and gives their states.
     pub fn share_out(&mut self, shards: usize) -> Vec<Bytes> {
-        let mut intakes = vec![Self::default(); shards];
+        let mut deduplicators = vec![Self::default(); shards];
         if shards > 0 {
             for (name, writer) in self.writers.drain(..) {
-                intakes[sharding::shard_of(&name, shards)].writers.insert(name, writer);
+                deduplicators[sharding::shard_of(&name, shards)].writers.insert(name, writer);
             }
         }
-        intakes.iter().map(|intake| crate::types::encode(intake).into()).collect()
+        deduplicators.iter().map(|deduplicator| crate::types::encode(deduplicator).into()).collect()
     }
 
-    pub fn enact(&mut self, edict: &Edict) {
-        match edict {
-            Edict::CommitSink { sink, wave } => {
+    pub fn enact(&mut self, log_command: &LogCommand) {
+        match log_command {
+            LogCommand::CommitSink { sink, wave } => {
                 let position = self.sinks.entry(sink.clone()).or_default();
                 *position = (*position).max(*wave);
             }
-            Edict::Clocks(_) => {}
-            Edict::DropSink { sink } => _ = self.sinks.remove(sink),
-            Edict::Quarantine(quarantine) => self.quarantines.push(quarantine.clone()),
-            Edict::Enrol(_) => {}
+            LogCommand::Clocks(_) => {}
+            LogCommand::DropSink { sink } => _ = self.sinks.remove(sink),
+            LogCommand::Quarantine(quarantine) => self.quarantines.push(quarantine.clone()),
+            LogCommand::Enrol(_) => {}
         }
     }
 
@@ -164,7 +166,7 @@ impl Ledger {
         for (index, entry) in (0..).zip(batch::entries(&block.batches)) {
             self.admit(&entry, Receipt { wave: block.wave, time_ms: block.time_ms, index }, true);
         }
-        block.edicts.iter().for_each(|edict| self.enact(edict));
+        block.log_commands.iter().for_each(|log_command| self.enact(log_command));
     }
 
     /// A quarantine that rewinds changes waves that may be saved already, so it waits until it is saved itself.
@@ -198,9 +200,9 @@ fn has_ended(writer: &[u8], time_ms: u64) -> bool {
 mod tests {
     use super::*;
 
-    fn admit(ledger: &mut Ledger, seq: u64, digest: u64) -> Result<Wave, Refusal> {
+    fn admit(dedup_table: &mut DedupTable, seq: u64, digest: u64) -> Result<Wave, Refusal> {
         let entry = Entry { writer: b"gateway", seq, digest, runs: &[], whole: &[] };
-        match ledger.admit(&entry, Receipt { wave: 1000 + seq, time_ms: 0, index: 0 }, true) {
+        match dedup_table.admit(&entry, Receipt { wave: 1000 + seq, time_ms: 0, index: 0 }, true) {
             Verdict::New => Ok(0),
             Verdict::Repeat(receipt) => Ok(receipt.wave),
             Verdict::Refused(refusal) => Err(refusal),
@@ -209,36 +211,36 @@ mod tests {
 
     #[test]
     fn each_row_of_the_write_table_survives_a_checkpoint() {
-        let mut ledger = Ledger::default();
-        (1..=70).for_each(|seq| assert_eq!(admit(&mut ledger, seq, seq), Ok(0)));
-        let mut ledger: Ledger = postcard::from_bytes(&crate::types::encode(&ledger)).unwrap();
-        assert_eq!(admit(&mut ledger, 7, 7), Ok(1007));
-        assert_eq!(admit(&mut ledger, 6, 6), Err(Refusal::AlreadySaved));
-        assert_eq!(admit(&mut ledger, 70, 1), Err(Refusal::SequenceReused));
-        assert_eq!(admit(&mut ledger, 72, 72), Err(Refusal::SequenceGap { expected: 71 }));
-        assert_eq!(admit(&mut ledger, 71, 71), Ok(0));
+        let mut dedup_table = DedupTable::default();
+        (1..=70).for_each(|seq| assert_eq!(admit(&mut dedup_table, seq, seq), Ok(0)));
+        let mut dedup_table: DedupTable = postcard::from_bytes(&crate::types::encode(&dedup_table)).unwrap();
+        assert_eq!(admit(&mut dedup_table, 7, 7), Ok(1007));
+        assert_eq!(admit(&mut dedup_table, 6, 6), Err(Refusal::AlreadySaved));
+        assert_eq!(admit(&mut dedup_table, 70, 1), Err(Refusal::SequenceReused));
+        assert_eq!(admit(&mut dedup_table, 72, 72), Err(Refusal::SequenceGap { expected: 71 }));
+        assert_eq!(admit(&mut dedup_table, 71, 71), Ok(0));
     }
 
-    fn first_batch(ledger: &mut Ledger, writer: &str, time_ms: u64) -> Verdict {
+    fn first_batch(dedup_table: &mut DedupTable, writer: &str, time_ms: u64) -> Verdict {
         let entry = Entry { writer: writer.as_bytes(), seq: 1, digest: 0, runs: &[], whole: &[] };
-        ledger.admit(&entry, Receipt { wave: time_ms, time_ms, index: 0 }, true)
+        dedup_table.admit(&entry, Receipt { wave: time_ms, time_ms, index: 0 }, true)
     }
 
-    fn knowing(names: impl Iterator<Item = String>) -> Ledger {
+    fn knowing(names: impl Iterator<Item = String>) -> DedupTable {
         let writer = Arc::<Writer>::default();
-        Ledger { writers: names.map(|name| (name.into(), writer.clone())).collect(), ..Ledger::default() }
+        DedupTable { writers: names.map(|name| (name.into(), writer.clone())).collect(), ..DedupTable::default() }
     }
 
     /// Shards that were merged can bring more names than the limit.
     #[test]
-    fn a_refused_batch_leaves_an_overfull_ledger_as_it_was() {
-        let mut ledger = knowing((0..WRITERS_MAX + 100).map(|n| format!("{n}@until-{}", n % 16)));
-        assert!(ledger.crowding().is_some_and(|warning| warning.contains("1000100")));
+    fn a_refused_batch_leaves_an_overfull_dedup_table_as_it_was() {
+        let mut dedup_table = knowing((0..WRITERS_MAX + 100).map(|n| format!("{n}@until-{}", n % 16)));
+        assert!(dedup_table.crowding().is_some_and(|warning| warning.contains("1000100")));
         let mut refused = 0;
         for newcomer in 0..50 {
-            let before = ledger.writers.len();
-            if let Verdict::Refused(_) = first_batch(&mut ledger, &format!("new-{newcomer}"), 1) {
-                assert_eq!(ledger.writers.len(), before);
+            let before = dedup_table.writers.len();
+            if let Verdict::Refused(_) = first_batch(&mut dedup_table, &format!("new-{newcomer}"), 1) {
+                assert_eq!(dedup_table.writers.len(), before);
                 refused += 1;
             }
         }
@@ -247,15 +249,16 @@ mod tests {
 
     #[test]
     fn writers_that_have_ended_are_forgotten_and_never_apply_again() {
-        let (mut ledger, name) = (Ledger::default(), |born_ms: u64| format!("cron@until-{}", born_ms + 1000));
-        assert!(matches!(first_batch(&mut ledger, "gateway", 0), Verdict::New));
-        (0..20_000).for_each(|now_ms| assert!(matches!(first_batch(&mut ledger, &name(now_ms), now_ms), Verdict::New)));
-        assert!(ledger.writers.len() < 1300, "{}", ledger.writers.len());
-        assert_eq!(ledger.crowding(), None);
+        let (mut dedup_table, name) = (DedupTable::default(), |born_ms: u64| format!("cron@until-{}", born_ms + 1000));
+        assert!(matches!(first_batch(&mut dedup_table, "gateway", 0), Verdict::New));
+        (0..20_000)
+            .for_each(|now_ms| assert!(matches!(first_batch(&mut dedup_table, &name(now_ms), now_ms), Verdict::New)));
+        assert!(dedup_table.writers.len() < 1300, "{}", dedup_table.writers.len());
+        assert_eq!(dedup_table.crowding(), None);
 
-        assert!(matches!(first_batch(&mut ledger, "gateway", 20_000), Verdict::Repeat(_)));
+        assert!(matches!(first_batch(&mut dedup_table, "gateway", 20_000), Verdict::Repeat(_)));
         for born_ms in 0..20_000 {
-            match first_batch(&mut ledger, &name(born_ms), 20_000) {
+            match first_batch(&mut dedup_table, &name(born_ms), 20_000) {
                 Verdict::Repeat(receipt) => assert_eq!(receipt.time_ms, born_ms),
                 Verdict::Refused(Refusal::Invalid(_)) => assert!(born_ms < 19_000),
                 _ => panic!("the writer of {born_ms} ms got another verdict"),

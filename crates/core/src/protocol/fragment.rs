@@ -1,4 +1,4 @@
-//! Blocks cut into pieces, and pieces put together again.
+//! Blocks cut into fragments, and fragments put together again.
 
 use super::blob::Key;
 use super::block::{Block, Chunk};
@@ -8,10 +8,10 @@ use crate::types::{Term, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// In a larger cluster so many hold each parcel that a few who missed it do not matter.
+/// In a larger cluster so many hold each blob that a few who missed it do not matter.
 const NAMING_NODES_MAX: u16 = 32;
 
-/// Any `k` of `n` pieces rebuild a block. With `k` = 1 every piece is the whole block.
+/// Any `k` of `n` fragments rebuild a block. With `k` = 1 every fragment is the whole block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Code {
     pub k: u16,
@@ -20,24 +20,24 @@ pub struct Code {
 
 /// What one node holds of a block.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Piece {
+pub struct Fragment {
     pub wave: Wave,
     pub origin: Term,
     pub parent: Term,
     /// The term of the leader that sent it.
     pub ballot: Term,
     pub code: Code,
-    /// `None` for the whole block, which can stand in for any piece.
+    /// `None` for the whole block, which can stand in for any fragment.
     pub index: Option<u16>,
     /// Those that the block names, by which a node can tell that it missed one. `None` if they are left out.
-    pub parcels: Option<Vec<Key>>,
+    pub blobs: Option<Vec<Key>>,
     pub bytes: Bytes,
 }
 
 /// The fields of a [`Block`] before its batches.
 type Head = (Wave, Term, Term, Wave, u64, bool);
 
-impl Piece {
+impl Fragment {
     pub fn whole(block: &Block, ballot: Term) -> Self {
         Self::with_batches(block, std::slice::from_ref(&block.batches), ballot)
     }
@@ -53,38 +53,38 @@ impl Piece {
         parts.iter().for_each(|part| bytes.extend_from_slice(part));
         bytes.extend_from_slice(tail);
         let (bytes, code) = (bytes.into(), Code { k: 1, n: 1 });
-        let parcels = Some(block.parcels.labels().map(|label| label.key).collect());
-        Self { wave: block.wave, origin: block.origin, parent: block.parent, ballot, code, index: None, parcels, bytes }
+        let blobs = Some(block.blobs.blob_refs().map(|blob_ref| blob_ref.key).collect());
+        Self { wave: block.wave, origin: block.origin, parent: block.parent, ballot, code, index: None, blobs, bytes }
     }
 
-    /// The batches in a whole piece, without a copy.
+    /// The batches in a whole fragment, without a copy.
     pub fn batches(&self) -> Bytes {
         let ((_, batches), _) =
             postcard::take_from_bytes::<(Head, &[u8])>(&self.bytes).expect("a block starts like this");
         self.bytes.slice_ref(batches)
     }
 
-    /// The last wave that the block in a whole piece calls saved.
+    /// The last wave that the block in a whole fragment calls saved.
     pub fn saved(&self) -> Wave {
         postcard::take_from_bytes::<Head>(&self.bytes).map_or(0, |((_, _, _, saved, ..), _)| saved)
     }
 
-    /// The block in a whole piece.
+    /// The block in a whole fragment.
     pub fn block(&self) -> Option<Block> {
         decode(&self.bytes)
     }
 
-    /// Cuts a whole piece into one piece for each of `code.n` nodes.
+    /// Cuts a whole fragment into one fragment for each of `code.n` nodes.
     pub fn cut(&self, code: Code) -> Vec<Self> {
-        let parcels = || self.parcels.as_ref().filter(|keys| keys.is_empty() || code.n <= NAMING_NODES_MAX).cloned();
-        let piece =
-            |(bytes, index)| Self { code, index: (code.k > 1).then_some(index), parcels: parcels(), bytes, ..*self };
-        code.cut(&self.bytes).into_iter().zip(0..).map(piece).collect()
+        let blobs = || self.blobs.as_ref().filter(|keys| keys.is_empty() || code.n <= NAMING_NODES_MAX).cloned();
+        let fragment =
+            |(bytes, index)| Self { code, index: (code.k > 1).then_some(index), blobs: blobs(), bytes, ..*self };
+        code.cut(&self.bytes).into_iter().zip(0..).map(fragment).collect()
     }
 }
 
 impl Code {
-    /// Below this a piece's header would outweigh what coding saves.
+    /// Below this a fragment's header would outweigh what coding saves.
     const BYTES_MIN: usize = 48;
 
     pub fn fitting(bytes: usize, k: usize, n: usize) -> Self {
@@ -114,7 +114,7 @@ impl Code {
     }
 }
 
-/// The pieces found so far of one block.
+/// The fragments found so far of one block.
 #[derive(Default)]
 pub struct Pile {
     shards: Shards,
@@ -122,9 +122,9 @@ pub struct Pile {
 }
 
 impl Pile {
-    pub fn add(&mut self, piece: Piece) {
-        self.ballot = self.ballot.max(piece.ballot);
-        self.shards.add(piece.code, piece.index, piece.bytes);
+    pub fn add(&mut self, fragment: Fragment) {
+        self.ballot = self.ballot.max(fragment.ballot);
+        self.shards.add(fragment.code, fragment.index, fragment.bytes);
     }
 
     pub fn code(&self) -> Option<Code> {
@@ -144,7 +144,7 @@ impl Pile {
 
 /// Without a copy of the batches or the chunk.
 fn decode(bytes: &Bytes) -> Option<Block> {
-    let (head, batches, edicts, chunk, parcels): (Head, &[u8], _, Option<(_, _, _, &[u8])>, _) =
+    let (head, batches, log_commands, chunk, blobs): (Head, &[u8], _, Option<(_, _, _, &[u8])>, _) =
         postcard::from_bytes(bytes).ok()?;
     let (wave, origin, parent, saved, time_ms, checkpoint) = head;
     let chunk = chunk.map(|(checkpoint, is_last, is_change, part)| Chunk {
@@ -161,9 +161,9 @@ fn decode(bytes: &Bytes) -> Option<Block> {
         time_ms,
         checkpoint,
         batches: bytes.slice_ref(batches),
-        edicts,
+        log_commands,
         chunk,
-        parcels,
+        blobs,
     })
 }
 
@@ -176,7 +176,7 @@ mod tests {
         #![proptest_config(crate::types::seeded_cases())]
 
         #[test]
-        fn any_k_pieces_rebuild_a_block_and_fewer_do_not(
+        fn any_k_fragments_rebuild_a_block_and_fewer_do_not(
             (seed, len) in (any::<u8>(), prop_oneof![4 => 0..200usize, 1 => 0..400_000usize]),
             order in (2..40usize).prop_flat_map(|n| Just((0..n).collect::<Vec<_>>()).prop_shuffle()),
             k in any::<prop::sample::Index>(),
@@ -184,11 +184,11 @@ mod tests {
             let batches: Vec<u8> = (0..len).map(|at| (at % 251 + at / 4093) as u8 ^ seed).collect();
             let block = Block { batches: batches.clone().into(), ..crate::protocol::block::samples::block(1, 1, 0) };
             let k = 1 + k.index(order.len());
-            let pieces = Piece::whole(&block, block.origin).cut(Code { k: k as u16, n: order.len() as u16 });
+            let fragments = Fragment::whole(&block, block.origin).cut(Code { k: k as u16, n: order.len() as u16 });
             let mut pile = Pile::default();
             for &index in &order[..k] {
                 prop_assert!(pile.rebuild().is_none());
-                pile.add(pieces[index].clone());
+                pile.add(fragments[index].clone());
             }
             prop_assert_eq!(pile.rebuild().unwrap().batches, batches);
         }

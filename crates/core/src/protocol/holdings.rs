@@ -1,6 +1,6 @@
 //! Which blocks a candidate has already. With a large checkpoint in the log, promises that repeat them take seconds.
 
-use super::fragment::Piece;
+use super::fragment::Fragment;
 use crate::types::Wave;
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ pub struct Holdings {
 
 impl Holdings {
     /// From whole, saved blocks after the checkpoint, in order. Gives those too that it covers.
-    pub fn of(checkpoint: Wave, blocks: impl IntoIterator<Item = Piece>) -> (Self, Vec<Piece>) {
+    pub fn of(checkpoint: Wave, blocks: impl IntoIterator<Item = Fragment>) -> (Self, Vec<Fragment>) {
         let (mut own, mut kept) = (Self { through: checkpoint, gaps: vec![] }, vec![]);
         for block in blocks {
             if block.wave > own.through + 1 {
@@ -40,20 +40,20 @@ impl Holdings {
     }
 }
 
-/// The whole blocks among these pieces, which are in order, that a later one of them calls saved.
-pub fn proven_saved<'a>(pieces: impl DoubleEndedIterator<Item = &'a Piece>) -> Vec<Piece> {
-    let mut wholes = pieces.rev().filter(|piece| piece.index.is_none()).peekable();
+/// The whole blocks among these fragments, which are in order, that a later one of them calls saved.
+pub fn proven_saved<'a>(fragments: impl DoubleEndedIterator<Item = &'a Fragment>) -> Vec<Fragment> {
+    let mut wholes = fragments.rev().filter(|fragment| fragment.index.is_none()).peekable();
     let Some(last) = wholes.peek() else { return vec![] };
     let (saved, mut wanted) = (last.saved(), (last.wave, last.origin));
     // A term makes one line of blocks, so all of its earlier ones are ancestors too.
-    let ancestors = wholes.filter(|piece| {
-        let is_ancestor = piece.wave <= wanted.0 && piece.origin == wanted.1;
+    let ancestors = wholes.filter(|fragment| {
+        let is_ancestor = fragment.wave <= wanted.0 && fragment.origin == wanted.1;
         if is_ancestor {
-            wanted = (piece.wave - 1, piece.parent);
+            wanted = (fragment.wave - 1, fragment.parent);
         }
         is_ancestor
     });
-    let mut blocks: Vec<Piece> = ancestors.filter(|piece| piece.wave <= saved).cloned().collect();
+    let mut blocks: Vec<Fragment> = ancestors.filter(|fragment| fragment.wave <= saved).cloned().collect();
     blocks.reverse();
     blocks
 }
@@ -68,8 +68,8 @@ mod tests {
     fn only_the_saved_ancestors_of_the_last_block_are_proven() {
         let blocks = [block(1, 1, 0), block(2, 1, 1), block(3, 1, 1), block(3, 2, 1), block(5, 2, 2)];
         let last = crate::protocol::block::Block { saved: 4, ..block(6, 2, 2) };
-        let pieces: Vec<Piece> = blocks.iter().chain([&last]).map(|it| Piece::whole(it, it.origin)).collect();
-        let proven = proven_saved(pieces.iter());
+        let fragments: Vec<Fragment> = blocks.iter().chain([&last]).map(|it| Fragment::whole(it, it.origin)).collect();
+        let proven = proven_saved(fragments.iter());
         assert_eq!(Vec::from_iter(proven.iter().map(|it| (it.wave, it.origin.round()))), [(1, 1), (2, 1), (3, 2)]);
     }
 
@@ -79,9 +79,9 @@ mod tests {
         #[test]
         fn each_wave_after_the_checkpoint_is_either_kept_or_asked_for(mut waves in prop::collection::vec(10..4000u64, 0..1500)) {
             waves.sort_unstable();
-            let whole = |wave| Piece::whole(&block(wave, 1, 1), Default::default());
+            let whole = |wave| Fragment::whole(&block(wave, 1, 1), Default::default());
             let (holdings, kept) = Holdings::of(9, waves.into_iter().map(whole));
-            let kept: Vec<Wave> = kept.iter().map(|piece| piece.wave).collect();
+            let kept: Vec<Wave> = kept.iter().map(|fragment| fragment.wave).collect();
             prop_assert_eq!((10..4001).filter(|&wave| !holdings.lacks(wave)).collect::<Vec<_>>(), kept);
         }
     }

@@ -1,9 +1,9 @@
 //! Everything that nodes say to each other.
 
 use super::Command;
-use super::blob::{Label, Scrap, VaultMessage};
+use super::blob::{BlobFragment, BlobMessage, BlobRef};
 use super::checkpoint::Bookmark;
-use super::fragment::{self, Piece};
+use super::fragment::{self, Fragment};
 use super::holdings::Holdings;
 use super::sharding::{Shard, Stamp};
 use super::view::{Course, Marks, View};
@@ -60,16 +60,16 @@ pub enum Message {
     /// The sender has promised this term, and so ignores the receiver's.
     Outranked(Term),
 
-    FromLeader(Term, Order),
-    ToLeader(Term, Appeal),
+    FromLeader(Term, LeaderMessage),
+    ToLeader(Term, FollowerMessage),
 
     // Ingest shards.
-    ToHead(Shard, ToHead),
-    FromHead {
+    ToPrimary(Shard, ToPrimary),
+    FromPrimary {
         ticket: u64,
         answers: Vec<Answer>,
     },
-    Vault(VaultMessage),
+    Blob(BlobMessage),
 
     // Old blocks.
     Fetch {
@@ -79,7 +79,7 @@ pub enum Message {
     },
     Fetched {
         token: u64,
-        pieces: Vec<Piece>,
+        fragments: Vec<Fragment>,
     },
 
     // Frames.
@@ -89,8 +89,8 @@ pub enum Message {
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
-pub enum Order {
-    Beat(Beat),
+pub enum LeaderMessage {
+    Heartbeat(Heartbeat),
     Roster {
         roster: Arc<Roster>,
         checkpoint: Wave,
@@ -98,17 +98,17 @@ pub enum Order {
     View(Arc<View>),
     /// The one in force, or the next.
     Program(PackedProgram),
-    /// A piece to sync.
+    /// A fragment to sync.
     Store {
-        piece: Piece,
+        fragment: Fragment,
         attempt: u64,
     },
-    /// For a root to turn into the pieces and shares of its group.
+    /// For a root to turn into the fragments and shares of its group.
     Spread(Box<Spread>),
-    /// Pieces of old history, with the scraps of all parcels that they name.
+    /// Fragments of old history, with the fragments of all blobs that they name.
     Refill {
-        pieces: Vec<Piece>,
-        scraps: Vec<Scrap>,
+        fragments: Vec<Fragment>,
+        blob_fragments: Vec<BlobFragment>,
         attempt: u64,
     },
     /// The state of a cell at the latest checkpoint.
@@ -125,14 +125,14 @@ pub enum Order {
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
-pub enum Appeal {
+pub enum FollowerMessage {
     Report(Report),
     WantProgram,
     /// Whether the node can run the program of this epoch.
     Fit(u64, Result<(), String>),
     WantSeed(CellId, Incarnation),
     Offer(Offer),
-    /// The head on this node reaches too few nodes to save a parcel.
+    /// The primary on this node reaches too few nodes to save a blob.
     Stranded,
     /// `base` is the checkpoint from which the runner started.
     State {
@@ -149,12 +149,12 @@ pub enum Appeal {
         question: Question,
     },
     /// What twins are compared by if they take turns at saving.
-    Trails {
+    OutputHashes {
         generation: u32,
         cell: CellId,
         wave: Wave,
         base: Wave,
-        trails: Bytes,
+        output_hashes: Bytes,
     },
 }
 
@@ -172,23 +172,23 @@ pub struct Seed {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum CellState {
     Here(Bytes),
-    /// In a parcel that was saved under this roster.
-    Away(Label, RosterVersion),
+    /// In a blob that was saved under this roster.
+    Away(BlobRef, RosterVersion),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub enum ToHead {
-    /// Batches that were packed for `epoch`. The incarnations are the head's and the gateway's.
+pub enum ToPrimary {
+    /// Batches that were packed for `epoch`. The incarnations are the primary's and the gateway's.
     Ask { incarnations: (Incarnation, Incarnation), stamp: Stamp, ticket: u64, epoch: u64, entries: Bytes },
     /// A cell's state, to be saved for the leader.
     State { course: Course, cell: CellId, wave: Wave, base: Wave, state: Bytes },
 }
 
-/// A saved parcel of batches, for the next wave.
+/// A saved blob of batches, for the next wave.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Offer {
     pub shard: Shard,
-    pub label: Label,
+    pub blob_ref: BlobRef,
     pub stamp: Stamp,
     pub incarnation: Incarnation,
 }
@@ -196,7 +196,7 @@ pub struct Offer {
 /// The longest that a cluster goes without a wave.
 pub const IDLE_WAVE_US: Micros = 200_000;
 
-/// What heads go by: the least time between two waves, whether writes are let in, and the code for parcels.
+/// What primaries go by: the least time between two waves, whether writes are let in, and the code for blobs.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Tempo {
     pub gap_us: Micros,
@@ -238,19 +238,19 @@ pub struct Promise {
     pub clock: Option<ClockReading>,
     pub wall_ms: u64,
     pub roster: Option<Arc<Roster>>,
-    pub pieces: Vec<Piece>,
+    pub fragments: Vec<Fragment>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Beat {
+pub struct Heartbeat {
     pub marks: Marks,
     pub clock: ClockReading,
     /// Wave time less the clocks.
     pub ahead_ms: i64,
     pub sent_us: Micros,
-    /// Counts the beats to all, so that a node can tell how many it misses.
+    /// Counts the heartbeats to all, so that a node can tell how many it misses.
     pub serial: u64,
-    /// The next beat comes within this time.
+    /// The next heartbeat comes within this time.
     pub next_us: Micros,
     /// The longest round trip to a node, by which candidates take turns.
     pub round_trip_us: Micros,
@@ -264,7 +264,7 @@ pub struct Report {
     pub roster: RosterVersion,
     pub view: u64,
     pub synced_attempts: Vec<u64>,
-    /// The latest beat's `sent_us`, and how long ago it came.
+    /// The latest heartbeat's `sent_us`, and how long ago it came.
     pub echo_us: Micros,
     pub held_us: Micros,
     pub wall_ms: u64,
@@ -431,7 +431,7 @@ pub struct Slice {
 /// A wave on its way through a group's root, with a list of who is owed what.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Spread {
-    pub whole: Piece,
+    pub whole: Fragment,
     pub code: fragment::Code,
     pub attempt: u64,
     /// Each with its place in the roster, unless it keeps the whole.
@@ -442,7 +442,7 @@ pub struct Spread {
 }
 
 impl Spread {
-    pub fn of(whole: &Piece, code: fragment::Code, attempt: u64) -> Self {
+    pub fn of(whole: &Fragment, code: fragment::Code, attempt: u64) -> Self {
         Self { whole: whole.clone(), code, attempt, holders: vec![], course: None, runners: vec![] }
     }
 }

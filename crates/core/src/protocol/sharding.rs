@@ -1,6 +1,6 @@
 //! How many ingest shards a cluster has, and which one a writer belongs to.
 
-use super::view::Outlook;
+use super::view::ClusterState;
 use crate::types::Settings;
 use crate::types::roster::{Roster, RosterVersion};
 use serde::{Deserialize, Serialize};
@@ -24,8 +24,8 @@ pub struct Stamp {
 }
 
 impl Stamp {
-    pub fn of(roster: &Roster, outlook: &Outlook) -> Self {
-        Self { roster: roster.version, generation: outlook.program.generation() }
+    pub fn of(roster: &Roster, cluster_state: &ClusterState) -> Self {
+        Self { roster: roster.version, generation: cluster_state.program.generation() }
     }
 }
 

@@ -29,8 +29,8 @@ pub struct View {
     /// Whether hubs send through relays, and the nodes that are up but too slow to be one.
     pub has_relays: bool,
     pub slow: Vec<NodeId>,
-    /// The runners of each cell: the program's cells, and then the intake of each ingest shard.
-    pub seats: Vec<Vec<NodeId>>,
+    /// The runners of each cell: the program's cells, and then the deduplicator of each ingest shard.
+    pub assignments: Vec<Vec<NodeId>>,
     /// Whether runners whose outputs are compared must wait for a twin. If not, the cluster has room for none.
     pub is_paired: bool,
     pub quarantines: Vec<Quarantine>,
@@ -40,7 +40,7 @@ pub struct View {
     pub first_checkpoint: Wave,
     /// Whether a member is down that may yet return with history that the others lack.
     pub awaits_absent: bool,
-    /// The cells whose states have not come for several checkpoints in a row. They go to the leader, past any head.
+    /// The cells whose states have not come for several checkpoints in a row. They go to the leader, past any primary.
     pub unheard: Vec<CellId>,
     pub warnings: Warnings,
 }
@@ -84,46 +84,48 @@ impl View {
     pub fn producers(&self, producer: &Producer) -> &[NodeId] {
         match producer {
             Producer::Log => std::slice::from_ref(&self.leader),
-            Producer::Cell(cell) => &self.seats[*cell as usize],
+            Producer::Cell(cell) => &self.assignments[*cell as usize],
         }
     }
 
     pub fn cells_on(&self, node: NodeId) -> impl Iterator<Item = CellId> {
-        (0..).zip(&self.seats).filter(move |(_, seats)| seats.contains(&node)).map(|(cell, _)| cell)
+        (0..).zip(&self.assignments).filter(move |(_, assignments)| assignments.contains(&node)).map(|(cell, _)| cell)
     }
 }
 
 /// A view with its program, and how far the log has come in its term.
 #[derive(Clone)]
-pub struct Outlook {
+pub struct ClusterState {
     pub view: Arc<View>,
     pub program: Arc<Program>,
     pub marks: Marks,
 }
 
-impl Outlook {
-    /// The leader and the heads have enough to send, so they relay nothing.
+impl ClusterState {
+    /// The leader and the primaries have enough to send, so they relay nothing.
     pub fn groups(&self, roster: &Roster) -> Groups {
-        let (view, heads) = (&self.view, Vec::from_iter((0..self.shards() as Shard).filter_map(|it| self.head(it))));
-        let may_relay = |id| view.is_up(id) && id != view.leader && !heads.contains(&id) && !view.slow.contains(&id);
+        let (view, primaries) =
+            (&self.view, Vec::from_iter((0..self.shards() as Shard).filter_map(|it| self.primary(it))));
+        let may_relay =
+            |id| view.is_up(id) && id != view.leader && !primaries.contains(&id) && !view.slow.contains(&id);
         Groups::new(roster.zones(), &view.keepers, may_relay)
     }
 
     pub fn shards(&self) -> usize {
-        self.view.seats.len() - self.program.cells.len()
+        self.view.assignments.len() - self.program.cells.len()
     }
 
-    pub fn intake(&self, shard: Shard) -> CellId {
+    pub fn deduplicator(&self, shard: Shard) -> CellId {
         self.program.cells.len() as CellId + shard
     }
 
-    /// The shard whose intake this cell is.
+    /// The shard whose deduplicator this cell is.
     pub fn shard(&self, cell: CellId) -> Option<Shard> {
-        cell.checked_sub(self.intake(0))
+        cell.checked_sub(self.deduplicator(0))
     }
 
-    pub fn head(&self, shard: Shard) -> Option<NodeId> {
-        self.view.seats[self.intake(shard) as usize].first().copied()
+    pub fn primary(&self, shard: Shard) -> Option<NodeId> {
+        self.view.assignments[self.deduplicator(shard) as usize].first().copied()
     }
 }
 

@@ -1,4 +1,4 @@
-//! Clients' questions about the past. Each finds its checkpoint through the leader, and is then studied on this node.
+//! Clients' questions about the past. Each finds its checkpoint through the leader, and is then replayed on this node.
 
 use super::Surroundings;
 use crate::context::Context;
@@ -7,14 +7,14 @@ use crate::history::aside::Lister;
 use crate::history::explain::{Explainer, Search};
 use crate::history::export::Pager;
 use crate::history::playback::{Playback, Scope};
-use crate::history::replay::{Studied, Study, Subject, Yield};
+use crate::history::replay::{Replay, Replayed, Subject, Yield};
 use crate::history::withheld::Withheld;
 use crate::ingest::gateway::Asker;
 use crate::protocol::checkpoint::Bookmark;
 use crate::protocol::findings::{Cursor, Finding, Inquiry};
-use crate::protocol::fragment::Piece;
+use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{Answer, Question};
-use crate::protocol::view::Outlook;
+use crate::protocol::view::ClusterState;
 use crate::protocol::{Reply, RequestId, Selection};
 use crate::types::{Micros, NodeId, Refusal, Wave};
 use rand::Rng;
@@ -37,7 +37,7 @@ struct Case {
     request: RequestId,
     opened_us: Micros,
     goal: Goal,
-    study: Option<Study>,
+    replay: Option<Replay>,
     /// When to ask again for the checkpoint that ends an export.
     seal_us: Option<Micros>,
 }
@@ -92,7 +92,7 @@ impl Inquiries {
             return around.cx.reply(request, Reply::Refused(Refusal::Overloaded));
         }
         let (token, opened_us) = (around.cx.rng.random(), around.cx.mono_us());
-        let mut case = Case { token, request, opened_us, goal: Goal::Page, study: None, seal_us: None };
+        let mut case = Case { token, request, opened_us, goal: Goal::Page, replay: None, seal_us: None };
         let step = case.begin(around, inquiry);
         self.open.insert(token, case);
         self.settle(around.cx, token, step);
@@ -134,24 +134,26 @@ impl Inquiries {
         self.advance(around, token, |case, around| case.on_answer(around, answer));
     }
 
-    fn studies(&mut self) -> impl Iterator<Item = (u64, &mut Study)> {
-        self.open.values_mut().filter_map(|case| Some((case.token, case.study.as_mut()?)))
+    fn replays(&mut self) -> impl Iterator<Item = (u64, &mut Replay)> {
+        self.open.values_mut().filter_map(|case| Some((case.token, case.replay.as_mut()?)))
     }
 
-    pub fn is_gathering(&self, token: u64) -> bool {
-        self.open.values().flat_map(|case| &case.study).any(|study| study.reel.awaits(token))
+    pub fn is_fetching(&self, token: u64) -> bool {
+        self.open.values().flat_map(|case| &case.replay).any(|replay| replay.log_reader.awaits(token))
     }
 
-    pub fn on_fetched(&mut self, outlook: &Outlook, from: NodeId, token: u64, pieces: Vec<Piece>) {
-        if let Some((_, study)) = self.studies().find(|(_, study)| study.reel.awaits(token)) {
-            study.reel.on_fetched(outlook, from, pieces);
+    pub fn on_fetched(&mut self, cluster_state: &ClusterState, from: NodeId, token: u64, fragments: Vec<Fragment>) {
+        if let Some((_, replay)) = self.replays().find(|(_, replay)| replay.log_reader.awaits(token)) {
+            replay.log_reader.on_fetched(cluster_state, from, fragments);
         }
     }
 
     /// Gives the outcome back if the job is not one of its own.
-    pub fn on_studied(&mut self, around: &mut Surroundings, job: JobId, studied: Studied) -> Option<Studied> {
-        let Some((token, _)) = self.studies().find(|(_, study)| study.job() == Some(job)) else { return Some(studied) };
-        self.advance(around, token, |case, around| case.on_studied(around, studied));
+    pub fn on_replayed(&mut self, around: &mut Surroundings, job: JobId, replayed: Replayed) -> Option<Replayed> {
+        let Some((token, _)) = self.replays().find(|(_, replay)| replay.job() == Some(job)) else {
+            return Some(replayed);
+        };
+        self.advance(around, token, |case, around| case.on_replayed(around, replayed));
         None
     }
 
@@ -165,7 +167,7 @@ impl Inquiries {
 impl Case {
     fn begin(&mut self, around: &mut Surroundings, inquiry: Inquiry) -> Step {
         match inquiry {
-            Inquiry::Explain { signal, wave: None } if around.outlook.program.graph().find(&signal).is_none() => {
+            Inquiry::Explain { signal, wave: None } if around.cluster_state.program.graph().find(&signal).is_none() => {
                 Err(Refusal::Invalid(format!("the graph has no signal {signal:?}")))
             }
             Inquiry::Explain { wave: Some(0), .. } => Err(Refusal::Invalid("the first wave is 1, not 0".into())),
@@ -179,29 +181,29 @@ impl Case {
             Inquiry::SetAside(selection) => self.pursue(around, Goal::SetAside { selection, wave: None }),
             Inquiry::Backup => self.pursue(around, Goal::Seal { from: Since::TheEnd, to: None }),
             Inquiry::NextPage(Cursor { after, last }) => {
-                self.study(Subject::Export(Pager { ends: None, last }), after, last)
+                self.replay(Subject::Export(Pager { ends: None, last }), after, last)
             }
         }
     }
 
     /// Asks the leader what this goal needs.
     fn pursue(&mut self, around: &mut Surroundings, goal: Goal) -> Step {
-        (self.goal, self.study) = (goal, None);
+        (self.goal, self.replay) = (goal, None);
         let question = match self.goal {
             Goal::Date { .. } | Goal::SetAside { wave: None, .. } => Question::Fresh { sink: None },
             Goal::Explain { wave, .. } | Goal::SetAside { wave: Some(wave), .. } => Question::Locate(wave - 1),
             Goal::Search { after, .. } => Question::Locate(after),
             Goal::Seal { to, .. } => Question::Seal(to),
             Goal::Export { from: Since::Wave(wave), .. } => Question::Locate(wave),
-            Goal::Export { last, .. } => Question::Locate(around.outlook.marks.history.min(last.wave)),
+            Goal::Export { last, .. } => Question::Locate(around.cluster_state.marks.history.min(last.wave)),
             Goal::Page => return Ok(None),
         };
         around.gateway.ask(around.cx, Asker::Watch(self.token), question);
         Ok(None)
     }
 
-    fn study(&mut self, subject: Subject, after: Wave, last: Wave) -> Step {
-        self.study = Some(Study::new(subject, after, last));
+    fn replay(&mut self, subject: Subject, after: Wave, last: Wave) -> Step {
+        self.replay = Some(Replay::new(subject, after, last));
         Ok(None)
     }
 
@@ -209,7 +211,7 @@ impl Case {
         if first.wave > last.wave {
             return Err(Refusal::Invalid("an export cannot begin after its end".into()));
         }
-        self.study(Subject::Export(Pager { ends: Some((first, last)), last: last.end }), first.wave, last.end)
+        self.replay(Subject::Export(Pager { ends: Some((first, last)), last: last.end }), first.wave, last.end)
     }
 
     /// Looks through the stretch that ends with `through`, unless history ends there too.
@@ -230,26 +232,26 @@ impl Case {
 
     fn on_answer(&mut self, around: &mut Surroundings, answer: Answer) -> Step {
         let playback = |bookmark, scope| {
-            Playback::new(bookmark, around.cx.kinds.clone(), scope, Some(around.outlook.program.clone()))
+            Playback::new(bookmark, around.cx.kinds.clone(), scope, Some(around.cluster_state.program.clone()))
         };
         match (answer, &mut self.goal) {
             (Answer::Refused(refusal), _) => Err(refusal),
             (Answer::Fresh { wave: present, .. }, Goal::Date { signal, wave }) => match (signal.clone(), *wave) {
                 (_, Some(wave)) if wave > present => Err(Refusal::yet_to_come(wave, present)),
                 (signal, Some(wave)) => self.pursue(around, Goal::Explain { signal, wave }),
-                (signal, None) => self.search(around, signal, present, present, around.outlook.marks.history),
+                (signal, None) => self.search(around, signal, present, present, around.cluster_state.marks.history),
             },
             (Answer::Located(bookmark), Goal::Explain { signal, wave }) => {
                 let (playback, wave) = (playback(bookmark, Scope::Upstream(signal.clone())), *wave);
                 let explainer = Explainer { playback, signal: signal.clone(), wave };
-                self.study(Subject::Explain(explainer), bookmark.wave, wave.max(bookmark.end))
+                self.replay(Subject::Explain(explainer), bookmark.wave, wave.max(bookmark.end))
             }
             (Answer::Located(bookmark), Goal::Search { signal, after, through, .. }) => {
-                let selection = Selection::lenient(around.outlook.program.clone(), [signal.clone()].into());
+                let selection = Selection::lenient(around.cluster_state.program.clone(), [signal.clone()].into());
                 let (playback, through) = (playback(bookmark, Scope::Selected(selection)), *through);
                 let search = Search { playback, signal: signal.clone(), through, found: None };
                 *after = bookmark.wave;
-                self.study(Subject::Search(search), bookmark.wave, through.max(bookmark.end))
+                self.replay(Subject::Search(search), bookmark.wave, through.max(bookmark.end))
             }
             (Answer::Fresh { wave, .. }, Goal::SetAside { selection, .. }) => {
                 let goal = Goal::SetAside { selection: selection.clone(), wave: Some(wave.max(1)) };
@@ -259,7 +261,7 @@ impl Case {
                 let selection = selection.clone();
                 let lister =
                     Lister { playback: playback(bookmark, Scope::Selected(selection.clone())), selection, wave };
-                self.study(Subject::SetAside(lister), bookmark.wave, wave.max(bookmark.end))
+                self.replay(Subject::SetAside(lister), bookmark.wave, wave.max(bookmark.end))
             }
             (Answer::Fresh { wave, .. }, Goal::Seal { to, .. }) => {
                 (*to, self.seal_us) = (Some(wave), Some(around.cx.mono_us() + SEAL_AGAIN_US));
@@ -287,12 +289,12 @@ impl Case {
         }
     }
 
-    fn on_studied(&mut self, around: &mut Surroundings, studied: Studied) -> Step {
-        match (studied?, &self.goal) {
+    fn on_replayed(&mut self, around: &mut Surroundings, replayed: Replayed) -> Step {
+        match (replayed?, &self.goal) {
             ((_, Yield::Explanation(explanation)), goal) => {
                 if let Goal::Explain { signal, wave } = goal {
-                    let signals = around.outlook.program.graph().find(signal);
-                    Withheld::default().check(around.outlook, signals.as_slice(), *wave, false)?;
+                    let signals = around.cluster_state.program.graph().find(signal);
+                    Withheld::default().check(around.cluster_state, signals.as_slice(), *wave, false)?;
                 }
                 Ok(Some(Finding::Explanation(explanation.into())))
             }
@@ -302,10 +304,10 @@ impl Case {
                 self.pursue(around, Goal::Explain { signal: signal.clone(), wave })
             }
             ((_, Yield::LastChange(None)), &Goal::Search { ref signal, after, present, .. }) => {
-                self.search(around, signal.clone(), after, present, around.outlook.marks.history)
+                self.search(around, signal.clone(), after, present, around.cluster_state.marks.history)
             }
             ((subject, _), _) => {
-                self.study.as_mut().expect("the job was this study's").resume(subject);
+                self.replay.as_mut().expect("the job was this replay's").resume(subject);
                 Ok(None)
             }
         }
@@ -320,6 +322,6 @@ impl Case {
             }
             return self.pursue(around, Goal::Seal { from, to });
         }
-        self.study.as_mut().map_or(Ok(()), |study| study.flush(around.cx, around.outlook)).map(|()| None)
+        self.replay.as_mut().map_or(Ok(()), |replay| replay.flush(around.cx, around.cluster_state)).map(|()| None)
     }
 }

@@ -8,11 +8,11 @@ pub use watch::{Surroundings, Wish};
 
 use crate::context::Context;
 use crate::context::job::JobId;
-use crate::history::replay::Studied;
+use crate::history::replay::Replayed;
 use crate::program::codec;
-use crate::protocol::fragment::Piece;
+use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{Answer, Flow, Message, Slice, Stream};
-use crate::protocol::view::Outlook;
+use crate::protocol::view::ClusterState;
 use crate::protocol::{Frame, Reply, RequestId, Selection};
 use crate::types::{NodeId, Refusal, Wave};
 use rand::Rng;
@@ -83,7 +83,7 @@ impl Sinks {
         }
     }
 
-    pub fn on_outlook(&mut self, new: &Outlook) {
+    pub fn on_cluster_state(&mut self, new: &ClusterState) {
         self.watches.values_mut().for_each(|watch| watch.follow(new));
     }
 
@@ -107,15 +107,15 @@ impl Sinks {
         }
     }
 
-    pub fn on_fetched(&mut self, outlook: &Outlook, from: NodeId, token: u64, pieces: Vec<Piece>) {
-        if let Some(watch) = self.watches.values_mut().find(|watch| watch.is_gathering(token)) {
-            watch.on_fetched(outlook, from, token, pieces);
+    pub fn on_fetched(&mut self, cluster_state: &ClusterState, from: NodeId, token: u64, fragments: Vec<Fragment>) {
+        if let Some(watch) = self.watches.values_mut().find(|watch| watch.is_fetching(token)) {
+            watch.on_fetched(cluster_state, from, token, fragments);
         }
     }
 
-    pub fn on_studied(&mut self, around: &mut Surroundings, job: JobId, studied: Studied) {
+    pub fn on_replayed(&mut self, around: &mut Surroundings, job: JobId, replayed: Replayed) {
         let Some((&token, watch)) = self.watches.iter_mut().find(|(_, watch)| watch.has_job(job)) else { return };
-        if let Err(refusal) = studied.and_then(|(subject, found)| watch.on_studied(around, job, subject, found)) {
+        if let Err(refusal) = replayed.and_then(|(subject, found)| watch.on_replayed(around, job, subject, found)) {
             self.end(around.cx, token, Some(&refusal));
         }
     }

@@ -9,9 +9,9 @@ use crate::history::replay::{Subject, Yield};
 use crate::history::withheld::{self, Withheld};
 use crate::ingest::gateway::{Asker, Gateway};
 use crate::program::plan::CellId;
-use crate::protocol::fragment::Piece;
+use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{Answer, Consumer, Flow, Message, Producer, Question, Stream};
-use crate::protocol::view::{Course, Outlook};
+use crate::protocol::view::{ClusterState, Course};
 use crate::protocol::{Frame, Reply, RequestId, Selection, Start};
 use crate::types::{Micros, NodeId, Refusal, Wave};
 use std::collections::BTreeMap;
@@ -58,7 +58,7 @@ enum Phase {
 /// What a watch needs from the rest of the node.
 pub struct Surroundings<'a> {
     pub cx: &'a mut Context,
-    pub outlook: &'a Outlook,
+    pub cluster_state: &'a ClusterState,
     pub gateway: &'a mut Gateway,
 }
 
@@ -73,8 +73,8 @@ impl Watch {
         let phase = Phase::Naming(None);
         let mut watch = Self {
             token,
-            selection: selection.on(&around.outlook.program),
-            since: around.outlook.view.since,
+            selection: selection.on(&around.cluster_state.program),
+            since: around.cluster_state.view.since,
             until: None,
             opener: id,
             subscribers: vec![id],
@@ -91,12 +91,12 @@ impl Watch {
             Wish::Read(None) | Wish::Subscribe(Start::Snapshot) => {
                 watch.fresh = crate::types::planted!(around.cx, StaleSnapshot).then_some(0);
                 watch.ask(around, Question::Fresh { sink: None });
-                watch.go_live(around.outlook);
+                watch.go_live(around.cluster_state);
             }
             Wish::Subscribe(Start::After(wave)) => {
                 watch.position =
                     Some(wave.min(Wave::MAX / 2) + Wave::from(crate::types::planted!(around.cx, ResumeSkipsWave)));
-                watch.go_live(around.outlook);
+                watch.go_live(around.cluster_state);
             }
             Wish::Subscribe(Start::Named { sink, at_least }) => {
                 watch.phase = Phase::Naming(at_least.map(|wave| wave.min(Wave::MAX / 2)));
@@ -138,37 +138,38 @@ impl Watch {
         Ok(())
     }
 
-    fn go_live(&mut self, outlook: &Outlook) {
-        (self.selection, self.since, self.until) = (self.selection.on(&outlook.program), outlook.view.since, None);
+    fn go_live(&mut self, cluster_state: &ClusterState) {
+        (self.selection, self.since, self.until) =
+            (self.selection.on(&cluster_state.program), cluster_state.view.since, None);
         // With no signal left, any cell can tell that the waves go on.
         let mut by_cell =
             BTreeMap::<CellId, Vec<SignalId>>::from_iter(self.selection.signals.is_empty().then_some((0, vec![])));
         for &signal in self.selection.signals.iter() {
-            by_cell.entry(outlook.program.cell_of(signal)).or_default().push(signal);
+            by_cell.entry(cluster_state.program.cell_of(signal)).or_default().push(signal);
         }
         let inlet = |(cell, signals): (CellId, Vec<SignalId>)| {
             let stream = Stream {
-                course: outlook.view.course(),
+                course: cluster_state.view.course(),
                 producer: Producer::Cell(cell),
                 consumer: Consumer::Watch(self.token),
             };
             Inlet::new(stream, self.position, Some(signals.into()))
         };
         self.phase = Phase::Live(by_cell.into_iter().map(inlet).collect());
-        self.follow(outlook);
+        self.follow(cluster_state);
     }
 
-    pub fn follow(&mut self, outlook: &Outlook) {
+    pub fn follow(&mut self, cluster_state: &ClusterState) {
         let Phase::Live(inlets) = &mut self.phase else { return };
-        let (own, view) = (inlets[0].stream.course, &outlook.view);
+        let (own, view) = (inlets[0].stream.course, &cluster_state.view);
         if own != view.course() {
             let is_next = view.course() == Course { generation: own.generation + 1, ..own };
             return match is_next && self.position.is_some_and(|position| position < view.since) {
                 true => self.until = Some(view.since),
-                false => self.go_live(outlook),
+                false => self.go_live(cluster_state),
             };
         }
-        inlets.iter_mut().for_each(|inlet| inlet.aim(outlook.view.producers(&inlet.stream.producer), None));
+        inlets.iter_mut().for_each(|inlet| inlet.aim(cluster_state.view.producers(&inlet.stream.producer), None));
     }
 
     /// The wave at which it stands, if it follows the present and could serve other subscribers too.
@@ -181,7 +182,7 @@ impl Watch {
     }
 
     pub fn has_job(&self, id: JobId) -> bool {
-        matches!(&self.phase, Phase::Replaying(lanes) if lanes.studies().any(|study| study.job() == Some(id)))
+        matches!(&self.phase, Phase::Replaying(lanes) if lanes.replays().any(|replay| replay.job() == Some(id)))
     }
 
     pub fn on_answer(&mut self, around: &mut Surroundings, answer: Answer) -> Result<(), Refusal> {
@@ -195,7 +196,7 @@ impl Watch {
             (Answer::Fresh { .. }, Phase::Doubting(refusal)) => return Err(refusal.clone()),
             (Answer::Fresh { wave, position }, &Phase::Naming(at_least)) => {
                 (self.fresh, self.position) = (Some(wave), position.max(at_least));
-                self.go_live(around.outlook);
+                self.go_live(around.cluster_state);
             }
             (Answer::Fresh { wave, .. }, _) => self.fresh = Some(wave),
             (Answer::Located(bookmark), &Phase::Locating(Goal::SnapshotAt(wave)))
@@ -206,12 +207,12 @@ impl Watch {
             // An answer for an earlier replay's lanes may come late.
             (Answer::Located(bookmark), &Phase::Locating(goal)) if bookmark.wave <= goal.wave() => {
                 around.cx.debug("replay", format!("from wave {}", bookmark.wave));
-                let lanes = Lanes::new(around.cx, around.outlook, self.selection.clone(), goal, bookmark);
+                let lanes = Lanes::new(around.cx, around.cluster_state, self.selection.clone(), goal, bookmark);
                 self.phase = Phase::Replaying(Box::new(lanes));
             }
             (Answer::Located(bookmark), _) => {
                 if let Phase::Replaying(lanes) = &mut self.phase {
-                    lanes.on_located(around.cx, around.outlook, bookmark);
+                    lanes.on_located(around.cx, around.cluster_state, bookmark);
                 }
             }
             _ => {}
@@ -227,19 +228,19 @@ impl Watch {
         }
     }
 
-    pub fn is_gathering(&self, token: u64) -> bool {
-        matches!(&self.phase, Phase::Replaying(lanes) if lanes.studies().any(|study| study.reel.awaits(token)))
+    pub fn is_fetching(&self, token: u64) -> bool {
+        matches!(&self.phase, Phase::Replaying(lanes) if lanes.replays().any(|replay| replay.log_reader.awaits(token)))
     }
 
-    pub fn on_fetched(&mut self, outlook: &Outlook, from: NodeId, token: u64, pieces: Vec<Piece>) {
+    pub fn on_fetched(&mut self, cluster_state: &ClusterState, from: NodeId, token: u64, fragments: Vec<Fragment>) {
         if let Phase::Replaying(lanes) = &mut self.phase
-            && let Some(study) = lanes.studies_mut().find(|study| study.reel.awaits(token))
+            && let Some(replay) = lanes.replays_mut().find(|replay| replay.log_reader.awaits(token))
         {
-            study.reel.on_fetched(outlook, from, pieces);
+            replay.log_reader.on_fetched(cluster_state, from, fragments);
         }
     }
 
-    pub fn on_studied(
+    pub fn on_replayed(
         &mut self,
         around: &mut Surroundings,
         job: JobId,
@@ -248,21 +249,21 @@ impl Watch {
     ) -> Result<(), Refusal> {
         let Phase::Replaying(lanes) = &mut self.phase else { return Ok(()) };
         let frames = if let Yield::Frames(frames) = found { frames } else { vec![] };
-        let frames = lanes.on_studied(job, subject, frames);
+        let frames = lanes.on_replayed(job, subject, frames);
         self.moved_us = around.cx.mono_us();
         let has_emitted = !frames.is_empty();
         if let Err(refusal) = frames.into_iter().try_for_each(|frame| self.offer(around, frame)) {
             return self.refuse(around, refusal);
         }
         // Runners keep at least the frames since the checkpoint.
-        if has_emitted && self.position >= Some(around.outlook.marks.checkpoint) {
-            self.go_live(around.outlook);
+        if has_emitted && self.position >= Some(around.cluster_state.marks.checkpoint) {
+            self.go_live(around.cluster_state);
         }
         Ok(())
     }
 
     fn offer(&mut self, around: &mut Surroundings, frame: Frame) -> Result<(), Refusal> {
-        self.withheld.check(around.outlook, &self.selection.signals, frame.wave, frame.snapshot)?;
+        self.withheld.check(around.cluster_state, &self.selection.signals, frame.wave, frame.snapshot)?;
         self.emit(around.cx, frame);
         Ok(())
     }
@@ -278,7 +279,7 @@ impl Watch {
 
     pub fn tick(&mut self, cx: &mut Context) -> Result<(), Refusal> {
         match &mut self.phase {
-            Phase::Replaying(lanes) if lanes.studies().any(|study| study.job().is_some()) => return Ok(()),
+            Phase::Replaying(lanes) if lanes.replays().any(|replay| replay.job().is_some()) => return Ok(()),
             Phase::Live(inlets) if self.until.is_none() => inlets.iter_mut().for_each(|inlet| inlet.tick(cx, false)),
             _ => {}
         }
@@ -289,9 +290,12 @@ impl Watch {
     }
 
     pub fn flush(&mut self, around: &mut Surroundings) -> Result<(), Refusal> {
-        let saved =
-            if crate::types::planted!(around.cx, UnsavedWaveEmitted) { Wave::MAX } else { around.outlook.marks.saved };
-        while let Some(frame) = self.next_frame(around.outlook, saved) {
+        let saved = if crate::types::planted!(around.cx, UnsavedWaveEmitted) {
+            Wave::MAX
+        } else {
+            around.cluster_state.marks.saved
+        };
+        while let Some(frame) = self.next_frame(around.cluster_state, saved) {
             if let Err(refusal) = self.offer(around, frame) {
                 return self.refuse(around, refusal);
             }
@@ -301,7 +305,7 @@ impl Watch {
             .is_some_and(|until| self.position >= Some(until) || around.cx.since(self.moved_us) > LAST_FRAMES_US)
             && matches!(self.phase, Phase::Live(_))
         {
-            self.go_live(around.outlook);
+            self.go_live(around.cluster_state);
         }
         match &mut self.phase {
             Phase::Live(inlets) => {
@@ -310,16 +314,16 @@ impl Watch {
                 let is_too_old = self.position.is_some_and(|position| position < self.since);
                 match (is_too_old || inlets.iter().any(is_stranded), self.position) {
                     (false, _) => Inlet::flush_all(around.cx, inlets),
-                    (true, None) => self.go_live(around.outlook),
+                    (true, None) => self.go_live(around.cluster_state),
                     (true, Some(wave)) => self.locate(around, Goal::FramesAfter(wave)),
                 }
                 Ok(())
             }
             Phase::Replaying(lanes) if !self.subscribers.is_empty() => {
-                if let Err(refusal) = lanes.flush(around.cx, around.outlook) {
+                if let Err(refusal) = lanes.flush(around.cx, around.cluster_state) {
                     return self.refuse(around, refusal);
                 }
-                if let Some(wave) = lanes.seek(around.outlook) {
+                if let Some(wave) = lanes.seek(around.cluster_state) {
                     self.ask(around, Question::Locate(wave));
                 }
                 Ok(())
@@ -328,13 +332,13 @@ impl Watch {
         }
     }
 
-    fn next_frame(&mut self, outlook: &Outlook, saved: Wave) -> Option<Frame> {
+    fn next_frame(&mut self, cluster_state: &ClusterState, saved: Wave) -> Option<Frame> {
         let Phase::Live(inlets) = &mut self.phase else { return None };
         let wave = match self.position {
             Some(position) => position + 1,
             // Each cell sent its values at a wave of its own. The frames since bring them all to the latest of those.
             None => {
-                let oldest = self.fresh?.max(self.since + 1).max(withheld::end(outlook));
+                let oldest = self.fresh?.max(self.since + 1).max(withheld::end(cluster_state));
                 inlets.iter().try_fold(oldest, |wave, inlet| Some(wave.max(inlet.front()?)))?
             }
         };

@@ -1,9 +1,9 @@
-//! The scraps on a node's disk. They share the records, and so the syncs, of its pieces of the log.
+//! The fragments on a node's disk. They share the records, and so the syncs, of its fragments of the log.
 
 use super::record::{self, Found};
 use crate::context::bus::Route;
 use crate::context::{Context, DiskOp, DiskRange, Output};
-use crate::protocol::blob::{Key, Scrap, VaultMessage};
+use crate::protocol::blob::{BlobFragment, BlobMessage, Key};
 use crate::protocol::fragment::Code;
 use crate::protocol::message::Message;
 use crate::types::{NodeId, Wave};
@@ -18,9 +18,9 @@ const NEAR_WAVES: Wave = 8;
 const READS_MAX: usize = 256;
 
 #[derive(Default)]
-pub struct Locker {
-    queue: Vec<Scrap>,
-    /// For the scraps in the queue, and for those that are being written.
+pub struct BlobIndex {
+    queue: Vec<BlobFragment>,
+    /// For the fragments in the queue, and for those that are being written.
     queued: Vec<Owed>,
     appending: Vec<Owed>,
     extents: Vec<Extent>,
@@ -29,7 +29,7 @@ pub struct Locker {
 
 struct Extent {
     at: DiskRange,
-    /// They cover each scrap's `until`. New batches, cells' states and refills lie side by side but are far apart in
+    /// They cover each fragment's `until`. New batches, cells' states and refills lie side by side but are far apart in
     /// waves, so with one span a fetch would read most of the disk.
     spans: Vec<(Wave, Wave)>,
 }
@@ -52,34 +52,34 @@ struct Owed {
     lane: usize,
 }
 
-impl Locker {
+impl BlobIndex {
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty()
     }
 
-    pub fn accept(&mut self, to: NodeId, scrap: Scrap, lane: usize) {
-        self.queued.push(Owed { to, key: scrap.key, code: scrap.code, lane });
-        self.queue.push(scrap);
+    pub fn accept(&mut self, to: NodeId, blob_fragment: BlobFragment, lane: usize) {
+        self.queued.push(Owed { to, key: blob_fragment.key, code: blob_fragment.code, lane });
+        self.queue.push(blob_fragment);
     }
 
     /// Nobody waits to hear of these.
-    pub fn accept_old(&mut self, scraps: Vec<Scrap>) {
-        self.queue.extend(scraps);
+    pub fn accept_old(&mut self, blob_fragments: Vec<BlobFragment>) {
+        self.queue.extend(blob_fragments);
     }
 
     pub fn drop_queue(&mut self) {
         (self.queue, self.queued) = (vec![], vec![]);
     }
 
-    pub fn start_append(&mut self) -> Vec<Scrap> {
+    pub fn start_append(&mut self) -> Vec<BlobFragment> {
         self.appending = take(&mut self.queued);
         take(&mut self.queue)
     }
 
     pub fn on_synced(&mut self, cx: &mut Context) {
         for Owed { to, key, code, lane } in take(&mut self.appending) {
-            let kept = VaultMessage::Kept { key, code, incarnation: cx.incarnation };
-            cx.post.send_by(Route::FanIn(lane), to, Message::Vault(kept));
+            let kept = BlobMessage::Kept { key, code, incarnation: cx.incarnation };
+            cx.bus.send_by(Route::FanIn(lane), to, Message::Blob(kept));
         }
     }
 
@@ -120,7 +120,7 @@ impl Locker {
     pub fn on_fetch(&mut self, cx: &mut Context, asker: NodeId, keys: Vec<Key>) {
         let (ranges, token) = (self.ranges_for(&keys), cx.token());
         if ranges.is_empty() {
-            cx.send(asker, Message::Vault(VaultMessage::Fetched { keys, scraps: vec![] }));
+            cx.send(asker, Message::Blob(BlobMessage::Fetched { keys, blob_fragments: vec![] }));
         } else if self.reads.len() < READS_MAX {
             self.reads.insert(token, (asker, keys));
             cx.output(Output::Disk(DiskOp::Read { token, ranges }));
@@ -131,10 +131,11 @@ impl Locker {
         let Some((asker, mut keys)) = self.reads.remove(&token) else { return };
         keys.sort_unstable();
         let records = chunks.iter().flat_map(|chunk| record::scan(chunk));
-        let scraps =
-            records.flat_map(|found| if let Ok(Found::Record(_, record)) = found { record.scraps } else { vec![] });
-        let scraps = scraps.filter(|scrap| keys.binary_search(&scrap.key).is_ok()).collect();
-        cx.send(asker, Message::Vault(VaultMessage::Fetched { keys, scraps }));
+        let blob_fragments = records
+            .flat_map(|found| if let Ok(Found::Record(_, record)) = found { record.blob_fragments } else { vec![] });
+        let blob_fragments =
+            blob_fragments.filter(|blob_fragment| keys.binary_search(&blob_fragment.key).is_ok()).collect();
+        cx.send(asker, Message::Blob(BlobMessage::Fetched { keys, blob_fragments }));
     }
 }
 
@@ -143,17 +144,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_fetch_reads_only_the_record_with_its_scrap_although_old_and_new_ones_are_mixed() {
+    fn a_fetch_reads_only_the_record_with_its_blob_fragment_although_old_and_new_ones_are_mixed() {
         let key = |until| Key { until, id: 0 };
         for len in [EXTENT_BYTES, 2 * EXTENT_BYTES] {
-            let (mut locker, record) =
-                (Locker::default(), |number| DiskRange { segment: 0, offset: number * len, len });
+            let (mut blob_index, record) =
+                (BlobIndex::default(), |number| DiskRange { segment: 0, offset: number * len, len });
             for number in 0..100 {
                 let untils = [5000 + 3 * number, 3 * number, 5001 + 3 * number];
-                assert_eq!(locker.note(record(number), untils.map(key).into_iter()), untils[2]);
+                assert_eq!(blob_index.note(record(number), untils.map(key).into_iter()), untils[2]);
             }
             for until in [120, 5120, 5121] {
-                let ranges: Vec<_> = locker.ranges_for(&[key(until)]).iter().map(|at| (at.offset, at.len)).collect();
+                let ranges: Vec<_> =
+                    blob_index.ranges_for(&[key(until)]).iter().map(|at| (at.offset, at.len)).collect();
                 assert_eq!(ranges, [(40 * len, len)]);
             }
         }

@@ -1,17 +1,17 @@
-//! Notices the parcels that a block names and that this node missed, so that the block counts as a gap in its history.
+//! Notices the blobs that a block names and that this node missed, so that the block counts as a gap in its history.
 
-use crate::protocol::blob::{Key, Scrap};
+use crate::protocol::blob::{BlobFragment, Key};
 use crate::types::Wave;
 use std::collections::BTreeMap;
 
-/// A parcel is named soon after it is saved, so only the latest need be remembered.
+/// A blob is named soon after it is saved, so only the latest need be remembered.
 const RECENT_MIN: usize = 8192;
-/// How many blocks may overtake a parcel.
+/// How many blocks may overtake a blob.
 const OVERTAKING_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Inventory {
-    /// Each with how many such scraps rebuild it. The newer map first.
+    /// Each with how many such fragments rebuild it. The newer map first.
     recent: [BTreeMap<Key, usize>; 2],
     /// Those of old history in the last record. They come with their blocks, and would crowd out the recent ones.
     old: BTreeMap<Key, usize>,
@@ -20,12 +20,12 @@ pub struct Inventory {
 
 impl Inventory {
     /// Takes those of one record, with the checkpoint that it knew of.
-    pub fn on_scraps(&mut self, scraps: &[Scrap], checkpoint: Wave) {
+    pub fn on_blob_fragments(&mut self, blob_fragments: &[BlobFragment], checkpoint: Wave) {
         if self.recent[0].len() >= RECENT_MIN {
             self.recent = [BTreeMap::new(), std::mem::take(&mut self.recent[0])];
         }
         self.old.clear();
-        for &Scrap { key, code, index, .. } in scraps {
+        for &BlobFragment { key, code, index, .. } in blob_fragments {
             let k = if index.is_none() { 1 } else { code.k.into() };
             let k = self.k(&key).map_or(k, |held| held.min(k));
             match key.until <= checkpoint {
@@ -44,15 +44,15 @@ impl Inventory {
         while self.missing.last_entry().filter(|last| last.get().is_empty()).map(|last| last.remove()).is_some() {}
     }
 
-    /// How many nodes it takes to rebuild a parcel, going by the best scrap here.
+    /// How many nodes it takes to rebuild a blob, going by the best fragment here.
     pub fn k(&self, key: &Key) -> Option<usize> {
         [&self.old].into_iter().chain(&self.recent).find_map(|recent| recent.get(key).copied())
     }
 
-    /// The latest piece of a wave decides, as an earlier one may be of an abandoned branch.
-    pub fn on_piece(&mut self, wave: Wave, parcels: &[Key]) {
+    /// The latest fragment of a wave decides, as an earlier one may be of an abandoned branch.
+    pub fn on_fragment(&mut self, wave: Wave, blobs: &[Key]) {
         let is_missing = |key: &Key| self.k(key).is_none();
-        match parcels.iter().copied().filter(is_missing).collect::<Vec<_>>() {
+        match blobs.iter().copied().filter(is_missing).collect::<Vec<_>>() {
             keys if keys.is_empty() => self.missing.remove(&wave),
             keys => self.missing.insert(wave, keys),
         };
@@ -62,7 +62,7 @@ impl Inventory {
         self.missing = self.missing.split_off(&(wave + 1));
     }
 
-    /// The first wave in `first..=last` that lacks parcels, as a run of one.
+    /// The first wave in `first..=last` that lacks blobs, as a run of one.
     pub fn gap(&self, first: Wave, last: Wave) -> Option<(Wave, Wave)> {
         let (&wave, _) = self.missing.range(first..).find(|(_, keys)| !keys.is_empty())?;
         (wave <= last).then_some((wave, wave))
@@ -75,15 +75,16 @@ mod tests {
     use crate::protocol::fragment::Code;
 
     #[test]
-    fn a_wave_is_a_gap_until_its_parcels_are_here() {
+    fn a_wave_is_a_gap_until_its_blobs_are_here() {
         let (mut inventory, key) = (Inventory::default(), |id| Key { until: 9, id });
-        let scrap = |id| Scrap { key: key(id), code: Code { k: 1, n: 1 }, index: None, bytes: Default::default() };
-        inventory.on_scraps(&[scrap(1)], 0);
-        inventory.on_piece(3, &[key(1)]);
-        inventory.on_piece(4, &[key(2)]);
-        inventory.on_piece(6, &[key(3)]);
+        let blob_fragment =
+            |id| BlobFragment { key: key(id), code: Code { k: 1, n: 1 }, index: None, bytes: Default::default() };
+        inventory.on_blob_fragments(&[blob_fragment(1)], 0);
+        inventory.on_fragment(3, &[key(1)]);
+        inventory.on_fragment(4, &[key(2)]);
+        inventory.on_fragment(6, &[key(3)]);
         assert_eq!((inventory.gap(1, 9), inventory.gap(5, 9)), (Some((4, 4)), Some((6, 6))));
-        inventory.on_scraps(&[scrap(2)], 0);
+        inventory.on_blob_fragments(&[blob_fragment(2)], 0);
         assert_eq!((inventory.gap(1, 9), inventory.gap(1, 5)), (Some((6, 6)), None));
     }
 }

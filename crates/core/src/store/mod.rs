@@ -1,8 +1,8 @@
 //! What the log and the blobs share on a disk, and the blob store: bytes that any node saves on all nodes, as safely
 //! as a block, so that the log need only name them.
 //!
-//! A [`Deposit`] saves a blob and gives a reference to it. Each node finds its fragments through a [`Locker`]. A
-//! [`Errand`](crate::context::blob_cache::Errand) brings blobs back.
+//! A [`Deposit`] saves a blob and gives a reference to it. Each node finds its fragments through a [`BlobIndex`]. A
+//! [`BlobFetch`](crate::context::blob_cache::BlobFetch) brings blobs back.
 
 mod blob_index;
 mod deposit;
@@ -10,6 +10,6 @@ mod inventory;
 pub mod quorum;
 pub mod record;
 
-pub use blob_index::Locker;
+pub use blob_index::BlobIndex;
 pub use deposit::Deposit;
 pub use inventory::Inventory;

@@ -1,4 +1,4 @@
-//! Counts the members that have synced one encoding of a block or a parcel.
+//! Counts the members that have synced one encoding of a block or a blob.
 
 use crate::context::Context;
 use crate::protocol::fragment::Code;
@@ -7,7 +7,7 @@ use crate::types::roster::{Incarnation, Roster};
 use std::sync::Arc;
 
 /// With a bare majority, each node gets nearly the whole block. Past this many copies, one chunk is under way at a
-/// time, of this size for all nodes together. More would hold up the beats behind it.
+/// time, of this size for all nodes together. More would hold up the heartbeats behind it.
 pub const COPIES_MAX: usize = 12;
 pub const COPIED_BYTES_MAX: usize = 2 << 20;
 

@@ -1,8 +1,8 @@
 //! The disk format. A segment is a run of records, one for each sync:
 //! `magic(3) version(1) length(4) crc32c(4) postcard(Record)`.
 
-use crate::protocol::blob::Scrap;
-use crate::protocol::fragment::Piece;
+use crate::protocol::blob::BlobFragment;
+use crate::protocol::fragment::Fragment;
 use crate::types::chain::Chain;
 use crate::types::roster::{Member, Roster, RosterVersion};
 use crate::types::{StartError, Term, Wave};
@@ -22,8 +22,8 @@ pub struct Record<R = Arc<Roster>, H = Wave> {
     pub damaged: bool,
     /// The cluster's name and roster: in a segment's first record, and after a change.
     pub identity: Option<(String, R)>,
-    pub pieces: Vec<Piece>,
-    pub scraps: Vec<Scrap>,
+    pub fragments: Vec<Fragment>,
+    pub blob_fragments: Vec<BlobFragment>,
     /// Some leader has let go of the history up to this wave. Format 1 lacks it.
     pub expired_through: H,
 }
@@ -40,7 +40,9 @@ struct Unchained {
 }
 
 impl From<Record<Unchained, ()>> for Record {
-    fn from(Record { promised, checkpoint, damaged, identity, pieces, scraps, .. }: Record<Unchained, ()>) -> Self {
+    fn from(
+        Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, .. }: Record<Unchained, ()>,
+    ) -> Self {
         let identity =
             identity.map(|(name, Unchained { cluster, version, era, positions_since, members, evicted })| {
                 (
@@ -55,7 +57,7 @@ impl From<Record<Unchained, ()>> for Record {
                     }),
                 )
             });
-        Self { promised, checkpoint, damaged, identity, pieces, scraps, expired_through: 0 }
+        Self { promised, checkpoint, damaged, identity, fragments, blob_fragments, expired_through: 0 }
     }
 }
 
@@ -68,11 +70,15 @@ pub enum Found {
 impl Record {
     /// No cluster gets this far, so the store may count on from any wave that it reads.
     fn is_possible(&self) -> bool {
-        self.pieces.iter().map(|piece| piece.wave).chain([self.checkpoint]).all(|wave| wave < Wave::MAX / 2)
+        self.fragments.iter().map(|fragment| fragment.wave).chain([self.checkpoint]).all(|wave| wave < Wave::MAX / 2)
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let payloads = self.pieces.iter().map(|piece| &piece.bytes).chain(self.scraps.iter().map(|scrap| &scrap.bytes));
+        let payloads = self
+            .fragments
+            .iter()
+            .map(|fragment| &fragment.bytes)
+            .chain(self.blob_fragments.iter().map(|blob_fragment| &blob_fragment.bytes));
         frame(self, payloads.map(|bytes| bytes.len() + 48).sum())
     }
 }
@@ -129,8 +135,8 @@ mod tests {
             checkpoint,
             damaged: false,
             identity: None,
-            pieces: vec![],
-            scraps: vec![],
+            fragments: vec![],
+            blob_fragments: vec![],
             expired_through: 0,
         })
     }

@@ -3,7 +3,7 @@
 #[cfg(feature = "planted-bugs")]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
 pub enum Bug {
-    /// A node acknowledges a piece before it is synced.
+    /// A node acknowledges a fragment before it is synced.
     AckBeforeSync,
     /// A cell runs a wave without the frame of one cell upstream.
     FrameNotAwaited,
@@ -31,8 +31,8 @@ pub enum Bug {
     CodeIgnoredInQuorum,
     /// A new leader drops the blocks that it does not know to be saved.
     TailNotRecovered,
-    /// A shard offers a parcel to the leader before it is saved.
-    ParcelOfferedUnsaved,
+    /// A shard offers a blob to the leader before it is saved.
+    BlobOfferedUnsaved,
     /// An anchor in memory verifies a restart, whatever is in the folder.
     AnyFolderVerified,
     /// The anchor in memory is written only as often as the one on disk.

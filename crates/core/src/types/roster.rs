@@ -19,7 +19,7 @@ pub struct Roster {
     pub version: RosterVersion,
     /// The changes of the sides so far.
     pub chain: Chain,
-    /// The first wave from which the members have had their present positions, and so the same piece of each block.
+    /// The first wave from which the members have had their present positions, and so the same fragment of each block.
     pub positions_since: Wave,
     /// In order of id.
     pub members: Vec<Member>,
@@ -79,7 +79,7 @@ pub fn widest_k(n: usize) -> usize {
     bolder_k(k_for(n, n))
 }
 
-/// For the parcels of a large cluster.
+/// For the blobs of a large cluster.
 pub fn bolder_k(k: usize) -> usize {
     k + k / 3
 }
@@ -181,7 +181,7 @@ impl Roster {
         sides
     }
 
-    /// Whether `k` pieces are left of those on the holders, whichever minority is lost.
+    /// Whether `k` fragments are left of those on the holders, whichever minority is lost.
     pub fn saves(&self, k: usize, holds: impl Fn(usize, &Member) -> bool) -> bool {
         self.sides(holds).iter().all(|&(n, holders)| holders >= holders_needed(n, k))
     }

@@ -24,7 +24,7 @@ pub fn minority(n: usize) -> usize {
     n.saturating_sub(1) / 2
 }
 
-/// How many of `n` nodes must sync a block of which any `k` pieces rebuild it.
+/// How many of `n` nodes must sync a block of which any `k` fragments rebuild it.
 pub fn holders_needed(n: usize, k: usize) -> usize {
     (k + minority(n)).max(n - minority(n))
 }
@@ -61,7 +61,7 @@ impl Census {
         self.members - self.voters - self.vouched - self.unverified - self.damaged
     }
 
-    /// The most members whose promises and pieces the candidate may not have heard of.
+    /// The most members whose promises and fragments the candidate may not have heard of.
     pub fn doubt(&self, old_images: Option<usize>) -> usize {
         let unnoticed = self.unverified.min(old_images_max(self.members, old_images));
         self.silent() + self.damaged + unnoticed.min(minority(self.members).saturating_sub(self.damaged))

@@ -123,7 +123,7 @@ impl Engine {
             edge_reactors.resize(edge_slots.len(), place as u32);
             let runner = Runner::new(graph.setup(id), graph.wiring(id));
             let (slot, end_edge) = (slot_of(id) as u32, edge_slots.len() as u32);
-            reactors.push(Owned { runner, id, slot, wake_edge, end_edge, errors: 0, trail: 0, passing });
+            reactors.push(Owned { runner, id, slot, wake_edge, end_edge, errors: 0, output_hash: 0, passing });
         }
         let edges = edge_slots.iter().zip(0..).filter(|(slot, _)| **slot != u32::MAX);
         let signals: Vec<_> = ids.iter().map(|&id| Live::new(Value::Int(0), Role::of(&graph, id))).collect();
@@ -187,7 +187,7 @@ impl Engine {
         let helper = Self::new(self.graph.clone(), &to_evaluate, &mut |id| upstream.remove(&id).flatten())?;
         for slot in unsaved {
             let value = helper.value(self.ids[slot]).expect("the second engine owns it").clone();
-            states[slot] = Some(SignalState { value, state: Vec::new(), trail: 0 });
+            states[slot] = Some(SignalState { value, state: Vec::new(), output_hash: 0 });
         }
         Ok(())
     }
@@ -252,7 +252,7 @@ impl Engine {
         };
         let reactor = &mut self.reactors[place];
         reactor.runner.restore(self.graph.setup(self.ids[slot]), &saved.state)?;
-        reactor.trail = saved.trail;
+        reactor.output_hash = saved.output_hash;
         self.wakes.extend(reactor.runner.wake_ms().map(|wake_ms| (wake_ms, place as u32)));
         if reactor.runner.is_stale(&saved.value) {
             self.marked.insert(reactor.wake_edge);

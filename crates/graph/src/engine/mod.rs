@@ -106,7 +106,7 @@ struct Owned {
     end_edge: u32,
     /// How many of its inputs are errors.
     errors: u32,
-    trail: u32,
+    output_hash: u32,
     passing: Passing,
 }
 
@@ -153,8 +153,9 @@ impl Engine {
             running.store(id.0, Ordering::Relaxed);
             if self.evaluate(place, Moment::wave(wave, time)) {
                 self.announce(slot);
-                let (value, trail) = (&self.board.signals[slot as usize].value, &mut self.reactors[place].trail);
-                *trail = extend_trail(*trail, wave, value);
+                let (value, output_hash) =
+                    (&self.board.signals[slot as usize].value, &mut self.reactors[place].output_hash);
+                *output_hash = extend_output_hash(*output_hash, wave, value);
                 changed(id, value);
             }
             if !self.passed.is_empty() {
@@ -320,8 +321,8 @@ impl SlotNames for (&Graph, &IndexSet<SignalId, FxBuildHasher>) {
 }
 
 #[inline]
-fn extend_trail(trail: u32, wave: u64, value: &Value) -> u32 {
+fn extend_output_hash(output_hash: u32, wave: u64, value: &Value) -> u32 {
     const ODD: u64 = 0x9E37_79B9_7F4A_7C15;
-    let mixed = (u64::from(trail) ^ wave.rotate_left(32)).wrapping_mul(ODD) ^ value.stable_hash();
+    let mixed = (u64::from(output_hash) ^ wave.rotate_left(32)).wrapping_mul(ODD) ^ value.stable_hash();
     ((mixed ^ mixed >> 32).wrapping_mul(ODD) >> 32) as u32
 }

@@ -20,7 +20,7 @@ pub struct SignalState<V = Value, B = Vec<u8>> {
     #[serde(serialize_with = "crate::append::put_bytes", deserialize_with = "crate::append::take_bytes")]
     pub state: B,
     /// A running hash of a reactor's outputs and their waves.
-    pub trail: u32,
+    pub output_hash: u32,
 }
 
 impl Engine {
@@ -34,8 +34,8 @@ impl Engine {
     /// As [`save`](Self::save), with `running` as in [`run`](Self::run).
     pub fn save_watched(&self, running: &AtomicU32) -> Vec<(SignalId, SignalState)> {
         let mut saved = Vec::with_capacity(self.ids.len());
-        self.each_saved(running, |id, SignalState { value, state, trail }| {
-            saved.push((id, SignalState { value: value.clone(), state: state.to_vec(), trail }));
+        self.each_saved(running, |id, SignalState { value, state, output_hash }| {
+            saved.push((id, SignalState { value: value.clone(), state: state.to_vec(), output_hash }));
         });
         saved
     }
@@ -52,9 +52,9 @@ impl Engine {
         if unsaved.is_empty() { Ok(out) } else { Err(unsaved) }
     }
 
-    /// The [`trail`](SignalState::trail) of each owned reactor, rising.
-    pub fn trails(&self) -> impl Iterator<Item = (SignalId, u32)> {
-        self.reactors.iter().map(|owned| (owned.id, owned.trail))
+    /// The [`output_hash`](SignalState::output_hash) of each owned reactor, rising.
+    pub fn output_hashes(&self) -> impl Iterator<Item = (SignalId, u32)> {
+        self.reactors.iter().map(|owned| (owned.id, owned.output_hash))
     }
 
     fn memory(&self, slot: usize) -> Option<&Memory> {
@@ -87,8 +87,8 @@ impl Engine {
                 }
                 (None, None) => {}
             }
-            let (value, trail) = (&self.board.signals[slot].value, owned.map_or(0, |owned| owned.trail));
-            each(id, SignalState { value, state: &state, trail });
+            let (value, output_hash) = (&self.board.signals[slot].value, owned.map_or(0, |owned| owned.output_hash));
+            each(id, SignalState { value, state: &state, output_hash });
         }
         unsaved
     }

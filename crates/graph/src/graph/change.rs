@@ -80,13 +80,13 @@ impl Graph {
         was: SignalId,
         state: SignalState,
     ) -> Result<SignalState, GraphError> {
-        let SignalState { value, mut state, trail } = state;
+        let SignalState { value, mut state, output_hash } = state;
         if let Some(convert) = self.kinds.conversion(old.value_type(was), self.value_type(id))
             && self.is_source(id)
         {
             state = convert_readings(&state, &**convert).map_err(|error| self.failed_conversion(id, &error))?;
         }
-        Ok(SignalState { value: self.carry_value(id, old, was, value)?, state, trail })
+        Ok(SignalState { value: self.carry_value(id, old, was, value)?, state, output_hash })
     }
 
     fn failed_conversion(&self, id: SignalId, error: &Error) -> GraphError {

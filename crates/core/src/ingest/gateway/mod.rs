@@ -8,8 +8,8 @@ mod shards;
 use super::admission::Gate;
 use crate::context::Context;
 use crate::context::bus::Route;
-use crate::protocol::message::{Answer, Appeal, Message, Question};
-use crate::protocol::view::Outlook;
+use crate::protocol::message::{Answer, FollowerMessage, Message, Question};
+use crate::protocol::view::ClusterState;
 use crate::protocol::{Reply, RequestId};
 use crate::types::roster::Roster;
 use crate::types::timeout::Timeout;
@@ -103,8 +103,8 @@ impl Gateway {
         self.leader.queue.push(cx, asker, question);
     }
 
-    pub fn on_outlook(&mut self, cx: &mut Context, outlook: &Outlook) {
-        let stranded = self.shards.resize(cx, outlook.shards());
+    pub fn on_cluster_state(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
+        let stranded = self.shards.resize(cx, cluster_state.shards());
         self.give_up(cx, stranded, "the graph has changed");
     }
 
@@ -151,14 +151,19 @@ impl Gateway {
         self.give_up(cx, late, "no leader with a majority has answered this node");
     }
 
-    pub fn flush(&mut self, cx: &mut Context, leader: Option<(NodeId, Term)>, cluster: Option<(&Outlook, &Roster)>) {
+    pub fn flush(
+        &mut self,
+        cx: &mut Context,
+        leader: Option<(NodeId, Term)>,
+        cluster: Option<(&ClusterState, &Roster)>,
+    ) {
         self.leader.close(cx);
         self.shards.flush(cx, cluster);
         let Some((leader, term)) = leader else { return };
-        self.leader.queue.flush(cx, (term, cx.post.root), |cx, ticket, pending| {
+        self.leader.queue.flush(cx, (term, cx.bus.root), |cx, ticket, pending| {
             let question = pending.question.clone();
-            let ask = Message::ToLeader(term, Appeal::Ask { incarnation: cx.incarnation, ticket, question });
-            cx.post.send_by(Route::Root, leader, ask);
+            let ask = Message::ToLeader(term, FollowerMessage::Ask { incarnation: cx.incarnation, ticket, question });
+            cx.bus.send_by(Route::Root, leader, ask);
         });
     }
 }

@@ -1,4 +1,4 @@
-//! Sends each batch to the head of its writer's shard, and puts a request's answers together again.
+//! Sends each batch to the primary of its writer's shard, and puts a request's answers together again.
 
 use super::Client;
 use super::line::Line;
@@ -8,14 +8,14 @@ use crate::context::bus::Route;
 use crate::ingest::admission::Gate;
 use crate::program::batch;
 use crate::protocol::RequestId;
-use crate::protocol::message::{Answer, Message, Question, ToHead};
+use crate::protocol::message::{Answer, Message, Question, ToPrimary};
 use crate::protocol::sharding::{self, Stamp};
-use crate::protocol::view::Outlook;
+use crate::protocol::view::ClusterState;
 use crate::types::roster::Roster;
 use crate::types::{NodeId, Refusal};
 use rustc_hash::FxHashMap;
 
-/// What a question rests on: the head, the stamp, and the relay.
+/// What a question rests on: the primary, the stamp, and the relay.
 type Way = (NodeId, Stamp, Option<NodeId>);
 
 #[derive(Default)]
@@ -106,20 +106,20 @@ impl Shards {
         self.lines.iter_mut().flat_map(|line| line.queue.tick(cx)).collect()
     }
 
-    pub fn flush(&mut self, cx: &mut Context, cluster: Option<(&Outlook, &Roster)>) {
+    pub fn flush(&mut self, cx: &mut Context, cluster: Option<(&ClusterState, &Roster)>) {
         for (shard, line) in (0..).zip(&mut self.lines) {
             line.close(cx);
-            let Some((outlook, roster)) = cluster else { continue };
-            let Some(head) = outlook.head(shard) else { continue };
-            let (stamp, route) = (Stamp::of(roster, outlook), Route::FanIn(shard as usize));
-            line.queue.flush(cx, (head, stamp, cx.post.relay_for(route, head)), |cx, ticket, pending| {
-                let (Some(member), Question::Writes { epoch, entries }) = (roster.member(head), &pending.question)
+            let Some((cluster_state, roster)) = cluster else { continue };
+            let Some(primary) = cluster_state.primary(shard) else { continue };
+            let (stamp, route) = (Stamp::of(roster, cluster_state), Route::FanIn(shard as usize));
+            line.queue.flush(cx, (primary, stamp, cx.bus.relay_for(route, primary)), |cx, ticket, pending| {
+                let (Some(member), Question::Writes { epoch, entries }) = (roster.member(primary), &pending.question)
                 else {
                     return;
                 };
                 let (incarnations, epoch, entries) = ((member.incarnation, cx.incarnation), *epoch, entries.clone());
-                let ask = ToHead::Ask { incarnations, stamp, ticket, epoch, entries };
-                cx.post.send_by(route, head, Message::ToHead(shard, ask));
+                let ask = ToPrimary::Ask { incarnations, stamp, ticket, epoch, entries };
+                cx.bus.send_by(route, primary, Message::ToPrimary(shard, ask));
             });
         }
     }
@@ -132,8 +132,8 @@ mod tests {
     use crate::program::codec::{put_bytes, put_varint};
     use crate::protocol::Reply;
 
-    /// What a client hears when its batch has gone to this many heads in turn, and the last refuses it.
-    fn refusal_after(heads: u64, refusal: Refusal) -> Refusal {
+    /// What a client hears when its batch has gone to this many primaries in turn, and the last refuses it.
+    fn refusal_after(primaries: u64, refusal: Refusal) -> Refusal {
         let cx = &mut Context::for_tests();
         let mut entry = vec![];
         put_bytes(&mut entry, b"writer");
@@ -147,8 +147,8 @@ mod tests {
         let (line, stamp) = (&mut gateway.shards.lines[0], Stamp { roster: Default::default(), generation: 0 });
         line.close(cx);
         let mut last_ticket = 0;
-        for head in 0..heads {
-            line.queue.flush(cx, (NodeId(head), stamp, None), |_, ticket, _| last_ticket = ticket);
+        for primary in 0..primaries {
+            line.queue.flush(cx, (NodeId(primary), stamp, None), |_, ticket, _| last_ticket = ticket);
         }
         gateway.on_answers(cx, last_ticket, vec![Answer::Refused(refusal)]);
         match cx.outputs.pop() {

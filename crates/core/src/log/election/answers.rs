@@ -1,6 +1,6 @@
 //! What a node tells a candidate that it stands by. Nothing is told before it is synced.
 
-use super::{Succession, Voter};
+use super::{Election, Voter};
 use crate::protocol::holdings::Holdings;
 use crate::protocol::message::{Message, Promise};
 use crate::types::roster::{Roster, RosterVersion};
@@ -13,7 +13,7 @@ pub(super) enum Owed {
     Fence(RosterVersion),
 }
 
-impl Succession {
+impl Election {
     /// The term is at least the one promised so far.
     pub fn on_prepare(
         &mut self,
@@ -77,9 +77,9 @@ impl Succession {
                 clock: follower.time.read(cx),
                 wall_ms: cx.now.wall_ms,
                 roster: store.roster().filter(|own| own.version > roster).cloned(),
-                pieces: store
-                    .pieces_after(store.checkpoint())
-                    .filter(|piece| have.lacks(piece.wave))
+                fragments: store
+                    .fragments_after(store.checkpoint())
+                    .filter(|fragment| have.lacks(fragment.wave))
                     .cloned()
                     .collect(),
             }),

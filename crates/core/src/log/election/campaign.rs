@@ -5,7 +5,7 @@ use super::survey::Survey;
 use crate::context::Context;
 use crate::log::store::Store;
 use crate::log::time::HELD_UP_MS;
-use crate::protocol::fragment::Piece;
+use crate::protocol::fragment::Fragment;
 use crate::protocol::holdings::Holdings;
 use crate::protocol::message::{ClockReading, Message, Probed, Promise};
 use crate::types::roster::{Incarnation, Role, Roster, RosterVersion, Standing, Testimony};
@@ -76,7 +76,7 @@ struct Fence {
 pub struct Tally {
     pub promised: BTreeMap<NodeId, Testimony>,
     pub clocks: Clocks,
-    pub pieces: Vec<Piece>,
+    pub fragments: Vec<Fragment>,
     pub saved: Wave,
     /// When they were asked for.
     pub since_us: Micros,
@@ -211,12 +211,12 @@ impl Campaign {
     }
 
     /// Asks for promises. `own` are whole, saved blocks after the checkpoint, which nobody need send.
-    pub fn prepare(&mut self, cx: &mut Context, store: &mut Store, own: Vec<Piece>, within_us: Micros) {
+    pub fn prepare(&mut self, cx: &mut Context, store: &mut Store, own: Vec<Fragment>, within_us: Micros) {
         let term = self.highest.max(store.promised()).next(cx.rng.random());
         store.promise(term);
         cx.debug("pledged", format!("round {}", term.round()));
         (self.phase, self.within_us, self.deadline_us) = (Phase::Pledging(term), within_us, cx.mono_us() + SYNCING_US);
-        (self.have, self.tally.pieces) = Holdings::of(store.checkpoint(), own);
+        (self.have, self.tally.fragments) = Holdings::of(store.checkpoint(), own);
         self.tally.saved = self.have.through;
         self.probed_roster = store.roster().map(|roster| roster.version).unwrap_or_default();
     }
@@ -248,7 +248,7 @@ impl Campaign {
         tally.clocks.kept = tally.clocks.kept.max(promise.clock.map(|clock| clock.kept(cx.now)));
         tally.clocks.add_wall(cx, from, promise.wall_ms, tally.since_us);
         tally.saved = tally.saved.max(promise.saved);
-        tally.pieces.extend(promise.pieces);
+        tally.fragments.extend(promise.fragments);
 
         let roster = store.roster().filter(|roster| may_lead(roster, cx.me));
         let mandate = roster.map_or(Mandate::None, |roster| self.mandate(cx, roster));

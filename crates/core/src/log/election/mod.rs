@@ -9,21 +9,21 @@ use super::follower::Follower;
 use super::recovery::takeover_us_max;
 use super::store::Store;
 use crate::context::Context;
-use crate::protocol::fragment::Piece;
+use crate::protocol::fragment::Fragment;
 use crate::protocol::holdings::proven_saved;
-use crate::protocol::message::{Beat, Message, Probed, Promise};
+use crate::protocol::message::{Heartbeat, Message, Probed, Promise};
 use crate::types::roster::{Incarnation, Roster, RosterVersion};
 use crate::types::rules::Mandate;
 use crate::types::timeout::Timeout;
 use crate::types::{Micros, NodeId, Stall, Term};
 use answers::Owed;
 use campaign::{Campaign, may_lead};
-use leader_timeout::{PATIENCE, Vigil};
+use leader_timeout::{LeaderTimeout, PATIENCE};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use survey::Survey;
 
-/// A leader whose beat is this late is asked whether it still leads.
+/// A leader whose heartbeat is this late is asked whether it still leads.
 const MISSED: Timeout = Timeout::round_trip(60_000);
 /// A node that starts gives the others this long to find it, even if its disk says that there are none.
 pub const LISTEN_US: Micros = 600_000;
@@ -48,11 +48,11 @@ const RETIRED_US: Micros = 5_000_000;
 const DOUBLINGS_MAX: u32 = 4;
 
 #[derive(Default)]
-pub struct Succession {
+pub struct Election {
     /// The leader or candidate that this node stands by, and until when.
     bound: Option<(NodeId, Micros)>,
     pub has_leader: bool,
-    vigil: Vigil,
+    leader_timeout: LeaderTimeout,
     round_trip_us: Micros,
     /// When this node last stopped leading.
     led_us: Option<Micros>,
@@ -80,7 +80,7 @@ pub struct Succession {
     survey: Option<Survey>,
 }
 
-/// What the succession needs from the rest of the node.
+/// What the election needs from the rest of the node.
 pub struct Voter<'a> {
     pub cx: &'a mut Context,
     pub store: &'a mut Store,
@@ -97,7 +97,7 @@ impl Voter<'_> {
     /// Keepers come first, as they hold the log already. Recent leaders and those who are not fit come last.
     fn rank(&self, has_led: bool) -> usize {
         let (me, Some(roster)) = (self.cx.me, self.store.roster()) else { return 0 };
-        let keepers = self.follower.outlook.as_ref().map_or(&[][..], |outlook| &outlook.view.keepers);
+        let keepers = self.follower.cluster_state.as_ref().map_or(&[][..], |cluster_state| &cluster_state.view.keepers);
         let successors = keepers.iter().skip(1);
         let (position, first_ranks) = (roster.position(me).unwrap_or(0), roster.members.len().min(8));
         let is_restarted_keeper = keepers.is_empty() && self.was_keeper();
@@ -116,35 +116,36 @@ impl Voter<'_> {
 
     /// How long the promises would take to come in, if each brings as many fragments as this node holds.
     fn fetching_us(&self) -> Micros {
-        let fragments = self.store.pieces_after(self.store.checkpoint()).filter(|piece| piece.index.is_some());
-        (fragments.map(|piece| piece.bytes.len() * usize::from(piece.code.n)).sum::<usize>() / FETCHED_BYTES_PER_US)
-            as Micros
+        let fragments = self.store.fragments_after(self.store.checkpoint()).filter(|fragment| fragment.index.is_some());
+        (fragments.map(|fragment| fragment.bytes.len() * usize::from(fragment.code.n)).sum::<usize>()
+            / FETCHED_BYTES_PER_US) as Micros
     }
 
     /// Whether it got the latest coded block whole.
     fn was_keeper(&self) -> bool {
-        let coded = self.store.pieces_after(self.store.checkpoint()).rfind(|piece| piece.code.k > 1);
-        coded.is_some_and(|piece| piece.index.is_none())
+        let coded = self.store.fragments_after(self.store.checkpoint()).rfind(|fragment| fragment.code.k > 1);
+        coded.is_some_and(|fragment| fragment.index.is_none())
     }
 
     /// The whole blocks after the checkpoint that are known to be saved.
-    fn saved_blocks(&self) -> Vec<Piece> {
-        let Some(outlook) = &self.follower.outlook else {
-            return proven_saved(self.store.pieces_after(self.store.checkpoint()));
+    fn saved_blocks(&self) -> Vec<Fragment> {
+        let Some(cluster_state) = &self.follower.cluster_state else {
+            return proven_saved(self.store.fragments_after(self.store.checkpoint()));
         };
-        let is_saved = |piece: &Piece| {
-            piece.wave <= outlook.marks.saved && outlook.view.lineage.origin(piece.wave) == Some(piece.origin)
+        let is_saved = |fragment: &Fragment| {
+            fragment.wave <= cluster_state.marks.saved
+                && cluster_state.view.lineage.origin(fragment.wave) == Some(fragment.origin)
         };
-        let pieces = self.store.pieces_after(self.store.checkpoint());
-        pieces.filter(|piece| piece.index.is_none() && is_saved(piece)).cloned().collect()
+        let fragments = self.store.fragments_after(self.store.checkpoint());
+        fragments.filter(|fragment| fragment.index.is_none() && is_saved(fragment)).cloned().collect()
     }
 }
 
-impl Succession {
+impl Election {
     pub fn new(voter: &mut Voter) -> Self {
-        let mut succession = Self { vigil: Vigil::new(voter.cx), ..Self::default() };
-        succession.schedule(voter, LISTEN_US);
-        succession
+        let mut election = Self { leader_timeout: LeaderTimeout::new(voter.cx), ..Self::default() };
+        election.schedule(voter, LISTEN_US);
+        election
     }
 
     pub fn deadline_us(&self) -> Micros {
@@ -167,8 +168,8 @@ impl Succession {
         self.yielded.first().copied()
     }
 
-    pub fn is_beat_late(&self, cx: &Context) -> bool {
-        self.has_leader && cx.is_past(self.vigil.beat_due_us, MISSED)
+    pub fn is_heartbeat_late(&self, cx: &Context) -> bool {
+        self.has_leader && cx.is_past(self.leader_timeout.heartbeat_due_us, MISSED)
     }
 
     fn rank(&self, voter: &Voter) -> usize {
@@ -191,14 +192,17 @@ impl Succession {
 
     /// A rival may be deaf or dead, so it gets no more time than it needs.
     fn yield_us(&self, cx: &Context) -> Micros {
-        let needed_us = if self.vigil.beat_due_us > 0 { YIELD_US + self.round_trip_us * 3 / 2 } else { YIELD_US_MAX };
+        let needed_us =
+            if self.leader_timeout.heartbeat_due_us > 0 { YIELD_US + self.round_trip_us * 3 / 2 } else { YIELD_US_MAX };
         cx.allow(Timeout::round_trip((needed_us << self.bids.min(DOUBLINGS_MAX)).min(YIELD_US_MAX)))
     }
 
-    pub fn on_beat(&mut self, cx: &Context, leader: NodeId, term: Term, beat: Beat) {
-        let Some(until_us) = self.vigil.on_beat(cx, (leader, term), beat, self.has_leader) else { return };
+    pub fn on_heartbeat(&mut self, cx: &Context, leader: NodeId, term: Term, heartbeat: Heartbeat) {
+        let Some(until_us) = self.leader_timeout.on_heartbeat(cx, (leader, term), heartbeat, self.has_leader) else {
+            return;
+        };
         self.bound = Some((leader, until_us));
-        (self.has_leader, self.round_trip_us) = (true, beat.round_trip_us);
+        (self.has_leader, self.round_trip_us) = (true, heartbeat.round_trip_us);
         (self.bids, self.late_bids, self.was_promised_late, self.promises) = (0, 0, false, 0);
         (self.campaign, self.owed, self.obstacle, self.survey) = (None, None, None, None);
         self.yielded.clear();
@@ -232,8 +236,8 @@ impl Succession {
         if voter.store.is_stuck(voter.cx) {
             return;
         }
-        let is_doubtful = (self.has_leader && self.vigil.was_leader_late)
-            || self.bound.is_some_and(|(bound, _)| voter.cx.post.net.is_stalled(bound));
+        let is_doubtful = (self.has_leader && self.leader_timeout.was_leader_late)
+            || self.bound.is_some_and(|(bound, _)| voter.cx.bus.net.is_stalled(bound));
         if self.bound.is_some_and(|(bound, _)| bound != from) && !is_doubtful {
             self.deferred.insert(from, (voter.cx.mono_us(), token, rank, roster));
             return;
@@ -277,7 +281,7 @@ impl Succession {
                 self.held_until_us = ready_us + YIELD_US + 2 * voter.store.sync_us + turn_us;
             }
             // It cannot know whether a keeper is back, which need fetch nothing and so is worth a part of the time.
-            if voter.follower.outlook.is_none() && !voter.was_keeper() {
+            if voter.follower.cluster_state.is_none() && !voter.was_keeper() {
                 self.held_until_us = self.held_until_us.max(ready_us + voter.fetching_us() / 4);
             }
             campaign.deadline_us = campaign.deadline_us.max(self.held_until_us + 1);
@@ -367,7 +371,7 @@ impl Succession {
     }
 
     pub fn tick(&mut self, voter: &mut Voter) {
-        self.vigil.tick();
+        self.leader_timeout.tick();
         self.deferred.retain(|_, (since_us, ..)| voter.cx.since(*since_us) < YIELD_US_MAX);
         if let Some(campaign) = &mut self.campaign {
             campaign.tick(voter.cx, voter.store);
@@ -375,7 +379,7 @@ impl Succession {
     }
 
     pub fn flush(&mut self, voter: &mut Voter) {
-        self.vigil.note_running(voter.cx);
+        self.leader_timeout.note_running(voter.cx);
         self.prepare(voter);
         if let Some(campaign) =
             self.campaign.as_mut().filter(|it| it.fence_us().is_some_and(|us| us <= voter.cx.mono_us()))
@@ -401,7 +405,7 @@ impl Succession {
             && !voter.store.is_stuck(voter.cx)
         {
             let rank = self.rank(voter);
-            let campaign = Campaign::start(voter.cx, voter.store, rank, self.vigil.beat_due_us == 0);
+            let campaign = Campaign::start(voter.cx, voter.store, rank, self.leader_timeout.heartbeat_due_us == 0);
             (self.campaign, self.bids) = (Some(campaign), self.bids + 1);
         } else {
             self.schedule(voter, YIELD_US_MAX);

@@ -40,7 +40,7 @@ pub(super) struct Budget {
     shed_us: Option<Micros>,
     shedding_helps: bool,
     has_warned: bool,
-    /// The pieces that last had no room, until some have.
+    /// The fragments that last had no room, until some have.
     refused_bytes: u64,
 }
 
@@ -109,7 +109,7 @@ impl Store {
         self.budget.doomed_through = self.state.index.excess_through(limit / 8 * 7).min(self.synced.checkpoint);
     }
 
-    /// Drops the queued pieces if they would take the disk's last room. That is kept for the record of a later
+    /// Drops the queued fragments if they would take the disk's last room. That is kept for the record of a later
     /// checkpoint, without which nothing could be deleted.
     pub(super) fn keep_reserve(&mut self, cx: &mut Context) {
         let Some(room) = self.budget.room.filter(|_| self.queue_bytes > 0) else { return };
@@ -118,7 +118,7 @@ impl Store {
         if self.budget.refused_bytes > 0 {
             self.on_failure(cx, "it has no room");
             (self.queue, self.queued_acks, self.queue_bytes) = (vec![], vec![], 0);
-            self.state.locker.drop_queue();
+            self.state.blob_index.drop_queue();
         }
     }
 
@@ -148,7 +148,7 @@ impl Store {
         let newest = self.state.index.newest_segment()?;
         let (segment, last_wave) = self.state.index.drop_segment(through.min(self.synced.checkpoint), newest)?;
         cx.output(Output::Disk(DiskOp::Delete { segment }));
-        self.state.locker.forget(segment);
+        self.state.blob_index.forget(segment);
         cx.debug("segment_deleted", String::new());
         self.budget.dropped = self.budget.dropped.max((last_wave, room));
         Some(last_wave)

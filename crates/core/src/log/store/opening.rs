@@ -58,7 +58,7 @@ mod tests {
     use super::*;
     use crate::context::{DiskOp, Output};
     use crate::protocol::block::samples::block;
-    use crate::protocol::fragment::Piece;
+    use crate::protocol::fragment::Fragment;
     use crate::types::Term;
     use crate::types::rules::continues;
     use proptest::prelude::*;
@@ -86,7 +86,7 @@ mod tests {
         fn run(&mut self, incarnation: u64, waves: u64) {
             let (mut cx, mut store) = self.start(incarnation);
             for wave in 1..=waves {
-                store.accept(Piece::whole(&block(wave, 1, 1), Term::default()), wave);
+                store.accept(Fragment::whole(&block(wave, 1, 1), Term::default()), wave);
                 store.flush(&mut cx);
                 for output in std::mem::take(&mut cx.outputs) {
                     let Output::Disk(DiskOp::Append { segment, bytes, anchor, .. }) = output else { continue };

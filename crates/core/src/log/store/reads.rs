@@ -1,4 +1,4 @@
-//! Serves old pieces from the disk to whoever gathers them.
+//! Serves old fragments from the disk to whoever fetches them.
 
 use super::Store;
 use crate::context::{Context, DiskOp, DiskRange, Output};
@@ -32,19 +32,20 @@ impl Store {
 
     pub fn on_read(&mut self, cx: &mut Context, read: u64, chunks: &[Bytes]) {
         let Some(Reading { asker, token, first, last, ranges }) = self.reads.remove(&read) else { return };
-        let mut pieces = vec![];
+        let mut fragments = vec![];
         for (at, chunk) in ranges.into_iter().zip(chunks) {
             let mut intact = 0;
             for found in record::scan(chunk) {
                 let Ok(Found::Record(range, record)) = found else { continue };
                 intact += range.len() as u64;
-                pieces.extend(record.pieces.into_iter().filter(|piece| (first..=last).contains(&piece.wave)));
+                fragments
+                    .extend(record.fragments.into_iter().filter(|fragment| (first..=last).contains(&fragment.wave)));
             }
             // What has rotted becomes a gap, which the leader fills.
             if intact < at.len && self.state.index.mark_damaged(at) {
                 cx.warn("history_rotted", format!("segment {} is damaged after byte {}", at.segment, at.offset));
             }
         }
-        cx.send(asker, Message::Fetched { token, pieces });
+        cx.send(asker, Message::Fetched { token, fragments });
     }
 }

@@ -3,9 +3,9 @@
 use crate::context::DiskRange;
 use crate::log::anchor::Anchors;
 use crate::log::index::{Entry, Index};
-use crate::protocol::fragment::Piece;
+use crate::protocol::fragment::Fragment;
 use crate::store::record::{self, Found, Record};
-use crate::store::{Inventory, Locker};
+use crate::store::{BlobIndex, Inventory};
 use crate::types::roster::Roster;
 use crate::types::{StartError, Term, Wave};
 use bytes::Bytes;
@@ -23,11 +23,11 @@ pub struct Stored {
     /// Unreadable bytes may have held waves up to this one.
     pub(super) damage_through: Wave,
     pub(super) identity: Option<(String, Arc<Roster>)>,
-    /// The pieces after the checkpoint, which an election may need.
-    pub(super) tail: BTreeMap<Wave, Vec<Piece>>,
+    /// The fragments after the checkpoint, which an election may need.
+    pub(super) tail: BTreeMap<Wave, Vec<Fragment>>,
     pub(super) tail_bytes: usize,
     pub(super) index: Index,
-    pub(super) locker: Locker,
+    pub(super) blob_index: BlobIndex,
     pub(super) inventory: Inventory,
     /// The segment that the next record goes to.
     pub(super) segment: u64,
@@ -53,37 +53,40 @@ impl Stored {
             };
             (self.promised, self.damaged) = (self.promised.max(record.promised), record.damaged);
             self.identity = record.identity.clone().or(self.identity.take());
-            if let Some(piece) = record.pieces.last().filter(|piece| piece.wave > record.checkpoint)
+            if let Some(fragment) = record.fragments.last().filter(|fragment| fragment.wave > record.checkpoint)
                 && self.damage_through == Wave::MAX
             {
-                self.damage_through = piece.wave;
+                self.damage_through = fragment.wave;
             }
             let at = DiskRange { segment, offset: range.start as u64, len: range.len() as u64 };
             self.anchors.on_loaded(at, &record, &bytes[range]);
             self.take_stock(at, &record);
             self.advance_checkpoint(record.checkpoint);
             self.expired_through = self.expired_through.max(record.expired_through);
-            record.pieces.into_iter().for_each(|piece| self.remember(piece));
+            record.fragments.into_iter().for_each(|fragment| self.remember(fragment));
         }
         Ok(())
     }
 
     pub(super) fn take_stock(&mut self, at: DiskRange, record: &Record) {
-        self.inventory.on_scraps(&record.scraps, record.checkpoint);
-        for piece in &record.pieces {
-            self.inventory.on_piece(piece.wave, piece.parcels.as_deref().unwrap_or_default());
+        self.inventory.on_blob_fragments(&record.blob_fragments, record.checkpoint);
+        for fragment in &record.fragments {
+            self.inventory.on_fragment(fragment.wave, fragment.blobs.as_deref().unwrap_or_default());
         }
-        self.index.add(at, record.pieces.iter().map(|piece| Entry::of(piece, &self.inventory)).collect());
-        self.index.keep(at.segment, self.locker.note(at, record.scraps.iter().map(|scrap| scrap.key)));
+        self.index.add(at, record.fragments.iter().map(|fragment| Entry::of(fragment, &self.inventory)).collect());
+        self.index.keep(
+            at.segment,
+            self.blob_index.note(at, record.blob_fragments.iter().map(|blob_fragment| blob_fragment.key)),
+        );
     }
 
-    pub(super) fn remember(&mut self, piece: Piece) {
-        if piece.wave > self.checkpoint {
-            let pieces = self.tail.entry(piece.wave).or_default();
-            let key = |piece: &Piece| (piece.origin, piece.ballot, piece.code, piece.index);
-            if pieces.iter().all(|held| key(held) != key(&piece)) {
-                self.tail_bytes += piece.bytes.len();
-                pieces.push(piece);
+    pub(super) fn remember(&mut self, fragment: Fragment) {
+        if fragment.wave > self.checkpoint {
+            let fragments = self.tail.entry(fragment.wave).or_default();
+            let key = |fragment: &Fragment| (fragment.origin, fragment.ballot, fragment.code, fragment.index);
+            if fragments.iter().all(|held| key(held) != key(&fragment)) {
+                self.tail_bytes += fragment.bytes.len();
+                fragments.push(fragment);
             }
         }
     }
@@ -91,7 +94,7 @@ impl Stored {
     pub(super) fn advance_checkpoint(&mut self, wave: Wave) {
         self.checkpoint = self.checkpoint.max(wave);
         while let Some(entry) = self.tail.first_entry().filter(|entry| *entry.key() <= wave) {
-            self.tail_bytes -= entry.remove().iter().map(|piece| piece.bytes.len()).sum::<usize>();
+            self.tail_bytes -= entry.remove().iter().map(|fragment| fragment.bytes.len()).sum::<usize>();
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Decides where reactors run: [`cut`] groups them into cells once, and [`place`] keeps seating cells on nodes.
+//! Decides where reactors run: [`cut`] groups them into cells once, and [`place`] keeps assigning cells to nodes.
 //!
 //! Both are pure functions of their arguments.
 
@@ -6,7 +6,7 @@ mod cut;
 mod place;
 
 pub use cut::{Cut, cut, estimate_ns};
-pub use place::{CellShape, Host, Seat, place};
+pub use place::{Assignment, CellShape, Host, place};
 
 /// A cell's number. Every cell upstream of it has a lower one.
 pub type CellId = u32;

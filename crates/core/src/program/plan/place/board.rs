@@ -1,6 +1,6 @@
-//! The seats of all cells and the load that they put on each node, during one call of [`place`](super::place).
+//! The assignments of all cells and the load that they put on each node, during one call of [`place`](super::place).
 
-use super::{CellShape, Host, Seat};
+use super::{Assignment, CellShape, Host};
 use crate::program::plan::CROWD_REACTORS;
 use crate::types::NodeId;
 use std::cmp::Reverse;
@@ -11,9 +11,9 @@ const HAND_OFF_NS: u64 = 20_000;
 const LINK_NS: u64 = 5_000;
 /// The leader's own work, besides its links, as a part of the average node's load.
 const LEADER_PART: u64 = 16;
-/// What a zone's network carries for a head, for its twin and for the leader, in multiples of one shard's batches.
-/// A twin counts for more than its bytes, as it gets each parcel in one burst.
-const HEAD_TRAFFIC: u64 = 7;
+/// What a zone's network carries for a primary, for its twin and for the leader, in multiples of one shard's batches.
+/// A twin counts for more than its bytes, as it gets each blob in one burst.
+const PRIMARY_TRAFFIC: u64 = 7;
 const TWIN_TRAFFIC: u64 = 4;
 const LEADER_TRAFFIC: u64 = 4;
 /// With shards, nodes this close count as equally near. Else every hub would go to the leader's machine.
@@ -27,7 +27,7 @@ const NEAR_LOAD_NS_MAX: u64 = 2_000_000;
 /// Keeps sums of measured costs in range.
 const COST_NS_MAX: u64 = 1 << 40;
 
-/// A seat, with its node as an index.
+/// An assignment, with its node as an index.
 #[derive(Clone, Copy)]
 struct Runner {
     host: usize,
@@ -36,7 +36,7 @@ struct Runner {
 
 struct Row {
     lanes: Vec<Option<Runner>>,
-    /// Seats that wait to take over a lane.
+    /// Assignments that wait to take over a lane.
     arriving: Vec<Runner>,
     /// The load of one runner.
     weight: u64,
@@ -67,12 +67,12 @@ pub(super) struct Board<'a> {
 }
 
 impl<'a> Board<'a> {
-    pub fn new(shapes: &'a [CellShape], hosts: &[Host], current: &[Vec<Seat>], runners: usize) -> Self {
+    pub fn new(shapes: &'a [CellShape], hosts: &[Host], current: &[Vec<Assignment>], runners: usize) -> Self {
         let mut hosts: Vec<&Host> = hosts.iter().collect();
         hosts.sort_unstable_by_key(|host| host.id);
         hosts.dedup_by_key(|host| host.id);
         let (mut slots, open_zones) = slots(&hosts);
-        if shapes.iter().any(|shape| shape.is_intake) {
+        if shapes.iter().any(|shape| shape.is_deduplicator) {
             slots.iter_mut().for_each(|slot| slot.round_trip_us -= slot.round_trip_us % NEAR_US);
         }
         let open = slots.iter().filter(|slot| !slot.draining).count();
@@ -86,8 +86,8 @@ impl<'a> Board<'a> {
             let links_ns = (links[cell] * lanes).min(2 * slots.len()) as u64 * LINK_NS;
             let weight = shape.cost_ns.min(COST_NS_MAX) + HAND_OFF_NS + links_ns;
             let mut row = Row::new(current.get(cell).map_or(&[], Vec::as_slice), &slots, lanes, weight);
-            // A lost head's twin succeeds it. A new runner could answer no writer until it had caught up.
-            if shape.is_intake {
+            // A lost primary's twin succeeds it. A new runner could answer no writer until it had caught up.
+            if shape.is_deduplicator {
                 row.lanes.sort_by_key(Option::is_none);
             }
             row
@@ -141,8 +141,8 @@ impl<'a> Board<'a> {
         self.rows[cell].weight
     }
 
-    pub fn is_intake(&self, cell: usize) -> bool {
-        self.shapes[cell].is_intake
+    pub fn is_deduplicator(&self, cell: usize) -> bool {
+        self.shapes[cell].is_deduplicator
     }
 
     pub fn load(&self, host: usize) -> u64 {
@@ -163,30 +163,31 @@ impl<'a> Board<'a> {
         lanes.filter(|&(cell, lane)| self.rows[cell].lanes[lane].is_none()).collect()
     }
 
-    /// The seats of cells at rest, as (cell, lane, host). An intake stays, since a new head makes its writers wait.
-    pub fn movable_seats(&self) -> impl Iterator<Item = (usize, usize, usize)> {
-        let rows = self.rows.iter().enumerate().filter(|&(cell, row)| row.at_rest() && !self.is_intake(cell));
-        rows.flat_map(|(cell, row)| row.seated().map(move |(lane, runner)| (cell, lane, runner.host)))
+    /// The assignments of cells at rest, as (cell, lane, host). A deduplicator stays, since a new primary makes its
+    /// writers wait.
+    pub fn movable_assignments(&self) -> impl Iterator<Item = (usize, usize, usize)> {
+        let rows = self.rows.iter().enumerate().filter(|&(cell, row)| row.at_rest() && !self.is_deduplicator(cell));
+        rows.flat_map(|(cell, row)| row.assigned().map(move |(lane, runner)| (cell, lane, runner.host)))
     }
 
     /// A lane on a draining node, unless the cell is moving already.
     pub fn draining_lane(&self, cell: usize) -> Option<usize> {
         let row = &self.rows[cell];
-        let lane = row.seated().find(|(_, runner)| self.hosts[runner.host].draining)?.0;
+        let lane = row.assigned().find(|(_, runner)| self.hosts[runner.host].draining)?.0;
         row.arriving.is_empty().then_some(lane)
     }
 
     /// A lane of a cell at rest that shares its zone with another, while some zone has none.
     pub fn lane_in_shared_zone(&self, cell: usize) -> Option<usize> {
         let row = &self.rows[cell];
-        let shared = row.seated().filter(|&(lane, runner)| self.clashes(cell, lane, runner.host) > 0);
+        let shared = row.assigned().filter(|&(lane, runner)| self.clashes(cell, lane, runner.host) > 0);
         let lane = shared.max_by_key(|(_, runner)| self.load(runner.host))?.0;
         (self.open_zones > 1 && row.at_rest()).then_some(lane)
     }
 
     /// Whether another of the cell's lanes is near the leader.
     pub fn is_near_without(&self, cell: usize, lane: usize) -> bool {
-        self.rows[cell].seated().any(|(other, runner)| other != lane && self.is_near(runner.host))
+        self.rows[cell].assigned().any(|(other, runner)| other != lane && self.is_near(runner.host))
     }
 
     pub fn is_near(&self, host: usize) -> bool {
@@ -200,8 +201,8 @@ impl<'a> Board<'a> {
 
     /// The lane to move, for a cell at rest that has only far runners.
     pub fn far_lane(&self, cell: usize) -> Option<usize> {
-        let (row, is_far) = (&self.rows[cell], !self.is_near_without(cell, usize::MAX) && !self.is_intake(cell));
-        row.seated().map(|(lane, _)| lane).next().filter(|_| is_far && row.at_rest())
+        let (row, is_far) = (&self.rows[cell], !self.is_near_without(cell, usize::MAX) && !self.is_deduplicator(cell));
+        row.assigned().map(|(lane, _)| lane).next().filter(|_| is_far && row.at_rest())
     }
 
     pub fn has_far_hosts(&self) -> bool {
@@ -210,7 +211,7 @@ impl<'a> Board<'a> {
 
     /// How many of the cell's other lanes are in the host's zone.
     pub fn clashes(&self, cell: usize, lane: usize, host: usize) -> usize {
-        let others = self.rows[cell].seated().filter(|&(other, _)| other != lane);
+        let others = self.rows[cell].assigned().filter(|&(other, _)| other != lane);
         others.filter(|(_, runner)| self.hosts[runner.host].zone == self.hosts[host].zone).count()
     }
 
@@ -219,8 +220,8 @@ impl<'a> Board<'a> {
         held > 0 && held + u64::from(self.shapes[cell].reactors) > self.reactors_max
     }
 
-    /// The node that should get a new seat for this lane: by zone, then by load, then by distance from the leader.
-    /// An intake goes first of all to a zone whose network has little to carry.
+    /// The node that should get a new assignment for this lane: by zone, then by load, then by distance from the
+    /// leader. A deduplicator goes first of all to a zone whose network has little to carry.
     pub fn best_host(&self, cell: usize, lane: usize, suits: impl Fn(usize) -> bool) -> Option<usize> {
         let row = &self.rows[cell];
         let mut feeds = vec![false; self.hosts.len()];
@@ -230,7 +231,7 @@ impl<'a> Board<'a> {
             }
         }
         let (lagging_zone, needs_near) = (self.lagging_zone(row.weight), !self.is_near_without(cell, lane));
-        let traffic = self.shapes[cell].is_intake.then(|| self.traffic_by_zone(cell));
+        let traffic = self.shapes[cell].is_deduplicator.then(|| self.traffic_by_zone(cell));
         let free = (0..self.hosts.len()).filter(|&host| !self.hosts[host].draining && suits(host) && !row.uses(host));
         free.min_by_key(|&host| {
             let slot = &self.hosts[host];
@@ -245,22 +246,23 @@ impl<'a> Board<'a> {
         })
     }
 
-    /// What the leader and the other intakes put on each open zone, for a thousand of its nodes.
+    /// What the leader and the other deduplicators put on each open zone, for a thousand of its nodes.
     fn traffic_by_zone(&self, except: usize) -> Vec<u64> {
         // The last is for the zones that are draining.
         let mut zones = vec![(0, 0); self.open_zones + 1];
         self.hosts.iter().for_each(|slot| zones[slot.zone].1 += 1);
-        let intakes = (0..self.cells()).filter(|&cell| cell != except && self.shapes[cell].is_intake);
-        let seats = intakes.flat_map(|cell| self.rows[cell].seated());
-        let senders = seats.map(|(lane, runner)| (runner.host, if lane == 0 { HEAD_TRAFFIC } else { TWIN_TRAFFIC }));
+        let deduplicators = (0..self.cells()).filter(|&cell| cell != except && self.shapes[cell].is_deduplicator);
+        let assignments = deduplicators.flat_map(|cell| self.rows[cell].assigned());
+        let senders =
+            assignments.map(|(lane, runner)| (runner.host, if lane == 0 { PRIMARY_TRAFFIC } else { TWIN_TRAFFIC }));
         for (host, traffic) in senders.chain(self.leader.map(|host| (host, LEADER_TRAFFIC))) {
             zones[self.hosts[host].zone].0 += traffic;
         }
         zones.into_iter().map(|(traffic, nodes)| 1000 * traffic / nodes.max(1)).collect()
     }
 
-    /// The zone that holds half of the least loaded nodes, if there is one. Unless it gets a seat of the next cell, its
-    /// nodes are left over at the end, and cannot be each other's twins.
+    /// The zone that holds half of the least loaded nodes, if there is one. Unless it gets an assignment of the next
+    /// cell, its nodes are left over at the end, and cannot be each other's twins.
     fn lagging_zone(&self, weight: u64) -> Option<usize> {
         let bound = self.lightest_load() + weight * 3 / 4;
         let mut lagging = vec![0; self.open_zones];
@@ -272,14 +274,14 @@ impl<'a> Board<'a> {
     }
 
     /// Fills an empty lane.
-    pub fn seat(&mut self, cell: usize, lane: usize) {
+    pub fn assign(&mut self, cell: usize, lane: usize) {
         if let Some(host) = self.best_host(cell, lane, |_| true) {
             self.rows[cell].lanes[lane] = Some(Runner { host, caught_up: false });
             self.charge(cell, host);
         }
     }
 
-    pub fn unseat(&mut self, cell: usize, lane: usize) {
+    pub fn unassign(&mut self, cell: usize, lane: usize) {
         if let Some(runner) = self.rows[cell].lanes[lane].take() {
             self.refund(cell, runner.host);
         }
@@ -290,7 +292,7 @@ impl<'a> Board<'a> {
         self.shift_load(cell, lane, taker);
     }
 
-    /// Lets the cell's arriving seats take over if they are ready, and otherwise books the load as if they had.
+    /// Lets the cell's arriving assignments take over if they are ready, and otherwise books the load as if they had.
     pub fn finish_move(&mut self, cell: usize) {
         let mut booked = false;
         for runner in std::mem::take(&mut self.rows[cell].arriving) {
@@ -299,13 +301,13 @@ impl<'a> Board<'a> {
                 self.rows[cell].lanes[lane] = Some(runner);
                 self.charge(cell, runner.host);
             } else if self.hosts[runner.host].draining {
-                // Called off, unless this seat is still needed to keep the cell running.
-                if runner.caught_up && row.seated().any(|(_, other)| !other.caught_up) {
+                // Called off, unless this assignment is still needed to keep the cell running.
+                if runner.caught_up && row.assigned().any(|(_, other)| !other.caught_up) {
                     self.rows[cell].arriving.push(runner);
                 }
             } else if !booked && let Some(lane) = self.least_wanted_lane(cell, runner.host) {
                 self.shift_load(cell, lane, runner.host);
-                let others_live = self.rows[cell].seated().all(|(other, stays)| other == lane || stays.caught_up);
+                let others_live = self.rows[cell].assigned().all(|(other, stays)| other == lane || stays.caught_up);
                 if runner.caught_up && others_live {
                     self.rows[cell].lanes[lane] = Some(runner);
                 } else {
@@ -318,14 +320,14 @@ impl<'a> Board<'a> {
         }
     }
 
-    /// Whether a new seat on `taker` would end up relieving `giver`, or a node that is just as busy.
+    /// Whether a new assignment on `taker` would end up relieving `giver`, or a node that is just as busy.
     pub fn would_relieve(&self, cell: usize, giver: usize, taker: usize) -> bool {
         let leaver = self.least_wanted_lane(cell, taker).and_then(|lane| self.rows[cell].lanes[lane]);
         leaver.is_some_and(|leaver| self.load(leaver.host) >= self.load(giver))
     }
 
     fn least_wanted_lane(&self, cell: usize, taker: usize) -> Option<usize> {
-        let worst = self.rows[cell].seated().max_by_key(|&(lane, runner)| {
+        let worst = self.rows[cell].assigned().max_by_key(|&(lane, runner)| {
             let slot = &self.hosts[runner.host];
             let clashes_after = self.clashes(cell, lane, taker);
             let stays_near = self.is_near(taker) || self.is_near_without(cell, lane) || !self.is_near(runner.host);
@@ -380,12 +382,12 @@ fn slots(hosts: &[&Host]) -> (Vec<Slot>, usize) {
 }
 
 impl Row {
-    /// Keeps the seats on nodes that are up, each in the lane that it had.
-    fn new(seats: &[Seat], hosts: &[Slot], lanes: usize, weight: u64) -> Self {
+    /// Keeps the assignments on nodes that are up, each in the lane that it had.
+    fn new(assignments: &[Assignment], hosts: &[Slot], lanes: usize, weight: u64) -> Self {
         let mut row = Self { lanes: vec![None; lanes], arriving: Vec::new(), weight };
-        for (lane, seat) in seats.iter().enumerate() {
-            let Ok(host) = hosts.binary_search_by_key(&seat.node, |slot| slot.id) else { continue };
-            let runner = Runner { host, caught_up: seat.caught_up };
+        for (lane, assignment) in assignments.iter().enumerate() {
+            let Ok(host) = hosts.binary_search_by_key(&assignment.node, |slot| slot.id) else { continue };
+            let runner = Runner { host, caught_up: assignment.caught_up };
             if row.uses(host) {
                 continue;
             }
@@ -397,7 +399,7 @@ impl Row {
         row
     }
 
-    fn seated(&self) -> impl Iterator<Item = (usize, Runner)> {
+    fn assigned(&self) -> impl Iterator<Item = (usize, Runner)> {
         self.lanes.iter().enumerate().filter_map(|(lane, runner)| Some((lane, (*runner)?)))
     }
 

@@ -1,7 +1,8 @@
-//! Seats cells on nodes.
+//! Assigns cells to nodes.
 //!
-//! The function keeps no state, so the seats themselves tell what is under way. Seat *i* of a cell is its lane *i*. A
-//! seat beyond the lanes is a move: once it has caught up, it takes over the lane of the seat that is least wanted.
+//! The function keeps no state, so the assignments themselves tell what is under way. Assignment *i* of a cell is its
+//! lane *i*. An assignment beyond the lanes is a move: once it has caught up, it takes over the lane of the assignment
+//! that is least wanted.
 
 mod board;
 #[cfg(test)]
@@ -29,7 +30,7 @@ pub struct CellShape {
     /// Work per wave: an estimate at first, and measured later.
     pub cost_ns: u64,
     /// An ingest shard's, whose runners send far more bytes than any other.
-    pub is_intake: bool,
+    pub is_deduplicator: bool,
 }
 
 /// A node that is up.
@@ -47,19 +48,20 @@ pub struct Host<'a> {
 
 /// One runner of a cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Seat {
+pub struct Assignment {
     pub node: NodeId,
     pub caught_up: bool,
 }
 
-/// The next seats of each cell. `current` is the last answer, in the same order, or empty at first.
+/// The next assignments of each cell. `current` is the last answer, in the same order, or empty at first.
 ///
-/// Every cell gets `runners` seats on different nodes, and in different zones where there are enough. A seat on a node
-/// that is up is dropped only once another has caught up in its place. Without `rebalance`, only draining moves a cell.
+/// Every cell gets `runners` assignments on different nodes, and in different zones where there are enough. An
+/// assignment on a node that is up is dropped only once another has caught up in its place. Without `rebalance`, only
+/// draining moves a cell.
 pub fn place(
     cells: &[CellShape],
     hosts: &[Host],
-    current: &[Vec<Seat>],
+    current: &[Vec<Assignment>],
     runners: usize,
     rebalance: bool,
 ) -> Vec<Vec<NodeId>> {
@@ -86,23 +88,23 @@ pub fn place(
     board.into_nodes()
 }
 
-/// Fills every empty lane, the intakes and then the heaviest cells first.
+/// Fills every empty lane, the deduplicators and then the heaviest cells first.
 fn fill(board: &mut Board) {
     let (mut empty, has_far_hosts) = (board.empty_lanes(), board.has_far_hosts());
-    // Heads, and then their twins, choose their zones while those still have idle nodes.
+    // Primaries, and then their twins, choose their zones while those still have idle nodes.
     empty.sort_by_key(|&(cell, lane)| {
         // The first lane takes the near nodes, and leaves the others to the far ones.
         let is_later = lane > 0 && has_far_hosts;
-        (if board.is_intake(cell) { lane } else { usize::MAX }, is_later, Reverse(board.weight(cell)))
+        (if board.is_deduplicator(cell) { lane } else { usize::MAX }, is_later, Reverse(board.weight(cell)))
     });
     for &(cell, lane) in &empty {
-        board.seat(cell, lane);
+        board.assign(cell, lane);
     }
-    // Zones can corner the last choices, and a seat that nobody has heard of yet is free to change.
+    // Zones can corner the last choices, and an assignment that nobody has heard of yet is free to change.
     if empty.len() > 1 {
         for &(cell, lane) in &empty {
-            board.unseat(cell, lane);
-            board.seat(cell, lane);
+            board.unassign(cell, lane);
+            board.assign(cell, lane);
         }
     }
 }
@@ -140,7 +142,7 @@ fn bring_near(board: &mut Board) -> bool {
 fn lighten(board: &mut Board) -> bool {
     let lightest = board.lightest_load();
     let mut options = Vec::new();
-    for (cell, lane, giver) in board.movable_seats() {
+    for (cell, lane, giver) in board.movable_assignments() {
         let (load, weight) = (board.load(giver), board.weight(cell));
         let bound = (load / 100 * GAIN_PERCENT).min(load.saturating_sub(GAIN_NS_MIN));
         // An idle node is worth any move that does not just make another one idle.

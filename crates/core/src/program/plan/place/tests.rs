@@ -7,7 +7,7 @@ const ZONES: [&str; 4] = ["a", "b", "c", "d"];
 struct Cluster {
     cells: Vec<CellShape>,
     hosts: Vec<Host<'static>>,
-    seats: Vec<Vec<Seat>>,
+    assignments: Vec<Vec<Assignment>>,
     runners: usize,
 }
 
@@ -30,7 +30,7 @@ fn independent(costs_ns: impl IntoIterator<Item = u64>) -> Vec<CellShape> {
 impl Cluster {
     fn new(cells: Vec<CellShape>, nodes: u64, zones: usize, runners: usize) -> Self {
         let hosts = (0..nodes).map(|id| host(id, zones)).collect();
-        let mut cluster = Self { seats: vec![Vec::new(); cells.len()], cells, hosts, runners };
+        let mut cluster = Self { assignments: vec![Vec::new(); cells.len()], cells, hosts, runners };
         cluster.step(false);
         cluster.catch_up();
         cluster
@@ -38,20 +38,23 @@ impl Cluster {
 
     /// Places once, checks what must hold after any call, and tells whether anything changed.
     fn step(&mut self, rebalance: bool) -> bool {
-        let next = place(&self.cells, &self.hosts, &self.seats, self.runners, rebalance);
+        let next = place(&self.cells, &self.hosts, &self.assignments, self.runners, rebalance);
         let reversed: Vec<_> = self.hosts.iter().rev().copied().collect();
-        assert_eq!(next, place(&self.cells, &reversed, &self.seats, self.runners, rebalance));
+        assert_eq!(next, place(&self.cells, &reversed, &self.assignments, self.runners, rebalance));
         let (lanes, mut changed) = (self.lanes(), false);
-        for (seats, nodes) in self.seats.iter_mut().zip(next) {
+        for (assignments, nodes) in self.assignments.iter_mut().zip(next) {
             let is_up = |node| self.hosts.iter().any(|host| host.id == node);
             assert!(nodes.len() >= lanes && nodes.len() <= self.runners + 1);
             assert!(nodes.iter().enumerate().all(|(i, &node)| is_up(node) && !nodes[..i].contains(&node)));
-            let live = |seats: &[Seat]| seats.iter().filter(|seat| seat.caught_up && is_up(seat.node)).count();
-            let seat = |node| Seat { node, caught_up: seats.contains(&Seat { node, caught_up: true }) };
-            let next: Vec<Seat> = nodes.into_iter().map(seat).collect();
-            assert!(live(&next) >= live(seats).min(lanes), "a live runner was dropped too early");
-            changed |= *seats != next;
-            *seats = next;
+            let live = |assignments: &[Assignment]| {
+                assignments.iter().filter(|assignment| assignment.caught_up && is_up(assignment.node)).count()
+            };
+            let assignment =
+                |node| Assignment { node, caught_up: assignments.contains(&Assignment { node, caught_up: true }) };
+            let next: Vec<Assignment> = nodes.into_iter().map(assignment).collect();
+            assert!(live(&next) >= live(assignments).min(lanes), "a live runner was dropped too early");
+            changed |= *assignments != next;
+            *assignments = next;
         }
         changed
     }
@@ -62,7 +65,7 @@ impl Cluster {
     }
 
     fn catch_up(&mut self) {
-        self.seats.iter_mut().flatten().for_each(|seat| seat.caught_up = true);
+        self.assignments.iter_mut().flatten().for_each(|assignment| assignment.caught_up = true);
     }
 
     fn settle(&mut self) {
@@ -74,8 +77,13 @@ impl Cluster {
     }
 
     fn cost_on(&self, node: u64) -> u64 {
-        let here = |seats: &[Seat]| seats.iter().any(|seat| seat.node == NodeId(node));
-        self.cells.iter().zip(&self.seats).filter(|(_, seats)| here(seats)).map(|(cell, _)| cell.cost_ns).sum()
+        let here = |assignments: &[Assignment]| assignments.iter().any(|assignment| assignment.node == NodeId(node));
+        self.cells
+            .iter()
+            .zip(&self.assignments)
+            .filter(|(_, assignments)| here(assignments))
+            .map(|(cell, _)| cell.cost_ns)
+            .sum()
     }
 
     fn host(&self, node: NodeId) -> &Host<'static> {
@@ -84,27 +92,27 @@ impl Cluster {
 }
 
 #[test]
-fn a_new_seat_takes_the_lane_of_the_lost_one() {
+fn a_new_assignment_takes_the_lane_of_the_lost_one() {
     let mut cluster = Cluster::new(independent([1000]), 6, 3, 2);
-    let (lost, kept) = (cluster.seats[0][0], cluster.seats[0][1]);
+    let (lost, kept) = (cluster.assignments[0][0], cluster.assignments[0][1]);
     cluster.hosts.retain(|host| host.id != lost.node);
     cluster.step(false);
-    assert_eq!(cluster.seats[0][1], kept);
-    assert_ne!(cluster.host(cluster.seats[0][0].node).zone, cluster.host(kept.node).zone);
+    assert_eq!(cluster.assignments[0][1], kept);
+    assert_ne!(cluster.host(cluster.assignments[0][0].node).zone, cluster.host(kept.node).zone);
 }
 
 #[test]
-fn a_draining_node_keeps_its_seat_until_the_new_one_has_caught_up() {
+fn a_draining_node_keeps_its_assignment_until_the_new_one_has_caught_up() {
     let mut cluster = Cluster::new(independent([1000]), 6, 3, 2);
-    let before = cluster.seats[0].clone();
+    let before = cluster.assignments[0].clone();
     cluster.hosts[before[0].node.0 as usize].draining = true;
     assert!(cluster.step(false));
     assert!(!cluster.step(false));
-    assert_eq!(cluster.seats[0][..2], before);
-    let arriving = cluster.seats[0][2].node;
+    assert_eq!(cluster.assignments[0][..2], before);
+    let arriving = cluster.assignments[0][2].node;
     cluster.catch_up();
     cluster.step(false);
-    assert_eq!(cluster.seats[0], [Seat { node: arriving, caught_up: true }, before[1]]);
+    assert_eq!(cluster.assignments[0], [Assignment { node: arriving, caught_up: true }, before[1]]);
 }
 
 #[test]
@@ -122,8 +130,8 @@ fn nodes_that_return_get_work_again() {
 #[test]
 fn a_hot_spot_is_spread() {
     let mut cluster = Cluster::new(independent(vec![1_000_000; 32]), 8, 1, 1);
-    for (cell, seats) in cluster.cells.iter_mut().zip(&cluster.seats) {
-        cell.cost_ns *= if seats[0].node == NodeId(3) { 8 } else { 1 };
+    for (cell, assignments) in cluster.cells.iter_mut().zip(&cluster.assignments) {
+        cell.cost_ns *= if assignments[0].node == NodeId(3) { 8 } else { 1 };
     }
     cluster.settle();
     assert!((0..8).all(|node| cluster.cost_on(node) <= 9_000_000));
@@ -144,7 +152,8 @@ fn noise_in_the_costs_moves_nothing() {
 #[test]
 fn a_node_of_a_large_cluster_serves_one_lane() {
     let cluster = Cluster::new(independent(vec![50_000; 105]), 150, 3, 2);
-    let serves = |node, lane: usize| cluster.seats.iter().any(|seats| seats[lane].node == NodeId(node));
+    let serves =
+        |node, lane: usize| cluster.assignments.iter().any(|assignments| assignments[lane].node == NodeId(node));
     assert!((0..150).filter(|&node| serves(node, 0) && serves(node, 1)).count() <= 5);
 }
 
@@ -152,7 +161,7 @@ proptest! {
     #![proptest_config(crate::types::seeded_cases())]
 
     #[test]
-    fn any_churn_ends_in_full_spread_seats_at_rest(
+    fn any_churn_ends_in_full_spread_assignments_at_rest(
         costs in prop::collection::vec((0..2_000_000u64, any::<u32>()), 1..24),
         (nodes, zones, runners) in (1..12u64, 1..=4usize, 1..=3usize),
         events in prop::collection::vec((0..6u8, 0..12u64), 0..40),
@@ -168,7 +177,7 @@ proptest! {
                 (1, Some(index)) => drop(cluster.hosts.remove(index)),
                 (2, Some(index)) => cluster.hosts[index].draining ^= true,
                 (3, _) => cluster.catch_up(),
-                _ => cluster.seats.iter_mut().flatten().for_each(|seat| seat.caught_up |= seat.node == NodeId(node)),
+                _ => cluster.assignments.iter_mut().flatten().for_each(|assignment| assignment.caught_up |= assignment.node == NodeId(node)),
             }
             cluster.step(event % 2 == 0);
         }
@@ -177,23 +186,24 @@ proptest! {
         let all_draining = cluster.hosts.iter().all(|host| host.draining);
         let open: Vec<_> = cluster.hosts.iter().filter(|host| all_draining || !host.draining).collect();
         let open_zones = ZONES.iter().filter(|&&zone| open.iter().any(|host| host.zone == zone)).count();
-        for seats in &cluster.seats {
-            prop_assert_eq!(seats.len(), cluster.lanes());
-            prop_assert!(seats.iter().all(|seat| open.iter().any(|host| host.id == seat.node)));
-            let used = ZONES.iter().filter(|&&zone| seats.iter().any(|seat| cluster.host(seat.node).zone == zone));
-            prop_assert_eq!(used.count(), open_zones.min(seats.len()));
+        for assignments in &cluster.assignments {
+            prop_assert_eq!(assignments.len(), cluster.lanes());
+            prop_assert!(assignments.iter().all(|assignment| open.iter().any(|host| host.id == assignment.node)));
+            let used = ZONES.iter().filter(|&&zone| assignments.iter().any(|assignment| cluster.host(assignment.node).zone == zone));
+            prop_assert_eq!(used.count(), open_zones.min(assignments.len()));
         }
     }
 }
 
 #[test]
-fn heads_get_a_zone_each_away_from_the_leader() {
+fn primaries_get_a_zone_each_away_from_the_leader() {
     let zones: Vec<String> = (0..54).map(|zone| zone.to_string()).collect();
     let hosts: Vec<Host> = (0..1000).map(|id| Host { zone: &zones[id as usize % 54], ..host(id, 1) }).collect();
-    let intake = CellShape { cost_ns: 1000, is_intake: true, ..CellShape::default() };
-    let cells = [independent([1000; 700]), vec![intake; 32]].concat();
-    let seats = place(&cells, &hosts, &[], 2, false);
-    let in_zone = |lane: usize, zone| seats[700..].iter().filter(|seats| seats[lane].0 % 54 == zone).count();
+    let deduplicator = CellShape { cost_ns: 1000, is_deduplicator: true, ..CellShape::default() };
+    let cells = [independent([1000; 700]), vec![deduplicator; 32]].concat();
+    let assignments = place(&cells, &hosts, &[], 2, false);
+    let in_zone =
+        |lane: usize, zone| assignments[700..].iter().filter(|assignments| assignments[lane].0 % 54 == zone).count();
     assert_eq!(in_zone(0, 0), 0);
     for zone in 0..54 {
         assert!(matches!((in_zone(0, zone), in_zone(1, zone)), (1, 0) | (0, 0..=2)), "zone {zone}");
@@ -201,7 +211,7 @@ fn heads_get_a_zone_each_away_from_the_leader() {
 }
 
 #[test]
-fn twins_do_not_pile_up_in_the_few_zones_without_a_head() {
+fn twins_do_not_pile_up_in_the_few_zones_without_a_primary() {
     let zones: Vec<String> = (0..38).map(|zone| zone.to_string()).collect();
     let host = |node: u64| Host {
         id: NodeId(node),
@@ -211,16 +221,16 @@ fn twins_do_not_pile_up_in_the_few_zones_without_a_head() {
         is_root: false,
         draining: false,
     };
-    let intakes = vec![CellShape { is_intake: true, ..CellShape::default() }; 32];
-    let seats = place(&intakes, &Vec::from_iter((0..1000).map(host)), &[], 2, false);
-    assert!((0..38).all(|zone| seats.iter().flatten().filter(|node| node.0 % 38 == zone).count() <= 2));
+    let deduplicators = vec![CellShape { is_deduplicator: true, ..CellShape::default() }; 32];
+    let assignments = place(&deduplicators, &Vec::from_iter((0..1000).map(host)), &[], 2, false);
+    assert!((0..38).all(|zone| assignments.iter().flatten().filter(|node| node.0 % 38 == zone).count() <= 2));
 }
 
 #[test]
-fn a_lost_head_is_succeeded_by_its_twin() {
-    let mut cluster = Cluster::new(vec![CellShape { is_intake: true, ..CellShape::default() }], 5, 3, 2);
-    let [head, twin] = cluster.seats[0][..] else { panic!("it has two runners") };
-    cluster.hosts.retain(|host| host.id != head.node);
+fn a_lost_primary_is_succeeded_by_its_twin() {
+    let mut cluster = Cluster::new(vec![CellShape { is_deduplicator: true, ..CellShape::default() }], 5, 3, 2);
+    let [primary, twin] = cluster.assignments[0][..] else { panic!("it has two runners") };
+    cluster.hosts.retain(|host| host.id != primary.node);
     cluster.step(false);
-    assert_eq!(cluster.seats[0][0], twin);
+    assert_eq!(cluster.assignments[0][0], twin);
 }
