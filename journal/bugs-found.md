@@ -40,7 +40,7 @@ with the code that had the bug. The six holes in the first design of the log are
 
 | What happened | Fix | Scenario |
 |---|---|---|
-| A parcel stayed for at least 32 waves, and a disk held about 55. The checkpoints for five joins filled the rest, and no later one could be saved. | The least horizon is 12 waves. 11 of 100 seeds failed before, and none after. Keeping a quarter of the disk from parcels did not help. | `parcels-pin-a-small-disk` |
+| A parcel stayed for at least 32 waves, and a disk held about 55. The checkpoints for joins filled the rest, and no later one could be saved. | The least horizon is 12 waves. 10 of 60 seeds of the whole scenario failed before, and none after. Keeping a quarter of the disk from parcels did not help. | `parcels-pin-a-small-disk` |
 | Lossy nodes stopped counting as prompt when a block is cut, and with that also when a roster changes. One that every quorum needed could then not be drained. Found by reading. | Changes of the roster ask only whether a node keeps up. | `cases/lossy-half-drained` |
 | A folded graph named each form of a kind by its types alone. A program with two forms that differ only in their params could not be opened. Found by reading, and shown by a test. | The first form that takes the params is used, as when the graph was made. | |
 | A read of a recent wave outlived its answer by one flush. A tick in between could merge a subscription into it, which then got one more frame and no other. Found by reading, and shown by a unit test. | Reads share no watch. | |
@@ -156,6 +156,7 @@ Three of seven disks rotted unnoticed, the eviction of a fourth node began, and 
 stayed, so the cluster waited for an operator, as designed. The simulator, which judges a rot's fairness when it begins, reports that as a failure to recover.
 
 ## Where the simulator was wrong
+- It measured the log since a checkpoint from the moment at which that was saved. What was written meanwhile cannot be deleted either, so disks stayed smaller than it assumes.
 - A slow node's backlog kept its stretched length after the fault had ended, so a node counted as good while it stood still for seconds.
 - Of the two ends of a broken link it might call the leader the faulty one, and then demand that the other end catch up.
 - It owed history to a named sink whose first commit arrived after that history had expired (`commit-of-an-expired-wave`).

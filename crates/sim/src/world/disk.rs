@@ -23,7 +23,9 @@ pub(crate) struct Disk {
     /// Its size in bytes, if that has a limit.
     pub room: Option<u64>,
     /// What was appended since any leader last saved a checkpoint.
-    pub unreplaced_bytes: u64,
+    unreplaced_bytes: u64,
+    /// The same since the newest checkpoint began, which does not replace them.
+    newest_bytes: u64,
     segments: Segments,
     unfinished: Option<Append>,
     unsynced_deletions: Segments,
@@ -73,7 +75,16 @@ impl Disk {
     /// checkpoints up until that takes half of the disk, the operator doubles it. Tells whether that happened.
     pub fn grow_for(&mut self, bytes: usize) -> bool {
         self.unreplaced_bytes += bytes as u64;
+        self.newest_bytes += bytes as u64;
         self.room.as_mut().filter(|room| self.unreplaced_bytes > **room / 2).map(|room| *room *= 2).is_some()
+    }
+
+    pub fn on_checkpoint_started(&mut self) {
+        self.newest_bytes = 0;
+    }
+
+    pub fn on_checkpoint_saved(&mut self) {
+        self.unreplaced_bytes = self.newest_bytes;
     }
 
     pub fn refuse_append(&mut self) {

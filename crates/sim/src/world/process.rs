@@ -419,7 +419,10 @@ impl World<'_> {
             self.ledger.withheld_ends.extend(detail.rsplit(' ').next().and_then(|last| last.parse::<u64>().ok()));
         }
         if name == "checkpoint_saved" {
-            self.machines.iter_mut().for_each(|machine| machine.disk.unreplaced_bytes = 0);
+            self.machines.iter_mut().for_each(|machine| machine.disk.on_checkpoint_saved());
+        }
+        if name == "checkpoint_started" {
+            self.machines.iter_mut().for_each(|machine| machine.disk.on_checkpoint_started());
         }
         if name == "roster_changed" {
             self.judge_clocks_of_roster(node);
