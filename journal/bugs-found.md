@@ -208,4 +208,4 @@ stayed, so the cluster waited for an operator, as designed. The simulator, which
   One that gave up now keeps its word until it gets a seed, and gets none while a twin is still trying, or while the verdict waits for its wave (2042751, with a fixed tick).
 - **A new leader offered history that the last had let go of** (2043651, 2009961), since it knew only what the last checkpoint said. Nodes waited for waves that all had deleted, for as
   long as a dead member might have them. Each node now stores and reports how far history has expired.
-- **The simulator was unfair in 2012720.** Two disks of seven rotted unnoticed while three dead nodes were evicted, which left two lost disks of four. Such a fault now ends before the eviction.
+- **The simulator was unfair in 2012720.** Two disks of seven rotted unnoticed while three dead nodes were evicted, which left two lost disks of four. Such a fault now ends as the eviction begins, or before it if the lost disks would be more than half.

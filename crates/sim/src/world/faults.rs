@@ -202,10 +202,13 @@ impl World<'_> {
     }
 
     /// A node cannot know that its disk rots until it restarts, and would help to evict the nodes that keep it in a minority.
-    pub(super) fn keep_rot_fair(&mut self) {
-        let rots = |fault: &Active| fault.cut.action == Action::Corrupt;
-        if self.faults.active.iter().any(rots) && self.health.is_minority_at_stake() {
-            self.end_faults(rots);
+    /// A joint roster bears the loss of half of its new side, so then the rot goes on until the roster changes.
+    pub(super) fn keep_rot_fair(&mut self, has_roster_changed: bool) {
+        for fault in self.faults.active.iter().filter(|fault| fault.cut.action == Action::Corrupt) {
+            let lost = self.health.lost_against_staying();
+            if !self.health.doomed && (lost.is_gt() || (lost.is_eq() && has_roster_changed)) {
+                self.stage.after(0, Due::FaultEnds(fault.id));
+            }
         }
     }
 

@@ -6,6 +6,7 @@ use super::duty::{Duty, Facts};
 use super::history::History;
 use crate::scenario::{Scenario, node_name, node_named};
 use crate::time::{MILLISECOND, Micros, SECOND};
+use std::cmp::Ordering;
 use wavefront_core::{Status, Wave};
 
 /// How long after a leader drops a node from its list the new roster is taken to be on a majority's disks.
@@ -206,9 +207,9 @@ impl Health {
         !self.doomed && lost < self.count(Standing::is_staying) - usize::from(own.is_staying())
     }
 
-    /// Whether evictions that are near would leave the lost disks no minority.
-    pub(super) fn is_minority_at_stake(&self) -> bool {
-        !self.doomed && self.count(Standing::is_lost) >= self.count(Standing::is_staying)
+    /// How the lost disks compare with the others that are left after the evictions that are near.
+    pub(super) fn lost_against_staying(&self) -> Ordering {
+        self.count(Standing::is_lost).cmp(&self.count(Standing::is_staying))
     }
 
     pub(super) fn can_drain(&self, node: usize) -> bool {

@@ -62,7 +62,7 @@ impl World<'_> {
         if now.is_multiple_of(OPERATOR_INTERVAL) {
             self.repeat_drains();
         }
-        self.keep_rot_fair();
+        self.keep_rot_fair(false);
         self.vouch_if_needed();
         self.with_clients(|clients, desk| clients.check_progress(desk));
         self.samples.push(Sample {

@@ -426,6 +426,7 @@ impl World<'_> {
         }
         if name == "roster_changed" {
             self.judge_clocks_of_roster(node);
+            self.keep_rot_fair(true);
         }
         if name == "bad_packet" {
             self.stage.violate(Promise::Running, format!("n{node} could not read a packet: {detail}"));
