@@ -22,10 +22,10 @@ impl Reactor for HourlyPeak {
     type Params = ();
 
     fn react(&mut self, load: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
-        let (hour, watts) = (wave.time_ms() / HOUR_MS, load.value()?);
+        let (hour, watts) = (wave.clock_ms() / HOUR_MS, load.value()?);
         self.watts = if hour == self.hour { self.watts.max(watts) } else { watts };
         self.hour = hour;
-        wave.wake_at((hour + 1) * HOUR_MS);
+        wave.wake_at_clock((hour + 1) * HOUR_MS);
         Ok(self.watts)
     }
 }

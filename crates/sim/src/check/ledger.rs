@@ -14,7 +14,7 @@ use std::sync::Arc;
 use wavefront_core::{Frame, QuarantineStatus, Receipt, Settings, Wave};
 use wavefront_graph::{SignalId, Update};
 
-/// How many of a writer's latest batches keep their receipts, by the contract.
+/// How many of a writer's latest batches keep their receipts, by the guarantees.
 const RECEIPTS_KEPT: u64 = 64;
 
 pub(super) struct Batch {

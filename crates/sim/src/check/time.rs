@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use wavefront_core::{Frame, Wave};
 use wavefront_graph::WaveTime;
 
-/// How far a wave's time may be from clocks that are right: the contract's second, and the most that they are skewed.
+/// How far a wave's time may be from clocks that are right: the promised second, and the most that they are skewed.
 pub(super) const TIME_ERROR_MS_MAX: u64 = 1_000 + crate::scenario::SKEW_MS_MAX as u64;
 /// Wave time's pace is judged over this long, so that what it gained earlier hides no standstill.
 const SPAN: Micros = 5 * SECOND;

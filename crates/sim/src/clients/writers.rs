@@ -10,7 +10,7 @@ use wavefront_client::logic::{self, Answer, BATCHES_IN_FLIGHT_MAX, Ticket, Write
 use wavefront_core::{Receipt, Refusal, Reply, RequestId};
 use wavefront_graph::Update;
 
-/// The contract's longest time without any acknowledgement.
+/// The promised longest time without any acknowledgement.
 const SILENCE_MAX: Micros = 5 * SECOND;
 
 pub(super) struct Writer {

@@ -4,7 +4,7 @@ use super::fault::ZONES_MAX;
 use super::{Action, Count, Fault, Scenario, Target, zone_name};
 use crate::Error;
 
-/// Beyond this, clocks are not "right" and the contract says nothing about wave time. Use a clock jump.
+/// Beyond this, clocks are not "right" and nothing is promised about wave time. Use a clock jump.
 pub(crate) const SKEW_MS_MAX: u32 = 400;
 const NODES_MAX: f64 = 2_000.0;
 const SECONDS_MAX: f64 = 86_400.0;

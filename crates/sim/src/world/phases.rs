@@ -14,7 +14,7 @@ const BACKUP_INTERVAL: Micros = 2 * SECOND;
 /// A status lists every node, so in a large cluster only so many nodes are asked in each poll, in turn.
 const STATUSES_PER_POLL: usize = 9;
 const NEWCOMERS_PER_POLL: usize = 64;
-/// The contract's limit for a node to become ready.
+/// The promised limit for a node to become ready.
 const RECOVERY_TIME_MAX: Micros = 60 * SECOND;
 /// How long a cluster that lost most of its disks is watched for wrong answers.
 const DOOMED_WATCH: Micros = 5 * SECOND;

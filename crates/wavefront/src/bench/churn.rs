@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 const DOWN_MAX: Duration = Duration::from_secs(5);
 const WIPE_EVERY: u32 = 3;
 const POLL: Duration = Duration::from_millis(100);
-/// What the contract gives a restarted node.
+/// What the guarantees give a restarted node.
 const RETURN_MAX: Duration = Duration::from_secs(60);
 
 pub struct Churn {

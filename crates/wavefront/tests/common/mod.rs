@@ -118,7 +118,7 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
 pub struct Http(pub String);
 
 impl Http {
-    /// Sends the request until an answer settles it, as the contract tells clients to.
+    /// Sends the request until an answer settles it, as the manual tells clients to.
     fn open(&self, method: &str, path: &str, header: (&str, &str), body: &str) -> (u16, BodyReader<'static>) {
         let config = Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(PATIENCE));
         let agent = Agent::from(config.build());

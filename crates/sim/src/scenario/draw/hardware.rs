@@ -1,4 +1,4 @@
-//! Hardware like that of the small-machine trial.
+//! Small machines, and sites that are far apart.
 
 use super::Draw;
 use crate::scenario::{Machines, Scenario};
