@@ -13,7 +13,7 @@ A disk that was rolled back looks valid, so the release trusted no restarted nod
 No rule can do better from the folder alone. So a node must know more.
 
 ## The rules
-The counting is in `core/src/log/rules.rs` and `chain.rs`, which the model calls.
+The counting is in `core/src/types/rules.rs` and `chain.rs`, which the model calls.
 
 **1. Anchors.** An anchor lies outside the folder. It names the cluster, the node, its run, the end of its roster's chain, and
 the length and hash of the newest segment and of each that an election may need. An append goes: sync, anchor, answer.
