@@ -110,3 +110,17 @@ the dead member's place in one joint change.
 - Seed 27077228 reads as if admitting a node had lowered how many can be lost. It was none before and none after. What grew was the number of
   nodes whose loss stalls the cluster, so the rule is about that.
 - Seed 10821913 reads as a reason to call evictions off, but there was no leader to do so. What frees it is the weaker test for the new side.
+
+## A long log on small machines
+The first real power cut, of 150 one-core machines in the storm with 149 coming back, lost nothing but took 19 s and four failed rounds to elect a leader. The simulator had
+passed it at 100 updates a second, and failed the same way once it was given the storm.
+
+A keeper spares the others from sending fragments by telling them which saved blocks it has. It learned what was saved from the leader's heartbeats, so after a restart it knew
+nothing. Every candidate then fetched 1.5 MB from each of 149 nodes, 220 MB on a core that takes in 50 MB a second, with 0.6 s allowed.
+
+| option | |
+|---|---|
+| fetch from one keeper that the probe has found | not built: that node's rival blocks would need filtering, which is a new safety argument |
+| **read it from the blocks.** Each names the last saved wave and its parent's term, so a keeper's last block proves its ancestors saved | built. Keepers bid first, and the others wait a quarter of their fetching time and are allowed all of it |
+
+In the simulator the election then ends 1.2 to 1.3 s after the start, in one round. Outputs take over 2 s more there, since one small leader sends every node the graph and every runner its state.

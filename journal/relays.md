@@ -1,5 +1,7 @@
 # Direct delivery or relays
 
+These are the relays of 0.1.0. [Trees](trees.md) have replaced them.
+
 ## The problem
 In each wave the leader talks to every node, and so do the hub cell, each ingest shard and a node with a wide subscription. At 1,000
 nodes and 32 shards that is some 100,000 packets a wave. The virtual machines that we had moved 6,000 to 12,000 packets a second

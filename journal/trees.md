@@ -1,0 +1,49 @@
+# Who cuts a wave: the leader, or the root of each zone
+
+## The problem
+In 0.1.0 the leader sent each of 149 nodes its fragment and its shares in every wave: 152 packets a wave and 75 to 90 bytes for each update of 4 bytes. That took
+all of a small machine's core, while the median machine idled at 14%.
+
+## Options
+The storm on 150 small machines in five sites, in the simulator, at 40 µs a packet and 30 ns a byte.
+
+| | p50, ms | p99, ms | bytes an update | packets a wave | busiest core |
+|---|---|---|---|---|---|
+| direct (0.1.0) | collapse | | 74.5 | 152 | full |
+| the leader cuts, and roots pass the fragments on | 187 | 368 | 74.6 | 58 | 83% |
+| **each root gets the whole block, and cuts it** | 103 | 129 | 27.5 | 43 | 55% |
+
+The second row is the commit "Replace the post with one transport, and one verdict on health", and is still what happens with more than 12 groups, where whole blocks
+would come to more than the fragments do. The third is "Let roots cut the waves, and keep first frames near the leader". It also has the near quorum and the rarer checkpoints below,
+which were not measured apart. Ingest shards at this size were not measured.
+
+Relays alone saved packets but no bytes: fragments at k = 38 are four times the block, keepers get it whole, shares go to two twins, and checkpoints took the same ways.
+
+## What else it took
+- **A near quorum.** With k = 38, a block needs 112 nodes, so it waits for the fourth site, 60 ms away. A small block now gets the k that the nearest nodes can save, which is the third site at 30 ms.
+  The price is larger fragments: each disk takes about a ninth of the log, not a thirty-eighth. That price came back in the [power cut](anchors-and-the-restart-rule.md#a-long-log-on-small-machines).
+- **Rarer checkpoints.** They were taken when the log had outgrown them, so they doubled the bytes. Now the log may be four times their size, and only one twin sends its state. Twins' states
+  are then not compared; their outputs still are.
+- **A near runner for each cell.** With twins placed by load alone, each step from cell to cell could cross a long link.
+- **A client that lingers.** The benchmark sent its 6,500 batches a second as they fell due, all to the leader. The client now holds batches for a sixteenth of the time to a receipt.
+
+## On real machines
+20 s each, one run each, with the sites' delays.
+
+| build | p50, ms | p99, ms | the leader's core, from inside |
+|---|---|---|---|
+| 0.1.0 (30 s) | 566 | 21,692 | full |
+| roots cut | 179 | 254 | 70%, and 20% stolen |
+| and near runners, lingering, delayed acknowledgements, and waves a third shorter | 70 | 175 | 58% |
+| and round trips measured before the first placement | 73 | 163 | |
+
+A typical wave then stayed open for 21 ms, was saved 39 ms after it closed, and was at the sink after 54 ms. The floor is about 30 ms for the quorum, half a wave, and four short hops.
+[Scale](../docs/scale.md) has the final figures.
+
+## Wrong guesses
+- That placement would follow once round trips were known. The founder placed cells before it had measured any, and a move takes a checkpoint, so the first 10 s were slow. It now pings first.
+- That nearness should always win. A test with costly reactors then piled 6 cells on each near node. A near node now takes work only up to 2 ms a wave.
+
+## What is left
+The busiest machine is at 69 to 80% measured from outside, against an aim of 50. The node's own process takes 18% on the leader and 10% on a root. The rest is the kernel, the tunnel and the host, all by
+the packet. Two levels of roots would halve a root's packets for one more hop; that was not tried. Cells' states still pass through the leader.
