@@ -18,7 +18,8 @@ use std::io::{self, Read};
 use wavefront_graph::Kinds;
 
 const MAGIC: &[u8] = b"wavefront archive\n";
-const VERSION: u8 = 1;
+/// Blocks tell their own form, so those of version 1 are read in the same way.
+const VERSION: u8 = 2;
 
 /// Reads an archive once, from its start. It holds only a few megabytes of it at a time.
 pub struct Archive<R> {
@@ -90,7 +91,7 @@ fn take_section<T: DeserializeOwned>(reader: &mut impl Read) -> Result<T, Archiv
 impl<R: Read> Archive<R> {
     pub fn open(mut reader: R) -> Result<Self, ArchiveError> {
         match take(&mut reader, MAGIC.len() + 1)?.strip_prefix(MAGIC) {
-            Some([VERSION]) => {}
+            Some([1..=VERSION]) => {}
             Some(&[other]) => return Err(ArchiveError::UnknownFormat(other)),
             _ => return Err(ArchiveError::NotAnArchive),
         }
