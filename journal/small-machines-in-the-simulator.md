@@ -11,7 +11,7 @@ showed nothing, because a message cost 2 to 3 µs there, jobs had cores of their
 - Zones have round trips of their own.
 - A run reports its latency, its busiest core, and the busiest node's bytes and packets.
 
-`scenarios/halvard/small-machines.toml` is the trial.
+`scenarios/halvard/small-machines.toml` is the storm on those machines.
 
 ## Calibration
 The core of 0.1.0, in the storm:
@@ -27,7 +27,7 @@ So the collapse is a cliff a little past a full core, which explains why one rea
 
 **Wrong guess.** We took 30 µs a packet from the roofline. The first build that did well in the simulator (p99 129 ms, 55% of a core) had a p99 of 254 ms and 70% on real
 machines. A small write there took 72 µs in the system call alone: the network is a tunnel in user space, and one message is four segments with
-their acknowledgements. The trial now uses 80 µs and 20 ns. The machines' IP byte counters count each byte twice for the same reason, which misled us for a while.
+their acknowledgements. That scenario now uses 80 µs and 20 ns. The machines' IP byte counters count each byte twice for the same reason, which misled us for a while.
 
 ## How well it predicts
 With 80 and 20, on the final design:
