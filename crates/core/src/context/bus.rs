@@ -6,7 +6,7 @@ use crate::net::{Duty, Groups, Packet, Relay, Transport};
 use crate::protocol::message::Message;
 use crate::types::roster::Roster;
 use crate::types::timeout::Slack;
-use crate::types::{Class, Config, Micros, NodeId};
+use crate::types::{Class, Config, Invariant, Micros, NodeId, holds};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, VecDeque};
@@ -182,5 +182,10 @@ impl MessageBus {
         self.net.flush(now_us, |Packet { to, address, class, parts }| {
             outputs.push(Output::Send { to, address, class, parts })
         });
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        holds!(self.local.is_empty() && self.outbox.is_empty() && self.bulk.is_empty());
+        self.net.invariant()
     }
 }

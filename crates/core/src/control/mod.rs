@@ -43,7 +43,7 @@ use crate::protocol::message::{
 use crate::protocol::sharding::Stamp;
 use crate::protocol::view::Course;
 use crate::types::roster::Member;
-use crate::types::{Micros, NodeId, Term, Wave};
+use crate::types::{Invariant, Micros, NodeId, Term, Wave, holds};
 use bytes::Bytes;
 use quarantine::Evidence;
 use saver::{Saver, audience};
@@ -301,5 +301,19 @@ impl Leader {
 
     fn send(&self, cx: &mut Context, to: NodeId, message: LeaderMessage) {
         cx.send(to, Message::FromLeader(self.term, message));
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        let checkpoint = self.checkpoints.latest.wave;
+        holds!([self.checkpoints.history(), checkpoint, self.last].is_sorted());
+        holds!(self.saver.saved <= self.last && self.shares.last() <= self.last);
+        holds!((checkpoint + 1..).zip(&self.blocks).all(|(wave, block)| block.wave == wave));
+        holds!(self.blocks.iter().all(|block| self.lineage.origin(block.wave) == Some(block.origin)));
+        holds!(self.blocks.iter().is_sorted_by_key(|block| block.time_ms));
+        holds!(self.block_bytes == self.blocks.iter().map(|block| block.batches.len()).sum::<usize>());
+        holds!(self.membership.roster.version.0 == self.term);
+        self.membership.roster.invariant()?;
+        self.peers.invariant()?;
+        self.shares.invariant()
     }
 }

@@ -8,7 +8,7 @@ use crate::program::plan::CellId;
 use crate::protocol::message::{Report, RunnerReport};
 use crate::types::roster::{Incarnation, Member, Roster, RosterVersion};
 use crate::types::timeout::Timeout;
-use crate::types::{Micros, NodeId, Wave};
+use crate::types::{Invariant, Micros, NodeId, Wave};
 use std::collections::BTreeMap;
 
 /// With this share of the members, a tenth of those that a block needs may be slow.
@@ -237,5 +237,9 @@ impl Peers {
             self.has_changed |= peer.health.verdict() != before;
         }
         silent.into_iter().for_each(|id| self.mark_down(cx, id));
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        self.all().try_for_each(|(_, peer)| peer.health.invariant())
     }
 }

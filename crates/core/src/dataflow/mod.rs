@@ -22,7 +22,7 @@ use crate::protocol::blob::Key;
 use crate::protocol::block::Quarantine;
 use crate::protocol::message::{Flow, FollowerMessage, Message, Producer, Pull, RunnerReport, Seed, Stream};
 use crate::protocol::view::ClusterState;
-use crate::types::{Micros, NodeId, Usage, Wave};
+use crate::types::{Invariant, Micros, NodeId, Usage, Wave, holds};
 use deduplicator::Answers;
 
 use bytes::Bytes;
@@ -253,5 +253,13 @@ impl Cells {
             usage.history_bytes += runner.outlet.bytes();
             usage.queued_bytes += runner.queued_bytes();
         }
+    }
+
+    pub fn invariant(&self, me: NodeId, cluster_state: &ClusterState) -> Invariant {
+        let assigned: BTreeSet<CellId> = cluster_state.view.cells_on(me).collect();
+        holds!(self.runners.keys().chain(self.seeding.keys()).all(|cell| assigned.contains(cell)));
+        holds!(assigned.iter().all(|cell| self.runners.contains_key(cell) != self.seeding.contains_key(cell)));
+        holds!(self.runners.values().all(|runner| runner.epoch == cluster_state.view.epoch));
+        self.runners.values().try_for_each(Runner::invariant)
     }
 }

@@ -7,7 +7,7 @@ use crate::net::LINKS_MAX;
 use crate::program::plan::CellId;
 use crate::program::{Program, codec};
 use crate::protocol::message::{Consumer, Flow, Message, Pull, Slice, Stream};
-use crate::types::{Micros, NodeId, Wave};
+use crate::types::{Invariant, Micros, NodeId, Wave, holds};
 use fixedbitset::FixedBitSet;
 use std::collections::{BTreeMap, VecDeque};
 use wavefront_graph::SignalId;
@@ -185,6 +185,11 @@ impl Outlet {
             cx.bus.send_by(route(self.lane, self.is_hub, *is_crowded), node, Message::Flow(*stream, flow));
             true
         });
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        holds!(self.bytes == self.records.iter().map(Record::weight).sum::<usize>());
+        Ok(())
     }
 }
 

@@ -20,7 +20,7 @@ use crate::protocol::message::{
 };
 use crate::protocol::view::ClusterState;
 use crate::types::timeout::Timeout;
-use crate::types::{Micros, NodeId, Wave};
+use crate::types::{Invariant, Micros, NodeId, Wave, holds};
 use bytes::Bytes;
 use wavefront_graph::WaveTime;
 use wavefront_graph::{SignalId, Unsaved};
@@ -431,5 +431,11 @@ impl Runner {
 
     pub fn queued_bytes(&self) -> usize {
         self.inlets.iter().map(Inlet::bytes).sum::<usize>() + self.twins.queued_bytes()
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        holds!([self.base, self.outlet.last(), self.computed(), self.taken].is_sorted());
+        holds!(self.inlets.is_sorted_by(|first, second| first.stream.producer < second.stream.producer));
+        self.outlet.invariant()
     }
 }

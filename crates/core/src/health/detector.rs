@@ -1,7 +1,7 @@
 //! The leader's failure detector for one node.
 
-use crate::types::Micros;
 use crate::types::timeout::{Slack, Timeout};
+use crate::types::{Invariant, Micros, holds};
 
 /// A report's delay and some slack. The round trip comes on top, here and below.
 const ANSWER: Timeout = Timeout::one_way(200_000);
@@ -111,6 +111,12 @@ impl Detector {
             self.is_late = now_us > *due_us;
         }
         !self.is_down && (is_absent || now_us > self.heard_us + slack.allow(SILENCE) + self.path_us())
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        // Only an answer that is owed can clear these.
+        holds!(self.owed.is_some() || !(self.is_late || self.is_unheard));
+        Ok(())
     }
 }
 

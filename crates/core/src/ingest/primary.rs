@@ -18,7 +18,7 @@ use crate::types::recent::Recent;
 use crate::types::roster::{Incarnation, Roster, RosterVersion};
 use crate::types::timeout::Timeout;
 use crate::types::window::Window;
-use crate::types::{Micros, NodeId, Refusal, Wave};
+use crate::types::{Invariant, Micros, NodeId, Refusal, Wave, holds};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
@@ -188,6 +188,12 @@ impl Primaries {
 
     pub fn bytes(&self) -> usize {
         self.primaries.values().map(Primary::bytes).sum()
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        // Blobs are offered in the order in which they were made, which keeps each writer's batches in order.
+        holds!(self.primaries.values().all(|primary| primary.blobs.iter().is_sorted_by_key(|blob| !blob.is_offered)));
+        Ok(())
     }
 }
 

@@ -14,7 +14,7 @@ use crate::protocol::fragment::Fragment;
 use crate::store::BlobIndex;
 use crate::store::record::Record;
 use crate::types::roster::{Incarnation, Roster, RosterVersion, Testimony};
-use crate::types::{Config, Micros, NodeId, StartError, Term, Wave};
+use crate::types::{Config, Invariant, Micros, NodeId, StartError, Term, Wave, holds};
 use budget::Budget;
 use bytes::Bytes;
 use reads::Reading;
@@ -308,5 +308,15 @@ impl Store {
             queued_bytes: self.queue_bytes,
             disk_bytes: index.bytes(),
         }
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        holds!(self.synced.promised <= self.promised());
+        holds!(self.synced.roster <= self.roster_version());
+        holds!(self.synced.checkpoint <= self.checkpoint());
+        holds!(self.roster_version().0 <= self.promised());
+        holds!(self.queued_acks.iter().all(|&(term, _)| term <= self.promised()));
+        self.state.blob_index.invariant()?;
+        self.roster().map_or(Ok(()), |roster| roster.invariant())
     }
 }

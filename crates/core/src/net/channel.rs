@@ -4,7 +4,7 @@
 //! when the receiver has shown it to be missing. So a slow link never gets a second copy.
 
 use super::packet::Place;
-use crate::types::{Class, Micros};
+use crate::types::{Class, Invariant, Micros, holds};
 use bytes::Bytes;
 use std::collections::VecDeque;
 
@@ -131,6 +131,14 @@ impl Sender {
     pub fn reset(&mut self) {
         *self =
             Self { pass: self.pass.wrapping_add(1), ..Self::new(self.class, self.base + self.segments.len() as u64) };
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        let bytes_in = |count| self.segments.iter().take(count).map(|segment| segment.len).sum::<usize>();
+        holds!(self.sent <= self.segments.len());
+        holds!(self.bytes == bytes_in(self.segments.len()));
+        holds!(self.bytes_in_flight == bytes_in(self.sent));
+        Ok(())
     }
 }
 

@@ -9,7 +9,7 @@ use super::path::{MEMORY_US, Step, Via};
 use super::session::Session;
 use crate::types::timeout::{Slack, Timeout};
 use crate::types::window::Window;
-use crate::types::{Class, Micros, NodeId};
+use crate::types::{Class, Invariant, Micros, NodeId, holds};
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -351,5 +351,14 @@ impl Transport {
     #[cfg(test)]
     pub fn bytes(&self) -> usize {
         self.sessions.values().map(Session::bytes).sum()
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        holds!(self.ready.is_empty() && self.wire.is_empty());
+        for (peer, session) in &self.sessions {
+            holds!(session.bulk().is_empty() || self.bulky.contains(peer));
+            session.senders.iter().try_for_each(|sender| sender.invariant())?;
+        }
+        Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! The node: its parts, and the order in which they act.
 
 mod identity;
+mod invariant;
 mod jobs;
 mod joining;
 mod messages;

@@ -7,7 +7,7 @@ use crate::net::Groups;
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::types::roster::Roster;
-use crate::types::{NodeId, Term, Wave};
+use crate::types::{Invariant, NodeId, Term, Wave, holds};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -126,6 +126,16 @@ impl ClusterState {
 
     pub fn primary(&self, shard: Shard) -> Option<NodeId> {
         self.view.assignments[self.deduplicator(shard) as usize].first().copied()
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        let (view, Marks { history, checkpoint, released, saved, .. }) = (&self.view, self.marks);
+        holds!([history, checkpoint, released, saved].is_sorted());
+        holds!(view.covers(&self.marks));
+        holds!(view.epoch == self.program.epoch() && view.assignments.len() >= self.program.cells.len());
+        holds!(view.up.is_sorted_by(|first, second| first < second));
+        holds!(view.assignments.iter().all(|twins| BTreeSet::from_iter(twins).len() == twins.len()));
+        Ok(())
     }
 }
 

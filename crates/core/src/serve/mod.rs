@@ -14,7 +14,7 @@ use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{Answer, Flow, Message, Slice, Stream};
 use crate::protocol::view::ClusterState;
 use crate::protocol::{Frame, Reply, RequestId, Selection};
-use crate::types::{NodeId, Refusal, Wave};
+use crate::types::{Invariant, NodeId, Refusal, Wave, holds};
 use rand::Rng;
 use std::collections::BTreeMap;
 use watch::Watch;
@@ -157,5 +157,13 @@ impl Sinks {
 
     pub fn queued_bytes(&self) -> usize {
         self.watches.values().map(Watch::queued_bytes).sum()
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        holds!(self.requests.values().all(|token| self.watches.contains_key(token)));
+        for (token, watch) in &self.watches {
+            holds!(watch.subscribers.iter().all(|id| self.requests.get(id) == Some(token)));
+        }
+        Ok(())
     }
 }

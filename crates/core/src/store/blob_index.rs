@@ -6,7 +6,7 @@ use crate::context::{Context, DiskOp, DiskRange, Output};
 use crate::protocol::blob::{BlobFragment, BlobMessage, Key};
 use crate::protocol::fragment::Code;
 use crate::protocol::message::Message;
-use crate::types::{NodeId, Wave};
+use crate::types::{Invariant, NodeId, Wave, holds};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -136,6 +136,13 @@ impl BlobIndex {
         let blob_fragments =
             blob_fragments.filter(|blob_fragment| keys.binary_search(&blob_fragment.key).is_ok()).collect();
         cx.send(asker, Message::Blob(BlobMessage::Fetched { keys, blob_fragments }));
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        // No acknowledgement waits for a fragment that will not be written.
+        holds!(self.queued.iter().all(|owed| self.queue.iter().any(|fragment| fragment.key == owed.key)));
+        holds!(self.extents.is_sorted_by_key(|extent| (extent.at.segment, extent.at.offset)));
+        Ok(())
     }
 }
 

@@ -4,7 +4,7 @@ use super::chain::Chain;
 use super::rules::{Census, Mandate, continues, holders_needed, mandate};
 pub use super::rules::{Incarnation, minority};
 use super::tie::Tie;
-use super::{NodeId, Profile, Term, Wave};
+use super::{Invariant, NodeId, Profile, Term, Wave, holds};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -227,6 +227,14 @@ impl Roster {
             }
         }
         mandate(sides, old_images)
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        holds!(self.cluster != 0);
+        holds!(self.members.is_sorted_by(|first, second| first.id < second.id));
+        holds!(self.members.iter().all(|member| member.id == NodeId::of(&member.profile.address)));
+        holds!(self.members.iter().any(|member| member.role != Role::Learner));
+        Ok(())
     }
 }
 

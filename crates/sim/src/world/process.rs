@@ -29,6 +29,8 @@ const FULL_FOR_GOOD: Micros = 10 * SECOND;
 const INBOX_PACKETS_MAX: usize = 20_000;
 /// This many steps in a row, each asking for the next at once, with no input and no output, are a busy loop.
 const IDLE_STEPS_MAX: u32 = 1_000;
+/// A check of a node's invariants costs more than most steps.
+const STEPS_PER_CHECK: u64 = 32;
 
 pub(super) struct Process {
     pub core: Node,
@@ -53,6 +55,7 @@ pub(super) struct Process {
     /// Whether an append would have finished, were the disk not stalled.
     sync_is_stalled: bool,
     idle_steps: u32,
+    steps: u64,
 }
 
 impl Process {
@@ -72,6 +75,7 @@ impl Process {
             workers: vec![0; cores],
             sync_is_stalled: false,
             idle_steps: 0,
+            steps: 0,
         }
     }
 }
@@ -151,6 +155,12 @@ impl World<'_> {
         self.acting = Some(node);
         process.inbox.drain(..).for_each(|input| process.core.handle(clock, input));
         let wait = process.core.flush(clock, &mut outputs).saturating_sub(clock.mono_us);
+        process.steps += 1;
+        if process.steps.is_multiple_of(STEPS_PER_CHECK)
+            && let Err(condition) = process.core.invariant()
+        {
+            self.stage.violate(Promise::Running, format!("{} breaks an invariant of {condition}", node_name(node)));
+        }
 
         let mut work = STEP_US + inputs * INPUT_US + std::mem::take(&mut process.inbox_work);
         let takeover_us = self.scenario.machines.takeover_ms * 1000;

@@ -15,7 +15,7 @@ use crate::protocol::message::{Heartbeat, Message, Probed, Promise};
 use crate::types::roster::{Incarnation, Roster, RosterVersion};
 use crate::types::rules::Mandate;
 use crate::types::timeout::Timeout;
-use crate::types::{Micros, NodeId, Stall, Term};
+use crate::types::{Invariant, Micros, NodeId, Stall, Term, holds};
 use answers::Owed;
 use campaign::{Campaign, may_lead};
 use leader_timeout::{LeaderTimeout, PATIENCE};
@@ -410,5 +410,11 @@ impl Election {
         } else {
             self.schedule(voter, YIELD_US_MAX);
         }
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        holds!(!self.has_leader || self.bound.is_some());
+        holds!(!self.has_leader || self.campaign.is_none());
+        Ok(())
     }
 }

@@ -1,0 +1,23 @@
+//! What holds within each layer and between them.
+
+use super::Node;
+use crate::types::holds;
+
+impl Node {
+    /// Names a condition that should hold after each [`Node::flush`], and does not. Its cost grows with the node's state.
+    pub fn invariant(&self) -> Result<(), &'static str> {
+        let promised = self.store.promised();
+        holds!(self.follower.leader.is_none_or(|(_, term)| term <= promised));
+        holds!(self.leader.as_ref().is_none_or(|leader| leader.term == promised));
+        self.cx.bus.invariant()?;
+        self.store.invariant()?;
+        self.election.invariant()?;
+        if let Some(cluster_state) = &self.follower.cluster_state {
+            cluster_state.invariant()?;
+            self.cells.invariant(self.cx.me, cluster_state)?;
+        }
+        self.primaries.invariant()?;
+        self.sinks.invariant()?;
+        self.leader.as_ref().map_or(Ok(()), |leader| leader.invariant())
+    }
+}
