@@ -274,7 +274,7 @@ impl Leader {
         }
         self.checkpoints.switch(checkpoint, bytes);
         self.dedup_table.lift_quarantines(&bridge);
-        (self.blocks, self.block_bytes, self.shares) = (Default::default(), 0, Outlet::new(self.last, true));
+        (self.tail, self.shares) = (Default::default(), Outlet::new(self.last, true));
         self.placement = Placement::new(cx, &program, shards, vec![], take(&mut self.placement.keepers));
         self.inspector = Inspector::new(&program, &[]);
         self.seeding = Seeding::new(cx, &program, &[]);

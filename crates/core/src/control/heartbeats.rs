@@ -14,6 +14,63 @@ const BUSY_HEARTBEAT_US: Micros = 50_000;
 const BUSY_US: Micros = 500_000;
 const START_UP: Timeout = Timeout::with_slack_percent(0, 1600);
 
+/// When heartbeats go out.
+pub struct Heartbeats {
+    /// Counts those to all.
+    serial: u64,
+    /// When the next is owed to the nodes that are up, and when the others were last called.
+    due_us: Micros,
+    called_us: Micros,
+    written_us: Micros,
+    must_announce: bool,
+}
+
+impl Heartbeats {
+    pub fn new(cx: &Context) -> Self {
+        Self { serial: 0, due_us: 0, called_us: 0, written_us: cx.mono_us(), must_announce: false }
+    }
+
+    pub fn due_us(&self) -> Micros {
+        self.due_us
+    }
+
+    /// Whether waves were saved that the nodes with sinks have not heard of.
+    pub fn must_announce(&self) -> bool {
+        self.must_announce
+    }
+
+    pub fn on_write(&mut self, cx: &Context) {
+        self.written_us = cx.mono_us();
+    }
+
+    pub fn on_saved(&mut self) {
+        self.must_announce = true;
+    }
+
+    /// Returns whether this one also calls the absent. `wave_gap_us` is given in a cluster with shards.
+    fn on_sending(&mut self, cx: &Context, to_all: bool, wave_gap_us: Option<Micros>) -> bool {
+        self.must_announce = false;
+        if to_all {
+            (self.serial, self.due_us) = (self.serial + 1, cx.mono_us() + self.gap_us(cx, wave_gap_us));
+        }
+        let calls_the_absent = to_all && cx.since(self.called_us) >= IDLE_WAVE_US;
+        if calls_the_absent {
+            self.called_us = cx.mono_us();
+        }
+        calls_the_absent
+    }
+
+    /// Primaries close on a heartbeat, and share syncs only if it is the same one. So with shards none comes between
+    /// two waves.
+    fn gap_us(&self, cx: &Context, wave_gap_us: Option<Micros>) -> Micros {
+        match wave_gap_us {
+            _ if cx.since(self.written_us) >= BUSY_US => IDLE_WAVE_US,
+            None => BUSY_HEARTBEAT_US,
+            Some(gap_us) => (gap_us * 3 / 2).clamp(BUSY_HEARTBEAT_US, IDLE_WAVE_US),
+        }
+    }
+}
+
 impl Leader {
     /// How late it may be while a large cluster gets its first block and its program.
     pub(super) fn start_up_us(&self, cx: &Context) -> Micros {
@@ -24,16 +81,6 @@ impl Leader {
     /// Whether a large cluster is getting its first roster or its program. The queues then delay and break connections.
     pub(super) fn is_crowded_by_start(&self, cx: &Context) -> bool {
         cx.bus.net.slack.is_large_cluster() && (self.saver.saved == 0 || self.peers.are_loading(cx))
-    }
-
-    /// Primaries close on a heartbeat, and share syncs only if it is the same one. So with shards none comes between
-    /// two waves.
-    fn heartbeat_gap_us(&self, cx: &Context) -> Micros {
-        match self.shards() {
-            _ if cx.since(self.written_us) >= BUSY_US => IDLE_WAVE_US,
-            0 => BUSY_HEARTBEAT_US,
-            _ => (self.pace.gap_us * 3 / 2).clamp(BUSY_HEARTBEAT_US, IDLE_WAVE_US),
-        }
     }
 
     fn tempo(&self, cx: &Context) -> Tempo {
@@ -56,11 +103,12 @@ impl Leader {
                 .quarantines
                 .partition_point(|quarantine| quarantine.logged <= self.saver.saved),
         };
-        let (sent_us, next_us) = (cx.mono_us(), self.heartbeat_us.saturating_sub(cx.mono_us()) + self.start_up_us(cx));
+        let (sent_us, next_us) =
+            (cx.mono_us(), self.heartbeats.due_us.saturating_sub(cx.mono_us()) + self.start_up_us(cx));
         let (clock, round_trip_us) = (self.clock.read(cx), self.peers.round_trip_max_us());
         Heartbeat {
             marks,
-            serial: self.heartbeats,
+            serial: self.heartbeats.serial,
             clock,
             ahead_ms: self.clock.ahead_ms(),
             sent_us,
@@ -72,19 +120,14 @@ impl Leader {
 
     /// Tells everyone how far the log is saved, or only the nodes whose sinks wait to hear.
     pub(super) fn heartbeat(&mut self, cx: &mut Context, to_all: bool) {
-        let calls_the_absent = to_all && cx.since(self.called_us) >= IDLE_WAVE_US;
+        let wave_gap_us = (self.shards() > 0).then_some(self.pace.gap_us);
+        let calls_the_absent = self.heartbeats.on_sending(cx, to_all, wave_gap_us);
         if to_all {
-            self.heartbeats += 1;
             self.peers.expect_answers(cx);
-            self.heartbeat_us = cx.mono_us() + self.heartbeat_gap_us(cx);
-        }
-        if calls_the_absent {
-            self.called_us = cx.mono_us();
         }
         let called =
             self.peers.all().filter(|(_, peer)| calls_the_absent || (peer.is_up() && (to_all || peer.is_watching)));
         let heartbeat = Message::FromLeader(self.term, LeaderMessage::Heartbeat(self.next_heartbeat(cx)));
         cx.bus.multicast(called.map(|(node, _)| node), &heartbeat);
-        self.must_announce = false;
     }
 }

@@ -22,6 +22,7 @@ mod resignation;
 mod retention;
 mod saver;
 mod seeding;
+mod tail;
 mod takeover;
 mod tree;
 mod views;
@@ -33,7 +34,7 @@ use crate::dataflow::outlet::{Outlet, Want};
 use crate::health::Symptoms;
 use crate::program::Program;
 use crate::program::plan::CellId;
-use crate::protocol::block::{Block, Lineage, rewinds};
+use crate::protocol::block::{Lineage, rewinds};
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::fragment::Fragment;
@@ -47,7 +48,7 @@ use crate::types::{Invariant, Micros, NodeId, Term, Wave, holds};
 use bytes::Bytes;
 use quarantine::Evidence;
 use saver::{Saver, audience};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// Nodes that fail together are dealt with together.
@@ -60,9 +61,8 @@ pub struct Leader {
     time_ms: u64,
     lineage: Lineage,
     program: Arc<Program>,
-    /// The blocks since the checkpoint, and each cell's share of them.
-    blocks: VecDeque<Block>,
-    block_bytes: usize,
+    tail: tail::Tail,
+    /// Each cell's share of the blocks since the checkpoint.
     shares: Outlet,
     desk: waves::Desk,
     assembly: assembly::Assembly,
@@ -85,13 +85,7 @@ pub struct Leader {
     inspector: quarantine::Inspector,
     backfill: backfill::Backfill,
     told: views::Told,
-    /// When the next heartbeat is owed to the nodes that are up, and when the others were last called.
-    heartbeat_us: Micros,
-    called_us: Micros,
-    heartbeats: u64,
-    written_us: Micros,
-    /// Whether waves were saved that the nodes with sinks have not heard of.
-    must_announce: bool,
+    heartbeats: heartbeats::Heartbeats,
     retention: retention::Retention,
 }
 
@@ -114,7 +108,7 @@ impl Leader {
     }
 
     pub fn bytes(&self) -> usize {
-        self.block_bytes + self.shares.bytes() + self.saver.bytes() + self.assembly.bytes + self.desk.bytes
+        self.tail.bytes() + self.shares.bytes() + self.saver.bytes() + self.assembly.bytes + self.desk.bytes
     }
 
     pub fn deadline_us(&self, cx: &Context) -> Micros {
@@ -123,7 +117,7 @@ impl Leader {
             .assigned_us
             .filter(|_| self.peers.has_changed)
             .map_or(Micros::MAX, |assigned_us| assigned_us + REASSIGN_US);
-        self.wave_due_us(cx).min(self.heartbeat_us).min(reassign_us).min(self.backfill.deadline_us(cx))
+        self.wave_due_us(cx).min(self.heartbeats.due_us()).min(reassign_us).min(self.backfill.deadline_us(cx))
     }
 
     pub fn on_follower_message(&mut self, cx: &mut Context, from: NodeId, message: FollowerMessage) {
@@ -274,9 +268,9 @@ impl Leader {
         self.pace.review(cx, &self.peers, &self.placement.assignments, self.saver.latency_us, self.shards() > 0);
         if cx.mono_us() >= self.wave_due_us(cx) {
             self.close_wave(cx);
-        } else if cx.mono_us() >= self.heartbeat_us {
+        } else if cx.mono_us() >= self.heartbeats.due_us() {
             self.heartbeat(cx, true);
-        } else if self.must_announce {
+        } else if self.heartbeats.must_announce() {
             self.heartbeat(cx, false);
         }
         self.shares.flush(cx);
@@ -307,10 +301,7 @@ impl Leader {
         let checkpoint = self.checkpoints.latest.wave;
         holds!([self.checkpoints.history(), checkpoint, self.last].is_sorted());
         holds!(self.saver.saved <= self.last && self.shares.last() <= self.last);
-        holds!((checkpoint + 1..).zip(&self.blocks).all(|(wave, block)| block.wave == wave));
-        holds!(self.blocks.iter().all(|block| self.lineage.origin(block.wave) == Some(block.origin)));
-        holds!(self.blocks.iter().is_sorted_by_key(|block| block.time_ms));
-        holds!(self.block_bytes == self.blocks.iter().map(|block| block.batches.len()).sum::<usize>());
+        self.tail.invariant(checkpoint, &self.lineage)?;
         holds!(self.membership.roster.version.0 == self.term);
         self.membership.roster.invariant()?;
         self.peers.invariant()?;

@@ -4,6 +4,7 @@ use super::Leader;
 use super::changes::Changes;
 use super::checkpoints::Checkpoints;
 use super::clock::Clock;
+use super::heartbeats::Heartbeats;
 use super::membership::Membership;
 use super::peers::Peers;
 use super::placement::Placement;
@@ -214,8 +215,7 @@ impl Leader {
             last: checkpoint,
             time_ms: time.time_ms,
             lineage,
-            blocks: Default::default(),
-            block_bytes: 0,
+            tail: Default::default(),
             shares: Outlet::of_the_log(checkpoint),
             desk: Default::default(),
             assembly: Default::default(),
@@ -235,13 +235,9 @@ impl Leader {
             backfill: Default::default(),
             ailing_us: None,
             reason_to_resign: None,
-            heartbeats: 0,
             program,
             told: Default::default(),
-            heartbeat_us: 0,
-            called_us: 0,
-            written_us: cx.mono_us(),
-            must_announce: false,
+            heartbeats: Heartbeats::new(cx),
             retention: Default::default(),
         };
         leader.publish(cx);

@@ -153,7 +153,7 @@ impl Leader {
         let offered = self.offers.take(receipt.wave, self.stamp());
         let bytes = draft.bytes + offered.iter().map(|(_, blob_ref)| blob_ref.len).sum::<usize>();
         if bytes > 0 {
-            self.written_us = cx.mono_us();
+            self.heartbeats.on_write(cx);
         }
 
         let Receipt { wave, time_ms, .. } = receipt;
@@ -210,9 +210,8 @@ impl Leader {
     fn take_assembled(&mut self, cx: &mut Context) {
         while let Some(Assembled { block, fragments, shares }) = self.assembly.pop() {
             let spreads = fragments.map(|(whole, fragments)| self.saver.push(cx, audience!(self), whole, fragments));
-            self.block_bytes += block.batches.len();
             let wave = block.wave;
-            self.blocks.push_back(Block { chunk: None, ..block });
+            self.tail.push(block);
             self.deal(cx, Some((wave, shares)));
             self.send_to_roots(cx, wave, spreads.unwrap_or_default());
         }
@@ -221,12 +220,11 @@ impl Leader {
     fn deal(&mut self, cx: &Context, mut ready: Option<(Wave, Record)>) {
         let quarantines = self.dedup_table.quarantines_in_force(self.saver.saved);
         ready.take_if(|(wave, _)| quarantines.iter().any(|quarantine| quarantine.from == *wave));
-        let undealt = self.blocks.partition_point(|block| block.wave <= self.shares.last());
         // No runner that has missed a quarantine gets as far as the wave that logs it.
         let fence =
             self.dedup_table.pending_rewind(self.saver.saved).map_or(Wave::MAX, |quarantine| quarantine.logged - 1);
         let last = if cx.settings.speculate { fence } else { fence.min(self.saver.saved) };
-        for block in self.blocks.range(undealt..).take_while(|block| block.wave <= last) {
+        for block in self.tail.after(self.shares.last()).take_while(|block| block.wave <= last) {
             let shares = match ready.take_if(|(wave, _)| *wave == block.wave) {
                 Some((_, shares)) => shares,
                 None => shares::deal(&self.program, self.checkpoints.latest.deduplicators.len(), block, quarantines),
@@ -343,9 +341,7 @@ impl Leader {
             self.membership.settled = checkpoint;
             self.seeding.forget_before(checkpoint);
             self.review_membership(cx);
-            while let Some(block) = self.blocks.pop_front_if(|block| block.wave <= checkpoint) {
-                self.block_bytes -= block.batches.len();
-            }
+            self.tail.forget_through(checkpoint);
         }
         if self.dedup_table.pending_rewind(before).is_some_and(|quarantine| quarantine.logged <= saved) {
             self.shares = Outlet::new(self.checkpoints.latest.wave, true);
@@ -358,6 +354,6 @@ impl Leader {
             SHARES_GRACE_BYTES,
             self.time_ms.saturating_sub(SHARES_GRACE_MS),
         );
-        self.must_announce = true;
+        self.heartbeats.on_saved();
     }
 }
