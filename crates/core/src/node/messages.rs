@@ -95,7 +95,7 @@ impl Node {
             }
             Message::Probed(probed) => self.vote(|election, voter| election.on_probed(voter, from, probed)),
             Message::Prepare { term, have, roster, within_us } => {
-                if self.heed(from, term) {
+                if !self.has_lost_its_round(term) && self.heed(from, term) {
                     self.vote(|election, voter| election.on_prepare(voter, from, term, have, roster, within_us));
                 }
             }
@@ -188,6 +188,12 @@ impl Node {
                 cx.blob_cache.on_fetched(from, &keys, blob_fragments, cx.now.mono_us)
             }
         }
+    }
+
+    /// A bid that comes after a rival has won its round is too slow to be waited for.
+    fn has_lost_its_round(&self, bid: Term) -> bool {
+        let led = self.follower.leader.filter(|_| self.heard_leader().is_some());
+        led.is_some_and(|(_, term)| term < bid && term.round() == bid.round())
     }
 
     /// Whether this node may still act for that term. If so, it never again acts for a lower one.
