@@ -28,6 +28,7 @@ filled from the engine, as I did its bound on undated updates. `tariff`, `close`
 **Left open.** Nothing says what a late reading costs after a change of the graph has redefined its price. The engine uses the new
 definition. Drawn changes therefore leave such prices alone when the traffic has dates. The oracle does not know the bound on a bill's memory.
 A single amount × price beyond 64 bits loses its date on the way to `so_far` and `close`, so graphs with periods get no extreme values.
+[Prices of the past](prices-of-the-past.md) took these up.
 
 **Cost.** Halvard's undated storm on two threads of a busy machine, best of 12: 2.02 million updates a second before and 2.06 after in
 waves of 1,000, and 10.6 before and 8.3 after in waves of 100,000. Each key now keeps a time beside its value. Dated, it is 0.2 to 0.8.

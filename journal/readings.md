@@ -32,7 +32,7 @@ another cell has forgotten. We worked through four ways on paper, and built only
 | the bill asks the leader to log a new limit | exact and bounded, but it needs a new path from runners into the log |
 | the bill keeps a count of changes, and lists what it cannot price | chosen: it prices the most, and drops nothing unseen. But the source and its totals have counted that reading |
 
-The third is the real answer, and gets less urgent once large state is cheap.
+[Prices of the past](prices-of-the-past.md) has since replaced this choice and the next. The third is the real answer, and gets less urgent once large state is cheap.
 
 **Changed params.** After a tariff is retuned, an old reading is priced by the new rates. Keeping the old params for old dates would be
 right for a yearly change and wrong for a mended typo, and nothing tells the two apart. The manual says to keep such prices in a dated source.

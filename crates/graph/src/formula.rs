@@ -4,7 +4,9 @@ use crate::author::reactor::Moment;
 use crate::graph::{Setup, SourceSetup};
 use crate::live::{Board, Live, Role, SlotNames, Wires};
 use crate::runner::{Call, Outcome, Runner};
-use crate::{Graph, Merge, SignalId, Value};
+use crate::zones::{Atlas, Zones};
+use crate::{Graph, Kinds, Merge, SignalId, Value};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A signal and all upstream of it, each after its inputs.
@@ -13,19 +15,34 @@ pub(crate) struct Formula(Vec<(String, Term)>);
 
 #[derive(Clone)]
 enum Term {
-    Source(Leaf),
+    Source(SignalId, Leaf),
     /// With the places of its inputs.
     Reactor(Setup, Vec<u32>),
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Leaf {
-    pub id: SignalId,
     pub name_hash: u64,
     pub merge: Merge,
     pub initial: Value,
     /// The value before the first update.
     pub unwritten: Value,
+}
+
+/// A formula as it is saved, so that it outlives its graph.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) struct Definition(Vec<SavedTerm>);
+
+#[derive(PartialEq, Serialize, Deserialize)]
+enum SavedTerm {
+    Source(Leaf),
+    Reactor { kind: String, kind_hash: u32, params: String, inputs: Vec<u32> },
+}
+
+/// What it takes to run a [`Definition`].
+pub(crate) struct Tuner {
+    pub kinds: Kinds,
+    pub zones: Zones,
 }
 
 pub(crate) fn name_hash(name: &str) -> u64 {
@@ -41,13 +58,13 @@ impl Formula {
     }
 
     pub fn of_source(name: &str, setup: &SourceSetup) -> Self {
-        Self(vec![(name.to_owned(), Term::Source(Leaf::new(SignalId(0), name, setup)))])
+        Self(vec![(name.to_owned(), Term::Source(SignalId(0), Leaf::new(name, setup)))])
     }
 
     fn add(&mut self, graph: &Graph, id: SignalId) -> Option<u32> {
         let term = if graph.is_source(id) {
             let setup = Some(graph.source_setup(id)).filter(|setup| setup.merge != Merge::Sum)?;
-            Term::Source(Leaf::new(id, graph.name(id), setup))
+            Term::Source(id, Leaf::new(graph.name(id), setup))
         } else {
             let inputs = graph.inputs(id).iter().map(|&input| self.add(graph, input)).collect::<Option<_>>()?;
             Term::Reactor(graph.setup(id).clone(), inputs)
@@ -56,8 +73,25 @@ impl Formula {
         Some(self.0.len() as u32 - 1)
     }
 
+    pub fn definition(&self) -> Definition {
+        let saved = |(_, term): &(String, Term)| match term {
+            Term::Source(_, leaf) => SavedTerm::Source(leaf.clone()),
+            Term::Reactor(Setup { kind, kind_hash, params, .. }, inputs) => SavedTerm::Reactor {
+                kind: kind.name.clone(),
+                kind_hash: *kind_hash,
+                params: params.to_string(),
+                inputs: inputs.clone(),
+            },
+        };
+        Definition(self.0.iter().map(saved).collect())
+    }
+
+    pub fn sources(&self) -> impl Iterator<Item = (SignalId, &Leaf)> {
+        self.0.iter().filter_map(|(_, term)| if let Term::Source(id, leaf) = term { Some((*id, leaf)) } else { None })
+    }
+
     pub fn leaves(&self) -> impl Iterator<Item = &Leaf> {
-        self.0.iter().filter_map(|(_, term)| if let Term::Source(leaf) = term { Some(leaf) } else { None })
+        self.sources().map(|(_, leaf)| leaf)
     }
 
     pub fn leaf(&self, name_hash: u64) -> Option<&Leaf> {
@@ -74,7 +108,7 @@ impl Formula {
         let (mut board, unset) = (Board::default(), Value::Int(0));
         for (name, term) in &self.0 {
             board.signals.push(match term {
-                Term::Source(leaf) => Live::new(value_of(leaf)?, Role::Readings),
+                Term::Source(_, leaf) => Live::new(value_of(leaf)?, Role::Readings),
                 Term::Reactor(setup, slots) => {
                     let wires =
                         Wires { board: &board, names: self, slots, changed: &[], first_edge: 0, has_errors: true };
@@ -93,10 +127,43 @@ impl Formula {
     }
 }
 
+impl Definition {
+    pub fn hash(&self) -> u64 {
+        xxh3_64(&postcard::to_stdvec(self).expect("text and values encode"))
+    }
+
+    pub fn leaves(&self) -> impl Iterator<Item = &Leaf> {
+        self.0.iter().filter_map(|term| if let SavedTerm::Source(leaf) = term { Some(leaf) } else { None })
+    }
+
+    pub fn leaves_mut(&mut self) -> impl Iterator<Item = &mut Leaf> {
+        self.0.iter_mut().filter_map(|term| if let SavedTerm::Source(leaf) = term { Some(leaf) } else { None })
+    }
+
+    /// Its sources have no ids, as they may have left the graph.
+    pub fn formula(&self, Tuner { kinds, zones }: &Tuner) -> Option<Formula> {
+        let mut atlas = Atlas::pinned(kinds.zones(), zones.clone());
+        let term = |saved: &SavedTerm| match saved {
+            SavedTerm::Source(leaf) => Some((String::new(), Term::Source(SignalId(u32::MAX), leaf.clone()))),
+            SavedTerm::Reactor { kind, kind_hash, params, inputs } => {
+                let setup = Setup::reopened(kinds, &mut atlas, kind, *kind_hash, params).ok()?;
+                Some((kind.clone(), Term::Reactor(setup, inputs.clone())))
+            }
+        };
+        self.0.iter().map(term).collect::<Option<_>>().map(Formula)
+    }
+}
+
 impl Leaf {
-    fn new(id: SignalId, name: &str, setup: &SourceSetup) -> Self {
+    /// Whether a change of the graph keeps the updates of this source for that one.
+    pub fn goes_on_as(&self, other: &Self) -> bool {
+        let shape = |leaf: &Self| (leaf.name_hash, leaf.merge, std::mem::discriminant(&leaf.initial));
+        shape(self) == shape(other)
+    }
+
+    fn new(name: &str, setup: &SourceSetup) -> Self {
         let (merge, initial) = (setup.merge, setup.initial.clone());
-        Self { id, name_hash: name_hash(name), merge, initial, unwritten: setup.unwritten(name) }
+        Self { name_hash: name_hash(name), merge, initial, unwritten: setup.unwritten(name) }
     }
 }
 

@@ -43,6 +43,7 @@ impl Graph {
         });
         let mut instance = Instance::new(self.name(reactor), setup.clone(), self.wiring(reactor), inputs);
         (instance.passing, instance.board.room) = (self.passing(reactor), self.room());
+        instance.board.tuner = Some(self.tuner());
         instance
     }
 }

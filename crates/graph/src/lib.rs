@@ -59,6 +59,7 @@ pub use aside::{Aside, Cause, SetAside};
 pub use author::builder::{Feeds, GraphBuilder, Signal, WiresTo};
 pub use author::change::{Amount, Change};
 pub use author::data::{Custom, Data, ValueType};
+pub use author::growth::Growth;
 pub use author::harness::Harness;
 pub use author::history::{History, Shift};
 pub use author::per_input::PerInput;

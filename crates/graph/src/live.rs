@@ -1,6 +1,6 @@
 //! A signal during a wave. The engine and a lone instance both fill these in, and views read them.
 
-use crate::formula::Formula;
+use crate::formula::{Formula, Tuner};
 use crate::{Amount, Change, Graph, Merge, SignalId, Value};
 use std::collections::BTreeMap;
 
@@ -20,6 +20,8 @@ pub struct Board {
     pub has_dates: bool,
     /// By slot, for the inputs that are read over time.
     pub(crate) formulas: BTreeMap<u32, Formula>,
+    /// For the formulas that those had in earlier graphs.
+    pub(crate) tuner: Option<Tuner>,
     /// See [`Wave::room`](crate::Wave::room).
     pub room: usize,
 }

@@ -6,7 +6,7 @@ use crate::error::excerpt;
 use crate::graph::Setup;
 use crate::live::Wires;
 use crate::state::{Codec, Form, NEW_KIND};
-use crate::{Data, Error, Ports, Reactor, Result, SetAside, Value, Wave};
+use crate::{Data, Error, History, Ports, Reactor, Result, SetAside, Value, Wave};
 use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::cell::Cell;
@@ -31,6 +31,7 @@ pub(crate) trait Body: Send {
     fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome;
     fn save(&self, out: &mut Vec<u8>) -> Result<()>;
     fn set_aside(&self) -> Option<&SetAside>;
+    fn history(&mut self) -> Option<&mut History>;
 }
 
 /// One run of a reactor.
@@ -165,6 +166,10 @@ impl<R: Reactor> Body for Typed<R> {
         self.state.set_aside()
     }
 
+    fn history(&mut self) -> Option<&mut History> {
+        self.state.history()
+    }
+
     fn save(&self, out: &mut Vec<u8>) -> Result<()> {
         self.codec.save(&self.state, out)
     }
@@ -241,6 +246,11 @@ impl Runner {
 
     pub fn set_aside(&self) -> Option<&SetAside> {
         guarded(|| Ok(self.body.as_ref().ok().and_then(|body| body.set_aside()))).ok()?
+    }
+
+    /// If its inputs or params are not those of its last run.
+    pub fn outdated_history(&mut self) -> Option<&mut History> {
+        self.body.as_mut().ok().filter(|_| self.wiring != self.wiring_seen)?.history()
     }
 
     pub fn wake_ms(&self) -> Option<u64> {

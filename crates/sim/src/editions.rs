@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use wavefront_core::Apply;
 use wavefront_graph::{Graph, GraphSpec, Merge, ReactorSpec, SignalId, SourceSpec};
-use wavefront_workload::redefines_a_price;
+use wavefront_workload::adds_a_forgetful_price;
 
 /// A source that drawn changes add and remove in turn. The last graph has it.
 const SPARE_NAME: &str = "sim/spare";
@@ -39,7 +39,7 @@ impl Editions {
                 None => {
                     let (old, has_spare) = (&graphs[number].0, (changes.len() - number) % 2 == 1);
                     let mut drawn = std::iter::repeat_with(|| draw(old, number, has_spare, random));
-                    drawn.find(|new| !(has_dates && redefines_a_price(old, new))).expect("the draws never end")
+                    drawn.find(|new| !(has_dates && adds_a_forgetful_price(old, new))).expect("the draws never end")
                 }
             };
             let names = graph.ids().map(|id| graph.name(id).to_string());
@@ -110,6 +110,7 @@ fn mutate(graph: &Graph, spec: &mut GraphSpec, new_name: String, random: &mut Ra
         }
         3 => match (chosen.kind.as_str(), is_int(&id) || graph.kind(id) == "threshold") {
             ("linear", true) => chosen.params["offset"] = random.random_range(-9..9).into(),
+            ("tariff", true) => chosen.params["price"] = random.random_range(1..50).into(),
             ("window", true) => chosen.params["ms"] = random.random_range(1..3_000).into(),
             ("digest", true) => chosen.params = json!({"rounds": random.random_range(1..4)}),
             ("threshold", true) => (chosen.params["on_above"], chosen.params["off_below"]) = (10.into(), (-10).into()),

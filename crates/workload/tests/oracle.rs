@@ -1,11 +1,13 @@
 //! The oracle and the engine were written apart. They must agree on every value, errors and their causes included.
 
+use rand::seq::{IndexedMutRandom, IndexedRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use wavefront_graph::{Engine, Graph, GraphSpec, Kinds, SignalId, Update, Value};
-use wavefront_workload::{Dater, Draw, Oracle, Schedule, Shape, Size, mesh, metering};
+use wavefront_workload::{Dater, Draw, Oracle, Schedule, Shape, Size, adds_a_forgetful_price, mesh, metering};
 
 struct Pair {
     graph: Arc<Graph>,
@@ -18,6 +20,14 @@ impl Pair {
         let graph = Arc::new(Graph::new(spec, &Kinds::standard()).unwrap());
         let engine = Engine::new(graph.clone(), &graph.ids().collect::<Vec<_>>(), &mut |_| None).unwrap();
         Self { oracle: Oracle::new(graph.clone()), engine, graph }
+    }
+
+    fn change(&mut self, new: Graph) {
+        let (new, mut saved) = (Arc::new(new), BTreeMap::from_iter(self.engine.save()));
+        let mut carry = |id| saved.remove(&new.predecessor(id, &self.graph)?);
+        self.engine = Engine::new(new.clone(), &new.ids().collect::<Vec<_>>(), &mut carry).unwrap();
+        self.oracle.change(new.clone()).unwrap();
+        self.graph = new;
     }
 
     /// Gives how many signals changed.
@@ -107,6 +117,56 @@ fn they_agree_on_overflows_dates_floats_and_quarantines() {
 
 #[test]
 fn they_agree_on_late_early_repeated_and_revised_readings() {
+    play_readings(|_, _| {}, |random| random.random_range(-50..100));
+}
+
+#[test]
+fn they_agree_on_readings_whose_price_is_redefined() {
+    let redefine = |pair: &mut Pair, random: &mut Xoshiro256PlusPlus| {
+        if random.random_ratio(1, 10)
+            && let Ok(new) = Graph::new(&with_other_prices(&pair.graph, random), pair.graph.kinds())
+            && !adds_a_forgetful_price(&pair.graph, &new)
+        {
+            pair.change(new);
+        }
+    };
+    play_readings(redefine, |random| random.random_range(-50..100));
+}
+
+#[test]
+fn they_agree_on_readings_whose_cost_is_beyond_64_bits() {
+    let extremes = [i64::MIN, i64::MAX, 1 << 53, -1 << 53, 1 << 61];
+    play_readings(
+        |_, _| {},
+        |random| match random.random_ratio(1, 30) {
+            true => *extremes.choose(random).unwrap(),
+            false => random.random_range(-50..100),
+        },
+    );
+}
+
+fn with_other_prices(graph: &Graph, random: &mut impl Rng) -> GraphSpec {
+    let mut spec = graph.to_spec();
+    let names: Vec<_> = graph.ids().filter(|&id| graph.kind(id) != "close").map(|id| graph.name(id)).collect();
+    for reactor in &mut spec.reactors {
+        match (reactor.kind.as_str(), random.random_range(0..6)) {
+            ("tariff", 0..3) => reactor.params["price"] = random.random_range(1..50).into(),
+            ("linear", 0..3) => reactor.params["offset"] = random.random_range(-50..50).into(),
+            ("bill" | "linear", 3) => reactor.inputs[0] = names.choose(random).unwrap().to_string(),
+            _ => {}
+        }
+    }
+    let source = spec.sources.choose_mut(random).unwrap();
+    if !source.starts_empty {
+        source.initial = random.random_range(-99..99).into();
+    }
+    spec
+}
+
+fn play_readings(
+    between_waves: impl Fn(&mut Pair, &mut Xoshiro256PlusPlus),
+    value: impl Fn(&mut Xoshiro256PlusPlus) -> i64,
+) {
     let (mut set_aside, mut changes) = (0, 0);
     for seed in 0..400 {
         let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
@@ -114,11 +174,12 @@ fn they_agree_on_late_early_repeated_and_revised_readings() {
         let (mut dater, mut time_ms, sources) = (Dater::default(), 1_800_000_000_000, pair.graph.source_count() as u32);
         let (share, gap_ms_max) = ([1.0, 0.9, 0.3][seed as usize % 3], [3, 300, 3_000, 100_000][seed as usize % 4]);
         for wave in 1..150 {
+            between_waves(&mut pair, random);
             time_ms += random.random_range(0..gap_ms_max);
             let mut updates = vec![];
             for _ in 0..random.random_range(0..6) {
                 let (source, key) = (SignalId(random.random_range(0..sources)), random.random_range(0..2));
-                let mut update = Draw { source, key, value: random.random_range(-50..100) }.to_update(&pair.graph);
+                let mut update = Draw { source, key, value: value(random) }.to_update(&pair.graph);
                 dater.date(&pair.graph, &mut update, share, time_ms, random);
                 updates.push(update);
             }

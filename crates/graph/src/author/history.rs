@@ -1,21 +1,26 @@
 //! What an input's value was at an earlier time.
 
+use super::eras::Eras;
 use super::ports::reads::OverTime;
-use crate::formula::{Formula, Leaf};
+use crate::formula::{Definition, Formula, Leaf};
 use crate::series::{Series, stamp, time_of};
 use crate::tape::Tape;
 use crate::{Change, Data, ExactSum, InputView, Merge, Number, Result, Value, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Most graphs never date a reading, so until one comes a history keeps only this share of what it may.
 const UNDATED_SHARE: usize = 8;
+/// An earlier definition takes about as much room as this many values.
+const ERA_SIZE: usize = 16;
 
 /// A field for a reactor that needs a [`Timeline`](crate::Timeline) input as of some time, as a bill needs its price.
 ///
 /// For a `last` or `sum_by_key` source, a stateless reactor without inputs, and stateless reactors over only those,
 /// the value follows from the sources' readings up to that time. For any other signal it is that of the wave then.
+/// Either way, it goes by the graph that was in force at that time.
 #[derive(Default, Serialize, Deserialize)]
 pub struct History {
     /// The values by wave time, until `past` is needed.
@@ -32,6 +37,7 @@ struct Past {
     /// The sources that have been followed from their start.
     whole: BTreeSet<u64>,
     has_met_a_date: bool,
+    eras: Eras,
 }
 
 /// The times for which a wave may have changed an input's value.
@@ -48,12 +54,16 @@ impl History {
     #[inline(always)]
     pub fn follow<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> Shift {
         if wave.has_old_rules() {
-            *self = Self::default();
+            self.start_anew(input);
             return Shift::default();
         }
+        let is_redefined = wave.inputs_are_new() && self.redefine(input.formula(), wave);
         let room = self.room(wave);
         let is_from_now = match (input.formula(), &mut self.past) {
-            (Some(formula), _) => return self.past().follow_sources(formula, input, wave),
+            (Some(formula), _) => {
+                let shift = self.past().follow_sources(formula, input, wave);
+                return Shift { is_from_now: shift.is_from_now || is_redefined, ..shift };
+            }
             (None, Some(past)) => past.follow_waves(input, wave),
             (None, None) => {
                 let is_blank = self.tape.is_empty();
@@ -61,6 +71,54 @@ impl History {
             }
         };
         Shift { dated: None, is_from_now }
+    }
+
+    /// Keeps only what holds now.
+    #[inline(never)]
+    fn start_anew<T: Data>(&mut self, input: &InputView<T, OverTime>) {
+        *self = Self::default();
+        match input.formula() {
+            Some(formula) => self.past().eras.present = Some(formula.definition()),
+            None => self.tape.push(0, &input.signal().value, 1),
+        }
+    }
+
+    fn is_blank(&self) -> bool {
+        self.tape.is_empty() && self.past.is_none()
+    }
+
+    /// Tells whether the input has another definition than before.
+    #[cold]
+    fn redefine<P>(&mut self, formula: Option<&Formula>, wave: &Wave<P>) -> bool {
+        let definition = formula.map(Formula::definition);
+        if self.past.as_ref().and_then(|past| past.eras.present.as_ref()) == definition.as_ref() {
+            return false;
+        }
+        let (is_blank, past) = (self.is_blank(), self.past());
+        if is_blank {
+            past.whole.extend(
+                definition.iter().flat_map(Definition::leaves).filter(|_| wave.is_start()).map(|it| it.name_hash),
+            );
+            past.eras.present = definition;
+        } else {
+            past.begin_era(definition, wave);
+        }
+        !is_blank
+    }
+
+    /// Whether a change of the graph has brought in this source, and its past is yet to be recalled.
+    pub(crate) fn lacks(&self, leaf: &Leaf) -> bool {
+        let has = |past: &Past| {
+            past.whole.contains(&leaf.name_hash) || past.eras.leaves().any(|it| it.name_hash == leaf.name_hash)
+        };
+        !self.is_blank() && !self.past.as_deref().is_some_and(has)
+    }
+
+    /// Takes all that the source remembers.
+    pub(crate) fn recall(&mut self, leaf: &Leaf, changes: &[Change<Value>], room: usize) {
+        let past = self.past();
+        past.whole.insert(leaf.name_hash);
+        changes.iter().for_each(|change| past.recall(leaf, change, room));
     }
 
     fn past(&mut self) -> &mut Past {
@@ -78,7 +136,13 @@ impl History {
     pub fn at<T: Data>(&mut self, input: &InputView<T, OverTime>, at_ms: u64) -> Option<Result<T>> {
         let past = self.past();
         past.has_met_a_date = true;
-        let value = match input.formula() {
+        let formula = match past.eras.at(at_ms) {
+            _ if past.eras.has_forgotten(at_ms) => return None,
+            Some(era) if era.definition.is_some() => Some(era.formula(input.tuner())?),
+            Some(_) => None,
+            None => input.formula(),
+        };
+        let value = match formula {
             Some(formula) if formula.leaves().all(|leaf| past.knows(leaf, at_ms)) => {
                 formula.at(at_ms, |leaf| past.value_of(leaf, at_ms))
             }
@@ -97,9 +161,11 @@ impl History {
 
     /// The first later time at which something that the value depends on has changed.
     pub fn next_change(&mut self, at_ms: u64) -> Option<u64> {
-        let Past { waves, readings, .. } = self.past();
-        let readings = readings.values().filter_map(|series| series.after(stamp(None, at_ms)).map(time_of));
-        readings.chain(waves.after(at_ms)).min()
+        let past = &*self.past();
+        let era = past.eras.at(at_ms);
+        let leaves = era.map_or(&past.eras.present, |era| &era.definition).iter().flat_map(Definition::leaves);
+        let readings = leaves.flat_map(|leaf| past.keys_of(leaf)).filter_map(|series| series.after(stamp(None, at_ms)));
+        readings.map(time_of).chain(past.waves.after(at_ms)).chain(era.map(|era| era.end_ms)).min()
     }
 }
 
@@ -123,6 +189,27 @@ fn follow_waves<T: Data, P>(
 }
 
 impl Past {
+    fn begin_era<P>(&mut self, definition: Option<Definition>, wave: &Wave<P>) {
+        let goes_on = |old: &Leaf| definition.iter().flat_map(Definition::leaves).any(|new| old.goes_on_as(new));
+        let old = self.eras.present.iter().flat_map(Definition::leaves);
+        let left: BTreeSet<_> = old.filter(|old| !goes_on(old)).map(|old| old.name_hash).collect();
+        self.eras.begin(definition, wave.time_ms(), wave.room() / ERA_SIZE);
+        // What is known of a source that has left is final, and must not mix with a later source of its name.
+        for name_hash in left {
+            let retired = xxh3_64_with_seed(&wave.number().to_le_bytes(), name_hash);
+            self.eras.rename(name_hash, retired);
+            let keys: Vec<_> = self.readings.extract_if((name_hash, 0)..=(name_hash, u64::MAX), |_, _| true).collect();
+            self.readings.extend(keys.into_iter().map(|((_, key), series)| ((retired, key), series)));
+            // One that is still there has been replaced, and starts afresh.
+            if !self.whole.insert(name_hash) {
+                self.whole.insert(retired);
+            }
+        }
+        let used: BTreeSet<_> = self.eras.leaves().map(|leaf| leaf.name_hash).collect();
+        self.whole.retain(|source| used.contains(source));
+        self.readings.retain(|(source, _), _| used.contains(source));
+    }
+
     #[inline(never)]
     fn follow_waves<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> bool {
         let room = self.room(wave);
@@ -136,14 +223,10 @@ impl Past {
         input: &InputView<T, OverTime>,
         wave: &Wave<P>,
     ) -> Shift {
-        if wave.inputs_are_new() {
-            self.whole.retain(|&source| formula.leaf(source).is_some());
-            self.readings.retain(|&(source, _), _| formula.leaf(source).is_some());
-            self.whole.extend(formula.leaves().filter(|_| wave.is_start()).map(|leaf| leaf.name_hash));
-        }
         let own = formula.only_leaf();
         // Of a source that is the input itself, at least the last value is known.
-        if let Some(leaf) = own.filter(|leaf| leaf.merge == Merge::Last && self.readings.is_empty())
+        if let Some(leaf) = own.filter(|leaf| leaf.merge == Merge::Last && self.keys_of(leaf).next().is_none())
+            && !self.whole.contains(&leaf.name_hash)
             && input.logged().all(|change| change.origin.is_none())
         {
             self.whole.insert(leaf.name_hash);
@@ -164,18 +247,30 @@ impl Past {
     fn note<P>(&mut self, leaf: &Leaf, change: &Change<Value>, wave: &Wave<P>, shift: &mut Shift) {
         self.has_met_a_date |= change.at_ms.is_some();
         let (stamp, room) = (stamp(change.at_ms, wave.time_ms()), self.room(wave));
-        let key = if leaf.merge == Merge::Last && change.at_ms.is_none() { 0 } else { change.key };
-        let series = self.readings.entry((leaf.name_hash, key)).or_default();
-        if let Some(value) = change.new.as_ref().filter(|_| stamp >= series.first()) {
-            series.set(stamp, value, 0, room);
-        }
         if wave.is_start() {
-            series.forget_before(change.final_ms << 1);
+            return self.recall(leaf, change, wave.room());
         }
+        let series = self.enter(leaf, change, wave.time_ms(), room);
         let Some(from_ms) = change.at_ms else { return shift.is_from_now = true };
         let to_ms = series.after(stamp).map_or(u64::MAX, time_of);
         let (start_ms, end_ms) = shift.dated.take().map_or((from_ms, to_ms), RangeInclusive::into_inner);
         shift.dated = Some(start_ms.min(from_ms)..=end_ms.max(to_ms));
+    }
+
+    /// Takes an update that its source remembers.
+    fn recall(&mut self, leaf: &Leaf, change: &Change<Value>, room: usize) {
+        self.has_met_a_date |= change.at_ms.is_some();
+        self.enter(leaf, change, change.final_ms, room).forget_before(change.final_ms << 1);
+    }
+
+    fn enter(&mut self, leaf: &Leaf, change: &Change<Value>, wave_time_ms: u64, room: usize) -> &mut Series {
+        let key = if leaf.merge == Merge::Last && change.at_ms.is_none() { 0 } else { change.key };
+        let (stamp, series) =
+            (stamp(change.at_ms, wave_time_ms), self.readings.entry((leaf.name_hash, key)).or_default());
+        if let Some(value) = change.new.as_ref().filter(|_| stamp >= series.first()) {
+            series.set(stamp, value, 0, room);
+        }
+        series
     }
 
     fn room<P>(&self, wave: &Wave<P>) -> usize {

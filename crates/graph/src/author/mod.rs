@@ -3,6 +3,8 @@
 pub mod builder;
 pub mod change;
 pub mod data;
+mod eras;
+pub mod growth;
 pub mod harness;
 pub mod history;
 pub mod per_input;

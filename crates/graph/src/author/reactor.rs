@@ -1,7 +1,7 @@
 //! The trait that every reactor implements.
 
 use crate::time::BY_CLOCKS;
-use crate::{Aside, Cause, Change, Data, Ports, SetAside, Value, View, WaveTime};
+use crate::{Aside, Cause, Change, Data, History, Ports, SetAside, Value, View, WaveTime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fmt;
@@ -41,6 +41,12 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
 
     /// The readings that it has [set aside](Wave::set_aside), for clients to list.
     fn set_aside(&self) -> Option<&SetAside> {
+        None
+    }
+
+    /// Lets a standard kind learn the past of the sources that a change of the graph puts behind its first input.
+    #[doc(hidden)]
+    fn history(&mut self) -> Option<&mut History> {
         None
     }
 
@@ -160,6 +166,7 @@ impl<'a, P> Wave<'a, P> {
 }
 
 const MISSING: &str = "no value, for lack of a reading";
+const UNKNOWN: &str = "give it a fallback_price to go on with an estimate";
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -190,6 +197,17 @@ impl Error {
 
     pub(crate) fn is_missing(value: &Value) -> bool {
         matches!(value, Value::Error(cause) if cause.ends_with(MISSING))
+    }
+
+    /// A bill has forgotten what it needs for this time.
+    #[cold]
+    pub(crate) fn unknown(at_ms: u64) -> Self {
+        let time = jiff::Timestamp::from_millisecond(at_ms as i64).unwrap_or_default();
+        Self::new(format!("unknown, since something dated {time} came after it had forgotten that time; {UNKNOWN}"))
+    }
+
+    pub(crate) fn is_unknown(&self) -> bool {
+        self.cause.ends_with(UNKNOWN)
     }
 
     pub(crate) fn passed_on(cause: Arc<str>) -> Self {

@@ -1,9 +1,9 @@
 //! What a reactor sees of its inputs in one wave.
 
 use super::ports::reads::{self, Reads};
-use crate::formula::Formula;
+use crate::formula::{Formula, Tuner};
 use crate::live::{Board, Live, Role, SlotNames, Wires};
-use crate::{Amount, Change, Data, Error, Number, Result, Value};
+use crate::{Amount, Change, Data, Error, Growth, Number, Result, Value};
 use std::marker::PhantomData;
 
 /// An update with all that its writer said about it. A reactor's update has key 0 and no time.
@@ -110,14 +110,17 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     }
 
     /// What a running total has grown by in this wave, by date. It may be empty if the change of the value says it all.
-    pub fn growth(&self) -> impl Iterator<Item = Amount<T>> + use<'a, T, R> {
+    pub fn growth(&self) -> impl Iterator<Item = Growth<T>> + use<'a, T, R>
+    where
+        T: Number,
+    {
         let (board, signal) = (self.board, self.signal);
         let own = move || board.logged(signal).filter(|change| change.origin.is_none());
         // A source's changes are kept only if some reader in the same engine asks for them.
         let is_total = !signal.role.is_source() || (signal.role == Role::Events && R::EACH_UPDATE);
         let is_dated = || board.has_dates && own().any(|change| change.at_ms.is_some());
         let is_told = is_total && (!signal.role.is_source() || signal.previous().is_error() || is_dated());
-        own().take_while(move |_| is_told).map(typed).flat_map(Change::amounts)
+        own().take_while(move |_| is_told).cloned().flat_map(Change::amounts).map(|it| read_back(Growth::read(it)))
     }
 
     /// Whether it has no value for lack of readings, as opposed to any other error.
@@ -137,13 +140,17 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     pub(crate) fn formula(&self) -> Option<&'a Formula> {
         self.board.formulas.get(&self.slot)
     }
+
+    pub(crate) fn tuner(&self) -> Option<&'a Tuner> {
+        self.board.tuner.as_ref()
+    }
 }
 
 impl<T: Data> InputView<'_, T, reads::OverTime> {
     /// The earliest time for which a later wave can change its value, given the time of this one.
     #[inline]
     pub fn open_from_ms(&self, wave_time_ms: u64) -> u64 {
-        self.formula().map_or(wave_time_ms, |formula| if formula.leaves().next().is_some() { 0 } else { u64::MAX })
+        if self.formula().is_some_and(|formula| formula.leaves().next().is_some()) { 0 } else { wave_time_ms }
     }
 }
 

@@ -4,7 +4,7 @@ use super::source::Restored;
 use super::{Engine, Inlet, Marks, Owned, SignalState, Source};
 use crate::author::ports::Port;
 use crate::author::reactor::Moment;
-use crate::formula::Formula;
+use crate::formula::{Formula, Leaf};
 use crate::graph::partition::{Classes, Partition};
 use crate::graph::tables::Lists;
 use crate::live::{Board, Live, Role, Tallied};
@@ -44,6 +44,9 @@ impl Engine {
         let mut engine = Self::lay_out(graph, &owned);
         let mut states: Vec<_> = engine.ids.iter().map(|&id| saved(id)).collect();
         let pasts = engine.recall_pasts(&states, saved)?;
+        let priced = engine.board.formulas.values().flat_map(Formula::sources);
+        let held = priced.filter_map(|(id, _)| Some((id, states[engine.ids.get_index_of(&id)?].clone())));
+        let mut behind_formulas: BTreeMap<_, _> = held.collect();
         engine.evaluate_unsaved_imports(&owned, &mut states, saved)?;
         for (slot, state) in states.into_iter().enumerate() {
             let id = engine.ids[slot];
@@ -62,7 +65,22 @@ impl Engine {
             engine.set(slot, value);
             engine.board.signals[slot].end_wave();
         }
+        engine.complete_histories(&mut |id| behind_formulas.entry(id).or_insert_with(|| saved(id)).clone())?;
         Ok(engine)
+    }
+
+    /// Tells reactors that stay what the sources remember that are new to their formulas.
+    fn complete_histories(&mut self, saved: Saved) -> Result<(), GraphError> {
+        for owned in self.reactors.iter_mut().filter(|owned| owned.wake_edge + 1 < owned.end_edge) {
+            let formula = self.board.formulas.get(&self.edge_slots[owned.wake_edge as usize + 1]);
+            let (Some(formula), Some(history)) = (formula, owned.runner.outdated_history()) else { continue };
+            for (id, leaf) in formula.sources() {
+                if history.lacks(leaf) {
+                    history.recall(leaf, &recall(&self.graph, id, leaf, saved(id))?, self.board.room);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Fills in all but the reactors and the values.
@@ -132,7 +150,15 @@ impl Engine {
         let (tallies, amounts) = (vec![Tallied::default(); roots.len()], vec![Vec::new(); roots.len()]);
         Self {
             readers: Lists::grouped(ids.len() + roots.len(), edges.map(|(&slot, edge)| (slot as usize, edge)), 0),
-            board: Board { signals, tallies, amounts, formulas, room: graph.room(), ..Board::default() },
+            board: Board {
+                signals,
+                tallies,
+                amounts,
+                formulas,
+                tuner: Some(graph.tuner()),
+                room: graph.room(),
+                ..Board::default()
+            },
             written: Marks::new(sources.len()),
             marked: Marks::new(edge_slots.len()),
             wakes: BTreeSet::new(),
@@ -200,15 +226,9 @@ impl Engine {
         for (&slot, formula) in inputs.filter_map(|slot| self.board.formulas.get_key_value(slot)) {
             let Entry::Vacant(past) = pasts.entry(slot) else { continue };
             let past = past.insert(Vec::new());
-            for leaf in formula.leaves() {
-                let state = self.ids.get_index_of(&leaf.id).map_or_else(|| saved(leaf.id), |slot| states[slot].clone());
-                let Some(SignalState { value, state, .. }) = state else { continue };
-                let Restored { source, dates, memory, .. } =
-                    Source::restore(self.graph.source_setup(leaf.id), true, &value, &state)
-                        .map_err(|error| refusal(&self.graph, leaf.id, &error))?;
-                let changes =
-                    memory.iter().flat_map(|memory| memory.recall()).chain(source.recall(dates.unwrap_or_default()));
-                past.extend(changes.map(|change| Change { origin: Some(leaf.name_hash), ..change }));
+            for (id, leaf) in formula.sources() {
+                let state = self.ids.get_index_of(&id).map_or_else(|| saved(id), |slot| states[slot].clone());
+                past.extend(recall(&self.graph, id, leaf, state)?);
             }
         }
         Ok(pasts)
@@ -259,6 +279,20 @@ impl Engine {
         }
         Ok(saved.value)
     }
+}
+
+/// All that a source remembers, as if it were new.
+fn recall(
+    graph: &Graph,
+    id: SignalId,
+    leaf: &Leaf,
+    saved: Option<SignalState>,
+) -> Result<Vec<Change<Value>>, GraphError> {
+    let Some(SignalState { value, state, .. }) = saved else { return Ok(Vec::new()) };
+    let Restored { source, dates, memory, .. } =
+        Source::restore(graph.source_setup(id), true, &value, &state).map_err(|error| refusal(graph, id, &error))?;
+    let changes = memory.iter().flat_map(|memory| memory.recall()).chain(source.recall(dates.unwrap_or_default()));
+    Ok(changes.map(|change| Change { origin: Some(leaf.name_hash), ..change }).collect())
 }
 
 /// A reactor's inputs, each with its port.

@@ -199,7 +199,8 @@ impl Source {
         self.rest.iter_mut().for_each(|rest| rest.keys.dates.clear());
     }
 
-    /// The update that stands for each key, unless it is a reading. What came before it is not known.
+    /// The update that stands for each key, unless it is a reading. Its time is its `final_ms`, as what came before it
+    /// is not known.
     pub fn recall(&self, Dates(dates): Dates) -> Vec<Change<Value>> {
         let keys = self.rest.iter().map(|rest| &rest.keys);
         let number = |bits| if self.is_int { Value::Int(bits) } else { Value::Float(float_of(bits)) };
@@ -214,9 +215,13 @@ impl Source {
         };
         let date = |key| dates.get(key as usize).or_else(|| keys.clone().next()?.dates.get(&key)).copied();
         let undated = latest.into_iter().map(|(key, value)| (key, value, date(key).unwrap_or(0)));
-        let change = |(key, value, date)| {
-            let at_ms = time_of(date);
-            Change { key, at_ms: Some(at_ms), old: None, new: Some(value), final_ms: at_ms, origin: None }
+        let change = |(key, value, date)| Change {
+            key,
+            at_ms: None,
+            old: None,
+            new: Some(value),
+            final_ms: time_of(date),
+            origin: None,
         };
         undated.filter(|&(.., date)| date % 2 == 1 || date == 0).map(change).collect()
     }

@@ -5,7 +5,7 @@ use super::packed::{NameReader, read_inputs};
 use super::section::{FoldedSection, add_run, each_setup};
 use super::{Merging, Setup, Signals, SourceSetup};
 use crate::zones::{Atlas, Zones};
-use crate::{Error, Graph, GraphError, Kinds, Value};
+use crate::{Graph, GraphError, Kinds, Value};
 use serde::{Deserialize, Serialize};
 
 const FORMAT: u8 = 1;
@@ -76,12 +76,8 @@ impl FoldedGraph {
         let mut atlas = Atlas::pinned(kinds.zones(), self.extras.zones);
         let source_setup =
             |(type_name, merge, initial): (String, _, _)| SourceSetup::new(kinds, &type_name, merge, Some(initial));
-        let setup = |(name, hash, params): (String, u32, String)| {
-            // Forms with the same types differ in their params, and the first that took them was chosen.
-            let forms = kinds.forms(&name)?.iter().filter(|form| form.hash() == hash);
-            let tuned = forms.map(|form| Setup::tuned(kinds, &mut atlas, form, &params)).reduce(Result::or);
-            tuned.unwrap_or_else(|| Err(Error::new(format!("{name} has other types"))))
-        };
+        let setup =
+            |(name, hash, params): (String, u32, String)| Setup::reopened(kinds, &mut atlas, &name, hash, &params);
         let refusal = |problem| GraphError::new(format!("the graph does not suit this program: {problem}"));
         let source_setups = self.source_setups.into_iter().map(source_setup).collect::<Result<_, _>>();
         let setups = self.setups.into_iter().map(setup).collect::<Result<_, _>>();

@@ -19,6 +19,7 @@ pub(crate) mod tables;
 pub(crate) use passing::Passing;
 pub(crate) use setup::{Merging, Setup, SourceSetup};
 
+use crate::formula::{Formula, Tuner};
 use crate::memory::Rules;
 use crate::zones::{Atlas, Zones};
 use crate::{GraphError, GraphSpec, Kinds, Merge, ReactorSpec, SignalId, SourceOptions, SourceSpec, Value, ValueType};
@@ -357,7 +358,16 @@ impl Graph {
         let Setup { params, zone_updates, .. } = self.setup(reactor);
         let params = xxh3_64_with_seed(params.as_bytes(), self.shape(reactor) ^ u64::from(*zone_updates) << 32);
         let add = |hash, &input| xxh3_64_with_seed(self.name(input).as_bytes(), hash ^ self.shape(input));
-        self.inputs(reactor).iter().fold(params, add) as u32
+        let (inputs, kind) = (self.inputs(reactor), &self.setup(reactor).kind);
+        // It must learn of a new formula in that formula's first wave, even if the value stays.
+        let formulas = inputs.iter().zip(kind.ports_for(inputs.len()).expect("the graph is checked"));
+        let formulas = formulas.filter(|(_, port)| port.reads_past);
+        let formulas = formulas.filter_map(|(&input, _)| Formula::of(self, input));
+        formulas.fold(inputs.iter().fold(params, add), |hash, it| hash.rotate_left(1) ^ it.definition().hash()) as u32
+    }
+
+    pub(crate) fn tuner(&self) -> Tuner {
+        Tuner { kinds: self.kinds.clone(), zones: self.zones.clone() }
     }
 
     /// A hash of a source's type and merge, or of a reactor's kind. State carries over only to the same shape.

@@ -115,6 +115,14 @@ impl Setup {
         Ok(Self { migrations: kinds.migrations_to(kind), zone_updates, ..Self::new(kind.clone(), params, recipe?) })
     }
 
+    /// From what was stored of it.
+    pub fn reopened(kinds: &Kinds, atlas: &mut Atlas, name: &str, kind_hash: u32, params: &str) -> Result<Self> {
+        // Forms with the same types differ in their params, and the first that took them was chosen.
+        let forms = kinds.forms(name)?.iter().filter(|form| form.hash() == kind_hash);
+        let tuned = forms.map(|form| Self::tuned(kinds, atlas, form, params)).reduce(Result::or);
+        tuned.unwrap_or_else(|| Err(Error::new(format!("{name} has other types"))))
+    }
+
     pub fn migration_from(&self, shape: u64) -> Option<&Migration> {
         self.migrations.iter().find(|(from, _)| u64::from(*from) == shape).map(|(_, migration)| migration)
     }

@@ -1,6 +1,6 @@
 //! Kinds that remember every update. Each takes in a wave's updates before it looks at errors, so none is skipped.
 
-use crate::{Amount, Data, Error, ExactSum, Levels, Number, Reactor, Result, Tally, View, Wave};
+use crate::{Amount, Data, Error, ExactSum, Growth, Levels, Number, Reactor, Result, Tally, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 
@@ -22,7 +22,7 @@ impl<N: Number> Reactor for Total<N> {
         if wave.is_passing_on() {
             let mut growth = Growing::new(wave);
             let undated = inputs.split_sum(|amount| growth.add(amount));
-            growth.add_undated(|| undated.get().ok());
+            growth.add_undated(&undated, N::from(1));
             growth.pass_on(wave);
         }
         inputs.check()?;
@@ -53,37 +53,55 @@ impl<T: Data> Reactor for Count<T> {
 /// One wave's growth of a running total, on its way to the readers that want it by date.
 pub(super) struct Growing<N> {
     /// `None` if there are no such readers.
-    amounts: Option<Vec<Amount<N>>>,
+    amounts: Option<Vec<Growth<N>>>,
     /// The total had no value before this wave, so the change of its value tells nothing.
     pub follows_error: bool,
 }
 
 impl<N: Number> Growing<N> {
     #[inline]
-    pub fn new(wave: &Wave) -> Self {
+    pub fn new<P>(wave: &Wave<P>) -> Self {
         Self { amounts: wave.is_passing_on().then(Vec::new), follows_error: false }
     }
 
     #[inline]
-    pub fn add(&mut self, amount: Amount<N>) {
-        self.amounts.iter_mut().for_each(|amounts| amounts.push(amount));
+    pub fn add(&mut self, growth: impl Into<Growth<N>>) {
+        if let Some(amounts) = &mut self.amounts {
+            amounts.push(growth.into());
+        }
     }
 
     #[inline]
-    pub fn add_undated(&mut self, value: impl FnOnce() -> Option<N>) {
+    pub fn add_undated(&mut self, sum: &N::Sum, factor: N) {
         if let Some(amounts) = &mut self.amounts {
-            amounts.extend(value().map(Amount::undated));
+            amounts.extend(parts::<N>(sum.clone()).map(|part| Growth::product(Amount::undated(part), factor)));
         }
     }
 
     /// Floats without a date are left to the change of the value, which is rounded once.
     #[inline]
-    pub fn pass_on(self, wave: &mut Wave) {
-        let has_date = |amounts: &Vec<Amount<N>>| amounts.iter().any(|amount| amount.at_ms.is_some());
+    pub fn pass_on<P>(self, wave: &mut Wave<P>) {
+        let has_date = |amounts: &Vec<Growth<N>>| amounts.iter().any(|amount| amount.at_ms().is_some());
         if let Some(amounts) = self.amounts.filter(|amounts| N::IS_EXACT || self.follows_error || has_date(amounts)) {
-            amounts.into_iter().for_each(|amount| wave.pass_on(amount));
+            wave.passed.iter_mut().for_each(|passed| passed.extend(amounts.iter().flat_map(|it| it.into_change())));
         }
     }
+}
+
+/// Values that add up to a sum of values, and no more of them than that had. Floats that overflow give none.
+pub(super) fn parts<N: Number>(sum: N::Sum) -> impl Iterator<Item = N> {
+    let mut rest = Some(sum);
+    std::iter::from_fn(move || {
+        let mut sum = rest.take()?;
+        if sum.get().is_ok() || !N::IS_EXACT {
+            return sum.get().ok();
+        }
+        let is_positive = sum.divided_by(N::GREATEST).is_ok_and(|parts| parts > N::default());
+        let part = if is_positive { N::GREATEST } else { N::LEAST };
+        sum.remove(part);
+        rest = Some(sum);
+        Some(part)
+    })
 }
 
 /// `digest`: a hash of the inputs' values in every wave in which one had an update. An error is hashed as 0.

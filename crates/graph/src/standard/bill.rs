@@ -1,20 +1,52 @@
 //! Amounts at the price of their own time.
 
-use super::accumulate::Growing;
-use crate::{Amount, ExactSum, History, Number, Reactor, Result, SetAside, Shift, Tally, Timeline, View, Wave};
+use super::accumulate::{Growing, parts};
+use super::calendar::MINUTE_MS;
+use crate::{Amount, Error, ExactSum, Growth, History, Number, Reactor, Result, Shift, Tally, Timeline, View, Wave};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::marker::PhantomData;
 use std::ops::RangeInclusive;
+
+/// Every period of every zone begins on a quarter hour.
+const QUARTER_HOUR_MS: u64 = 15 * MINUTE_MS;
 
 /// `bill`: the running sum of each update of the other inputs × the first input's value at that update's time.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Bill<N: Number = i64> {
+pub struct Bill<N: Number = i64, P = ()> {
     owed: N::Sum,
     /// The undated updates that wait for a price that is not an error.
     unpriced: N::Sum,
     prices: History,
     ledger: Option<Box<Ledger<N>>>,
+    #[serde(skip)]
+    params: PhantomData<fn(P)>,
+}
+
+/// The params of a [`Bill`]: `()` or a [`FallbackPrice`].
+pub trait Fallback<N>: Default + DeserializeOwned + Send + Sync + 'static {
+    fn price(&self) -> Option<N>;
+}
+
+/// Lets a bill estimate where it has forgotten what it needs. Without it, the bill then shows an error.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FallbackPrice<N = i64> {
+    pub fallback_price: N,
+}
+
+impl<N> Fallback<N> for () {
+    fn price(&self) -> Option<N> {
+        None
+    }
+}
+
+impl<N: Number> Fallback<N> for FallbackPrice<N> {
+    fn price(&self) -> Option<N> {
+        Some(self.fallback_price)
+    }
 }
 
 /// The amounts whose price can still change.
@@ -23,11 +55,14 @@ pub struct Bill<N: Number = i64> {
 struct Ledger<N: Number> {
     /// By time, and then in order of arrival.
     entries: BTreeMap<(u64, u32), Entry<N>>,
-    /// Those before this time are forgotten.
-    first_ms: u64,
+    /// The times of the first and the last that were dropped for lack of room.
+    forgotten: Option<(u64, u64)>,
     /// The time of the first that waits for a price that is not an error.
     held_ms: Option<u64>,
-    aside: SetAside,
+    /// A time for which it needed what it had forgotten. While there is one, the bill is unknown.
+    unknown_ms: Option<u64>,
+    /// The amounts whose price is forgotten, by the start of their quarter hour.
+    priceless: BTreeMap<u64, N::Sum>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -40,25 +75,25 @@ struct Entry<N: Number> {
 }
 
 /// One run's work on a bill.
-struct Pricing<'a, 'w, N: Number> {
+struct Pricing<'a, N: Number> {
     owed: &'a mut N::Sum,
     prices: &'a mut History,
     price: &'a View<'a, Timeline<N>>,
-    wave: &'a Wave<'w>,
+    now_ms: u64,
     growth: &'a mut Growing<N>,
 }
 
-impl<N: Number> Reactor for Bill<N> {
+impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
     type Inputs = (Timeline<N>, Tally<N>);
     type Output = N;
-    type Params = ();
+    type Params = P;
     const VERSION: u32 = 1;
 
     #[inline]
-    fn react(&mut self, (price, meters): View<Self::Inputs>, wave: &mut Wave) -> Result<N> {
-        let Self { owed, unpriced, prices, ledger } = self;
+    fn react(&mut self, (price, meters): View<Self::Inputs>, wave: &mut Wave<P>) -> Result<N> {
+        let Self { owed, unpriced, prices, ledger, .. } = self;
         let (shift, mut growth) = (prices.follow(&price, wave), Growing::new(wave));
-        let mut pricing = Pricing { owed, prices, price: &price, wave, growth: &mut growth };
+        let mut pricing = Pricing { owed, prices, price: &price, now_ms: wave.time_ms(), growth: &mut growth };
         if let Some(ledger) = ledger {
             ledger.reprice(shift, &mut pricing);
         }
@@ -70,35 +105,40 @@ impl<N: Number> Reactor for Bill<N> {
         if *unpriced != N::Sum::default() {
             let can_change = price.open_from_ms(wave.time_ms()) < wave.time_ms() && !wave.has_old_rules();
             let has_room = ledger.as_ref().is_none_or(|ledger| ledger.entries.len() < pricing.prices.room(wave));
-            match (pricing.prices.now(&price, wave), unpriced.get()) {
-                (Ok(price_now), _) => {
+            match pricing.prices.now(&price, wave) {
+                Ok(price_now) => {
                     let undated = std::mem::take(unpriced);
                     pricing.owed.add_scaled(&undated, price_now);
-                    pricing.growth.add_undated(|| undated.get().ok()?.times(price_now));
+                    pricing.growth.add_undated(&undated, price_now);
                     if can_change {
                         ledger.get_or_insert_default().note_undated(&undated, price_now, wave.time_ms());
                     }
                 }
                 // A late reading may yet give this time a price.
-                (Err(_), Ok(value)) if can_change && has_room => {
-                    *unpriced = N::Sum::default();
-                    ledger.get_or_insert_default().add(Amount::undated(value), &mut pricing);
+                Err(_) if can_change && has_room && (N::IS_EXACT || unpriced.get().is_ok()) => {
+                    for part in parts(std::mem::take(unpriced)) {
+                        ledger.get_or_insert_default().add(Amount::undated(part), &mut pricing);
+                    }
                 }
-                _ => {}
+                Err(_) => {}
             }
         }
         if let Some(ledger) = ledger {
-            ledger.forget(price.open_from_ms(wave.time_ms()), prices.room(wave));
+            wave.params().price().into_iter().for_each(|fallback| ledger.estimate(fallback, &mut pricing));
+            ledger.forget(price.open_from_ms(wave.time_ms()), wave.time_ms(), prices.room(wave));
         }
         growth.follows_error = price.previous().is_err();
         growth.pass_on(wave);
+        if let Some(at_ms) = ledger.as_ref().and_then(|ledger| ledger.unknown_ms) {
+            return Err(Error::unknown(at_ms));
+        }
         price.check()?;
         meters.check()?;
         self.owed.get()
     }
 
-    fn set_aside(&self) -> Option<&SetAside> {
-        Some(&self.ledger.as_ref()?.aside)
+    fn history(&mut self) -> Option<&mut History> {
+        Some(&mut self.prices)
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
@@ -115,20 +155,11 @@ fn combine<N: Number>(mut amounts: Vec<Amount<N>>, mut each: impl FnMut(Amount<N
     for alike in amounts.chunk_by(|one, next| one.at_ms == next.at_ms) {
         let (mut sum, amount) = (N::Sum::default(), |value| Amount { value, is_taken_back: false, ..alike[0] });
         alike.iter().for_each(|amount| amount.add_to(&mut sum));
-        while sum.get().is_err() {
-            let part = if sum.divided_by(N::GREATEST).is_ok_and(|parts| parts > N::default()) {
-                N::GREATEST
-            } else {
-                N::LEAST
-            };
-            sum.remove(part);
-            each(amount(part));
-        }
-        sum.get().into_iter().map(amount).for_each(&mut each);
+        parts(sum).map(amount).for_each(&mut each);
     }
 }
 
-impl<N: Number> Pricing<'_, '_, N> {
+impl<N: Number> Pricing<'_, N> {
     /// The price then, or the next good one if that was an error. `None` if it is forgotten.
     fn price_at(&mut self, mut at_ms: u64) -> Option<Result<N>> {
         loop {
@@ -154,11 +185,9 @@ impl<N: Number> Pricing<'_, '_, N> {
         }
         for (price, is_taken_back) in [(old, !entry.is_taken_back), (price, entry.is_taken_back)] {
             let Some(price) = price else { continue };
-            let apply = if is_taken_back { N::Sum::remove_product } else { N::Sum::add_product };
-            apply(self.owed, entry.value, price);
-            if let Some(value) = entry.value.times(price) {
-                self.growth.add(Amount { at_ms: Some(at_ms), value, is_taken_back });
-            }
+            let cost = Growth::product(Amount { at_ms: Some(at_ms), value: entry.value, is_taken_back }, price);
+            cost.add_to(self.owed);
+            self.growth.add(cost);
         }
     }
 }
@@ -166,25 +195,40 @@ impl<N: Number> Pricing<'_, '_, N> {
 impl<N: Number> Ledger<N> {
     #[inline(never)]
     fn add(&mut self, Amount { at_ms, value, is_taken_back }: Amount<N>, pricing: &mut Pricing<N>) {
-        let (is_dated, at_ms) = (at_ms.is_some(), at_ms.unwrap_or(pricing.wave.time_ms()));
-        let Some(price) = pricing.price_at(at_ms) else {
-            return pricing.wave.set_aside(&mut self.aside, 0, at_ms, value);
-        };
+        let (is_dated, at_ms) = (at_ms.is_some(), at_ms.unwrap_or(pricing.now_ms));
         let mut entry = Entry { value, price: None, is_taken_back, is_dated };
+        let Some(price) = pricing.price_at(at_ms) else { return self.keep_priceless(at_ms, &entry) };
         pricing.charge(at_ms, &mut entry, price.ok());
         self.hold_if_unpriced(at_ms, &entry);
-        if entry.price.is_none() || at_ms >= pricing.price.open_from_ms(pricing.wave.time_ms()) {
+        if entry.price.is_none() || at_ms >= pricing.price.open_from_ms(pricing.now_ms) {
             self.insert(at_ms, entry);
         }
     }
 
     #[inline(never)]
     fn note_undated(&mut self, sum: &N::Sum, price: N, now_ms: u64) {
-        match sum.get() {
-            Ok(value) => {
-                self.insert(now_ms, Entry { value, price: Some(price), is_taken_back: false, is_dated: false })
+        for value in parts(sum.clone()) {
+            self.insert(now_ms, Entry { value, price: Some(price), is_taken_back: false, is_dated: false });
+        }
+    }
+
+    #[cold]
+    fn keep_priceless(&mut self, at_ms: u64, &Entry { value, is_taken_back, .. }: &Entry<N>) {
+        if value != N::default() {
+            self.unknown_ms.get_or_insert(at_ms);
+            let sum = self.priceless.entry(at_ms - at_ms % QUARTER_HOUR_MS).or_default();
+            Amount { at_ms: None, value, is_taken_back }.add_to(sum);
+        }
+    }
+
+    /// Amounts whose price is forgotten get this one. Those that are forgotten themselves keep the one they had.
+    fn estimate(&mut self, price: N, pricing: &mut Pricing<N>) {
+        self.unknown_ms = None;
+        for (at_ms, sum) in std::mem::take(&mut self.priceless) {
+            for value in parts(sum) {
+                let mut entry = Entry { value, price: None, is_taken_back: false, is_dated: true };
+                pricing.charge(at_ms, &mut entry, Some(price));
             }
-            Err(_) => self.first_ms = now_ms + 1,
         }
     }
 
@@ -202,54 +246,71 @@ impl<N: Number> Ledger<N> {
     #[inline(never)]
     fn reprice(&mut self, shift: Shift, pricing: &mut Pricing<N>) {
         let has_shifted = shift != Shift::default();
-        let now_ms = pricing.wave.time_ms();
+        let now_ms = pricing.now_ms;
         // What came while the price was an error has the next good one, which this wave's may now be.
-        let ends_error =
-            shift.is_from_now && pricing.is_error_at(now_ms.saturating_sub(1)) && !pricing.is_error_at(now_ms);
-        let moved = if ends_error { 0 } else { now_ms };
+        let follows_error = shift.is_from_now && pricing.is_error_at(now_ms.saturating_sub(1));
         if shift.is_from_now {
             // The history has one price for a millisecond, and that is no longer the one of an earlier wave in it.
+            let start_ms = if follows_error && !pricing.is_error_at(now_ms) { 0 } else { now_ms };
             let is_final = |&(at_ms, _): &_, entry: &mut Entry<N>| {
                 !entry.is_dated && entry.price.is_some() && (at_ms == now_ms || pricing.is_error_at(at_ms))
             };
-            self.entries.extract_if((moved, 0)..=(now_ms, u32::MAX), is_final).for_each(drop);
+            self.entries.extract_if((start_ms, 0)..=(now_ms, u32::MAX), is_final).for_each(drop);
         }
         if let Some((from_ms, to_ms)) = shift.dated.map(RangeInclusive::into_inner) {
-            if from_ms < self.first_ms {
-                let price = pricing.price_at(from_ms).and_then(Result::ok).unwrap_or_default();
-                pricing.wave.set_aside(&mut self.aside, 0, from_ms, price);
+            let start_ms = if pricing.is_error_at(from_ms.saturating_sub(1)) { 0 } else { from_ms };
+            if self.forgotten.is_some_and(|(first_ms, last_ms)| start_ms <= last_ms && first_ms < to_ms) {
+                self.unknown_ms.get_or_insert(from_ms);
             }
-            let follows_error = pricing.is_error_at(from_ms.saturating_sub(1));
-            self.price_anew(if follows_error { 0 } else { from_ms }..=to_ms, |_| true, pricing);
+            self.price_anew(start_ms..=to_ms, from_ms, |_| true, pricing);
         }
         if shift.is_from_now {
-            self.price_anew(moved..=u64::MAX, |entry| entry.is_dated, pricing);
+            self.price_anew(if follows_error { 0 } else { now_ms }..=u64::MAX, now_ms, |_| true, pricing);
         }
         if let Some(held_ms) = self.held_ms.take_if(|_| has_shifted || pricing.price.check().is_ok()) {
-            self.price_anew(held_ms..=u64::MAX, |entry| entry.price.is_none(), pricing);
+            self.price_anew(held_ms..=u64::MAX, now_ms, |entry| entry.price.is_none(), pricing);
         }
     }
 
-    fn price_anew(&mut self, times: RangeInclusive<u64>, is_due: impl Fn(&Entry<N>) -> bool, pricing: &mut Pricing<N>) {
+    /// An entry whose price is forgotten keeps the one that it has, which is wrong only from `changed_ms` on.
+    fn price_anew(
+        &mut self,
+        times: RangeInclusive<u64>,
+        changed_ms: u64,
+        is_due: impl Fn(&Entry<N>) -> bool,
+        pricing: &mut Pricing<N>,
+    ) {
         let mut entries = std::mem::take(&mut self.entries);
-        for (&(at_ms, _), entry) in entries.range_mut((*times.start(), 0)..=(*times.end(), u32::MAX)) {
-            if is_due(entry)
-                && let Some(price) = pricing.price_at(at_ms)
-            {
-                pricing.charge(at_ms, entry, price.ok());
-                self.hold_if_unpriced(at_ms, entry);
+        let is_priceless = |&(at_ms, _): &(u64, u32), entry: &mut Entry<N>| {
+            match is_due(entry).then(|| pricing.price_at(at_ms)) {
+                Some(Some(price)) => {
+                    pricing.charge(at_ms, entry, price.ok());
+                    self.hold_if_unpriced(at_ms, entry);
+                }
+                Some(None) if entry.price.is_none() => {
+                    self.keep_priceless(at_ms, entry);
+                    return true;
+                }
+                Some(None) if at_ms >= changed_ms => _ = self.unknown_ms.get_or_insert(at_ms),
+                _ => {}
             }
-        }
+            false
+        };
+        entries.extract_if((*times.start(), 0)..=(*times.end(), u32::MAX), is_priceless).for_each(drop);
         self.entries = entries;
     }
 
-    /// Drops the entries whose price is final, and the oldest beyond `room`. One that waits for its price stays.
-    fn forget(&mut self, open_from_ms: u64, room: usize) {
+    /// Drops the entries whose price is final, and the oldest beyond `room`. One that waits for its price or its
+    /// time stays.
+    fn forget(&mut self, open_from_ms: u64, now_ms: u64, room: usize) {
         while let Some((&(at_ms, _), entry)) = self.entries.first_key_value()
             && entry.price.is_some()
-            && (at_ms < open_from_ms || self.entries.len() > room)
+            && (at_ms < open_from_ms || (at_ms < now_ms && self.entries.len() > room))
         {
-            self.first_ms = self.first_ms.max(at_ms + 1);
+            if at_ms >= open_from_ms {
+                let (first_ms, last_ms) = self.forgotten.unwrap_or((at_ms, at_ms));
+                self.forgotten = Some((first_ms.min(at_ms), last_ms.max(at_ms)));
+            }
             self.entries.pop_first();
         }
     }

@@ -21,7 +21,7 @@ mod window;
 
 use crate::{Kinds, Result};
 pub use accumulate::{Count, Digest, DigestParams, Total};
-pub use bill::Bill;
+pub use bill::{Bill, Fallback, FallbackPrice};
 pub use calendar::{Day, DayOfMonth, Period, TimeOfDay, Zone};
 pub use combine::{Extreme, Linear, LinearParams, Max, Min, Sum};
 pub use energy::{Energy, EnergyParams};
@@ -51,6 +51,8 @@ pub(crate) fn register(kinds: Kinds) -> Kinds {
     .kind::<Digest>("digest")
     .overload::<Threshold<i64, LowerLimit<i64>>>("threshold")
     .overload::<Threshold<f64, LowerLimit<f64>>>("threshold")
+    .overload::<Bill<i64, FallbackPrice<i64>>>("bill")
+    .overload::<Bill<f64, FallbackPrice<f64>>>("bill")
     .kind::<Fresh>("fresh")
     .kind::<FreshKeys>("fresh_keys")
     .kind::<StaleKeys>("stale_keys")

@@ -1,7 +1,7 @@
 //! Cuts a running total, such as a bill, into the periods of a local calendar.
 
 use super::calendar::{Period, Zone};
-use crate::{Custom, ExactSum, Feeds, Input, Number, Reactor, Result, SetAside, View, Wave};
+use crate::{Custom, Error, ExactSum, Feeds, Input, Number, Reactor, Result, SetAside, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -87,8 +87,8 @@ impl<N: Number> Growth<N> {
         self.last_good = total.value().ok().or(before);
         let (mut dated, mut undated, mut has_told) = (BTreeMap::new(), N::Sum::default(), false);
         let awaits_a_value = N::IS_EXACT && before.is_some() && total.value().is_err();
-        for amount in total.growth().filter(|amount| amount.at_ms.is_some() || !awaits_a_value) {
-            amount.add_to(amount.at_ms.map_or(&mut undated, |at_ms| dated.entry(at_ms).or_default()));
+        for amount in total.growth().filter(|amount| amount.at_ms().is_some() || !awaits_a_value) {
+            amount.add_to(amount.at_ms().map_or(&mut undated, |at_ms| dated.entry(at_ms).or_default()));
             amount.add_to(&mut self.told);
             has_told = true;
         }
@@ -220,6 +220,12 @@ where
             } else {
                 self.add(at_ms, &growth, &mut next, calendar)?;
             }
+        }
+
+        // A statement would lack an amount that nobody knows, so periods wait until the bill is known again.
+        if let Some(error) = total.check().err().filter(Error::is_unknown) {
+            self.next = Some(next);
+            return Err(error);
         }
 
         // A signal has one value a wave, so periods close in as many waves, oldest first.

@@ -263,16 +263,6 @@ fn a_reading_before_the_first_price_waits_for_it() {
 }
 
 #[test]
-fn a_bill_lists_a_reading_whose_price_it_has_forgotten() {
-    let mut rig =
-        Rig::new(&[source("p", "last"), source("m", "last"), over("total", &["p"]), over("bill", &["total", "m"])]);
-    (0..=rig.engine.graph().room() as u64 / 4)
-        .for_each(|step| _ = rig.write("p", 1).wave_without_failover(NOON + step));
-    assert_eq!(rig.reading("m", 0, 1, Some(NOON)).wave(NOON + HOUR).get("bill"), 0);
-    assert_eq!(set_aside(&rig, "bill"), [(NOON, Cause::Forgotten)]);
-}
-
-#[test]
 fn energy_comes_from_power_samples() {
     let energy = |name, params| reactor(name, "energy", &["kw"], params);
     let mut rig = Rig::new(&[

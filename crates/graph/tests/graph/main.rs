@@ -8,6 +8,7 @@ mod contract;
 mod exact;
 mod files;
 mod parts;
+mod prices;
 mod readings;
 mod rig;
 mod sections;

@@ -1,15 +1,15 @@
 //! `bill`: every amount is kept, and priced anew whenever the price of its time may have changed.
 
 use super::kinds::Wide;
-use super::price::{Moment, Price};
+use super::price::{Moment, Price, Prices};
 use super::{Growth, Signals, Specs};
 use std::collections::BTreeMap;
 use wavefront_graph::{Graph, SignalId, Value};
 
 pub struct Bill {
-    pub price: Price,
+    pub price: Prices,
     definition: Option<String>,
-    /// What still waited for a price when that was redefined.
+    /// The undated amounts that waited for a price without sources when the graph changed.
     unpriced: i128,
     entries: BTreeMap<Moment, Entry>,
     /// The first entry whose own price has been an error. From there on, any later price may matter.
@@ -21,13 +21,16 @@ struct Entry {
     amount: i128,
     /// What the clocks showed.
     date_ms: u64,
+    /// Whether its cost belongs to its own time, even if it is charged later.
+    keeps_time: bool,
     /// The amount and the price that are part of what is owed.
     charged: (i128, Option<i64>),
 }
 
 impl Bill {
     pub fn new(graph: &Graph, specs: &Specs, price: SignalId) -> Option<Self> {
-        let (definition, price) = (Price::definition(graph, specs, price), Price::new(graph, specs, price)?);
+        let (definition, price) =
+            (Price::definition(graph, specs, price), Prices::new(Price::new(graph, specs, price)?));
         Some(Self {
             price,
             definition,
@@ -46,9 +49,9 @@ impl Bill {
         dated: impl Iterator<Item = (u64, i128)>,
         growth: &mut Growth,
     ) -> Option<i128> {
-        let mut dated = dated.peekable();
+        let (mut dated, is_redefined) = (dated.peekable(), self.price.begin(signals.time.time_ms));
         // The usual case, in which nothing needs to be kept.
-        if let Price::Other(id, _) = self.price
+        if let Price::Other(id, _) = self.price.present
             && let Value::Int(price) = signals.values[id.index()]
             && dated.peek().is_none()
             && self.entries.is_empty()
@@ -56,12 +59,17 @@ impl Bill {
             let amount = sum + std::mem::take(&mut self.unpriced);
             self.price.follow(signals);
             self.owed.add_product(amount, price);
-            growth.add(None, amount.saturating_mul(price.into()));
+            growth.add_product(None, amount, price);
             return self.owed.get();
         }
         let (mut undated, mut touched) = (sum + std::mem::take(&mut self.unpriced), Vec::new());
-        let mut add = |moment, date_ms, amount| {
-            self.entries.entry(moment).or_insert(Entry { amount: 0, date_ms, charged: (0, None) }).amount += amount;
+        let has_sources = !self.price.present.sources().is_empty();
+        let mut add = |moment: Moment, date_ms, amount| {
+            let keeps_time = has_sources || moment.1 == u64::MAX;
+            self.entries
+                .entry(moment)
+                .or_insert(Entry { amount: 0, date_ms, keeps_time, charged: (0, None) })
+                .amount += amount;
             touched.push(moment);
         };
         for (at_ms, amount) in dated {
@@ -71,13 +79,15 @@ impl Bill {
         if undated != 0 {
             add(signals.now(), signals.time.clock_ms(), undated);
         }
-        if let Some(changed) = self.price.follow(signals) {
-            self.settle_undated(signals);
+        if let Some(changed) =
+            self.price.follow(signals).into_iter().chain(is_redefined.then_some((signals.time.time_ms, 0))).min()
+        {
+            self.settle_undated(signals, is_redefined);
             let from = self.first_deferred.take().map_or(changed, |first| first.min(changed));
             touched.extend(self.entries.range(from..).map(|(&moment, _)| moment));
         }
         touched.into_iter().for_each(|moment| self.charge(moment, signals.now(), growth));
-        if matches!(self.price, Price::Other(..) | Price::Tariff(_)) {
+        if matches!(self.price.present, Price::Other(..) | Price::Tariff(_)) {
             // Only a price with sources can change for a time that has passed.
             let is_final = |&(_, wave): &Moment, entry: &mut Entry| entry.charged.1.is_some() && wave < u64::MAX;
             let now = (signals.time.time_ms, 0);
@@ -88,9 +98,9 @@ impl Bill {
     }
 
     /// An undated price leaves undated amounts as they were priced, even those that it would be the price of.
-    fn settle_undated(&mut self, signals: &Signals) {
+    fn settle_undated(&mut self, signals: &Signals, is_redefined: bool) {
         let has_undated = |id: &SignalId| signals.changes[id.index()].iter().any(|change| change.at_ms.is_none());
-        if !self.price.sources().iter().any(has_undated) {
+        if !is_redefined && !self.price.present.sources().iter().any(has_undated) {
             return;
         }
         let now_ms = signals.time.time_ms;
@@ -117,20 +127,19 @@ impl Bill {
         let price = price.unwrap_or(0);
         self.owed.add_product(-amount, price);
         self.owed.add_product(new.0, new.1);
-        let cost = |amount: i128, price: i64| amount.saturating_mul(price.into());
-        let is_dated = moment.1 == u64::MAX || (moment != now && self.definition.is_some());
-        growth.add(is_dated.then_some(moment.0), cost(new.0, new.1).saturating_sub(cost(amount, price)));
+        let at_ms = (entry.keeps_time && moment != now).then_some(moment.0);
+        if (amount, price) != new {
+            growth.add_product(at_ms, -amount, price);
+            growth.add_product(at_ms, new.0, new.1);
+        }
     }
 
-    /// Goes on from the bill that this one replaces. Under another definition of the price, what is charged is final.
+    /// Goes on from the bill that this one replaces.
     pub fn inherit(&mut self, earlier: Self) {
         (self.owed, self.unpriced) = (earlier.owed, earlier.unpriced);
-        if self.definition == earlier.definition {
-            self.price.inherit(earlier.price);
-            (self.entries, self.first_deferred) = (earlier.entries, earlier.first_deferred);
-        } else {
-            self.unpriced +=
-                earlier.entries.values().filter(|it| it.charged.1.is_none()).map(|it| it.amount).sum::<i128>();
-        }
+        (self.entries, self.first_deferred) = (earlier.entries, earlier.first_deferred);
+        self.price.inherit(earlier.price, self.definition != earlier.definition);
+        let timeless = self.entries.extract_if(.., |_, entry| !entry.keeps_time && entry.charged.1.is_none());
+        self.unpriced += timeless.map(|(_, entry)| entry.amount).sum::<i128>();
     }
 }

@@ -50,7 +50,10 @@ impl Oracle {
             self.add_reactor(id, models.next().and_then(|(_, model)| model));
             let Some(was) = was else { continue };
             let inputs_keep_shape = graph.inputs(id).iter().all(|&input| keeps_shape(input));
-            let is_untouched = spec == spec_of(&before, &old.graph, was) && inputs_keep_shape;
+            let price =
+                |graph: &Graph, spec: &GraphSpec, bill| Price::definition(graph, &spec.reactors, graph.inputs(bill)[0]);
+            let keeps_price = graph.kind(id) != "bill" || price(&graph, &after, id) == price(&old.graph, &before, was);
+            let is_untouched = spec == spec_of(&before, &old.graph, was) && inputs_keep_shape && keeps_price;
             let earlier = reactors[was.index() - old.graph.source_count()].take().expect("a reactor has one heir");
             match (self.reactors.last_mut().expect("it was added above"), earlier) {
                 (slot, earlier @ Reactor::Quarantined(_)) => *slot = earlier,
@@ -74,12 +77,16 @@ fn spec_of<'a>(spec: &'a GraphSpec, graph: &Graph, reactor: SignalId) -> &'a wav
     &spec.reactors[reactor.index() - graph.source_count()]
 }
 
-/// Whether a bill that stays gets another rule for the prices of the past. What it then does with a late reading is
-/// not promised.
-pub fn redefines_a_price(old: &Graph, new: &Graph) -> bool {
+/// Whether the price of a bill that stays gains a source with a short memory. The bill may then need what that has
+/// forgotten, and the oracle does not know when a bill is unknown.
+pub fn adds_a_forgetful_price(old: &Graph, new: &Graph) -> bool {
     let (before, after) = (old.to_spec().reactors, new.to_spec().reactors);
+    let sources =
+        |graph: &Graph, specs, bill| Price::new(graph, specs, graph.inputs(bill)[0]).map_or(vec![], |it| it.sources());
     new.ids().filter(|&id| new.kind(id) == "bill").any(|id| {
         let Some(was) = new.predecessor(id, old) else { return false };
-        Price::definition(old, &before, old.inputs(was)[0]) != Price::definition(new, &after, new.inputs(id)[0])
+        let kept = sources(old, &before, was);
+        let is_added = |source| new.predecessor(source, old).is_some_and(|was| !kept.contains(&was));
+        sources(new, &after, id).into_iter().any(|source| is_added(source) && new.options(source).remember.is_some())
     })
 }

@@ -124,7 +124,7 @@ impl Model {
     /// Whether it can change though no input has news.
     pub fn is_timed(&self) -> bool {
         match self {
-            Self::Bill(bill) => matches!(bill.price, Price::Stateless(..)),
+            Self::Bill(bill) => matches!(bill.price.present, Price::Stateless(..)),
             _ => matches!(self, Self::Window { .. } | Self::Peak { .. } | Self::SoFar(..)),
         }
     }
@@ -133,7 +133,7 @@ impl Model {
     pub fn watches(&self, graph: &Graph, id: SignalId, passes_on: bool) -> Vec<SignalId> {
         let inputs = graph.inputs(id).iter().copied();
         match self {
-            Self::Bill(bill) => bill.price.sources(),
+            Self::Bill(bill) => bill.price.present.sources(),
             Self::Peak { .. } | Self::Register { .. } | Self::SoFar(..) => inputs.collect(),
             Self::Stateless(Stateless::Sum) if passes_on => inputs.filter(|&input| !graph.is_source(input)).collect(),
             _ => vec![],
@@ -172,7 +172,7 @@ impl Model {
                 if *kind == Stateless::Sum && growth.0.is_some() {
                     let reactors = inputs.iter().filter(|&&input| !graph.is_source(input));
                     let told = reactors.flat_map(|&input| signals.growth(graph, input));
-                    told.for_each(|(at_ms, amount)| growth.add(at_ms, amount));
+                    told.for_each(|(at_ms, amount, factor)| growth.add_product(at_ms, amount, factor));
                 }
                 kind.of(numbers)
             }
@@ -218,7 +218,7 @@ impl Model {
             }
             Self::SoFar(calendar, periods) => {
                 let value = (!first().is_error()).then(|| number(first()));
-                Some(periods.step(calendar, signals.time.clock_ms(), value, signals.growth(graph, inputs[0])))
+                periods.step(calendar, signals.time.clock_ms(), value, signals.growth(graph, inputs[0]))
             }
             Self::Digest { rounds, hash } => {
                 if update_count() > 0 {
@@ -255,6 +255,11 @@ impl Wide {
         let (sum, carry) = self.low.overflowing_add(low as u64);
         self.high += (a >> 64) * i128::from(b) + (low >> 64) + i128::from(carry);
         self.low = sum;
+    }
+
+    pub fn subtract(&mut self, other: &Self) {
+        let (low, borrow) = self.low.overflowing_sub(other.low);
+        (self.high, self.low) = (self.high - other.high - i128::from(borrow), low);
     }
 
     pub fn get(&self) -> Option<i128> {

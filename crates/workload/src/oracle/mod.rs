@@ -11,7 +11,7 @@ mod register;
 mod signals;
 mod spans;
 
-pub use change::{Carried, redefines_a_price};
+pub use change::{Carried, adds_a_forgetful_price};
 
 use kinds::Model;
 use merge::{Merger, News};
@@ -136,7 +136,7 @@ impl Oracle {
         let (value, reactor) = match model {
             Some(mut model) => {
                 if let Model::Bill(bill) = &mut model {
-                    bill.price.recall(&self.mergers);
+                    bill.price.present.recall(&self.mergers);
                 }
                 (model.evaluate(&self.graph, id, &self.signals, &mut vec![]), Reactor::Modelled(model))
             }

@@ -1,5 +1,6 @@
 //! `so_far`: a running total's growth, cut into the periods of a calendar.
 
+use super::kinds::Wide;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
@@ -51,13 +52,13 @@ pub struct Periods {
     periods: BTreeMap<u64, Period>,
     /// The input's last good value, and the growth that has been counted since.
     seen: Option<i64>,
-    counted: i128,
+    counted: Wide,
 }
 
 #[derive(Default)]
 struct Period {
     end_ms: u64,
-    amount: i128,
+    amount: Wide,
 }
 
 impl Periods {
@@ -67,20 +68,23 @@ impl Periods {
         calendar: &Calendar,
         clock_ms: u64,
         value: Option<i64>,
-        told: impl Iterator<Item = (Option<u64>, i128)>,
-    ) -> i128 {
+        told: impl Iterator<Item = (Option<u64>, i128, i64)>,
+    ) -> Option<i128> {
         // Growth without a date shows in the value, once there is one to compare with.
         let has_had_value = self.seen.is_some();
-        for (at_ms, amount) in told.filter(|(at_ms, _)| at_ms.is_some() || !has_had_value) {
-            self.period(calendar, at_ms.unwrap_or(clock_ms)).amount += amount;
-            self.counted += amount;
+        for (at_ms, amount, factor) in told.filter(|(at_ms, ..)| at_ms.is_some() || !has_had_value) {
+            self.period(calendar, at_ms.unwrap_or(clock_ms)).amount.add_product(amount, factor);
+            self.counted.add_product(amount, factor);
         }
         if let Some(value) = value {
             let counted = std::mem::take(&mut self.counted);
-            let rest = self.seen.replace(value).map_or(0, |seen| i128::from(value) - i128::from(seen) - counted);
-            self.period(calendar, clock_ms).amount += rest;
+            if let Some(seen) = self.seen.replace(value) {
+                let amount = &mut self.period(calendar, clock_ms).amount;
+                amount.add_product(i128::from(value) - i128::from(seen), 1);
+                amount.subtract(&counted);
+            }
         }
-        self.period(calendar, clock_ms).amount
+        self.period(calendar, clock_ms).amount.get()
     }
 
     /// Growth counts from the value that its input has now, as that may be another signal.
@@ -97,6 +101,6 @@ impl Periods {
                 (start_ms.max(before.map_or(0, |(_, before)| before.end_ms)), end_ms)
             }
         };
-        self.periods.entry(start_ms).or_insert(Period { end_ms, amount: 0 })
+        self.periods.entry(start_ms).or_insert(Period { end_ms, amount: Wide::default() })
     }
 }

@@ -14,10 +14,21 @@ pub type Moment = (u64, u64);
 /// The standard kinds that have state, so that no price can be worked out through them.
 const STATEFUL: [&str; 9] = ["threshold", "total", "count", "window", "peak", "register", "bill", "digest", "so_far"];
 
+/// A price with all the definitions that it has had.
+pub struct Prices {
+    pub present: Price,
+    /// Each with the time at which it ended, rising.
+    earlier: Vec<(u64, Price)>,
+    /// One that ends with the next wave.
+    replaced: Option<Price>,
+}
+
 pub enum Price {
     /// A `last` or `sum_by_key` source, with the updates of each key. Those of a `last` source are all under key 0.
     Source {
-        id: SignalId,
+        /// `None` once it has left the price.
+        id: Option<SignalId>,
+        name: String,
         merge: Merge,
         unwritten: Option<i64>,
         initial: i64,
@@ -43,6 +54,65 @@ fn good(value: &Value) -> Option<i64> {
     (!value.is_error()).then(|| number(value))
 }
 
+impl Prices {
+    pub fn new(present: Price) -> Self {
+        Self { present, earlier: Vec::new(), replaced: None }
+    }
+
+    /// Goes on from these, whose signals may have other numbers.
+    pub fn inherit(&mut self, old: Self, is_redefined: bool) {
+        let (mut last, mut ids) = (old.present, Vec::new());
+        self.present.each_source(&mut |source, new_id, keys| {
+            last.each_source(&mut |was, _, kept| {
+                if was == source {
+                    keys.clone_from(kept);
+                    ids.push((source.0.to_owned(), *new_id));
+                }
+            });
+        });
+        (self.earlier, self.replaced) = (old.earlier, old.replaced);
+        match (&mut self.present, last) {
+            (Price::Other(_, values), Price::Other(_, kept)) => *values = kept,
+            (_, last) if is_redefined && self.replaced.is_none() => self.replaced = Some(last),
+            _ => {}
+        }
+        for price in self.earlier.iter_mut().map(|(_, price)| price).chain(&mut self.replaced) {
+            price.each_source(&mut |(name, _), id, _| {
+                *id = id.and(ids.iter().find(|it| it.0 == name).and_then(|it| it.1))
+            });
+        }
+    }
+
+    /// Tells whether a new definition holds from this wave on.
+    pub fn begin(&mut self, time_ms: u64) -> bool {
+        self.replaced.take().map(|price| self.earlier.push((time_ms, price))).is_some()
+    }
+
+    /// Takes in a wave. Gives the earliest moment whose price may have changed.
+    pub fn follow(&mut self, signals: &Signals) -> Option<Moment> {
+        for (_, price) in self.earlier.iter_mut().filter(|(_, price)| !matches!(price, Price::Other(..))) {
+            price.follow(signals);
+        }
+        self.present.follow(signals)
+    }
+
+    /// The one in force at that moment, and when it ended.
+    fn then(&mut self, (ms, _): Moment) -> (Option<u64>, &mut Price) {
+        let earlier = self.earlier.iter_mut().find(|(end_ms, _)| ms < *end_ms);
+        earlier.map_or((None, &mut self.present), |(end_ms, price)| (Some(*end_ms), price))
+    }
+
+    /// `None` for an error. A tariff goes by `date_ms`.
+    pub fn at(&mut self, moment: Moment, date_ms: u64) -> Option<i64> {
+        self.then(moment).1.at(moment, date_ms)
+    }
+
+    pub fn next_change(&mut self, after: Moment) -> Option<Moment> {
+        let (end_ms, price) = self.then(after);
+        price.next_change(after).into_iter().chain(end_ms.map(|end_ms| (end_ms, 0))).min()
+    }
+}
+
 impl Price {
     pub fn new(graph: &Graph, specs: &super::Specs, id: SignalId) -> Option<Self> {
         match Self::formula(graph, specs, id, &mut 0) {
@@ -59,7 +129,14 @@ impl Price {
             _ if graph.is_source(id) && graph.merge(id) == Merge::Sum => Err(NoFormula::Surely),
             _ if graph.is_source(id) => {
                 let (unwritten, initial) = (good(&unwritten(graph, id)), number(graph.initial(id)));
-                Ok(Self::Source { id, merge: graph.merge(id), unwritten, initial, keys: BTreeMap::new() })
+                Ok(Self::Source {
+                    id: Some(id),
+                    name: graph.name(id).into(),
+                    merge: graph.merge(id),
+                    unwritten,
+                    initial,
+                    keys: BTreeMap::new(),
+                })
             }
             "tariff" => {
                 let mut tariff = Box::new(graph.instance(id));
@@ -91,7 +168,7 @@ impl Price {
     /// Starts from what the sources remember.
     pub fn recall(&mut self, mergers: &[Merger]) {
         match self {
-            Self::Source { id, merge, keys, .. } => {
+            Self::Source { id: Some(id), merge, keys, .. } => {
                 for (place @ (_, key), value) in mergers[id.index()].remembered() {
                     keys.entry(if *merge == Merge::Last { 0 } else { key }).or_default().insert(place, value);
                 }
@@ -101,30 +178,29 @@ impl Price {
         }
     }
 
-    /// Takes the past of a price with the same definition, whose signals may have other numbers.
-    pub fn inherit(&mut self, earlier: Self) {
-        match (self, earlier) {
-            (Self::Source { keys, .. }, Self::Source { keys: kept, .. }) => *keys = kept,
-            (Self::Other(_, values), Self::Other(_, kept)) => *values = kept,
-            (Self::Stateless(_, inputs), Self::Stateless(_, kept)) => {
-                inputs.iter_mut().zip(kept).for_each(|(input, kept)| input.inherit(kept));
-            }
+    fn each_source(
+        &mut self,
+        visit: &mut impl FnMut((&str, Merge), &mut Option<SignalId>, &mut BTreeMap<u64, Updates>),
+    ) {
+        match self {
+            Self::Source { id, name, merge, keys, .. } => visit((name, *merge), id, keys),
+            Self::Stateless(_, inputs) => inputs.iter_mut().for_each(|input| input.each_source(visit)),
             _ => {}
         }
     }
 
     pub fn sources(&self) -> Vec<SignalId> {
         match self {
-            Self::Source { id, .. } => vec![*id],
+            Self::Source { id, .. } => Vec::from_iter(*id),
             Self::Stateless(_, inputs) => inputs.iter().flat_map(Self::sources).collect(),
             _ => vec![],
         }
     }
 
-    /// Takes in a wave. Gives the earliest moment whose price may have changed.
-    pub fn follow(&mut self, signals: &Signals) -> Option<Moment> {
+    fn follow(&mut self, signals: &Signals) -> Option<Moment> {
         match self {
             Self::Source { id, merge, keys, .. } => {
+                let id = (*id)?;
                 let take = |change: &wavefront_graph::Change<Value>| {
                     let place = change.at_ms.map_or((signals.now(), u64::MAX), |at_ms| ((at_ms, 0), change.key));
                     let key = if *merge == Merge::Last { 0 } else { change.key };
@@ -146,8 +222,7 @@ impl Price {
         }
     }
 
-    /// `None` for an error. A tariff goes by `date_ms`.
-    pub fn at(&mut self, moment: Moment, date_ms: u64) -> Option<i64> {
+    fn at(&mut self, moment: Moment, date_ms: u64) -> Option<i64> {
         match self {
             Self::Source { merge, unwritten, initial, keys, .. } => {
                 let latest = keys.values().filter_map(|updates| updates.range(..=(moment, u64::MAX)).next_back());
@@ -170,7 +245,7 @@ impl Price {
         }
     }
 
-    pub fn next_change(&self, after: Moment) -> Option<Moment> {
+    fn next_change(&self, after: Moment) -> Option<Moment> {
         match self {
             Self::Source { keys, .. } => {
                 let later = (Excluded((after, u64::MAX)), Unbounded);

@@ -47,8 +47,16 @@ pub struct Growth<'a>(pub Option<&'a mut Vec<Change<Value>>>);
 
 impl Growth<'_> {
     pub fn add(&mut self, at_ms: Option<u64>, amount: i128) {
-        if let (Some(passed), Ok(value @ (..=-1 | 1..))) = (&mut self.0, i64::try_from(amount)) {
-            passed.push(Amount { at_ms, value: Value::Int(value), is_taken_back: false }.into());
+        self.add_product(at_ms, amount, 1);
+    }
+
+    pub fn add_product(&mut self, at_ms: Option<u64>, mut amount: i128, factor: i64) {
+        let Some(passed) = self.0.as_mut().filter(|_| factor != 0) else { return };
+        while amount != 0 {
+            let value = amount.clamp(i64::MIN.into(), i64::MAX.into()) as i64;
+            amount -= i128::from(value);
+            let term = wavefront_graph::Growth::product(Amount { at_ms, value, is_taken_back: false }, factor);
+            passed.push(term.into_change().expect("ints are values"));
         }
     }
 }
@@ -137,10 +145,16 @@ impl Signals {
         inputs.flat_map(move |&id| self.updates(graph, id)).filter_map(dated)
     }
 
-    /// What a running total tells of its growth.
-    pub fn growth(&self, graph: &Graph, id: SignalId) -> impl Iterator<Item = (Option<u64>, i128)> {
+    /// What a running total tells of its growth, as times, amounts and their factors.
+    pub fn growth(&self, graph: &Graph, id: SignalId) -> impl Iterator<Item = (Option<u64>, i128, i64)> {
         let is_total = !graph.is_source(id) || graph.merge(id) == Merge::Sum;
         let own = self.changes[id.index()].iter().filter(move |change| is_total && change.origin.is_none());
-        own.cloned().flat_map(amounts).map(|amount| (amount.at_ms, signed(amount)))
+        own.cloned().flat_map(Change::amounts).map(|Amount { at_ms, value, is_taken_back }| {
+            let (value, factor) = match value {
+                Value::Json(factors) => serde_json::from_str(&factors).expect("a product is two ints"),
+                value => (number(&value), 1),
+            };
+            (at_ms, signed(Amount { at_ms, value, is_taken_back }), factor)
+        })
     }
 }

@@ -11,8 +11,7 @@ pub(super) fn in_any_order(draw: &mut Draw, scenario: &mut Scenario) {
     // Remembered readings are state, and a small disk must still hold its checkpoints.
     scenario.machines.disk_kb = scenario.machines.disk_kb.map(|sizes| sizes.map(|kb| kb + STATE_KB));
     if scenario.graph.shape != Shape::Halvard && draw.percent(80) {
-        // Growth that does not fit 64 bits has no date, and which of it fits depends on how it was added up.
-        (scenario.graph.shape, scenario.traffic.odd) = (Shape::Metering, 0.0);
+        scenario.graph.shape = Shape::Metering;
     }
     // Only a run this long reaches the time of a reading that was held through its faults.
     if draw.percent(10) {

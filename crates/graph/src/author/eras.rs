@@ -1,0 +1,63 @@
+//! The definitions that an input has had, so that a change of the graph does not reach into the past.
+
+use crate::formula::{Definition, Formula, Leaf, Tuner};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// In each, `None` stands for an input that is no formula.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Eras {
+    pub present: Option<Definition>,
+    /// Oldest first.
+    earlier: VecDeque<Era>,
+    /// Those before this time are forgotten.
+    first_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Era {
+    pub end_ms: u64,
+    pub definition: Option<Definition>,
+    #[serde(skip)]
+    formula: std::cell::OnceCell<Option<Formula>>,
+}
+
+impl Era {
+    /// `None` if it had none, or the program no longer has one of its kinds.
+    pub fn formula(&self, tuner: Option<&Tuner>) -> Option<&Formula> {
+        self.formula.get_or_init(|| self.definition.as_ref()?.formula(tuner?)).as_ref()
+    }
+}
+
+impl Eras {
+    /// The present one ends at this time. It keeps `count` earlier ones.
+    pub fn begin(&mut self, definition: Option<Definition>, time_ms: u64, count: usize) {
+        let definition = std::mem::replace(&mut self.present, definition);
+        self.earlier.push_back(Era { end_ms: time_ms, definition, formula: Default::default() });
+        for era in self.earlier.drain(..self.earlier.len().saturating_sub(count)) {
+            self.first_ms = era.end_ms;
+        }
+    }
+
+    pub fn has_forgotten(&self, at_ms: u64) -> bool {
+        at_ms < self.first_ms
+    }
+
+    /// `None` for the present one.
+    pub fn at(&self, at_ms: u64) -> Option<&Era> {
+        self.earlier.get(self.earlier.partition_point(|era| era.end_ms <= at_ms))
+    }
+
+    pub fn leaves(&self) -> impl Iterator<Item = &Leaf> {
+        self.earlier.iter().flat_map(|era| &era.definition).chain(&self.present).flat_map(Definition::leaves)
+    }
+
+    /// Gives a source another hash in the earlier definitions.
+    pub fn rename(&mut self, name_hash: u64, new_hash: u64) {
+        for era in &mut self.earlier {
+            era.formula.take();
+            let leaves = era.definition.iter_mut().flat_map(Definition::leaves_mut);
+            leaves.filter(|leaf| leaf.name_hash == name_hash).for_each(|leaf| leaf.name_hash = new_hash);
+        }
+    }
+}
