@@ -22,7 +22,7 @@ pub struct Bridge {
     heirs: Vec<Option<SignalId>>,
     /// The new signals that start without a state, rising.
     fresh: Vec<SignalId>,
-    /// Those whose state is converted to another kind's, rising.
+    /// Those whose state is converted to another kind's, or that get another price, rising.
     migrated: Vec<SignalId>,
     /// Those whose value is converted to another type, rising.
     converted: Vec<SignalId>,
@@ -102,11 +102,15 @@ impl Bridge {
                 None => fresh.push(signal),
             }
         }
-        let migrated: Vec<_> = migrated.iter().filter_map(|name| new.graph.find(name)).collect();
+        let mut migrated: Vec<_> = migrated.iter().filter_map(|name| new.graph.find(name)).collect();
         let is_converted = |&signal: &SignalId| {
             new.graph.predecessor(signal, &old.graph).is_some_and(|was| new.graph.converts(signal, &old.graph, was))
         };
         let converted = migrated.iter().copied().filter(is_converted).collect();
+        let kept = old.graph.ids().zip(&heirs).filter_map(|(was, heir)| Some((was, (*heir)?)));
+        migrated.extend(kept.filter(|&(was, id)| new.graph.has_new_formula(id, &old.graph, was)).map(|(_, id)| id));
+        migrated.sort_unstable();
+        migrated.dedup();
         Self { packed: new.pack(), old, new, heirs, fresh, migrated, converted }
     }
 

@@ -65,6 +65,13 @@ impl Graph {
         self.kinds.conversion(old.value_type(was), self.value_type(id)).is_some()
     }
 
+    /// Whether it reads a formula over time that the reactor that it `was` did not. The first engine that takes its state
+    /// must then be given the states of that formula's sources.
+    pub fn has_new_formula(&self, id: SignalId, old: &Graph, was: SignalId) -> bool {
+        let definitions = |graph: &Graph, id| graph.formulas(id).map(|it| it.definition()).collect::<Vec<_>>();
+        !self.is_source(id) && definitions(self, id) != definitions(old, was)
+    }
+
     /// A value of the signal that this one `was`, in this one's type.
     pub fn carry_value(&self, id: SignalId, old: &Graph, was: SignalId, value: Value) -> Result<Value, GraphError> {
         let conversion = self.kinds.conversion(old.value_type(was), self.value_type(id)).filter(|_| !value.is_error());

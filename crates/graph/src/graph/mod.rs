@@ -358,12 +358,17 @@ impl Graph {
         let Setup { params, zone_updates, .. } = self.setup(reactor);
         let params = xxh3_64_with_seed(params.as_bytes(), self.shape(reactor) ^ u64::from(*zone_updates) << 32);
         let add = |hash, &input| xxh3_64_with_seed(self.name(input).as_bytes(), hash ^ self.shape(input));
-        let (inputs, kind) = (self.inputs(reactor), &self.setup(reactor).kind);
         // It must learn of a new formula in that formula's first wave, even if the value stays.
-        let formulas = inputs.iter().zip(kind.ports_for(inputs.len()).expect("the graph is checked"));
-        let formulas = formulas.filter(|(_, port)| port.reads_past);
-        let formulas = formulas.filter_map(|(&input, _)| Formula::of(self, input));
-        formulas.fold(inputs.iter().fold(params, add), |hash, it| hash.rotate_left(1) ^ it.definition().hash()) as u32
+        let add_formula = |hash: u64, formula: Formula| hash.rotate_left(1) ^ formula.definition().hash();
+        self.formulas(reactor).fold(self.inputs(reactor).iter().fold(params, add), add_formula) as u32
+    }
+
+    /// Those of the inputs that the reactor reads over time.
+    fn formulas(&self, reactor: SignalId) -> impl Iterator<Item = Formula> {
+        let kind = &self.setup(reactor).kind;
+        let inputs = if kind.ports.iter().any(|port| port.reads_past) { self.inputs(reactor) } else { &[] };
+        let ported = inputs.iter().zip(kind.ports_for(self.input_count(reactor)).expect("the graph is checked"));
+        ported.filter(|(_, port)| port.reads_past).filter_map(|(&input, _)| Formula::of(self, input))
     }
 
     pub(crate) fn tuner(&self) -> Tuner {
