@@ -144,7 +144,9 @@ impl Voter<'_> {
 impl Election {
     pub fn new(voter: &mut Voter) -> Self {
         let mut election = Self { leader_timeout: LeaderTimeout::new(voter.cx), ..Self::default() };
-        election.schedule(voter, LISTEN_US);
+        // A voter's restart was verified, so its roster is no old one. It waits only as it would for a silent leader.
+        let wait_us = if voter.has_vote() { voter.cx.allow(PATIENCE).min(LISTEN_US) } else { LISTEN_US };
+        election.schedule(voter, wait_us);
         election
     }
 
