@@ -121,7 +121,7 @@ one runner and links of 1 to 50 ms, 100 seeds each. Up to 32 of the 100 failed w
 | Nodes whose restart was verified kept their votes, so seating took them for old. A cell tried one busy node after another, for 0.5 s each. | Reports tell the uptime. A node is new until there is a checkpoint from after its start. If most are, those with less than half the median uptime are. | `slow-replay-after-verified-restarts`, `cases/slow-replay-on-all-and-then-a-minority` |
 | With too few wanted nodes for a pair, the one that had just been too slow for the cell was as good as any. | It comes last. | `slow-replay-after-a-power-cut` |
 | After `vouch` on each node, all waited out a probe whose answers were older than that. | The node probes again in its turn. The longest wait in 200 runs fell from 1.5 s to 0.7 s. | `vouched-for-during-a-probe` |
-| After a restart of all nodes, a change and a second election, a sink asked the new runners for frames of the old program before it began a replay. | It replays at once. | `resumed-before-a-change` |
+| After a restart of all nodes, a change and a second election, a sink asked the new runners for frames of the old program before it began a replay. | It replays at once. And a voter whose restart was verified bids after 320 ms, not 600. The scenario failed 4 of 150 seeds before, 2 of 150 with the first, and 1 of 300 with both. | `resumed-before-a-change` |
 
 Wrong guesses:
 - Taking the third nodes in turn made detours worse: the probe went through the good one, and the pull through the next.
@@ -174,6 +174,7 @@ stayed, so the cluster waited for an operator, as designed. The simulator, which
 - One sink's wait for an absent member stretched every deadline for recovery, and that sink was owed nothing until it had caught up.
 - It ended a run once every node voted, so a refill that never ended passed.
 - It took a returned node for intact after 5 s of waves, though a reactor that was given longer held up the checkpoint that the node needs (`catching-up-beside-a-hanging-reactor`).
+- It wanted no operator after a power cut in which three of seven lost their disks, though only those had synced the start of a drain (`change-lost-with-the-disks`). Their anchors tell of a roster that nobody has, and the model shows that a cluster which had grown would look the same.
 
 ## Wrong guesses
 - The runs in which a node stayed "not a replica" beside stalled disks looked like unfair scenarios. They were the probe bug.

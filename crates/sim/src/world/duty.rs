@@ -64,6 +64,8 @@ struct Node {
     disk: Disk,
     /// Whether an operator has vouched for its disk since the node last started.
     is_vouched: bool,
+    /// Whether its disk was lost during a change of the members, which it may have been one of the few to sync.
+    has_lost_change: bool,
     place: Place,
     /// Whether the best placed member reaches it.
     is_connected: bool,
@@ -82,15 +84,18 @@ struct Census {
     silent: usize,
     unverified: usize,
     lost: usize,
+    /// Those of the lost disks that the restart rule takes for silent.
+    lost_with_change: usize,
 }
 
 impl Census {
     /// The disk is none if the member is silent.
-    fn add(&mut self, disk: Option<Disk>) {
+    fn add(&mut self, disk: Option<Disk>, has_lost_change: bool) {
         self.members += 1;
         self.silent += usize::from(disk.is_none());
         self.unverified += usize::from(disk == Some(Disk::Unverified));
         self.lost += usize::from(disk == Some(Disk::Lost));
+        self.lost_with_change += usize::from(disk == Some(Disk::Lost) && has_lost_change);
     }
 
     fn minority(&self) -> usize {
@@ -109,7 +114,7 @@ impl Census {
     fn needs_no_operator(&self, old_images_max: Option<usize>) -> bool {
         let f = self.minority();
         let r = old_images_max.unwrap_or(f - (self.members / 10).min(f));
-        self.silent + self.lost + r.min(self.unverified).min(f.saturating_sub(self.lost)) <= f
+        self.silent + self.lost + r.min(self.unverified).min(f.saturating_sub(self.lost - self.lost_with_change)) <= f
     }
 }
 
@@ -201,7 +206,9 @@ impl Duty {
     }
 
     pub(super) fn on_disk_lost(&mut self, node: usize) {
+        let is_changing = self.count(|node| node.place == Place::Unsettled) > 0;
         let own = &mut self.nodes[node];
+        own.has_lost_change = is_changing || (own.has_lost_change && own.disk == Disk::Lost);
         (own.disk, own.is_vouched, own.catching_up_for) = (Disk::Lost, false, 0);
     }
 
@@ -277,8 +284,8 @@ impl Duty {
         for (index, node) in self.nodes.iter().enumerate() {
             let disk = is_there(index).then_some(if node.is_vouched { Disk::Intact } else { node.disk });
             match node.place {
-                Place::Member => rosters.iter_mut().for_each(|roster| roster.add(disk)),
-                Place::Unsettled if disk != Some(Disk::Intact) => rosters[1].add(disk),
+                Place::Member => rosters.iter_mut().for_each(|roster| roster.add(disk, node.has_lost_change)),
+                Place::Unsettled if disk != Some(Disk::Intact) => rosters[1].add(disk, node.has_lost_change),
                 _ => {}
             }
         }
