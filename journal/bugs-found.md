@@ -151,6 +151,11 @@ A sink that needed a replay was once just over 2 s late, with a bare majority of
 One of four members was gone for good, and another lost power just after it had joined with an empty disk (27077228). The cluster waited for an operator, as designed.
 The simulated one vouches only for disks that it has seen in a replica, so the run counts as a failure to recover.
 
+With a bare majority on links of 50 ms that lose 3% of their packets, a promise can be held up past the bid's 600 ms, and the second bid ends just over 2 s after
+the vouch (`vouched-for-during-a-probe`, 1 seed in 400, such as 288). A vouched node no longer waits 200 ms for stragglers. That mended seed 39, but not the rate.
+
+A restart of all nodes, a change of the graph and the loss of the new leader within a second, on links of 1 to 50 ms, miss the 2 s in 1 seed of 300 (`resumed-before-a-change`).
+
 A newcomer cannot join if every address that it was given is gone. The simulator reports that as a failure to recover (23064028).
 
 Three of seven disks rotted unnoticed, the eviction of a fourth node began, and then the three restarted (10821913). They were no minority of the six that

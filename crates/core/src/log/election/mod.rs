@@ -407,7 +407,10 @@ impl Election {
             && !voter.store.is_stuck(voter.cx)
         {
             let rank = self.rank(voter);
-            let campaign = Campaign::start(voter.cx, voter.store, rank, self.leader_timeout.heartbeat_due_us == 0);
+            // An operator who vouches has given up on the silent nodes.
+            let awaits_stragglers =
+                self.leader_timeout.heartbeat_due_us == 0 && !voter.store.testimony(voter.cx).vouched;
+            let campaign = Campaign::start(voter.cx, voter.store, rank, awaits_stragglers);
             (self.campaign, self.bids) = (Some(campaign), self.bids + 1);
         } else {
             self.schedule(voter, YIELD_US_MAX);
