@@ -107,6 +107,7 @@ impl Leader {
             (cx.mono_us(), self.heartbeats.due_us.saturating_sub(cx.mono_us()) + self.start_up_us(cx));
         let (clock, round_trip_us) = (self.clock.read(cx), self.peers.round_trip_max_us());
         Heartbeat {
+            is_to_all: false,
             marks,
             serial: self.heartbeats.serial,
             clock,
@@ -127,7 +128,8 @@ impl Leader {
         }
         let called =
             self.peers.all().filter(|(_, peer)| calls_the_absent || (peer.is_up() && (to_all || peer.is_watching)));
-        let heartbeat = Message::FromLeader(self.term, LeaderMessage::Heartbeat(self.next_heartbeat(cx)));
+        let heartbeat = Heartbeat { is_to_all: to_all, ..self.next_heartbeat(cx) };
+        let heartbeat = Message::FromLeader(self.term, LeaderMessage::Heartbeat(heartbeat));
         cx.bus.multicast(called.map(|(node, _)| node), &heartbeat);
     }
 }

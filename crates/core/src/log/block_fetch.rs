@@ -60,7 +60,10 @@ impl BlockFetch {
 
     fn send(&self, cx: &mut Context, nodes: &BTreeSet<NodeId>) {
         for &node in nodes {
-            cx.send(node, Message::Fetch { token: self.token, first: self.first, last: self.last });
+            cx.send(
+                node,
+                Message::Fetch { token: self.token, asked: self.asked.len(), first: self.first, last: self.last },
+            );
         }
     }
 

@@ -65,7 +65,8 @@ impl Follower {
     }
 
     pub fn on_heartbeat(&mut self, cx: &mut Context, term: Term, heartbeat: Heartbeat) {
-        if (heartbeat.serial, self.relay.is_some()) > (self.serial, cx.bus.root.is_some()) {
+        // One to a few nodes goes straight, which says nothing about the root.
+        if heartbeat.is_to_all && (heartbeat.serial, self.relay.is_some()) > (self.serial, cx.bus.root.is_some()) {
             (self.serial, cx.bus.root, self.has_missed_heartbeat) = (heartbeat.serial, self.relay, false);
         }
         cx.bus.wave_gap_us = heartbeat.tempo.gap_us.min(IDLE_WAVE_US);
@@ -142,7 +143,8 @@ impl Follower {
         }
         let program = self.program(view.epoch).cloned();
         let (again_us, requests) = self.program_asked;
-        if program.is_some() {
+        // A request that has not got through is no reason to wait longer.
+        if program.is_some() || cx.bus.net.is_stalled(view.leader) {
             self.program_asked = (0, 0);
         } else if cx.mono_us() >= again_us {
             self.program_asked = (cx.mono_us() + (PROGRAM_AGAIN_US << requests.min(3)), requests + 1);

@@ -135,7 +135,7 @@ impl Node {
             Message::FromPrimary { ticket, answers } => self.gateway.on_answers(cx, ticket, answers),
             Message::Blob(message) => self.on_blob(from, message),
 
-            Message::Fetch { token, first, last } => self.store.on_fetch(cx, from, token, first, last),
+            Message::Fetch { token, asked, first, last } => self.store.on_fetch(cx, from, token, asked, (first, last)),
             Message::Fetched { token, fragments } => match (&mut self.leader, &self.follower.cluster_state) {
                 (Some(leader), _) if leader.is_fetching(token) => leader.on_fetched(from, fragments),
                 (_, Some(cluster_state)) if self.inquiries.is_fetching(token) => {

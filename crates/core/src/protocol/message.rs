@@ -74,6 +74,8 @@ pub enum Message {
     // Old blocks.
     Fetch {
         token: u64,
+        /// How many nodes are asked at once.
+        asked: usize,
         first: Wave,
         last: Wave,
     },
@@ -250,6 +252,7 @@ pub struct Heartbeat {
     pub sent_us: Micros,
     /// Counts the heartbeats to all, so that a node can tell how many it misses.
     pub serial: u64,
+    pub is_to_all: bool,
     /// The next heartbeat comes within this time.
     pub next_us: Micros,
     /// The longest round trip to a node, by which candidates take turns.

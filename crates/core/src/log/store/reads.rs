@@ -8,6 +8,8 @@ use crate::types::{NodeId, Wave};
 use bytes::Bytes;
 
 const READ_BYTES_MAX: u64 = 2 << 20;
+/// The answers of all who are asked come at once, and must not swamp a small machine.
+const ALL_READS_BYTES_MAX: u64 = 4 * READ_BYTES_MAX;
 const READS_MAX: usize = 64;
 
 pub(super) struct Reading {
@@ -19,9 +21,10 @@ pub(super) struct Reading {
 }
 
 impl Store {
-    pub fn on_fetch(&mut self, cx: &mut Context, asker: NodeId, token: u64, first: Wave, last: Wave) {
+    pub fn on_fetch(&mut self, cx: &mut Context, asker: NodeId, token: u64, asked: usize, (first, last): (Wave, Wave)) {
         if self.reads.len() < READS_MAX {
-            let (read, ranges) = (cx.token(), self.state.index.locate(first, last, READ_BYTES_MAX));
+            let bytes_max = (ALL_READS_BYTES_MAX / asked.max(1) as u64).min(READ_BYTES_MAX);
+            let (read, ranges) = (cx.token(), self.state.index.locate(first, last, bytes_max));
             self.reads.insert(read, Reading { asker, token, first, last, ranges: ranges.clone() });
             match ranges.is_empty() {
                 true => self.on_read(cx, read, &[]),
