@@ -47,4 +47,7 @@ from two faults that were older than this work:
 - An amount whose own price was an error takes the next good one. If that lay ahead of the wave, an undated price did not move it (6 seeds).
 - A recalled undated price was entered as a reading, so a reading of the same millisecond replaced it (3 seeds).
 
+A large sweep of the simulator found a third. After most clocks had jumped, an undated amount got the tariff that the clocks showed, but
+was priced anew by the tariff and in the period of its wave time. It now keeps both times.
+
 The oracle does not know when a bill forgets. So drawn changes still do not add a source with a short `remember` to a price.

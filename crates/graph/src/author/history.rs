@@ -134,6 +134,11 @@ impl History {
 
     /// The value as of that time, or the error that it was. `None` if it is forgotten.
     pub fn at<T: Data>(&mut self, input: &InputView<T, OverTime>, at_ms: u64) -> Option<Result<T>> {
+        self.at_wave(input, at_ms, at_ms)
+    }
+
+    /// The same for a wave's time, given what the clocks showed in it. Calendars go by that.
+    pub fn at_wave<T: Data>(&mut self, input: &InputView<T, OverTime>, at_ms: u64, clock_ms: u64) -> Option<Result<T>> {
         let past = self.past();
         past.has_met_a_date = true;
         let formula = match past.eras.at(at_ms) {
@@ -144,7 +149,7 @@ impl History {
         };
         let value = match formula {
             Some(formula) if formula.leaves().all(|leaf| past.knows(leaf, at_ms)) => {
-                formula.at(at_ms, |leaf| past.value_of(leaf, at_ms))
+                formula.at(clock_ms, |leaf| past.value_of(leaf, at_ms))
             }
             _ => past.waves.as_of(at_ms).map(|(_, value)| value),
         };
@@ -156,7 +161,10 @@ impl History {
     pub fn now<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> Result<T> {
         let is_ahead = |series: &Series| series.newest() > Some(stamp(None, wave.time_ms()));
         let is_ahead = self.past.as_ref().is_some_and(|past| past.readings.values().any(is_ahead));
-        is_ahead.then(|| self.at(input, wave.time_ms())).flatten().unwrap_or_else(|| input.value())
+        is_ahead
+            .then(|| self.at_wave(input, wave.time_ms(), wave.clock_ms()))
+            .flatten()
+            .unwrap_or_else(|| input.value())
     }
 
     /// The first later time at which something that the value depends on has changed.

@@ -72,6 +72,15 @@ struct Entry<N: Number> {
     price: Option<N>,
     is_taken_back: bool,
     is_dated: bool,
+    /// How far the clocks were behind an undated amount's wave time.
+    behind_ms: i64,
+}
+
+impl<N: Number> Entry<N> {
+    /// Its time for calendars.
+    fn date_ms(&self, at_ms: u64) -> u64 {
+        at_ms.saturating_sub_signed(self.behind_ms)
+    }
 }
 
 /// One run's work on a bill.
@@ -80,6 +89,7 @@ struct Pricing<'a, N: Number> {
     prices: &'a mut History,
     price: &'a View<'a, Timeline<N>>,
     now_ms: u64,
+    behind_ms: i64,
     growth: &'a mut Growing<N>,
 }
 
@@ -93,7 +103,9 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
     fn react(&mut self, (price, meters): View<Self::Inputs>, wave: &mut Wave<P>) -> Result<N> {
         let Self { owed, unpriced, prices, ledger, .. } = self;
         let (shift, mut growth) = (prices.follow(&price, wave), Growing::new(wave));
-        let mut pricing = Pricing { owed, prices, price: &price, now_ms: wave.time_ms(), growth: &mut growth };
+        let behind_ms = wave.time_ms().wrapping_sub(wave.clock_ms()) as i64;
+        let mut pricing =
+            Pricing { owed, prices, price: &price, now_ms: wave.time_ms(), behind_ms, growth: &mut growth };
         if let Some(ledger) = ledger {
             ledger.reprice(shift, &mut pricing);
         }
@@ -111,7 +123,7 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
                     pricing.owed.add_scaled(&undated, price_now);
                     pricing.growth.add_undated(&undated, price_now);
                     if can_change {
-                        ledger.get_or_insert_default().note_undated(&undated, price_now, wave.time_ms());
+                        ledger.get_or_insert_default().note_undated(&undated, price_now, &pricing);
                     }
                 }
                 // A late reading may yet give this time a price.
@@ -161,12 +173,12 @@ fn combine<N: Number>(mut amounts: Vec<Amount<N>>, mut each: impl FnMut(Amount<N
 
 impl<N: Number> Pricing<'_, N> {
     /// The price then, or the next good one if that was an error. `None` if it is forgotten.
-    fn price_at(&mut self, mut at_ms: u64) -> Option<Result<N>> {
+    fn price_at(&mut self, mut at_ms: u64, mut date_ms: u64) -> Option<Result<N>> {
         loop {
-            match (self.prices.at(self.price, at_ms)?, at_ms) {
+            match (self.prices.at_wave(self.price, at_ms, date_ms)?, at_ms) {
                 (Ok(price), _) => return Some(Ok(price)),
                 (Err(_), failed_ms) => match self.prices.next_change(failed_ms) {
-                    Some(next_ms) => at_ms = next_ms,
+                    Some(next_ms) => (at_ms, date_ms) = (next_ms, next_ms),
                     None => return Some(self.price.value()),
                 },
             }
@@ -185,7 +197,8 @@ impl<N: Number> Pricing<'_, N> {
         }
         for (price, is_taken_back) in [(old, !entry.is_taken_back), (price, entry.is_taken_back)] {
             let Some(price) = price else { continue };
-            let cost = Growth::product(Amount { at_ms: Some(at_ms), value: entry.value, is_taken_back }, price);
+            let cost =
+                Growth::product(Amount { at_ms: Some(entry.date_ms(at_ms)), value: entry.value, is_taken_back }, price);
             cost.add_to(self.owed);
             self.growth.add(cost);
         }
@@ -196,8 +209,11 @@ impl<N: Number> Ledger<N> {
     #[inline(never)]
     fn add(&mut self, Amount { at_ms, value, is_taken_back }: Amount<N>, pricing: &mut Pricing<N>) {
         let (is_dated, at_ms) = (at_ms.is_some(), at_ms.unwrap_or(pricing.now_ms));
-        let mut entry = Entry { value, price: None, is_taken_back, is_dated };
-        let Some(price) = pricing.price_at(at_ms) else { return self.keep_priceless(at_ms, &entry) };
+        let behind_ms = if is_dated { 0 } else { pricing.behind_ms };
+        let mut entry = Entry { value, price: None, is_taken_back, is_dated, behind_ms };
+        let Some(price) = pricing.price_at(at_ms, entry.date_ms(at_ms)) else {
+            return self.keep_priceless(at_ms, &entry);
+        };
         pricing.charge(at_ms, &mut entry, price.ok());
         self.hold_if_unpriced(at_ms, &entry);
         if entry.price.is_none() || at_ms >= pricing.price.open_from_ms(pricing.now_ms) {
@@ -206,14 +222,15 @@ impl<N: Number> Ledger<N> {
     }
 
     #[inline(never)]
-    fn note_undated(&mut self, sum: &N::Sum, price: N, now_ms: u64) {
+    fn note_undated(&mut self, sum: &N::Sum, price: N, &Pricing { now_ms, behind_ms, .. }: &Pricing<N>) {
         for value in parts(sum.clone()) {
-            self.insert(now_ms, Entry { value, price: Some(price), is_taken_back: false, is_dated: false });
+            self.insert(now_ms, Entry { value, price: Some(price), is_taken_back: false, is_dated: false, behind_ms });
         }
     }
 
     #[cold]
-    fn keep_priceless(&mut self, at_ms: u64, &Entry { value, is_taken_back, .. }: &Entry<N>) {
+    fn keep_priceless(&mut self, at_ms: u64, entry: &Entry<N>) {
+        let (at_ms, Entry { value, is_taken_back, .. }) = (entry.date_ms(at_ms), *entry);
         if value != N::default() {
             self.unknown_ms.get_or_insert(at_ms);
             let sum = self.priceless.entry(at_ms - at_ms % QUARTER_HOUR_MS).or_default();
@@ -226,7 +243,7 @@ impl<N: Number> Ledger<N> {
         self.unknown_ms = None;
         for (at_ms, sum) in std::mem::take(&mut self.priceless) {
             for value in parts(sum) {
-                let mut entry = Entry { value, price: None, is_taken_back: false, is_dated: true };
+                let mut entry = Entry { value, price: None, is_taken_back: false, is_dated: true, behind_ms: 0 };
                 pricing.charge(at_ms, &mut entry, Some(price));
             }
         }
@@ -282,7 +299,7 @@ impl<N: Number> Ledger<N> {
     ) {
         let mut entries = std::mem::take(&mut self.entries);
         let is_priceless = |&(at_ms, _): &(u64, u32), entry: &mut Entry<N>| {
-            match is_due(entry).then(|| pricing.price_at(at_ms)) {
+            match is_due(entry).then(|| pricing.price_at(at_ms, entry.date_ms(at_ms))) {
                 Some(Some(price)) => {
                     pricing.charge(at_ms, entry, price.ok());
                     self.hold_if_unpriced(at_ms, entry);

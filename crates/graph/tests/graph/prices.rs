@@ -68,6 +68,17 @@ fn a_late_price_goes_through_the_weights_of_its_time() {
 }
 
 #[test]
+fn an_undated_amount_keeps_the_rate_and_the_day_that_the_clocks_showed() {
+    let rates = json!({"zone": "UTC", "price": 10, "rates": [{"from": "22:00", "to": "06:00", "price": 4}]});
+    let sum = reactor("price", "sum", &["spot", "grid"], json!({}));
+    let mut rig = Rig::new(&billed(&[source("spot", "last"), reactor("grid", "tariff", &[], rates), sum], json!({})));
+    let at_noon = |ms| WaveTime::default().then(NOON + 13 * HOUR + ms, NOON + ms);
+    assert_eq!(rig.write("m", 1).wave(at_noon(0)).get("bill"), 10);
+    rig.reading("spot", 0, 100, Some(NOON)).wave(at_noon(1));
+    assert_eq!([rig.get("bill"), rig.get("so_far")], [110, 110]);
+}
+
+#[test]
 fn a_rewired_price_goes_by_the_source_of_each_time() {
     let mut rig = Rig::new(&marked_up("spot", 1));
     rig.reading("spot", 0, 3, Some(NOON)).reading("other", 0, 7, Some(NOON)).wave(NOON);

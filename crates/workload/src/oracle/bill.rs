@@ -127,7 +127,7 @@ impl Bill {
         let price = price.unwrap_or(0);
         self.owed.add_product(-amount, price);
         self.owed.add_product(new.0, new.1);
-        let at_ms = (entry.keeps_time && moment != now).then_some(moment.0);
+        let at_ms = (entry.keeps_time && moment != now).then_some(entry.date_ms);
         if (amount, price) != new {
             growth.add_product(at_ms, -amount, price);
             growth.add_product(at_ms, new.0, new.1);
