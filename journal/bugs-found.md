@@ -216,3 +216,7 @@ stayed, so the cluster waited for an operator, as designed. The simulator, which
 - **A new leader offered history that the last had let go of** (2043651, 2009961), since it knew only what the last checkpoint said. Nodes waited for waves that all had deleted, for as
   long as a dead member might have them. Each node now stores and reports how far history has expired.
 - **The simulator was unfair in 2012720.** Two disks of seven rotted unnoticed while three dead nodes were evicted, which left two lost disks of four. Such a fault now ends as the eviction begins, or before it if the lost disks would be more than half.
+- **A refill waited for a checkpoint that an idle cluster did not take** (7007150, 7029722, 7030860). A small disk takes old history only while half of its budget can be deleted. A node that refuses
+  a refill now asks for a checkpoint, which follows after 64 waves.
+- **One small disk refused a chunk of every few checkpoints** (7030896), and so was never a replica. It made room only until its next append. What was refused now stays free, up to a quarter of
+  the room. Keeping only the largest refused record free was too little, as several come between two deletions.

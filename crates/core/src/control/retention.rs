@@ -21,6 +21,8 @@ pub struct Retention {
     most: (Wave, Wave),
     /// The last wave that no member had enough of, or that an earlier leader let go of.
     lost_through: Wave,
+    /// The latest that any node's refill waits for.
+    wanted_checkpoint: Wave,
     pub failing_disks: BTreeSet<NodeId>,
     pub sinks_at_risk: Vec<String>,
     pub sinks_without_history: Vec<String>,
@@ -29,6 +31,7 @@ pub struct Retention {
 impl Retention {
     pub fn on_report(&mut self, from: NodeId, disk: DiskReport) {
         self.on_lost(disk.expired_through);
+        self.wanted_checkpoint = self.wanted_checkpoint.max(disk.wanted_checkpoint);
         if self.disks.insert(from, disk) != Some(disk) {
             self.counted = None;
         }
@@ -67,7 +70,7 @@ impl Leader {
 
         let history = checkpoints.history();
         let latest = checkpoints.latest.wave;
-        if crowded > latest && self.last > latest + WAVES_MIN {
+        if crowded.max(retention.wanted_checkpoint) > latest && self.last > latest + WAVES_MIN {
             checkpoints.seal(self.last);
         }
         let safe = if crowded > history { checkpoints.first_from(crowded).unwrap_or(latest) } else { history };

@@ -171,7 +171,7 @@ impl Store {
         blob_fragments: Vec<BlobFragment>,
         ack: (Term, u64),
     ) {
-        if self.queue_bytes <= QUEUE_BYTES_MAX && self.has_room_for_refill(cx) {
+        if self.queue_bytes <= QUEUE_BYTES_MAX && self.admits_refill(cx) {
             let payloads = fragments
                 .iter()
                 .map(|fragment| &fragment.bytes)

@@ -294,6 +294,8 @@ pub struct DiskReport {
     pub dropped_through: Wave,
     /// Some leader has let go of the waves up to this one, so any node may have deleted them.
     pub expired_through: Wave,
+    /// It has no room for old history before a checkpoint of this wave or a later one.
+    pub wanted_checkpoint: Wave,
     /// It has lately refused a write, or is frozen.
     pub is_failing: bool,
 }

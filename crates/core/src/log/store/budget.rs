@@ -42,12 +42,16 @@ pub(super) struct Budget {
     has_warned: bool,
     /// The fragments that last had no room, until some have.
     refused_bytes: u64,
+    /// All that was ever refused. It is kept free, up to a quarter of the room, since each checkpoint may bring as much again.
+    headroom: u64,
+    /// A checkpoint of this wave or a later one may make room for a refill that was refused.
+    wanted_checkpoint: Wave,
 }
 
 impl Budget {
     fn limit(&self, cx: &Context) -> u64 {
         self.room
-            .map_or(u64::MAX, |room| (room / 8 * 7).saturating_sub(self.refused_bytes))
+            .map_or(u64::MAX, |room| (room / 8 * 7).saturating_sub(self.refused_bytes.max(self.headroom.min(room / 4))))
             .min(cx.settings.history_disk_bytes)
     }
 
@@ -116,6 +120,7 @@ impl Store {
         let bytes = self.queue_bytes as u64;
         self.budget.refused_bytes = if self.state.index.bytes() + bytes > room / 16 * 15 { bytes } else { 0 };
         if self.budget.refused_bytes > 0 {
+            self.budget.headroom += bytes;
             self.on_failure(cx, "it has no room");
             (self.queue, self.queued_acks, self.queue_bytes) = (vec![], vec![], 0);
             self.state.blob_index.drop_queue();
@@ -127,8 +132,13 @@ impl Store {
     }
 
     /// Old history shares its segments with new waves, and so cannot be deleted before the next checkpoint.
-    pub(super) fn has_room_for_refill(&self, cx: &Context) -> bool {
-        self.state.index.bytes_after(self.synced.checkpoint) + (self.queue_bytes as u64) < self.budget.limit(cx) / 2
+    pub(super) fn admits_refill(&mut self, cx: &Context) -> bool {
+        let pinned = self.state.index.bytes_after(self.synced.checkpoint) + self.queue_bytes as u64;
+        let has_room = pinned < self.budget.limit(cx) / 2;
+        if !has_room {
+            self.budget.wanted_checkpoint = self.synced.checkpoint + 1;
+        }
+        has_room
     }
 
     /// Most failures pass, or have other causes, and may strike all nodes at once. So history is the last thing to go.
@@ -160,6 +170,7 @@ impl Store {
             crowded_through: self.budget.crowded_through,
             dropped_through: self.budget.dropped_through(),
             expired_through: self.state.expired_through,
+            wanted_checkpoint: self.budget.wanted_checkpoint,
             is_failing: is_frozen || !self.has_room(cx),
         }
     }
