@@ -97,6 +97,7 @@ one runner and links of 1 to 50 ms, 100 seeds each. Up to 32 of the 100 failed w
 
 | What happened | Fix | Scenario |
 |---|---|---|
+| A change held the waves back beside a hung reactor. It gave way only if every runner of the cell had given up, and one had not been started. | Only runners that exist count. | `hang-during-a-hold-without-a-twin` |
 | A crawling node's bid came after a rival had won the same round. Its term was the higher by chance, so all stood by it for 0.6 s. | A node that has a leader ignores bids of that leader's round. The leader is still outranked, but the next is elected at once. | `late-bid-of-a-won-round` |
 | Both links of a node were cut, and one returned. Each search for a way round followed another's stalled detour, left out stalled links, and had slowed to one in 1.2 s. | A leg of a detour leaves a stalled path and never turns back. Stalled links are tried too. Searches slow down only in large clusters. 22 of 40 seeds failed before, and none after. | `searches-wait-for-each-other` |
 | Heavy loss left detours that ran through each other. A packet that had used up its detours was dropped, though every link worked again. | It goes straight instead. 4 of 300 seeds failed before, and none of 1,000 after. | `detours-through-detours` |

@@ -294,11 +294,12 @@ impl Leader {
             self.changes.size = (size, cx.mono_us() + STEADY_US);
         }
         let is_misfit = size >= 2 * self.changes.cut_for || 2 * size <= self.changes.cut_for;
-        let is_stuck = |node, cell| self.peers.runner(node, cell).is_some_and(|runner| runner.stuck.is_some());
-        let is_hung = self.changes.is_holding()
-            && (0..)
-                .zip(&self.placement.assignments)
-                .any(|(cell, assignments)| assignments.iter().all(|&node| is_stuck(node, cell)));
+        // A new runner is not started beside one that hangs, so only those that exist count.
+        let hangs = |(cell, nodes): (_, &Vec<NodeId>)| {
+            let runners = nodes.iter().filter_map(|&node| self.peers.runner(node, cell));
+            runners.map(|runner| runner.stuck.is_some()).min() == Some(true)
+        };
+        let is_hung = self.changes.is_holding() && (0..).zip(&self.placement.assignments).any(hangs);
         match &mut self.changes.stage {
             Stage::Idle if is_misfit && cx.mono_us() >= self.changes.size.1 => {
                 self.changes.size.1 = cx.mono_us() + RECUT_AGAIN_US;
