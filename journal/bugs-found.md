@@ -40,6 +40,7 @@ with the code that had the bug. The six holes in the first design of the log are
 
 | What happened | Fix | Scenario |
 |---|---|---|
+| A node's root changed with each heartbeat, as those for its sinks overtook the relayed ones. Each change repeated its questions, and only the last copy could be refused. So a sink never heard that its history was gone. | Any answer to any copy of a sink's question counts. The root still changes to and fro. | `refusal-of-an-earlier-copy` |
 | A parcel stayed for at least 32 waves, and a disk held about 55. The checkpoints for joins filled the rest, and no later one could be saved. | The least horizon is 12 waves. 10 of 60 seeds of the whole scenario failed before, and none after. Keeping a quarter of the disk from parcels did not help. | `parcels-pin-a-small-disk` |
 | Lossy nodes stopped counting as prompt when a block is cut, and with that also when a roster changes. One that every quorum needed could then not be drained. Found by reading. | Changes of the roster ask only whether a node keeps up. | `cases/lossy-half-drained` |
 | A folded graph named each form of a kind by its types alone. A program with two forms that differ only in their params could not be opened. Found by reading, and shown by a test. | The first form that takes the params is used, as when the graph was made. | |

@@ -112,8 +112,9 @@ impl Gateway {
         let mut remove =
             |copies| self.leader.queue.remove(ticket, copies).or_else(|| self.shards.remove(ticket, copies));
         // Where saving takes longer than a question waits, only earlier copies are ever answered.
-        let stands = || answers.iter().all(holds_for_later_copies);
-        if let Some(pending) = remove(Copies::Latest).or_else(|| stands().then(|| remove(Copies::Earlier))?) {
+        let earlier =
+            || if answers.iter().all(holds_for_later_copies) { Copies::Earlier } else { Copies::EarlierOfWatches };
+        if let Some(pending) = remove(Copies::Latest).or_else(|| remove(earlier())) {
             self.settle(cx, pending, answers);
         }
     }

@@ -37,6 +37,8 @@ pub struct Pending {
 pub enum Copies {
     Latest,
     Earlier,
+    /// A watch's question changes nothing, so any answer to any copy will do.
+    EarlierOfWatches,
 }
 
 impl Pending {
@@ -64,8 +66,10 @@ impl<T: Copy + PartialEq> Queue<T> {
     pub fn remove(&mut self, ticket: u64, copies: Copies) -> Option<Pending> {
         match copies {
             Copies::Latest => self.sent.remove(&ticket).or_else(|| self.working.remove(&ticket)),
-            Copies::Earlier => {
-                let mut resent = self.sent.extract_if(ticket.., |_, pending| pending.tickets.contains(&ticket));
+            Copies::Earlier | Copies::EarlierOfWatches => {
+                let is_meant =
+                    |it: &Pending| matches!((copies, &it.asker), (Copies::Earlier, _) | (_, Asker::Watch(_)));
+                let mut resent = self.sent.extract_if(ticket.., |_, it| is_meant(it) && it.tickets.contains(&ticket));
                 resent.next().map(|(_, pending)| pending)
             }
         }
