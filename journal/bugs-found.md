@@ -136,6 +136,9 @@ Wrong guesses:
   A hand-over without locks changed nothing. Reads of 1 MB gave 2 to 3 times the rate only beside eight spinning threads, for small frames without TLS. We kept neither.
 
 ## Still open
+A leader that crawls and then goes deaf excuses the silence as its own delay, while its heartbeats keep the others from electing another (7058724; 2 of 100 seeds of its shrunk scenario).
+An election among 28 nodes that needs many detours took over 1.7 s (6000711). After all processes restarted, the winner lost a fifth of its packets and had to resign (7004922).
+
 Each loss of a leader, or of a cell's only runner, costs 0.5 to 1.3 s on links of 1 to 50 ms. Three within 2 s can miss the promise.
 With `runners = 1` on such links, a minority that includes the leader and crawls or loses packets comes to 1.9 s in about one run of a hundred.
 So does a leader that begins to crawl within half a second of its election, since it cannot tell that from overload.
