@@ -258,7 +258,8 @@ impl Cells {
     pub fn invariant(&self, me: NodeId, cluster_state: &ClusterState) -> Invariant {
         let assigned: BTreeSet<CellId> = cluster_state.view.cells_on(me).collect();
         holds!(self.runners.keys().chain(self.seeding.keys()).all(|cell| assigned.contains(cell)));
-        holds!(assigned.iter().all(|cell| self.runners.contains_key(cell) != self.seeding.contains_key(cell)));
+        holds!(assigned.iter().all(|cell| self.runners.contains_key(cell) || self.seeding.contains_key(cell)));
+        holds!(self.seeding.keys().filter_map(|cell| self.runners.get(cell)).all(Runner::is_stopped));
         holds!(self.runners.values().all(|runner| runner.epoch == cluster_state.view.epoch));
         self.runners.values().try_for_each(Runner::invariant)
     }

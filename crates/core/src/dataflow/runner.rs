@@ -276,6 +276,10 @@ impl Runner {
         if let State::Busy { since_us, .. } = self.state { cx.since(since_us) } else { 0 }
     }
 
+    pub fn is_stopped(&self) -> bool {
+        matches!(self.state, State::Stopped { .. })
+    }
+
     fn stuck(&self) -> Option<&Stuck> {
         if let State::Stopped { stuck, .. } = &self.state { stuck.as_ref() } else { None }
     }

@@ -29,3 +29,17 @@ impl Symptoms {
             && (self.has_flaky_links || self.lateness_us > SLUGGISH_US.max(CRAWLING_RATIO * other.lateness_us))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_stall_is_not_sluggish_but_two_are() {
+        let mut symptoms = Symptoms::default();
+        symptoms.on_tick(5_000_000);
+        assert!(!symptoms.is_any());
+        symptoms.on_tick(100_000);
+        assert!(symptoms.is_any());
+    }
+}

@@ -100,6 +100,15 @@ mod tests {
     }
 
     #[test]
+    fn small_zones_share_groups() {
+        for zones in [200, 1000] {
+            let names: Vec<String> = (0..zones).map(|zone| zone.to_string()).collect();
+            let members = (0..1000).map(|id| (&names[id % zones][..], NodeId(id as u64))).collect();
+            assert_eq!(Groups::new(members, &[], |_| true).len(), 31);
+        }
+    }
+
+    #[test]
     fn the_next_member_stands_in() {
         let groups = five_sites(|id| id != NodeId(16));
         assert_eq!(groups.relay(NodeId(1), Duty::Root, |id| id != NodeId(11)), Some(NodeId(21)));

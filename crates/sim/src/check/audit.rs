@@ -176,12 +176,8 @@ impl Auditor<'_> {
             shown.sort_unstable();
             shown.dedup();
             for sighting in take_while(&mut sightings, |sighting| sighting.frame.wave == wave) {
-                let shown_signals = sighting.frame.values.iter().map(|(signal, _)| *signal);
-                let mut signals = sighting.signals.iter().filter_map(|&it| self.renumber(it)).chain(shown_signals);
-                match signals.any(|signal| withheld.has(signal)) {
-                    true => withheld.check(sighting)?,
-                    false => self.compare(sighting, &shown, &oracle)?,
-                }
+                withheld.check(sighting)?;
+                self.compare(sighting, &shown, &oracle, &withheld)?;
             }
             for explained in explanations() {
                 explained.check_after(wave, &oracle, &changed, || self.written(batches))?;
@@ -271,10 +267,17 @@ impl Auditor<'_> {
         names.filter(|name| self.graph.find(name).is_none() && is_wanted(name)).collect()
     }
 
-    fn compare(&mut self, sighting: &Sighting, changed: &[SignalId], oracle: &Oracle) -> Result<(), Violation> {
+    fn compare(
+        &mut self,
+        sighting: &Sighting,
+        changed: &[SignalId],
+        oracle: &Oracle,
+        withheld: &Withheld,
+    ) -> Result<(), Violation> {
         let Sighting { at, client, node, signals, frame } = sighting;
         let later = self.editions.later_names.iter().filter_map(|name| self.graph.find(name));
         let mut signals: Vec<SignalId> = signals.iter().filter_map(|&id| self.renumber(id)).chain(later).collect();
+        signals.retain(|&signal| !withheld.has(signal));
         signals.sort_unstable();
         let mut owed = match frame.snapshot {
             true => signals.clone(),
@@ -293,7 +296,7 @@ impl Auditor<'_> {
             return wrong(format!("names the wrong signals as removed: {:?}", frame.removed));
         }
         let lacks = |signal| format!("lacks a value; {:?} is {:?}", self.graph.name(signal), oracle.value(signal));
-        for (signal, value) in &frame.values {
+        for (signal, value) in frame.values.iter().filter(|(signal, _)| !withheld.has(*signal)) {
             let (name, right) = (self.graph.name(*signal), oracle.value(*signal));
             match owed.next() {
                 Some(next) if next < *signal => return wrong(lacks(next)),

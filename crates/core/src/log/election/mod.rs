@@ -9,6 +9,7 @@ use super::follower::Follower;
 use super::recovery::takeover_us_max;
 use super::store::Store;
 use crate::context::Context;
+use crate::health::ROUND_TRIP_US_MAX;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::holdings::proven_saved;
 use crate::protocol::message::{Heartbeat, Message, Probed, Promise};
@@ -33,7 +34,7 @@ const TURN: Timeout = Timeout::one_way(15_000);
 const YIELD_US: Micros = 80_000;
 /// The most that a rival gets, and how long a probe waits for an answer.
 const YIELD_US_MAX: Micros = 400_000;
-/// How long a candidate may take over its promises. It doubles while they come late, for the sake of long logs.
+/// How long a candidate may take over its promises, besides the round trip. It doubles while they come late, for the sake of long logs.
 const PREPARING: Timeout = Timeout::round_trip(600_000);
 /// A new leader copies its log at least this fast, which its first round allows for.
 const COPIED_BYTES_PER_US: usize = 400;
@@ -301,7 +302,9 @@ impl Election {
             let earned_us = PREPARING.base_us << self.promises.saturating_mul(2).min(DOUBLINGS_MAX);
             let log_bytes = voter.store.usage().log_bytes;
             let reading_us = takeover_us_max(log_bytes).min(earned_us + (log_bytes / COPIED_BYTES_PER_US) as Micros);
-            let within_us = (voter.cx.allow(PREPARING) << doublings).max(reading_us) + voter.fetching_us();
+            let round_trips_us = campaign.probed.nodes().filter_map(|node| voter.cx.bus.net.round_trip_us(node));
+            let path_us = round_trips_us.max().unwrap_or(0).min(ROUND_TRIP_US_MAX) + voter.fetching_us();
+            let within_us = (voter.cx.allow(PREPARING) << doublings).max(reading_us) + path_us;
             campaign.prepare(voter.cx, voter.store, own, within_us);
         }
     }
