@@ -60,7 +60,9 @@ impl Entry {
 
 #[derive(Default)]
 struct Segment {
+    /// What it takes on the disk, readable or not.
     bytes: u64,
+    has_record: bool,
     last_wave: Wave,
     extents: Vec<Extent>,
 }
@@ -77,10 +79,15 @@ struct Extent {
 }
 
 impl Index {
+    /// Notes a segment that was found on the disk, before its records.
+    pub fn add_file(&mut self, segment: u64, bytes: u64) {
+        self.segments.entry(segment).or_default().bytes = bytes;
+    }
+
     /// Notes a record with these fragments.
     pub fn add(&mut self, at: DiskRange, mut entries: Vec<Entry>) {
         let (segment, end) = (self.segments.entry(at.segment).or_default(), at.offset + at.len);
-        segment.bytes = segment.bytes.max(end);
+        (segment.bytes, segment.has_record) = (segment.bytes.max(end), true);
         entries.sort_unstable();
         for run in entries.chunk_by(|before, after| before.origin == after.origin && after.wave - before.wave <= 1) {
             let (first, last, origin) = (run[0].wave, run[run.len() - 1].wave, run[0].origin);
@@ -194,7 +201,7 @@ impl Index {
     }
 
     pub fn newest_segment(&self) -> Option<u64> {
-        self.segments.iter().rev().find(|(_, segment)| segment.bytes > 0).map(|(&id, _)| id)
+        self.segments.iter().rev().find(|(_, segment)| segment.has_record).map(|(&id, _)| id)
     }
 
     /// Forgets the oldest segment before `current` that holds no wave after `wave`, and gives its id and last wave.

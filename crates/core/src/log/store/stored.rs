@@ -45,7 +45,7 @@ impl Stored {
     /// Call this for each segment, in rising order.
     pub fn load(&mut self, segment: u64, bytes: Bytes) -> Result<(), StartError> {
         self.segment = segment + 1;
-        self.index.add(DiskRange { segment, offset: 0, len: 0 }, vec![]);
+        self.index.add_file(segment, bytes.len() as u64);
         for found in record::scan(&bytes) {
             let Found::Record(range, record) = found? else {
                 self.damage_through = Wave::MAX;
