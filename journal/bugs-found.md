@@ -124,6 +124,8 @@ one runner and links of 1 to 50 ms, 100 seeds each. Up to 32 of the 100 failed w
 | With too few wanted nodes for a pair, the one that had just been too slow for the cell was as good as any. | It comes last. | `slow-replay-after-a-power-cut` |
 | After `vouch` on each node, all waited out a probe whose answers were older than that. | The node probes again in its turn. The longest wait in 200 runs fell from 1.5 s to 0.7 s. | `vouched-for-during-a-probe` |
 | After a restart of all nodes, a change and a second election, a sink asked the new runners for frames of the old program before it began a replay. | It replays at once. And a voter whose restart was verified bids after 320 ms, not 600. The scenario failed 4 of 150 seeds before, 2 of 150 with the first, and 1 of 300 with both. | `resumed-before-a-change` |
+| After a corruption, the unreadable ends of segments took a fifth of a small disk. The node did not count them, so its disk filled, and it could not even sync a promise. | A segment counts with its whole length. | `unreadable-bytes-fill-a-disk` |
+| An answer that came after an outage taught a writer to wait 4 s, which it then spent on a node that had lost power. | It waits 3 s at most: 3 of 150 seeds failed before, and none of 400 after. Timing a batch anew after each refusal did not help, since one attempt had lasted through the outage. | `writer-waits-on-a-dark-node` |
 
 Wrong guesses:
 - Taking the third nodes in turn made detours worse: the probe went through the good one, and the pull through the next.
@@ -160,6 +162,12 @@ With a bare majority on links of 50 ms that lose 3% of their packets, a promise 
 the vouch (`vouched-for-during-a-probe`, 1 seed in 400, such as 288). A vouched node no longer waits 200 ms for stragglers. That mended seed 39, but not the rate.
 
 A restart of all nodes, a change of the graph and the loss of the new leader within a second, on links of 1 to 50 ms, miss the 2 s in 1 seed of 300 (`resumed-before-a-change`).
+
+A leader that a bare majority needed ran at a tenth of its speed, with 40 µs for each packet (7048149). The other 26 nodes searched for ways round it with some 400 pings
+a second, which it answered, and it fell too far behind to give a promise in time.
+
+With `queue_bytes = 0`, a bare majority of 25 nodes and two changes of the graph, a shard's line was late for 4 s on end, and one writer was refused as overload each time (7000133).
+That seed passes now, but only because its timing has changed.
 
 A newcomer cannot join if every address that it was given is gone. The simulator reports that as a failure to recover (23064028).
 

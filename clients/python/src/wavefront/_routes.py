@@ -6,7 +6,7 @@ from collections.abc import Container, Iterable, Mapping
 
 # Long enough to sit out a hiccup. An idle cluster makes a wave every 250 ms.
 PATIENCE_S_MIN = 0.35
-PATIENCE_S_MAX = 4.0
+PATIENCE_S_MAX = 3.0
 SLOWEST_HALF_LIFE_S = 1.0
 # A node that refused is alive, so it is tried again before one that went silent up to this much earlier.
 SILENCE_PENALTY_S = 1.0

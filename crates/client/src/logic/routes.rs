@@ -7,7 +7,8 @@ pub type NodeIndex = usize;
 
 /// Long enough to sit out a hiccup, and short enough that a stopped node costs its clients under 600 ms.
 const PATIENCE_US_MIN: Micros = 250_000;
-const PATIENCE_US_MAX: Micros = 4_000_000;
+/// Of the 5 s that a writer may wait, this leaves the next node the 2 s that the cluster may need.
+const PATIENCE_US_MAX: Micros = 3_000_000;
 /// How fast a slow answer is forgotten.
 const SLOWEST_HALF_LIFE_US: Micros = 1_000_000;
 /// A node that refused is alive, so it is tried again before one that went silent up to this much earlier.
