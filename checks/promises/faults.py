@@ -201,6 +201,16 @@ def _cut_off(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
     links.cut([])
 
 
+def _leave_bridge(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
+    """Of the links between these and the others, one stays."""
+    pairs = list(itertools.product(nodes, _others(cluster, nodes)))
+    bridge = pairs.pop(rng.randrange(len(pairs)))
+    cluster.session.record.add("bridge", ends=[node.name for node in bridge])
+    links.cut(pairs)
+    time.sleep(OUTAGE_S)
+    links.cut([])
+
+
 def _cut_links(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
     """Each of these loses only its link to the leader, and must go on serving its own clients."""
     leader = cluster.leader_first()[0]
@@ -311,6 +321,7 @@ FAULTS = {
     "skew-minority": Fault(_minority, _skew_clocks, needs_root=True),
     "cut-leader": Fault(_leader, _cut_off, needs_root=True),
     "cut-minority": Fault(_minority, _cut_off, needs_root=True),
+    "cut-but-one": Fault(_minority, _leave_bridge, needs_root=True),
     "cut-links": Fault(_minority, _cut_links, needs_root=True),
     "cut-roots": Fault(_roots, _cut_links, needs_root=True),
     "kill-roots": Fault(_roots, _crash(_intact), needs_root=True),

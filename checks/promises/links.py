@@ -31,7 +31,8 @@ def cut(pairs: Iterable[tuple[Node, Node]]) -> None:
 
 
 def mark_connections(groups: Iterable[int]) -> None:
-    _filter("output", [f"ct state new meta skgid {group} ct mark set {group}" for group in groups])
+    """On each SYN, since the kernel may still track a dead connection of another node with the same ports."""
+    _filter("output", [f"tcp flags == syn meta skgid {group} ct mark set {group}" for group in groups])
 
 
 def _filter(hook: str, rules: list[str]) -> None:
