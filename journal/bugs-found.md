@@ -126,6 +126,7 @@ one runner and links of 1 to 50 ms, 100 seeds each. Up to 32 of the 100 failed w
 | After a restart of all nodes, a change and a second election, a sink asked the new runners for frames of the old program before it began a replay. | It replays at once. And a voter whose restart was verified bids after 320 ms, not 600. The scenario failed 4 of 150 seeds before, 2 of 150 with the first, and 1 of 300 with both. | `resumed-before-a-change` |
 | After a corruption, the unreadable ends of segments took a fifth of a small disk. The node did not count them, so its disk filled, and it could not even sync a promise. | A segment counts with its whole length. | `unreadable-bytes-fill-a-disk` |
 | An answer that came after an outage taught a writer to wait 4 s, which it then spent on a node that had lost power. | It waits 3 s at most: 3 of 150 seeds failed before, and none of 400 after. Timing a batch anew after each refusal did not help, since one attempt had lasted through the outage. | `writer-waits-on-a-dark-node` |
+| An evicted node answered the leader through its last root, which had died, and so was never taken in again. | A node outside the roster answers straight. | `evicted-with-a-dead-root` |
 
 Wrong guesses:
 - Taking the third nodes in turn made detours worse: the probe went through the good one, and the pull through the next.

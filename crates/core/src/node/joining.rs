@@ -51,6 +51,8 @@ impl Node {
             return;
         }
         self.hello_us = self.cx.mono_us() + HELLO_US;
+        // Only members get the heartbeats that name a root, so an evicted node would keep its last one, dead or alive.
+        self.cx.bus.root.take_if(|_| !is_listed);
         let members = roster.into_iter().flat_map(|roster| roster.members.choose_multiple(&mut self.cx.rng, 2));
         let contacts: Vec<NodeId> = members.map(|member| member.id).chain(self.join.iter().copied()).collect();
         for node in contacts.into_iter().filter(|&node| node != self.cx.me).collect::<Vec<_>>() {
