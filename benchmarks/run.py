@@ -34,6 +34,7 @@ class Case:
     rate: float = -1.0  # of the first stream, if not the storm's; with 0 the cluster is idle
     batch: int = 0  # of the first stream, if not the storm's
     hot: float = 0.0  # the rate of Halvard's hot source, if not the storm's
+    dated: int = 0  # with 1, every update carries the time of its reading
     after: int = 0  # seconds of the plain storm at the end
     resume: int = 0  # with 1, a snapshot and a resume are timed after the run
     tls: int = 0  # with 1, TLS and tokens
@@ -64,6 +65,8 @@ def write_workload(program: Path, case: Case, folder: Path) -> Json:
     streams = traffic["streams"]
     for stream in streams if case.after else []:
         stream["phases"].append(stream["phases"][-1] | {"seconds": case.after})
+    for stream in streams if case.dated else []:
+        stream["dated"] = True
     if case.rate > 0:
         streams[0]["phases"][0]["rate"] = case.rate
     if case.batch:
