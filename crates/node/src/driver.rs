@@ -56,7 +56,7 @@ impl Driver {
         let reactor_timeout_us = config.settings.reactor_timeout_ms.saturating_mul(1_000);
         let identity = Identity::new(&config.profile.address, &config.join);
         Ok(Self {
-            node: node.with_cores(process::cores()),
+            node,
             #[cfg(feature = "mimalloc")]
             hoard: crate::hoard::Hoard::new(config.settings.huge_pages, clock.mono_us()),
             clock,

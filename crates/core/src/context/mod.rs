@@ -34,7 +34,6 @@ pub struct Context {
     pub rng: Xoshiro256PlusPlus,
     pub bus: MessageBus,
     pub packet_cost: PacketCost,
-    pub cores: usize,
     pub blob_cache: BlobCache,
     pub outputs: Vec<Output>,
     /// How many waves like the recent ones this node's disk has room for.
@@ -57,7 +56,6 @@ impl Context {
             tokens: rng.random::<u64>() >> 16,
             bus: MessageBus::new(config, rng.random()),
             packet_cost: PacketCost::default(),
-            cores: 1,
             rng,
             blob_cache: BlobCache::default(),
             outputs: vec![],

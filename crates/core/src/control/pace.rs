@@ -10,9 +10,6 @@ use std::collections::VecDeque;
 /// its core. For a member behind a root, the leader has only a message to handle.
 const PACKETS_PER_LINK: usize = 8;
 const PACKETS_PER_MEMBER: usize = 2;
-/// With this many cores, reactors and clients need not share the core that handles packets, so those may take two fifths of it.
-const AMPLE_CORES: usize = 4;
-const PACKETS_PER_LINK_AMPLE: usize = 5;
 /// Waves closer than this only queue for the disks.
 const WAVE_US: Micros = 400;
 /// Writes are refused while some cell's faster runner is further behind than this.
@@ -91,7 +88,8 @@ impl Pace {
         }
         let nodes = peers.up().count();
         let links = if cx.bus.tree.is_empty() { nodes } else { cx.bus.groups.largest() };
-        let messages_us = WAVE_US + cx.packet_cost.of(packets_per_gap(cx.cores, links, nodes)).min(IDLE_WAVE_US);
+        let packets = (PACKETS_PER_LINK * links).max(PACKETS_PER_MEMBER * nodes);
+        let messages_us = WAVE_US + cx.packet_cost.of(packets).min(IDLE_WAVE_US);
         let queues_us = (save_us.saturating_sub(self.baseline_us(cx, save_us)) / 4).min(IDLE_WAVE_US);
         self.cells_us = cells_us.min(LAG_US_MAX);
         self.gap_us = cx
@@ -115,10 +113,4 @@ impl Pace {
         self.baselines_us[0] = Some(self.baselines_us[0].map_or(save_us, |least| least.min(save_us)));
         self.baselines_us.into_iter().flatten().min().unwrap_or(save_us)
     }
-}
-
-/// Waves are as far apart as it takes to write this many packets.
-fn packets_per_gap(cores: usize, links: usize, nodes: usize) -> usize {
-    let per_link = if cores >= AMPLE_CORES { PACKETS_PER_LINK_AMPLE } else { PACKETS_PER_LINK };
-    (per_link * links).max(PACKETS_PER_MEMBER * nodes)
 }

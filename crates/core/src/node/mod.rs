@@ -129,12 +129,6 @@ impl Node {
         }
     }
 
-    /// Tells how many cores the node may use. Waves are paced as for one until then.
-    pub fn with_cores(mut self, cores: usize) -> Self {
-        self.cx.cores = cores;
-        self
-    }
-
     /// Tells what it took the driver to write this many small packets. Waves are paced by that.
     pub fn note_writes(&mut self, packets: usize, took_us: Micros) {
         self.cx.packet_cost.note(packets, took_us);

@@ -61,7 +61,7 @@ pub(super) struct Process {
 impl Process {
     pub fn new(core: Node, cores: usize, started: Micros) -> Self {
         Self {
-            core: core.with_cores(cores),
+            core,
             started,
             crawls_until: 0,
             overruns_until: 0,
