@@ -51,3 +51,14 @@ A large sweep of the simulator found a third. After most clocks had jumped, an u
 was priced anew by the tariff and in the period of its wave time. It now keeps both times.
 
 The oracle does not know when a bill forgets. So drawn changes still do not add a source with a short `remember` to a price.
+
+## Twelve seeds in 100,000
+All twelve had a `register`, and none was a bill's fault. Drawn dials never show extreme values, so it took a change of the graph that
+wired a register to another source. The oracle's own tests now draw such changes.
+
+- In ten the engine was wrong. It took a difference of two readings that does not fit 64 bits for no difference, so it never confirmed
+  such a jump, and showed a number where the total overflows. Such a rise is now split into increments that fit. An error in that wave
+  would have been simpler, but a correction could not take it back. The price is that `count` and `peak` see the parts. The oracle had the
+  right total, but wrapped the increment that it passed on.
+- In two the oracle was wrong. A `peak` was rewired between registers of the same meter, and the oracle let the new input take back an
+  equal increment of the old one.

@@ -145,6 +145,75 @@ fn they_agree_on_readings_whose_cost_is_beyond_64_bits() {
     );
 }
 
+#[test]
+fn they_agree_on_extreme_readings_of_rewired_registers_and_peaks() {
+    let rewire = |pair: &mut Pair, random: &mut Xoshiro256PlusPlus| {
+        if random.random_ratio(1, 20)
+            && let Ok(new) = Graph::new(&with_other_meters(&pair.graph, random), pair.graph.kinds())
+        {
+            pair.change(new);
+        }
+    };
+    play_readings(rewire, |random| match random.random_ratio(1, 10) {
+        true => *[i64::MIN, i64::MAX, 1 << 53].choose(random).unwrap(),
+        false => random.random_range(-1000..1000),
+    });
+}
+
+/// A register gets any source, and a peak any register.
+fn with_other_meters(graph: &Graph, random: &mut impl Rng) -> GraphSpec {
+    let mut spec = graph.to_spec();
+    let registers: Vec<_> = graph.ids().filter(|&id| graph.kind(id) == "register").map(|id| graph.name(id)).collect();
+    for reactor in &mut spec.reactors {
+        let input = match (reactor.kind.as_str(), random.random_range(0..3)) {
+            ("register", 0) => spec.sources.choose(random).map(|source| source.name.as_str()),
+            ("peak", 0) => registers.choose(random).copied(),
+            _ => None,
+        };
+        if let Some(input) = input {
+            *reactor.inputs.choose_mut(random).unwrap() = input.into();
+        }
+    }
+    spec
+}
+
+/// A wave with one reading of the first source, at this second.
+fn read(pair: &mut Pair, wave: u64, second: u64, value: i64) {
+    let update = Draw { source: SignalId(0), key: 0, value }.to_update(&pair.graph);
+    pair.step("one meter", wave, 100_000 + wave, &[Update { at_ms: Some(second * 1000), ..update }]);
+}
+
+fn metered(peak_of: &str) -> GraphSpec {
+    let spec = serde_json::json!({"sources": [{"name": "meter"}], "reactors": [
+        {"name": "a", "kind": "register", "inputs": ["meter"]},
+        {"name": "b", "kind": "register", "inputs": ["meter"]},
+        {"name": "total", "kind": "total", "inputs": ["a"]},
+        {"name": "peak", "kind": "peak", "inputs": [peak_of]}]});
+    GraphSpec::from_json(&spec.to_string()).unwrap()
+}
+
+#[test]
+fn a_rise_beyond_64_bits_counts_in_full_until_it_is_corrected() {
+    let mut pair = Pair::new(&metered("a"));
+    let values = |pair: &Pair| ["a", "total"].map(|name| pair.oracle.value(pair.graph.find(name).unwrap()).clone());
+    for (second, value) in (1..).zip([i64::MIN, 5, 7]) {
+        read(&mut pair, second, second, value);
+    }
+    assert!(values(&pair).iter().all(Value::is_error));
+    read(&mut pair, 4, 1, 1);
+    assert_eq!(values(&pair), [Value::Int(6), Value::Int(6)]);
+}
+
+#[test]
+fn an_input_of_a_peak_takes_back_only_its_own_updates() {
+    let mut pair = Pair::new(&metered("a"));
+    read(&mut pair, 1, 1, 100);
+    read(&mut pair, 2, 2, 150);
+    pair.change(Graph::new(&metered("b"), pair.graph.kinds()).unwrap());
+    read(&mut pair, 3, 2, 110);
+    assert_eq!(pair.oracle.value(pair.graph.find("peak").unwrap()), &Value::Int(50));
+}
+
 fn with_other_prices(graph: &Graph, random: &mut impl Rng) -> GraphSpec {
     let mut spec = graph.to_spec();
     let names: Vec<_> = graph.ids().filter(|&id| graph.kind(id) != "close").map(|id| graph.name(id)).collect();

@@ -75,9 +75,39 @@ fn reach<N: Number>(high: N, largest_rise: f64) -> f64 {
     if largest_rise > 0.0 { REACH_FACTOR * largest_rise } else { FIRST_REACH.max(high.to_float().abs() / 2.0) }
 }
 
+/// The difference of two readings, which need not fit a value.
+#[derive(Clone, Copy)]
+struct Rise<N> {
+    from: N,
+    to: N,
+}
+
+impl<N: Number> Rise<N> {
+    fn to_float(self) -> f64 {
+        self.to.minus(self.from).map_or_else(|| self.to.to_float() - self.from.to_float(), N::to_float)
+    }
+
+    /// As one increment, or as the fewest that fit.
+    fn count(mut self, at_ms: u64, add: &mut dyn FnMut(u64, N)) {
+        loop {
+            if let Some(rest) = self.to.minus(self.from) {
+                return add(at_ms, rest);
+            }
+            let (part, mut reached) = (if self.to > self.from { N::GREATEST } else { N::LEAST }, N::Sum::default());
+            add(at_ms, part);
+            reached.add(self.from);
+            reached.add(part);
+            self.from = reached.get().expect("it lies between two readings");
+        }
+    }
+}
+
 /// How far the dial turns from one reading to another, through 0 if it has a rollover.
-fn turn<N: Number>(from: N, to: N, rollover: Option<i64>) -> Option<N> {
-    if to >= from { to.minus(from) } else { to.minus(from)?.minus(N::from_int(-rollover?)) }
+fn turn<N: Number>(from: N, to: N, rollover: Option<i64>) -> Option<Rise<N>> {
+    if to >= from {
+        return Some(Rise { from, to });
+    }
+    Some(Rise { from: N::from_int(-rollover?), to: to.minus(from)? })
 }
 
 impl<N: Number> Rule<N> for Dial<N> {
@@ -106,22 +136,22 @@ impl<N: Number> Rule<N> for Dial<N> {
             return;
         }
         if let Some((old_high, largest_rise, start)) = self.former
-            && let Some(off) = shows.minus(old_high).filter(|_| shows > high)
-            && off.to_float().abs() <= self::reach(old_high, largest_rise)
+            && shows > high
+            && (Rise { from: old_high, to: shows }).to_float().abs() <= self::reach(old_high, largest_rise)
         {
             // The old meter is back, so it was a long dip, and what that added is taken back.
             *self = Self { high: Some(old_high), largest_rise, ..Self::default() };
-            start.minus(high).into_iter().for_each(|undone| add(at_ms, undone));
+            Rise { from: high, to: start }.count(at_ms, add);
             return self.step(params, at_ms, shows, add);
         }
         let confirmed = doubt.filter(|&(_, doubted)| doubted < shows).and_then(|(doubted_ms, doubted)| {
-            let (jump, rise) = (doubted.minus(high)?, shows.minus(doubted)?);
-            let goes_on = if jump > zero { rise.to_float() <= REACH_FACTOR * jump.to_float() } else { shows < high };
-            goes_on.then_some((doubted_ms, doubted, Some(jump).filter(|&jump| jump > zero), rise))
+            let (jump, rise) = (Rise { from: high, to: doubted }, Rise { from: doubted, to: shows });
+            let goes_on = if doubted > high { rise.to_float() <= REACH_FACTOR * jump.to_float() } else { shows < high };
+            goes_on.then_some((doubted_ms, doubted, (doubted > high).then_some(jump), rise))
         });
         let Some((doubted_ms, doubted, jump, rise)) = confirmed else { return self.doubt = Some((at_ms, shows)) };
         match jump.or_else(|| rise_to(doubted)) {
-            Some(jump) => add(doubted_ms, jump),
+            Some(jump) => jump.count(doubted_ms, add),
             None => self.former = Some((high, self.largest_rise, doubted)),
         }
         self.advance(at_ms, shows, rise, add);
@@ -133,10 +163,10 @@ impl<N: Number> Rule<N> for Dial<N> {
 }
 
 impl<N: Number> Dial<N> {
-    fn advance(&mut self, at_ms: u64, shows: N, rise: N, add: &mut dyn FnMut(u64, N)) {
+    fn advance(&mut self, at_ms: u64, shows: N, rise: Rise<N>, add: &mut dyn FnMut(u64, N)) {
         (self.high, self.largest_rise) = (Some(shows), self.largest_rise.max(rise.to_float()));
         self.former.take_if(|&mut (old_high, ..)| shows >= old_high);
-        add(at_ms, rise);
+        rise.count(at_ms, add);
     }
 
     fn of_format_1(shows: N, newest_ms: Option<u64>) -> Meter<N, Self> {

@@ -2,7 +2,9 @@
 
 use super::Signals;
 use super::kinds::number;
+use super::signals::parts;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use wavefront_graph::{Change, Graph, SignalId, Value};
 
 /// How many updates without identity a meter remembers, before and after it has had one with.
@@ -82,6 +84,8 @@ impl Register {
             }
             for (key, (from, has_dates, first_ms)) in stirred {
                 let series = self.meters.get_mut(&meter(key)).expect("it has a reading");
+                // Its readers must tell apart the meters that have the same key on different inputs.
+                let key = BuildHasherDefault::<DefaultHasher>::new().hash_one(meter(key));
                 for (at_ms, [old, new]) in series.redo(from, dial) {
                     self.total += (new.iter().sum::<i128>() - old.iter().sum::<i128>()) * times_listed as i128;
                     let at_ms = (has_dates || at_ms != now_ms).then_some(at_ms);
@@ -110,7 +114,8 @@ impl Series {
                 step.increments =
                     meter.get_or_insert(Meter { high: value, ..Meter::default() }).read(at_ms, value, dial);
             }
-            step.increments.retain(|&(_, amount)| amount != 0);
+            let whole = step.increments.iter().copied();
+            step.increments = whole.flat_map(|(at_ms, sum)| parts(sum).map(move |part| (at_ms, part.into()))).collect();
             step.increments.iter().for_each(|&(at_ms, amount)| by_time.entry(at_ms).or_default()[1].push(amount));
             step.after = meter;
         }

@@ -26,7 +26,7 @@ pub struct Signals {
     pub watched: Vec<u64>,
 }
 
-fn amounts(change: Change<Value>) -> impl Iterator<Item = Amount<i64>> {
+pub fn amounts(change: Change<Value>) -> impl Iterator<Item = Amount<i64>> {
     change.amounts().map(|Amount { at_ms, value, is_taken_back }| Amount {
         at_ms,
         value: number(&value),
@@ -42,6 +42,15 @@ fn dated(amount: Amount<i64>) -> Option<(u64, i128)> {
     Some((amount.at_ms?, signed(amount)))
 }
 
+/// The fewest values that add up to this.
+pub fn parts(mut sum: i128) -> impl Iterator<Item = i64> {
+    std::iter::from_fn(move || {
+        let part = sum.clamp(i64::MIN.into(), i64::MAX.into());
+        sum -= part;
+        (part != 0).then_some(part as i64)
+    })
+}
+
 /// Where a running total tells which times its growth belongs to, if it is watched.
 pub struct Growth<'a>(pub Option<&'a mut Vec<Change<Value>>>);
 
@@ -50,11 +59,9 @@ impl Growth<'_> {
         self.add_product(at_ms, amount, 1);
     }
 
-    pub fn add_product(&mut self, at_ms: Option<u64>, mut amount: i128, factor: i64) {
+    pub fn add_product(&mut self, at_ms: Option<u64>, amount: i128, factor: i64) {
         let Some(passed) = self.0.as_mut().filter(|_| factor != 0) else { return };
-        while amount != 0 {
-            let value = amount.clamp(i64::MIN.into(), i64::MAX.into()) as i64;
-            amount -= i128::from(value);
+        for value in parts(amount) {
             let term = wavefront_graph::Growth::product(Amount { at_ms, value, is_taken_back: false }, factor);
             passed.push(term.into_change().expect("ints are values"));
         }

@@ -1,6 +1,7 @@
 //! `window` and `peak`: the updates whose time is recent enough.
 
 use super::Signals;
+use super::signals::amounts;
 use std::collections::{BTreeMap, VecDeque};
 use wavefront_graph::{Amount, Graph, SignalId};
 
@@ -39,22 +40,26 @@ impl Window {
 
 #[derive(Default)]
 pub struct Peak {
-    /// How many updates there are of each value and time.
-    updates: BTreeMap<(i64, u64), u64>,
+    /// How many updates there are of each value, time, input and key. An input takes back only its own.
+    updates: BTreeMap<(i64, u64, String, u64), u64>,
     from_ms: u64,
 }
 
 impl Peak {
     pub fn step(&mut self, ms: u64, graph: &Graph, inputs: &[SignalId], signals: &Signals) -> Option<i64> {
         let now_ms = signals.time.time_ms;
-        for Amount { at_ms, value, is_taken_back } in inputs.iter().flat_map(|&id| signals.updates(graph, id)) {
-            let count = self.updates.entry((value, at_ms.unwrap_or(now_ms))).or_default();
-            *count = if is_taken_back { count.saturating_sub(1) } else { *count + 1 };
+        for (id, change) in inputs.iter().flat_map(|&id| signals.changes_of(graph, id).map(move |it| (id, it))) {
+            let key = change.key;
+            for Amount { at_ms, value, is_taken_back } in amounts(change) {
+                let update = (value, at_ms.unwrap_or(now_ms), graph.name(id).into(), key);
+                let count = self.updates.entry(update).or_default();
+                *count = if is_taken_back { count.saturating_sub(1) } else { *count + 1 };
+            }
         }
         self.from_ms = self.from_ms.max((now_ms + 1).saturating_sub(ms));
         while let Some(top) = self.updates.last_entry().filter(|top| *top.get() == 0 || top.key().1 < self.from_ms) {
             top.remove();
         }
-        self.updates.keys().next_back().map(|&(value, _)| value)
+        self.updates.keys().next_back().map(|&(value, ..)| value)
     }
 }
