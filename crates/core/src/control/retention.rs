@@ -25,7 +25,7 @@ pub struct Retention {
     wanted_checkpoint: Wave,
     pub failing_disks: BTreeSet<NodeId>,
     pub sinks_at_risk: Vec<String>,
-    pub sinks_without_history: Vec<String>,
+    pub sinks_without_history: Vec<(String, Wave)>,
 }
 
 impl Retention {
@@ -74,14 +74,14 @@ impl Leader {
             checkpoints.seal(self.last);
         }
         let safe = if crowded > history { checkpoints.first_from(crowded).unwrap_or(latest) } else { history };
-        let named = |waves: std::ops::Range<Wave>| -> Vec<String> {
-            let within = sinks.iter().filter(|(_, wave)| waves.contains(wave));
-            within.take(NAMED_MAX).map(|(name, _)| name.clone()).collect()
+        let named = |waves: std::ops::Range<Wave>| {
+            let within = sinks.iter().filter(move |(_, wave)| waves.contains(wave));
+            within.take(NAMED_MAX).map(|(name, &wave)| (name.clone(), wave))
         };
-        for sink in newly(&mut retention.sinks_at_risk, named(history..safe)) {
+        for sink in newly(&mut retention.sinks_at_risk, named(history..safe).map(|(name, _)| name).collect()) {
             cx.warn("sink_at_risk", format!("the disks are filling with what the sink {sink:?} has yet to commit"));
         }
-        for sink in newly(&mut retention.sinks_without_history, named(0..history)) {
+        for (sink, _) in newly(&mut retention.sinks_without_history, named(0..history).collect()) {
             cx.warn(
                 "sink_history_gone",
                 format!("the sink {sink:?} is behind the history, which now begins after wave {history}"),
@@ -91,7 +91,7 @@ impl Leader {
 }
 
 /// Replaces a sorted list, and gives those that were not in it.
-fn newly(known: &mut Vec<String>, names: Vec<String>) -> Vec<String> {
+fn newly<T: Clone + Ord>(known: &mut Vec<T>, names: Vec<T>) -> Vec<T> {
     let before = std::mem::replace(known, names);
     known.iter().filter(|name| before.binary_search(name).is_err()).cloned().collect()
 }

@@ -77,6 +77,7 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
     });
     let parts = cluster_state.map_or(&[][..], |cluster_state| &cluster_state.program.cells);
     let assignments = cluster_state.into_iter().flat_map(|cluster_state| &cluster_state.view.assignments);
+    let (sinks_at_risk, sinks_without_history) = warnings.sinks(cluster_state.map_or(0, |it| it.marks.history));
     Status {
         reactors: parts.iter().map(|part| part.reactors as usize).sum(),
         cells: parts.len(),
@@ -88,8 +89,8 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
             .map(|leader| leader.profile.name.clone()),
         can_lose: roster.spare(|_, member| is_voter(member) && is_up(member.id) && !is_failing(member.id)).unwrap_or(0),
         nodes,
-        sinks_at_risk: warnings.sinks_at_risk,
-        sinks_without_history: warnings.sinks_without_history,
+        sinks_at_risk,
+        sinks_without_history,
         quarantined: quarantined.collect(),
         ..Status::default()
     }

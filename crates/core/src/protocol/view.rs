@@ -51,7 +51,20 @@ pub struct Warnings {
     pub wrong_clocks: BTreeSet<NodeId>,
     pub failing_disks: BTreeSet<NodeId>,
     pub sinks_at_risk: Vec<String>,
-    pub sinks_without_history: Vec<String>,
+    /// With their positions, since this may reach a node before the heartbeat that raises [`Marks::history`].
+    pub sinks_without_history: Vec<(String, Wave)>,
+}
+
+impl Warnings {
+    /// The sinks at risk and those without history, for a node that offers the history after this wave.
+    pub fn sinks(&self, history: Wave) -> (Vec<String>, Vec<String>) {
+        let (mut at_risk, mut without_history) = (self.sinks_at_risk.clone(), vec![]);
+        for (sink, position) in &self.sinks_without_history {
+            if *position < history { &mut without_history } else { &mut at_risk }.push(sink.clone());
+        }
+        at_risk.sort_unstable();
+        (at_risk, without_history)
+    }
 }
 
 /// One program in one term. Cells' numbers, and frames, mean nothing in another.
@@ -159,5 +172,17 @@ impl Marks {
         self.released = self.released.max(other.released);
         self.saved = self.saved.max(other.saved);
         self.quarantines = self.quarantines.max(other.quarantines);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sink_is_only_at_risk_until_this_node_stops_offering_its_history() {
+        let warnings = Warnings { sinks_without_history: vec![("slow".into(), 7)], ..Warnings::default() };
+        assert_eq!(warnings.sinks(7), (vec!["slow".into()], vec![]));
+        assert_eq!(warnings.sinks(8), (vec![], vec!["slow".into()]));
     }
 }
