@@ -38,6 +38,8 @@ pub struct Context {
     pub outputs: Vec<Output>,
     /// How many waves like the recent ones this node's disk has room for.
     pub disk_waves: Wave,
+    /// A wave of the history that no member could supply, until the next report.
+    pub unreadable_wave: Option<Wave>,
     tokens: u64,
 }
 
@@ -60,6 +62,7 @@ impl Context {
             blob_cache: BlobCache::default(),
             outputs: vec![],
             disk_waves: Wave::MAX,
+            unreadable_wave: None,
         }
     }
 

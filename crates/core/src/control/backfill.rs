@@ -48,6 +48,8 @@ pub struct Backfill {
     has_failed: bool,
     failures: u32,
     nodes_up: usize,
+    /// A wave that a reader could not get. It is looked for like a gap, since no node may know that it has one.
+    unreadable: Option<Wave>,
 }
 
 #[derive(Default)]
@@ -72,6 +74,10 @@ impl Backfill {
         if let Step::Reading(block_fetch) = &mut self.step {
             block_fetch.on_fetched(view, from, fragments);
         }
+    }
+
+    pub fn on_unreadable(&mut self, wave: Option<Wave>) {
+        self.unreadable = self.unreadable.max(wave);
     }
 
     /// Whether the history up to this member's latest change has yet to reach enough of those that stay.
@@ -144,9 +150,11 @@ impl Backfill {
     fn begin(&mut self, cx: &mut Context, peers: &Peers, view: &View, history: Wave) {
         let cursor = self.cursor.max(history + 1);
         let gaps = peers.all().filter_map(|(_, peer)| peer.gap.filter(|_| can_take(cx, peer)));
+        let gaps = gaps.chain(self.unreadable.map(|wave| (wave, wave)));
         match gaps.map(|(first, last)| (first.max(cursor), last)).filter(|(first, last)| first <= last).min() {
             Some((first, last)) => {
                 let last = last.min(first + self.stretch_waves.max(STRETCH_WAVES_MIN) - 1);
+                self.unreadable.take_if(|wave| (first..=last).contains(wave));
                 (self.step, self.began_us) = (Step::Reading(BlockFetch::start(cx, view, first, last)), cx.mono_us());
             }
             // Only then do the nodes' reports show their next gaps.

@@ -175,6 +175,7 @@ impl Leader {
         let pipeline_us = || 2 * self.peers.round_trip_max_us() + 6 * self.pace.cells_us;
         self.saver.on_report(cx, pipeline_us, from, &report);
         self.retention.on_report(from, report.disk);
+        self.backfill.on_unreadable(report.unreadable_wave);
         let (roster, view, attempt) = (report.roster, report.view, report.synced_attempts.iter().copied().max());
         let is_new = self.peers.on_report(cx, from, report);
         if let Some(peer) = self.peers.get_mut(from) {

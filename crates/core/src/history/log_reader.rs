@@ -5,7 +5,7 @@ use crate::context::blob_cache::{BlobFetch, Lost};
 use crate::log::block_fetch::{BlockFetch, FetchState};
 use crate::protocol::block::Block;
 use crate::protocol::fragment::{Fragment, Pile};
-use crate::protocol::view::{ClusterState, Marks};
+use crate::protocol::view::ClusterState;
 use crate::types::{NodeId, Refusal, Wave};
 use std::collections::VecDeque;
 
@@ -74,13 +74,20 @@ impl LogReader {
             }
             Box::new((count, BlobFetch::new(blob_refs)))
         });
-        let (first, Marks { history, checkpoint, .. }) = (self.unfilled[0].wave, cluster_state.marks);
+        let (first, history) = (self.unfilled[0].wave, cluster_state.marks.history);
         let mut contents = match blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us) {
             Ok(Some(contents)) => contents.into_iter(),
             Ok(None) => return Ok(None),
             Err(_) if first <= history => return Err(Refusal::HistoryGone { oldest: history }),
-            Err(Lost { for_good: true }) => return Err(Refusal::HistoryGone { oldest: checkpoint }),
-            Err(_) => return Err(Refusal::Unavailable(format!("too few nodes that hold wave {first} answered"))),
+            Err(Lost { for_good }) => {
+                let mut waves = self.unfilled.iter().flat_map(|block| block.blobs.blob_refs().map(|_| block.wave));
+                let wave = waves.nth(blob_fetch.found()).unwrap_or(first);
+                // Only the leader gives history up, so that the status, the warnings and every node's answers agree.
+                if for_good {
+                    cx.unreadable_wave = cx.unreadable_wave.max(Some(wave));
+                }
+                return Err(Refusal::Unavailable(format!("too few nodes that hold wave {wave} answered")));
+            }
         };
         let mut blocks: Vec<Block> = self.unfilled.drain(..*count).collect();
         for Block { blobs, .. } in &mut blocks {

@@ -181,6 +181,7 @@ impl Follower {
             roster: store.synced.roster,
             view: self.view.as_ref().filter(|view| view.term == term).map_or(0, |view| view.version),
             synced_attempts: std::mem::take(&mut self.synced_attempts),
+            unreadable_wave: cx.unreadable_wave.take(),
             echo_us: self.echo.0,
             held_us: cx.since(self.echo.1),
             wall_ms: cx.now.wall_ms,

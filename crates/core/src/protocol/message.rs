@@ -283,6 +283,8 @@ pub struct Report {
     pub whole_through: Wave,
     pub gap: Option<(Wave, Wave)>,
     pub disk: DiskReport,
+    /// A wave of the history that no member could supply to this node.
+    pub unreadable_wave: Option<Wave>,
 }
 
 /// It changes with each segment or checkpoint at most.
