@@ -40,3 +40,15 @@ now assume room for that log, and the simulator keeps to the assumption by doubl
 assumption would need the leader to limit what is unsaved by the disks' room, and nodes not to write a block again for each new leader.
 
 With all of this, none of 778 seeds with small disks stalled for want of room. In 95 of them a disk was doubled.
+
+## Who says that history is gone
+On a loaded machine, a status listed a sink as without history while `history_wave` still covered it. The list comes with the view, and the wave with the next heartbeat.
+The view now gives each such sink's position, and a node judges by its own `history_wave`. Putting the wave in the view would have sent a view to all at each expiry.
+
+In seeds 8067950 and 8081360, a reader that missed a blob refused its sink for good, some 50 ms before the leader gave that history up. I first suspected
+`expired_through`, which had no part in it. Had no node known of a gap, the leader would never have looked. A reader now answers "unavailable" and reports the wave, and the
+leader looks for it as for a gap. Taking the reader's word would be quicker, but one node's outdated view could then cost every sink its history.
+Of 40 seeds of the first scenario, 5 failed before and none after.
+
+Two stalls of the same sweep were mended already. In 8088846 a disk was full with 40 kB that the node had not counted after a corruption. In 8070005 a writer waited 4 s on a dead node.
+That writer then gave up three attempts on a sound node, after 498, 354 and 270 ms, where a receipt took about 370 ms. Its patience fades while it waits, and doubles only from the third silence. That remains.
