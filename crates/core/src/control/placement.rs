@@ -145,8 +145,9 @@ impl Placement {
                 }
             })
             .collect();
-        // An unwanted twin is better than none. First come those that have long run, and last those that were too slow.
-        let reluctance = |node| (replay.overran.contains(&node), is_new(node));
+        // An unwanted twin is better than none. First come those that have long run, and last those that were or are too slow.
+        let crawls = |node| peers.get(node).is_some_and(|peer| peer.health.is_slow() && peer.symptoms.is_sluggish());
+        let reluctance = |node| (replay.overran.contains(&node) || crawls(node), is_new(node));
         for bound in [(false, false), (false, true), (true, true)] {
             if replay.is_paired && hosts.iter().filter(|host| !host.draining).count() < 2 {
                 hosts.iter_mut().for_each(|host| host.draining &= reluctance(host.id) > bound);

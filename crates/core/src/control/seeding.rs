@@ -2,6 +2,7 @@
 
 use super::Leader;
 use super::enrolment::{Candidates, Enrolment};
+use super::peers::Peers;
 use crate::context::Context;
 use crate::health::Verdict;
 use crate::program::Program;
@@ -32,8 +33,8 @@ pub struct Seeding {
     served: BTreeMap<(CellId, Incarnation), Micros>,
     /// The cells that were given longer, and up to which wave.
     patient: BTreeMap<CellId, Wave>,
-    /// The slow nodes that each cell was moved off since the last checkpoint.
-    relieved: BTreeMap<CellId, BTreeSet<NodeId>>,
+    /// The slow processes that each cell was moved off since the last checkpoint.
+    relieved: BTreeMap<CellId, BTreeSet<(NodeId, Incarnation)>>,
 }
 
 impl Seeding {
@@ -58,9 +59,10 @@ impl Seeding {
         self.is_stale && !self.wanted.is_empty()
     }
 
-    /// The nodes that a cell was moved off since the last checkpoint.
-    pub fn overran(&self) -> BTreeSet<NodeId> {
-        self.relieved.values().flatten().copied().collect()
+    /// The nodes that a cell was moved off since the last checkpoint, unless they have started again.
+    pub fn overran(&self, peers: &Peers) -> BTreeSet<NodeId> {
+        let is_running = |&&(node, process): &&(NodeId, _)| peers.get(node).is_some_and(|it| it.incarnation == process);
+        self.relieved.values().flatten().filter(is_running).map(|&(node, _)| node).collect()
     }
 
     pub fn forget_before(&mut self, checkpoint: Wave) {
@@ -201,9 +203,7 @@ impl Leader {
         };
         let mut twins =
             self.placement.assignments[cell as usize].iter().filter(|&&node| self.peers.verdict(node) == Verdict::Up);
-        twins.any(|&node| {
-            self.peers.runner(node, cell).is_some_and(|it| is_suspicious(it) && it.wave >= self.patient_through(cell))
-        })
+        twins.any(|&node| self.peers.runner(node, cell).is_some_and(|it| is_suspicious(it) && !self.has_longer(it)))
     }
 
     /// Has a runner that ran out of time start again, with more of it.
@@ -211,7 +211,7 @@ impl Leader {
         if let Some(peer) = self.peers.get(node) {
             self.seeding.served.insert((cell, peer.incarnation), cx.mono_us());
             self.seeding.patient.insert(cell, self.last);
-            self.seeding.relieved.entry(cell).or_default().insert(node);
+            self.seeding.relieved.entry(cell).or_default().insert((node, peer.incarnation));
             self.send_seed(cx, node, cell);
             self.peers.mark_slow(cx, node, "runner_overran");
         }
@@ -220,15 +220,22 @@ impl Leader {
     /// A runner that is given longer may be on a busy machine, and its cell need not wait for it while others are free.
     pub(super) fn relieve_slow_runners(&mut self, cx: &mut Context) {
         let slow_us = cx.settings.reactor_timeout_ms.saturating_mul(1000) / 2;
-        let runners = self.peers.up().flat_map(|(node, peer)| peer.runners.iter().map(move |runner| (node, runner)));
-        let is_slow = |it: &RunnerReport| it.busy_us > slow_us && it.wave < self.patient_through(it.cell);
-        let slow: Vec<_> = runners.filter(|(_, it)| is_slow(it)).map(|(node, it)| (node, it.cell)).collect();
-        for (node, cell) in slow {
+        let runners =
+            self.peers.up().flat_map(|(node, peer)| peer.runners.iter().map(move |it| (node, peer.incarnation, it)));
+        let is_slow = |it: &RunnerReport| it.busy_us > slow_us && self.has_longer(it);
+        let slow: Vec<_> =
+            runners.filter(|(.., it)| is_slow(it)).map(|(node, process, it)| (node, process, it.cell)).collect();
+        for (node, process, cell) in slow {
             let left = self.seeding.relieved.entry(cell).or_default();
-            if left.len() < RELIEFS_MAX && left.insert(node) {
+            if left.len() < RELIEFS_MAX && left.insert((node, process)) {
                 self.peers.mark_slow(cx, node, "runner_overran");
             }
         }
+    }
+
+    /// Only the runner knows if an earlier leader gave it longer.
+    fn has_longer(&self, runner: &RunnerReport) -> bool {
+        (runner.is_patient && runner.stuck.is_none()) || runner.wave < self.patient_through(runner.cell)
     }
 
     /// Where enough processes are gone to have released the inherited waves, a time-out could only end in another try.

@@ -45,7 +45,7 @@ impl Leader {
             let replay = FrameReplay {
                 is_paired: self.wants_pairs(cx),
                 span_us: self.time_ms.saturating_sub(self.checkpoints.latest.time_ms).saturating_mul(1000),
-                overran: self.seeding.overran(),
+                overran: self.seeding.overran(&self.peers),
             };
             self.placement.review(cx, roster, &self.peers, &self.pace, &replay);
             self.seeding.is_stale = true;

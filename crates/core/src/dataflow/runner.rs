@@ -424,6 +424,7 @@ impl Runner {
             wave: self.computed(),
             released: self.outlet.last(),
             is_paired: self.twins.is_paired(),
+            is_patient: self.computed() < self.patient_through,
             busy_us: self.busy_us(cx),
             work_us,
             turnaround_us,

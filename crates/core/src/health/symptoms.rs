@@ -19,8 +19,12 @@ impl Symptoms {
         self.lateness_us = (3 * self.lateness_us + overslept_us.min(3 * SLUGGISH_US)) / 4;
     }
 
+    pub fn is_sluggish(&self) -> bool {
+        self.lateness_us > SLUGGISH_US
+    }
+
     pub fn is_any(&self) -> bool {
-        self.lateness_us > SLUGGISH_US || self.has_flaky_links
+        self.is_sluggish() || self.has_flaky_links
     }
 
     /// On a starved machine all nodes are late, and the one with the most to do is the latest. That is not far worse.

@@ -310,6 +310,8 @@ pub struct RunnerReport {
     pub released: Wave,
     /// Whether it waits for a twin before it does.
     pub is_paired: bool,
+    /// Whether its next wave has the longer time-out.
+    pub is_patient: bool,
     /// For how long its present job has run.
     pub busy_us: Micros,
     /// For one wave: the time spent running it, and that with the wait for a thread.
