@@ -261,6 +261,10 @@ impl Campaign {
             }
             Phase::Collecting { enough_us, .. } => {
                 *enough_us = None;
+                // Something has changed since the probe, and only a new probe can take that in.
+                if mandate == Mandate::None && are_all_in {
+                    self.deadline_us = self.deadline_us.min(cx.mono_us() + cx.allow(STRAGGLERS));
+                }
                 mandate
             }
             _ => self.fenced(cx),
