@@ -2,12 +2,12 @@
 
 use super::fitness::has_symptoms;
 use crate::context::Context;
-use crate::health::{Detector, ROUND_TRIP_US_MAX, Symptoms, Verdict};
+use crate::health::{Detector, Symptoms, Verdict};
 use crate::net::{LINKS_MAX, least_of_late};
 use crate::program::plan::CellId;
 use crate::protocol::message::{Report, RunnerReport};
 use crate::types::roster::{Incarnation, Member, Roster, RosterVersion};
-use crate::types::timeout::Timeout;
+use crate::types::timeout::{ROUND_TRIP_US_MAX, Timeout};
 use crate::types::{Invariant, Micros, NodeId, Wave};
 use std::collections::BTreeMap;
 

@@ -1,6 +1,6 @@
 //! The leader's failure detector for one node.
 
-use crate::types::timeout::{Slack, Timeout};
+use crate::types::timeout::{ROUND_TRIP_US_MAX, Slack, Timeout};
 use crate::types::{Invariant, Micros, holds};
 
 /// A report's delay and some slack. The round trip comes on top, here and below.
@@ -9,8 +9,6 @@ const ANSWER: Timeout = Timeout::one_way(200_000);
 const SILENCE: Timeout = Timeout::urgent(550_000);
 /// A slow node gets work again once it has been well for this long.
 const RECOVERY_US: Micros = 5_000_000;
-/// Anything longer is taken for a queue, and not for distance.
-pub const ROUND_TRIP_US_MAX: Micros = 400_000;
 
 /// From the best to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

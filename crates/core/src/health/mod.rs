@@ -3,5 +3,5 @@
 mod detector;
 mod symptoms;
 
-pub use detector::{Detector, ROUND_TRIP_US_MAX, Verdict};
+pub use detector::{Detector, Verdict};
 pub use symptoms::Symptoms;

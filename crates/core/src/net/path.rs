@@ -4,7 +4,7 @@
 //! them takes over only if it answers while the present one still does not. A peer that is merely slow answers on all
 //! paths at once, and a link that is merely full still carries a probe, which goes first.
 
-use crate::types::timeout::{Retry, Timeout};
+use crate::types::timeout::{ROUND_TRIP_US_MAX, Retry, Timeout};
 use crate::types::{Micros, NodeId};
 
 /// The third node, if there is one.
@@ -51,8 +51,9 @@ pub enum Step {
 }
 
 impl Path {
+    /// The only round trip measured may have waited through a pause, and a broken link gives no better one.
     pub fn patience(&self) -> Timeout {
-        STALL.plus(self.round_trip_us.unwrap_or(ROUND_TRIP_US))
+        STALL.plus(self.round_trip_us.unwrap_or(ROUND_TRIP_US).min(ROUND_TRIP_US_MAX))
     }
 
     pub fn is_stalled(&self) -> bool {

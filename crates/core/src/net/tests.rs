@@ -121,6 +121,24 @@ fn a_link_that_is_broken_either_way_is_gone_around_until_it_works_again() {
 }
 
 #[test]
+fn a_round_trip_that_was_held_up_does_not_put_off_a_detour() {
+    let links = |from, to| match (from, to) {
+        (0, 2) => vec![4_000_000],
+        (2, 0) => vec![STEP_US],
+        _ => vec![],
+    };
+    let mut network = Network::new(3, Box::new(links));
+    network.send(Class::Live, "held up", None);
+    network.nodes[0].ping(id(2), 0);
+    network.run_ms(9_000);
+    assert!(network.nodes[0].round_trip_us(id(2)) > Some(4_000_000));
+    network.links = broken_between(|from, to| (from, to) == (0, 2));
+    network.send(Class::Live, "prompt", None);
+    network.run_ms(1_000);
+    assert_eq!(network.texts(), [&b"held up"[..], b"prompt"]);
+}
+
+#[test]
 fn two_nodes_that_each_reach_the_leader_by_a_detour_reach_each_other() {
     let mut network = Network::new(5, broken_between(|from, to| from.abs_diff(to) > 1));
     for end in [0, 4] {

@@ -4,6 +4,8 @@
 use super::Micros;
 
 const SLACK_US_PER_NODE: Micros = 400;
+/// Anything longer is taken for a queue, and not for distance.
+pub const ROUND_TRIP_US_MAX: Micros = 400_000;
 
 #[derive(Clone, Copy, Default)]
 pub struct Slack(Micros);
