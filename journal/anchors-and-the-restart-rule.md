@@ -124,3 +124,4 @@ nothing. Every candidate then fetched 1.5 MB from each of 149 nodes, 220 MB on a
 | **read it from the blocks.** Each names the last saved wave and its parent's term, so a keeper's last block proves its ancestors saved | built. Keepers bid first, and the others wait a quarter of their fetching time and are allowed all of it |
 
 In the simulator the election then ends 1.2 to 1.3 s after the start, in one round. Outputs take over 2 s more there, since one small leader sends every node the graph and every runner its state.
+On 150 real machines the election then ended 1.3 s after the last start, and reads were answered after 2.3 s.

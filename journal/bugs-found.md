@@ -149,18 +149,18 @@ So does a leader that begins to crawl within half a second of its election, sinc
 A fifth of the packets lost on four of nine nodes, the leader among them, with relays, shards and links of 1 to 50 ms, came to 2.0 or 2.1 s in 2 of 2,000 runs,
 and in 83 with `runners = 1` (21042286). A leader that resigned sooner, once most nodes had lately been lossy, made that 233.
 
-Drawn scenarios cut links to only one node. With a script that cut them between two random sets of nodes, 9 of 60,000 runs had no write acknowledged for 5 s.
-Before the two fixes to heads above, 48 of the first 20,000 did, all with relays and ingest shards. Those that remain are not diagnosed.
+A partition that leaves one link between its sides delayed outputs past 2 s in 4 of 10 cuts on 24 real nodes, by up to 3.7 s, and once for the whole cut of 6 s
+(`checks/run --case zones --faults cut-but-one`). Nodes that only a detour reaches stay up and keep their cells, while not every pair finds a way. Trying the third nodes
+of other detours first changed nothing in 120 seeds, and was dropped.
+
+With a bare majority, a short lossy spell can cost over 2 s (8059262, 8027293, 8073963). TCP's back-off seems to outlast the fault; dialling again on a stall was not tried.
+After a power cut, a new leader that is at once slowed or lost costs a second election (8098686, 8020903). In 8059161, 8033203 and 8097034 the checker seems to count
+joining or evicted nodes as members; it has not been changed. 8046244 is not diagnosed.
+An outage and a hanging reactor add up (7019051), and so do two elections around a drain (8061265). A hung runner's mark as slow seems to expire while it still hangs (8054343 of 8054340's scenario).
 
 With a bare majority of 57 nodes on links of 100 Mbit/s, whole copies of a change's block can take longer than a leader waits (`copies-for-stalled-disks`, 1 seed in 100).
 
 A sink that needed a replay was once just over 2 s late, with a bare majority of 26 nodes and ingest shards (11128301 on `b53a509`). That seed passes now, but was not diagnosed.
-
-One of four members was gone for good, and another lost power just after it had joined with an empty disk (27077228). The cluster waited for an operator, as designed.
-The simulated one vouches only for disks that it has seen in a replica, so the run counts as a failure to recover.
-
-With a bare majority on links of 50 ms that lose 3% of their packets, a promise can be held up past the bid's 600 ms, and the second bid ends just over 2 s after
-the vouch (`vouched-for-during-a-probe`, 1 seed in 400, such as 288). A vouched node no longer waits 200 ms for stragglers. That mended seed 39, but not the rate.
 
 A restart of all nodes, a change of the graph and the loss of the new leader within a second, on links of 1 to 50 ms, miss the 2 s in 1 seed of 300 (`resumed-before-a-change`).
 
@@ -171,9 +171,6 @@ With `queue_bytes = 0`, a bare majority of 25 nodes and two changes of the graph
 That seed passes now, but only because its timing has changed.
 
 A newcomer cannot join if every address that it was given is gone. The simulator reports that as a failure to recover (23064028).
-
-Three of seven disks rotted unnoticed, the eviction of a fourth node began, and then the three restarted (10821913). They were no minority of the six that
-stayed, so the cluster waited for an operator, as designed. The simulator, which judges a rot's fairness when it begins, reports that as a failure to recover.
 
 ## Where the simulator was wrong
 - It measured the log since a checkpoint from the moment at which that was saved. What was written meanwhile cannot be deleted either, so disks stayed smaller than it assumes.
@@ -213,7 +210,10 @@ stayed, so the cluster waited for an operator, as designed. The simulator, which
 | `da37817` | 22000000 | none |
 | with the fixes to heads | 23000000, 24000000 | 2, and none |
 | `f4f8729` | 25000000 | none |
-| `d16fb69` | 27000000 | 1, under [Still open](#still-open) |
+| `d16fb69` | 27000000 | 1 |
+| `fc82087`, with the [stricter checks](an-honest-simulator.md); 45,000 seeds | 2000000 | 56 |
+| `9359854`; 60,000 seeds | 7000000 | 21 |
+| `2d5192a` | 8000000 | 34: 12 wrong values, 10 of them from a `register` whose rise did not fit 64 bits and 2 from the oracle; 2 about a named sink; 20 late |
 
 - **A search gave up as its holder came back** (5072618). Everyone whom it had asked had answered, and nobody was absent any more, so the history counted as lost. It now needs an answer from every member.
 - **Both relays of a group crawled** (5016355), and stayed relays because they were up. A bare majority needs every group. Our first two guesses were to have late answers, and then later parcels, go

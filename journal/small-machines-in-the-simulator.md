@@ -34,12 +34,12 @@ With 80 and 20, on the final design:
 
 | | simulator | real |
 |---|---|---|
-| p50, ms | 70 | 73 |
-| p99, ms | 86 | 136 |
+| p50, ms | 70 | 62 to 73 |
+| p99, ms | 86 | 91 to 136 |
 | longest when the leader is destroyed, ms | 980 | 1,215 |
 | longest when the busiest other node is | 108 to 172 | 265 |
 | longest when the leader's site is cut off | 1,014 | 1,367 |
-| the busiest core | 35% | 69 to 80%, measured from outside |
+| the busiest core | 35% | 78 to 80%, measured from outside |
 | the highest rate, millions a second | about 1.0 | 1.87 |
 | a power cut in the storm, before the [fix](anchors-and-the-restart-rule.md) | no leader in 5 s | a leader after 19 s |
 

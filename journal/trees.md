@@ -45,5 +45,5 @@ A typical wave then stayed open for 21 ms, was saved 39 ms after it closed, and 
 - That nearness should always win. A test with costly reactors then piled 6 cells on each near node. A near node now takes work only up to 2 ms a wave.
 
 ## What is left
-The busiest machine is at 69 to 80% measured from outside, against an aim of 50. The node's own process takes 18% on the leader and 10% on a root. The rest is the kernel, the tunnel and the host, all by
+The busiest machine is at 78 to 80% measured from outside, against an aim of 50. The node's own process takes 18% on the leader and 10% on a root. The rest is the kernel, the tunnel and the host, all by
 the packet. Two levels of roots would halve a root's packets for one more hop; that was not tried. Cells' states still pass through the leader.
