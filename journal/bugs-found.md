@@ -156,6 +156,8 @@ of other detours first changed nothing in 120 seeds, and was dropped.
 With a bare majority, a short lossy spell can cost over 2 s (8059262, 8027293, 8073963). TCP's back-off seems to outlast the fault; dialling again on a stall was not tried.
 After a power cut, a new leader that is at once slowed or lost costs a second election (8098686, 8020903). In 8059161, 8033203 and 8097034 the checker seems to count
 joining or evicted nodes as members; it has not been changed. 8046244 is not diagnosed.
+The last sweep's failures are not diagnosed. No write for 5 s: 10087831, 10051343, 10035783, 10031960. A drain did not end: 10066435. Late: 10075568, 10038464, 10064278,
+10006016, 10070553, 10053981, 10090947, 10030553, 10040563, 10036126, 10092697, 10043899.
 An outage and a hanging reactor add up (7019051), and so do two elections around a drain (8061265). A hung runner's mark as slow seems to expire while it still hangs (8054343 of 8054340's scenario).
 
 With a bare majority of 57 nodes on links of 100 Mbit/s, whole copies of a change's block can take longer than a leader waits (`copies-for-stalled-disks`, 1 seed in 100).
@@ -214,6 +216,7 @@ A newcomer cannot join if every address that it was given is gone. The simulator
 | `fc82087`, with the [stricter checks](an-honest-simulator.md); 45,000 seeds | 2000000 | 56 |
 | `9359854`; 60,000 seeds | 7000000 | 21 |
 | `2d5192a` | 8000000 | 34: 12 wrong values, 10 of them from a `register` whose rise did not fit 64 bits and 2 from the oracle; 2 about a named sink; 20 late |
+| `0300d96` | 10000000 | 18: no wrong value; 1 panic, since mended; 1 drain that did not end; 4 with no write for 5 s; 12 late. See [Still open](#still-open) |
 
 - **A search gave up as its holder came back** (5072618). Everyone whom it had asked had answered, and nobody was absent any more, so the history counted as lost. It now needs an answer from every member.
 - **Both relays of a group crawled** (5016355), and stayed relays because they were up. A bare majority needs every group. Our first two guesses were to have late answers, and then later parcels, go

@@ -23,11 +23,11 @@ pub fn end(cluster_state: &ClusterState) -> Wave {
 }
 
 impl Withheld {
-    /// A frame that is no snapshot also tells of the wave before it.
-    pub fn check(
+    /// A frame that is no snapshot also tells of the wave before it. `signals` gives them by their present numbers.
+    pub fn check<S: AsRef<[SignalId]>>(
         &mut self,
         cluster_state: &ClusterState,
-        signals: &[SignalId],
+        signals: impl Fn() -> S,
         wave: Wave,
         is_snapshot: bool,
     ) -> Result<(), Refusal> {
@@ -40,7 +40,7 @@ impl Withheld {
             }
             // Under an earlier graph, any signal may have depended on it.
             let reactor = graph.find(&quarantine.reactor).filter(|_| quarantine.from > cluster_state.view.since);
-            if reactor.is_none_or(|reactor| cone(graph, signals.iter().copied()).contains(&reactor)) {
+            if reactor.is_none_or(|reactor| cone(graph, signals().as_ref().iter().copied()).contains(&reactor)) {
                 return Err(Refusal::HistoryGone { oldest: quarantine.logged });
             }
             self.cleared.push(quarantine.logged);

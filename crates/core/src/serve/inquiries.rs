@@ -294,7 +294,7 @@ impl Case {
             ((_, Yield::Explanation(explanation)), goal) => {
                 if let Goal::Explain { signal, wave } = goal {
                     let signals = around.cluster_state.program.graph().find(signal);
-                    Withheld::default().check(around.cluster_state, signals.as_slice(), *wave, false)?;
+                    Withheld::default().check(around.cluster_state, || signals.as_slice(), *wave, false)?;
                 }
                 Ok(Some(Finding::Explanation(explanation.into())))
             }

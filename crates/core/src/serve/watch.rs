@@ -263,7 +263,9 @@ impl Watch {
     }
 
     fn offer(&mut self, around: &mut Surroundings, frame: Frame) -> Result<(), Refusal> {
-        self.withheld.check(around.cluster_state, &self.selection.signals, frame.wave, frame.snapshot)?;
+        // A replay may have begun under an earlier graph.
+        let signals = || self.selection.on(&around.cluster_state.program).signals;
+        self.withheld.check(around.cluster_state, signals, frame.wave, frame.snapshot)?;
         self.emit(around.cx, frame);
         Ok(())
     }
