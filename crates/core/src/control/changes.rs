@@ -19,7 +19,6 @@ use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::message::{Answer, LeaderMessage, Message};
 use crate::protocol::sharding;
-use crate::types::roster::Role;
 use crate::types::{Micros, NodeId, Refusal};
 use bytes::Bytes;
 use rand::Rng;
@@ -133,15 +132,10 @@ impl Leader {
 
     fn try_out(&mut self, cx: &mut Context, cells: Option<Vec<Bytes>>) {
         let (old, apply) = (self.program.clone(), self.changes.apply.clone());
-        let (nodes, entropy, kinds) = (self.cluster_size(), cx.rng.random(), cx.kinds.clone());
+        let (nodes, entropy, kinds) = (self.membership.cluster_size(), cx.rng.random(), cx.kinds.clone());
         let leader = cx.profile.name.clone();
         let job = cx.work(Prepare { old, apply, nodes, entropy, leader, kinds, cells });
         self.changes.enter(cx, Stage::Preparing(job));
-    }
-
-    pub(super) fn cluster_size(&self) -> usize {
-        let members = self.membership.roster.members.iter();
-        members.filter(|member| member.role != Role::Leaving && !member.draining).count().max(1)
     }
 
     pub fn on_prepared(&mut self, cx: &mut Context, job: JobId, bridge: Result<Arc<Bridge>, String>, took_us: Micros) {
@@ -195,7 +189,7 @@ impl Leader {
 
     pub(super) fn hold_waves(&mut self, cx: &mut Context) {
         if let Stage::Offering(next) = take(&mut self.changes.stage) {
-            cx.debug("change_started", format!("after wave {}", self.last + 1));
+            cx.debug("change_started", format!("after wave {}", self.sequencer.last + 1));
             self.changes.enter(cx, Stage::Holding(next, Hold::Collecting));
         }
     }
@@ -248,7 +242,7 @@ impl Leader {
                 }
             }
             // With the old program's waves all saved, no later leader needs to run that program again.
-            Stage::Holding(_, Hold::Carried(..)) if self.saver.saved == self.last => self.switch(cx),
+            Stage::Holding(_, Hold::Carried(..)) if self.saver.saved == self.sequencer.last => self.switch(cx),
             Stage::Announcing if self.saver.saved > self.checkpoints.latest.since => {
                 let is_known = self.peers.up().all(|(_, peer)| peer.generation == Some(self.program.generation()));
                 if is_known || cx.since(self.changes.since_us) > ANNOUNCING_US {
@@ -265,7 +259,7 @@ impl Leader {
             return;
         };
         let (program, held_ms) = (bridge.new.clone(), cx.since(self.changes.since_us) / 1000);
-        let (wave, cells) = (self.last + 1, program.cells.len());
+        let (wave, cells) = (self.sequencer.last + 1, program.cells.len());
         let name = if self.changes.apply.is_some() { "graph_changed" } else { "graph_recut" };
         cx.info(name, format!("from wave {wave}, in {cells} cells, after a hold of {held_ms} ms"));
         let shards = checkpoint.deduplicators.len();
@@ -274,11 +268,11 @@ impl Leader {
         }
         self.checkpoints.switch(checkpoint, bytes);
         self.dedup_table.lift_quarantines(&bridge);
-        (self.tail, self.shares) = (Default::default(), Outlet::new(self.last, true));
+        (self.sequencer.tail, self.sequencer.shares) = (Default::default(), Outlet::new(self.sequencer.last, true));
         self.placement = Placement::new(cx, &program, shards, vec![], take(&mut self.placement.keepers));
         self.inspector = Inspector::new(&program, &[]);
         self.seeding = Seeding::new(cx, &program, &[]);
-        self.pace.restart(cells + shards, self.last);
+        self.pace.restart(cells + shards, self.sequencer.last);
         self.peers.excuse_hold(cx, self.changes.since_us);
         self.peers.forget_runners();
         (self.changes.bridge, self.changes.cut_for, self.program) = (Some(bridge), program.nodes, program);
@@ -289,7 +283,7 @@ impl Leader {
 
     /// Looks at time-outs, and at the cluster's size.
     pub(super) fn review_change(&mut self, cx: &mut Context) {
-        let (size, waited_us) = (self.cluster_size(), cx.since(self.changes.since_us));
+        let (size, waited_us) = (self.membership.cluster_size(), cx.since(self.changes.since_us));
         if size != self.changes.size.0 {
             self.changes.size = (size, cx.mono_us() + STEADY_US);
         }
@@ -331,7 +325,7 @@ impl Leader {
 
     fn give_up_hold(&mut self, cx: &mut Context) {
         let Stage::Holding(next, _) = take(&mut self.changes.stage) else { return };
-        cx.debug("change_put_off", format!("after wave {}", self.last));
+        cx.debug("change_put_off", format!("after wave {}", self.sequencer.last));
         self.checkpoints.abandon();
         self.peers.excuse_hold(cx, self.changes.since_us);
         match next.holds + 1 {
@@ -348,7 +342,7 @@ impl Leader {
     fn end_change(&mut self, answer: Answer) {
         (self.changes.stage, self.changes.apply) = (Stage::Idle, None);
         for (node, ticket) in take(&mut self.changes.askers) {
-            self.desk.answer_after(self.last + 1, node, ticket, vec![answer.clone()]);
+            self.desk.answer_after(self.sequencer.last + 1, node, ticket, vec![answer.clone()]);
         }
     }
 }

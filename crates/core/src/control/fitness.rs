@@ -1,7 +1,7 @@
 //! Finds the nodes that are up but slow: their links stall, or they get little time on a processor.
 
-use super::Leader;
 use super::peers::Peer;
+use super::scene::Scene;
 use crate::context::Context;
 use crate::program::plan::CellId;
 use crate::types::NodeId;
@@ -14,8 +14,8 @@ pub fn has_symptoms(cx: &Context, node: NodeId, peer: &Peer) -> bool {
     peer.symptoms.is_any() || cx.bus.net.is_flaky(node, cx.mono_us())
 }
 
-impl Leader {
-    pub(super) fn lags(&self, cx: &Context, peer: &Peer) -> bool {
+impl Scene<'_> {
+    pub fn lags(&self, cx: &Context, peer: &Peer) -> bool {
         peer.runners.iter().any(|runner| self.pace.lag_us(cx, runner.wave) > cx.allow(LAG))
     }
 
@@ -28,25 +28,18 @@ impl Leader {
         (is_behind && twins.iter().any(is_current)).then_some(primary)
     }
 
-    /// A primary says that it cannot save its blobs. Unless the leader's own blocks are prompt, it is not to blame.
-    pub(super) fn on_stranded(&mut self, cx: &mut Context, primary: NodeId) {
-        if self.saver.waiting_us(cx) < LAG.base_us {
-            self.peers.mark_slow(cx, primary, "head_stranded");
-        }
-    }
-
-    pub(super) fn review_fitness(&mut self, cx: &mut Context) {
+    /// Each with the event to log.
+    pub fn slow_nodes(&self, cx: &Context) -> Vec<(NodeId, &'static str)> {
         if self.peers.are_loading(cx) {
-            return;
+            return vec![];
         }
         // One without cells is kept from getting any, which costs nothing.
         let matters = |peer: &Peer| peer.health.is_slow() || self.lags(cx, peer) || peer.runners.is_empty();
         let unwell = self.peers.with_rare_symptoms(cx).filter(|(_, peer)| matters(peer));
-        let deduplicators = (0..).zip(&self.placement.assignments).skip(self.program.cells.len());
+        let deduplicators = (0..).zip(self.assignments).skip(self.program.cells.len());
         let primaries = deduplicators.filter_map(|(deduplicator, assignments)| {
             Some((self.outrun_primary(cx, deduplicator, assignments)?, "head_outrun"))
         });
-        let found: Vec<_> = unwell.map(|(node, _)| (node, "node_slow")).chain(primaries).collect();
-        found.into_iter().for_each(|(node, event)| self.peers.mark_slow(cx, node, event));
+        unwell.map(|(node, _)| (node, "node_slow")).chain(primaries).collect()
     }
 }

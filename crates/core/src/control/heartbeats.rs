@@ -2,6 +2,7 @@
 
 use super::Leader;
 use super::saver::audience;
+use super::scene::scene;
 use crate::context::Context;
 use crate::protocol::message::{Heartbeat, IDLE_WAVE_US, LeaderMessage, Message, Tempo};
 use crate::protocol::view::Marks;
@@ -96,7 +97,7 @@ impl Leader {
         let marks = Marks {
             history: self.checkpoints.history(),
             checkpoint: self.checkpoints.saved(),
-            released: self.released(),
+            released: self.seeding.released(scene!(self)),
             saved: self.saver.saved,
             quarantines: self
                 .dedup_table

@@ -57,6 +57,12 @@ impl Membership {
         Ok(true)
     }
 
+    /// How many members are to stay.
+    pub fn cluster_size(&self) -> usize {
+        let members = self.roster.members.iter();
+        members.filter(|member| member.role != Role::Leaving && !member.draining).count().max(1)
+    }
+
     pub fn on_answer(&mut self, from: NodeId, incarnation: Incarnation) {
         self.hellos.extend(self.applicants.remove_entry(&from).filter(|(_, hello)| hello.incarnation == incarnation));
     }

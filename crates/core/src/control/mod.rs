@@ -6,6 +6,7 @@ mod backfill;
 mod changes;
 mod checkpoints;
 mod clock;
+mod desk;
 mod enrolment;
 mod fitness;
 mod heartbeats;
@@ -21,7 +22,9 @@ mod refill;
 mod resignation;
 mod retention;
 mod saver;
+mod scene;
 mod seeding;
+mod sequencer;
 mod tail;
 mod takeover;
 mod tree;
@@ -30,11 +33,11 @@ mod waves;
 
 use crate::context::Context;
 use crate::context::job::JobId;
-use crate::dataflow::outlet::{Outlet, Want};
+use crate::dataflow::outlet::Want;
 use crate::health::Symptoms;
 use crate::program::Program;
 use crate::program::plan::CellId;
-use crate::protocol::block::{Lineage, rewinds};
+use crate::protocol::block::rewinds;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::fragment::Fragment;
@@ -48,7 +51,7 @@ use crate::types::{Invariant, Micros, NodeId, Term, Wave, holds};
 use bytes::Bytes;
 use quarantine::Evidence;
 use saver::{Saver, audience};
-use std::collections::BTreeSet;
+use scene::scene;
 use std::sync::Arc;
 
 /// Nodes that fail together are dealt with together.
@@ -56,19 +59,10 @@ const REASSIGN_US: Micros = 5_000;
 
 pub struct Leader {
     pub term: Term,
-    /// The last block's wave and time.
-    last: Wave,
-    time_ms: u64,
-    lineage: Lineage,
     program: Arc<Program>,
-    tail: tail::Tail,
-    /// Each cell's share of the blocks since the checkpoint.
-    shares: Outlet,
-    desk: waves::Desk,
-    assembly: assembly::Assembly,
+    sequencer: sequencer::Sequencer,
+    desk: desk::Desk,
     offers: offers::Offers,
-    /// Those that have asked for the program, so that each group gets one copy.
-    lacking_program: BTreeSet<NodeId>,
     dedup_table: DedupTable,
     saver: Saver,
     pace: pace::Pace,
@@ -77,9 +71,7 @@ pub struct Leader {
     changes: changes::Changes,
     membership: membership::Membership,
     peers: peers::Peers,
-    /// Since when it has been far worse off than the others.
-    ailing_us: Option<Micros>,
-    reason_to_resign: Option<&'static str>,
+    office: resignation::Office,
     placement: placement::Placement,
     seeding: seeding::Seeding,
     inspector: quarantine::Inspector,
@@ -108,7 +100,7 @@ impl Leader {
     }
 
     pub fn bytes(&self) -> usize {
-        self.tail.bytes() + self.shares.bytes() + self.saver.bytes() + self.assembly.bytes + self.desk.bytes
+        self.sequencer.bytes() + self.saver.bytes() + self.desk.bytes
     }
 
     pub fn deadline_us(&self, cx: &Context) -> Micros {
@@ -123,10 +115,14 @@ impl Leader {
     pub fn on_follower_message(&mut self, cx: &mut Context, from: NodeId, message: FollowerMessage) {
         match message {
             FollowerMessage::Report(report) => self.on_report(cx, from, report),
-            FollowerMessage::WantProgram => _ = self.lacking_program.insert(from),
-            FollowerMessage::WantSeed(cell, process) => self.on_want_seed(cx, from, cell, process),
+            FollowerMessage::WantProgram => _ = self.told.lacking_program.insert(from),
+            FollowerMessage::WantSeed(cell, process) => {
+                self.seeding.on_want_seed(cx, scene!(self), &self.inspector, from, cell, process)
+            }
             FollowerMessage::Offer(offer) => self.offers.push(from, offer, self.stamp()),
-            FollowerMessage::Stranded => self.on_stranded(cx, from),
+            // Unless the leader's own blocks are prompt, a primary that cannot save its blobs is not to blame.
+            FollowerMessage::Stranded if self.saver.waiting_us(cx) >= fitness::LAG.base_us => {}
+            FollowerMessage::Stranded => self.peers.mark_slow(cx, from, "head_stranded"),
             FollowerMessage::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
             FollowerMessage::State { generation, .. } | FollowerMessage::OutputHashes { generation, .. }
                 if generation != self.program.generation() => {}
@@ -197,9 +193,9 @@ impl Leader {
 
     pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, pull: Pull) {
         if let (Consumer::Cell(cell), Some(after)) = (stream.consumer, pull.after)
-            && self.admits_pull(cx, from, cell)
+            && self.seeding.admits_pull(cx, scene!(self), from, cell)
         {
-            self.shares.on_pull(cx, from, stream, Want::Part(cell as usize), after, &pull);
+            self.sequencer.shares.on_pull(cx, from, stream, Want::Part(cell as usize), after, &pull);
         }
     }
 
@@ -229,19 +225,29 @@ impl Leader {
 
     pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros, symptoms: Symptoms) {
         self.peers.tick(cx, overslept_us + self.start_up_us(cx));
-        self.clock.adjust(cx, &self.membership.roster, &self.peers, self.last);
-        self.review_own_health(cx, symptoms);
-        self.review_fitness(cx);
-        self.relieve_slow_runners(cx);
+        self.clock.adjust(cx, &self.membership.roster, &self.peers, self.sequencer.last);
+        self.office.review_own_health(cx, scene!(self), symptoms);
+        scene!(self).slow_nodes(cx).into_iter().for_each(|(node, event)| self.peers.mark_slow(cx, node, event));
+        self.seeding.relieve_slow_runners(cx, scene!(self));
+        self.mark_overrunning(cx);
         self.checkpoints.tick(cx);
         self.review_change(cx);
         self.send_seeds(cx);
-        self.review_history(cx);
-        self.lineage.forget_before(self.checkpoints.history());
+        self.retention.count(&self.membership.roster);
+        self.retention.review(cx, &mut self.checkpoints, &self.dedup_table.sinks, &self.sequencer, self.saver.saved);
+        self.sequencer.lineage.forget_before(self.checkpoints.history());
         self.review_membership(cx);
         self.peers.has_changed |= self.placement.is_due(cx);
         self.publish(cx);
         self.saver.retry(cx, audience!(self));
+    }
+
+    fn mark_overrunning(&mut self, cx: &mut Context) {
+        self.seeding.overrunning.drain(..).for_each(|node| self.peers.mark_slow(cx, node, "runner_overran"));
+    }
+
+    fn send_seeds(&mut self, cx: &mut Context) {
+        self.seeding.send_seeds(cx, scene!(self), &self.inspector);
     }
 
     fn mend_history(&mut self, cx: &mut Context) {
@@ -259,11 +265,11 @@ impl Leader {
             self.publish(cx);
             self.saver.retry(cx, audience!(self));
         }
-        self.reason_to_resign.map_or(Ok(()), Err)?;
-        if !self.lacking_program.is_empty() && !cx.bus.net.is_bulk_queued() {
+        self.office.reason_to_resign.map_or(Ok(()), Err)?;
+        if !self.told.lacking_program.is_empty() && !cx.bus.net.is_bulk_queued() {
             let program =
                 Message::FromLeader(self.term, LeaderMessage::Program(self.checkpoints.latest.program.clone()));
-            cx.bus.multicast(std::mem::take(&mut self.lacking_program), &program);
+            cx.bus.multicast(std::mem::take(&mut self.told.lacking_program), &program);
         }
         self.advance_change(cx);
         self.pace.review(cx, &self.peers, &self.placement.assignments, self.saver.latency_us, self.shards() > 0);
@@ -274,7 +280,7 @@ impl Leader {
         } else if self.heartbeats.must_announce() {
             self.heartbeat(cx, false);
         }
-        self.shares.flush(cx);
+        self.sequencer.shares.flush(cx);
         self.mend_history(cx);
         Ok(())
     }
@@ -290,7 +296,7 @@ impl Leader {
         };
         let needed: Vec<NodeId> =
             roster.members.iter().filter(|member| member.draining).filter(is_needed).map(|member| member.id).collect();
-        self.membership.review(cx, &self.peers, self.last + 1, |member| needed.contains(&member.id));
+        self.membership.review(cx, &self.peers, self.sequencer.last + 1, |member| needed.contains(&member.id));
         self.publish_roster(cx);
     }
 
@@ -300,12 +306,11 @@ impl Leader {
 
     pub fn invariant(&self) -> Invariant {
         let checkpoint = self.checkpoints.latest.wave;
-        holds!([self.checkpoints.history(), checkpoint, self.last].is_sorted());
-        holds!(self.saver.saved <= self.last && self.shares.last() <= self.last);
-        self.tail.invariant(checkpoint, &self.lineage)?;
+        holds!([self.checkpoints.history(), checkpoint, self.sequencer.last].is_sorted());
+        holds!(self.saver.saved <= self.sequencer.last);
+        self.sequencer.invariant(checkpoint)?;
         holds!(self.membership.roster.version.0 == self.term);
         self.membership.roster.invariant()?;
-        self.peers.invariant()?;
-        self.shares.invariant()
+        self.peers.invariant()
     }
 }

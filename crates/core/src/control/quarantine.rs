@@ -4,8 +4,9 @@
 //! seen only if no runner has ever released the wave. Where this cannot be shown, the runners try again for longer. If
 //! they still fail, the waves up to the present are withheld from all who depend on the reactor.
 
-use super::Leader;
 use super::peers::Peer;
+use super::scene::Scene;
+use super::seeding::Seeding;
 use crate::context::Context;
 use crate::health::Verdict;
 use crate::program::Program;
@@ -92,80 +93,83 @@ enum Ruling {
     Quarantine { stuck: Stuck, is_withheld: bool },
 }
 
-impl Leader {
+impl Inspector {
     /// A quarantine for the block of this wave, if one is called for.
-    pub(super) fn verdict(&mut self, cx: &mut Context, wave: Wave) -> Option<Quarantine> {
-        self.inspector.has_news = false;
-        if self.dedup_table.pending_rewind(self.saver.saved).is_some() {
+    pub fn verdict(
+        &mut self,
+        cx: &mut Context,
+        scene: &Scene,
+        seeding: &mut Seeding,
+        wave: Wave,
+    ) -> Option<Quarantine> {
+        self.has_news = false;
+        if scene.dedup_table.pending_rewind(scene.saver.saved).is_some() {
             return None;
         }
-        for cell in 0..self.program.cells.len() as CellId {
-            match self.rule(cx, cell) {
+        for cell in 0..scene.program.cells.len() as CellId {
+            match self.rule(cx, scene, seeding, cell) {
                 Ruling::Wait => {}
-                Ruling::Retry(nodes) => nodes.into_iter().for_each(|node| self.give_longer(cx, node, cell)),
+                Ruling::Retry(nodes) => nodes.into_iter().for_each(|node| seeding.give_longer(cx, scene, node, cell)),
                 Ruling::Quarantine { stuck, is_withheld } => {
                     if is_withheld {
                         cx.warn("waves_withheld", format!("{} to {wave}", stuck.wave));
-                        // Some of its states may rest on those waves.
-                        if self.checkpoints.is_collecting() {
-                            self.checkpoints.abandon();
-                        }
                     }
                     let cause = match stuck.failure {
                         Failure::Unfinished { cause, .. } => cause,
                         Failure::Disagreed => DISAGREED.into(),
                     };
-                    let reactor = self.program.graph().name(stuck.reactor).into();
+                    let reactor = scene.program.graph().name(stuck.reactor).into();
                     return Some(Quarantine::new(reactor, stuck.wave, wave, cause, is_withheld));
                 }
             }
         }
         // These have given good outputs so far, which replay from the last checkpoint.
         let runners = (0..)
-            .zip(&self.placement.assignments)
+            .zip(scene.assignments)
             .flat_map(|(cell, assignments)| assignments.iter().map(move |&node| (node, cell)));
         let unsaved =
-            runners.filter_map(|(node, cell)| self.peers.runner(node, cell)).flat_map(|runner| &runner.unsaved);
-        let suspect = &mut self.inspector.suspect;
+            runners.filter_map(|(node, cell)| scene.peers.runner(node, cell)).flat_map(|runner| &runner.unsaved);
+        let suspect = &mut self.suspect;
         let differing = std::iter::from_fn(|| suspect.take_if(|(_, since_us)| cx.since(*since_us) > BLAME_AFTER_US));
         let (reactor, cause) = (unsaved.map(|(reactor, cause)| (*reactor, &**cause)))
             .chain(differing.map(|(reactor, _)| (reactor, DISAGREED)))
-            .map(|(reactor, cause)| (self.program.graph().name(reactor), cause))
-            .find(|(reactor, _)| !is_quarantined(&self.dedup_table.quarantines, reactor))?;
+            .map(|(reactor, cause)| (scene.program.graph().name(reactor), cause))
+            .find(|(reactor, _)| !is_quarantined(&scene.dedup_table.quarantines, reactor))?;
         Some(Quarantine::new(reactor.into(), wave, wave, cause.into(), false))
     }
 
     /// Whether a coming wave will quarantine a reactor of the cell.
-    pub(super) fn is_verdict_due(&self, cx: &Context, cell: CellId) -> bool {
-        matches!(self.rule(cx, cell), Ruling::Quarantine { .. })
+    pub fn is_verdict_due(&self, cx: &Context, scene: &Scene, seeding: &Seeding, cell: CellId) -> bool {
+        matches!(self.rule(cx, scene, seeding, cell), Ruling::Quarantine { .. })
     }
 
-    fn rule(&self, cx: &Context, cell: CellId) -> Ruling {
-        let assignments = &self.placement.assignments[cell as usize];
-        let oaths = assignments.iter().filter_map(|&node| self.oath(node, cell));
+    fn rule(&self, cx: &Context, scene: &Scene, seeding: &Seeding, cell: CellId) -> Ruling {
+        let assignments = &scene.assignments[cell as usize];
+        let oaths = assignments.iter().filter_map(|&node| self.oath(scene, seeding, node, cell));
         let Some(stuck) = oaths.min_by_key(|stuck| (stuck.wave, stuck.is_worth_retrying())) else {
             return Ruling::Wait;
         };
         let wave = stuck.wave;
-        let sworn = |node: NodeId| self.oath(node, cell).filter(|oath| oath.wave == wave);
+        let sworn = |node: NodeId| self.oath(scene, seeding, node, cell).filter(|oath| oath.wave == wave);
         let retry = |test: fn(&Stuck) -> bool| {
             Ruling::Retry(assignments.iter().copied().filter(|&node| sworn(node).is_some_and(test)).collect())
         };
         // Some runner has finished the wave and no quarantine can reach it, so there is nothing to wait for.
-        if wave <= self.checkpoints.collected().max(self.inspector.inherited_checkpoint) {
+        if wave <= scene.checkpoints.collected().max(self.inherited_checkpoint) {
             return retry(Stuck::may_retry);
         }
-        let is_unsworn = |node: &NodeId| sworn(*node).is_none() && self.may_run(*node, cell, wave);
+        let is_unsworn = |node: &NodeId| sworn(*node).is_none() && seeding.may_run(scene, *node, cell, wave);
         let has_passed = |runner: &RunnerReport| match stuck.failure {
             Failure::Unfinished { .. } => runner.wave >= wave,
             Failure::Disagreed => runner.released >= wave,
         };
-        let is_on_its_way = |node: &NodeId| is_unsworn(node) && !self.peers.runner(*node, cell).is_some_and(has_passed);
-        let is_unseen = self.is_unseen(cx, cell, stuck, |_| false);
+        let is_on_its_way =
+            |node: &NodeId| is_unsworn(node) && !scene.peers.runner(*node, cell).is_some_and(has_passed);
+        let is_unseen = self.is_unseen(cx, scene, seeding, cell, stuck, |_| false);
         // A twin that ails is waited for only if the proof needs its word.
         let is_awaited =
-            |node: &NodeId| is_on_its_way(node) && !(is_unseen && self.peers.verdict(*node) != Verdict::Up);
-        if assignments.iter().any(is_awaited) && self.is_unseen(cx, cell, stuck, is_on_its_way) {
+            |node: &NodeId| is_on_its_way(node) && !(is_unseen && scene.peers.verdict(*node) != Verdict::Up);
+        if assignments.iter().any(is_awaited) && self.is_unseen(cx, scene, seeding, cell, stuck, is_on_its_way) {
             return Ruling::Wait;
         }
         // A twin that got past a time-out shows that the fault may be the other's machine.
@@ -177,31 +181,41 @@ impl Leader {
     }
 
     /// The word of a runner that has given up, unless it may have started again since.
-    fn oath(&self, node: NodeId, cell: CellId) -> Option<&Stuck> {
-        let runner = self.peers.runner(node, cell)?;
-        let stuck = runner.stuck.as_ref().filter(|_| self.has_reported_since_served(node, cell))?;
-        let name = self.program.graph().name(stuck.reactor);
+    fn oath<'a>(&self, scene: &Scene<'a>, seeding: &Seeding, node: NodeId, cell: CellId) -> Option<&'a Stuck> {
+        let runner = scene.peers.runner(node, cell)?;
+        let stuck = runner.stuck.as_ref().filter(|_| seeding.has_reported_since_served(scene, node, cell))?;
+        let name = scene.program.graph().name(stuck.reactor);
         let is_answered = |known: &Quarantine| known.reactor == name && known.from <= stuck.wave && !known.is_lifted();
-        (!self.dedup_table.quarantines.iter().any(is_answered)).then_some(stuck)
+        (!scene.dedup_table.quarantines.iter().any(is_answered)).then_some(stuck)
     }
 
     /// Whether no process can have released the wave, now or under an earlier leader, if the nodes in `granted` swear too.
-    fn is_unseen(&self, cx: &Context, cell: CellId, stuck: &Stuck, granted: impl Fn(&NodeId) -> bool) -> bool {
-        let Some(candidates) = self.candidates(cell, stuck.wave) else { return false };
-        let assignments = &self.placement.assignments[cell as usize];
+    fn is_unseen(
+        &self,
+        cx: &Context,
+        scene: &Scene,
+        seeding: &Seeding,
+        cell: CellId,
+        stuck: &Stuck,
+        granted: impl Fn(&NodeId) -> bool,
+    ) -> bool {
+        let Some(candidates) = seeding.candidates(scene, cell, stuck.wave) else { return false };
+        let assignments = &scene.assignments[cell as usize];
         // Those that may have released it, and those that may have given a twin the outputs to do so.
         let (mut unknown, mut seconders) = (0, 0);
         for (process, _) in candidates.processes {
             let node =
-                assignments.iter().find(|&&node| self.peers.get(node).is_some_and(|peer| peer.incarnation == process));
-            let oath = node.and_then(|&node| self.oath(node, cell)).filter(|it| it.wave == stuck.wave && it.is_first);
+                assignments.iter().find(|&&node| scene.peers.get(node).is_some_and(|peer| peer.incarnation == process));
+            let oath = node
+                .and_then(|&node| self.oath(scene, seeding, node, cell))
+                .filter(|it| it.wave == stuck.wave && it.is_first);
             match oath.or(node.filter(|node| granted(node)).and(Some(stuck))) {
                 Some(oath) => seconders += usize::from(oath.failure == Failure::Disagreed),
                 None => unknown += 1,
             }
         }
         let is_paired = candidates.are_paired
-            && assignments.iter().any(|&node| self.peers.runner(node, cell).is_some_and(|it| it.is_paired));
+            && assignments.iter().any(|&node| scene.peers.runner(node, cell).is_some_and(|it| it.is_paired));
         unknown == 0 || (is_paired && unknown + seconders == 1) || crate::types::planted!(cx, EarlierRunnersForgotten)
     }
 }

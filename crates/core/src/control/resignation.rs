@@ -1,39 +1,50 @@
 //! Every reason for which a leader makes way for another. Overload is none, since the next would inherit it.
 
-use super::Leader;
 use super::fitness::{LAG, has_symptoms};
 use super::peers::Peer;
+use super::scene::Scene;
 use crate::context::Context;
 use crate::health::{Symptoms, Verdict};
+use crate::types::Micros;
 use crate::types::roster::{Member, Role, Standing};
 
-impl Leader {
+#[derive(Default)]
+pub struct Office {
+    /// Since when the leader has been far worse off than the others.
+    ailing_us: Option<Micros>,
+    pub reason_to_resign: Option<&'static str>,
+}
+
+impl Office {
     /// Looks at every member, so it is called only on a tick or when the members have changed.
-    pub(super) fn review_office(&mut self, cx: &Context) {
-        if !self.has_quorum(|_, _| true) {
+    pub fn review(&mut self, cx: &Context, scene: &Scene) {
+        if !scene.has_quorum(|_, _| true) {
             self.reason_to_resign = Some("too few nodes that count are in reach");
-        } else if self.is_stuck_without_returned_nodes(cx) {
+        } else if scene.is_stuck_without_returned_nodes(cx) {
             self.reason_to_resign = Some("it cannot save without nodes that only an election can count");
-        } else if self.is_drained(cx) {
+        } else if scene.is_drained(cx) {
             self.reason_to_resign.get_or_insert("this node is draining");
         }
     }
 
     /// It hands over once waves have been late for a while, though it had little to do, and a majority is far better off.
-    pub(super) fn review_own_health(&mut self, cx: &Context, own: Symptoms) {
+    pub fn review_own_health(&mut self, cx: &Context, scene: &Scene, own: Symptoms) {
         let is_heir = |member: &Member, peer: &Peer| {
             member.id != cx.me && member.standing == Standing::Voter && own.are_far_worse_than(&peer.symptoms)
         };
-        if !own.is_any() || cx.bus.net.is_busy(cx.mono_us()) || !self.has_quorum(is_heir) {
+        if !own.is_any() || cx.bus.net.is_busy(cx.mono_us()) || !scene.has_quorum(is_heir) {
             return self.ailing_us = None;
         }
         let ailing_us = *self.ailing_us.get_or_insert(cx.mono_us());
-        let is_late = self.saver.waiting_us(cx) > LAG.base_us || self.peers.up().any(|(_, peer)| self.lags(cx, peer));
-        if is_late && cx.is_past(ailing_us, LAG) && !self.peers.are_loading(cx) {
+        let is_late =
+            scene.saver.waiting_us(cx) > LAG.base_us || scene.peers.up().any(|(_, peer)| scene.lags(cx, peer));
+        if is_late && cx.is_past(ailing_us, LAG) && !scene.peers.are_loading(cx) {
             self.reason_to_resign = Some("its processor or its links are far slower than the others'");
         }
     }
+}
 
+impl Scene<'_> {
     /// Too many of the nodes that count have disks that hang. One that has returned counts only once a wave is saved.
     fn is_stuck_without_returned_nodes(&self, cx: &Context) -> bool {
         let has_returned =

@@ -1,6 +1,7 @@
 //! Decides how much history the cluster offers, by its age, the named sinks and what the nodes say of their disks.
 
-use super::Leader;
+use super::checkpoints::Checkpoints;
+use super::sequencer::Sequencer;
 use crate::context::Context;
 use crate::protocol::message::DiskReport;
 use crate::types::roster::{Roster, RosterVersion, minority};
@@ -42,7 +43,7 @@ impl Retention {
     }
 
     /// History outlasts any minority of the disks, so the smallest few decide nothing.
-    fn count(&mut self, roster: &Roster) {
+    pub fn count(&mut self, roster: &Roster) {
         if self.counted.replace(roster.version) == Some(roster.version) {
             return;
         }
@@ -55,33 +56,36 @@ impl Retention {
         self.most = (most(|disk| disk.crowded_through), most(|disk| disk.dropped_through));
         self.failing_disks = self.disks.iter().filter(|(_, disk)| disk.is_failing).map(|(&id, _)| id).collect();
     }
-}
 
-impl Leader {
-    pub(super) fn review_history(&mut self, cx: &mut Context) {
-        let (retention, checkpoints, sinks) = (&mut self.retention, &mut self.checkpoints, &self.dedup_table.sinks);
-        retention.count(&self.membership.roster);
-        let (crowded, dropped) = retention.most;
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        checkpoints: &mut Checkpoints,
+        sinks: &BTreeMap<String, Wave>,
+        &Sequencer { last, time_ms, .. }: &Sequencer,
+        saved: Wave,
+    ) {
+        let (crowded, dropped) = self.most;
         // A sink that has lost its history holds on to none.
         let held = sinks.values().copied().filter(|&wave| wave >= checkpoints.history()).min();
-        checkpoints.pin(held, self.last, self.saver.saved);
-        let oldest_ms = self.time_ms.saturating_sub(cx.settings.history_s * 1000);
-        checkpoints.expire(oldest_ms, crowded, dropped.max(retention.lost_through));
+        checkpoints.pin(held, last, saved);
+        let oldest_ms = time_ms.saturating_sub(cx.settings.history_s * 1000);
+        checkpoints.expire(oldest_ms, crowded, dropped.max(self.lost_through));
 
         let history = checkpoints.history();
         let latest = checkpoints.latest.wave;
-        if crowded.max(retention.wanted_checkpoint) > latest && self.last > latest + WAVES_MIN {
-            checkpoints.seal(self.last);
+        if crowded.max(self.wanted_checkpoint) > latest && last > latest + WAVES_MIN {
+            checkpoints.seal(last);
         }
         let safe = if crowded > history { checkpoints.first_from(crowded).unwrap_or(latest) } else { history };
         let named = |waves: std::ops::Range<Wave>| {
             let within = sinks.iter().filter(move |(_, wave)| waves.contains(wave));
             within.take(NAMED_MAX).map(|(name, &wave)| (name.clone(), wave))
         };
-        for sink in newly(&mut retention.sinks_at_risk, named(history..safe).map(|(name, _)| name).collect()) {
+        for sink in newly(&mut self.sinks_at_risk, named(history..safe).map(|(name, _)| name).collect()) {
             cx.warn("sink_at_risk", format!("the disks are filling with what the sink {sink:?} has yet to commit"));
         }
-        for (sink, _) in newly(&mut retention.sinks_without_history, named(0..history).collect()) {
+        for (sink, _) in newly(&mut self.sinks_without_history, named(0..history).collect()) {
             cx.warn(
                 "sink_history_gone",
                 format!("the sink {sink:?} is behind the history, which now begins after wave {history}"),

@@ -1,8 +1,9 @@
 //! Starts runners from the latest checkpoint, once the log names them.
 
-use super::Leader;
 use super::enrolment::{Candidates, Enrolment};
 use super::peers::Peers;
+use super::quarantine::Inspector;
+use super::scene::Scene;
 use crate::context::Context;
 use crate::health::Verdict;
 use crate::program::Program;
@@ -35,6 +36,8 @@ pub struct Seeding {
     patient: BTreeMap<CellId, Wave>,
     /// The slow processes that each cell was moved off since the last checkpoint.
     relieved: BTreeMap<CellId, BTreeSet<(NodeId, Incarnation)>>,
+    /// The nodes that have yet to be marked as slow for that.
+    pub overrunning: Vec<NodeId>,
 }
 
 impl Seeding {
@@ -52,6 +55,7 @@ impl Seeding {
             served: BTreeMap::new(),
             patient: BTreeMap::new(),
             relieved: BTreeMap::new(),
+            overrunning: vec![],
         }
     }
 
@@ -72,36 +76,34 @@ impl Seeding {
             self.served.retain(|&(cell, process), _| enrolment.names(cell, process));
         }
     }
-}
 
-impl Leader {
     /// Whether compared cells are to have two runners at least.
-    pub(super) fn wants_pairs(&self, cx: &Context) -> bool {
-        self.seeding.enrolment.is_some() && cx.settings.runners > 1 && self.cluster_size() > 1
+    pub fn wants_pairs(&self, cx: &Context, scene: &Scene) -> bool {
+        self.enrolment.is_some() && cx.settings.runners > 1 && scene.membership.cluster_size() > 1
     }
 
     /// Runners go on alone only once the log says that they may.
-    pub(super) fn is_paired(&self, cx: &Context) -> bool {
-        self.wants_pairs(cx) || self.seeding.enrolment.as_ref().is_some_and(|it| it.counts_on_pairs(self.saver.saved))
+    pub fn is_paired(&self, cx: &Context, scene: &Scene) -> bool {
+        self.wants_pairs(cx, scene) || self.enrolment.as_ref().is_some_and(|it| it.counts_on_pairs(scene.saver.saved))
     }
 
     /// A replay must not be the first to give the values of a wave that a quarantine may yet take for unseen.
-    pub(super) fn released(&self) -> Wave {
-        let released = self.seeding.enrolment.as_ref().map_or(Wave::MAX, |_| self.pace.released());
-        released.clamp(self.checkpoints.saved().min(self.saver.saved), self.saver.saved)
+    pub fn released(&self, scene: &Scene) -> Wave {
+        let released = self.enrolment.as_ref().map_or(Wave::MAX, |_| scene.pace.released());
+        released.clamp(scene.checkpoints.saved().min(scene.saver.saved), scene.saver.saved)
     }
 
     /// The entries for the block of this wave. The block after a checkpoint has all, as a new leader reads no earlier one.
-    pub(super) fn enrol(&mut self, cx: &Context, wave: Wave) -> Vec<LogCommand> {
-        let (wants_pairs, Seeding { enrolment, enrolled, is_stale, .. }) = (self.wants_pairs(cx), &mut self.seeding);
-        let is_first = *enrolled <= self.checkpoints.started();
+    pub fn enrol(&mut self, cx: &Context, scene: &Scene, wave: Wave) -> Vec<LogCommand> {
+        let (wants_pairs, Seeding { enrolment, enrolled, is_stale, .. }) = (self.wants_pairs(cx, scene), &mut *self);
+        let is_first = *enrolled <= scene.checkpoints.started();
         let Some(enrolment) = enrolment.as_mut().filter(|_| std::mem::take(is_stale) || is_first) else {
             return vec![];
         };
         *enrolled = if is_first { wave } else { *enrolled };
         let mut log_commands = vec![];
-        for (cell, assignments) in (0..).zip(&self.placement.assignments).take(self.program.cells.len()) {
-            let (latest, peers) = (enrolment.latest(cell), &self.peers);
+        for (cell, assignments) in (0..).zip(scene.assignments).take(scene.program.cells.len()) {
+            let (latest, peers) = (enrolment.latest(cell), scene.peers);
             let processes = assignments.iter().filter_map(|&node| Some(peers.get(node)?.incarnation)).collect();
             // A runner that was alone goes on so until it has the view.
             let have_paired =
@@ -116,85 +118,97 @@ impl Leader {
         log_commands
     }
 
-    fn enrolment_of(&self, cell: CellId) -> Option<&Enrolment> {
-        self.seeding.enrolment.as_ref().filter(|_| (cell as usize) < self.program.cells.len())
+    fn enrolment_of(&self, scene: &Scene, cell: CellId) -> Option<&Enrolment> {
+        self.enrolment.as_ref().filter(|_| (cell as usize) < scene.program.cells.len())
     }
 
     /// Whether the process may run the cell now. While a quarantine is being saved, no runner may start without it.
-    fn admits(&self, node: NodeId, cell: CellId, process: Incarnation) -> bool {
-        let saved = self.saver.saved;
-        self.enrolment_of(cell).is_none_or(|enrolment| {
-            self.placement.assignments[cell as usize].contains(&node)
+    fn admits(&self, scene: &Scene, node: NodeId, cell: CellId, process: Incarnation) -> bool {
+        let saved = scene.saver.saved;
+        self.enrolment_of(scene, cell).is_none_or(|enrolment| {
+            scene.assignments[cell as usize].contains(&node)
                 && enrolment.admits(cell, process, saved)
-                && self.dedup_table.pending_rewind(saved).is_none()
+                && scene.dedup_table.pending_rewind(saved).is_none()
         })
     }
 
-    pub(super) fn admits_pull(&mut self, cx: &Context, node: NodeId, cell: CellId) -> bool {
-        let process = self.peers.get(node).map_or(0, |peer| peer.incarnation);
-        let is_admitted = self.admits(node, cell, process);
-        if is_admitted && self.enrolment_of(cell).is_some() {
-            self.seeding.served.insert((cell, process), cx.mono_us());
+    pub fn admits_pull(&mut self, cx: &Context, scene: &Scene, node: NodeId, cell: CellId) -> bool {
+        let process = scene.peers.get(node).map_or(0, |peer| peer.incarnation);
+        let is_admitted = self.admits(scene, node, cell, process);
+        if is_admitted && self.enrolment_of(scene, cell).is_some() {
+            self.served.insert((cell, process), cx.mono_us());
         }
         is_admitted
     }
 
-    fn served_us(&self, node: NodeId, cell: CellId) -> Option<Micros> {
-        self.seeding.served.get(&(cell, self.peers.get(node)?.incarnation)).copied()
+    fn served_us(&self, scene: &Scene, node: NodeId, cell: CellId) -> Option<Micros> {
+        self.served.get(&(cell, scene.peers.get(node)?.incarnation)).copied()
     }
 
-    pub(super) fn has_reported_since_served(&self, node: NodeId, cell: CellId) -> bool {
-        self.peers.get(node).map(|peer| peer.echo_us) > self.served_us(node, cell)
+    pub fn has_reported_since_served(&self, scene: &Scene, node: NodeId, cell: CellId) -> bool {
+        scene.peers.get(node).map(|peer| peer.echo_us) > self.served_us(scene, node, cell)
     }
 
     /// The processes that may have run this wave of the cell. `None` if the log does not tell.
-    pub(super) fn candidates(&self, cell: CellId, wave: Wave) -> Option<Candidates> {
-        let mut candidates = self.enrolment_of(cell)?.candidates(cell, wave)?;
-        let Seeding { inherited, served, .. } = &self.seeding;
+    pub fn candidates(&self, scene: &Scene, cell: CellId, wave: Wave) -> Option<Candidates> {
+        let mut candidates = self.enrolment_of(scene, cell)?.candidates(cell, wave)?;
+        let Seeding { inherited, served, .. } = self;
         candidates.processes.retain(|&(process, since)| since <= *inherited || served.contains_key(&(cell, process)));
         Some(candidates)
     }
 
     /// Whether the node has a runner that has been given this wave or will be, as far as this leader can know.
-    pub(super) fn may_run(&self, node: NodeId, cell: CellId, wave: Wave) -> bool {
+    pub fn may_run(&self, scene: &Scene, node: NodeId, cell: CellId, wave: Wave) -> bool {
         let is_own =
-            |&(process, _): &(Incarnation, _)| self.peers.get(node).is_some_and(|it| it.incarnation == process);
-        !self.seeding.wanted.contains_key(&(cell, node))
-            && self.candidates(cell, wave).is_none_or(|candidates| candidates.processes.iter().any(is_own))
+            |&(process, _): &(Incarnation, _)| scene.peers.get(node).is_some_and(|it| it.incarnation == process);
+        !self.wanted.contains_key(&(cell, node))
+            && self.candidates(scene, cell, wave).is_none_or(|candidates| candidates.processes.iter().any(is_own))
     }
 
-    pub(super) fn on_want_seed(&mut self, cx: &mut Context, node: NodeId, cell: CellId, process: Incarnation) {
-        if self.enrolment_of(cell).is_none() {
-            return self.send_seed(cx, node, cell);
+    pub fn on_want_seed(
+        &mut self,
+        cx: &mut Context,
+        scene: &Scene,
+        inspector: &Inspector,
+        node: NodeId,
+        cell: CellId,
+        process: Incarnation,
+    ) {
+        if self.enrolment_of(scene, cell).is_none() {
+            return self.send_seed(cx, scene, node, cell);
         }
-        self.seeding.wanted.insert((cell, node), process);
-        self.send_seeds(cx);
+        self.wanted.insert((cell, node), process);
+        self.send_seeds(cx, scene, inspector);
     }
 
-    pub(super) fn send_seeds(&mut self, cx: &mut Context) {
-        let mut wanted = std::mem::take(&mut self.seeding.wanted);
+    pub fn send_seeds(&mut self, cx: &mut Context, scene: &Scene, inspector: &Inspector) {
+        let mut wanted = std::mem::take(&mut self.wanted);
         wanted.retain(|&(cell, node), &mut process| {
-            let has_given_up = self.peers.runner(node, cell).is_some_and(|runner| runner.stuck.is_some());
-            let must_wait = if has_given_up { self.is_on_trial(cx, cell) } else { self.may_hang(cx, cell) };
-            let is_due = self.admits(node, cell, process) && !must_wait;
+            let has_given_up = scene.peers.runner(node, cell).is_some_and(|runner| runner.stuck.is_some());
+            let must_wait = if has_given_up {
+                self.is_on_trial(cx, scene, inspector, cell)
+            } else {
+                self.may_hang(cx, scene, cell)
+            };
+            let is_due = self.admits(scene, node, cell, process) && !must_wait;
             if is_due {
-                self.send_seed(cx, node, cell);
+                self.send_seed(cx, scene, node, cell);
             }
-            !is_due && self.placement.assignments[cell as usize].contains(&node)
+            !is_due && scene.assignments[cell as usize].contains(&node)
         });
-        self.seeding.wanted = wanted;
+        self.wanted = wanted;
     }
 
     /// A verdict needs the runners to have given up at the same time. If they tried again in turns, it would never come.
-    fn is_on_trial(&self, cx: &Context, cell: CellId) -> bool {
+    fn is_on_trial(&self, cx: &Context, scene: &Scene, inspector: &Inspector, cell: CellId) -> bool {
         let suspicious_us = cx.settings.reactor_timeout_ms.saturating_mul(1000) / SUSPICIOUS_PART;
-        let twins = self.placement.assignments[cell as usize].iter().filter(|&&node| self.peers.is_up(node));
-        twins.filter_map(|&node| self.peers.runner(node, cell)).any(|runner| runner.busy_us >= suspicious_us)
-            || self.is_verdict_due(cx, cell)
+        let twins = scene.assignments[cell as usize].iter().filter(|&&node| scene.peers.is_up(node));
+        twins.filter_map(|&node| scene.peers.runner(node, cell)).any(|runner| runner.busy_us >= suspicious_us)
+            || inspector.is_verdict_due(cx, scene, self, cell)
     }
 
     /// A new runner would hang as well, and the quarantine would have to wait for its time-out too.
-    fn may_hang(&self, cx: &Context, cell: CellId) -> bool {
+    fn may_hang(&self, cx: &Context, scene: &Scene, cell: CellId) -> bool {
         let timeout_us = cx.settings.reactor_timeout_ms.saturating_mul(1000);
         let suspicious_us = timeout_us / SUSPICIOUS_PART..timeout_us.saturating_mul(SUSPICIOUS_PART + 1);
         let is_suspicious = |runner: &RunnerReport| {
@@ -202,59 +216,62 @@ impl Leader {
             runner.is_paired && (has_hung || suspicious_us.contains(&runner.busy_us))
         };
         let mut twins =
-            self.placement.assignments[cell as usize].iter().filter(|&&node| self.peers.verdict(node) == Verdict::Up);
-        twins.any(|&node| self.peers.runner(node, cell).is_some_and(|it| is_suspicious(it) && !self.has_longer(it)))
+            scene.assignments[cell as usize].iter().filter(|&&node| scene.peers.verdict(node) == Verdict::Up);
+        twins.any(|&node| {
+            scene.peers.runner(node, cell).is_some_and(|it| is_suspicious(it) && !self.has_longer(scene, it))
+        })
     }
 
     /// Has a runner that ran out of time start again, with more of it.
-    pub(super) fn give_longer(&mut self, cx: &mut Context, node: NodeId, cell: CellId) {
-        if let Some(peer) = self.peers.get(node) {
-            self.seeding.served.insert((cell, peer.incarnation), cx.mono_us());
-            self.seeding.patient.insert(cell, self.last);
-            self.seeding.relieved.entry(cell).or_default().insert((node, peer.incarnation));
-            self.send_seed(cx, node, cell);
-            self.peers.mark_slow(cx, node, "runner_overran");
+    pub fn give_longer(&mut self, cx: &mut Context, scene: &Scene, node: NodeId, cell: CellId) {
+        if let Some(peer) = scene.peers.get(node) {
+            self.served.insert((cell, peer.incarnation), cx.mono_us());
+            self.patient.insert(cell, scene.last);
+            self.relieved.entry(cell).or_default().insert((node, peer.incarnation));
+            self.send_seed(cx, scene, node, cell);
+            self.overrunning.push(node);
         }
     }
 
     /// A runner that is given longer may be on a busy machine, and its cell need not wait for it while others are free.
-    pub(super) fn relieve_slow_runners(&mut self, cx: &mut Context) {
+    pub fn relieve_slow_runners(&mut self, cx: &mut Context, scene: &Scene) {
         let slow_us = cx.settings.reactor_timeout_ms.saturating_mul(1000) / 2;
         let runners =
-            self.peers.up().flat_map(|(node, peer)| peer.runners.iter().map(move |it| (node, peer.incarnation, it)));
-        let is_slow = |it: &RunnerReport| it.busy_us > slow_us && self.has_longer(it);
+            scene.peers.up().flat_map(|(node, peer)| peer.runners.iter().map(move |it| (node, peer.incarnation, it)));
+        let is_slow = |it: &RunnerReport| it.busy_us > slow_us && self.has_longer(scene, it);
         let slow: Vec<_> =
             runners.filter(|(.., it)| is_slow(it)).map(|(node, process, it)| (node, process, it.cell)).collect();
         for (node, process, cell) in slow {
-            let left = self.seeding.relieved.entry(cell).or_default();
+            let left = self.relieved.entry(cell).or_default();
             if left.len() < RELIEFS_MAX && left.insert((node, process)) {
-                self.peers.mark_slow(cx, node, "runner_overran");
+                self.overrunning.push(node);
             }
         }
     }
 
     /// Only the runner knows if an earlier leader gave it longer.
-    fn has_longer(&self, runner: &RunnerReport) -> bool {
-        (runner.is_patient && runner.stuck.is_none()) || runner.wave < self.patient_through(runner.cell)
+    fn has_longer(&self, scene: &Scene, runner: &RunnerReport) -> bool {
+        (runner.is_patient && runner.stuck.is_none()) || runner.wave < self.patient_through(scene, runner.cell)
     }
 
     /// Where enough processes are gone to have released the inherited waves, a time-out could only end in another try.
-    fn patient_through(&self, cell: CellId) -> Wave {
-        let Seeding { inherited, patient, .. } = &self.seeding;
-        let assigned = self.placement.assignments[cell as usize].iter().filter_map(|&node| self.peers.get(node));
+    fn patient_through(&self, scene: &Scene, cell: CellId) -> Wave {
+        let Seeding { inherited, patient, .. } = self;
+        let assigned = scene.assignments[cell as usize].iter().filter_map(|&node| scene.peers.get(node));
         let is_gone = |(process, _): &&(Incarnation, _)| assigned.clone().all(|peer| peer.incarnation != *process);
         let is_beyond_proof = |it: Candidates| it.processes.iter().filter(is_gone).count() > usize::from(it.are_paired);
-        let at_first = if self.candidates(cell, *inherited).is_some_and(is_beyond_proof) { *inherited } else { 0 };
+        let at_first =
+            if self.candidates(scene, cell, *inherited).is_some_and(is_beyond_proof) { *inherited } else { 0 };
         patient.get(&cell).copied().unwrap_or(at_first)
     }
 
-    fn send_seed(&self, cx: &mut Context, node: NodeId, cell: CellId) {
-        let latest = &self.checkpoints.latest;
+    fn send_seed(&self, cx: &mut Context, scene: &Scene, node: NodeId, cell: CellId) {
+        let latest = &scene.checkpoints.latest;
         if let Some(state) = latest.state(cell) {
-            let (generation, wave, time_ms) = (self.program.generation(), latest.wave, latest.time_ms);
-            let patient_through = self.patient_through(cell);
+            let (generation, wave, time_ms) = (scene.program.generation(), latest.wave, latest.time_ms);
+            let patient_through = self.patient_through(scene, cell);
             let seed = LeaderMessage::Seed(Seed { generation, cell, wave, time_ms, state, patient_through });
-            cx.send(node, Message::FromLeader(self.term, seed));
+            cx.send(node, Message::FromLeader(scene.term, seed));
         }
     }
 }

@@ -11,8 +11,8 @@ use super::placement::Placement;
 use super::quarantine::Inspector;
 use super::saver::Saver;
 use super::seeding::Seeding;
+use super::sequencer::Sequencer;
 use crate::context::Context;
-use crate::dataflow::outlet::Outlet;
 use crate::log::election::campaign::{Campaign, Clocks};
 use crate::log::follower::Follower;
 use crate::log::recovery::{Recovered, recover};
@@ -212,15 +212,9 @@ impl Leader {
         cx.bus.learn_roster(&roster);
         let mut leader = Self {
             term,
-            last: checkpoint,
-            time_ms: time.time_ms,
-            lineage,
-            tail: Default::default(),
-            shares: Outlet::of_the_log(checkpoint),
+            sequencer: Sequencer::new(checkpoint, time.time_ms, lineage),
             desk: Default::default(),
-            assembly: Default::default(),
             offers: Default::default(),
-            lacking_program: Default::default(),
             dedup_table,
             saver: Saver::new(saved),
             pace: Default::default(),
@@ -233,8 +227,7 @@ impl Leader {
             seeding: Seeding::new(cx, &program, &blocks),
             inspector: Inspector::new(&program, &blocks),
             backfill: Default::default(),
-            ailing_us: None,
-            reason_to_resign: None,
+            office: Default::default(),
             program,
             told: Default::default(),
             heartbeats: Heartbeats::new(cx),

@@ -43,13 +43,13 @@ impl Leader {
     /// Roots deal the shares of a wave that has just been dealt here, unless a quarantine has added to them.
     pub(super) fn send_to_roots(&mut self, cx: &mut Context, wave: Wave, mut spreads: Spreads) {
         if !spreads.is_empty()
-            && self.shares.last() == wave
+            && self.sequencer.shares.last() == wave
             && self.dedup_table.quarantines.iter().all(|it| it.from != wave)
         {
             let course = self.course();
             let is_current = |root| self.peers.get(root).is_some_and(|peer| peer.generation == Some(course.generation));
             spreads.iter_mut().for_each(|(&root, spread)| spread.course = is_current(root).then_some(course));
-            self.shares.delegate(|node, cell, pull| {
+            self.sequencer.shares.delegate(|node, cell, pull| {
                 let spread = cx.bus.tree.get(&node).and_then(|root| spreads.get_mut(root));
                 spread.filter(|it| it.course.is_some()).map(|it| it.runners.push((node, cell, pull))).is_some()
             });

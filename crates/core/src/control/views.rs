@@ -1,6 +1,7 @@
 //! Tells the nodes the roster and the view, whenever those change.
 
 use super::placement::FrameReplay;
+use super::scene::scene;
 use super::{Leader, quarantine};
 use crate::context::Context;
 use crate::protocol::message::{Consumer, LeaderMessage, Message};
@@ -8,6 +9,7 @@ use crate::protocol::view::{View, Warnings};
 use crate::types::roster::{Member, RosterVersion};
 use crate::types::timeout::Timeout;
 use crate::types::{Micros, NodeId};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// A node that lacks the roster or the view this long after they were sent gets them again.
@@ -22,6 +24,8 @@ pub struct Told {
     pub roster: RosterVersion,
     pub view: Option<Arc<View>>,
     pub assigned_us: Option<Micros>,
+    /// Those that have asked for the program, so that each group gets one copy.
+    pub lacking_program: BTreeSet<NodeId>,
 }
 
 impl Leader {
@@ -39,12 +43,12 @@ impl Leader {
     /// Brings the assignments up to date with the nodes that are up, and tells the nodes what has changed.
     pub(super) fn publish(&mut self, cx: &mut Context) {
         self.publish_roster(cx);
-        self.review_office(cx);
+        self.office.review(cx, scene!(self));
         let roster = &self.membership.roster;
         if std::mem::take(&mut self.peers.has_changed) {
             let replay = FrameReplay {
-                is_paired: self.wants_pairs(cx),
-                span_us: self.time_ms.saturating_sub(self.checkpoints.latest.time_ms).saturating_mul(1000),
+                is_paired: self.seeding.wants_pairs(cx, scene!(self)),
+                span_us: self.sequencer.time_ms.saturating_sub(self.checkpoints.latest.time_ms).saturating_mul(1000),
                 overran: self.seeding.overran(&self.peers),
             };
             self.placement.review(cx, roster, &self.peers, &self.pace, &replay);
@@ -62,7 +66,7 @@ impl Leader {
             leader: cx.me,
             epoch: self.program.epoch(),
             since: self.checkpoints.latest.since,
-            lineage: self.lineage.clone(),
+            lineage: self.sequencer.lineage.clone(),
             up: self.peers.up().map(|(node, _)| node).collect(),
             keepers: self.placement.keepers.clone(),
             has_relays,
@@ -73,7 +77,7 @@ impl Leader {
                 .filter(|&node| has_relays && self.peers.is_slow(node))
                 .collect(),
             assignments: self.placement.assignments.clone(),
-            is_paired: self.is_paired(cx),
+            is_paired: self.seeding.is_paired(cx, scene!(self)),
             quarantines: self.dedup_table.quarantines_in_force(self.saver.saved).to_vec(),
             resync: if self.checkpoints.latest.wave >= disagreement { disagreement } else { 0 },
             first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
@@ -92,7 +96,7 @@ impl Leader {
         let went_down = |member: &&Member| told.is_some_and(|told| told.is_up(member.id)) && !view.is_up(member.id);
         roster.members.iter().filter(went_down).for_each(|member| cx.info("node_down", member.profile.name.clone()));
         view.version += 1;
-        self.shares.retain_pullers(
+        self.sequencer.shares.retain_pullers(
             |node, stream| matches!(stream.consumer, Consumer::Cell(cell) if view.assignments[cell as usize].contains(&node)),
         );
         self.told.view = Some(Arc::new(view));

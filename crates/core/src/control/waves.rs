@@ -1,28 +1,22 @@
 //! Makes waves out of what the nodes ask, and answers once they are saved.
 
 use super::assembly::{Assemble, Assembled};
+use super::desk::Asked;
 use super::saver::audience;
+use super::scene::scene;
 use super::{Leader, quarantine};
 use crate::context::Context;
-use crate::context::bus::Route;
 use crate::context::job::JobId;
 use crate::dataflow::outlet::Outlet;
 use crate::dataflow::record::Record;
-use crate::dataflow::shares;
-use crate::ingest::admission::Gate;
 use crate::program::batch;
 use crate::protocol::Command;
 use crate::protocol::block::{Blobs, Block, LogCommand};
 use crate::protocol::dedup_table::{SINKS_MAX, Verdict};
-use crate::protocol::message::{Answer, IDLE_WAVE_US, LeaderMessage, Message, Question};
-use crate::types::window::Window;
-use crate::types::{Micros, NodeId, Receipt, Refusal, Wave};
+use crate::protocol::message::{Answer, IDLE_WAVE_US, Question};
+use crate::types::{Micros, Receipt, Refusal, Wave};
 use bytes::Bytes;
-use std::collections::{BTreeSet, VecDeque};
 
-/// Questions past this are dropped, and their nodes ask again.
-const ASKED_BYTES_MAX: usize = 128 << 20;
-const ASKED_MAX: usize = 1 << 18;
 /// A wave holds no more than gets saved in this time, so that sending one never keeps the leader from its heartbeats.
 /// Batches past that wait for the next.
 const FULL_WAVE_US: Micros = 25_000;
@@ -30,56 +24,6 @@ const WAVE_BYTES_MIN: usize = 256 << 10;
 /// Large waves make a checkpoint slow, and with it a failover, so past the first limit they are only for reactors that
 /// take long over each.
 const WAVE_BYTES_MAX: (usize, usize) = (3 << 20, 16 << 20);
-/// Shares outlive the checkpoint by this much, for the sake of a twin that is a little slow.
-const SHARES_GRACE_MS: u64 = 1000;
-const SHARES_GRACE_BYTES: usize = 64 << 20;
-
-#[derive(Default)]
-pub struct Desk {
-    asked: VecDeque<Asked>,
-    /// Whether the last wave was full.
-    has_leftovers: bool,
-    pub bytes: usize,
-    admitted_bytes: usize,
-    /// Every answer, a refusal too, waits for a wave that was made after the question. Once that is saved, no later
-    /// leader can have known better.
-    held: VecDeque<(Wave, NodeId, u64, Vec<Answer>)>,
-}
-
-struct Asked {
-    from: NodeId,
-    ticket: u64,
-    question: Question,
-    since_us: Micros,
-    /// If not, its new batches are refused. They still wait their turn, since those that were saved before get receipts.
-    has_room: bool,
-}
-
-impl Desk {
-    pub fn answer_after(&mut self, wave: Wave, node: NodeId, ticket: u64, answers: Vec<Answer>) {
-        self.held.push_back((wave, node, ticket, answers));
-    }
-
-    /// `saved` is what has lately been saved.
-    pub fn push(&mut self, cx: &mut Context, from: NodeId, ticket: u64, question: Question, saved: &Window) {
-        if self.bytes < ASKED_BYTES_MAX && self.asked.len() < ASKED_MAX {
-            let bytes = if let Question::Writes { entries, .. } = &question { entries.len() } else { 0 };
-            let waited_us = self.asked.front().map_or(0, |oldest| cx.since(oldest.since_us));
-            let has_room = bytes == 0 || Gate::LEADER.admits_beside(cx, self.admitted_bytes, waited_us, saved);
-            (self.bytes, self.admitted_bytes) =
-                (self.bytes + bytes, self.admitted_bytes + if has_room { bytes } else { 0 });
-            self.asked.push_back(Asked { from, ticket, question, since_us: cx.mono_us(), has_room });
-        }
-    }
-
-    fn pop(&mut self) -> Option<Asked> {
-        let asked = self.asked.pop_front()?;
-        let bytes = if let Question::Writes { entries, .. } = &asked.question { entries.len() } else { 0 };
-        (self.bytes, self.admitted_bytes) =
-            (self.bytes - bytes, self.admitted_bytes - if asked.has_room { bytes } else { 0 });
-        Some(asked)
-    }
-}
 
 /// A wave that is being made.
 struct Draft {
@@ -105,9 +49,8 @@ impl Leader {
     pub(super) fn wave_due_us(&self, cx: &Context) -> Micros {
         let Some(closed_us) = self.pace.closed_us() else { return 0 };
         let wants_checkpoint = self.membership.wants_checkpoint && self.checkpoints.is_idle();
-        let is_asked = !self.desk.asked.is_empty()
-            || !self.offers.is_empty()
-            || self.desk.held.back().is_some_and(|held| held.0 > self.last);
+        let is_asked =
+            self.desk.has_questions() || !self.offers.is_empty() || self.desk.awaits_wave_after(self.sequencer.last);
         let has_business = is_asked
             || self.checkpoints.has_chunks()
             || wants_checkpoint
@@ -117,7 +60,7 @@ impl Leader {
         // A blob that just misses its wave would wait for a whole one.
         let gap_us = self.pace.gap_us * if self.offers.is_any_missing() { 5 } else { 4 } / 4;
         match cx.settings.fixed_tick_us {
-            _ if self.saver.is_full(cx, &self.assembly) || self.changes.is_holding() => Micros::MAX,
+            _ if self.saver.is_full(cx, &self.sequencer.assembly) || self.changes.is_holding() => Micros::MAX,
             Some(tick_us) => closed_us + tick_us.clamp(1, IDLE_WAVE_US),
             // A full wave is worth its packets, and only the cells need their time.
             None if self.desk.has_leftovers => closed_us + self.pace.cells_us.max(1),
@@ -128,7 +71,7 @@ impl Leader {
 
     pub(super) fn close_wave(&mut self, cx: &mut Context) {
         let time = self.clock.next(cx);
-        let receipt = Receipt { wave: self.last + 1, time_ms: time.time_ms, index: 0 };
+        let receipt = Receipt { wave: self.sequencer.last + 1, time_ms: time.time_ms, index: 0 };
         let log_commands = Vec::from_iter(time.clocks.map(LogCommand::Clocks));
         let mut draft = Draft { receipt, batches: vec![], bytes: 0, log_commands, has_room: true };
         let is_for_reactors = self.pace.cells_us > IDLE_WAVE_US / 8;
@@ -144,12 +87,18 @@ impl Leader {
             let answers = self.answer(cx, &mut draft, question);
             self.desk.answer_after(receipt.wave, from, ticket, answers);
         }
-        self.desk.has_leftovers = !self.desk.asked.is_empty();
-        if let Some(verdict) = self.verdict(cx, receipt.wave) {
+        self.desk.has_leftovers = self.desk.has_questions();
+        let verdict = self.inspector.verdict(cx, scene!(self), &mut self.seeding, receipt.wave);
+        self.mark_overrunning(cx);
+        if let Some(verdict) = verdict {
+            // Some of its states may rest on the waves that are withheld.
+            if verdict.is_withheld() && self.checkpoints.is_collecting() {
+                self.checkpoints.abandon();
+            }
             cx.warn("quarantined", format!("{}: {}", verdict.reactor, verdict.cause));
             self.decree(&mut draft, LogCommand::Quarantine(verdict));
         }
-        draft.log_commands.extend(self.enrol(cx, receipt.wave));
+        draft.log_commands.extend(self.seeding.enrol(cx, scene!(self), receipt.wave));
         let offered = self.offers.take(receipt.wave, self.stamp());
         let bytes = draft.bytes + offered.iter().map(|(_, blob_ref)| blob_ref.len).sum::<usize>();
         if bytes > 0 {
@@ -170,7 +119,7 @@ impl Leader {
         let block = Block {
             wave,
             origin: self.term,
-            parent: self.lineage.origin(wave - 1).unwrap_or_default(),
+            parent: self.sequencer.lineage.origin(wave - 1).unwrap_or_default(),
             saved: self.saver.saved,
             time_ms,
             checkpoint: is_wanted && self.checkpoints.is_idle(),
@@ -180,7 +129,13 @@ impl Leader {
             blobs: Blobs { batches: offered, states: self.checkpoints.blob_refs(wave), contents: vec![] },
         };
         if block.checkpoint {
-            self.checkpoints.start(cx, &block, &self.lineage, &self.dedup_table, self.membership.roster.version);
+            self.checkpoints.start(
+                cx,
+                &block,
+                &self.sequencer.lineage,
+                &self.dedup_table,
+                self.membership.roster.version,
+            );
         }
         self.pace.on_closed(cx, wave);
         self.publish_roster(cx);
@@ -190,47 +145,36 @@ impl Leader {
 
     /// Has a block assembled, and then saved and run.
     pub(super) fn append(&mut self, cx: &mut Context, block: Block, batches: Vec<Bytes>) {
-        (self.last, self.time_ms) = (block.wave, block.time_ms);
+        (self.sequencer.last, self.sequencer.time_ms) = (block.wave, block.time_ms);
         let mut assemble =
             Assemble { block, batches, saving: None, program: self.program.clone(), shards: self.shards() };
-        if self.last > self.saver.saved {
+        if self.sequencer.last > self.saver.saved {
             let code = || audience!(self).for_block(cx, assemble.bytes(), assemble.block_bytes()).1;
             assemble.saving = Some((self.term, (!audience!(self).are_cut_by_roots(cx)).then(code)));
         }
-        self.assembly.push(cx, assemble);
+        self.sequencer.assembly.push(cx, assemble);
         self.take_assembled(cx);
     }
 
     pub fn on_assembled(&mut self, cx: &mut Context, job: JobId, assembled: Box<Assembled>) {
-        self.assembly.on_done(job, assembled);
+        self.sequencer.assembly.on_done(job, assembled);
         self.take_assembled(cx);
     }
 
     /// Starts saving blocks and, unless told to wait for that, running them.
     fn take_assembled(&mut self, cx: &mut Context) {
-        while let Some(Assembled { block, fragments, shares }) = self.assembly.pop() {
+        while let Some(Assembled { block, fragments, shares }) = self.sequencer.assembly.pop() {
             let spreads = fragments.map(|(whole, fragments)| self.saver.push(cx, audience!(self), whole, fragments));
             let wave = block.wave;
-            self.tail.push(block);
+            self.sequencer.tail.push(block);
             self.deal(cx, Some((wave, shares)));
             self.send_to_roots(cx, wave, spreads.unwrap_or_default());
         }
     }
 
-    fn deal(&mut self, cx: &Context, mut ready: Option<(Wave, Record)>) {
-        let quarantines = self.dedup_table.quarantines_in_force(self.saver.saved);
-        ready.take_if(|(wave, _)| quarantines.iter().any(|quarantine| quarantine.from == *wave));
-        // No runner that has missed a quarantine gets as far as the wave that logs it.
-        let fence =
-            self.dedup_table.pending_rewind(self.saver.saved).map_or(Wave::MAX, |quarantine| quarantine.logged - 1);
-        let last = if cx.settings.speculate { fence } else { fence.min(self.saver.saved) };
-        for block in self.tail.after(self.shares.last()).take_while(|block| block.wave <= last) {
-            let shares = match ready.take_if(|(wave, _)| *wave == block.wave) {
-                Some((_, shares)) => shares,
-                None => shares::deal(&self.program, self.checkpoints.latest.deduplicators.len(), block, quarantines),
-            };
-            self.shares.push(shares);
-        }
+    fn deal(&mut self, cx: &Context, ready: Option<(Wave, Record)>) {
+        let shards = self.shards();
+        self.sequencer.deal(cx, (&self.program, shards), &self.dedup_table, self.saver.saved, ready);
     }
 
     fn answer(&mut self, cx: &Context, draft: &mut Draft, question: Question) -> Vec<Answer> {
@@ -249,8 +193,8 @@ impl Leader {
                 wave: draft.receipt.wave,
                 position: sink.and_then(|sink| self.dedup_table.sinks.get(&sink).copied()),
             },
-            Question::Locate(wave) | Question::Seal(Some(wave)) if wave > self.last => {
-                Answer::Refused(Refusal::yet_to_come(wave, self.last))
+            Question::Locate(wave) | Question::Seal(Some(wave)) if wave > self.sequencer.last => {
+                Answer::Refused(Refusal::yet_to_come(wave, self.sequencer.last))
             }
             Question::Locate(wave) | Question::Seal(Some(wave)) if wave < self.checkpoints.history() => {
                 Answer::Refused(Refusal::HistoryGone { oldest: self.checkpoints.history() })
@@ -306,7 +250,7 @@ impl Leader {
 
     fn command(&mut self, draft: &mut Draft, command: Command) -> Result<(), String> {
         match command {
-            Command::CommitSink { wave, .. } if wave > self.last => {
+            Command::CommitSink { wave, .. } if wave > self.sequencer.last => {
                 return Err(format!("wave {wave} is yet to come: commit a wave that the sink has received"));
             }
             Command::CommitSink { sink, .. }
@@ -330,30 +274,21 @@ impl Leader {
     /// Everything that waits for waves up to the saved one. `before` was the saved one last time.
     pub(super) fn on_saved(&mut self, cx: &mut Context, before: Wave) {
         let saved = self.saver.saved;
-        let due = self.desk.held.iter().take_while(|(wave, ..)| *wave <= saved);
-        let is_crowd = BTreeSet::from_iter(due.map(|(_, node, ..)| node)).len() > 2 * cx.bus.groups.len();
-        let route = if is_crowd { Route::Tree } else { Route::Direct };
-        while let Some((_, node, ticket, answers)) = self.desk.held.pop_front_if(|(wave, ..)| *wave <= saved) {
-            cx.bus.send_by(route, node, Message::FromLeader(self.term, LeaderMessage::Answers { ticket, answers }));
-        }
+        self.desk.release(cx, self.term, saved);
         if self.checkpoints.on_saved(cx, saved) {
             let checkpoint = self.checkpoints.latest.wave;
             self.membership.settled = checkpoint;
             self.seeding.forget_before(checkpoint);
             self.review_membership(cx);
-            self.tail.forget_through(checkpoint);
+            self.sequencer.tail.forget_through(checkpoint);
         }
         if self.dedup_table.pending_rewind(before).is_some_and(|quarantine| quarantine.logged <= saved) {
-            self.shares = Outlet::new(self.checkpoints.latest.wave, true);
+            self.sequencer.shares = Outlet::new(self.checkpoints.latest.wave, true);
             self.publish(cx);
         }
         self.send_seeds(cx);
         self.deal(cx, None);
-        self.shares.trim(
-            self.checkpoints.latest.wave,
-            SHARES_GRACE_BYTES,
-            self.time_ms.saturating_sub(SHARES_GRACE_MS),
-        );
+        self.sequencer.trim_shares(self.checkpoints.latest.wave);
         self.heartbeats.on_saved();
     }
 }
