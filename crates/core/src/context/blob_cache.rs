@@ -6,20 +6,13 @@ use crate::protocol::erasure::{self, Shards};
 use crate::protocol::fragment::Code;
 use crate::protocol::message::Message;
 use crate::protocol::view::View;
-use crate::types::timeout::Timeout;
+use crate::types::timeout::{ANSWER, BEHIND, GIVE_UP_US, RETRY, Timeout};
 use crate::types::{Micros, NodeId};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A blob that nobody has asked for in this time is dropped. It is still on the disks.
-const UNWANTED_US: Micros = 3_000_000;
-/// A search of everyone sets every disk to reading.
-const KEEPER_PATIENCE: Timeout = Timeout::one_way(200_000);
 /// A keeper's own copy is most likely on its way, and asking for another would double the queue that it is in.
 const OWN_COPY: Timeout = Timeout::with_slack_percent(0, 50);
-/// Those who are silent or newly up are asked after this, and again after as long as the search of everyone has lasted.
-const AGAIN: Timeout = Timeout::round_trip(200_000);
-const PATIENCE_US: Micros = 1_000_000;
 /// How much one fetch looks for at a time.
 const SOUGHT_MAX: usize = 4096;
 const SOUGHT_BYTES_MAX: usize = 2 << 20;
@@ -103,7 +96,7 @@ impl BlobFetch {
         let missing = &self.blob_refs[self.contents.len()..];
         let Some(next) = missing.first() else { return Ok(Some(std::mem::take(self).contents)) };
         // Another fetch may have taken it.
-        let search = blob_cache.searches.get(&next.key).filter(|search| now_us - search.wanted_us < UNWANTED_US / 8);
+        let search = blob_cache.searches.get(&next.key).filter(|search| now_us - search.wanted_us < GIVE_UP_US / 8);
         if search.is_none() {
             let mut bytes = 0;
             for blob_ref in missing.iter().take(SOUGHT_MAX) {
@@ -184,10 +177,8 @@ impl BlobCache {
                     continue;
                 }
                 Step::New => &search.blob_ref.keepers,
-                Step::Keepers if all_answered || waited_us > bus.net.slack.allow(KEEPER_PATIENCE) + sending_us => {
-                    &view.up
-                }
-                Step::Everyone if waited_us > PATIENCE_US + 4 * sending_us => {
+                Step::Keepers if all_answered || waited_us > bus.net.slack.allow(ANSWER) + sending_us => &view.up,
+                Step::Everyone if waited_us > BEHIND.base_us + 4 * sending_us => {
                     // One that has only just come up was never awaited.
                     let none_is_left = !view.awaits_absent && view.up.iter().all(|node| search.answered.contains(node));
                     search.failure = Some(Lost { for_good: none_is_left });
@@ -201,7 +192,7 @@ impl BlobCache {
                 }
                 _ => continue,
             };
-            (search.answered, search.again_us) = (BTreeSet::new(), bus.net.slack.allow(AGAIN) + 2 * sending_us);
+            (search.answered, search.again_us) = (BTreeSet::new(), bus.net.slack.allow(RETRY) + 2 * sending_us);
             search.awaited = nodes.iter().copied().filter(|&node| view.is_up(node)).collect();
             if search.step == Step::New && search.awaited.is_empty() {
                 (search.step, search.awaited) = (Step::Keepers, view.up.iter().copied().collect());
@@ -215,8 +206,8 @@ impl BlobCache {
 
     pub fn tick(&mut self, now_us: Micros) {
         self.has_news = true;
-        self.blobs.retain(|_, blob| now_us - blob.wanted_us < UNWANTED_US);
-        self.searches.retain(|_, search| now_us - search.wanted_us < UNWANTED_US);
+        self.blobs.retain(|_, blob| now_us - blob.wanted_us < GIVE_UP_US);
+        self.searches.retain(|_, search| now_us - search.wanted_us < GIVE_UP_US);
     }
 
     pub fn bytes(&self) -> usize {

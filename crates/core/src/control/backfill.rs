@@ -15,7 +15,7 @@ use crate::log::block_fetch::{BlockFetch, FetchState};
 use crate::protocol::fragment::Fragment;
 use crate::protocol::view::View;
 use crate::types::roster::{Member, Role, Roster, minority};
-use crate::types::timeout::Timeout;
+use crate::types::timeout::{BEHIND, RETRY, TICK_US};
 use crate::types::{Micros, NodeId, Wave};
 
 /// A stretch has as many waves as are likely to come to this, with their blobs.
@@ -24,14 +24,6 @@ const STRETCH_WAVES_MIN: Wave = 128;
 const STRETCH_WAVES_MAX: Wave = 4096;
 /// The leader's thread handles each byte, and must have time for live waves.
 const BYTES_PER_US: usize = 48;
-/// How long the whole blocks of a slower node may take, once the fragments of others would do. Those are slow to join.
-const WHOLE_US: Micros = 50_000;
-/// A node whose disk is further behind than this gets nothing more to write.
-const BEHIND: Timeout = Timeout::one_way(1_000_000);
-/// After a wave that was not found. In this time the history before it expires, if it is lost for good.
-const SKIP_US: Micros = 50_000;
-/// Between two sweeps. It doubles with each that met waves which could not be found.
-const REST_US: Micros = 250_000;
 const DOUBLINGS_MAX: u32 = 4;
 
 #[derive(Default)]
@@ -112,13 +104,14 @@ impl Backfill {
         self.refill.flush(cx, audience, saver);
         // Sinks may be waiting to learn whether the node that is back has what the others lack.
         if std::mem::replace(&mut self.nodes_up, view.up.len()) < view.up.len() {
-            (self.failures, self.resume_us) = (0, self.resume_us.min(cx.mono_us() + REST_US));
+            (self.failures, self.resume_us) = (0, self.resume_us.min(cx.mono_us() + RETRY.base_us));
         }
         match &mut self.step {
             Step::Resting if cx.mono_us() >= self.resume_us && self.refill.is_hungry() => {
                 self.begin(cx, audience.peers, view, history);
             }
-            Step::Reading(block_fetch) if block_fetch.is_answered() || cx.since(self.began_us) > WHOLE_US => {
+            // Fragments are slower to rebuild from, so a slower node's whole blocks get a moment.
+            Step::Reading(block_fetch) if block_fetch.is_answered() || cx.since(self.began_us) > TICK_US => {
                 match block_fetch.poll(cx, view) {
                     FetchState::Waiting => {}
                     FetchState::Missing { all_answered } => {
@@ -161,7 +154,7 @@ impl Backfill {
             None if self.refill.is_done() => {
                 self.failures = if std::mem::take(&mut self.has_failed) { self.failures + 1 } else { 0 };
                 (self.cursor, self.stretch_waves) = (0, 0);
-                self.resume_us = cx.mono_us() + (REST_US << self.failures.min(DOUBLINGS_MAX));
+                self.resume_us = cx.mono_us() + (RETRY.base_us << self.failures.min(DOUBLINGS_MAX));
             }
             None => {}
         }
@@ -170,7 +163,8 @@ impl Backfill {
     /// Goes on after a wave that was not found, or after its stretch if it may yet be.
     fn skip(&mut self, cx: &mut Context, wave: Wave, last: Wave, Lost { for_good }: Lost) -> Option<Wave> {
         cx.debug("history_missing", format!("wave {wave}"));
-        (self.has_failed, self.resume_us) = (self.has_failed || !for_good, cx.mono_us() + SKIP_US);
+        // If the wave is lost for good, the history before it expires meanwhile.
+        (self.has_failed, self.resume_us) = (self.has_failed || !for_good, cx.mono_us() + TICK_US);
         (self.cursor, self.step) = (if for_good { wave } else { last } + 1, Step::Resting);
         for_good.then_some(wave)
     }
@@ -199,7 +193,7 @@ impl Backfill {
             fits
         });
         let Some(last) = blocks.last() else {
-            return (self.step, self.resume_us) = (Step::Resting, cx.mono_us() + REST_US);
+            return (self.step, self.resume_us) = (Step::Resting, cx.mono_us() + RETRY.base_us);
         };
         let fitting = (blocks.len() * STRETCH_BYTES / bytes.max(1)) as Wave;
         self.stretch_waves = fitting.min(2 * self.stretch_waves.max(STRETCH_WAVES_MIN)).min(STRETCH_WAVES_MAX);

@@ -19,6 +19,7 @@ use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::message::{Answer, LeaderMessage, Message};
 use crate::protocol::sharding;
+use crate::types::timeout::{BEHIND, MEMORY_US, OPERATION_US, PROMISE};
 use crate::types::{Micros, NodeId, Refusal};
 use bytes::Bytes;
 use rand::Rng;
@@ -27,21 +28,9 @@ use std::mem::take;
 use std::sync::Arc;
 use wavefront_graph::{Graph, SignalId};
 
-/// For making the program and getting it to every node.
-const PREPARING_US: Micros = 60_000_000;
-const OFFER_AGAIN_US: Micros = 1_000_000;
-/// After this a node that ails is no more waited for than one that is down.
-const AILING_US: Micros = 5_000_000;
 /// Waves go on under the old program if the states take this much longer than the trial did.
 const HOLD_US: Micros = 700_000;
 const HOLDS_MAX: u32 = 3;
-/// Between two holds, so that a runner that is missing can be replaced.
-const BREATHER_US: Micros = 2_000_000;
-/// A node that is up has this long to take up the new program before the change is reported without it.
-const ANNOUNCING_US: Micros = 2_000_000;
-/// The graph is cut anew once the cluster has stood this long at twice or half the size that it was cut for.
-const STEADY_US: Micros = 2_000_000;
-const RECUT_AGAIN_US: Micros = 30_000_000;
 
 pub struct Changes {
     stage: Stage,
@@ -181,8 +170,9 @@ impl Leader {
     pub(super) fn is_change_due(&self, cx: &Context) -> bool {
         let Stage::Offering(next) = &self.changes.stage else { return false };
         let waited_us = cx.since(self.changes.since_us);
-        let is_passed_over = |node| waited_us > AILING_US + next.trial_us && self.peers.is_slow(node);
-        (next.holds == 0 || waited_us > BREATHER_US)
+        let is_passed_over = |node| waited_us > MEMORY_US + next.trial_us && self.peers.is_slow(node);
+        // Between two holds, a runner that is missing can be replaced.
+        (next.holds == 0 || waited_us > PROMISE.base_us)
             && self.checkpoints.is_idle()
             && self.peers.up().all(|(node, _)| next.offers.get(&node) == Some(&None) || is_passed_over(node))
     }
@@ -245,7 +235,7 @@ impl Leader {
             Stage::Holding(_, Hold::Carried(..)) if self.saver.saved == self.sequencer.last => self.switch(cx),
             Stage::Announcing if self.saver.saved > self.checkpoints.latest.since => {
                 let is_known = self.peers.up().all(|(_, peer)| peer.generation == Some(self.program.generation()));
-                if is_known || cx.since(self.changes.since_us) > ANNOUNCING_US {
+                if is_known || cx.since(self.changes.since_us) > PROMISE.base_us {
                     self.end_change(Answer::Applied(self.checkpoints.latest.since + 1));
                 }
             }
@@ -285,7 +275,8 @@ impl Leader {
     pub(super) fn review_change(&mut self, cx: &mut Context) {
         let (size, waited_us) = (self.membership.cluster_size(), cx.since(self.changes.since_us));
         if size != self.changes.size.0 {
-            self.changes.size = (size, cx.mono_us() + STEADY_US);
+            // The graph is cut anew only for a size that stands.
+            self.changes.size = (size, cx.mono_us() + PROMISE.base_us);
         }
         let is_misfit = size >= 2 * self.changes.cut_for || 2 * size <= self.changes.cut_for;
         // A new runner is not started beside one that hangs, so only those that exist count.
@@ -296,14 +287,14 @@ impl Leader {
         let is_hung = self.changes.is_holding() && (0..).zip(&self.placement.assignments).any(hangs);
         match &mut self.changes.stage {
             Stage::Idle if is_misfit && cx.mono_us() >= self.changes.size.1 => {
-                self.changes.size.1 = cx.mono_us() + RECUT_AGAIN_US;
+                self.changes.size.1 = cx.mono_us() + OPERATION_US / 2;
                 self.prepare(cx, None);
             }
-            Stage::Fetching(..) | Stage::Preparing(_) | Stage::Offering(_) if waited_us > PREPARING_US => {
+            Stage::Fetching(..) | Stage::Preparing(_) | Stage::Offering(_) if waited_us > OPERATION_US => {
                 self.refuse_change(cx, Refusal::Unavailable("the nodes did not get ready for the change".into()));
             }
             Stage::Offering(Next { bridge, offers, trial_us, .. }) => {
-                let is_due = |sent_us: &Micros| cx.since(*sent_us) > OFFER_AGAIN_US + *trial_us;
+                let is_due = |sent_us: &Micros| cx.since(*sent_us) > BEHIND.base_us + *trial_us;
                 let is_owed = |node: &NodeId| offers.get(node).is_none_or(|sent| sent.as_ref().is_some_and(is_due));
                 let owed: Vec<NodeId> = self.peers.up().map(|(node, _)| node).filter(is_owed).collect();
                 offers.extend(owed.iter().map(|&node| (node, Some(cx.mono_us()))));

@@ -5,10 +5,7 @@ use super::scene::Scene;
 use crate::context::Context;
 use crate::program::plan::CellId;
 use crate::types::NodeId;
-use crate::types::timeout::Timeout;
-
-/// Symptoms do not matter until a runner, or saving, is this far behind.
-pub const LAG: Timeout = Timeout::one_way(300_000);
+use crate::types::timeout::LAG;
 
 pub fn has_symptoms(cx: &Context, node: NodeId, peer: &Peer) -> bool {
     peer.symptoms.is_any() || cx.bus.net.is_flaky(node, cx.mono_us())

@@ -8,11 +8,8 @@ use crate::protocol::message::{Heartbeat, IDLE_WAVE_US, LeaderMessage, Message, 
 use crate::protocol::view::Marks;
 use crate::types::Micros;
 use crate::types::roster::bolder_k;
-use crate::types::timeout::Timeout;
+use crate::types::timeout::{OVERDUE, TICK_US, Timeout};
 
-/// Under load a heartbeat is promised this often, so that a stopped leader is missed sooner.
-const BUSY_HEARTBEAT_US: Micros = 50_000;
-const BUSY_US: Micros = 500_000;
 const START_UP: Timeout = Timeout::with_slack_percent(0, 1600);
 
 /// When heartbeats go out.
@@ -65,9 +62,10 @@ impl Heartbeats {
     /// two waves.
     fn gap_us(&self, cx: &Context, wave_gap_us: Option<Micros>) -> Micros {
         match wave_gap_us {
-            _ if cx.since(self.written_us) >= BUSY_US => IDLE_WAVE_US,
-            None => BUSY_HEARTBEAT_US,
-            Some(gap_us) => (gap_us * 3 / 2).clamp(BUSY_HEARTBEAT_US, IDLE_WAVE_US),
+            _ if cx.since(self.written_us) >= OVERDUE.base_us => IDLE_WAVE_US,
+            // Under load a stopped leader is missed sooner.
+            None => TICK_US,
+            Some(gap_us) => (gap_us * 3 / 2).clamp(TICK_US, IDLE_WAVE_US),
         }
     }
 }

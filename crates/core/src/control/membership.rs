@@ -5,6 +5,7 @@ use super::peers::{Peer, Peers};
 use crate::context::Context;
 use crate::protocol::message::{Hello, Message};
 use crate::types::roster::{Incarnation, MEMBERS_MAX, Member, Role, Roster, Standing, minority};
+use crate::types::timeout::LASTING_US;
 use crate::types::{Micros, NodeId, Wave};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -12,11 +13,8 @@ use std::sync::Arc;
 
 /// Fewer could not survive the loss of even one node.
 const EVICT_TO_MIN: usize = 3;
-/// A member that has been silent for this long may have to make way for a newcomer.
-const REPLACE_US: Micros = 10_000_000;
 /// How many evicted nodes are called, and how often.
 const EVICTED_MAX: usize = 16;
-const CALL_US: Micros = 15_000_000;
 
 pub struct Membership {
     pub roster: Arc<Roster>,
@@ -71,7 +69,7 @@ impl Membership {
     /// the roster.
     fn call_evicted(&mut self, cx: &mut Context) {
         if cx.mono_us() >= self.call_us {
-            self.call_us = cx.mono_us() + CALL_US;
+            self.call_us = cx.mono_us() + LASTING_US;
             for address in &self.roster.evicted {
                 let node = cx.bus.net.learn(address);
                 cx.send(node, Message::Outranked(Default::default()));
@@ -266,7 +264,7 @@ impl Draft<'_> {
         let (size, up) =
             staying.fold((0, 0), |(size, up), member| (size + 1, up + usize::from(peers.is_up(member.id))));
         if is_joining && size % 2 == 0 && up < size && up == size - minority(size) {
-            let replace_us = REPLACE_US.min(cx.settings.evict_after_s.saturating_mul(1_000_000));
+            let replace_us = LASTING_US.min(cx.settings.evict_after_s.saturating_mul(1_000_000));
             let is_dead = |peer: &Peer| !peer.is_up() && cx.since(peer.health.heard_us) > replace_us;
             let mut fulls = joint.members.iter_mut().filter(|member| member.role == Role::Full);
             let dead = fulls.find(|member| peers.get(member.id).is_some_and(is_dead))?;

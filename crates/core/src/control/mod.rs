@@ -47,6 +47,7 @@ use crate::protocol::message::{
 use crate::protocol::sharding::Stamp;
 use crate::protocol::view::Course;
 use crate::types::roster::Member;
+use crate::types::timeout::LAG;
 use crate::types::{Invariant, Micros, NodeId, Term, Wave, holds};
 use bytes::Bytes;
 use quarantine::Evidence;
@@ -121,7 +122,7 @@ impl Leader {
             }
             FollowerMessage::Offer(offer) => self.offers.push(from, offer, self.stamp()),
             // Unless the leader's own blocks are prompt, a primary that cannot save its blobs is not to blame.
-            FollowerMessage::Stranded if self.saver.waiting_us(cx) >= fitness::LAG.base_us => {}
+            FollowerMessage::Stranded if self.saver.waiting_us(cx) >= LAG.base_us => {}
             FollowerMessage::Stranded => self.peers.mark_slow(cx, from, "head_stranded"),
             FollowerMessage::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
             FollowerMessage::State { generation, .. } | FollowerMessage::OutputHashes { generation, .. }

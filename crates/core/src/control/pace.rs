@@ -3,6 +3,7 @@
 use super::peers::Peers;
 use crate::context::Context;
 use crate::protocol::message::IDLE_WAVE_US;
+use crate::types::timeout::{BEHIND, MEMORY_US};
 use crate::types::{Micros, NodeId, Wave};
 use std::collections::VecDeque;
 
@@ -12,14 +13,10 @@ const PACKETS_PER_LINK: usize = 8;
 const PACKETS_PER_MEMBER: usize = 2;
 /// Waves closer than this only queue for the disks.
 const WAVE_US: Micros = 400;
-/// Writes are refused while some cell's faster runner is further behind than this.
-const LAG_US_MAX: Micros = 1_000_000;
 /// With ingest shards, so that a blob's time is not up before it is saved.
 const SHARDED_WAVE_US: Micros = 4_000;
 const CLOSED_MAX: usize = 4096;
 const REVIEW_US: Micros = 10_000;
-/// The quickest save of two such spans stands for the cost of the path.
-const BASELINE_US: Micros = 5_000_000;
 
 #[derive(Default)]
 pub struct Pace {
@@ -91,13 +88,13 @@ impl Pace {
         let packets = (PACKETS_PER_LINK * links).max(PACKETS_PER_MEMBER * nodes);
         let messages_us = WAVE_US + cx.packet_cost.of(packets).min(IDLE_WAVE_US);
         let queues_us = (save_us.saturating_sub(self.baseline_us(cx, save_us)) / 4).min(IDLE_WAVE_US);
-        self.cells_us = cells_us.min(LAG_US_MAX);
+        self.cells_us = cells_us.min(BEHIND.base_us);
         self.gap_us = cx
             .settings
             .fixed_tick_us
             .unwrap_or(self.cells_us.max(messages_us).max(queues_us))
             .max(if is_sharded { SHARDED_WAVE_US } else { 1 });
-        (self.work_us, self.has_room) = (work_us, self.lag_us(cx, self.released()) < LAG_US_MAX);
+        (self.work_us, self.has_room) = (work_us, self.lag_us(cx, self.released()) < BEHIND.base_us);
     }
 
     /// The last wave that all cells have released.
@@ -107,7 +104,8 @@ impl Pace {
 
     /// A long path is not overload, so only what a save takes beyond its best counts.
     fn baseline_us(&mut self, cx: &Context, save_us: Micros) -> Micros {
-        if cx.since(self.baseline_since_us) > BASELINE_US {
+        // The quickest save of two such spans stands for the cost of the path.
+        if cx.since(self.baseline_since_us) > MEMORY_US {
             (self.baselines_us, self.baseline_since_us) = ([None, self.baselines_us[0]], cx.mono_us());
         }
         self.baselines_us[0] = Some(self.baselines_us[0].map_or(save_us, |least| least.min(save_us)));

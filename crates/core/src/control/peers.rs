@@ -7,14 +7,12 @@ use crate::net::{LINKS_MAX, least_of_late};
 use crate::program::plan::CellId;
 use crate::protocol::message::{Report, RunnerReport};
 use crate::types::roster::{Incarnation, Member, Roster, RosterVersion};
-use crate::types::timeout::{ROUND_TRIP_US_MAX, Timeout};
+use crate::types::timeout::{OVERDUE, ROUND_TRIP_US_MAX, Timeout};
 use crate::types::{Invariant, Micros, NodeId, Wave};
 use std::collections::BTreeMap;
 
 /// With this share of the members, a tenth of those that a block needs may be slow.
 const NEAR_PERCENT: usize = 58;
-/// A node whose disk is further behind than this is not counted on when a block is cut.
-const PROMPT_US: Micros = 450_000;
 /// The last machines of a large cluster need this much longer than the others to unpack the program.
 const LOADING: Timeout = Timeout::with_slack_percent(0, 800);
 
@@ -136,7 +134,7 @@ impl Peers {
     }
 
     pub fn keeps_up(&self, cx: &Context, member: &Member) -> bool {
-        let has_synced_lately = |peer: &Peer| cx.since(peer.synced_attempt) < PROMPT_US + peer.health.path_us();
+        let has_synced_lately = |peer: &Peer| cx.since(peer.synced_attempt) < OVERDUE.base_us + peer.health.path_us();
         self.answers(member) && self.get(member.id).is_some_and(has_synced_lately)
     }
 

@@ -8,13 +8,13 @@ use crate::net::{Groups, LINKS_MAX};
 use crate::program::Program;
 use crate::program::plan::{self, Assignment, CellShape, Host};
 use crate::types::roster::{Member, Role, Roster, Standing};
+use crate::types::timeout::REVIEW_US;
 use crate::types::{Micros, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
 const KEEPERS_MAX: usize = 5;
 /// A new runner takes over from an old one once it is this close to the present, or as close as the old one.
 const CAUGHT_UP_US: Micros = 100_000;
-const REBALANCE_US: Micros = 1_000_000;
 /// A cell's cost is taken from measurement once it stands out from the noise of handing a job to a thread.
 const MEASURABLE_US: Micros = 1_000;
 
@@ -79,12 +79,12 @@ impl Placement {
     }
 
     pub fn is_due(&self, cx: &Context) -> bool {
-        cx.since(self.rebalanced_us) > REBALANCE_US
+        cx.since(self.rebalanced_us) > REVIEW_US
             || self.assignments.iter().any(|assignments| assignments.len() > cx.settings.runners)
     }
 
     pub fn review(&mut self, cx: &Context, roster: &Roster, peers: &Peers, pace: &Pace, replay: &FrameReplay) {
-        let rebalance = cx.since(self.rebalanced_us) > REBALANCE_US;
+        let rebalance = cx.since(self.rebalanced_us) > REVIEW_US;
         if rebalance {
             self.rebalanced_us = cx.mono_us();
             self.measure(peers, pace);

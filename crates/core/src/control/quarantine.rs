@@ -14,14 +14,12 @@ use crate::program::cell_state::unpack;
 use crate::program::plan::CellId;
 use crate::protocol::block::{Block, Quarantine, is_quarantined};
 use crate::protocol::message::{Failure, Report, RunnerReport, Stuck};
+use crate::types::timeout::LAG;
 use crate::types::{Micros, NodeId, Wave};
 use bytes::Bytes;
 use wavefront_graph::SignalId;
 
 const DISAGREED: &str = "its twins disagreed: a reactor must depend on nothing but its inputs and its saved state";
-
-/// A reactor that is not deterministic makes all downstream of it differ too. This leaves time to hear of the first.
-const BLAME_AFTER_US: Micros = 300_000;
 
 /// Only like is compared with like.
 #[derive(Clone, Copy)]
@@ -130,7 +128,8 @@ impl Inspector {
         let unsaved =
             runners.filter_map(|(node, cell)| scene.peers.runner(node, cell)).flat_map(|runner| &runner.unsaved);
         let suspect = &mut self.suspect;
-        let differing = std::iter::from_fn(|| suspect.take_if(|(_, since_us)| cx.since(*since_us) > BLAME_AFTER_US));
+        // All downstream of such a reactor differ too, so there must be time to hear of the first.
+        let differing = std::iter::from_fn(|| suspect.take_if(|(_, since_us)| cx.since(*since_us) > LAG.base_us));
         let (reactor, cause) = (unsaved.map(|(reactor, cause)| (*reactor, &**cause)))
             .chain(differing.map(|(reactor, _)| (reactor, DISAGREED)))
             .map(|(reactor, cause)| (scene.program.graph().name(reactor), cause))

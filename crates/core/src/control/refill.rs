@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::protocol::blob::BlobFragment;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{LeaderMessage, Message};
-use crate::types::timeout::Timeout;
+use crate::types::timeout::{BURST_US, OVERDUE};
 use crate::types::{Micros, NodeId};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -15,8 +15,6 @@ use std::collections::{BTreeMap, VecDeque};
 /// and halve if it takes twice that.
 const BURST_BYTES_MIN: usize = 256 << 10;
 const BURST_BYTES_MAX: usize = 2 << 20;
-const DELAY_US: Micros = 25_000;
-const PATIENCE: Timeout = Timeout::one_way(500_000);
 
 #[derive(Default)]
 pub struct Refill {
@@ -69,17 +67,17 @@ impl Refill {
         let usual_us = saver.latency_us.max(audience.peers.round_trip_max_us());
         if let Some(Burst { attempt, is_full, .. }) = self.burst.take_if(|burst| burst.is_over(cx, audience)) {
             let delay_us = cx.since(attempt).saturating_sub(usual_us);
-            if delay_us > 2 * DELAY_US {
+            if delay_us > 2 * BURST_US {
                 self.burst_bytes /= 2;
-            } else if delay_us < DELAY_US && is_full {
+            } else if delay_us < BURST_US && is_full {
                 self.burst_bytes *= 2;
             }
             // Whatever held it up is left to the live waves for as long again.
             self.resume_us = cx.mono_us() + delay_us;
         }
         if cx.mono_us() >= self.deadline_us() {
-            match saver.waiting_us(cx) > 2 * usual_us + DELAY_US {
-                true => self.resume_us = cx.mono_us() + DELAY_US,
+            match saver.waiting_us(cx) > 2 * usual_us + BURST_US {
+                true => self.resume_us = cx.mono_us() + BURST_US,
                 false => self.send(cx, audience, saver.next_attempt(cx)),
             }
         }
@@ -112,6 +110,6 @@ impl Burst {
     fn is_over(&self, cx: &Context, audience: Audience) -> bool {
         let peers = self.nodes.iter().filter_map(|&node| audience.peers.get(node));
         let awaited = peers.filter(|peer| peer.is_up() && peer.synced_attempt < self.attempt).count();
-        awaited <= self.nodes.len() / 4 || cx.is_past(self.attempt, PATIENCE)
+        awaited <= self.nodes.len() / 4 || cx.is_past(self.attempt, OVERDUE)
     }
 }

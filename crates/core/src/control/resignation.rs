@@ -1,12 +1,13 @@
 //! Every reason for which a leader makes way for another. Overload is none, since the next would inherit it.
 
-use super::fitness::{LAG, has_symptoms};
+use super::fitness::has_symptoms;
 use super::peers::Peer;
 use super::scene::Scene;
 use crate::context::Context;
 use crate::health::{Symptoms, Verdict};
 use crate::types::Micros;
 use crate::types::roster::{Member, Role, Standing};
+use crate::types::timeout::LAG;
 
 #[derive(Default)]
 pub struct Office {

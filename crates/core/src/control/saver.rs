@@ -10,7 +10,7 @@ use crate::protocol::fragment::{Code, Fragment};
 use crate::protocol::message::{LeaderMessage, Message, Report, Spread};
 use crate::store::quorum::Quorum;
 use crate::types::roster::{Member, Roster};
-use crate::types::timeout::Timeout;
+use crate::types::timeout::{ANSWER, BEHIND, Timeout};
 use crate::types::window::Window;
 use crate::types::{Class, Micros, NodeId, Term, Wave};
 use std::collections::{BTreeMap, VecDeque};
@@ -21,8 +21,6 @@ const UNSAVED_BLOCKS_MAX: usize = 512;
 /// queue for the links and disks, until they seemed to have failed.
 const UNSAVED_BYTES: (usize, usize) = (1 << 20, 64 << 20);
 const WINDOW: Timeout = Timeout::round_trip(100_000);
-const RETRY_US_MIN: Micros = 200_000;
-const RETRY_US_MAX: Micros = 1_000_000;
 /// How often a block is sent again without waiting, because it cannot reach its quorum.
 const EARLY_RETRIES: u32 = 6;
 /// Earlier attempts stay open, or a disk slower than the retries would never save anything.
@@ -250,8 +248,9 @@ impl Saver {
             let Some(Attempt { quorum, .. }) = pending.attempts.last().filter(|_| !pending.has_quorum) else {
                 continue;
             };
-            let patience_us = ((4 * self.latency_us).clamp(RETRY_US_MIN, RETRY_US_MAX / 2) << pending.retries.min(4))
-                .min(RETRY_US_MAX);
+            let patience_us = ((4 * self.latency_us).clamp(ANSWER.base_us, BEHIND.base_us / 2)
+                << pending.retries.min(4))
+            .min(BEHIND.base_us);
             // A node that has synced a later block has missed this one.
             let later_us = pending.sent_us + cx.allow(OVERTAKING);
             let is_doomed = || {

@@ -9,10 +9,9 @@ use crate::dataflow::shares;
 use crate::program::Program;
 use crate::protocol::block::Lineage;
 use crate::protocol::dedup_table::DedupTable;
+use crate::types::timeout::BEHIND;
 use crate::types::{Invariant, Wave, holds};
 
-/// Shares outlive the checkpoint by this much, for the sake of a twin that is a little slow.
-const SHARES_GRACE_MS: u64 = 1000;
 const SHARES_GRACE_BYTES: usize = 64 << 20;
 
 pub struct Sequencer {
@@ -59,7 +58,8 @@ impl Sequencer {
     }
 
     pub fn trim_shares(&mut self, checkpoint: Wave) {
-        self.shares.trim(checkpoint, SHARES_GRACE_BYTES, self.time_ms.saturating_sub(SHARES_GRACE_MS));
+        // Shares outlive the checkpoint, for the sake of a twin that is a little slow.
+        self.shares.trim(checkpoint, SHARES_GRACE_BYTES, self.time_ms.saturating_sub(BEHIND.base_us / 1000));
     }
 
     pub fn invariant(&self, checkpoint: Wave) -> Invariant {

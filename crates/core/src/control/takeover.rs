@@ -25,14 +25,11 @@ use crate::protocol::sharding;
 use crate::protocol::view::View;
 use crate::types::roster::Roster;
 use crate::types::rules::Mandate;
-use crate::types::timeout::Timeout;
-use crate::types::{Micros, Moment, NodeId, Term, Wave};
+use crate::types::timeout::{LAG, Timeout};
+use crate::types::{Moment, NodeId, Term, Wave};
 use bytes::Bytes;
 use std::sync::Arc;
 use wavefront_graph::WaveTime;
-
-/// A node that did not promise may only be slower than the quorum, but it has had its chance already.
-const PRIMARY_START_US: Micros = 300_000;
 
 /// It is suspect once it has taken twice as long as the quorum, and this.
 const STRAGGLING: Timeout = Timeout::one_way(30_000);
@@ -143,7 +140,8 @@ impl Leader {
         for member in &roster.members {
             let was_up = view.as_ref().is_some_and(|view| view.is_up(member.id) && view.leader != member.id);
             let has_promised = tally.promised.contains_key(&member.id);
-            let heard_us = cx.mono_us().saturating_sub(if has_promised { 0 } else { PRIMARY_START_US });
+            // A node that did not promise may only be slower than the quorum, but it has had its chance already.
+            let heard_us = cx.mono_us().saturating_sub(if has_promised { 0 } else { LAG.base_us });
             peers.insert(
                 member.id,
                 member.incarnation,

@@ -7,15 +7,13 @@ use crate::context::Context;
 use crate::protocol::message::{Consumer, LeaderMessage, Message};
 use crate::protocol::view::{View, Warnings};
 use crate::types::roster::{Member, RosterVersion};
-use crate::types::timeout::Timeout;
+use crate::types::timeout::{RETRY, Timeout};
 use crate::types::{Micros, NodeId};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// A node that lacks the roster or the view this long after they were sent gets them again.
-const TELL_AGAIN: Timeout = Timeout::round_trip(250_000);
 const TELL_AGAIN_AT_START: Timeout = Timeout::with_slack_percent(250_000, 800);
-/// Or as soon as it has answered something that was sent this much later. Only relays let one pass the other.
+/// A node has missed a roster or a view if it answers what was sent this much later. Only relays let one pass the other.
 pub const OVERTAKING: Timeout = Timeout::round_trip(60_000);
 
 /// What the nodes were last sent.
@@ -126,7 +124,7 @@ impl Leader {
     /// Makes up for a roster or a view that a report shows to be missing. A node that is newly up gets the next view.
     pub(super) fn tell_again(&mut self, cx: &mut Context, node: NodeId, has: (RosterVersion, u64), is_new: bool) {
         let Some(peer) = self.peers.get(node) else { return };
-        let patience = if self.is_crowded_by_start(cx) { TELL_AGAIN_AT_START } else { TELL_AGAIN };
+        let patience = if self.is_crowded_by_start(cx) { TELL_AGAIN_AT_START } else { RETRY };
         let is_lost = |told_us: Micros, answered_us: Micros| {
             answered_us > told_us + cx.allow(OVERTAKING)
                 || cx.since(told_us) > cx.allow(patience) + peer.health.round_trip_us.unwrap_or(0)

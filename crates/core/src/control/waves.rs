@@ -14,12 +14,10 @@ use crate::protocol::Command;
 use crate::protocol::block::{Blobs, Block, LogCommand};
 use crate::protocol::dedup_table::{SINKS_MAX, Verdict};
 use crate::protocol::message::{Answer, IDLE_WAVE_US, Question};
+use crate::types::timeout::BURST_US;
 use crate::types::{Micros, Receipt, Refusal, Wave};
 use bytes::Bytes;
 
-/// A wave holds no more than gets saved in this time, so that sending one never keeps the leader from its heartbeats.
-/// Batches past that wait for the next.
-const FULL_WAVE_US: Micros = 25_000;
 const WAVE_BYTES_MIN: usize = 256 << 10;
 /// Large waves make a checkpoint slow, and with it a failover, so past the first limit they are only for reactors that
 /// take long over each.
@@ -75,10 +73,11 @@ impl Leader {
         let log_commands = Vec::from_iter(time.clocks.map(LogCommand::Clocks));
         let mut draft = Draft { receipt, batches: vec![], bytes: 0, log_commands, has_room: true };
         let is_for_reactors = self.pace.cells_us > IDLE_WAVE_US / 8;
+        // Sending a wave must never keep the leader from its heartbeats. Batches past this wait for the next.
         let bytes_max = self
             .saver
             .window
-            .bytes_in(cx.mono_us(), FULL_WAVE_US.max(2 * self.pace.cells_us))
+            .bytes_in(cx.mono_us(), BURST_US.max(2 * self.pace.cells_us))
             .clamp(WAVE_BYTES_MIN, if is_for_reactors { WAVE_BYTES_MAX.1 } else { WAVE_BYTES_MAX.0 });
         while draft.bytes < bytes_max
             && let Some(Asked { from, ticket, question, has_room, .. }) = self.desk.pop()

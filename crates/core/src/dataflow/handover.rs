@@ -7,12 +7,12 @@ use crate::context::Context;
 use crate::program::plan::CellId;
 use crate::protocol::message::{CellState, FollowerMessage, Message, ToPrimary};
 use crate::protocol::view::ClusterState;
+use crate::types::timeout::BEHIND;
 use crate::types::{Micros, Wave};
 use bytes::Bytes;
 
 /// At this pace the runners of a large cluster take turns, since all states at once would hold up the waves.
 const BYTES_PER_US: usize = 4;
-const WAIT_US_MAX: Micros = 1_000_000;
 
 pub struct Handover {
     cell: CellId,
@@ -74,7 +74,7 @@ impl Handover {
             let turn = turn * assignments.len() + assignments.iter().position(|&node| node == cx.me).unwrap_or(0);
             let wait_us = if cluster_state.view.has_relays { (turn * state.len() / BYTES_PER_US) as Micros } else { 0 };
             self.bytes = state.len();
-            (state, cx.mono_us() + wait_us % WAIT_US_MAX)
+            (state, cx.mono_us() + wait_us % BEHIND.base_us)
         });
         self.send(cx, cluster_state, true);
     }

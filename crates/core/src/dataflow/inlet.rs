@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::context::bus::Route;
 use crate::net::LINKS_MAX;
 use crate::protocol::message::{Flow, Message, Pull, Slice, Stream};
-use crate::types::timeout::Timeout;
+use crate::types::timeout::{ANSWER, GIVE_UP_US, OVERDUE, RETRY};
 use crate::types::{Micros, NodeId, Wave};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,12 +12,6 @@ use wavefront_graph::SignalId;
 
 const QUEUE_BYTES_MAX: usize = 64 << 20;
 const QUEUE_WAVES_MAX: usize = 16_384;
-/// Even an idle cluster makes a wave more often than this.
-const SILENCE: Timeout = Timeout::one_way(450_000);
-const SPARE_AFTER_US: Micros = 200_000;
-/// A spare is let go after this, once the own lane has caught up.
-const SPARE_FOR_US: Micros = 3_000_000;
-const UNANSWERED: Timeout = Timeout::round_trip(250_000);
 
 pub struct Inlet {
     pub stream: Stream,
@@ -188,7 +182,7 @@ impl Inlet {
         let is_current = |feed: &Feed| feed.state == FeedState::Flowing && Some(feed.reached) >= self.received;
         if self.feeds.iter().any(|feed| feed.is_own_lane && is_current(feed)) {
             for feed in self.feeds.iter_mut().filter(|feed| !feed.is_own_lane && feed.state == FeedState::Flowing) {
-                if cx.since(feed.pulled_us) > SPARE_FOR_US {
+                if cx.since(feed.pulled_us) > GIVE_UP_US {
                     cx.debug("spare_released", String::new());
                     feed.state = FeedState::Spare;
                 }
@@ -202,13 +196,13 @@ impl Inlet {
         self.release_spares(cx);
         let mut is_starving = false;
         let has_spare = self.feeds.iter().any(|feed| feed.state == FeedState::Spare);
-        let silence_us = if is_owed && has_spare { SPARE_AFTER_US } else { cx.allow(SILENCE) };
+        let silence_us = if is_owed && has_spare { ANSWER.base_us } else { cx.allow(OVERDUE) };
         for feed in &mut self.feeds {
             is_starving |= match feed.state {
                 FeedState::Flowing | FeedState::Gone if cx.since(feed.since_us) > silence_us => {
                     is_owed || !cx.bus.net.slack.is_large_cluster()
                 }
-                FeedState::Pulled if cx.is_past(feed.since_us, UNANSWERED) => true,
+                FeedState::Pulled if cx.is_past(feed.since_us, RETRY) => true,
                 _ => continue,
             };
             (feed.state, self.is_due) = (FeedState::Doubted, true);

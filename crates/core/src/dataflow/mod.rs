@@ -22,6 +22,7 @@ use crate::protocol::blob::Key;
 use crate::protocol::block::Quarantine;
 use crate::protocol::message::{Flow, FollowerMessage, Message, Producer, Pull, RunnerReport, Seed, Stream};
 use crate::protocol::view::ClusterState;
+use crate::types::timeout::OVERDUE;
 use crate::types::{Invariant, Micros, NodeId, Usage, Wave, holds};
 use deduplicator::Answers;
 
@@ -31,10 +32,8 @@ use runner::Runner;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use wavefront_graph::SignalId;
 
-const SEED_AGAIN_US: Micros = 500_000;
 /// Pulls can outrun the view or the seed that lets this node answer them. The consumer repeats one that is dropped.
 const PARKED_MAX: usize = 4096;
-const PARKED_US: Micros = 500_000;
 
 #[derive(Default)]
 pub struct Cells {
@@ -216,8 +215,8 @@ impl Cells {
     }
 
     pub fn tick(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
-        self.parked.retain(|(since_us, ..)| cx.since(*since_us) < PARKED_US);
-        let late = self.seeding.iter().filter(|(_, asked_us)| cx.since(**asked_us) > SEED_AGAIN_US);
+        self.parked.retain(|(since_us, ..)| cx.since(*since_us) < OVERDUE.base_us);
+        let late = self.seeding.iter().filter(|(_, asked_us)| cx.since(**asked_us) > OVERDUE.base_us);
         let mut unseeded: Vec<CellId> = late.map(|(&cell, _)| cell).collect();
         let mut dropped = vec![];
         let history_bytes = cx.settings.history_memory_bytes / self.runners.len().max(1);

@@ -7,6 +7,7 @@ use crate::net::LINKS_MAX;
 use crate::program::plan::CellId;
 use crate::program::{Program, codec};
 use crate::protocol::message::{Consumer, Flow, Message, Pull, Slice, Stream};
+use crate::types::timeout::LASTING_US;
 use crate::types::{Invariant, Micros, NodeId, Wave, holds};
 use fixedbitset::FixedBitSet;
 use std::collections::{BTreeMap, VecDeque};
@@ -17,8 +18,6 @@ const BURST_BYTES_MAX: usize = 4 << 20;
 /// Or one that is far away would never catch up.
 const BURST_WAVES_MIN: usize = 8;
 const BURST_WAVES_MAX: usize = 2048;
-/// A consumer that has not asked for the rest by then may be gone.
-const PAUSED_US_MAX: Micros = 8_000_000;
 
 pub struct Outlet {
     /// The wave before the first record.
@@ -162,7 +161,8 @@ impl Outlet {
         self.pullers.retain(|&(node, _), puller| {
             let Puller { stream, want, sent, is_crowded, is_paused, .. } = puller;
             if *sent >= last || *is_paused {
-                return !*is_paused || cx.since(puller.pulled_us) < PAUSED_US_MAX;
+                // A consumer that does not ask for the rest may be gone.
+                return !*is_paused || cx.since(puller.pulled_us) < LASTING_US;
             }
             let Some(skipped) = sent.checked_sub(self.floor) else {
                 cx.send(node, Message::Flow(*stream, Flow::Gone { after: *sent }));

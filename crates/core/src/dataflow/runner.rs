@@ -19,7 +19,7 @@ use crate::protocol::message::{
     CellState, Consumer, Failure, Flow, Producer, Pull, RunnerReport, Seed, Slice, Stream, Stuck,
 };
 use crate::protocol::view::ClusterState;
-use crate::types::timeout::Timeout;
+use crate::types::timeout::{BEHIND, BURST_US, LASTING_US, OVERDUE, RETRY};
 use crate::types::{Invariant, Micros, NodeId, Wave, holds};
 use bytes::Bytes;
 use wavefront_graph::WaveTime;
@@ -28,16 +28,7 @@ use wavefront_graph::{SignalId, Unsaved};
 /// A job's first frame waits for its last, so a backlog is run in stretches of about this length.
 const JOB_US_MAX: Micros = 4_000;
 const JOB_WAVES_MAX: usize = 512;
-/// A job counts for no more than eight times the usual and this. One pause must not slow the waves down for seconds.
-const JOB_US_LEAP: Micros = 20_000;
-/// A fetch from the keepers and then from everyone takes less.
-const ASTRAY: Timeout = Timeout::round_trip(500_000);
-const HELD_UP_MS: u64 = 450;
 const UNSAVED_REPORTED_MAX: usize = 16;
-/// A twin that is this far behind the checkpoint can still compare its outputs.
-const GRACE_MS: u64 = 1000;
-/// A runner that gave up asks to try again after this, if the leader has come to no verdict.
-const STUCK_US: Micros = 10_000_000;
 
 pub struct Runner {
     id: CellId,
@@ -216,7 +207,8 @@ impl Runner {
         };
         if let State::Busy { since_us, is_typical: true, .. } = self.state {
             let blend = |mean: Micros, total: Micros| {
-                (3 * mean + (total / records.len() as Micros).min(8 * mean + JOB_US_LEAP)) / 4
+                // One pause must not slow the waves down for seconds.
+                (3 * mean + (total / records.len() as Micros).min(8 * mean + BURST_US)) / 4
             };
             self.work_us = blend(self.work_us, took_us);
             self.turnaround_us = blend(self.turnaround_us, cx.since(since_us));
@@ -294,13 +286,14 @@ impl Runner {
     }
 
     pub fn wants_another_try(&self, cx: &Context) -> bool {
-        matches!(self.state, State::Stopped { since_us, .. } if cx.since(since_us) > STUCK_US)
+        matches!(self.state, State::Stopped { since_us, .. } if cx.since(since_us) > LASTING_US)
     }
 
     /// Why this runner should make way for a new one from the latest checkpoint, if it should.
     pub fn reason_to_restart(&self, cx: &Context, cluster_state: &ClusterState) -> Option<&'static str> {
         let is_freed = |stuck: &Stuck| cluster_state.marks.checkpoint >= stuck.wave;
-        let is_astray = cx.is_past(self.sought_us, ASTRAY);
+        // A fetch from the keepers and then from everyone takes less.
+        let is_astray = cx.is_past(self.sought_us, RETRY.doubled(1));
         match &self.state {
             State::Stopped { stuck, .. } => stuck.as_ref().is_some_and(is_freed).then_some("runner_retried"),
             // What it looks for may have been deleted.
@@ -327,7 +320,7 @@ impl Runner {
         reached.sort_unstable();
         let usual = reached.get(reached.len() / 2).copied().flatten();
         // A lane that crawls is never silent. In a large cluster, twice the shares would only add to an overload.
-        let is_held_up = self.inlets[0].span_ms() > HELD_UP_MS && !cx.bus.net.slack.is_large_cluster();
+        let is_held_up = self.inlets[0].span_ms() > OVERDUE.base_us / 1000 && !cx.bus.net.slack.is_large_cluster();
         for inlet in &mut self.inlets {
             if is_held_up && inlet.len() == 0 {
                 inlet.call_spares();
@@ -336,7 +329,9 @@ impl Runner {
             inlet.tick(cx, is_owed);
         }
         self.twins.tick(cx, cluster_state.marks.checkpoint);
-        for (outlet, kept_ms) in [(&mut self.outlet, cx.settings.history_s * 1000), (&mut self.twins.outlet, GRACE_MS)]
+        // A twin that is a little behind the checkpoint can still compare its outputs.
+        for (outlet, kept_ms) in
+            [(&mut self.outlet, cx.settings.history_s * 1000), (&mut self.twins.outlet, BEHIND.base_us / 1000)]
         {
             outlet.trim(cluster_state.marks.checkpoint, history_bytes, self.time.time_ms.saturating_sub(kept_ms));
         }

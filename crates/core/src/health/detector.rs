@@ -1,14 +1,10 @@
 //! The leader's failure detector for one node.
 
-use crate::types::timeout::{ROUND_TRIP_US_MAX, Slack, Timeout};
+use crate::types::timeout::{ANSWER, MEMORY_US, ROUND_TRIP_US_MAX, Slack, Timeout};
 use crate::types::{Invariant, Micros, holds};
 
-/// A report's delay and some slack. The round trip comes on top, here and below.
-const ANSWER: Timeout = Timeout::one_way(200_000);
 /// An idle cluster's heartbeat, an answer, and a second try on another path.
 const SILENCE: Timeout = Timeout::urgent(550_000);
-/// A slow node gets work again once it has been well for this long.
-const RECOVERY_US: Micros = 5_000_000;
 
 /// From the best to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -102,7 +98,7 @@ impl Detector {
     /// Returns whether it has been silent for too long. `excused_us` is time that the leader itself has lost.
     pub fn tick(&mut self, now_us: Micros, excused_us: Micros, slack: Slack) -> bool {
         self.heard_us = (self.heard_us + excused_us).min(now_us);
-        self.slow_since_us.take_if(|since_us| now_us > *since_us + RECOVERY_US);
+        self.slow_since_us.take_if(|since_us| now_us > *since_us + MEMORY_US);
         let is_absent = self.is_unheard && self.is_late;
         if let Some((_, due_us)) = self.owed.as_mut().filter(|_| !self.is_down && !self.is_late) {
             *due_us += excused_us;

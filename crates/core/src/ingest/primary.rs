@@ -16,7 +16,7 @@ use crate::store::Deposit;
 use crate::store::quorum::{COPIED_BYTES_MAX, COPIES_MAX};
 use crate::types::recent::Recent;
 use crate::types::roster::{Incarnation, Roster, RosterVersion};
-use crate::types::timeout::Timeout;
+use crate::types::timeout::{GIVE_UP_US, Timeout};
 use crate::types::window::Window;
 use crate::types::{Invariant, Micros, NodeId, Refusal, Wave, holds};
 use bytes::Bytes;
@@ -27,8 +27,6 @@ use std::sync::Arc;
 /// A blob must be given its place within so many waves. Disks keep it until then, so small ones allow fewer.
 /// The least is about what is under way on far links.
 const HORIZON_WAVES: (Wave, Wave) = (12, 512);
-/// By then its gateways have asked again, or given up.
-const EXPIRY_US: Micros = 3_000_000;
 /// Counting all copies, a primary has as much under way as it has answered in this time, or else the minimum. More
 /// would fill its links until it seemed to have failed.
 const WINDOW: Timeout = Timeout::one_way(500_000);
@@ -105,7 +103,7 @@ impl Primaries {
 
     /// Whether it must hear at once when a wave is saved.
     pub fn is_watching(&self, cx: &Context) -> bool {
-        self.primaries.values().any(|primary| primary.closed_us > 0 && cx.since(primary.closed_us) < EXPIRY_US)
+        self.primaries.values().any(|primary| primary.closed_us > 0 && cx.since(primary.closed_us) < GIVE_UP_US)
     }
 
     pub fn on_message(
@@ -159,8 +157,8 @@ impl Primaries {
                 .retain(|&(node, run, _), _| roster.member(node).is_some_and(|member| member.incarnation == run));
         }
         for primary in self.primaries.values_mut() {
-            primary.open.retain(|asked| cx.since(asked.since_us) < EXPIRY_US);
-            primary.blobs.retain(|blob| cx.since(blob.deposit.made_us) < EXPIRY_US);
+            primary.open.retain(|asked| cx.since(asked.since_us) < GIVE_UP_US);
+            primary.blobs.retain(|blob| cx.since(blob.deposit.made_us) < GIVE_UP_US);
         }
     }
 

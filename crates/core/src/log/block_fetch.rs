@@ -4,15 +4,10 @@ use crate::context::Context;
 use crate::protocol::fragment::{Fragment, Pile};
 use crate::protocol::message::Message;
 use crate::protocol::view::View;
-use crate::types::timeout::Timeout;
+use crate::types::timeout::{ANSWER, GIVE_UP_US, RETRY, Timeout};
 use crate::types::{Micros, NodeId, Wave};
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
-
-const KEEPER_PATIENCE_US: Micros = 250_000;
-/// All are asked again after this, and then after twice as long. A packet may be lost, or a gap have been filled.
-const AGAIN: Timeout = Timeout::round_trip(300_000);
-const PATIENCE_US: Micros = 3_000_000;
 
 pub struct BlockFetch {
     pub token: u64,
@@ -43,7 +38,7 @@ impl BlockFetch {
         let token = cx.token();
         let (piles, awaited, asked) = Default::default();
         let mut block_fetch =
-            Self { token, first, last, piles, awaited, asked, asked_all: false, asked_us: 0, again: AGAIN };
+            Self { token, first, last, piles, awaited, asked, asked_all: false, asked_us: 0, again: RETRY };
         let keeper = match view.keepers.contains(&cx.me) {
             true => Some(cx.me),
             false => view.keepers.iter().copied().filter(|&keeper| keeper != view.leader).choose(&mut cx.rng),
@@ -73,7 +68,7 @@ impl BlockFetch {
 
     /// Whether all were asked twice, and at least half have answered.
     pub fn awaits_stragglers(&self) -> bool {
-        self.again.base_us > AGAIN.base_us && 2 * self.awaited.len() <= self.asked.len()
+        self.again.base_us > RETRY.base_us && 2 * self.awaited.len() <= self.asked.len()
     }
 
     pub fn has_asked(&self, node: NodeId) -> bool {
@@ -98,7 +93,7 @@ impl BlockFetch {
         for gone in self.awaited.extract_if(.., |&node| !view.is_up(node)) {
             self.asked.remove(&gone);
         }
-        let patience_us = if self.asked_all { PATIENCE_US } else { KEEPER_PATIENCE_US };
+        let patience_us = if self.asked_all { GIVE_UP_US } else { ANSWER.base_us };
         if !self.awaited.is_empty() && cx.since(self.asked_us) < patience_us {
             if self.asked_all && cx.is_past(self.asked_us, self.again) {
                 self.again = self.again.doubled(1);

@@ -9,14 +9,10 @@ use crate::health::Symptoms;
 use crate::program::{PackedProgram, Program};
 use crate::protocol::message::{FollowerMessage, Heartbeat, IDLE_WAVE_US, Message, Report, RunnerReport};
 use crate::protocol::view::{ClusterState, Marks, View};
+use crate::types::timeout::{ACK_DELAY_US, OVERDUE};
 use crate::types::{Micros, NodeId, Progress, Term};
 use std::sync::Arc;
 use wavefront_graph::Kinds;
-
-/// A report rides with the next acknowledgement. It goes alone only if the disk keeps a heartbeat waiting this long.
-const REPORT_DELAY_US: Micros = 40_000;
-/// It doubles with each request, as a program may be large.
-const PROGRAM_AGAIN_US: Micros = 400_000;
 
 #[derive(Default)]
 pub struct Follower {
@@ -84,7 +80,7 @@ impl Follower {
         if heartbeat.sent_us > self.echo.0 {
             self.echo = (heartbeat.sent_us, cx.mono_us());
         }
-        self.report_us.get_or_insert(cx.mono_us() + REPORT_DELAY_US);
+        self.report_us.get_or_insert(cx.mono_us() + ACK_DELAY_US);
     }
 
     pub fn on_view(&mut self, view: Arc<View>) {
@@ -147,7 +143,8 @@ impl Follower {
         if program.is_some() || cx.bus.net.is_stalled(view.leader) {
             self.program_asked = (0, 0);
         } else if cx.mono_us() >= again_us {
-            self.program_asked = (cx.mono_us() + (PROGRAM_AGAIN_US << requests.min(3)), requests + 1);
+            // The wait doubles, as a program may be large.
+            self.program_asked = (cx.mono_us() + (OVERDUE.base_us << requests.min(3)), requests + 1);
             self.tell_leader(cx, FollowerMessage::WantProgram);
         }
         Some(ClusterState { view: view.clone(), program: program?, marks: self.marks })

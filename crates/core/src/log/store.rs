@@ -14,6 +14,7 @@ use crate::protocol::fragment::Fragment;
 use crate::store::BlobIndex;
 use crate::store::record::Record;
 use crate::types::roster::{Incarnation, Roster, RosterVersion, Testimony};
+use crate::types::timeout::{LASTING_US, OVERDUE, TICK_US};
 use crate::types::{Config, Invariant, Micros, NodeId, StartError, Term, Wave, holds};
 use budget::Budget;
 use bytes::Bytes;
@@ -26,11 +27,6 @@ use std::sync::Arc;
 const QUEUE_BYTES_MAX: usize = 128 << 20;
 /// Gaps this close to the first count as one with it, since each repair takes several round trips.
 const REPAIR_RUN_WAVES: Wave = 128;
-const RETRY_AFTER_FAILURE_US: Micros = 100_000;
-/// A disk that was full is given no old history for this long.
-const SPARING_US: Micros = 10_000_000;
-/// An append that takes longer than this is not waited for by a candidate.
-const STUCK_US: Micros = 500_000;
 
 /// What the disk is known to hold.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -207,13 +203,13 @@ impl Store {
 
     /// Whether something waits for a disk that hangs or fails.
     pub fn is_stuck(&self, cx: &Context) -> bool {
-        let hangs = self.appending.as_ref().is_some_and(|append| cx.since(append.since_us) > STUCK_US);
+        let hangs = self.appending.as_ref().is_some_and(|append| cx.since(append.since_us) > OVERDUE.base_us);
         hangs || (self.budget.shed_due_us.is_some() && !self.is_current())
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
         let roster = self.roster_version();
-        if self.appending.is_some() || self.failed_within(cx, RETRY_AFTER_FAILURE_US) {
+        if self.appending.is_some() || self.failed_within(cx, 2 * TICK_US) {
             return;
         }
         self.keep_reserve(cx);
@@ -265,7 +261,8 @@ impl Store {
     }
 
     fn on_failure(&mut self, cx: &mut Context, cause: &str) {
-        if !self.failed_within(cx, SPARING_US) {
+        // A disk that was lately full is given no old history.
+        if !self.failed_within(cx, LASTING_US) {
             cx.warn("disk_failed", format!("this node acknowledges nothing until its disk works again: {cause}"));
         }
         self.failed_us = Some(cx.mono_us());
@@ -297,7 +294,7 @@ impl Store {
     }
 
     pub fn has_room(&self, cx: &Context) -> bool {
-        !self.failed_within(cx, SPARING_US)
+        !self.failed_within(cx, LASTING_US)
     }
 
     pub fn usage(&self) -> crate::types::Usage {

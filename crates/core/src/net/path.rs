@@ -4,7 +4,7 @@
 //! them takes over only if it answers while the present one still does not. A peer that is merely slow answers on all
 //! paths at once, and a link that is merely full still carries a probe, which goes first.
 
-use crate::types::timeout::{ROUND_TRIP_US_MAX, Retry, Timeout};
+use crate::types::timeout::{MEMORY_US, ROUND_TRIP_US_MAX, Retry, Timeout};
 use crate::types::{Micros, NodeId};
 
 /// The third node, if there is one.
@@ -14,8 +14,6 @@ pub type Via = Option<NodeId>;
 const STALL: Timeout = Timeout::one_way(160_000);
 /// Until it is measured. It allows for the dial.
 const ROUND_TRIP_US: Micros = 150_000;
-/// A path that stalled is remembered, and a detour is kept, for this long.
-pub const MEMORY_US: Micros = 5_000_000;
 
 #[derive(Default)]
 pub struct Path {

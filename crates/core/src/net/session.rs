@@ -3,11 +3,9 @@
 use super::channel::{Receiver, Sender};
 use super::packet::{Ack, Place};
 use super::path::{Path, Via};
+use crate::types::timeout::ACK_DELAY_US;
 use crate::types::{Class, Micros};
 use bytes::Bytes;
-
-/// Where waves flow both ways, the next comes sooner than this.
-const ACK_DELAY_US: Micros = 40_000;
 
 pub struct Session {
     pub senders: [Sender; Class::COUNT],

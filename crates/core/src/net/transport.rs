@@ -5,9 +5,9 @@
 
 use super::cost::Load;
 use super::packet::{Head, Kind, Place};
-use super::path::{MEMORY_US, Step, Via};
+use super::path::{Step, Via};
 use super::session::Session;
-use crate::types::timeout::{Slack, Timeout};
+use crate::types::timeout::{BURST_US, MEMORY_US, PROMISE, Slack};
 use crate::types::window::Window;
 use crate::types::{Class, Invariant, Micros, NodeId, holds};
 use bytes::Bytes;
@@ -17,10 +17,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::Arc;
 
-/// A stalled session gives up on messages of this age. By then their senders have dealt with the silence.
-const EXPIRY: Timeout = Timeout::round_trip(2_000_000);
-/// As much bulk may be on its way as has arrived in this time and two round trips.
-const BULK_SPAN_US: Micros = 25_000;
 const BULK_BYTES_MIN: usize = 512 << 10;
 /// How many third nodes one round of a search tries, besides the leader.
 const THIRDS: usize = 4;
@@ -131,7 +127,8 @@ impl Transport {
                     session.on_packet(run, now_us);
                     let bulk_bytes = ack.map_or(0, |ack| session.on_ack(ack, now_us));
                     let message = segment.and_then(|place| session.on_segment(place, body, via, now_us));
-                    let span_us = BULK_SPAN_US + 2 * session.path.round_trip_us.unwrap_or(0);
+                    // As much bulk may be on its way as has arrived in this span.
+                    let span_us = BURST_US + 2 * session.path.round_trip_us.unwrap_or(0);
                     self.may_send_bulk |= session.bulk().has_unsent() || bulk_bytes > 0;
                     if bulk_bytes > 0 {
                         self.bulk_window.count(now_us, bulk_bytes, span_us);
@@ -205,7 +202,7 @@ impl Transport {
             if !session.path.is_stalled() {
                 let probes = session.senders.iter_mut().filter_map(|sender| sender.tail_probe(now_us, patience_us));
                 packets.extend(probes.map(|probe| (peer, via, kind(None, Some(probe)))));
-            } else if session.oldest_us().is_some_and(|oldest_us| now_us > oldest_us + self.slack.allow(EXPIRY)) {
+            } else if session.oldest_us().is_some_and(|oldest_us| now_us > oldest_us + self.slack.allow(PROMISE)) {
                 session.reset();
             }
         }

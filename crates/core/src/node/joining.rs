@@ -6,13 +6,12 @@ use crate::log::store::Store;
 use crate::program::{Genesis, check_code};
 use crate::protocol::message::{Hello, Message};
 use crate::types::roster::Roster;
-use crate::types::{Config, Micros, NodeId, StartError, Wave};
+use crate::types::timeout::{LASTING_US, RETRY};
+use crate::types::{Config, NodeId, StartError, Wave};
 use rand::seq::IndexedRandom;
 use std::sync::Arc;
 
-const HELLO_US: Micros = 300_000;
 const OLD_CONTACTS_MAX: usize = 8;
-const FORK_WARNING_US: Micros = 10_000_000;
 const RAN_BY_ITSELF: &str = "the data folder comes from an old copy of the cluster, which had other members and has run by \
                              itself since: what it acknowledged is not in the cluster's log; move the folder and its \
                              anchor away, and join again";
@@ -50,7 +49,7 @@ impl Node {
         if (is_listed && self.election.has_leader) || self.cx.mono_us() < self.hello_us {
             return;
         }
-        self.hello_us = self.cx.mono_us() + HELLO_US;
+        self.hello_us = self.cx.mono_us() + RETRY.base_us;
         // Only members get the heartbeats that name a root, so an evicted node would keep its last one, dead or alive.
         self.cx.bus.root.take_if(|_| !is_listed);
         let members = roster.into_iter().flat_map(|roster| roster.members.choose_multiple(&mut self.cx.rng, 2));
@@ -135,7 +134,7 @@ impl Node {
         if is_later && (other.member(self.cx.me).is_some() || !self.election.has_leader) {
             self.cx.output(Output::Halt(Err(RAN_BY_ITSELF.into())));
         } else if self.cx.mono_us() >= self.fork_warning_us {
-            self.fork_warning_us = self.cx.mono_us() + FORK_WARNING_US;
+            self.fork_warning_us = self.cx.mono_us() + LASTING_US;
             let names: Vec<_> = other.members.iter().map(|member| member.profile.name.as_str()).collect();
             self.cx.warn("fork_found", format!("old copies have made a second cluster, of {}", names.join(", ")));
         }

@@ -24,11 +24,9 @@ use crate::protocol::message::{Message, Question};
 use crate::protocol::{Command, Reply, Request, RequestId};
 use crate::serve::inquiries::Inquiries;
 use crate::serve::{Sinks, Surroundings, Wish};
+use crate::types::timeout::TICK_US;
 use crate::types::{Config, Micros, NodeId, Now, Refusal, StartError};
 use wavefront_graph::Kinds;
-
-/// How often time-outs are looked at. Only closing a wave and electing a leader need a finer clock.
-const TICK_US: Micros = 50_000;
 
 /// One member of a cluster.
 ///

@@ -1,10 +1,8 @@
 //! Whether the node can serve clients, and what it tells of itself.
 
 use super::{Node, status};
-use crate::types::{Micros, Now, Refusal, Status};
-
-/// A node that has seen no wave saved for this long sends its clients elsewhere.
-const CUT_OFF_US: Micros = 2_000_000;
+use crate::types::timeout::PROMISE;
+use crate::types::{Now, Refusal, Status};
 
 impl Node {
     pub fn has_leader(&self) -> bool {
@@ -12,7 +10,7 @@ impl Node {
     }
 
     fn is_flowing(&self, now: Now) -> bool {
-        self.follower.marks.saved > 0 && now.mono_us.saturating_sub(self.follower.saved_us) < CUT_OFF_US
+        self.follower.marks.saved > 0 && now.mono_us.saturating_sub(self.follower.saved_us) < PROMISE.base_us
     }
 
     /// Clients may wait through an election, but not on a node that has long been out of touch.

@@ -16,14 +16,13 @@ use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{Answer, Question};
 use crate::protocol::view::ClusterState;
 use crate::protocol::{Reply, RequestId, Selection};
+use crate::types::timeout::{OPERATION_US, TICK_US};
 use crate::types::{Micros, NodeId, Refusal, Wave};
 use rand::Rng;
 use std::collections::BTreeMap;
 
 /// Each may hold a copy of the whole graph's state.
 const OPEN_MAX: usize = 16;
-const SEAL_AGAIN_US: Micros = 100_000;
-const SEAL_PATIENCE_US: Micros = 120_000_000;
 /// A search that finds nothing in these waves goes on with ever longer stretches before them.
 const FIRST_STRETCH: Wave = 256;
 
@@ -264,7 +263,7 @@ impl Case {
                 self.replay(Subject::SetAside(lister), bookmark.wave, wave.max(bookmark.end))
             }
             (Answer::Fresh { wave, .. }, Goal::Seal { to, .. }) => {
-                (*to, self.seal_us) = (Some(wave), Some(around.cx.mono_us() + SEAL_AGAIN_US));
+                (*to, self.seal_us) = (Some(wave), Some(around.cx.mono_us() + 2 * TICK_US));
                 Ok(None)
             }
             (Answer::Located(last), Goal::Seal { from: Since::TheEnd, .. }) => self.export(last, last),
@@ -317,7 +316,7 @@ impl Case {
         if let Goal::Seal { from, to } = self.goal
             && self.seal_us.take_if(|due_us| *due_us <= around.cx.mono_us()).is_some()
         {
-            if around.cx.since(self.opened_us) > SEAL_PATIENCE_US {
+            if around.cx.since(self.opened_us) > 2 * OPERATION_US {
                 return Err(Refusal::Unavailable("the cluster has not finished a checkpoint in two minutes".into()));
             }
             return self.pursue(around, Goal::Seal { from, to });

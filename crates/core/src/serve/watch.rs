@@ -13,6 +13,7 @@ use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{Answer, Consumer, Flow, Message, Producer, Question, Stream};
 use crate::protocol::view::{ClusterState, Course};
 use crate::protocol::{Frame, Reply, RequestId, Selection, Start};
+use crate::types::timeout::RETRY;
 use crate::types::{Micros, NodeId, Refusal, Wave};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,8 +21,6 @@ use wavefront_graph::SignalId;
 
 /// A watch that gets nowhere for this long ends, so that its sinks try another node.
 const STALL_US: Micros = 4_000_000;
-/// An old program's last frames are on their way when the next takes over. After this they are computed again.
-const LAST_FRAMES_US: Micros = 250_000;
 
 pub struct Watch {
     token: u64,
@@ -304,7 +303,7 @@ impl Watch {
         }
         if self
             .until
-            .is_some_and(|until| self.position >= Some(until) || around.cx.since(self.moved_us) > LAST_FRAMES_US)
+            .is_some_and(|until| self.position >= Some(until) || around.cx.since(self.moved_us) > RETRY.base_us)
             && matches!(self.phase, Phase::Live(_))
         {
             self.go_live(around.cluster_state);

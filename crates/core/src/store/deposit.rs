@@ -8,14 +8,12 @@ use crate::protocol::fragment::Code;
 use crate::protocol::message::{FollowerMessage, Message};
 use crate::protocol::view::View;
 use crate::types::roster::{Incarnation, Member, Roster};
-use crate::types::timeout::Timeout;
+use crate::types::timeout::{RETRY, Timeout};
 use crate::types::{Micros, NodeId};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-/// It doubles with each try, since the fragments may only be queued, and more would lengthen the queue.
-const RETRY: Timeout = Timeout::round_trip(300_000);
 const LIMPING: Timeout = Timeout::round_trip(800_000);
 
 pub struct Deposit {

@@ -1,7 +1,38 @@
-//! Time-outs that grow with the cluster. In a large one everything queues for longer, and a false alarm sets all of
-//! its nodes to work. So each allows some multiple of a *slack*, which is 0 up to `patient_from_nodes`.
+//! The time-outs that all layers share, from the shortest to the longest.
+//!
+//! In a large cluster everything queues for longer, and a false alarm sets all of its nodes to work. So a [`Timeout`]
+//! allows some multiple of a *slack*, which is 0 up to `patient_from_nodes`.
 
 use super::Micros;
+
+/// One burst of sending, syncing or computing takes about this long, so that nothing waits longer behind it.
+pub const BURST_US: Micros = 25_000;
+/// An acknowledgement or a report waits this long for a packet to ride with.
+pub const ACK_DELAY_US: Micros = 40_000;
+/// How often time-outs are looked at, and a busy leader is heard. Only waves and elections need a finer clock.
+pub const TICK_US: Micros = 50_000;
+/// A node that is well has answered by then, besides its round trip. Whoever has a choice then asks another.
+pub const ANSWER: Timeout = Timeout::one_way(200_000);
+/// A request that has no answer is sent again.
+pub const RETRY: Timeout = Timeout::round_trip(250_000);
+/// Slowness matters once it puts a runner, or saving, this far behind.
+pub const LAG: Timeout = Timeout::one_way(300_000);
+/// A stream of waves or of syncs has stopped: even an idle cluster makes two waves in this time.
+pub const OVERDUE: Timeout = Timeout::one_way(450_000);
+/// Half of [`PROMISE`]. What is this far behind is no longer waited for, nor given more to do.
+pub const BEHIND: Timeout = Timeout::one_way(1_000_000);
+/// How often loads and free space are looked at.
+pub const REVIEW_US: Micros = 1_000_000;
+/// Outputs are promised within this time, so by then a failure has been dealt with.
+pub const PROMISE: Timeout = Timeout::round_trip(2_000_000);
+/// A request fails, and what was kept for it is let go.
+pub const GIVE_UP_US: Micros = 3_000_000;
+/// How long a fault counts against a node or a path, and a measurement holds.
+pub const MEMORY_US: Micros = 5_000_000;
+/// A fault that has gone on for this long is not expected to pass.
+pub const LASTING_US: Micros = 10_000_000;
+/// For what an operator has asked, and for work on a whole graph.
+pub const OPERATION_US: Micros = 60_000_000;
 
 const SLACK_US_PER_NODE: Micros = 400;
 /// Anything longer is taken for a queue, and not for distance.

@@ -4,14 +4,9 @@ use super::Asker;
 use crate::context::Context;
 use crate::protocol::message::Question;
 use crate::types::Micros;
-use crate::types::timeout::Timeout;
+use crate::types::timeout::{BEHIND, GIVE_UP_US, OVERDUE};
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
-
-const ASK_AGAIN: Timeout = Timeout::one_way(1_000_000);
-/// Where only sinks wait. Their questions cost little, and they have 2 s in all.
-const SINKS_ASK_AGAIN: Timeout = Timeout::round_trip(400_000);
-const GIVE_UP_US: Micros = 3_000_000;
 
 /// `T` tells one holder of the place from the next.
 pub struct Queue<T> {
@@ -92,13 +87,14 @@ impl<T: Copy + PartialEq> Queue<T> {
     /// Gives the questions that have waited too long.
     pub fn tick(&mut self, cx: &mut Context) -> Vec<Pending> {
         let is_light = self.sent.values().all(|pending| matches!(pending.asker, Asker::Watch(_)));
-        let patience = if is_light { SINKS_ASK_AGAIN } else { ASK_AGAIN };
+        // Sinks' questions cost little, and they have 2 s in all.
+        let patience = if is_light { OVERDUE } else { BEHIND };
         if self.sent.values().next().is_some_and(|oldest| cx.is_past(oldest.sent_us, patience)) {
             cx.debug("asked_again", String::new());
             self.ask_again();
         }
         let now_us = cx.mono_us();
-        let overdue = self.working.extract_if(.., |_, pending| pending.sent_us + ASK_AGAIN.base_us < now_us);
+        let overdue = self.working.extract_if(.., |_, pending| pending.sent_us + BEHIND.base_us < now_us);
         self.unsent.extend(overdue.map(|(_, pending)| Pending { since_us: now_us, ..pending }));
         std::iter::from_fn(|| self.unsent.pop_front_if(|pending| pending.since_us + GIVE_UP_US < now_us)).collect()
     }

@@ -10,7 +10,7 @@ use crate::protocol::holdings::Holdings;
 use crate::protocol::message::{ClockReading, Message, Probed, Promise};
 use crate::types::roster::{Incarnation, Role, Roster, RosterVersion, Standing, Testimony};
 use crate::types::rules::{Mandate, continues};
-use crate::types::timeout::Timeout;
+use crate::types::timeout::{BEHIND, LASTING_US, Timeout};
 use crate::types::{Micros, NodeId, Term, Wave};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,9 +20,6 @@ use std::sync::Arc;
 const ASK_AGAIN: Timeout = Timeout::round_trip(120_000);
 /// A bid that could do without some nodes only by trusting restarted disks waits this long for them.
 const STRAGGLERS: Timeout = Timeout::round_trip(200_000);
-const PROBING_US: Micros = 1_000_000;
-/// Nobody waits for a candidate while it syncs its own promise, so its disk may take long.
-const SYNCING_US: Micros = 10_000_000;
 
 pub struct Campaign {
     phase: Phase,
@@ -115,7 +112,7 @@ impl Campaign {
             probed: Survey::default(),
             highest: Term::default(),
             moved_us: 0,
-            deadline_us: cx.mono_us() + PROBING_US,
+            deadline_us: cx.mono_us() + BEHIND.base_us,
             have: Holdings::default(),
             within_us: 0,
             lack: None,
@@ -215,7 +212,8 @@ impl Campaign {
         let term = self.highest.max(store.promised()).next(cx.rng.random());
         store.promise(term);
         cx.debug("pledged", format!("round {}", term.round()));
-        (self.phase, self.within_us, self.deadline_us) = (Phase::Pledging(term), within_us, cx.mono_us() + SYNCING_US);
+        // Nobody waits for a candidate while it syncs its own promise, so its disk may take long.
+        (self.phase, self.within_us, self.deadline_us) = (Phase::Pledging(term), within_us, cx.mono_us() + LASTING_US);
         (self.have, self.tally.fragments) = Holdings::of(store.checkpoint(), own);
         self.tally.saved = self.have.through;
         self.probed_roster = store.roster().map(|roster| roster.version).unwrap_or_default();

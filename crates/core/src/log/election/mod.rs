@@ -14,7 +14,7 @@ use crate::protocol::holdings::proven_saved;
 use crate::protocol::message::{Heartbeat, Message, Probed, Promise};
 use crate::types::roster::{Incarnation, Roster, RosterVersion};
 use crate::types::rules::Mandate;
-use crate::types::timeout::{ROUND_TRIP_US_MAX, Timeout};
+use crate::types::timeout::{MEMORY_US, ROUND_TRIP_US_MAX, Timeout};
 use crate::types::{Invariant, Micros, NodeId, Stall, Term, holds};
 use answers::Owed;
 use campaign::{Campaign, may_lead};
@@ -43,8 +43,6 @@ const FETCHED_BYTES_PER_US: usize = 25;
 const EAGER_RANKS: usize = 24;
 /// The turn of each restarted node of later rank. It may be long before all are back, and a bid dials every member.
 const RESTARTED_TURN_US: Micros = 250_000;
-/// What made a leader give up may last, so it comes last for this long.
-const RETIRED_US: Micros = 5_000_000;
 const DOUBLINGS_MAX: u32 = 4;
 
 #[derive(Default)]
@@ -175,7 +173,8 @@ impl Election {
     }
 
     fn rank(&self, voter: &Voter) -> usize {
-        voter.rank(self.led_us.is_some_and(|led_us| voter.cx.since(led_us) < RETIRED_US))
+        // What made a leader give up may last, so it comes last for a while.
+        voter.rank(self.led_us.is_some_and(|led_us| voter.cx.since(led_us) < MEMORY_US))
     }
 
     /// Far down the ranks, several share a turn, or a large cluster would wait for seconds.

@@ -6,22 +6,15 @@
 use super::Store;
 use crate::context::{Context, DiskOp, Output};
 use crate::protocol::message::DiskReport;
+use crate::types::timeout::{BEHIND, LASTING_US, REVIEW_US};
 use crate::types::{Micros, Wave};
 
-/// Other programs may fill the disk too.
-const MEASURE_US: Micros = 1_000_000;
 /// History goes a segment at a time, so a small disk needs small ones.
 const SEGMENTS_MIN: u64 = 32;
 const SEGMENT_BYTES_MIN: u64 = 4 << 10;
 /// The size of a wave on disk is a mean over about this many, and is guessed until the first is written.
 const RECENT_WAVES: u64 = 64;
 const WAVE_BYTES_GUESSED: u64 = 2 << 10;
-/// A disk that has failed for this long may be full in a way that no measure shows, and gives up its oldest segment.
-const SHED_AFTER_US: Micros = 15_000_000;
-/// A disk that works again this soon afterwards was indeed full. Next time it sheds at once.
-const RELIEF_US: Micros = 1_000_000;
-/// With a disk that takes this long, outputs could not keep their promise.
-const FROZEN_US: Micros = 1_000_000;
 
 #[derive(Default)]
 pub(super) struct Budget {
@@ -73,7 +66,8 @@ impl Budget {
         let waves = waves as u64;
         self.recent_bytes = Some((self.recent_bytes() + bytes) * RECENT_WAVES / (RECENT_WAVES + waves));
         self.shed_due_us = None;
-        self.shedding_helps |= self.shed_us.take().is_some_and(|shed_us| cx.since(shed_us) < RELIEF_US);
+        // A disk that works again soon afterwards was indeed full. Next time it sheds at once.
+        self.shedding_helps |= self.shed_us.take().is_some_and(|shed_us| cx.since(shed_us) < REVIEW_US);
     }
 
     /// The node has no room for the waves up to this one.
@@ -84,7 +78,8 @@ impl Budget {
 
 impl Store {
     pub fn on_measured(&mut self, cx: &Context, room: Option<u64>) {
-        (self.budget.room, self.budget.measure_due_us) = (room.or(self.budget.room), cx.mono_us() + MEASURE_US);
+        // Other programs may fill the disk too.
+        (self.budget.room, self.budget.measure_due_us) = (room.or(self.budget.room), cx.mono_us() + REVIEW_US);
     }
 
     /// Deletes what lies before the history on offer, and what there is no room for.
@@ -143,9 +138,10 @@ impl Store {
 
     /// Most failures pass, or have other causes, and may strike all nodes at once. So history is the last thing to go.
     pub(super) fn shed(&mut self, cx: &mut Context) {
-        let due_us = *self.budget.shed_due_us.get_or_insert(cx.mono_us() + SHED_AFTER_US);
+        // It may be full in a way that no measure shows.
+        let due_us = *self.budget.shed_due_us.get_or_insert(cx.mono_us() + LASTING_US);
         if std::mem::take(&mut self.budget.shedding_helps) || cx.mono_us() >= due_us {
-            self.budget.shed_due_us = Some(cx.mono_us() + SHED_AFTER_US);
+            self.budget.shed_due_us = Some(cx.mono_us() + LASTING_US);
             if let Some(last_wave) = self.drop_segment(cx, Wave::MAX, 0) {
                 cx.warn("history_shed", format!("this node deleted its history up to wave {last_wave} to make room"));
                 self.budget.shed_us = Some(cx.mono_us());
@@ -165,7 +161,7 @@ impl Store {
     }
 
     pub fn disk_report(&self, cx: &Context) -> DiskReport {
-        let is_frozen = self.appending.as_ref().is_some_and(|append| cx.since(append.since_us) > FROZEN_US);
+        let is_frozen = self.appending.as_ref().is_some_and(|append| cx.since(append.since_us) > BEHIND.base_us);
         DiskReport {
             crowded_through: self.budget.crowded_through,
             dropped_through: self.budget.dropped_through(),
