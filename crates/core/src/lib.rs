@@ -29,6 +29,8 @@ pub use context::{AnchorWrite, DiskOp, DiskRange, Event, Input, Level, Output};
 pub use log::store::Stored;
 pub use node::Node;
 pub use program::batch::{BATCH_UPDATES_MAX, Batch, Batches, WRITER_NAME_BYTES_MAX};
+#[doc(hidden)]
+pub use program::cell_state;
 pub use program::{Apply, Genesis, Program, plan};
 pub use protocol::{Command, Frame, Reply, Request, RequestId, Selection, Start};
 #[cfg(feature = "planted-bugs")]

@@ -1,12 +1,13 @@
 //! Runs one reactor on inputs that the caller supplies, with no engine.
 
 use crate::author::reactor::Moment;
+use crate::chunk::{CHUNK_BYTES, scoped, set_chunk_bytes};
 use crate::formula::Formula;
 use crate::graph::{Passing, Setup};
 use crate::live::{Board, Live, Role, SlotNames, Wires};
 use crate::runner::{Call, Outcome, Runner};
 use crate::time::BY_CLOCKS;
-use crate::{Change, Graph, GraphError, SetAside, SignalId, Value, WaveTime};
+use crate::{Change, Graph, GraphError, SavedState, SetAside, SignalId, Value, WaveTime};
 
 /// One input in one wave.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +30,7 @@ pub struct Instance {
     passing: Passing,
     passed: Vec<Change<Value>>,
     value: Value,
+    pub(crate) chunk_bytes: usize,
 }
 
 impl Graph {
@@ -43,7 +45,7 @@ impl Graph {
         });
         let mut instance = Instance::new(self.name(reactor), setup.clone(), self.wiring(reactor), inputs);
         (instance.passing, instance.board.room) = (self.passing(reactor), self.room());
-        instance.board.tuner = Some(self.tuner());
+        (instance.board.tuner, instance.chunk_bytes) = (Some(self.tuner()), self.kinds().chunk_bytes());
         instance
     }
 }
@@ -77,6 +79,7 @@ impl Instance {
             input_names,
             slots,
             value: Value::Error("not started".into()),
+            chunk_bytes: CHUNK_BYTES,
         }
     }
 
@@ -130,6 +133,7 @@ impl Instance {
     }
 
     fn run(&mut self, changed: &[u32], moment: Moment) {
+        set_chunk_bytes(self.chunk_bytes);
         let (board, names, slots) = (&self.board, &self.input_names, &self.slots);
         let wires = Wires { board, names, slots, changed, first_edge: 0, has_errors: true };
         let mut call = Call { wires, moment, shown: &self.value, other: None, passed: None };
@@ -164,23 +168,24 @@ impl Instance {
         self.runner.wake_ms().map(|wake| if (BY_CLOCKS..u64::MAX).contains(&wake) { wake - BY_CLOCKS } else { wake })
     }
 
-    /// The same bytes as an engine's [`SignalState::state`](crate::SignalState::state).
-    pub fn save(&self) -> Vec<u8> {
-        let mut state = Vec::new();
-        let _ = self.runner.save(&self.setup, &mut state);
-        state
+    /// The same root and chunks as in an engine's [`SignalState`](crate::SignalState).
+    pub fn save(&self) -> SavedState {
+        let mut root = Vec::new();
+        let (_, chunks) = scoped(&[], || self.runner.save(&self.setup, &mut root));
+        SavedState { root: root.into(), chunks }
     }
 
     /// Why [`save`](Self::save) would give a quarantine in place of the state, if it would.
     pub(crate) fn check_save(&self) -> Result<(), std::sync::Arc<str>> {
-        self.runner.save(&self.setup, &mut Vec::new())
+        scoped(&[], || self.runner.save(&self.setup, &mut Vec::new())).0
     }
 
-    /// Replaces the reactor by one made from these bytes. The inputs' values and the output stay.
-    pub fn restore(&mut self, state: &[u8]) -> Result<(), GraphError> {
+    /// Replaces the reactor by one made from this state. The inputs' values and the output stay.
+    pub fn restore(&mut self, state: &SavedState) -> Result<(), GraphError> {
         let refusal =
             |error| GraphError::about("reactor", &self.name, format!("its saved state cannot be used: {error}"));
-        self.runner.restore(&self.setup, state).map_err(refusal)
+        set_chunk_bytes(self.chunk_bytes);
+        self.runner.restore(&self.setup, &state.root, &state.chunks).map_err(refusal)
     }
 
     /// As [`Engine::quarantine`](crate::Engine::quarantine). The next wave must not be left out.

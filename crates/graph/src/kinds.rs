@@ -32,6 +32,7 @@ struct Registry {
     zones: Zones,
     /// The names of the code that came with Wavefront and was not replaced, as in [`Kinds::code_ids`].
     built_in: BTreeSet<String>,
+    chunk_bytes: Option<usize>,
     /// Every hello between nodes carries these.
     code_ids: OnceLock<Vec<(String, u64)>>,
 }
@@ -68,6 +69,20 @@ impl Kinds {
     pub fn kind<R: Reactor>(mut self, name: &str) -> Self {
         self.edit().kinds.remove(name);
         self.overload::<R>(name)
+    }
+
+    /// Lets tests meet many chunks with little state. All nodes must have the same.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_chunk_bytes(mut self, bytes: usize) -> Self {
+        self.edit().chunk_bytes = Some(bytes);
+        self
+    }
+
+    /// The size at which tables cut their chunks.
+    #[doc(hidden)]
+    pub fn chunk_bytes(&self) -> usize {
+        self.0.chunk_bytes.unwrap_or(crate::chunk::CHUNK_BYTES)
     }
 
     /// Adds a further form of a kind. A reactor gets the first form that suits its inputs' types and its params.

@@ -32,6 +32,7 @@
 mod append;
 mod aside;
 mod author;
+mod chunk;
 mod dating;
 mod engine;
 mod error;
@@ -66,6 +67,7 @@ pub use author::per_input::PerInput;
 pub use author::ports::{Input, Inputs, Level, Levels, Ports, Tally, Timeline, Updates, View, reads};
 pub use author::reactor::{Error, Reactor, Result, Wave};
 pub use author::view::{InputView, InputsView, Reading};
+pub use chunk::{Chunk, SavedState};
 pub use dating::check_at_ms;
 pub use engine::{Engine, SignalState, Slot, Unsaved};
 pub use error::GraphError;

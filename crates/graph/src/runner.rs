@@ -2,11 +2,12 @@
 
 use crate::append::append;
 use crate::author::reactor::{Moment, Passed};
+use crate::chunk::scoped;
 use crate::error::excerpt;
 use crate::graph::Setup;
 use crate::live::Wires;
 use crate::state::{Codec, Form, NEW_KIND};
-use crate::{Data, Error, History, Ports, Reactor, Result, SetAside, Value, Wave};
+use crate::{Chunk, Data, Error, History, Ports, Reactor, Result, SetAside, Value, Wave};
 use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::cell::Cell;
@@ -200,7 +201,11 @@ impl Runner {
         Self { body: Ok(setup.recipe.create()), wake_ms: None, wiring, wiring_seen: wiring }
     }
 
-    pub fn restore(&mut self, setup: &Setup, bytes: &[u8]) -> Result<()> {
+    pub fn restore(&mut self, setup: &Setup, root: &[u8], chunks: &[Chunk]) -> Result<()> {
+        scoped(chunks, || self.restore_in_scope(setup, root)).0
+    }
+
+    fn restore_in_scope(&mut self, setup: &Setup, bytes: &[u8]) -> Result<()> {
         let (header, state) = postcard::take_from_bytes::<Header>(bytes)?;
         let saved_kind = u32::from_le_bytes(header.kind);
         let migration = setup.migration_from(saved_kind.into());

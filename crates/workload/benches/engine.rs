@@ -54,7 +54,8 @@ fn play(shape: Shape, load: f64, wave_ms: u64) {
         engine.run(&running, &mut |id, value| _ = black_box((id, value)));
     }
     let ns = start.elapsed().as_nanos() as f64;
-    let (saved, saving) = timed(|| engine.pack(&AtomicU32::new(0)).unwrap());
+    let mut bytes = 0;
+    let (_, saving) = timed(|| engine.save_each(&running, |_, state| bytes += state.bytes()));
     println!(
         "| {} | {} | {wave_ms} | {} | {:.1} | {:.1} | {} | {} | {} |",
         shape.name(),
@@ -64,7 +65,7 @@ fn play(shape: Shape, load: f64, wave_ms: u64) {
         ns / updates as f64,
         building.as_micros(),
         saving.as_micros(),
-        saved.len() / 1000,
+        bytes / 1000,
     );
 }
 

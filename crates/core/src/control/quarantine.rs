@@ -10,7 +10,7 @@ use super::seeding::Seeding;
 use crate::context::Context;
 use crate::health::Verdict;
 use crate::program::Program;
-use crate::program::cell_state::unpack;
+use crate::program::cell_state::{differing, outline};
 use crate::program::plan::CellId;
 use crate::protocol::block::{Block, Quarantine, is_quarantined};
 use crate::protocol::message::{Failure, Report, RunnerReport, Stuck};
@@ -73,8 +73,7 @@ impl Inspector {
         if first == state {
             return;
         }
-        let twins = unpack(first).unwrap_or_default().into_iter().zip(unpack(state).unwrap_or_default());
-        let mut differing = twins.filter(|(one, other)| one != other).map(|((signal, _), _)| signal);
+        let mut differing = differing(&outline(first).root, &outline(state).root).into_iter();
         if let Some(reactor) =
             differing.find(|&signal| !program.graph().is_source(signal) && program.cell_of(signal) == cell)
         {

@@ -1,7 +1,7 @@
 //! One cell's reactors: a wave's share and frames go in, and a record of what changed comes out.
 
 use super::record::Record;
-use crate::program::cell_state::{pack_with_fresh, unpack_with_fresh};
+use crate::program::cell_state::{self, Opened, Saver, pack_with_fresh};
 use crate::program::codec::{self, News};
 use crate::program::plan::CellId;
 use crate::program::{Contents, Program, batch};
@@ -19,6 +19,7 @@ const WORK_NS_PER_BYTE: u64 = 6;
 pub struct Cell {
     program: Arc<Program>,
     engine: Engine,
+    saver: Saver,
     upstream: usize,
     /// For each route that ends here, the slots of its sources.
     routes: FxHashMap<u64, Box<[Slot]>>,
@@ -34,7 +35,7 @@ pub struct Cell {
 
 impl Cell {
     pub fn restore(program: &Arc<Program>, id: CellId, state: &[u8], progress: &Progress) -> Result<Self, String> {
-        let (states, fresh) = unpack_with_fresh(state)?;
+        let Opened { states, fresh, saver } = cell_state::open(&Bytes::copy_from_slice(state).into())?;
         let (part, mut states) = (&program.cells[id as usize], FxHashMap::from_iter(states));
         let Contents { owned, routes, readers } = part.contents.read();
         let owned = owned.to_vec();
@@ -56,6 +57,7 @@ impl Cell {
             program: program.clone(),
             upstream: part.upstream.len(),
             engine,
+            saver,
             routes,
             exports,
             parts: vec![vec![]; part.downstream.len() + 3],
@@ -68,16 +70,15 @@ impl Cell {
         self.engine.value(signal)
     }
 
-    /// The same as [`pack_with_fresh`] of all that it saves, with nothing fresh.
-    pub fn save(&self, progress: &Progress) -> Result<Bytes, Unsaved> {
-        let states = self.engine.pack(&progress.reactor)?;
-        Ok(postcard::to_extend::<[SignalId], _>(&[], states).expect("an empty list encodes").into())
+    pub fn save(&mut self, progress: &Progress) -> Result<Bytes, Unsaved> {
+        self.saver.save(&mut self.engine, &progress.reactor).map(|saved| cell_state::inline(&saved))
     }
 
     /// Like a saved state, with nothing in it but each reactor's output hash.
     pub fn output_hashes(&self) -> Bytes {
-        let bare =
-            |(reactor, output_hash)| (reactor, SignalState { value: Value::Bool(false), state: vec![], output_hash });
+        let bare = |(reactor, output_hash)| {
+            (reactor, SignalState { output_hash, ..SignalState::of_value(Value::Bool(false)) })
+        };
         pack_with_fresh(&self.engine.output_hashes().map(bare).collect::<Vec<_>>(), &[])
     }
 

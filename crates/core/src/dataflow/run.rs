@@ -85,7 +85,7 @@ impl Task for Run {
     }
 }
 
-fn save(cell: &Cell, wave: Wave, turns: Option<(usize, usize)>, progress: &Progress) -> Result<Saved, Unsaved> {
+fn save(cell: &mut Cell, wave: Wave, turns: Option<(usize, usize)>, progress: &Progress) -> Result<Saved, Unsaved> {
     let Some((assignment, assignments)) = turns else { return cell.save(progress).map(Saved::Whole) };
     let state = (wave as usize % assignments == assignment).then(|| cell.save(progress)).transpose()?;
     Ok(Saved::Shared { output_hashes: cell.output_hashes(), state })

@@ -1,12 +1,134 @@
-//! A cell's state as it is saved.
+//! A cell's state as it is saved: one root, and few, large chunks.
+//!
+//! The root begins with a list of signals' states and the fresh signals, which was all of it in format 1. A small
+//! state is still only that. Any other has a [`Tail`].
 
+mod packs;
+mod saver;
+
+use crate::types::encode;
 use bytes::Bytes;
-use wavefront_graph::{SignalId, SignalState};
+pub use saver::Saver;
+use serde::{Deserialize, Serialize};
+use wavefront_graph::{Chunk, SavedState, SignalId, SignalState};
+
+const LARGEST_LISTED: usize = 16;
 
 type States = Vec<(SignalId, SignalState)>;
 
+/// Stored, so variants may only be appended.
+#[derive(Serialize, Deserialize)]
+enum Tail {
+    /// How many of the chunks each listed state has.
+    Flat(Vec<usize>),
+    /// No state is listed.
+    Packed(saver::Layout),
+    /// No state is listed: this is a root with its chunks.
+    Inline(Bytes, Vec<Bytes>),
+}
+
+pub struct Opened {
+    /// Rising.
+    pub states: States,
+    /// The signals that a change of the graph has just brought.
+    pub fresh: Vec<SignalId>,
+    /// It goes on from this state.
+    pub saver: Saver,
+}
+
+/// The bytes of a cell's signals' states.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sizes {
+    pub total: u64,
+    /// Largest first.
+    pub largest: Vec<(SignalId, u64)>,
+}
+
+impl Sizes {
+    fn of(signals: impl Iterator<Item = (SignalId, u64)>) -> Self {
+        let mut sizes = Self::default();
+        for (signal, bytes) in signals {
+            sizes.total += bytes;
+            if sizes.largest.get(LARGEST_LISTED - 1).map_or(0, |&(_, least)| least) < bytes {
+                sizes.largest.insert(sizes.largest.partition_point(|&(_, more)| more >= bytes), (signal, bytes));
+                sizes.largest.truncate(LARGEST_LISTED);
+            }
+        }
+        sizes
+    }
+}
+
+/// A state that lists its signals' chunks as they are.
+pub fn flat(states: &[(SignalId, SignalState)], fresh: &[SignalId]) -> SavedState {
+    let chunks: Vec<_> = states.iter().flat_map(|(_, state)| &state.chunks).cloned().collect();
+    let mut root = encode(&(states, fresh));
+    if !chunks.is_empty() {
+        root.extend(encode(&Tail::Flat(states.iter().map(|(_, state)| state.chunks.len()).collect())));
+    }
+    SavedState { root: root.into(), chunks }
+}
+
+pub fn open(saved: &SavedState) -> Result<Opened, String> {
+    let (mut states, fresh, tail) = read_root(&saved.root)?;
+    let mut saver = Saver::default();
+    match tail {
+        None => {}
+        Some(Tail::Flat(counts)) => {
+            let mut chunks = &saved.chunks[..];
+            for ((_, state), count) in states.iter_mut().zip(counts) {
+                state.chunks = chunks.split_off(..count).ok_or_else(|| unreadable("it lacks chunks"))?.to_vec();
+            }
+        }
+        Some(Tail::Packed(layout)) => {
+            (saver, states) = Saver::open(layout, &saved.chunks).ok_or_else(|| unreadable("its packs do not fit"))?;
+        }
+        Some(Tail::Inline(..)) => return open(&outline(&saved.root)),
+    }
+    Ok(Opened { states, fresh, saver })
+}
+
+/// The signals whose states differ between two twins' roots. Of a large state it sees only the users' reactors.
+pub fn differing(one: &[u8], other: &[u8]) -> Vec<SignalId> {
+    let digests = |root| match read_root(root).ok()? {
+        (.., Some(Tail::Packed(layout))) => Some(layout.digests),
+        (states, ..) => Some(states.iter().map(|(signal, state)| (*signal, saver::digest(state))).collect()),
+    };
+    let (one, other): (Vec<_>, Vec<_>) = (digests(one).unwrap_or_default(), digests(other).unwrap_or_default());
+    let differs = |(signal, digest): &(SignalId, u32)| {
+        other.binary_search_by_key(signal, |&(signal, _)| signal).is_ok_and(|place| other[place].1 != *digest)
+    };
+    one.into_iter().filter(differs).map(|(signal, _)| signal).collect()
+}
+
+/// The chunks of a [`flat`] state are not counted.
+pub fn sizes(root: &[u8]) -> Sizes {
+    match read_root(root) {
+        Ok((.., Some(Tail::Packed(layout)))) => layout.sizes,
+        Ok((states, ..)) => Sizes::of(states.iter().map(|(signal, state)| (*signal, state.bytes() as u64))),
+        Err(_) => Sizes::default(),
+    }
+}
+
+/// A root and its chunks in one piece.
+pub fn inline(saved: &SavedState) -> Bytes {
+    if saved.chunks.is_empty() {
+        return saved.root.clone();
+    }
+    bare_root(&Tail::Inline(saved.root.clone(), saved.chunks.iter().map(Chunk::bytes).collect()))
+}
+
+/// The inverse of [`inline`].
+pub fn outline(state: &Bytes) -> SavedState {
+    match state.strip_prefix(&NOTHING_LISTED).map(postcard::from_bytes) {
+        Some(Ok(Tail::Inline(root, chunks))) => {
+            SavedState { root, chunks: chunks.into_iter().map(Chunk::new).collect() }
+        }
+        _ => state.clone().into(),
+    }
+}
+
 pub fn pack_with_fresh(states: &[(SignalId, SignalState)], fresh: &[SignalId]) -> Bytes {
-    crate::types::encode(&(states, fresh)).into()
+    inline(&flat(states, fresh))
 }
 
 pub fn unpack(state: &[u8]) -> Result<States, String> {
@@ -14,5 +136,22 @@ pub fn unpack(state: &[u8]) -> Result<States, String> {
 }
 
 pub fn unpack_with_fresh(state: &[u8]) -> Result<(States, Vec<SignalId>), String> {
-    postcard::from_bytes(state).map_err(|error| format!("a cell's saved state is unreadable: {error}"))
+    open(&Bytes::copy_from_slice(state).into()).map(|opened| (opened.states, opened.fresh))
+}
+
+/// Two empty lists.
+const NOTHING_LISTED: [u8; 2] = [0, 0];
+
+fn bare_root(tail: &Tail) -> Bytes {
+    encode(&(NOTHING_LISTED, tail)).into()
+}
+
+fn read_root(root: &[u8]) -> Result<(States, Vec<SignalId>, Option<Tail>), String> {
+    let ((states, fresh), rest) = postcard::take_from_bytes(root).map_err(unreadable)?;
+    let tail = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose().map_err(unreadable)?;
+    Ok((states, fresh, tail))
+}
+
+fn unreadable(cause: impl std::fmt::Display) -> String {
+    format!("a cell's saved state is unreadable: {cause}")
 }

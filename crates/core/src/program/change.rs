@@ -161,7 +161,7 @@ impl Bridge {
         held.dedup();
         let state_of = |signal: SignalId| match &known[signal.index()] {
             state if graph.is_source(signal) || self.new.cell_of(signal) as usize == id => (signal, state.clone()),
-            import => (signal, SignalState { value: import.value.clone(), state: vec![], output_hash: 0 }),
+            import => (signal, SignalState::of_value(import.value.clone())),
         };
         // Sinks must hear of a converted value, as of a new signal.
         let fresh =

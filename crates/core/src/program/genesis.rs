@@ -48,7 +48,7 @@ impl Genesis {
             let reactors = owned.iter().filter(|&&signal| !graph.is_source(signal));
             known.extend(reactors.map(|&reactor| {
                 let value = engine.value(reactor).expect("a cell has its own reactors' values").clone();
-                (reactor, SignalState { value, state: vec![], output_hash: 0 })
+                (reactor, SignalState::of_value(value))
             }));
         }
         // Cutting has opened all of it, and the founder is to hold no more than any other node.

@@ -4,6 +4,7 @@ use super::source::Restored;
 use super::{Engine, Inlet, Marks, Owned, SignalState, Source};
 use crate::author::ports::Port;
 use crate::author::reactor::Moment;
+use crate::chunk::{scoped, set_chunk_bytes};
 use crate::formula::{Formula, Leaf};
 use crate::graph::partition::{Classes, Partition};
 use crate::graph::tables::Lists;
@@ -40,6 +41,7 @@ impl Engine {
         if let Some(id) = owned.iter().find(|id| id.index() >= graph.len()) {
             return Err(GraphError::new(format!("the graph has no signal number {}", id.0)));
         }
+        set_chunk_bytes(graph.kinds().chunk_bytes());
         let owned = sorted(owned.to_vec());
         let mut engine = Self::lay_out(graph, &owned);
         let mut states: Vec<_> = engine.ids.iter().map(|&id| saved(id)).collect();
@@ -66,6 +68,7 @@ impl Engine {
             engine.board.signals[slot].end_wave();
         }
         engine.complete_histories(&mut |id| behind_formulas.entry(id).or_insert_with(|| saved(id)).clone())?;
+        engine.mark_all_unsaved();
         Ok(engine)
     }
 
@@ -161,6 +164,7 @@ impl Engine {
             },
             written: Marks::new(sources.len()),
             marked: Marks::new(edge_slots.len()),
+            unsaved: Marks::new(ids.len()),
             wakes: BTreeSet::new(),
             dates: Default::default(),
             memories: Vec::new(),
@@ -213,7 +217,7 @@ impl Engine {
         let helper = Self::new(self.graph.clone(), &to_evaluate, &mut |id| upstream.remove(&id).flatten())?;
         for slot in unsaved {
             let value = helper.value(self.ids[slot]).expect("the second engine owns it").clone();
-            states[slot] = Some(SignalState { value, state: Vec::new(), output_hash: 0 });
+            states[slot] = Some(SignalState::of_value(value));
         }
         Ok(())
     }
@@ -238,7 +242,7 @@ impl Engine {
         let Some(saved) = saved else { return Ok(self.source_value(slot)) };
         let (setup, is_read) = (self.graph.source_setup(self.ids[slot]), self.sources[slot].is_read());
         let Restored { source, dates, memory, last_old_wave_ms } =
-            Source::restore(setup, is_read, &saved.value, &saved.state)?;
+            scoped(&saved.chunks, || Source::restore(setup, is_read, &saved.value, &saved.state)).0?;
         (self.sources[slot], self.last_old_wave_ms) = (source, self.last_old_wave_ms.max(last_old_wave_ms));
         dates.into_iter().for_each(|dates| *self.dates.of(slot) = dates);
         if let Some(memory) = memory {
@@ -271,7 +275,7 @@ impl Engine {
             return Ok(self.board.signals[slot].value.clone());
         };
         let reactor = &mut self.reactors[place];
-        reactor.runner.restore(self.graph.setup(self.ids[slot]), &saved.state)?;
+        reactor.runner.restore(self.graph.setup(self.ids[slot]), &saved.state, &saved.chunks)?;
         reactor.output_hash = saved.output_hash;
         self.wakes.extend(reactor.runner.wake_ms().map(|wake_ms| (wake_ms, place as u32)));
         if reactor.runner.is_stale(&saved.value) {
@@ -288,9 +292,11 @@ fn recall(
     leaf: &Leaf,
     saved: Option<SignalState>,
 ) -> Result<Vec<Change<Value>>, GraphError> {
-    let Some(SignalState { value, state, .. }) = saved else { return Ok(Vec::new()) };
+    let Some(SignalState { value, state, chunks, .. }) = saved else { return Ok(Vec::new()) };
     let Restored { source, dates, memory, .. } =
-        Source::restore(graph.source_setup(id), true, &value, &state).map_err(|error| refusal(graph, id, &error))?;
+        scoped(&chunks, || Source::restore(graph.source_setup(id), true, &value, &state))
+            .0
+            .map_err(|error| refusal(graph, id, &error))?;
     let changes = memory.iter().flat_map(|memory| memory.recall()).chain(source.recall(dates.unwrap_or_default()));
     Ok(changes.map(|change| Change { origin: Some(leaf.name_hash), ..change }).collect())
 }

@@ -71,6 +71,8 @@ pub struct Engine {
     /// Until the first wave of format 2, the time of the last of format 1, if there was one.
     last_old_wave_ms: Option<u64>,
     passed_on: Vec<(SignalId, Change<Value>)>,
+    /// The slots whose states may have changed since they were last saved.
+    unsaved: Marks,
 
     // The rest is empty between waves, but for marks that a restore or a quarantine left.
     written: Marks,
@@ -157,6 +159,8 @@ impl Engine {
                     (&self.board.signals[slot as usize].value, &mut self.reactors[place].output_hash);
                 *output_hash = extend_output_hash(*output_hash, wave, value);
                 changed(id, value);
+            } else {
+                self.unsaved.insert(slot);
             }
             if !self.passed.is_empty() {
                 self.pass_on(id, slot);
@@ -164,7 +168,10 @@ impl Engine {
             floor = end_edge;
         }
         running.store(u32::MAX, Ordering::Relaxed);
-        self.touched.drain(..).for_each(|slot| self.board.signals[slot as usize].end_wave());
+        for slot in self.touched.drain(..) {
+            self.board.signals[slot as usize].end_wave();
+            self.unsaved.insert(slot);
+        }
         if std::mem::take(&mut self.board.has_dates) {
             self.tallied.iter().for_each(|&tally| self.board.amounts[tally as usize].clear());
         }
@@ -189,11 +196,16 @@ impl Engine {
     /// What a source that is held, or a reactor that is owned, has set aside.
     pub fn set_aside(&self, id: SignalId) -> Option<&SetAside> {
         let Slot(slot) = self.slot(id)?;
-        let aside = match self.reactors.binary_search_by_key(&slot, |owned| owned.slot) {
-            Ok(place) => self.reactors[place].runner.set_aside(),
-            Err(_) => self.memories.get(slot as usize)?.memory.aside(),
+        let aside = match self.place(slot) {
+            Some(place) => self.reactors[place].runner.set_aside(),
+            None => self.memories.get(slot as usize)?.memory.aside(),
         };
         aside.filter(|aside| aside.count > 0)
+    }
+
+    /// Where in `reactors` an owned reactor is.
+    fn place(&self, slot: u32) -> Option<usize> {
+        self.reactors.binary_search_by_key(&slot, |owned| owned.slot).ok()
     }
 
     fn settle_sources(&mut self, changed: &mut dyn FnMut(SignalId, &Value)) {
@@ -307,7 +319,8 @@ impl Engine {
     /// Does nothing if it is not owned here, or is in quarantine already.
     pub fn quarantine(&mut self, reactor: SignalId, cause: &str) {
         let Some(Slot(slot)) = self.slot(reactor) else { return };
-        if let Ok(place) = self.reactors.binary_search_by_key(&slot, |owned| owned.slot) {
+        if let Some(place) = self.place(slot) {
+            self.unsaved.insert(slot);
             self.reactors[place].runner.quarantine(cause);
             self.marked.insert(self.reactors[place].wake_edge);
         }

@@ -1,9 +1,10 @@
 //! An engine's state between two waves.
 
 use super::Engine;
-use crate::append::append;
+use super::dates::Dates;
+use crate::chunk::scoped;
 use crate::memory::Memory;
-use crate::{SignalId, Value};
+use crate::{Chunk, SignalId, Value};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -16,11 +17,36 @@ pub type Unsaved = Vec<(SignalId, Arc<str>)>;
 #[serde(bound(serialize = "V: Serialize, B: AsRef<[u8]>", deserialize = "V: Deserialize<'de>, B: From<bytes::Bytes>"))]
 pub struct SignalState<V = Value, B = Vec<u8>> {
     pub value: V,
-    /// Empty for a reactor that another engine owns.
+    /// The root. Empty for a reactor that another engine owns.
     #[serde(serialize_with = "crate::append::put_bytes", deserialize_with = "crate::append::take_bytes")]
     pub state: B,
     /// A running hash of a reactor's outputs and their waves.
     pub output_hash: u32,
+    /// Those that the root names. Serde leaves them out: whoever stores the rest stores them apart.
+    #[serde(skip)]
+    pub chunks: Vec<Chunk>,
+}
+
+type Borrowed<'a> = SignalState<&'a Value, &'a [u8]>;
+
+impl SignalState {
+    /// That of a reactor which another engine owns.
+    pub fn of_value(value: Value) -> Self {
+        Self { value, state: Vec::new(), output_hash: 0, chunks: Vec::new() }
+    }
+}
+
+impl<V, B: AsRef<[u8]>> SignalState<V, B> {
+    /// Of the root and the chunks.
+    pub fn bytes(&self) -> usize {
+        self.state.as_ref().len() + self.chunks.iter().map(Chunk::len).sum::<usize>()
+    }
+}
+
+impl From<Borrowed<'_>> for SignalState {
+    fn from(SignalState { value, state, output_hash, chunks }: Borrowed) -> Self {
+        Self { value: value.clone(), state: state.to_vec(), output_hash, chunks }
+    }
 }
 
 impl Engine {
@@ -34,22 +60,33 @@ impl Engine {
     /// As [`save`](Self::save), with `running` as in [`run`](Self::run).
     pub fn save_watched(&self, running: &AtomicU32) -> Vec<(SignalId, SignalState)> {
         let mut saved = Vec::with_capacity(self.ids.len());
-        self.each_saved(running, |id, SignalState { value, state, output_hash }| {
-            saved.push((id, SignalState { value: value.clone(), state: state.to_vec(), output_hash }));
-        });
+        self.save_each(running, |id, state| saved.push((id, state.into())));
         saved
     }
 
-    /// What [`save`](Self::save) gives, in postcard's encoding, with no allocation for each signal.
+    /// Shows what [`save`](Self::save) gives, with no allocation for each signal.
     ///
-    /// It fails if some state cannot be saved: an engine made from the bytes would not go on as this one does.
-    pub fn pack(&self, running: &AtomicU32) -> Result<Vec<u8>, Unsaved> {
-        let count = self.ids.len() - (0..self.sources.len()).filter(|&slot| !self.saves_source(slot)).count();
-        let mut out = Vec::with_capacity(32 * count);
-        append(&mut out, &count).expect("a number encodes");
-        let unsaved =
-            self.each_saved(running, |id, state| append(&mut out, &(id, state)).expect("values and bytes encode"));
-        if unsaved.is_empty() { Ok(out) } else { Err(unsaved) }
+    /// If some state cannot be saved, an engine made from these would not go on as this one does.
+    pub fn save_each(&self, running: &AtomicU32, each: impl FnMut(SignalId, Borrowed)) -> Unsaved {
+        self.save_slots(0..self.ids.len(), &self.dates.complete(), running, each)
+    }
+
+    /// As [`save_each`](Self::save_each), but it may skip those that are as they were at the last call that saved all.
+    pub fn save_changed(&mut self, running: &AtomicU32, each: impl FnMut(SignalId, Borrowed)) -> Unsaved {
+        let mut slots = Vec::new();
+        if let Some(first) = self.unsaved.first(0) {
+            self.unsaved.drain_below(first, self.ids.len() as u32, |slot| slots.push(slot));
+        }
+        self.dates.enter_notes(self.stamp);
+        let unsaved = self.save_slots(slots.iter().map(|&slot| slot as usize), &self.dates.complete(), running, each);
+        if !unsaved.is_empty() {
+            self.unsaved.insert_all(&slots);
+        }
+        unsaved
+    }
+
+    pub(super) fn mark_all_unsaved(&mut self) {
+        (0..self.ids.len() as u32).for_each(|slot| self.unsaved.insert(slot));
     }
 
     /// The [`output_hash`](SignalState::output_hash) of each owned reactor, rising.
@@ -65,30 +102,29 @@ impl Engine {
         self.sources[slot].is_read() || self.memory(slot).is_some() || self.last_old_wave_ms.is_some()
     }
 
-    fn each_saved(&self, running: &AtomicU32, mut each: impl FnMut(SignalId, SignalState<&Value, &[u8]>)) -> Unsaved {
-        let (mut reactors, mut state, mut unsaved) = (self.reactors.iter().peekable(), Vec::new(), Vec::new());
-        let dates = self.dates.complete();
-        for (slot, &id) in self.ids.iter().enumerate() {
-            let owned = reactors.next_if(|owned| owned.id == id);
+    fn save_slots(
+        &self,
+        slots: impl Iterator<Item = usize>,
+        dates: &[Dates],
+        running: &AtomicU32,
+        mut each: impl FnMut(SignalId, Borrowed),
+    ) -> Unsaved {
+        let (mut state, mut unsaved) = (Vec::new(), Vec::new());
+        for slot in slots.filter(|&slot| slot >= self.sources.len() || self.saves_source(slot)) {
+            let (id, mut output_hash) = (self.ids[slot], 0);
             state.clear();
-            match (self.sources.get(slot), owned) {
-                (Some(_), _) if !self.saves_source(slot) => continue,
-                (Some(source), _) => source.save(
-                    self.graph.source_setup(id),
-                    dates.get(slot).copied().unwrap_or_default(),
-                    self.memory(slot),
-                    self.last_old_wave_ms,
-                    &mut state,
-                ),
-                (None, Some(owned)) => {
+            let ((), chunks) = scoped(&[], || {
+                if let Some(source) = self.sources.get(slot) {
+                    let (setup, dates) = (self.graph.source_setup(id), dates.get(slot).copied().unwrap_or_default());
+                    source.save(setup, dates, self.memory(slot), self.last_old_wave_ms, &mut state);
+                } else if let Some(owned) = self.place(slot as u32).map(|place| &self.reactors[place]) {
                     running.store(id.0, Relaxed);
                     unsaved.extend(owned.runner.save(self.graph.setup(id), &mut state).err().map(|cause| (id, cause)));
                     running.store(u32::MAX, Relaxed);
+                    output_hash = owned.output_hash;
                 }
-                (None, None) => {}
-            }
-            let (value, output_hash) = (&self.board.signals[slot].value, owned.map_or(0, |owned| owned.output_hash));
-            each(id, SignalState { value, state: &state, output_hash });
+            });
+            each(id, SignalState { value: &self.board.signals[slot].value, state: &state, output_hash, chunks });
         }
         unsaved
     }

@@ -323,7 +323,11 @@ impl Source {
 }
 
 /// A saved source, with each reading in it converted to another `Custom` type.
-pub(crate) fn convert_readings(bytes: &[u8], convert: impl Fn(&Value) -> Result<Value>) -> Result<Vec<u8>> {
+pub(crate) fn convert_readings(
+    bytes: &[u8],
+    chunks: &[crate::Chunk],
+    convert: impl Fn(&Value) -> Result<Value>,
+) -> Result<(Vec<u8>, Vec<crate::Chunk>)> {
     let (_, rest): (Head, _) = postcard::take_from_bytes(bytes)?;
     let mut converted = bytes[..bytes.len() - rest.len()].to_vec();
     if !rest.is_empty() {
@@ -333,7 +337,7 @@ pub(crate) fn convert_readings(bytes: &[u8], convert: impl Fn(&Value) -> Result<
         }
         append(&mut converted, &tail)?;
     }
-    Ok(converted)
+    Ok((converted, chunks.to_vec()))
 }
 
 #[inline]

@@ -1,6 +1,7 @@
 //! Takes a wave's updates to sources. An undated int goes a short way of its own, since most updates are such.
 
 use super::{Engine, Inlet, Slot};
+use crate::chunk::set_chunk_bytes;
 use crate::live::{Role, as_int};
 use crate::memory::{Dated, Memory, Rules, Taken};
 use crate::series::stamp;
@@ -20,10 +21,14 @@ impl Engine {
     pub fn begin(&mut self, wave: u64, time: impl Into<WaveTime>) {
         (self.wave, self.time) = (wave, time.into());
         self.passed_on.clear();
+        set_chunk_bytes(self.graph.kinds().chunk_bytes());
         let has_old_rules = self.time.clocks.is_none();
         if has_old_rules != (self.stamp == 0) {
             let role = if has_old_rules { Role::Values } else { Role::Increments };
             self.incrementing.iter().for_each(|&slot| self.board.signals[slot as usize].role = role);
+        }
+        if has_old_rules || self.last_old_wave_ms.is_some() {
+            self.mark_all_unsaved();
         }
         if has_old_rules {
             return (self.stamp, self.last_old_wave_ms) = (0, Some(self.time.time_ms));
@@ -134,6 +139,7 @@ impl Engine {
 
     #[inline(never)]
     fn write_dated_int(&mut self, slot: u32, key: u64, int: i64, at_ms: u64) {
+        self.unsaved.insert(slot);
         let (inlet, clock_ms) = (self.inlets[slot as usize], self.time.clock_ms());
         let is_usual = |it: &mut Remembered| {
             !inlet.is_logged && it.rules.has_identity && it.memory.take_newest(key, at_ms, int, it.rules, clock_ms)
@@ -173,6 +179,7 @@ impl Engine {
     #[inline(never)]
     fn write_dated(&mut self, slot: u32, reading: Dated) {
         let Dated { key, at_ms, .. } = reading;
+        self.unsaved.insert(slot);
         if self.stamp == 0 {
             if self.count(slot, as_int(&reading.value)).is_watched {
                 self.write_plain(slot, Reading { value: reading.value, key, at_ms: Some(at_ms) });

@@ -87,13 +87,14 @@ impl Graph {
         was: SignalId,
         state: SignalState,
     ) -> Result<SignalState, GraphError> {
-        let SignalState { value, mut state, output_hash } = state;
+        let SignalState { value, mut state, output_hash, mut chunks } = state;
         if let Some(convert) = self.kinds.conversion(old.value_type(was), self.value_type(id))
             && self.is_source(id)
         {
-            state = convert_readings(&state, &**convert).map_err(|error| self.failed_conversion(id, &error))?;
+            (state, chunks) =
+                convert_readings(&state, &chunks, &**convert).map_err(|error| self.failed_conversion(id, &error))?;
         }
-        Ok(SignalState { value: self.carry_value(id, old, was, value)?, state, output_hash })
+        Ok(SignalState { value: self.carry_value(id, old, was, value)?, state, output_hash, chunks })
     }
 
     fn failed_conversion(&self, id: SignalId, error: &Error) -> GraphError {

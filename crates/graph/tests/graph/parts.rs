@@ -129,7 +129,7 @@ fn parts_and_instances_agree_with_the_whole() {
             let values = graph.inputs(*id).iter().map(|&input| whole.value(input).unwrap());
             assert_eq!(Some(instance.start(values)), whole.value(*id), "seed {seed}");
         }
-        let mut time_ms = 3_599_500;
+        let (mut time_ms, mut by_changes) = (3_599_500, BTreeMap::new());
         for wave in 1..60 {
             time_ms += random.random_range(0..30);
             let updates = random_updates(random, &graph, time_ms);
@@ -157,14 +157,15 @@ fn parts_and_instances_agree_with_the_whole() {
             expected
                 .dated
                 .extend(echoed.map(|(echo, change)| (SignalId(echo.0 - graph.source_count() as u32), change)));
-            assert!(
-                parts
-                    .iter()
-                    .all(|(_, part)| part.pack(&AtomicU32::new(0)) == Ok(postcard::to_stdvec(&part.save()).unwrap()))
-            );
+            whole.save_changed(&AtomicU32::new(0), |id, state| _ = by_changes.insert(id, state.into()));
+            assert_eq!(by_changes, checkpoint, "seed {seed}, wave {wave}");
             for (id, instance) in &mut instances {
                 check_instance(instance, *id, &whole, (wave, time_ms), &expected);
-                assert_eq!(instance.save(), checkpoint[id].state, "seed {seed}");
+                assert_eq!(
+                    (&instance.save().root[..], instance.save().chunks),
+                    (&checkpoint[id].state[..], checkpoint[id].chunks.clone()),
+                    "seed {seed}"
+                );
             }
         }
     }

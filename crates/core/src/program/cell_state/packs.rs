@@ -1,0 +1,132 @@
+//! Small items by number, in a log of large chunks. A save appends what changed, and rewrites what is mostly dead.
+
+use crate::types::encode;
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+use wavefront_graph::Chunk;
+
+/// With more packs than this under a quarter of the full size, the smaller half of them are joined.
+const SMALL_PACKS_MAX: usize = 32;
+const UNSEALED: u64 = u64::MAX;
+
+#[derive(Default)]
+pub struct Packs {
+    /// Oldest first.
+    packs: BTreeMap<u64, Pack>,
+    /// The live ones, each with its pack.
+    items: FxHashMap<u64, (u64, Bytes)>,
+    unsealed: Vec<u64>,
+}
+
+/// The items' numbers and lengths, and then their bytes. An item replaces that of its number in any older pack.
+struct Pack {
+    chunk: Chunk,
+    numbers: Vec<u64>,
+    bytes: usize,
+    live_bytes: usize,
+}
+
+impl Packs {
+    pub fn open(chunks: &[Chunk]) -> Option<Self> {
+        let mut packs = Self::default();
+        for chunk in chunks {
+            let (index, rest): (Vec<(u64, usize)>, _) = postcard::take_from_bytes(chunk.pieces().first()?).ok()?;
+            let mut rest = chunk.pieces()[0].slice_ref(rest);
+            let mut pieces = chunk.pieces()[1..].iter().cloned();
+            let item = |(number, len)| {
+                let bytes = pieces.next().or_else(|| (len <= rest.len()).then(|| rest.split_to(len)))?;
+                Some((number, bytes))
+            };
+            packs.push(chunk.clone(), index.into_iter().map(item).collect::<Option<_>>()?);
+        }
+        Some(packs)
+    }
+
+    pub fn get(&self, number: u64) -> Option<&Bytes> {
+        self.items.get(&number).map(|(_, bytes)| bytes)
+    }
+
+    /// Of the sealed items, rising.
+    pub fn numbers(&self) -> Vec<u64> {
+        let mut numbers: Vec<_> = self.packs.keys().flat_map(|&pack| self.live(pack)).collect();
+        numbers.sort_unstable();
+        numbers
+    }
+
+    /// At most once for a number between two seals.
+    pub fn put(&mut self, number: u64, bytes: Bytes) {
+        self.replace(number, UNSEALED, bytes);
+        self.unsealed.push(number);
+    }
+
+    /// Nothing notes this in the log: whoever opens it must remove the item again.
+    pub fn remove(&mut self, number: u64) {
+        let removed = self.items.remove(&number);
+        self.bury(removed);
+    }
+
+    /// Packs what was put, and gives all packs.
+    pub fn seal(&mut self, pack_bytes: usize) -> impl Iterator<Item = &Chunk> {
+        let mut numbers = std::mem::take(&mut self.unsealed);
+        let new_bytes: usize = numbers.iter().map(|number| self.items[number].1.len()).sum();
+        for pack in self.to_rewrite(new_bytes, pack_bytes) {
+            numbers.extend(self.live(pack));
+            self.packs.remove(&pack);
+        }
+        // The packs that went may have had the highest ids, which are about to be used again.
+        let taken = numbers.into_iter().filter_map(|number| Some((number, self.items.remove(&number)?.1)));
+        let mut taken = taken.collect::<Vec<_>>().into_iter().peekable();
+        while taken.peek().is_some() {
+            let mut bytes = 0;
+            let fits = |(_, item): &(u64, Bytes), bytes: usize| bytes == 0 || bytes + item.len() <= pack_bytes;
+            let next = || taken.next_if(|item| fits(item, bytes)).inspect(|(_, item)| bytes += item.len());
+            let items: Vec<_> = std::iter::from_fn(next).collect();
+            let index = encode(&items.iter().map(|(number, item)| (number, item.len())).collect::<Vec<_>>());
+            let pieces = [index.into()].into_iter().chain(items.iter().map(|(_, item)| item.clone()));
+            self.push(Chunk::of_pieces(pieces.collect()), items);
+        }
+        self.packs.values().map(|pack| &pack.chunk)
+    }
+
+    /// The emptiest go first, and only so many that a save stays in proportion to what changed.
+    fn to_rewrite(&self, new_bytes: usize, pack_bytes: usize) -> Vec<u64> {
+        let mut by_live: Vec<_> = self.packs.iter().collect();
+        by_live.sort_by_key(|(_, pack)| pack.live_bytes);
+        let (half_dead, rest): (Vec<_>, Vec<_>) = by_live.into_iter().partition(|(_, it)| 2 * it.live_bytes < it.bytes);
+        let mut moved = 0;
+        let is_affordable = |(_, pack): &(_, &Pack)| {
+            let earlier = moved;
+            moved += pack.live_bytes;
+            earlier <= 2 * new_bytes
+        };
+        let small = rest.iter().take_while(|(_, pack)| pack.live_bytes < pack_bytes / 4).count();
+        let joined = rest.into_iter().take(if small > SMALL_PACKS_MAX { small / 2 } else { 0 });
+        half_dead.into_iter().take_while(is_affordable).chain(joined).map(|(&id, _)| id).collect()
+    }
+
+    fn live(&self, pack: u64) -> impl Iterator<Item = u64> {
+        let is_here = move |number: &u64| self.items.get(number).is_some_and(|&(home, _)| home == pack);
+        self.packs[&pack].numbers.iter().copied().filter(is_here)
+    }
+
+    fn push(&mut self, chunk: Chunk, items: Vec<(u64, Bytes)>) {
+        let id = self.packs.last_key_value().map_or(0, |(id, _)| id + 1);
+        let (numbers, bytes) = (items.iter().map(|item| item.0).collect(), items.iter().map(|item| item.1.len()).sum());
+        self.packs.insert(id, Pack { chunk, numbers, bytes, live_bytes: bytes });
+        items.into_iter().for_each(|(number, item)| self.replace(number, id, item));
+    }
+
+    fn replace(&mut self, number: u64, pack: u64, bytes: Bytes) {
+        let replaced = self.items.insert(number, (pack, bytes));
+        self.bury(replaced);
+    }
+
+    fn bury(&mut self, item: Option<(u64, Bytes)>) {
+        if let Some((pack, bytes)) = item
+            && let Some(pack) = self.packs.get_mut(&pack)
+        {
+            pack.live_bytes -= bytes.len();
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Saves a cell again and again, each time at the cost of what changed.
+//!
+//! Signals' roots lie in one log of packs, and their small chunks in another. Large chunks stay as they are. The
+//! layout depends only on the states at the saves so far, and [`Saver::open`] recovers all that it depends on. So twins
+//! that save at the same waves make the same chunks, whichever checkpoints they started from.
+
+use super::packs::Packs;
+use super::{Sizes, States, Tail, bare_root};
+use crate::types::encode;
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU32;
+use wavefront_graph::{Chunk, Engine, SavedState, SignalId, SignalState, Unsaved, append};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// These three are in units of the size at which tables cut their chunks.
+const FLAT_MAX: usize = 4;
+const PACK: usize = 16;
+const PACKED_BELOW_ONE_IN: usize = 4;
+
+#[derive(Default)]
+pub struct Saver {
+    /// Once it is, it stays so.
+    is_packed: bool,
+    /// By signal: the serial numbers of its chunks, which are shorter than their hashes, and then its state.
+    roots: Packs,
+    /// These three by serial number.
+    small: Packs,
+    large: BTreeMap<u64, Chunk>,
+    uses: FxHashMap<u64, (u128, u32)>,
+    serials: FxHashMap<u128, u64>,
+    next_serial: u64,
+    sizes: BTreeMap<SignalId, u64>,
+    /// Uses of chunks that end with the next save, once that has counted the new ones.
+    ending: Vec<u64>,
+}
+
+/// The chunks are the packs of roots, the packs of small chunks, and the large chunks.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Layout {
+    root_packs: usize,
+    small_packs: usize,
+    large: Vec<u64>,
+    next_serial: u64,
+    /// Of all chunks, so that equal roots have equal chunks.
+    hash: u128,
+    pub sizes: Sizes,
+    /// Of the users' reactors that have changed since the last save, rising.
+    pub digests: Vec<(SignalId, u32)>,
+}
+
+impl Saver {
+    pub(super) fn open(layout: Layout, chunks: &[Chunk]) -> Option<(Self, States)> {
+        let (root_packs, rest) = chunks.split_at_checked(layout.root_packs)?;
+        let (small_packs, large) = rest.split_at_checked(layout.small_packs)?;
+        let mut saver = Self {
+            is_packed: true,
+            roots: Packs::open(root_packs)?,
+            small: Packs::open(small_packs)?,
+            large: layout.large.into_iter().zip(large.iter().cloned()).collect(),
+            next_serial: layout.next_serial,
+            ..Self::default()
+        };
+        let mut states = States::new();
+        for number in saver.roots.numbers() {
+            let (serials, mut state): (Vec<u64>, SignalState) = postcard::from_bytes(saver.roots.get(number)?).ok()?;
+            for serial in serials {
+                let small = || saver.small.get(serial).cloned().map(Chunk::new);
+                let chunk = saver.large.get(&serial).cloned().or_else(small)?;
+                saver.serials.insert(chunk.hash(), serial);
+                saver.uses.entry(serial).or_insert((chunk.hash(), 0)).1 += 1;
+                state.chunks.push(chunk);
+            }
+            let signal = SignalId(number.try_into().ok()?);
+            saver.sizes.insert(signal, state.bytes() as u64);
+            states.push((signal, state));
+        }
+        let unused = saver.small.numbers().into_iter().filter(|serial| !saver.uses.contains_key(serial));
+        unused.for_each(|serial| saver.small.remove(serial));
+        Some((saver, states))
+    }
+
+    /// For a new engine whose signals have other ids. The chunks that it still has are not written again.
+    #[must_use]
+    pub fn renumbered(mut self) -> Self {
+        let roots = std::mem::take(&mut self.roots);
+        self.ending.extend(roots.numbers().into_iter().filter_map(|number| roots.get(number)).flat_map(serials_in));
+        self.sizes.clear();
+        self
+    }
+
+    /// `engine` is always the same one, and nothing else asks it what has changed.
+    pub fn save(&mut self, engine: &mut Engine, running: &AtomicU32) -> Result<SavedState, Unsaved> {
+        let chunk_bytes = engine.graph().kinds().chunk_bytes();
+        if !self.is_packed
+            && let Some(root) = save_flat(engine, running, FLAT_MAX * chunk_bytes)?
+        {
+            return Ok(root.into());
+        }
+        let mut changed = States::new();
+        let unsaved = engine.save_changed(running, |signal, state| changed.push((signal, state.into())));
+        if !unsaved.is_empty() {
+            return Err(unsaved);
+        }
+        self.is_packed = true;
+        let (graph, own_kinds) = (engine.graph(), engine.graph().own_kinds());
+        let is_users =
+            |signal| !own_kinds.is_empty() && !graph.is_source(signal) && own_kinds.contains(graph.kind(signal));
+        let mut digests = Vec::new();
+        for (signal, state) in changed {
+            if self.put(signal, &state, chunk_bytes / PACKED_BELOW_ONE_IN) && is_users(signal) {
+                digests.push((signal, digest(&state)));
+            }
+        }
+        std::mem::take(&mut self.ending).into_iter().for_each(|serial| self.end_use(serial));
+
+        let mut chunks: Vec<_> = self.roots.seal(PACK * chunk_bytes).cloned().collect();
+        let root_packs = chunks.len();
+        chunks.extend(self.small.seal(PACK * chunk_bytes).cloned());
+        let small_packs = chunks.len() - root_packs;
+        chunks.extend(self.large.values().cloned());
+        let sizes = Sizes::of(self.sizes.iter().map(|(&signal, &bytes)| (signal, bytes)));
+        let (large, next_serial) = (self.large.keys().copied().collect(), self.next_serial);
+        let hash = chunks.iter().fold(0_u128, |hash, chunk| hash.rotate_left(1).wrapping_add(chunk.hash()));
+        let layout = Layout { root_packs, small_packs, large, next_serial, hash, sizes, digests };
+        Ok(SavedState { root: bare_root(&Tail::Packed(layout)), chunks })
+    }
+
+    /// Tells whether the state differs from the last.
+    fn put(&mut self, signal: SignalId, state: &SignalState, packed_below: usize) -> bool {
+        let serials: Vec<_> = state.chunks.iter().map(|chunk| self.begin_use(chunk, packed_below)).collect();
+        let (item, old) = (encode(&(serials, state)), self.roots.get(signal.0.into()));
+        self.ending.extend(old.into_iter().flat_map(serials_in));
+        let differs = old.is_none_or(|old| *old != item);
+        if differs {
+            self.roots.put(signal.0.into(), item.into_boxed_slice().into());
+            self.sizes.insert(signal, state.bytes() as u64);
+        }
+        differs
+    }
+
+    fn begin_use(&mut self, chunk: &Chunk, packed_below: usize) -> u64 {
+        let serial = *self.serials.entry(chunk.hash()).or_insert(self.next_serial);
+        if serial == self.next_serial {
+            self.next_serial += 1;
+            match chunk.len() < packed_below {
+                true => self.small.put(serial, chunk.bytes()),
+                false => _ = self.large.insert(serial, chunk.clone()),
+            }
+        }
+        self.uses.entry(serial).or_insert((chunk.hash(), 0)).1 += 1;
+        serial
+    }
+
+    fn end_use(&mut self, serial: u64) {
+        let (hash, uses) = self.uses.get_mut(&serial).expect("each use has begun");
+        *uses -= 1;
+        if *uses == 0 {
+            self.serials.remove(hash);
+            self.uses.remove(&serial);
+            self.small.remove(serial);
+            self.large.remove(&serial);
+        }
+    }
+}
+
+/// The root of [`flat`](super::flat), if the state is small and has no chunks.
+fn save_flat(engine: &Engine, running: &AtomicU32, bytes_max: usize) -> Result<Option<Bytes>, Unsaved> {
+    let (mut listed, mut count, mut is_small) = (Vec::new(), 0_usize, true);
+    let unsaved = engine.save_each(running, |signal, state| {
+        is_small &= state.chunks.is_empty() && listed.len() + state.bytes() <= bytes_max;
+        if is_small {
+            append(&mut listed, &(signal, state)).expect("values and bytes encode");
+            count += 1;
+        }
+    });
+    let root = || [encode(&count), listed, encode(&Vec::<SignalId>::new())].concat().into();
+    if unsaved.is_empty() { Ok(is_small.then(root)) } else { Err(unsaved) }
+}
+
+fn serials_in(item: &Bytes) -> Vec<u64> {
+    postcard::from_bytes(item).expect("it was read or written before")
+}
+
+pub(super) fn digest(state: &SignalState) -> u32 {
+    state.chunks.iter().fold(xxh3_64(&encode(state)), |digest, chunk| digest.rotate_left(5) ^ chunk.hash() as u64)
+        as u32
+}

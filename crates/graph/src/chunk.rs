@@ -1,0 +1,167 @@
+//! The immutable pieces in which large state is held, saved and sent, and how they get past serde.
+//!
+//! A state is serialized within a *scope*. A table in it then writes only the positions of its chunks in the scope's
+//! list, and the list is saved beside those bytes, which are the state's *root*.
+
+use bytes::Bytes;
+use indexmap::IndexSet;
+use rustc_hash::FxBuildHasher;
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::cell::{Cell, RefCell};
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
+
+/// The size at which tables cut their chunks. Merging a few of them takes about a millisecond.
+pub(crate) const CHUNK_BYTES: usize = 64 << 10;
+
+/// Immutable bytes, named by a hash of their content. Clones share the bytes.
+#[derive(Clone)]
+pub struct Chunk {
+    hash: [u8; 16],
+    content: Content,
+}
+
+#[derive(Clone)]
+enum Content {
+    Whole(Bytes),
+    Pieces(Arc<[Bytes]>, usize),
+}
+
+/// A state as it is saved. The root names chunks by their positions in the list.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SavedState {
+    pub root: Bytes,
+    pub chunks: Vec<Chunk>,
+}
+
+impl Chunk {
+    pub fn new(bytes: Bytes) -> Self {
+        Self { hash: xxh3_128(&bytes).to_le_bytes(), content: Content::Whole(bytes) }
+    }
+
+    /// The chunk that has these pieces one after the other. It shares their bytes.
+    pub fn of_pieces(pieces: Vec<Bytes>) -> Self {
+        let mut hasher = Xxh3Default::new();
+        pieces.iter().for_each(|piece| hasher.update(piece));
+        let len = pieces.iter().map(Bytes::len).sum();
+        Self { hash: hasher.digest128().to_le_bytes(), content: Content::Pieces(pieces.into(), len) }
+    }
+
+    pub fn hash(&self) -> u128 {
+        u128::from_le_bytes(self.hash)
+    }
+
+    pub fn len(&self) -> usize {
+        match &self.content {
+            Content::Whole(bytes) => bytes.len(),
+            Content::Pieces(_, len) => *len,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The content, as it was given.
+    pub fn pieces(&self) -> &[Bytes] {
+        match &self.content {
+            Content::Whole(bytes) => std::slice::from_ref(bytes),
+            Content::Pieces(pieces, _) => pieces,
+        }
+    }
+
+    /// This copies the content if it has several pieces.
+    pub fn bytes(&self) -> Bytes {
+        match self.pieces() {
+            [whole] => whole.clone(),
+            pieces => pieces.concat().into(),
+        }
+    }
+}
+
+impl PartialEq for Chunk {
+    fn eq(&self, other: &Self) -> bool {
+        self.hash == other.hash
+    }
+}
+
+impl Eq for Chunk {}
+
+impl Hash for Chunk {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u64(Chunk::hash(self) as u64);
+    }
+}
+
+impl fmt::Debug for Chunk {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "Chunk({:032x}, {} bytes)", self.hash(), self.len())
+    }
+}
+
+impl SavedState {
+    pub fn bytes(&self) -> usize {
+        self.root.len() + self.chunks.iter().map(Chunk::len).sum::<usize>()
+    }
+}
+
+impl From<Bytes> for SavedState {
+    fn from(root: Bytes) -> Self {
+        Self { root, chunks: Vec::new() }
+    }
+}
+
+type Scope = IndexSet<Chunk, FxBuildHasher>;
+
+thread_local! {
+    static SCOPE: RefCell<Option<Scope>> = const { RefCell::new(None) };
+    static SIZE: Cell<usize> = const { Cell::new(CHUNK_BYTES) };
+}
+
+/// Does some work in a scope that starts with these chunks, which are distinct. Gives them and those that it serialized.
+pub(crate) fn scoped<T>(chunks: &[Chunk], work: impl FnOnce() -> T) -> (T, Vec<Chunk>) {
+    struct Leave(Option<Scope>);
+
+    impl Drop for Leave {
+        fn drop(&mut self) {
+            SCOPE.set(self.0.take());
+        }
+    }
+
+    let _outer = Leave(SCOPE.replace(Some(chunks.iter().cloned().collect())));
+    let outcome = work();
+    (outcome, SCOPE.take().into_iter().flatten().collect())
+}
+
+/// Whoever is about to run reactors or sources on this thread sets it, since tables have no other way to their graph.
+pub(crate) fn set_chunk_bytes(bytes: usize) {
+    SIZE.set(bytes);
+}
+
+#[derive(Serialize, Deserialize)]
+enum Reference {
+    InScope(usize),
+    Inline(Bytes),
+}
+
+/// In a reactor's state it is a position in the list of chunks, and anywhere else its bytes.
+impl Serialize for Chunk {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let position = SCOPE.with_borrow_mut(|scope| Some(scope.as_mut()?.insert_full(self.clone()).0));
+        position.map_or_else(|| Reference::Inline(self.bytes()), Reference::InScope).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Chunk {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match Reference::deserialize(deserializer)? {
+            Reference::Inline(bytes) => Ok(Self::new(bytes)),
+            Reference::InScope(position) => SCOPE
+                .with_borrow(|scope| scope.as_ref()?.get_index(position).cloned())
+                .ok_or_else(|| D::Error::custom("a chunk is missing")),
+        }
+    }
+}
