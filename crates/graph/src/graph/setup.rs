@@ -128,6 +128,13 @@ impl Setup {
     }
 }
 
+impl Kinds {
+    /// Checks a value for a source of the named type as the cluster will, for a client that does not hold the graph.
+    pub fn admit(&self, type_name: &str, value: Value) -> Result<Value, String> {
+        admit(self.find_type(type_name).map_err(|error| error.to_string())?, value)
+    }
+}
+
 pub(super) fn admit(value_type: ValueType, value: Value) -> Result<Value, String> {
     if matches!(&value, Value::Json(text) if text.len() > limits::VALUE_BYTES_MAX) {
         return Err(format!("the value is over the limit of {} bytes", limits::VALUE_BYTES_MAX));

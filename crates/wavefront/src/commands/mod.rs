@@ -5,6 +5,7 @@ mod archive;
 mod aside;
 #[cfg(feature = "bench")]
 mod bench;
+mod connect;
 mod demo;
 mod drain;
 mod explain;
@@ -54,6 +55,8 @@ enum Command {
     Watch(watch::Args),
     /// Write the readings of a CSV file; safe to interrupt and to run again
     Import(import::Args),
+    /// Carry messages and values between a cluster and MQTT, Kafka or PostgreSQL, until interrupted
+    Connect(connect::Args),
     /// Show a plan, and change a running cluster's graph in one wave, keeping its state
     Apply(apply::Args),
     /// Make and change a cluster's certificates and tokens
@@ -93,6 +96,7 @@ impl Cli {
             Command::Read(args) => read::run(args),
             Command::Watch(args) => watch::run(args),
             Command::Import(args) => import::run(args),
+            Command::Connect(args) => connect::run(args, app),
             Command::Apply(args) => apply::run(args, app),
             Command::Keys(args) => keys::run(args),
             Command::Explain(args) => explain::run(args, app),

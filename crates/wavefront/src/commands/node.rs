@@ -91,7 +91,7 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     args.log.capture(|| serve(&args, app))
 }
 
-fn take_signals() -> Result<()> {
+pub fn take_signals() -> Result<()> {
     // A log that reaches the limit on a file's size must only fail to be written.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     // The first process of a container gets only the signals that it handles.

@@ -5,12 +5,8 @@ use super::options::{Options, matching};
 use super::{excerpt, parsed};
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::HashMap;
-use wavefront_client::SignalInfo;
+use wavefront_client::{SignalInfo, is_key_name, key_of};
 use wavefront_graph::SignalId;
-use xxhash_rust::xxh3::xxh3_64;
-
-/// A key that is made from a name has 53 bits, so that JavaScript and spreadsheets can hold it.
-const HASH_BITS_DROPPED: u32 = 11;
 
 #[derive(Clone, Copy)]
 pub struct Meter<'a> {
@@ -54,7 +50,7 @@ impl<'a> Meters<'a> {
     pub fn find(&mut self, name: &str, key_cell: &str, numbers: Numbers) -> Result<Meter<'a>> {
         let source = self.source(name)?;
         let name = name.trim();
-        let is_named = key_cell.parse::<f64>().is_err() && key_cell.contains(char::is_alphabetic);
+        let is_named = is_key_name(key_cell);
         let label = if key_cell.is_empty() { name } else { key_cell };
         let key = match matching(&self.options.key, label) {
             Some(&key) => Some(key),
@@ -86,6 +82,6 @@ impl<'a> Meters<'a> {
     }
 
     fn hashed(&self, name: &str) -> Option<u64> {
-        self.options.hash_keys.then(|| xxh3_64(name.as_bytes()) >> HASH_BITS_DROPPED)
+        self.options.hash_keys.then(|| key_of(name))
     }
 }

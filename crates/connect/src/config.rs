@@ -1,0 +1,241 @@
+//! A connector's set-up file.
+
+use crate::aside::{AsideFile, Entry};
+use crate::route::Route;
+use crate::template::Template;
+use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+
+/// PostgreSQL cuts a longer name short.
+const NAME_BYTES_MAX: usize = 63;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Protocol {
+    #[default]
+    Mqtt,
+    Kafka,
+    Postgres,
+}
+
+impl fmt::Display for Protocol {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    #[serde(skip)]
+    pub(crate) protocol: Protocol,
+    pub(crate) name: String,
+    /// `host:port`. Kafka takes several, with commas between them.
+    pub(crate) server: String,
+    pub(crate) database: Option<String>,
+    pub(crate) username: Option<String>,
+    password_file: Option<PathBuf>,
+    #[serde(default)]
+    trusted_network: bool,
+    pub(crate) tls: Option<Tls>,
+    #[serde(default)]
+    pub(crate) librdkafka: BTreeMap<String, String>,
+    #[serde(default)]
+    set_aside_file: PathBuf,
+    pub(crate) set_aside_counter: Option<String>,
+    #[serde(default, rename = "in")]
+    pub(crate) routes: Vec<Route>,
+    pub(crate) out: Option<Out>,
+}
+
+/// Files in PEM.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tls {
+    pub ca: Option<PathBuf>,
+    pub certificate: Option<PathBuf>,
+    pub key: Option<PathBuf>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Out {
+    pub signals: Vec<String>,
+    pub topic: Option<Template>,
+    pub retain: Option<bool>,
+    #[serde(default)]
+    pub history: bool,
+}
+
+impl Config {
+    pub fn load(protocol: Protocol, file: &Path) -> Result<Self> {
+        let load = || {
+            let mut config = Self { protocol, ..toml::from_str(&std::fs::read_to_string(file)?)? };
+            config.check()?;
+            config.anchor_paths(&std::path::absolute(file)?);
+            anyhow::Ok(config)
+        };
+        load().with_context(|| format!("cannot use {}", file.display()))
+    }
+
+    /// The messages that could not be used, oldest first.
+    pub fn set_aside(&self) -> Result<impl Iterator<Item = Result<Entry>>> {
+        self.aside_file().entries()
+    }
+
+    pub(crate) fn aside_file(&self) -> AsideFile {
+        AsideFile(self.set_aside_file.clone())
+    }
+
+    /// What the cluster calls this connector's writer and sink.
+    pub(crate) fn identity(&self) -> String {
+        format!("{}/{}", self.protocol, self.name)
+    }
+
+    pub(crate) fn password(&self) -> Result<Option<String>> {
+        let read = |file: &PathBuf| std::fs::read_to_string(file).with_context(|| format!("cannot read {file:?}"));
+        Ok(self.password_file.as_ref().map(read).transpose()?.map(|text| text.trim_end_matches(['\r', '\n']).into()))
+    }
+
+    pub(crate) fn servers(&self) -> Result<Vec<(&str, u16)>> {
+        fn split(server: &str) -> Option<(&str, u16)> {
+            let (host, port) = server.trim().rsplit_once(':').filter(|(host, _)| !host.contains(['/', '@']))?;
+            Some((host.trim_matches(['[', ']']), port.parse().ok()?)).filter(|(host, _)| !host.is_empty())
+        }
+        let servers = self.server.split(',').map(split).collect::<Option<_>>();
+        servers.context("`server` is a host and a port, such as \"broker:1883\"; a [tls] table switches TLS on")
+    }
+
+    fn anchor_paths(&mut self, file: &Path) {
+        if self.set_aside_file.as_os_str().is_empty() {
+            self.set_aside_file = file.with_extension("set-aside.jsonl");
+        }
+        let tls = self.tls.iter_mut().flat_map(|tls| [&mut tls.ca, &mut tls.certificate, &mut tls.key]).flatten();
+        for path in tls.chain(&mut self.password_file).chain([&mut self.set_aside_file]) {
+            *path = file.parent().unwrap_or(file).join(&path);
+        }
+    }
+
+    fn check(&self) -> Result<()> {
+        let is_plain = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || b"_-".contains(&byte);
+        ensure!(
+            (1..=NAME_BYTES_MAX).contains(&self.name.len()) && self.name.bytes().all(is_plain),
+            "`name` has 1 to {NAME_BYTES_MAX} small letters, digits, _ and -"
+        );
+        self.check_fields_belong()?;
+        self.check_access()?;
+        ensure!(!self.routes.is_empty() || self.out.is_some(), "there is nothing to do: add [[in]] or [out]");
+        for route in &self.routes {
+            route.check(self.protocol).with_context(|| format!("[[in]] of the topic \"{}\"", route.topic))?;
+        }
+        let Some(out) = &self.out else { return Ok(()) };
+        ensure!(!out.signals.is_empty(), "[out] needs `signals`, such as [\"*/alarm\"]");
+        match (self.protocol, &out.topic) {
+            (Protocol::Postgres, _) => {}
+            (_, None) => bail!("[out] needs a `topic`"),
+            (Protocol::Kafka, Some(topic)) => ensure!(topic.fields().count() == 0, "a Kafka topic has no {{fields}}"),
+            (Protocol::Mqtt, Some(topic)) => ensure!(
+                topic.fields().all(|field| field == "signal") && !topic.to_string().contains(['+', '#']),
+                "the `topic` of [out] may hold {{signal}}, but no other field and no wildcard"
+            ),
+        }
+        Ok(())
+    }
+
+    fn check_fields_belong(&self) -> Result<()> {
+        use Protocol::{Kafka, Mqtt, Postgres};
+        let out = self.out.as_ref();
+        let fields: [(_, _, &[_]); _] = [
+            ("[[in]]", !self.routes.is_empty(), &[Mqtt, Kafka]),
+            ("`topic`", out.is_some_and(|out| out.topic.is_some()), &[Mqtt, Kafka]),
+            ("`retain`", out.is_some_and(|out| out.retain.is_some()), &[Mqtt]),
+            ("`history`", out.is_some_and(|out| out.history), &[Postgres]),
+            ("`database`", self.database.is_some(), &[Postgres]),
+            ("[librdkafka]", !self.librdkafka.is_empty(), &[Kafka]),
+            ("more than one `server`", self.servers()?.len() > 1, &[Kafka]),
+        ];
+        match fields.iter().find(|(_, is_given, takers)| *is_given && !takers.contains(&self.protocol)) {
+            Some((field, ..)) => bail!("the {} connector does not take {field}", self.protocol),
+            None => Ok(()),
+        }
+    }
+
+    fn check_access(&self) -> Result<()> {
+        let is_local = |host: &str| host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        let is_private =
+            self.tls.is_some() || self.trusted_network || self.servers()?.iter().all(|(host, _)| is_local(host));
+        let has_password = self.password_file.is_some();
+        ensure!(
+            is_private || !has_password,
+            "the password would cross the network unprotected: add a [tls] table, or `trusted_network = true`"
+        );
+        ensure!(self.username.is_some() || !has_password && self.protocol != Protocol::Postgres, "add a `username`");
+        let is_paired = |tls: &Tls| tls.certificate.is_some() == tls.key.is_some();
+        ensure!(self.tls.as_ref().is_none_or(is_paired), "[tls] takes both `certificate` and `key`, or neither");
+        Ok(())
+    }
+}
+
+/// What the connector will do, a line for each thing.
+impl fmt::Display for Config {
+    fn fmt(&self, text: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let tls = if self.tls.is_some() { "with" } else { "without" };
+        writeln!(text, "{} at {}, {tls} TLS", self.identity(), self.server)?;
+        self.routes.iter().try_for_each(|route| writeln!(text, "in: {route}"))?;
+        let Some(out) = &self.out else { return Ok(()) };
+        let tables = || format!("{}.latest{}", self.name, if out.history { " and its history" } else { "" });
+        let target = out.topic.as_ref().map_or_else(tables, Template::to_string);
+        writeln!(text, "out: {:?} to {target}", out.signals)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Protocol::*, *};
+
+    const HEAD: &str = "name = 'grid'\nserver = '127.0.0.1:1'\n";
+
+    fn load(protocol: Protocol, text: &str) -> Result<Config> {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(dir.path().join("grid.toml"), text).unwrap();
+        Config::load(protocol, &dir.path().join("grid.toml"))
+    }
+
+    #[test]
+    fn a_mistake_is_refused_with_its_cause() {
+        let route = |rest: &str| format!("{HEAD}[[in]]\nsource = 'a'\n{rest}");
+        let out = |rest: &str| format!("{HEAD}[out]\nsignals = ['a']\n{rest}");
+        let cases = [
+            (Mqtt, HEAD.into(), "nothing to do"),
+            (Mqtt, route("topic = 'a'\ntiem = 't'"), "line 6"),
+            (Mqtt, route("topic = 'a'"), "at_least_once"),
+            (Mqtt, route("topic = 'a/b{c}'\ntime = 't'"), "whole level"),
+            (Mqtt, route("topic = '#/a'\ntime = 't'"), "whole level"),
+            (Mqtt, route("topic = 'a'\ntime = 't'\ntime_zone = 'Mars/Olympus'"), "time zone"),
+            (Kafka, route("topic = 'a/+'"), "Kafka topic"),
+            (Kafka, route("topic = 'a'\nrevision = 'r'"), "needs a `time`"),
+            (Postgres, route("topic = 'a'"), "does not take [[in]]"),
+            (Postgres, out(""), "`username`"),
+            (Kafka, out("topic = '{signal}'"), "no {fields}"),
+            (Mqtt, out("topic = '{signal'"), "brace"),
+            (Mqtt, out("topic = 'a'\nhistory = true"), "does not take `history`"),
+            (Mqtt, out("topic = 'a'\n[tls]\nkey = 'k'"), "both"),
+            (Mqtt, out("").replace("127.0.0.1", "mqtts://broker"), "host and a port"),
+            (Mqtt, "name = 'a'\nserver = 'b.invalid:1'\nusername = 'c'\npassword_file = 'd'".into(), "unprotected"),
+        ];
+        for (protocol, text, cause) in cases {
+            let said = format!("{:#}", load(protocol, &text).unwrap_err());
+            assert!(said.contains(cause), "{text}\nexpected {cause:?}, got {said:?}");
+        }
+    }
+
+    #[test]
+    fn a_file_from_windows_is_read_and_its_paths_start_at_its_folder() {
+        let text = format!("\u{feff}{HEAD}[tls]\nca = 'ca.pem'\n[out]\nsignals = ['a']\ntopic = 'b'\n");
+        let config = load(Mqtt, &text.replace('\n', "\r\n")).unwrap();
+        assert_eq!(config.set_aside_file, config.tls.unwrap().ca.unwrap().with_file_name("grid.set-aside.jsonl"));
+    }
+}

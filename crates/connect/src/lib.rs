@@ -1,0 +1,73 @@
+//! Connects a cluster to MQTT, Kafka and PostgreSQL, as one of its clients. `docs/connectors.md` is the manual.
+//!
+//! `ingest` saves messages and `feed` hands out waves, whatever the protocol. A protocol's module only moves them to and
+//! from its server, and is built only with the feature of its name.
+
+#![cfg_attr(not(all(feature = "kafka", feature = "mqtt", feature = "postgres")), allow(unused))]
+
+mod aside;
+mod catalog;
+mod config;
+mod feed;
+mod ingest;
+#[cfg(feature = "kafka")]
+mod kafka;
+mod message;
+#[cfg(feature = "mqtt")]
+mod mqtt;
+#[cfg(feature = "postgres")]
+mod postgres;
+mod retry;
+mod route;
+mod template;
+#[cfg(any(feature = "mqtt", feature = "postgres"))]
+mod tls;
+
+pub use aside::Entry;
+pub use config::{Config, Protocol};
+
+use anyhow::{Result, bail};
+use wavefront_client::Client;
+use wavefront_graph::Kinds;
+
+/// One run of a connector.
+pub struct Connector {
+    pub config: Config,
+    pub client: Client,
+    /// Knows the types of a program's own sources.
+    pub kinds: Kinds,
+    /// The output forgets its position, and starts with all present values.
+    pub from_snapshot: bool,
+}
+
+impl Connector {
+    /// Returns only for a cause that waiting cannot mend.
+    pub async fn run(&self) -> Result<()> {
+        match self.config.protocol {
+            #[cfg(feature = "kafka")]
+            Protocol::Kafka => self.both_ways(kafka::input, kafka::output).await,
+            #[cfg(feature = "mqtt")]
+            Protocol::Mqtt => self.both_ways(mqtt::input, mqtt::output).await,
+            #[cfg(feature = "postgres")]
+            Protocol::Postgres => self.both_ways(async |_| Ok(()), postgres::output).await,
+            #[allow(unreachable_patterns)]
+            missing => bail!("this program was built without that connector: build it with `--features {missing}`"),
+        }
+    }
+
+    async fn both_ways(
+        &self,
+        input: impl AsyncFnOnce(&Self) -> Result<()>,
+        output: impl AsyncFnOnce(&Self, &config::Out) -> Result<()>,
+    ) -> Result<()> {
+        let input = async { if self.config.routes.is_empty() { Ok(()) } else { input(self).await } };
+        let output = async {
+            let Some(out) = &self.config.out else { return Ok(()) };
+            if self.from_snapshot {
+                retry::patiently(async || self.client.drop_sink(&self.config.identity()).await).await?;
+            }
+            output(self, out).await
+        };
+        tokio::try_join!(input, output).map(drop)
+    }
+}

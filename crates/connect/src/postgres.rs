@@ -1,0 +1,161 @@
+//! PostgreSQL. Rows are committed together with their wave, so the tables always show one whole wave.
+
+use crate::Connector;
+use crate::config::{Config, Out};
+use crate::feed::{Change, Feed, Start, changes};
+use crate::retry::{Lost, reconnecting};
+use anyhow::{Result, anyhow, ensure};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio_postgres::config::SslMode;
+use tokio_postgres::{Client, NoTls, Transaction};
+use tokio_postgres_rustls::MakeRustlsConnect;
+use wavefront_client::Frame;
+use wavefront_graph::Value;
+
+/// For connecting, and for a server whose machine has gone silent.
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+// `jsonb` would refuse a value with \u0000 in it.
+const TABLES: &str = "
+    CREATE TABLE IF NOT EXISTS latest (
+        signal text PRIMARY KEY, value numeric, json json, wave bigint NOT NULL, time timestamptz NOT NULL
+    ) WITH (fillfactor = 50);
+    CREATE TABLE IF NOT EXISTS history (LIKE latest);
+    CREATE INDEX IF NOT EXISTS history_by_signal ON history (signal, time);
+    CREATE TABLE IF NOT EXISTS progress (
+        one boolean PRIMARY KEY DEFAULT true CHECK (one), wave bigint, time timestamptz, cluster text, signals text[]
+    );
+    INSERT INTO progress DEFAULT VALUES ON CONFLICT DO NOTHING";
+const ROWS: &str = "
+    SELECT signal, value::numeric, json::json, wave, to_timestamp(0) + time_ms * interval '1 ms'
+    FROM unnest($1::text[], $2::text[], $3::text[], $4::bigint[], $5::bigint[]) AS r (signal, value, json, wave, time_ms)";
+const OR_UPDATE: &str = "
+    ON CONFLICT (signal) DO UPDATE
+    SET (value, json, wave, time) = (excluded.value, excluded.json, excluded.wave, excluded.time)";
+const ADVANCE: &str = "
+    UPDATE progress SET (wave, time, cluster, signals) = ($2, to_timestamp(0) + $3::bigint * interval '1 ms', $4, $5)
+    WHERE wave IS NOT DISTINCT FROM $1";
+
+pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
+    let (config, mut must_forget) = (&connector.config, connector.from_snapshot);
+    reconnecting(
+        &config.server,
+        async || connect(config).await,
+        async |mut database| {
+            if must_forget {
+                database.batch_execute("UPDATE progress SET wave = NULL").await.map_err(judge)?;
+                must_forget = false;
+            }
+            let mut stored = progress(connector, out, &database).await?;
+            let feed = Feed::new(connector, out, stored.map_or(Start::Snapshot, |wave| Start::After(wave as u64)));
+            feed.run(async |frames| {
+                let Frame { wave, time_ms, .. } = frames[frames.len() - 1];
+                let (wave, time_ms, cluster) = (wave as i64, time_ms as i64, connector.client.cluster_id());
+                let transaction = database.transaction().await.map_err(judge)?;
+                let moved = transaction.execute(ADVANCE, &[&stored, &wave, &time_ms, &cluster, &out.signals]).await;
+                if moved.map_err(judge)? == 0 {
+                    return Err(anyhow!("another connector with this `name` has written meanwhile").context(Lost));
+                }
+                write(&transaction, out, frames).await.map_err(judge)?;
+                transaction.commit().await.map_err(judge)?;
+                stored = Some(wave);
+                Ok(())
+            })
+            .await
+        },
+    )
+    .await
+}
+
+async fn progress(connector: &Connector, out: &Out, database: &Client) -> Result<Option<i64>> {
+    let row = database.query_one("SELECT wave, cluster, signals FROM progress", &[]).await.map_err(judge)?;
+    let Some(wave) = row.try_get("wave")? else { return Ok(None) };
+    let remedy = "choose another `name`, or run once with --from-snapshot";
+    let is_ours = row.try_get::<_, &str>("cluster")? == connector.client.cluster_id();
+    ensure!(is_ours, "these tables hold the waves of another cluster: {remedy}");
+    ensure!(row.try_get::<_, Vec<String>>("signals")? == out.signals, "these tables follow other `signals`: {remedy}");
+    Ok(Some(wave))
+}
+
+async fn write(transaction: &Transaction<'_>, out: &Out, frames: &[Frame]) -> Result<(), tokio_postgres::Error> {
+    if frames[0].snapshot {
+        transaction.batch_execute("DELETE FROM latest").await?;
+    }
+    if out.history {
+        insert(transaction, &format!("INSERT INTO history {ROWS}"), changes(frames)).await?;
+    }
+    let newest: BTreeMap<_, _> = changes(frames).map(|change| (change.signal, change)).collect();
+    let (present, removed): (Vec<_>, Vec<_>) = newest.into_values().partition(|change| change.value.is_some());
+    if !removed.is_empty() {
+        let names: Vec<_> = removed.iter().map(|change| change.signal).collect();
+        transaction.execute("DELETE FROM latest WHERE signal = ANY($1)", &[&names]).await?;
+    }
+    insert(transaction, &format!("INSERT INTO latest {ROWS} {OR_UPDATE}"), present.into_iter()).await
+}
+
+async fn insert(
+    transaction: &Transaction<'_>,
+    statement: &str,
+    changes: impl Iterator<Item = Change<'_>>,
+) -> Result<(), tokio_postgres::Error> {
+    let (signals, numbers, texts, waves, times): (Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>) = changes
+        .map(|Change { frame, signal, value }| {
+            (signal, value.and_then(number), value.map(Value::to_string), frame.wave as i64, frame.time_ms as i64)
+        })
+        .collect();
+    if !signals.is_empty() {
+        transaction.execute(statement, &[&signals, &numbers, &texts, &waves, &times]).await?;
+    }
+    Ok(())
+}
+
+fn number(value: &Value) -> Option<String> {
+    match value {
+        Value::Int(_) | Value::Float(_) => Some(value.to_string()),
+        Value::Bool(flag) => Some(u8::from(*flag).to_string()),
+        _ => None,
+    }
+}
+
+/// Wrong data, a broken constraint, and a missing table or right would fail again.
+fn judge(error: tokio_postgres::Error) -> anyhow::Error {
+    match error.code().and_then(|state| state.code().get(..2)) {
+        Some("22" | "23" | "42") => error.into(),
+        _ => anyhow::Error::from(error).context(Lost),
+    }
+}
+
+async fn connect(config: &Config) -> Result<Client> {
+    let (mut settings, (host, port)) = (tokio_postgres::Config::new(), config.servers()?[0]);
+    settings.host(host).port(port).application_name("wavefront").user(config.username.as_deref().unwrap_or_default());
+    settings.connect_timeout(TIMEOUT).tcp_user_timeout(TIMEOUT).keepalives_idle(TIMEOUT);
+    config.database.iter().for_each(|database| _ = settings.dbname(database));
+    config.password()?.iter().for_each(|password| _ = settings.password(password));
+    let client = if let Some(tls) = &config.tls {
+        let tls = MakeRustlsConnect::new(crate::tls::client_config(tls)?);
+        let (client, connection) = settings.ssl_mode(SslMode::Require).connect(tls).await?;
+        tokio::spawn(connection);
+        client
+    } else {
+        let (client, connection) = settings.connect(NoTls).await?;
+        tokio::spawn(connection);
+        client
+    };
+    // A connector that vanishes within a transaction must not keep the next from the row of `progress`.
+    let schema = &config.name;
+    let session = format!(
+        "SET search_path = \"{schema}\"; SET client_min_messages = warning; SET idle_in_transaction_session_timeout = '1min'"
+    );
+    client.batch_execute(&session).await?;
+    // Even `IF NOT EXISTS` needs the right to create, which a user whose schema or tables were made for it may lack.
+    let found =
+        client.query_one("SELECT current_schema() IS NOT NULL, to_regclass('progress') IS NOT NULL", &[]).await?;
+    if !found.get::<_, bool>(0) {
+        client.batch_execute(&format!("CREATE SCHEMA \"{schema}\"")).await?;
+    }
+    if !found.get::<_, bool>(1) {
+        client.batch_execute(TABLES).await?;
+    }
+    Ok(client)
+}

@@ -1,0 +1,118 @@
+import json
+import signal
+
+from confluent_kafka import OFFSET_BEGINNING, Consumer, Producer, TopicPartition
+
+from processes import PATIENCE_S, Cluster, Json, Lab, Witness, load, meters, torment, until, without_repeats
+from servers import LOGIN, PASSWORD, TLS, USER, Stunnel, Tansu, make_keys
+
+PARTITIONS = 3
+TOPICS = {"meters": PARTITIONS, "out": 2}
+# A `sum` source counts a record each time that it is written.
+GRAPH = meters("sum", *({"name": f"kafka/grid/meters/{partition}"} for partition in range(PARTITIONS)))
+IN = '[[in]]\ntopic = "meters"\nsource = "m/{$key}"\n'
+OUT = '[out]\nsignals = ["all/*"]\ntopic = "out"\n'
+
+
+def head(address: str) -> str:
+    return f'name = "grid"\nserver = "{address}"\nset_aside_counter = "unusable"\n'
+
+
+def producer(broker: Tansu) -> Producer:
+    return Producer({"bootstrap.servers": broker.address, "reconnect.backoff.max.ms": 200})
+
+
+def publish(broker: Tansu, *payloads: str) -> None:
+    device = producer(broker)
+    for payload in payloads:
+        device.produce("meters", payload.encode(), b"1", partition=0)
+    assert device.flush(PATIENCE_S) == 0
+
+
+def records(broker: Tansu, topic: str) -> list[bytes]:
+    consumer = Consumer({"bootstrap.servers": broker.address, "group.id": "test", "enable.auto.commit": False})
+    partitions = [TopicPartition(topic, partition, OFFSET_BEGINNING) for partition in range(TOPICS[topic])]
+    count = sum(consumer.get_watermark_offsets(partition)[1] for partition in partitions)
+    consumer.assign(partitions)
+    found = [record.value() or b"" for record in consumer.consume(count, PATIENCE_S)] if count else []
+    consumer.close()
+    assert len(found) == count
+    return found
+
+
+def test_totals_are_exact_through_kills_and_restarts(lab: Lab) -> None:
+    broker, cluster = Tansu(lab, TOPICS), Cluster(lab, GRAPH)
+    device, witness = producer(broker), Witness(cluster, "all/*")
+    connector = cluster.connect("kafka", head(broker.address) + IN + OUT)
+    connector.while_running(lambda: len(records(broker, "out")) == 2)
+
+    def send(number: int) -> None:
+        payload = f"noise {number}" if number % 100 == 50 else json.dumps(list(range(number, number + 50)))
+        device.produce("meters", payload.encode(), str(number % 8).encode(), partition=number % PARTITIONS)
+
+    with load(send):
+        torment(cluster, connector, broker.restart, lambda: cluster.read("all/count"))
+    assert device.flush(PATIENCE_S) == 0
+    # The truth is what the topic holds, with any record that the producer sent twice.
+    stored = records(broker, "meters")
+    values = [value for payload in stored if payload.startswith(b"[") for value in json.loads(payload)]
+    unusable = sorted(payload.decode() for payload in stored if payload.startswith(b"noise"))
+    connector.while_running(lambda: sum(cluster.read("kafka/*").values()) == len(stored))
+    sent = {"all/total": sum(values), "all/count": len(values)}
+    assert cluster.read("all/*,unusable") == sent | {"unusable": len(unusable)}
+    assert sorted(entry["payload"] for entry in cluster.set_aside("kafka")) == unusable
+
+    def by_signal(changes: list[Json]) -> list[Json]:
+        return sorted(changes, key=lambda change: change["signal"])
+
+    changes = by_signal(witness.up_to(sent))
+    connector.while_running(lambda: len(set(records(broker, "out"))) >= 2 + len(changes))
+    heard = without_repeats([json.loads(record) for record in records(broker, "out")])
+    assert by_signal([record for record in heard if record["value"]]) == changes
+
+
+def test_a_connector_that_wakes_after_another_took_over_counts_nothing(lab: Lab) -> None:
+    broker, cluster = Tansu(lab, TOPICS), Cluster(lab, GRAPH)
+    old = cluster.connect("kafka", head(broker.address) + IN, name="old")
+    publish(broker, "1")
+    old.while_running(lambda: cluster.read("m/1") == {"m/1": 1})
+    old.child.send_signal(signal.SIGSTOP)
+    new = cluster.connect("kafka", head(broker.address) + IN, name="new")
+    publish(broker, "10", "100")
+    new.while_running(lambda: cluster.read("m/1") == {"m/1": 111})
+    old.child.send_signal(signal.SIGCONT)
+    old.fails("taken over")
+    publish(broker, "1000")
+    new.while_running(lambda: cluster.read("kafka/*")["kafka/grid/meters/0"] == 4)
+    assert cluster.read("m/1") == {"m/1": 1111}
+
+
+def test_an_offset_without_a_home_or_outside_the_topic_stops_it(lab: Lab) -> None:
+    broker, cluster = Tansu(lab, TOPICS), Cluster(lab, meters("sum"))
+    set_up = head(broker.address) + IN
+    cluster.connect("kafka", set_up).fails('{ name = "kafka/grid/meters/2" }')
+    cluster.apply(GRAPH)
+    publish(broker, "1", "10", "100")
+    cluster.run("write", "kafka/grid/meters/0", 4)
+    cluster.connect("kafka", set_up).fails("should go on at offset 4")
+    cluster.run("write", "kafka/grid/meters/0", 1)
+    cluster.connect("kafka", set_up).while_running(lambda: cluster.read("m/1") == {"m/1": 110})
+
+
+def test_tls_and_credentials(lab: Lab) -> None:
+    make_keys(lab)
+    broker, cluster = Tansu(lab, TOPICS), Cluster(lab, GRAPH)
+    publish(broker, "5")
+    broker.ask("user", "create", USER, PASSWORD)
+    front, plain = Stunnel(lab, broker), broker.process.command
+    broker.process.command = [*plain[:-1], f"tcp://{front.address}", "--authentication"]
+    broker.restart()
+    set_up = head(front.address) + LOGIN + TLS + IN + OUT
+
+    guess = cluster.connect("kafka", set_up.replace('"password"', '"guess"'), name="guess")
+    until(lambda: "SASL" in guess.log())
+    stranger = cluster.connect("kafka", set_up.replace("ca.pem", "stranger.pem"), name="stranger")
+    stranger.fails("certificate verify failed")
+    guess.fails("cannot use the Kafka server")
+    assert cluster.read("m/1") == {"m/1": 0}
+    cluster.connect("kafka", set_up).while_running(lambda: cluster.read("m/1") == {"m/1": 5})

@@ -1,0 +1,102 @@
+import time
+from decimal import Decimal
+
+from processes import WAVEFRONT, Cluster, Json, Lab, Witness, load, meters, succeeds, torment
+from servers import LOGIN, PASSWORD, TLS, USER, Postgres, make_keys
+
+OUT = '[out]\nsignals = ["m/*", "all/*"]\nhistory = true\n'
+HISTORY = """
+    SELECT json_build_object('signal', signal, 'wave', wave, 'time_ms', extract(epoch FROM time) * 1000, 'value', value)
+    FROM grid.history WHERE wave > (SELECT min(wave) FROM grid.history)"""
+# One statement sees one commit, in which the meters must add up to the total.
+ONE_WAVE = """
+    SELECT sum(value) FILTER (WHERE signal LIKE 'm/%'), sum(value) FILTER (WHERE signal = 'all/total'),
+           max(wave) <= (SELECT wave FROM grid.progress)
+    FROM grid.latest"""
+
+
+def head(server: Postgres) -> str:
+    return f'name = "grid"\nserver = "{server.address}"\nusername = "postgres"\n'
+
+
+def latest(server: Postgres) -> Json:
+    if server.query("SELECT to_regclass('grid.latest')") == [(None,)]:
+        return {}
+    return {name: value for name, value in server.query("SELECT signal, json FROM grid.latest")}
+
+
+def assert_history(server: Postgres, changes: list[Json]) -> None:
+    def order(change: Json) -> tuple[int, str]:
+        return change["wave"], change["signal"]
+
+    assert sorted((row for (row,) in server.query(HISTORY)), key=order) == sorted(changes, key=order)
+
+
+def test_history_is_exact_through_kills_and_restarts(lab: Lab) -> None:
+    server, cluster = Postgres(lab), Cluster(lab, meters("sum"))
+    witness, connector = Witness(cluster, "m/*,all/*"), cluster.connect("postgres", head(server) + OUT)
+    connector.while_running(lambda: latest(server))
+
+    def send(number: int) -> None:
+        updates = [word for meter in range(8) for word in (f"m/{meter}", str(number + meter + 1))]
+        succeeds(WAVEFRONT, "write", "--dir", cluster.folder, *updates)
+
+    def total_of_one_wave() -> object:
+        ((of_meters, total, is_within_progress),) = server.query(ONE_WAVE)
+        assert of_meters == total and is_within_progress
+        return total
+
+    with load(send):
+        torment(cluster, connector, server.restart, total_of_one_wave)
+    values = cluster.read("m/*,all/*")
+    connector.while_running(lambda: latest(server) == values)
+    assert_history(server, witness.up_to(values))
+
+
+def test_two_connectors_write_each_wave_once(lab: Lab) -> None:
+    server, cluster = Postgres(lab), Cluster(lab, meters("sum"))
+    witness, first = Witness(cluster, "m/*,all/*"), cluster.connect("postgres", head(server) + OUT)
+    first.while_running(lambda: latest(server))
+    second = cluster.connect("postgres", head(server) + OUT, name="second")
+    for meter in range(8):
+        cluster.run("write", f"m/{meter}", 1)
+        time.sleep(0.1)
+    first.while_running(lambda: "has written meanwhile" in first.log() + second.log())
+    values = cluster.read("m/*,all/*")
+    first.while_running(lambda: latest(server) == values)
+    assert_history(server, witness.up_to(values))
+
+
+def test_values_of_each_type_removed_signals_and_tables_of_another_cluster(lab: Lab) -> None:
+    sources: list[Json] = [
+        {"name": "m/int", "initial": 2**63 - 1},
+        {"name": "m/float", "type": "float", "initial": 1e-300},
+        {"name": "all/'bool\"", "type": "bool", "initial": True},
+        {"name": "m/empty", "starts_empty": True},
+    ]
+    server, cluster = Postgres(lab), Cluster(lab, {"sources": sources})
+    connector = cluster.connect("postgres", head(server) + OUT)
+    connector.while_running(lambda: latest(server))
+    assert latest(server) == cluster.read("*")
+    numbers = server.query("SELECT value FROM grid.latest ORDER BY value")
+    assert numbers == [(Decimal("1e-300"),), (1,), (2**63 - 1,), (None,)]
+    cluster.apply({"sources": sources[1:]})
+    connector.while_running(lambda: "m/int" not in latest(server))
+    assert server.query("SELECT signal FROM grid.history WHERE json IS NULL") == [("m/int",)]
+    connector.stop()
+
+    cluster.connect("postgres", head(server) + OUT.replace('"m/*", ', "")).fails("other `signals`")
+    other = Cluster(lab, meters("sum"), name="other")
+    other.connect("postgres", head(server) + OUT).fails("another cluster")
+    connector = other.connect("postgres", head(server) + OUT, "--from-snapshot")
+    connector.while_running(lambda: latest(server) == other.read("m/*,all/*"))
+
+
+def test_tls_and_credentials_of_a_user_who_owns_only_its_schema(lab: Lab) -> None:
+    make_keys(lab)
+    server, cluster = Postgres(lab, has_tls=True), Cluster(lab, meters("sum"))
+    server.query(f"CREATE USER {USER} PASSWORD '{PASSWORD}'; CREATE SCHEMA grid AUTHORIZATION {USER}")
+    set_up = f'name = "grid"\nserver = "{server.address}"\ndatabase = "postgres"\n' + LOGIN + TLS + OUT
+    cluster.connect("postgres", set_up.replace('"password"', '"guess"')).fails("password authentication failed")
+    cluster.connect("postgres", set_up.replace("ca.pem", "stranger.pem")).fails("UnknownIssuer")
+    cluster.connect("postgres", set_up).while_running(lambda: latest(server) == cluster.read("m/*,all/*"))
