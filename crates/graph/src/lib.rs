@@ -69,7 +69,7 @@ pub use author::reactor::{Error, Reactor, Result, Wave};
 pub use author::view::{InputView, InputsView, Reading};
 pub use chunk::{Chunk, SavedState};
 pub use dating::check_at_ms;
-pub use engine::{Engine, SignalState, Slot, Unsaved};
+pub use engine::{Engine, Outputs, Rise, SignalState, Slot, Unsaved};
 pub use error::GraphError;
 pub use exact::{ExactSum, FloatSum, IntSum, Number};
 #[doc(hidden)]

@@ -76,8 +76,9 @@ impl Cell {
 
     /// Like a saved state, with nothing in it but each reactor's output hash.
     pub fn output_hashes(&self) -> Bytes {
-        let bare = |(reactor, output_hash)| {
-            (reactor, SignalState { output_hash, ..SignalState::of_value(Value::Bool(false)) })
+        let bare = |(reactor, hash)| {
+            let outputs = wavefront_graph::Outputs { hash, ..Default::default() };
+            (reactor, SignalState { outputs, ..SignalState::of_value(Value::Bool(false)) })
         };
         pack_with_fresh(&self.engine.output_hashes().map(bare).collect::<Vec<_>>(), &[])
     }

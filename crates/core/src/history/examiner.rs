@@ -63,7 +63,7 @@ impl Examiner {
             let Some(own) = replayed.get(graph, signal) else { continue };
             let theirs =
                 recorded.get(graph, signal).ok_or_else(|| format!("the checkpoint of wave {wave} lacks a signal"))?;
-            if (&theirs.value, theirs.output_hash) != (&own.value, own.output_hash) {
+            if (&theirs.value, theirs.outputs.hash) != (&own.value, own.outputs.hash) {
                 self.mismatches.entry(graph.name(signal).into()).or_insert_with(|| Mismatch {
                     signal: graph.name(signal).into(),
                     after: self.compared,

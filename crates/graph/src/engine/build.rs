@@ -1,7 +1,7 @@
 //! Lays out an engine for a part of a graph, and starts each signal from its saved state or from scratch.
 
 use super::source::Restored;
-use super::{Engine, Inlet, Marks, Owned, SignalState, Source};
+use super::{Alarm, Engine, Inlet, Marks, Owned, SignalState, Source};
 use crate::author::ports::Port;
 use crate::author::reactor::Moment;
 use crate::chunk::{scoped, set_chunk_bytes};
@@ -144,7 +144,13 @@ impl Engine {
             edge_reactors.resize(edge_slots.len(), place as u32);
             let runner = Runner::new(graph.setup(id), graph.wiring(id));
             let (slot, end_edge) = (slot_of(id) as u32, edge_slots.len() as u32);
-            reactors.push(Owned { runner, id, slot, wake_edge, end_edge, errors: 0, output_hash: 0, passing });
+            let alarm = match (graph.inputs(id).len(), ported(&graph, id).next()) {
+                _ if graph.value_type(id) != <bool as crate::Data>::TYPE => Alarm::None,
+                (1, Some((_, port))) if port.reads_value => Alarm::OnALevel,
+                _ => Alarm::Other,
+            };
+            let outputs = Default::default();
+            reactors.push(Owned { runner, id, slot, wake_edge, end_edge, errors: 0, outputs, alarm, passing });
         }
         let edges = edge_slots.iter().zip(0..).filter(|(slot, _)| **slot != u32::MAX);
         let signals: Vec<_> = ids.iter().map(|&id| Live::new(Value::Int(0), Role::of(&graph, id))).collect();
@@ -166,6 +172,7 @@ impl Engine {
             marked: Marks::new(edge_slots.len()),
             unsaved: Marks::new(ids.len()),
             wakes: BTreeSet::new(),
+            source_changes: vec![0; sources.len()],
             dates: Default::default(),
             memories: Vec::new(),
             held: BTreeSet::new(),
@@ -253,6 +260,7 @@ impl Engine {
         if !is_read {
             return Ok(self.source_value(slot));
         }
+        self.source_changes[slot] = saved.outputs.last_change;
         // They differ when `initial` was changed, which then shows in the next wave.
         if self.source_value(slot) != saved.value {
             self.written.insert(slot as u32);
@@ -276,7 +284,7 @@ impl Engine {
         };
         let reactor = &mut self.reactors[place];
         reactor.runner.restore(self.graph.setup(self.ids[slot]), &saved.state, &saved.chunks)?;
-        reactor.output_hash = saved.output_hash;
+        reactor.outputs = saved.outputs;
         self.wakes.extend(reactor.runner.wake_ms().map(|wake_ms| (wake_ms, place as u32)));
         if reactor.runner.is_stale(&saved.value) {
             self.marked.insert(reactor.wake_edge);

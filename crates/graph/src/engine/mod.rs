@@ -10,6 +10,7 @@
 mod build;
 mod dates;
 mod marks;
+mod outputs;
 mod save;
 mod source;
 mod write;
@@ -23,6 +24,8 @@ use crate::{Change, Graph, SetAside, SignalId, Value, WaveTime};
 use dates::DateTable;
 use indexmap::IndexSet;
 use marks::Marks;
+use outputs::Alarm;
+pub use outputs::{Outputs, Rise};
 use rustc_hash::FxBuildHasher;
 pub use save::{SignalState, Unsaved};
 use source::Source;
@@ -45,9 +48,11 @@ pub struct Engine {
     /// Rising, so sources come first. An id's index is its slot.
     ids: IndexSet<SignalId, FxBuildHasher>,
     board: Board,
-    /// All four by source.
+    /// All five by source.
     inlets: Vec<Inlet>,
     sources: Vec<Source>,
+    /// The last wave in which its value changed, if that is read here.
+    source_changes: Vec<u64>,
     dates: DateTable,
     memories: Vec<Remembered>,
     /// The times from which sources have held readings due, each with the source's slot.
@@ -108,7 +113,8 @@ struct Owned {
     end_edge: u32,
     /// How many of its inputs are errors.
     errors: u32,
-    output_hash: u32,
+    outputs: Outputs,
+    alarm: Alarm,
     passing: Passing,
 }
 
@@ -149,18 +155,22 @@ impl Engine {
         let mut floor = 0;
         while let Some(edge) = self.marked.first(floor) {
             let place = self.edge_reactors[edge as usize] as usize;
-            let Owned { id, slot, end_edge, .. } = self.reactors[place];
+            let Owned { id, slot, end_edge, alarm, .. } = self.reactors[place];
+            let wake_ms = self.reactors[place].runner.wake_ms();
             self.changed_edges.clear();
             self.marked.drain_below(edge, end_edge, |edge| self.changed_edges.push(edge));
             running.store(id.0, Ordering::Relaxed);
-            if self.evaluate(place, Moment::wave(wave, time)) {
+            let has_changed = self.evaluate(place, Moment::wave(wave, time));
+            if has_changed {
                 self.announce(slot);
-                let (value, output_hash) =
-                    (&self.board.signals[slot as usize].value, &mut self.reactors[place].output_hash);
-                *output_hash = extend_output_hash(*output_hash, wave, value);
+                let value = &self.board.signals[slot as usize].value;
+                self.reactors[place].outputs.note(wave, value);
                 changed(id, value);
             } else {
                 self.unsaved.insert(slot);
+            }
+            if alarm != Alarm::None && (has_changed || self.reactors[place].runner.wake_ms() != wake_ms) {
+                self.note_rise(place, wake_ms);
             }
             if !self.passed.is_empty() {
                 self.pass_on(id, slot);
@@ -231,6 +241,9 @@ impl Engine {
                 Some(int) => self.set_int(slot, int),
                 None => self.sources[slot].is_read() && self.set(slot, self.source_value(slot)),
             };
+            if differs {
+                self.source_changes[slot] = self.wave;
+            }
             if differs && self.inlets[slot].is_owned {
                 changed(self.ids[slot], &self.board.signals[slot].value);
             }
@@ -331,11 +344,4 @@ impl SlotNames for (&Graph, &IndexSet<SignalId, FxBuildHasher>) {
     fn name(&self, slot: u32) -> &str {
         self.0.name(self.1[slot as usize])
     }
-}
-
-#[inline]
-fn extend_output_hash(output_hash: u32, wave: u64, value: &Value) -> u32 {
-    const ODD: u64 = 0x9E37_79B9_7F4A_7C15;
-    let mixed = (u64::from(output_hash) ^ wave.rotate_left(32)).wrapping_mul(ODD) ^ value.stable_hash();
-    ((mixed ^ mixed >> 32).wrapping_mul(ODD) >> 32) as u32
 }

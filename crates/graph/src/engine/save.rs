@@ -1,7 +1,7 @@
 //! An engine's state between two waves.
 
-use super::Engine;
 use super::dates::Dates;
+use super::{Engine, Outputs};
 use crate::chunk::scoped;
 use crate::memory::Memory;
 use crate::{Chunk, SignalId, Value};
@@ -20,8 +20,7 @@ pub struct SignalState<V = Value, B = Vec<u8>> {
     /// The root. Empty for a reactor that another engine owns.
     #[serde(serialize_with = "crate::append::put_bytes", deserialize_with = "crate::append::take_bytes")]
     pub state: B,
-    /// A running hash of a reactor's outputs and their waves.
-    pub output_hash: u32,
+    pub outputs: Outputs,
     /// Those that the root names. Serde leaves them out: whoever stores the rest stores them apart.
     #[serde(skip)]
     pub chunks: Vec<Chunk>,
@@ -32,7 +31,7 @@ type Borrowed<'a> = SignalState<&'a Value, &'a [u8]>;
 impl SignalState {
     /// That of a reactor which another engine owns.
     pub fn of_value(value: Value) -> Self {
-        Self { value, state: Vec::new(), output_hash: 0, chunks: Vec::new() }
+        Self { value, state: Vec::new(), outputs: Outputs::default(), chunks: Vec::new() }
     }
 }
 
@@ -44,8 +43,8 @@ impl<V, B: AsRef<[u8]>> SignalState<V, B> {
 }
 
 impl From<Borrowed<'_>> for SignalState {
-    fn from(SignalState { value, state, output_hash, chunks }: Borrowed) -> Self {
-        Self { value: value.clone(), state: state.to_vec(), output_hash, chunks }
+    fn from(SignalState { value, state, outputs, chunks }: Borrowed) -> Self {
+        Self { value: value.clone(), state: state.to_vec(), outputs, chunks }
     }
 }
 
@@ -89,9 +88,9 @@ impl Engine {
         (0..self.ids.len() as u32).for_each(|slot| self.unsaved.insert(slot));
     }
 
-    /// The [`output_hash`](SignalState::output_hash) of each owned reactor, rising.
+    /// The [hash](Outputs::hash) of each owned reactor, rising.
     pub fn output_hashes(&self) -> impl Iterator<Item = (SignalId, u32)> {
-        self.reactors.iter().map(|owned| (owned.id, owned.output_hash))
+        self.reactors.iter().map(|owned| (owned.id, owned.outputs.hash))
     }
 
     fn memory(&self, slot: usize) -> Option<&Memory> {
@@ -111,7 +110,7 @@ impl Engine {
     ) -> Unsaved {
         let (mut state, mut unsaved) = (Vec::new(), Vec::new());
         for slot in slots.filter(|&slot| slot >= self.sources.len() || self.saves_source(slot)) {
-            let (id, mut output_hash) = (self.ids[slot], 0);
+            let (id, mut outputs) = (self.ids[slot], self.source_outputs(slot));
             state.clear();
             let ((), chunks) = scoped(&[], || {
                 if let Some(source) = self.sources.get(slot) {
@@ -121,10 +120,10 @@ impl Engine {
                     running.store(id.0, Relaxed);
                     unsaved.extend(owned.runner.save(self.graph.setup(id), &mut state).err().map(|cause| (id, cause)));
                     running.store(u32::MAX, Relaxed);
-                    output_hash = owned.output_hash;
+                    outputs = owned.outputs.clone();
                 }
             });
-            each(id, SignalState { value: &self.board.signals[slot].value, state: &state, output_hash, chunks });
+            each(id, SignalState { value: &self.board.signals[slot].value, state: &state, outputs, chunks });
         }
         unsaved
     }

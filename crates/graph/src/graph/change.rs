@@ -87,14 +87,14 @@ impl Graph {
         was: SignalId,
         state: SignalState,
     ) -> Result<SignalState, GraphError> {
-        let SignalState { value, mut state, output_hash, mut chunks } = state;
+        let SignalState { value, mut state, outputs, mut chunks } = state;
         if let Some(convert) = self.kinds.conversion(old.value_type(was), self.value_type(id))
             && self.is_source(id)
         {
             (state, chunks) =
                 convert_readings(&state, &chunks, &**convert).map_err(|error| self.failed_conversion(id, &error))?;
         }
-        Ok(SignalState { value: self.carry_value(id, old, was, value)?, state, output_hash, chunks })
+        Ok(SignalState { value: self.carry_value(id, old, was, value)?, state, outputs, chunks })
     }
 
     fn failed_conversion(&self, id: SignalId, error: &Error) -> GraphError {

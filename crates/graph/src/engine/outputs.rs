@@ -1,0 +1,168 @@
+//! What is remembered of a signal's outputs beside its value: enough to compare two copies, and to tell when it last
+//! changed without going through the log.
+
+use super::Engine;
+use crate::Value;
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outputs {
+    /// A running hash of a reactor's outputs and their waves.
+    pub hash: u32,
+    /// The last wave in which the value changed, or 0. Format 1 did not save it.
+    pub last_change: u64,
+    /// Of an alarm that is on, or whose delay is running.
+    pub rise: Option<Box<Rise>>,
+}
+
+/// How a reactor whose value is a bool came to be true. An error in between does not end it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rise {
+    /// The wave and time at which its delay began, or else at which it rose.
+    pub began: (u64, u64),
+    /// Its input's value then, if it has only one and that is a number or a bool.
+    pub input: Option<Value>,
+    pub rose: Option<(u64, u64)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Alarm {
+    None,
+    /// It reads one value.
+    OnALevel,
+    Other,
+}
+
+impl Outputs {
+    #[inline]
+    pub(super) fn note(&mut self, wave: u64, value: &Value) {
+        const ODD: u64 = 0x9E37_79B9_7F4A_7C15;
+        let mixed = (u64::from(self.hash) ^ wave.rotate_left(32)).wrapping_mul(ODD) ^ value.stable_hash();
+        (self.hash, self.last_change) = (((mixed ^ mixed >> 32).wrapping_mul(ODD) >> 32) as u32, wave);
+    }
+}
+
+impl Engine {
+    /// For an alarm whose value or wake-up has just changed.
+    #[inline(never)]
+    pub(super) fn note_rise(&mut self, place: usize, old_wake_ms: Option<u64>) {
+        let (reactor, now) = (&mut self.reactors[place], (self.wave, self.time.time_ms));
+        let level = (reactor.alarm == Alarm::OnALevel)
+            .then(|| &self.board.signals[self.edge_slots[reactor.wake_edge as usize + 1] as usize].value);
+        let input = level.filter(|value| !matches!(value, Value::Json(_) | Value::Error(_)));
+        let begin = || Box::new(Rise { began: now, input: input.cloned(), rose: None });
+        let (old, is_delaying) = (reactor.outputs.rise.take(), level.is_some() && reactor.runner.wake_ms().is_some());
+        reactor.outputs.rise = match self.board.signals[reactor.slot as usize].value {
+            Value::Bool(false) => is_delaying.then(begin),
+            _ if old.as_ref().is_some_and(|rise| rise.rose.is_some()) => old,
+            // One that was on before anything was noted only moves its wake-up.
+            Value::Bool(true) if reactor.outputs.last_change == self.wave => {
+                let was_woken = old_wake_ms.is_some_and(|wake_ms| self.time.is_due(wake_ms));
+                let mut rise = old.filter(|_| was_woken).unwrap_or_else(begin);
+                rise.rose = Some(now);
+                Some(rise)
+            }
+            _ => None,
+        };
+    }
+
+    /// Of a signal that is owned.
+    pub fn outputs(&self, id: crate::SignalId) -> Option<Outputs> {
+        let slot = self.ids.get_index_of(&id)?;
+        match self.reactors.binary_search_by_key(&(slot as u32), |owned| owned.slot) {
+            Ok(place) => Some(self.reactors[place].outputs.clone()),
+            Err(_) => Some(self.source_outputs(slot)),
+        }
+    }
+
+    pub(super) fn source_outputs(&self, slot: usize) -> Outputs {
+        Outputs { last_change: self.source_changes.get(slot).copied().unwrap_or(0), ..Outputs::default() }
+    }
+}
+
+/// Format 1 has the hash alone, as a varint. The bits above it say whether a rise follows, and give the wave.
+const HAS_RISE: u128 = 1 << 32;
+const WAVE_SHIFT: u32 = 33;
+
+impl Serialize for Outputs {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let flag = if self.rise.is_some() { HAS_RISE } else { 0 };
+        let mut tuple = serializer.serialize_tuple(1 + usize::from(self.rise.is_some()))?;
+        tuple.serialize_element(&(u128::from(self.hash) | flag | u128::from(self.last_change) << WAVE_SHIFT))?;
+        self.rise.iter().try_for_each(|rise| tuple.serialize_element(rise))?;
+        tuple.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Outputs {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, Parts)
+    }
+}
+
+struct Parts;
+
+impl<'de> Visitor<'de> for Parts {
+    type Value = Outputs;
+
+    fn expecting(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str("a signal's outputs")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Outputs, A::Error> {
+        let word: u128 = parts.next_element()?.ok_or_else(|| A::Error::invalid_length(0, &self))?;
+        let rise = if word & HAS_RISE == 0 { None } else { parts.next_element()? };
+        Ok(Outputs { hash: word as u32, last_change: (word >> WAVE_SHIFT) as u64, rise })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Graph, GraphSpec, Kinds};
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicU32;
+
+    #[test]
+    fn the_hash_of_format_1_is_read_as_it_was() {
+        let bytes = postcard::to_stdvec(&(u32::MAX, 7u8)).unwrap();
+        assert_eq!(postcard::from_bytes(&bytes), Ok((Outputs { hash: u32::MAX, ..Outputs::default() }, 7u8)));
+    }
+
+    /// Each wave is 100 ms after the last, and runs in an engine that was restored from the bytes of the one before.
+    fn after(loads: &[Option<i64>]) -> [Outputs; 2] {
+        let spec = r#"{"sources": [{"name": "load", "initial": 0}], "reactors": [
+            {"name": "twice", "kind": "linear", "inputs": ["load"], "params": {"weights": [2]}},
+            {"name": "alarm", "kind": "threshold", "inputs": ["twice"],
+             "params": {"on_above": 10, "off_below": 4, "on_delay_ms": 200}}]}"#;
+        let graph = Arc::new(Graph::new(&GraphSpec::from_json(spec).unwrap(), &Kinds::standard()).unwrap());
+        let (all, idle) = (Vec::from_iter(graph.ids()), AtomicU32::new(0));
+        let mut engine = Engine::new(graph.clone(), &all, &mut |_| None).unwrap();
+        for (wave, load) in (1..).zip(loads) {
+            engine.begin(wave, wave * 100);
+            load.iter().for_each(|&load| engine.write(engine.slot(all[0]).unwrap(), 0, Value::Int(load), None, 0));
+            engine.run(&idle, &mut |_, _| {});
+            let saved: Vec<(crate::SignalId, crate::SignalState)> =
+                postcard::from_bytes(&postcard::to_stdvec(&engine.save()).unwrap()).unwrap();
+            engine = Engine::new(graph.clone(), &all, &mut |id| Some(saved[id.index()].1.clone())).unwrap();
+        }
+        ["load", "alarm"].map(|name| engine.outputs(graph.find(name).unwrap()).unwrap())
+    }
+
+    #[test]
+    fn an_alarm_remembers_the_crossing_that_raised_it_until_it_clears() {
+        let mut loads = vec![Some(9), Some(1), Some(6), Some(7), None, Some(7), None];
+        let rise = Rise { began: (3, 300), input: Some(Value::Int(12)), rose: Some((5, 500)) };
+        let [load, alarm] = after(&loads);
+        assert_eq!((load.last_change, alarm.last_change, alarm.rise.as_deref()), (4, 5, Some(&rise)));
+
+        loads.extend([Some(i64::MAX), Some(3)]);
+        let [_, alarm] = after(&loads);
+        assert_eq!((alarm.last_change, alarm.rise.as_deref()), (9, Some(&rise)), "an error does not clear it");
+
+        loads.push(Some(1));
+        assert_eq!(after(&loads)[1].rise, None);
+    }
+}
