@@ -153,7 +153,7 @@ paths:
         default: {$ref: "#/components/responses/Refused"}
     post:
       operationId: changeGraph
-      summary: Put another graph in force, at one wave
+      summary: Edit the graph or put another in force, at one wave
       x-role: Admin
       requestBody:
         required: true
@@ -161,9 +161,10 @@ paths:
           application/json:
             schema:
               type: object
-              required: [graph]
+              oneOf: [{required: [edit]}, {required: [graph]}]
               additionalProperties: false
               properties:
+                edit: {$ref: "#/components/schemas/Edit"}
                 graph:
                   description: The whole new graph, or the text of its JSON or TOML file.
                   oneOf: [{$ref: "#/components/schemas/Graph"}, {type: string}]
@@ -187,6 +188,7 @@ paths:
                   base: {$ref: "#/components/schemas/Count", description: The id of the graph before.}
                   id: {$ref: "#/components/schemas/Count", description: The id of the new graph.}
                   wave: {$ref: "#/components/schemas/Count", description: The new graph's first. A dry run has none.}
+                  edit: {$ref: "#/components/schemas/Edit", description: From a dry run of a whole graph.}
                   plan:
                     type: object
                     required: [added, removed, replaced, migrated, rewired, retuned, drops_state]
@@ -626,6 +628,34 @@ components:
               kind: {type: string}
               inputs: {$ref: "#/components/schemas/Names"}
               params: {}
+
+    Edit:
+      description: "`changes.md` says what each part does."
+      type: object
+      additionalProperties: false
+      properties:
+        sources: {$ref: "#/components/schemas/Graph/properties/sources"}
+        reactors: {$ref: "#/components/schemas/Graph/properties/reactors"}
+        remove: {$ref: "#/components/schemas/Names"}
+        rewire:
+          type: array
+          items:
+            type: object
+            required: [name]
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              remove: {$ref: "#/components/schemas/Names"}
+              add: {$ref: "#/components/schemas/Names"}
+        retune:
+          type: array
+          items:
+            type: object
+            required: [name, params]
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              params: {type: object}
 
     Error:
       type: object

@@ -34,6 +34,7 @@ mod aside;
 mod author;
 mod chunk;
 mod dating;
+mod edit;
 mod engine;
 mod error;
 mod exact;
@@ -69,6 +70,7 @@ pub use author::reactor::{Error, Reactor, Result, Wave};
 pub use author::view::{InputView, InputsView, Reading};
 pub use chunk::{Chunk, SavedState};
 pub use dating::check_at_ms;
+pub use edit::{Edit, Retune, Rewire};
 pub use engine::{Engine, Outputs, Rise, SignalState, Slot, Unsaved};
 pub use error::GraphError;
 pub use exact::{ExactSum, FloatSum, IntSum, Number};
@@ -77,6 +79,7 @@ pub use folded::{Folded, IdRuns};
 pub use graph::change::ChangePlan;
 #[doc(hidden)]
 pub use graph::codec::{Extras, FoldedGraph};
+pub use graph::edited::Edited;
 pub use graph::pattern::pattern_matches;
 #[doc(hidden)]
 pub use graph::tables::Lists;

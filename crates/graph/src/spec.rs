@@ -174,7 +174,7 @@ impl fmt::Debug for Origin {
     }
 }
 
-struct Text {
+pub(crate) struct Text {
     file: Option<String>,
     text: String,
     is_toml: bool,
@@ -202,7 +202,7 @@ impl<N> Outline<N> {
 }
 
 impl Text {
-    fn load(path: &Path) -> Result<Self, GraphError> {
+    pub fn load(path: &Path) -> Result<Self, GraphError> {
         let text = read(path).map_err(|error| GraphError::new(format!("cannot read {}: {error}", path.display())))?;
         let is_toml = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("toml"));
         Ok(Self { file: Some(path.display().to_string()), text, is_toml })
@@ -225,6 +225,11 @@ impl Text {
     }
 
     fn parse(self) -> Result<GraphSpec, GraphError> {
+        let spec = self.deserialize()?;
+        Ok(GraphSpec { origin: Origin(Some(Arc::new(self))), ..spec })
+    }
+
+    pub fn deserialize<T: DeserializeOwned>(&self) -> Result<T, GraphError> {
         let parsed = if self.is_toml {
             toml::from_str(self.body())
                 .map_err(|error| (error.message().to_owned(), error.span().map(|span| self.line_at(span.start))))
@@ -235,10 +240,7 @@ impl Text {
                 (format!("{error}{}", if error.is_syntax() && self.file.is_some() { hint } else { "" }), None)
             })
         };
-        match parsed {
-            Ok(spec) => Ok(GraphSpec { origin: Origin(Some(Arc::new(self))), ..spec }),
-            Err((message, line)) => Err(self.point(GraphError::new(message), line)),
-        }
+        parsed.map_err(|(message, line)| self.point(GraphError::new(message), line))
     }
 
     fn point(&self, error: GraphError, line: Option<usize>) -> GraphError {

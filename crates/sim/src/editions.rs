@@ -20,6 +20,8 @@ pub(crate) const SPARE: SignalId = SignalId(u32::MAX);
 pub(crate) struct Editions {
     /// Each with its id, from the first on.
     pub graphs: Vec<(Arc<Graph>, u64)>,
+    /// The request for each but the first. It drops all state that it must.
+    pub applies: Vec<Apply>,
     /// The names that only later graphs have. Every sink asks for them too.
     pub later_names: BTreeSet<String>,
 }
@@ -31,7 +33,8 @@ impl Editions {
         has_dates: bool,
         random: &mut Random,
     ) -> Result<Self, Error> {
-        let identify = |graph: Arc<Graph>| (graph.clone(), Apply::new(&graph, None, vec![]).graph_id());
+        let identify = |graph: Arc<Graph>| (graph.clone(), Apply::id_of(&graph));
+        let mut applies = vec![];
         let (mut graphs, mut later_names) = (vec![identify(first.clone())], BTreeSet::new());
         for (number, change) in changes.iter().enumerate() {
             let graph = match &change.file {
@@ -44,13 +47,17 @@ impl Editions {
             };
             let names = graph.ids().map(|id| graph.name(id).to_string());
             later_names.extend(names.filter(|name| first.find(name).is_none()));
-            let (graph, id) = identify(Arc::new(graph));
-            if id == graphs[number].1 {
+            let (old, base) = &graphs[number];
+            let edit = old.edit_to(&graph);
+            let edited = old.edited(&edit)?;
+            if edited.plan.is_empty() {
                 return Err(Error::Scenario(format!("change {} leaves the graph as it is", number + 1)));
             }
-            graphs.push((graph, id));
+            assert!(edited.graph.plan_change(&graph).is_empty(), "the edit leads to the graph that it was made for");
+            applies.push(Apply::new(*base, &edit, &edited, edited.plan.drops_state.clone()));
+            graphs.push(identify(Arc::new(edited.graph)));
         }
-        Ok(Self { graphs, later_names })
+        Ok(Self { graphs, applies, later_names })
     }
 
     pub fn name(&self, signal: SignalId) -> &str {
@@ -74,7 +81,7 @@ fn draw(graph: &Graph, number: usize, has_spare: bool, random: &mut Random) -> G
             spec.sources.push(source(SPARE_NAME.into()));
             spec.reactors.push(reactor(format!("{SPARE_NAME}/total"), "total", vec![SPARE_NAME.into()]));
         }
-        // This one makes every graph differ from all others, and shifts every signal's number.
+        // This one makes every graph differ from all others, and shifts every reactor's number.
         spec.sources.insert(0, source(format!("sim/added/{number}")));
         // A mutation may spoil an earlier one.
         if let Ok(graph) = Graph::new(&spec, graph.kinds()) {

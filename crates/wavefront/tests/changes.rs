@@ -40,7 +40,7 @@ fn substation(on_first_feeder: usize) -> Value {
     })
 }
 
-/// The diamond with a source before all others, so that every signal's number differs.
+/// The diamond with a source before all others, so that removing it changes every signal's number.
 fn diamond_with(source: &str) -> Value {
     let mut graph = diamond();
     graph["sources"].as_array_mut().unwrap().insert(0, json!({"name": source, "merge": "sum"}));
@@ -103,6 +103,28 @@ fn apply_shows_a_plan_and_adds_removes_rewires_and_retunes_in_one_wave() {
 
     std::fs::write(shell.0.join("bad.toml"), file.replace("\"min\"", "\"least\"")).unwrap();
     shell.fails("apply bad.toml", "line 7");
+}
+
+#[test]
+fn an_edit_names_only_what_differs() {
+    let cluster = Cluster::of(WAVEFRONT.into(), 3, Some(&substation(3)), &[]);
+    let (shell, node) = (Shell::of(&cluster), cluster.node(1));
+    node.write(1, "tx/0", 5);
+    let edit = "edit --disconnect tx/0 feeder/a --connect tx/0 feeder/b --source tx/6 --reactor new max tx/0,tx/6";
+    let plan = "add 2: tx/6, new\nrewire 2: feeder/a, feeder/b\n";
+    assert_eq!(shell.ok(&format!("{edit} --dry-run")), plan);
+    assert!(shell.ok(edit).starts_with(&format!("{plan}in force from wave ")));
+    assert!(shell.ok(edit).starts_with("no change\n"));
+    assert_eq!(node.values("feeder/*,new"), json!({"feeder/a": 0, "feeder/b": 5, "new": 5}));
+
+    assert!(shell.ok("edit --retune check offset -3").starts_with("retune 1: check\n"));
+    std::fs::write(shell.0.join("edit.toml"), r#"remove = ["new", "tx/6"]"#).unwrap();
+    shell.fails("edit edit.toml", "the state of tx/6");
+    shell.ok("edit edit.toml --drop-state tx/6");
+    let (status, body) = apply(&node, json!({"edit": {"rewire": [{"name": "feeder/a", "add": ["tx/0"]}]}}));
+    assert_eq!((status, &body["plan"]["rewired"]), (200, &json!(["feeder/a"])));
+    assert_eq!(node.values("check"), json!({"check": 2}));
+    assert_refused(apply(&node, json!({})), "either");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::context::blob_cache::BlobFetch;
 use crate::context::job::JobId;
 use crate::dataflow::outlet::Outlet;
-use crate::program::change::{Bridge, Prepare, check_size};
+use crate::program::change::{Bridge, Prepare, STALE_PLAN, check_size};
 use crate::program::{Apply, Program};
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
@@ -26,7 +26,7 @@ use rand::Rng;
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
-use wavefront_graph::{Graph, SignalId};
+use wavefront_graph::SignalId;
 
 /// Waves go on under the old program if the states take this much longer than the trial did.
 const HOLD_US: Micros = 700_000;
@@ -101,8 +101,8 @@ impl Leader {
         changes.askers.push((from, ticket));
         if apply.graph_id() == present {
             changes.enter(cx, Stage::Announcing);
-        } else if apply.base.is_some_and(|base| base != present) {
-            self.refuse_change(cx, Refusal::Invalid("the graph has changed since the plan: plan again".into()));
+        } else if apply.base != present {
+            self.refuse_change(cx, Refusal::Invalid(STALE_PLAN.into()));
         } else {
             self.prepare(cx, Some(apply));
         }
@@ -121,9 +121,9 @@ impl Leader {
 
     fn try_out(&mut self, cx: &mut Context, cells: Option<Vec<Bytes>>) {
         let (old, apply) = (self.program.clone(), self.changes.apply.clone());
-        let (nodes, entropy, kinds) = (self.membership.cluster_size(), cx.rng.random(), cx.kinds.clone());
+        let (nodes, entropy) = (self.membership.cluster_size(), cx.rng.random());
         let leader = cx.profile.name.clone();
-        let job = cx.work(Prepare { old, apply, nodes, entropy, leader, kinds, cells });
+        let job = cx.work(Prepare { old, apply, nodes, entropy, leader, cells });
         self.changes.enter(cx, Stage::Preparing(job));
     }
 
@@ -148,8 +148,8 @@ impl Leader {
         if !matches!(self.changes.stage, Stage::Preparing(own) | Stage::Holding(_, Hold::Carrying(own)) if own == job) {
             return;
         }
-        let graph = self.changes.apply.as_ref().and_then(|apply| Graph::decode(&apply.graph, &cx.kinds).ok());
-        let name = graph.map(|graph| graph.name(reactor).to_string()).unwrap_or_default();
+        let edited = self.changes.apply.as_ref().and_then(|it| self.program.graph().edited_as_packed(&it.edit).ok());
+        let name = edited.map(|edited| edited.graph.name(reactor).to_string()).unwrap_or_default();
         self.refuse_change(cx, Refusal::Invalid(format!("reactor {name:?} cannot be started: {cause}")));
     }
 
@@ -256,10 +256,11 @@ impl Leader {
         if shards != self.shards() {
             self.dedup_table = DedupTable::decode(&checkpoint.dedup_table).expect("it was encoded just now");
         }
+        let assignments = self.placement.after_change(&bridge, shards);
         self.checkpoints.switch(checkpoint, bytes);
         self.dedup_table.lift_quarantines(&bridge);
         (self.sequencer.tail, self.sequencer.shares) = (Default::default(), Outlet::new(self.sequencer.last, true));
-        self.placement = Placement::new(cx, &program, shards, vec![], take(&mut self.placement.keepers));
+        self.placement = Placement::new(cx, &program, shards, assignments, take(&mut self.placement.keepers));
         self.inspector = Inspector::new(&program, &[]);
         self.seeding = Seeding::new(cx, &program, &[]);
         self.pace.restart(cells + shards, self.sequencer.last);

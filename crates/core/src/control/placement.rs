@@ -6,6 +6,7 @@ use crate::context::Context;
 use crate::health::Verdict;
 use crate::net::{Groups, LINKS_MAX};
 use crate::program::Program;
+use crate::program::change::Bridge;
 use crate::program::plan::{self, Assignment, CellShape, Host};
 use crate::types::roster::{Member, Role, Roster, Standing};
 use crate::types::timeout::REVIEW_US;
@@ -72,6 +73,14 @@ impl Placement {
         let deduplicators = (0..shards).map(|_| CellShape { cost_ns, is_deduplicator: true, ..CellShape::default() });
         let shapes: Vec<CellShape> = program.cells.iter().map(shape).chain(deduplicators).collect();
         Self { assignments, keepers, shapes, rebalanced_us: cx.mono_us() }
+    }
+
+    /// The assignments with which the next program starts: each cell's runners stay where its state is.
+    pub fn after_change(&self, bridge: &Bridge, shards: usize) -> Vec<Vec<NodeId>> {
+        let (cells, deduplicators) = self.assignments.split_at(bridge.old.cells.len());
+        let are_kept = !bridge.origins.is_empty() && deduplicators.len() == shards;
+        let kept = bridge.origins.iter().map(|&origin| &cells[origin as usize]);
+        kept.chain(deduplicators.iter().filter(|_| are_kept)).cloned().collect()
     }
 
     pub fn is_assigned(&self, node: NodeId) -> bool {

@@ -1,27 +1,33 @@
 //! A request for a change of the graph.
 
-use super::graph_id;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wavefront_graph::Graph;
+use wavefront_graph::{Edit, Edited, Graph};
 
-/// A graph that is to take the place of the one in force.
+/// An edit that is to be made to the graph in force.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Apply {
-    pub(crate) graph: Bytes,
+    pub(crate) edit: Bytes,
     graph_id: u64,
     /// The [id](super::Program::graph_id) of the graph that the change was planned on. Any other refuses it.
-    pub base: Option<u64>,
+    pub base: u64,
     /// Patterns of the signals whose state may be lost.
     pub drop_state: Vec<String>,
 }
 
 impl Apply {
-    pub fn new(graph: &Graph, base: Option<u64>, drop_state: Vec<String>) -> Self {
-        Self { graph: graph.encode().into(), graph_id: graph_id(graph), base, drop_state }
+    /// `edited` is what the edit makes of the graph with the id `base`.
+    pub fn new(base: u64, edit: &Edit, Edited { graph, plan, .. }: &Edited, drop_state: Vec<String>) -> Self {
+        let graph_id = if plan.is_empty() { base } else { Self::id_of(graph) };
+        Self { edit: graph.pack_edit(edit).into(), graph_id, base, drop_state }
     }
 
+    /// The id of the graph that it leads to.
     pub fn graph_id(&self) -> u64 {
         self.graph_id
+    }
+
+    pub fn id_of(graph: &Graph) -> u64 {
+        super::graph_id(graph)
     }
 }

@@ -1,15 +1,21 @@
 //! The step from one program to the next: what becomes of each signal's state, and of batches that were on their way.
 
 use super::batch::{self, Batch, Entry};
+use super::plan::{CellId, Kept};
 use super::{Apply, PackedProgram, Program, cell_state, plan};
 use crate::types::Progress;
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use wavefront_graph::{ChangePlan, Engine, Graph, GraphError, Kinds, SignalId, SignalState, Update, pattern_matches};
+use wavefront_graph::{Edited, Engine, GraphError, SignalId, SignalState, Update, pattern_matches};
 
 /// The state crosses in one block, which every keeper must be able to queue.
 const STATE_BYTES_MAX: usize = 48 << 20;
+/// An edit that adds and removes more than this part of the signals would leave the cells uneven.
+const LARGE_EDIT_PART: usize = 4;
+/// A cut may take this many more hops than a new one would, since that would move most of the state.
+const SPARE_HOPS: u32 = 1;
+pub const STALE_PLAN: &str = "the graph has changed since the plan: plan again";
 const NAMES_SHOWN_MAX: usize = 10;
 const WORK_NS_PER_SIGNAL: u64 = 300;
 
@@ -18,6 +24,8 @@ pub struct Bridge {
     pub old: Arc<Program>,
     pub new: Arc<Program>,
     pub packed: PackedProgram,
+    /// For each new cell, the old one whose runners it keeps. Empty if the graph was cut anew.
+    pub origins: Vec<CellId>,
     /// By old signal: the new one that takes over its state.
     heirs: Vec<Option<SignalId>>,
     /// The new signals that start without a state, rising.
@@ -35,27 +43,31 @@ pub struct Prepare {
     pub apply: Option<Apply>,
     pub nodes: usize,
     pub entropy: u32,
-    /// The leader's name and code.
+    /// The leader's name.
     pub leader: String,
-    pub kinds: Kinds,
     pub cells: Option<Vec<Bytes>>,
 }
 
 impl Prepare {
     pub fn bridge(self, progress: &Progress, work_ns: &mut u64) -> Result<Arc<Bridge>, String> {
-        let Self { old, apply, nodes, entropy, leader, kinds, cells } = self;
-        let (graph, plan) = match apply {
-            Some(Apply { graph, drop_state, .. }) => {
-                let graph = Graph::decode(&graph, &kinds)
+        let Self { old, apply, nodes, entropy, leader, cells } = self;
+        let epoch = (u64::from(old.generation()) + 1) << 32 | u64::from(entropy);
+        let bridge = match apply {
+            Some(apply) => {
+                let edited = (old.graph.edited_as_packed(&apply.edit))
                     .map_err(|error| format!("on {leader}, the node's reactor code cannot run the graph: {error}"))?;
-                let plan = old.graph.plan_change(&graph);
-                check_drops(&plan.drops_state, &drop_state)?;
-                (Arc::new(graph), plan)
+                if Apply::id_of(&edited.graph) != apply.graph_id() {
+                    return Err(STALE_PLAN.into());
+                }
+                check_drops(&edited.plan.drops_state, &apply.drop_state)?;
+                Bridge::after_edit(old, edited, epoch, nodes)
             }
-            None => (old.graph.clone(), ChangePlan::default()),
+            None => {
+                let new = Program::new(epoch, old.graph.clone(), &plan::cut(&old.graph, nodes), nodes, vec![]);
+                let namesakes = Vec::from_iter(old.graph.ids().map(Some));
+                Bridge::new(old, new, vec![], &namesakes, &[])
+            }
         };
-        let (epoch, cut) = ((u64::from(old.generation()) + 1) << 32 | u64::from(entropy), plan::cut(&graph, nodes));
-        let bridge = Bridge::new(old, Arc::new(Program::new(epoch, graph, &cut, nodes, plan.removed)), &plan.migrated);
         cells.map(|cells| bridge.carry(&cells, progress, work_ns)).transpose()?;
         Ok(Arc::new(bridge))
     }
@@ -94,24 +106,44 @@ impl Program {
 }
 
 impl Bridge {
-    fn new(old: Arc<Program>, new: Arc<Program>, migrated: &[String]) -> Self {
+    /// Keeps the cut, unless the edit is a large part of the graph or a new cut would save hops.
+    fn after_edit(old: Arc<Program>, Edited { graph, plan, namesakes }: Edited, epoch: u64, nodes: usize) -> Self {
+        let graph = Arc::new(graph);
+        let program = |cut: &_, nodes| Program::new(epoch, graph.clone(), cut, nodes, plan.removed.clone());
+        let homes = namesakes.iter().map(|namesake| namesake.map(|was| old.cell_of(was))).collect();
+        let Kept { cut, origins } = plan::keep(&graph, homes, old.cells.len() as u32);
+        let kept = program(&cut, old.nodes);
+        let is_large = (plan.added.len() + plan.removed.len()) * LARGE_EDIT_PART > old.graph.len();
+        let anew = (is_large || kept.hops() > old.hops()).then(|| plan::cut(&graph, nodes));
+        match anew.filter(|anew| is_large || anew.hops(&graph) + SPARE_HOPS < kept.hops()) {
+            Some(anew) => Self::new(old, program(&anew, nodes), vec![], &namesakes, &plan.migrated),
+            None => Self::new(old, kept, origins, &namesakes, &plan.migrated),
+        }
+    }
+
+    fn new(
+        old: Arc<Program>,
+        new: Program,
+        origins: Vec<CellId>,
+        namesakes: &[Option<SignalId>],
+        migrated: &[String],
+    ) -> Self {
         let (mut heirs, mut fresh) = (vec![None; old.graph.len()], vec![]);
-        for signal in new.graph.ids() {
-            match new.graph.predecessor(signal, &old.graph) {
+        for (signal, namesake) in new.graph.ids().zip(namesakes) {
+            match namesake.filter(|&was| new.graph.inherits(signal, &old.graph, was)) {
                 Some(predecessor) => heirs[predecessor.index()] = Some(signal),
                 None => fresh.push(signal),
             }
         }
         let mut migrated: Vec<_> = migrated.iter().filter_map(|name| new.graph.find(name)).collect();
-        let is_converted = |&signal: &SignalId| {
-            new.graph.predecessor(signal, &old.graph).is_some_and(|was| new.graph.converts(signal, &old.graph, was))
-        };
+        let is_converted =
+            |id: &SignalId| namesakes[id.index()].is_some_and(|was| new.graph.converts(*id, &old.graph, was));
         let converted = migrated.iter().copied().filter(is_converted).collect();
-        let kept = old.graph.ids().zip(&heirs).filter_map(|(was, heir)| Some((was, (*heir)?)));
-        migrated.extend(kept.filter(|&(was, id)| new.graph.has_new_formula(id, &old.graph, was)).map(|(_, id)| id));
+        let kept = old.graph.ids().zip(&heirs).filter_map(|(was, heir)| Some(((*heir)?, was)));
+        migrated.extend(new.graph.with_new_formulas(&old.graph, kept));
         migrated.sort_unstable();
         migrated.dedup();
-        Self { packed: new.pack(), old, new, heirs, fresh, migrated, converted }
+        Self { packed: new.pack(), old, new: Arc::new(new), origins, heirs, fresh, migrated, converted }
     }
 
     pub fn keeps_state(&self, name: &str) -> bool {

@@ -66,6 +66,10 @@ impl Program {
         self.index.home(signal)
     }
 
+    fn hops(&self) -> u32 {
+        plan::hops(self.cells.iter().map(|part| &part.upstream[..]))
+    }
+
     pub(crate) fn has_the_cut_of(&self, other: &Self) -> bool {
         self.index.cut_id == other.index.cut_id
     }

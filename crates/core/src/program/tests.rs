@@ -1,4 +1,5 @@
-use super::{Genesis, PackedProgram, batch, plan};
+use super::change::Prepare;
+use super::{Apply, Genesis, PackedProgram, batch, plan};
 use wavefront_graph::{Graph, GraphSpec, Kinds, SignalId, Update, Value};
 use wavefront_workload::{Shape, Size};
 
@@ -75,4 +76,23 @@ fn a_program_from_another_time_zone_database_opens_and_gets_rules() {
     assert_eq!(reopened.graph.encode(), graph.encode());
     assert_eq!(reopened.graph_id(), xxhash_rust::xxh3::xxh3_64(&graph.encode_as_written()) >> 11);
     assert_eq!(reopened.graph.outdated_zones().len(), 1);
+}
+
+#[test]
+fn an_edit_leaves_other_signals_in_their_cells() {
+    let old = Genesis::new(generated(Shape::Halvard, 1.0), 30).unwrap().program;
+    let (first, last) = (SignalId(old.graph.source_count() as u32), old.graph.ids().next_back().unwrap());
+    let edit = serde_json::json!({
+        "sources": [{"name": "new"}],
+        "reactors": [{"name": "new/load", "kind": "sum", "inputs": ["new"]}],
+        "rewire": [{"name": old.graph.name(first), "add": ["new/load"]}],
+    });
+    let edit = serde_json::from_value(edit).unwrap();
+    let apply = Some(Apply::new(old.graph_id(), &edit, &old.graph.edited(&edit).unwrap(), vec![]));
+    assert!(apply.as_ref().unwrap().edit.len() < 4000);
+    let prepare = Prepare { old: old.clone(), apply, nodes: 30, entropy: 0, leader: String::new(), cells: None };
+    let new = prepare.bridge(&Default::default(), &mut 0).unwrap().new.clone();
+    let cell_of = |name| new.cell_of(new.graph.find(name).unwrap());
+    assert!((0..=last.0).map(SignalId).all(|id| cell_of(old.graph.name(id)) == old.cell_of(id)));
+    assert_eq!([cell_of("new"), cell_of("new/load")], [old.cell_of(first); 2]);
 }

@@ -7,10 +7,12 @@ use super::{Graph, Merging, Setup, Signals, SourceSetup, alarms, limits, order};
 use crate::error::excerpt;
 use crate::kinds::Kind;
 use crate::zones::{Atlas, Zones};
-use crate::{Error, GraphError, Kinds, Merge, ReactorSpec, Result, SignalId, SourceSpec, Value, ValueType};
+use crate::{
+    Error, GraphError, Kinds, Merge, ReactorSpec, Result, SignalId, SourceOptions, SourceSpec, Value, ValueType,
+};
 use bytes::Bytes;
 use std::borrow::Borrow;
-use std::collections::btree_map::{BTreeMap, Entry};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// Takes a spec's entries one at a time, so that a large file's need not all be held.
@@ -22,23 +24,8 @@ pub(crate) fn from_entries(
 ) -> Result<Graph, GraphError> {
     let atlas = Atlas::after(kinds.zones(), zones_in_force);
     let mut assembly = Assembly::new(kinds, atlas, sources.len() + reactors.len())?;
-    let (mut source_setups, mut unset) = (BTreeMap::new(), Vec::new());
     for source in sources {
-        let source = source?;
-        let (SourceSpec { name, value_type, merge, initial, .. }, options) =
-            (source.borrow(), source.borrow().options());
-        if initial.is_null() && *merge != Merge::Sum && !options.starts_empty {
-            unset.push(SignalId(assembly.sources as u32));
-        }
-        let setup = match source_setups.entry((value_type.clone(), *merge as u8, initial.to_string(), options)) {
-            Entry::Occupied(known) => *known.get(),
-            Entry::Vacant(new) => {
-                let initial = (!initial.is_null()).then(|| Value::from_json(initial));
-                let setup = assembly.source_setup(value_type, Merging { merge: *merge, options }, initial);
-                *new.insert(setup.map_err(|problem| GraphError::about("source", name, problem))?)
-            }
-        };
-        assembly.source(name, setup)?;
+        assembly.listed_source(source?.borrow())?;
     }
     assembly.index_names()?;
     let mut listing = order::Listing::new();
@@ -48,6 +35,7 @@ pub(crate) fn from_entries(
     listing.sort(assembly.register.len(), |listed, inputs| {
         assembly.reactor(&listed.name, &listed.kind, &listed.params, inputs)
     })?;
+    let unset = std::mem::take(&mut assembly.unset);
     let graph = assembly.finish()?;
     alarms::check(&graph, &unset).map(|()| graph)
 }
@@ -59,6 +47,10 @@ pub(super) struct Assembly<'a> {
     register: Register,
     sources: usize,
     source_setups: Vec<SourceSetup>,
+    /// By type, merge, `initial` as JSON, and options.
+    known_source_setups: BTreeMap<(String, u8, String, SourceOptions), u32>,
+    /// The sources that leave out `initial`, rising.
+    pub unset: Vec<SignalId>,
     setups: Vec<Setup>,
     /// By the kind's address and the params.
     known_setups: BTreeMap<usize, BTreeMap<Arc<str>, u32>>,
@@ -85,6 +77,8 @@ impl<'a> Assembly<'a> {
             register: Register::with_capacity(signals),
             sources: 0,
             source_setups: Vec::new(),
+            known_source_setups: BTreeMap::new(),
+            unset: Vec::new(),
             setups: Vec::new(),
             known_setups: BTreeMap::new(),
             sections: Vec::new(),
@@ -100,6 +94,25 @@ impl<'a> Assembly<'a> {
     pub fn source_setup(&mut self, type_name: &str, merge: Merging, initial: Option<Value>) -> Result<u32> {
         self.source_setups.push(SourceSetup::new(self.kinds, type_name, merge, initial)?);
         Ok(self.source_setups.len() as u32 - 1)
+    }
+
+    /// Gives the place of its setup.
+    pub fn listed_source(&mut self, source: &SourceSpec) -> Result<u32, GraphError> {
+        let (SourceSpec { name, value_type, merge, initial, .. }, options) = (source, source.options());
+        if initial.is_null() && *merge != Merge::Sum && !options.starts_empty {
+            self.unset.push(SignalId(self.sources as u32));
+        }
+        let key = (value_type.clone(), *merge as u8, initial.to_string(), options);
+        let setup = match self.known_source_setups.get(&key) {
+            Some(&known) => known,
+            None => {
+                let initial = (!initial.is_null()).then(|| Value::from_json(initial));
+                let setup = self.source_setup(value_type, Merging { merge: *merge, options }, initial);
+                let setup = setup.map_err(|problem| GraphError::about("source", name, problem))?;
+                *self.known_source_setups.entry(key).or_insert(setup)
+            }
+        };
+        self.source(name, setup).map(|()| setup)
     }
 
     pub fn source(&mut self, name: &str, setup: u32) -> Result<(), GraphError> {

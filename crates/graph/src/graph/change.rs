@@ -4,6 +4,7 @@ use super::Setup;
 use crate::engine::convert_readings;
 use crate::{Error, Graph, GraphError, SignalId, SignalState, Value};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fmt;
 
 /// The signals that differ between two graphs, by name.
@@ -25,16 +26,27 @@ pub struct ChangePlan {
 
 impl Graph {
     pub fn plan_change(&self, new: &Graph) -> ChangePlan {
+        self.plan_by(new, &new.namesakes(self))
+    }
+
+    /// For each signal, the one of the `old` graph that has its name.
+    pub(super) fn namesakes(&self, old: &Graph) -> Vec<Option<SignalId>> {
+        self.ids().map(|id| old.find(self.name(id))).collect()
+    }
+
+    pub(super) fn plan_by(&self, new: &Graph, namesakes: &[Option<SignalId>]) -> ChangePlan {
         let (mut plan, mut is_kept) = (ChangePlan::default(), vec![false; self.len()]);
-        for id in new.ids() {
+        let mut has_namesake = is_kept.clone();
+        for (id, &namesake) in new.ids().zip(namesakes) {
             let name = || new.name(id).to_owned();
-            let Some(old) = new.predecessor(id, self) else {
-                if self.find(new.name(id)).is_some() { &mut plan.replaced } else { &mut plan.added }.push(name());
+            namesake.into_iter().for_each(|old| has_namesake[old.index()] = true);
+            let Some(old) = namesake.filter(|&old| new.inherits(id, self, old)) else {
+                if namesake.is_some() { &mut plan.replaced } else { &mut plan.added }.push(name());
                 continue;
             };
             is_kept[old.index()] = true;
             plan.migrated.extend((self.shape(old) != new.shape(id)).then(name));
-            if !self.input_names(old).eq(new.input_names(id)) {
+            if !new.reads_the_same(id, self, old, namesakes) {
                 plan.rewired.push(name());
             }
             let is_retuned = match new.is_source(id) {
@@ -45,7 +57,7 @@ impl Graph {
         }
         for old in self.ids().filter(|old| !is_kept[old.index()]) {
             let name = || self.name(old).to_owned();
-            plan.removed.extend(new.find(self.name(old)).is_none().then(name));
+            plan.removed.extend((!has_namesake[old.index()]).then(name));
             plan.drops_state.extend((self.is_source(old) || self.setup(old).recipe.has_state()).then(name));
         }
         plan
@@ -53,11 +65,16 @@ impl Graph {
 
     /// The signal of the `old` graph whose saved state [`Engine::new`](crate::Engine::new) takes for this one.
     pub fn predecessor(&self, id: SignalId, old: &Graph) -> Option<SignalId> {
-        let migrates = |found| match self.is_source(id) {
-            true => old.is_source(found) && self.converts(id, old, found),
-            false => self.setup(id).migration_from(old.shape(found)).is_some(),
-        };
-        old.find(self.name(id)).filter(|&found| old.shape(found) == self.shape(id) || migrates(found))
+        old.find(self.name(id)).filter(|&namesake| self.inherits(id, old, namesake))
+    }
+
+    /// Whether the signal takes over the state of its namesake in the `old` graph.
+    pub fn inherits(&self, id: SignalId, old: &Graph, namesake: SignalId) -> bool {
+        old.shape(namesake) == self.shape(id)
+            || match self.is_source(id) {
+                true => old.is_source(namesake) && self.converts(id, old, namesake),
+                false => self.setup(id).migration_from(old.shape(namesake)).is_some(),
+            }
     }
 
     /// Whether a [migration](crate::Kinds::type_migration) converts the values of the signal that this one `was`.
@@ -65,11 +82,16 @@ impl Graph {
         self.kinds.conversion(old.value_type(was), self.value_type(id)).is_some()
     }
 
-    /// Whether it reads a formula over time that the reactor that it `was` did not. The first engine that takes its state
-    /// must then be given the states of that formula's sources.
-    pub fn has_new_formula(&self, id: SignalId, old: &Graph, was: SignalId) -> bool {
-        let definitions = |graph: &Graph, id| graph.formulas(id).map(|it| it.definition()).collect::<Vec<_>>();
-        !self.is_source(id) && definitions(self, id) != definitions(old, was)
+    /// Of these signals, each with the one that it was, those that read another formula over time than before.
+    /// The first engine that takes such a state must be given the states of that formula's sources.
+    pub fn with_new_formulas(&self, old: &Graph, kept: impl Iterator<Item = (SignalId, SignalId)>) -> Vec<SignalId> {
+        let mut verdicts = BTreeMap::new();
+        let differs = |&(id, was): &(SignalId, SignalId)| {
+            let key = (Vec::from_iter(self.read_over_time(id)), Vec::from_iter(old.read_over_time(was)));
+            let definitions = |graph: &Graph, id| graph.formulas(id).map(|it| it.definition()).collect::<Vec<_>>();
+            *verdicts.entry(key).or_insert_with(|| definitions(self, id) != definitions(old, was))
+        };
+        kept.filter(|&(id, _)| !self.is_source(id)).filter(differs).map(|(id, _)| id).collect()
     }
 
     /// A value of the signal that this one `was`, in this one's type.
@@ -102,8 +124,14 @@ impl Graph {
         GraphError::about(self.role(id), self.name(id), problem)
     }
 
-    fn input_names(&self, id: SignalId) -> impl Iterator<Item = &str> {
-        self.inputs(id).iter().map(|&input| self.name(input))
+    pub(super) fn reads_the_same(
+        &self,
+        id: SignalId,
+        old: &Graph,
+        was: SignalId,
+        namesakes: &[Option<SignalId>],
+    ) -> bool {
+        self.inputs(id).iter().map(|input| namesakes[input.index()]).eq(old.inputs(was).iter().copied().map(Some))
     }
 }
 

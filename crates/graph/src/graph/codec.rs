@@ -41,7 +41,7 @@ pub struct FoldedGraph {
 /// What format 1 did not have. With nothing in it, it takes no bytes.
 #[derive(Default)]
 pub struct Extras {
-    zones: Zones,
+    pub(super) zones: Zones,
 }
 
 /// Stored, so variants may only be appended.

@@ -4,7 +4,9 @@ mod alarms;
 pub(crate) mod assemble;
 pub mod change;
 pub mod codec;
+mod diff;
 mod directory;
+pub mod edited;
 pub mod limits;
 mod order;
 mod packed;
@@ -298,22 +300,23 @@ impl Graph {
 
     /// A spec from which [`Graph::new`] makes this graph again, with the same ids.
     pub fn to_spec(&self) -> GraphSpec {
-        let mut spec = GraphSpec::default();
-        for id in self.ids() {
-            let name = self.name(id).to_owned();
-            if self.is_source(id) {
-                let SourceSetup { value_type, merge, initial, options } = self.source_setup(id);
-                let initial = serde_json::to_value(initial.as_json()).expect("an admitted value is JSON");
-                let mut source = SourceSpec::new(name, value_type.name(), *merge, initial);
-                source.set_options(*options);
-                spec.sources.push(source);
-            } else {
-                let inputs = self.inputs(id).iter().map(|&input| self.name(input).to_owned()).collect();
-                let params = serde_json::from_str(&self.setup(id).params).expect("params were written as JSON");
-                spec.reactors.push(ReactorSpec { name, kind: self.kind(id).to_owned(), inputs, params });
-            }
-        }
-        spec
+        let sources = self.ids().take(self.source_count()).map(|id| self.source_spec(id)).collect();
+        let reactors = self.ids().skip(self.source_count()).map(|id| self.reactor_spec(id)).collect();
+        GraphSpec { sources, reactors, ..GraphSpec::default() }
+    }
+
+    fn source_spec(&self, id: SignalId) -> SourceSpec {
+        let SourceSetup { value_type, merge, initial, options } = self.source_setup(id);
+        let initial = serde_json::to_value(initial.as_json()).expect("an admitted value is JSON");
+        let mut source = SourceSpec::new(self.name(id), value_type.name(), *merge, initial);
+        source.set_options(*options);
+        source
+    }
+
+    fn reactor_spec(&self, id: SignalId) -> ReactorSpec {
+        let inputs = self.inputs(id).iter().map(|&input| self.name(input).to_owned()).collect();
+        let params = serde_json::from_str(&self.setup(id).params).expect("params were written as JSON");
+        ReactorSpec { name: self.name(id).to_owned(), kind: self.kind(id).to_owned(), inputs, params }
     }
 
     pub(crate) fn role(&self, id: SignalId) -> &'static str {
@@ -364,11 +367,15 @@ impl Graph {
     }
 
     /// Those of the inputs that the reactor reads over time.
-    fn formulas(&self, reactor: SignalId) -> impl Iterator<Item = Formula> {
+    fn read_over_time(&self, reactor: SignalId) -> impl Iterator<Item = SignalId> {
         let kind = &self.setup(reactor).kind;
         let inputs = if kind.ports.iter().any(|port| port.reads_past) { self.inputs(reactor) } else { &[] };
         let ported = inputs.iter().zip(kind.ports_for(self.input_count(reactor)).expect("the graph is checked"));
-        ported.filter(|(_, port)| port.reads_past).filter_map(|(&input, _)| Formula::of(self, input))
+        ported.filter(|(_, port)| port.reads_past).map(|(&input, _)| input)
+    }
+
+    fn formulas(&self, reactor: SignalId) -> impl Iterator<Item = Formula> {
+        self.read_over_time(reactor).filter_map(|input| Formula::of(self, input))
     }
 
     pub(crate) fn tuner(&self) -> Tuner {

@@ -43,9 +43,7 @@ impl Listing {
         if twin.is_some() || sources.find(name).is_some() {
             return Err(GraphError::about("reactor", name, DUPLICATE));
         }
-        let has_params = !params.is_null() && params.as_object().is_none_or(|map| !map.is_empty());
-        let params = if has_params { params.to_string() } else { "null".to_owned() };
-        self.reactors.push(Listed { name: name.clone(), kind: kind.clone(), params });
+        self.reactors.push(Listed { name: name.clone(), kind: kind.clone(), params: params_text(params) });
         let mut next = sources.len();
         self.inputs.push(inputs.iter().map(|input| {
             // Inputs tend to be listed in the sources' order, and trying the next spares a large table's cache misses.
@@ -63,51 +61,73 @@ impl Listing {
         Ok(())
     }
 
-    /// Visits each reactor after its inputs, with the ids that this order gives them. It keeps a sorted order.
-    ///
-    /// The walk has no recursion, so that a long chain cannot overflow the stack.
+    /// See [`sort`].
     pub fn sort(
-        &self,
+        self,
         sources: usize,
         mut each: impl FnMut(&Listed, &[SignalId]) -> Result<(), GraphError>,
     ) -> Result<(), GraphError> {
-        let mut visits = vec![Visit::NotYet; self.reactors.len()];
-        // Each step is a reactor and where in `ids` those of its inputs start that have been found.
-        let (mut path, mut ids, mut next_id) = (Vec::new(), Vec::new(), sources as u32);
-        for root in 0..self.reactors.len() {
-            path.extend(matches!(visits[root], Visit::NotYet).then_some((root, 0)));
-            while let Some(&(reactor, start)) = path.last() {
-                visits[reactor] = Visit::OnPath;
-                let Some(&input) = self.inputs.get(reactor).get(ids.len() - start) else {
-                    each(&self.reactors[reactor], &ids[start..])?;
-                    (visits[reactor], next_id) = (Visit::Done(SignalId(next_id)), next_id + 1);
-                    ids.truncate(start);
-                    path.pop();
-                    continue;
-                };
-                let Some(place) = (input as usize).checked_sub(sources) else {
-                    ids.push(SignalId(input));
-                    continue;
-                };
-                let input = self.resolve(reactor, place)?;
-                match visits[input] {
-                    Visit::Done(id) => ids.push(id),
-                    Visit::NotYet => path.push((input, ids.len())),
-                    Visit::OnPath => {
-                        let members = path.iter().map(|step| step.0).skip_while(|&on| on != input);
-                        return Err(cycle(members.map(|member| excerpt(&self.reactors[member].name)).collect()));
-                    }
+        let Self { reactors, inputs, mentioned } = self;
+        let mentioned_at = |input: u32| mentioned.get_index((input as usize).checked_sub(sources)?);
+        for (place, reactor) in reactors.iter().enumerate() {
+            let mut names = inputs.get(place).iter().filter_map(|&input| mentioned_at(input));
+            if let Some((name, _)) = names.find(|(_, found)| found.is_none()) {
+                return Err(unknown_input(&reactor.name, name));
+            }
+        }
+        let resolve = |input| mentioned_at(input).and_then(|(_, found)| *found).map_or(input, |at| sources as u32 + at);
+        sort(sources, &inputs.map(resolve), |place| &reactors[place].name, |place, ids| each(&reactors[place], ids))
+    }
+}
+
+/// Visits each reactor after its inputs, with the ids that this order gives them. It keeps a sorted order.
+/// An input is a source's id, or the number of sources plus a reactor's place in `inputs`.
+///
+/// The walk has no recursion, so that a long chain cannot overflow the stack.
+pub(super) fn sort<'a>(
+    sources: usize,
+    inputs: &Lists,
+    name: impl Fn(usize) -> &'a str,
+    mut each: impl FnMut(usize, &[SignalId]) -> Result<(), GraphError>,
+) -> Result<(), GraphError> {
+    let mut visits = vec![Visit::NotYet; inputs.len()];
+    // Each step is a reactor and where in `ids` those of its inputs start that have been found.
+    let (mut path, mut ids, mut next_id) = (Vec::new(), Vec::new(), sources as u32);
+    for root in 0..inputs.len() {
+        path.extend(matches!(visits[root], Visit::NotYet).then_some((root, 0)));
+        while let Some(&(reactor, start)) = path.last() {
+            visits[reactor] = Visit::OnPath;
+            let Some(&input) = inputs.get(reactor).get(ids.len() - start) else {
+                each(reactor, &ids[start..])?;
+                (visits[reactor], next_id) = (Visit::Done(SignalId(next_id)), next_id + 1);
+                ids.truncate(start);
+                path.pop();
+                continue;
+            };
+            let Some(input) = (input as usize).checked_sub(sources) else {
+                ids.push(SignalId(input));
+                continue;
+            };
+            match visits[input] {
+                Visit::Done(id) => ids.push(id),
+                Visit::NotYet => path.push((input, ids.len())),
+                Visit::OnPath => {
+                    let members = path.iter().map(|step| step.0).skip_while(|&on| on != input);
+                    return Err(cycle(members.map(|member| excerpt(name(member))).collect()));
                 }
             }
         }
-        Ok(())
     }
+    Ok(())
+}
 
-    fn resolve(&self, reader: usize, place: usize) -> Result<usize, GraphError> {
-        let (name, reactor) = self.mentioned.get_index(place).expect("every input was mentioned");
-        let problem = || format!("unknown input {:?}", excerpt(name));
-        Ok(reactor.ok_or_else(|| GraphError::about("reactor", &self.reactors[reader].name, problem()))? as usize)
-    }
+/// Params as a graph holds them.
+pub(super) fn params_text(params: &serde_json::Value) -> String {
+    if params.as_object().is_some_and(|map| map.is_empty()) { "null".to_owned() } else { params.to_string() }
+}
+
+pub(super) fn unknown_input(reader: &str, input: &str) -> GraphError {
+    GraphError::about("reactor", reader, format!("unknown input {:?}", excerpt(input)))
 }
 
 fn cycle(mut members: Vec<String>) -> GraphError {

@@ -5,6 +5,7 @@ mod calendar;
 mod cases;
 mod changes;
 mod contract;
+mod edits;
 mod exact;
 mod files;
 mod parts;

@@ -8,7 +8,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use wavefront_core::{Apply, Program, Refusal, Wave};
-use wavefront_graph::{ChangePlan, GraphSpec};
+use wavefront_graph::{ChangePlan, Edit, Graph, GraphError, GraphSpec};
 
 const GRAPH_BYTES_MAX: usize = 256 << 20;
 
@@ -17,7 +17,8 @@ const GRAPH_BYTES_MAX: usize = 256 << 20;
 struct ChangeJson<'a> {
     /// A graph, or the text of a graph file.
     #[serde(borrow)]
-    graph: &'a RawValue,
+    graph: Option<&'a RawValue>,
+    edit: Option<Edit>,
     #[serde(default)]
     dry_run: bool,
     base: Option<u64>,
@@ -32,6 +33,9 @@ pub struct ChangeReport {
     pub base: u64,
     pub id: u64,
     pub plan: ChangePlan,
+    /// A dry run of a whole graph gives the edit that leads to it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub edit: Option<Edit>,
     /// The new graph is in force from this wave on. A dry run has none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub wave: Option<Wave>,
@@ -61,16 +65,27 @@ pub async fn change(State(handle): State<Handle>, body: Body) -> ApiResult {
 }
 
 fn plan(program: &Program, body: &[u8]) -> Result<(ChangeReport, Option<Apply>), ApiError> {
-    let ChangeJson { graph, dry_run, base, drop_state } = parse_body(body)?;
-    let spec = match serde_json::from_str::<String>(graph.get()) {
+    let ChangeJson { graph, edit, dry_run, base, drop_state } = parse_body(body)?;
+    let invalid = |error: GraphError| Refusal::Invalid(error.to_string());
+    let edit = match (graph, edit) {
+        (Some(whole), None) => edit_to(program.graph(), whole).map_err(invalid)?,
+        (None, Some(edit)) => edit,
+        _ => return Err(Refusal::Invalid("give either `graph` or `edit`".into()).into()),
+    };
+    let edited = program.graph().edited(&edit).map_err(invalid)?;
+    // Whatever is applied, it is the plan that is reported.
+    let mut apply = Apply::new(program.graph_id(), &edit, &edited, drop_state);
+    apply.base = base.unwrap_or(apply.base);
+    let edit = (dry_run && graph.is_some()).then_some(edit);
+    let report = ChangeReport { base: program.graph_id(), id: apply.graph_id(), plan: edited.plan, edit, wave: None };
+    Ok((report, (!dry_run).then_some(apply)))
+}
+
+fn edit_to(in_force: &Graph, whole: &RawValue) -> Result<Edit, GraphError> {
+    let spec = match serde_json::from_str::<String>(whole.get()) {
         Ok(text) if text.trim_start_matches('\u{feff}').trim_start().starts_with('{') => GraphSpec::from_json(&text),
         Ok(text) => GraphSpec::from_toml(&text),
-        Err(_) => GraphSpec::from_json(graph.get()),
+        Err(_) => GraphSpec::from_json(whole.get()),
     };
-    let graph =
-        spec.and_then(|spec| program.graph().successor(&spec)).map_err(|error| Refusal::Invalid(error.to_string()))?;
-    // Whatever is applied, it is the plan that is reported.
-    let apply = Apply::new(&graph, base.or(Some(program.graph_id())), drop_state);
-    let plan = program.graph().plan_change(&graph);
-    Ok((ChangeReport { base: program.graph_id(), id: apply.graph_id(), plan, wave: None }, (!dry_run).then_some(apply)))
+    Ok(in_force.edit_to(&in_force.successor(&spec?)?))
 }

@@ -6,7 +6,7 @@ use crate::report::Promise;
 use crate::time::{MILLISECOND, Micros, SECOND, from_seconds};
 use crate::world::{Desk, Due};
 use rand::Rng;
-use wavefront_core::{Apply, Refusal, Reply, RequestId};
+use wavefront_core::{Refusal, Reply, RequestId};
 use wavefront_graph::{Update, Value};
 
 const TURN: Micros = 100 * MILLISECOND;
@@ -69,11 +69,10 @@ impl Clients<'_> {
     /// The first try may leave out the permission to drop state.
     fn apply(&mut self, desk: &mut Desk) {
         let next = self.operator.applied + 1;
-        let [(old, base), (new, _)] = &self.setup.editions.graphs[next - 1..=next] else { unreachable!("two") };
-        let mut drop_state = old.plan_change(new).drops_state;
-        let may_drop = self.operator.sent == next || self.random.random() || drop_state.pop().is_none();
+        let mut apply = self.setup.editions.applies[next - 1].clone();
+        let may_drop = self.operator.sent == next || self.random.random() || apply.drop_state.pop().is_none();
         self.operator.sent = if may_drop { next } else { next - 1 };
-        let (node, call) = (self.any_node(desk), Call::Apply(Apply::new(new, Some(*base), drop_state)));
+        let (node, call) = (self.any_node(desk), Call::Apply(apply));
         let id = self.call(desk, VISITOR, node, call, Purpose::Change(Step::Apply { may_drop }));
         self.operator.call = Some((id, desk.stage.now));
     }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
-use wavefront_graph::GraphSpec;
+use wavefront_graph::{Edit, GraphSpec};
 use wavefront_node::ChangeReport;
 
 /// Outlasts a failover.
@@ -20,6 +20,13 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 pub struct Args {
     /// The whole graph as it is to be, in JSON or TOML [default: this program's own graph]
     file: Option<PathBuf>,
+    #[command(flatten)]
+    change: Change,
+}
+
+/// What `apply` and `edit` have in common.
+#[derive(clap::Args)]
+pub struct Change {
     /// Show the plan, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -30,35 +37,44 @@ pub struct Args {
     target: Target,
 }
 
-pub fn run(Args { file, dry_run, drop_state, target }: Args, app: &App) -> Result<ExitCode> {
+pub fn run(Args { file, change }: Args, app: &App) -> Result<ExitCode> {
     // The nodes check the graph, since this program need not have their kinds. With the text they can name a line.
-    let graph = match &file {
+    let graph: Value = match &file {
         Some(file) => GraphSpec::load(file).map(|_| std::fs::read_to_string(file))??.into(),
         None => serde_json::to_value(app.own_graph().context("this program has no graph of its own: name a file")?)?,
     };
-    let (nodes, mut request) = (target.nodes()?, json!({"dry_run": true}));
-    let (first, report) = operator::find(&nodes)?;
-    let nodes: Vec<Remote> = {
-        let (given, advertised) = (nodes.iter().map(|it| &it.http), report.status.nodes.iter().map(|it| &it.http));
-        given.chain(advertised).map(|http| first.at(http)).collect()
-    };
-    request["graph"] = graph;
-    let planned = send(&nodes, &request)?;
-    if planned.plan.is_empty() && planned.id != planned.base {
-        println!("reorder signals");
-    } else {
-        print!("{}", planned.plan);
+    let nodes = change.nodes()?;
+    let planned = send(&nodes, &json!({"graph": graph, "dry_run": true}))?;
+    print!("{}", planned.plan);
+    if !change.dry_run {
+        print_wave(&change.send(
+            &nodes,
+            &planned.edit.context("the node's answer has no edit")?,
+            Some(planned.base),
+        )?);
     }
-    if dry_run {
-        return Ok(ExitCode::SUCCESS);
-    }
-    (request["dry_run"], request["base"], request["drop_state"]) =
-        (false.into(), planned.base.into(), drop_state.into());
-    let applied = send(&nodes, &request).map_err(|error| {
-        anyhow::anyhow!(format!("{error:#}").replace("name them in drop_state", "name them with --drop-state"))
-    })?;
-    println!("in force from wave {}", applied.wave.context("the node's answer names no wave")?);
     Ok(ExitCode::SUCCESS)
+}
+
+impl Change {
+    /// Those that were given, and those that they know of.
+    pub fn nodes(&self) -> Result<Vec<Remote>> {
+        let given = self.target.nodes()?;
+        let (first, report) = operator::find(&given)?;
+        let advertised = report.status.nodes.iter().map(|it| &it.http);
+        Ok(given.iter().map(|it| &it.http).chain(advertised).map(|http| first.at(http)).collect())
+    }
+
+    pub fn send(&self, nodes: &[Remote], edit: &Edit, base: Option<u64>) -> Result<ChangeReport> {
+        let request = json!({"edit": edit, "base": base, "dry_run": self.dry_run, "drop_state": self.drop_state});
+        send(nodes, &request).map_err(|error| {
+            anyhow::anyhow!(format!("{error:#}").replace("name them in drop_state", "name them with --drop-state"))
+        })
+    }
+}
+
+pub fn print_wave(report: &ChangeReport) {
+    report.wave.into_iter().for_each(|wave| println!("in force from wave {wave}"));
 }
 
 /// Sending a change again is safe: a graph that is in force is left as it is.

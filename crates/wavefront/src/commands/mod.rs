@@ -8,6 +8,7 @@ mod bench;
 mod connect;
 mod demo;
 mod drain;
+mod edit;
 mod explain;
 mod generate;
 mod import;
@@ -59,6 +60,8 @@ enum Command {
     Connect(connect::Args),
     /// Show a plan, and change a running cluster's graph in one wave, keeping its state
     Apply(apply::Args),
+    /// Add, remove, rewire or retune a few signals of a running cluster's graph, in one wave
+    Edit(edit::Args),
     /// Make and change a cluster's certificates and tokens
     Keys(keys::Args),
     /// Show why a signal changed, down to the updates and their writers
@@ -98,6 +101,7 @@ impl Cli {
             Command::Import(args) => import::run(args),
             Command::Connect(args) => connect::run(args, app),
             Command::Apply(args) => apply::run(args, app),
+            Command::Edit(args) => edit::run(args),
             Command::Keys(args) => keys::run(args),
             Command::Explain(args) => explain::run(args, app),
             Command::SetAside(args) => aside::run(args),

@@ -1,11 +1,12 @@
-//! Decides where reactors run: [`cut`] groups them into cells once, and [`place`] keeps assigning cells to nodes.
+//! Decides where reactors run: [`cut`] groups them into cells, [`keep`] follows an edit of the graph, and
+//! [`place`] keeps assigning cells to nodes.
 //!
-//! Both are pure functions of their arguments.
+//! All are pure functions of their arguments.
 
 mod cut;
 mod place;
 
-pub use cut::{Cut, cut, estimate_ns};
+pub use cut::{Cut, Kept, cut, estimate_ns, hops, keep};
 pub use place::{Assignment, CellShape, Host, place};
 
 /// A cell's number. Every cell upstream of it has a lower one.

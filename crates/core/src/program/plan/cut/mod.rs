@@ -5,12 +5,14 @@
 //! [`pack`] deals each stage's groups into cells. Every edge between cells leads to a later stage, so they form a DAG.
 
 mod budget;
+mod keep;
 mod pack;
 mod stages;
 mod topology;
 
 use super::{CellId, CellShape};
 use budget::Budget;
+pub use keep::{Kept, keep};
 use serde::{Deserialize, Serialize};
 use topology::Topology;
 use wavefront_graph::{Graph, SignalId};
@@ -33,6 +35,11 @@ impl Cut {
         is_whole && self.cells as usize <= graph.len().max(1 << 16)
     }
 
+    /// The most cells that an update passes through.
+    pub fn hops(&self, graph: &Graph) -> u32 {
+        hops(self.shapes(graph).iter().map(|shape| &shape.upstream[..]))
+    }
+
     /// Each cell's shape, with its estimated cost and its upstream cells in rising order.
     pub fn shapes(&self, graph: &Graph) -> Vec<CellShape> {
         let shape = |cost_ns| CellShape { cost_ns, ..CellShape::default() };
@@ -49,6 +56,15 @@ impl Cut {
         }
         shapes
     }
+}
+
+/// The longest path through cells, given those upstream of each.
+pub fn hops<'a>(upstream: impl Iterator<Item = &'a [CellId]>) -> u32 {
+    let mut depths = Vec::<u32>::new();
+    for cells in upstream {
+        depths.push(1 + cells.iter().map(|&cell| depths[cell as usize]).max().unwrap_or(0));
+    }
+    depths.into_iter().max().unwrap_or(0)
 }
 
 /// Cuts `graph` for a cluster of `nodes`: first for few hops, then for few links, then for balance.
@@ -103,6 +119,6 @@ fn sources(graph: &Graph) -> impl Iterator<Item = SignalId> + use<> {
     (0..graph.source_count() as u32).map(SignalId)
 }
 
-fn reactors(graph: &Graph) -> impl Iterator<Item = SignalId> + use<> {
+fn reactors(graph: &Graph) -> impl DoubleEndedIterator<Item = SignalId> + use<> {
     (graph.source_count() as u32..graph.len() as u32).map(SignalId)
 }

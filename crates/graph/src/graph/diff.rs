@@ -1,0 +1,43 @@
+//! Works out the edit between two graphs.
+
+use crate::{Edit, Graph, Rewire, SignalId};
+use std::collections::BTreeSet;
+
+impl Graph {
+    /// The edit that gives this graph the signals of the other. It leaves the order of those that stay.
+    pub fn edit_to(&self, new: &Graph) -> Edit {
+        let (namesakes, mut edit) = (new.namesakes(self), Edit::default());
+        let mut stays = vec![false; self.len()];
+        for (id, &namesake) in new.ids().zip(&namesakes) {
+            namesake.into_iter().for_each(|was| stays[was.index()] = true);
+            let was = namesake.filter(|&was| self.is_source(was) == new.is_source(id));
+            if new.is_source(id) {
+                let is_same = was.is_some_and(|was| self.source_setup(was) == new.source_setup(id));
+                edit.sources.extend((!is_same).then(|| new.source_spec(id)));
+                continue;
+            }
+            let was =
+                was.filter(|&was| (self.kind(was), &self.setup(was).params) == (new.kind(id), &new.setup(id).params));
+            if was.is_some_and(|was| new.reads_the_same(id, self, was, &namesakes)) {
+                continue;
+            }
+            match was.and_then(|was| rewire(self, was, new, id)) {
+                Some(rewire) => edit.rewire.push(rewire),
+                None => edit.reactors.push(new.reactor_spec(id)),
+            }
+        }
+        edit.remove = self.ids().filter(|id| !stays[id.index()]).map(|id| self.name(id).to_owned()).collect();
+        edit
+    }
+}
+
+/// `None` if inputs repeat or change places, which only the whole list can say.
+fn rewire(old: &Graph, was: SignalId, new: &Graph, id: SignalId) -> Option<Rewire> {
+    let before: Vec<&str> = old.inputs(was).iter().map(|&input| old.name(input)).collect();
+    let after: Vec<&str> = new.inputs(id).iter().map(|&input| new.name(input)).collect();
+    let (had, has) = (BTreeSet::from_iter(&before), BTreeSet::from_iter(&after));
+    let (kept, remove): (Vec<&str>, Vec<&str>) = before.iter().partition(|input| has.contains(input));
+    let add = after.strip_prefix(&kept[..]).filter(|_| had.len() == before.len() && has.len() == after.len())?;
+    let owned = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect();
+    Some(Rewire { name: new.name(id).to_owned(), remove: owned(&remove), add: owned(add) })
+}

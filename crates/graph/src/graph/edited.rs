@@ -1,0 +1,240 @@
+//! Makes the graph that an [`Edit`] leads to. It works on numbers, so only the names in the edit are looked up.
+//!
+//! A *number* here is an id of the old graph, or the next free one for a name that the edit brings.
+
+use super::assemble::Assembly;
+use super::codec::Extras;
+use super::order::{self, DUPLICATE, params_text};
+use super::tables::Lists;
+use super::{Graph, alarms};
+use crate::error::excerpt;
+use crate::zones::Atlas;
+use crate::{ChangePlan, Edit, GraphError, Retune, Rewire, SignalId, SourceSpec};
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The outcome of an [`Edit`].
+pub struct Edited {
+    pub graph: Graph,
+    pub plan: ChangePlan,
+    /// For each signal of the new graph, the old one with its name.
+    pub namesakes: Vec<Option<SignalId>>,
+}
+
+struct Draft<'a> {
+    old: &'a Graph,
+    new_numbers: BTreeMap<&'a str, u32>,
+    new_names: Vec<&'a str>,
+    entries: BTreeMap<u32, Entry<'a>>,
+    /// The first part of the edit that is in force already, which is a mistake unless all parts are.
+    idle: Option<GraphError>,
+}
+
+enum Entry<'a> {
+    Removed,
+    Source(&'a SourceSpec),
+    Reactor(Reactor<'a>),
+}
+
+struct Reactor<'a> {
+    kind: &'a str,
+    params: Cow<'a, str>,
+    inputs: Vec<u32>,
+}
+
+impl Graph {
+    /// Checks the edit and the graph that it gives. Time zones keep their rules, unless this program has newer ones.
+    ///
+    /// An edit that is in force already has an empty plan. Any other must find all that it removes.
+    pub fn edited(&self, edit: &Edit) -> Result<Edited, GraphError> {
+        Draft::of(self, edit)?.finish(Atlas::after(self.kinds.zones(), self.zones.clone()))
+    }
+
+    /// The edit that gave this graph, in a form from which every program makes the same, whatever its time zones.
+    #[doc(hidden)]
+    pub fn pack_edit(&self, edit: &Edit) -> Vec<u8> {
+        let text = serde_json::to_string(edit).expect("an edit is JSON");
+        let mut bytes = postcard::to_stdvec(&text).expect("text encodes");
+        Extras { zones: self.zones.clone() }.append_to(&mut bytes);
+        bytes
+    }
+
+    /// Takes what [`pack_edit`](Self::pack_edit) gave.
+    #[doc(hidden)]
+    pub fn edited_as_packed(&self, bytes: &[u8]) -> Result<Edited, GraphError> {
+        let unpacked = postcard::take_from_bytes::<&str>(bytes).ok();
+        let unpacked = unpacked.and_then(|(text, rest)| Some((serde_json::from_str(text).ok()?, rest)));
+        let (edit, rest) = unpacked.ok_or_else(|| GraphError::new("the edit is damaged"))?;
+        Draft::of(self, &edit)?.finish(Atlas::pinned(self.kinds.zones(), Extras::read(rest)?.zones))
+    }
+}
+
+impl<'a> Draft<'a> {
+    fn of(old: &'a Graph, edit: &'a Edit) -> Result<Self, GraphError> {
+        let mut draft = Self { old, new_numbers: [].into(), new_names: vec![], entries: [].into(), idle: None };
+        for source in &edit.sources {
+            draft.put("source", &source.name, Entry::Source(source))?;
+        }
+        for spec in &edit.reactors {
+            let reactor = Reactor { kind: &spec.kind, params: params_text(&spec.params).into(), inputs: vec![] };
+            draft.put("reactor", &spec.name, Entry::Reactor(reactor))?;
+        }
+        for name in &edit.remove {
+            draft.remove(name)?;
+        }
+        for spec in &edit.reactors {
+            let inputs = spec.inputs.iter().map(|input| draft.input(&spec.name, input));
+            draft.reactor(&spec.name)?.inputs = inputs.collect::<Result<_, _>>()?;
+        }
+        edit.rewire.iter().try_for_each(|rewire| draft.rewire(rewire))?;
+        edit.retune.iter().try_for_each(|retune| draft.retune(retune))?;
+        Ok(draft)
+    }
+
+    fn number(&self, name: &str) -> Option<u32> {
+        self.old.find(name).map(|id| id.0).or_else(|| self.new_numbers.get(name).copied())
+    }
+
+    fn name(&self, number: u32) -> &'a str {
+        match (number as usize).checked_sub(self.old.len()) {
+            Some(place) => self.new_names[place],
+            None => self.old.name(SignalId(number)),
+        }
+    }
+
+    fn input(&self, reader: &str, name: &str) -> Result<u32, GraphError> {
+        self.number(name).ok_or_else(|| order::unknown_input(reader, name))
+    }
+
+    fn put(&mut self, role: &str, name: &'a str, entry: Entry<'a>) -> Result<(), GraphError> {
+        let number = self.number(name).unwrap_or_else(|| {
+            self.new_names.push(name);
+            *self.new_numbers.entry(name).or_insert((self.old.len() + self.new_names.len() - 1) as u32)
+        });
+        self.entries.insert(number, entry).map_or(Ok(()), |_| Err(GraphError::about(role, name, DUPLICATE)))
+    }
+
+    fn remove(&mut self, name: &str) -> Result<(), GraphError> {
+        match self.number(name).map(|number| self.entries.insert(number, Entry::Removed)) {
+            Some(None | Some(Entry::Removed)) => {}
+            Some(Some(_)) => return Err(GraphError::about("signal", name, "the edit both defines and removes it")),
+            None => _ = self.idle.get_or_insert(GraphError::about("signal", name, "there is none to remove")),
+        }
+        Ok(())
+    }
+
+    fn reactor(&mut self, name: &str) -> Result<&mut Reactor<'a>, GraphError> {
+        let (old, none) = (self.old, || GraphError::about("reactor", name, "the graph has no such reactor"));
+        let id = SignalId(self.number(name).ok_or_else(none)?);
+        if !self.entries.contains_key(&id.0) && !old.is_source(id) {
+            let inputs = old.inputs(id).iter().map(|input| input.0).collect();
+            let reactor = Reactor { kind: old.kind(id), params: Cow::Borrowed(&old.setup(id).params), inputs };
+            self.entries.insert(id.0, Entry::Reactor(reactor));
+        }
+        match self.entries.get_mut(&id.0) {
+            Some(Entry::Reactor(reactor)) => Ok(reactor),
+            _ => Err(none()),
+        }
+    }
+
+    fn rewire(&mut self, Rewire { name, remove, add }: &Rewire) -> Result<(), GraphError> {
+        let mut inputs = std::mem::take(&mut self.reactor(name)?.inputs);
+        let (mut listed, mut idle): (BTreeSet<u32>, _) = (inputs.iter().copied().collect(), None);
+        for input in remove {
+            if !self.number(input).is_some_and(|number| listed.remove(&number)) {
+                idle.get_or_insert_with(|| format!("it has no input {:?} to remove", excerpt(input)));
+            }
+        }
+        inputs.retain(|input| listed.contains(input));
+        for input in add {
+            match self.input(name, input)? {
+                number if listed.insert(number) => inputs.push(number),
+                _ => _ = idle.get_or_insert_with(|| format!("it has the input {:?} already", excerpt(input))),
+            }
+        }
+        self.idle = self.idle.take().or(idle.map(|problem| GraphError::about("reactor", name, problem)));
+        self.reactor(name)?.inputs = inputs;
+        Ok(())
+    }
+
+    fn retune(&mut self, Retune { name, params }: &Retune) -> Result<(), GraphError> {
+        let reactor = self.reactor(name)?;
+        let own: Option<serde_json::Map<_, _>> = serde_json::from_str(&reactor.params)
+            .map_err(|_| GraphError::about("reactor", name, "its params have no names: give the whole reactor"))?;
+        let mut own = own.unwrap_or_default();
+        for (key, value) in params {
+            _ = if value.is_null() { own.remove(key) } else { own.insert(key.clone(), value.clone()) };
+        }
+        reactor.params = params_text(&own.into()).into();
+        Ok(())
+    }
+
+    /// The numbers of the sources, and then those of the reactors, each rising.
+    fn roles(&self) -> (Vec<u32>, Vec<u32>) {
+        let (mut sources, mut reactors) = (Vec::new(), Vec::new());
+        for number in 0..(self.old.len() + self.new_names.len()) as u32 {
+            match self.entries.get(&number) {
+                Some(Entry::Removed) => {}
+                Some(Entry::Source(_)) => sources.push(number),
+                None if self.old.is_source(SignalId(number)) => sources.push(number),
+                Some(Entry::Reactor(_)) | None => reactors.push(number),
+            }
+        }
+        (sources, reactors)
+    }
+
+    /// Each reactor's inputs, as places among the sources and then the reactors.
+    fn wires(&self, sources: &[u32], reactors: &[u32]) -> Result<Lists, GraphError> {
+        let mut places = vec![None; self.old.len() + self.new_names.len()];
+        sources.iter().chain(reactors).zip(0..).for_each(|(&number, place)| places[number as usize] = Some(place));
+        let (mut wires, mut inputs) = (Lists::new(), Vec::new());
+        for &reactor in reactors {
+            match self.entries.get(&reactor) {
+                Some(Entry::Reactor(own)) => inputs.extend(&own.inputs),
+                _ => inputs.extend(self.old.inputs(SignalId(reactor)).iter().map(|input| input.0)),
+            }
+            if let Some(&gone) = inputs.iter().find(|&&input| places[input as usize].is_none()) {
+                let problem = format!("it still reads {:?}, which is removed", excerpt(self.name(gone)));
+                return Err(GraphError::about("reactor", self.name(reactor), problem));
+            }
+            wires.push(inputs.drain(..).filter_map(|input| places[input as usize]));
+        }
+        Ok(wires)
+    }
+
+    fn finish(self, atlas: Atlas) -> Result<Edited, GraphError> {
+        let (old, (sources, reactors)) = (self.old, self.roles());
+        let mut assembly = Assembly::new(&old.kinds, atlas, sources.len() + reactors.len())?;
+        let mut last_setup = None;
+        for &number in &sources {
+            let id = SignalId(number);
+            match (self.entries.get(&number), last_setup) {
+                (Some(Entry::Source(spec)), _) => _ = assembly.listed_source(spec)?,
+                (_, Some((own, place))) if std::ptr::eq(own, old.source_setup(id)) => {
+                    assembly.source(old.name(id), place)?;
+                }
+                _ => last_setup = Some((old.source_setup(id), assembly.listed_source(&old.source_spec(id))?)),
+            }
+        }
+        let (wires, mut numbers) = (self.wires(&sources, &reactors)?, sources);
+        let name = |place: usize| self.name(reactors[place]);
+        order::sort(numbers.len(), &wires, name, |place, inputs| {
+            let id = SignalId(reactors[place]);
+            numbers.push(id.0);
+            match self.entries.get(&id.0) {
+                Some(Entry::Reactor(own)) => assembly.reactor(name(place), own.kind, &own.params, inputs),
+                _ => assembly.reactor(name(place), old.kind(id), &old.setup(id).params, inputs),
+            }
+        })?;
+        let unset = std::mem::take(&mut assembly.unset);
+        let graph = assembly.finish()?;
+        alarms::check(&graph, &unset)?;
+        let namesake = |number: u32| Some(SignalId(number)).filter(|id| id.index() < old.len());
+        let namesakes: Vec<_> = numbers.into_iter().map(namesake).collect();
+        let plan = old.plan_by(&graph, &namesakes);
+        match self.idle {
+            Some(mistake) if !plan.is_empty() => Err(mistake),
+            _ => Ok(Edited { graph, plan, namesakes }),
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Edits, which name only what differs.
+
+use serde_json::{Value as Json, json};
+use wavefront_graph::*;
+
+fn grid() -> Graph {
+    let spec = json!({
+        "sources": [{"name": "a"}, {"name": "b"}, {"name": "c", "merge": "sum"}],
+        "reactors": [
+            {"name": "north", "kind": "sum", "inputs": ["a", "b"]},
+            {"name": "alarm", "kind": "threshold", "inputs": ["north"], "params": {"on_above": 9, "off_below": 5}},
+            {"name": "south", "kind": "sum", "inputs": ["c"]}]
+    });
+    Graph::new(&serde_json::from_value(spec).unwrap(), &Kinds::standard()).unwrap()
+}
+
+fn edited(graph: &Graph, edit: &Json) -> Result<Edited, GraphError> {
+    graph.edited(&serde_json::from_value(edit.clone()).unwrap())
+}
+
+#[test]
+fn an_edit_adds_removes_rewires_and_retunes_and_does_nothing_the_second_time() {
+    let edit = json!({
+        "sources": [{"name": "d"}],
+        "reactors": [{"name": "energy", "kind": "total", "inputs": ["d"]}],
+        "remove": ["a"],
+        "rewire": [{"name": "north", "remove": ["a"], "add": ["energy", "south"]}],
+        "retune": [{"name": "alarm", "params": {"on_above": 20}}],
+    });
+    let Edited { graph, plan, .. } = edited(&grid(), &edit).unwrap();
+    let expected = "add 2: d, energy\nremove 1: a\nrewire 1: north\nretune 1: alarm\ndrop the state of 1: a\n";
+    assert_eq!(plan.to_string(), expected);
+    let reactors = graph.to_spec().reactors;
+    assert_eq!(Vec::from_iter(reactors.iter().map(|it| &it.name)), ["energy", "south", "north", "alarm"]);
+    assert_eq!(reactors[2].inputs, ["b", "energy", "south"]);
+    assert_eq!(reactors[3].params, json!({"on_above": 20, "off_below": 5}));
+    assert!(edited(&graph, &edit).unwrap().plan.is_empty());
+}
+
+#[test]
+fn a_mistake_is_refused_by_name() {
+    let move_b = |from: &str| json!({"rewire": [{"name": "north", "remove": [from]}, {"name": "south", "add": ["b"]}]});
+    assert!(edited(&grid(), &move_b("b")).is_ok());
+    for (edit, cause) in [
+        (move_b("bb"), r#"reactor "north": it has no input "bb" to remove"#),
+        (json!({"remove": ["alarm", "alram"]}), r#""alram": there is none to remove"#),
+        (json!({"remove": ["a"]}), r#"reactor "north": it still reads "a""#),
+        (json!({"remove": ["z"], "sources": [{"name": "z"}]}), "both defines and removes"),
+        (json!({"sources": [{"name": "z"}], "reactors": [{"name": "z", "kind": "sum"}]}), "another signal has"),
+        (json!({"rewire": [{"name": "south", "add": ["z"]}]}), r#"unknown input "z""#),
+        (json!({"rewire": [{"name": "south", "add": ["c", "a"]}]}), r#"has the input "c" already"#),
+        (json!({"rewire": [{"name": "a", "add": ["b"]}]}), "no such reactor"),
+        (json!({"rewire": [{"name": "south", "add": ["north"]}, {"name": "north", "add": ["south"]}]}), "cycle"),
+        (json!({"rewire": [{"name": "alarm", "add": ["a"]}]}), r#"reactor "alarm""#),
+        (json!({"retune": [{"name": "alarm", "params": {"above": 1}}]}), "above"),
+    ] {
+        let refusal = edited(&grid(), &edit).err().map(|error| error.to_string());
+        assert!(refusal.as_ref().is_some_and(|refusal| refusal.contains(cause)), "{edit}: {refusal:?}");
+    }
+}
+
+#[test]
+fn the_edit_between_two_graphs_has_only_what_differs() {
+    let (old, mut spec) = (grid(), grid().to_spec());
+    spec.sources.reverse();
+    spec.reactors.reverse();
+    assert_eq!(old.edit_to(&old.successor(&spec).unwrap()), Edit::default());
+
+    spec.sources.insert(0, SourceSpec::new("d", "int", Merge::Last, 0.into()));
+    spec.reactors[0].inputs.push("d".into());
+    spec.reactors[2].inputs.reverse();
+    spec.reactors.remove(1);
+    let new = old.successor(&spec).unwrap();
+    let edit = old.edit_to(&new);
+    let expected = json!({
+        "sources": [{"name": "d", "type": "int", "merge": "last", "initial": 0}],
+        "reactors": [{"name": "north", "kind": "sum", "inputs": ["b", "a"]}],
+        "remove": ["alarm"],
+        "rewire": [{"name": "south", "add": ["d"]}],
+    });
+    assert_eq!(serde_json::to_value(&edit).unwrap(), expected);
+    assert!(old.edited(&edit).unwrap().graph.plan_change(&new).is_empty());
+}

@@ -1,0 +1,60 @@
+//! `wavefront edit`.
+
+use super::apply::{Change, print_wave};
+use anstream::print;
+use anyhow::{Result, ensure};
+use serde_json::Value;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use wavefront_graph::{Edit, Merge, ReactorSpec, Retune, Rewire, SourceSpec};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// An edit in JSON or TOML, to which the options below add
+    file: Option<PathBuf>,
+    /// Add a source of type int that holds its latest update; a file can give any other
+    #[arg(long, value_name = "NAME")]
+    source: Vec<String>,
+    /// Add a reactor, or define one anew; its inputs are separated by commas
+    #[arg(long, num_args = 3, value_names = ["NAME", "KIND", "INPUTS"])]
+    reactor: Vec<String>,
+    /// Remove these signals
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    remove: Vec<String>,
+    /// Add an input at the end of a reactor's list
+    #[arg(long, num_args = 2, value_names = ["INPUT", "REACTOR"])]
+    connect: Vec<String>,
+    /// Take an input out of a reactor's list
+    #[arg(long, num_args = 2, value_names = ["INPUT", "REACTOR"])]
+    disconnect: Vec<String>,
+    /// Set one of a reactor's params to a value in JSON, or else to that text
+    #[arg(long, num_args = 3, value_names = ["REACTOR", "PARAM", "VALUE"], allow_negative_numbers = true)]
+    retune: Vec<String>,
+    #[command(flatten)]
+    change: Change,
+}
+
+pub fn run(Args { file, source, reactor, remove, connect, disconnect, retune, change }: Args) -> Result<ExitCode> {
+    let mut edit = file.map(|file| Edit::load(&file)).transpose()?.unwrap_or_default();
+    edit.sources.extend(source.iter().map(|name| SourceSpec::new(name, "int", Merge::Last, Value::Null)));
+    for [name, kind, inputs] in reactor.as_chunks().0.iter().cloned() {
+        let inputs = inputs.split_terminator(',').map(String::from).collect();
+        edit.reactors.push(ReactorSpec { name, kind, inputs, params: Value::Null });
+    }
+    edit.remove.extend(remove);
+    for [input, name] in disconnect.as_chunks().0.iter().cloned() {
+        edit.rewire.push(Rewire { name, remove: vec![input], add: vec![] });
+    }
+    for [input, name] in connect.as_chunks().0.iter().cloned() {
+        edit.rewire.push(Rewire { name, remove: vec![], add: vec![input] });
+    }
+    for [name, param, value] in retune.as_chunks().0.iter().cloned() {
+        let value = serde_json::from_str(&value).unwrap_or(Value::String(value));
+        edit.retune.push(Retune { name, params: [(param, value)].into_iter().collect() });
+    }
+    ensure!(edit != Edit::default(), "the edit is empty: name a file, or see --help for the options");
+    let report = change.send(&change.nodes()?, &edit, None)?;
+    print!("{}", report.plan);
+    print_wave(&report);
+    Ok(ExitCode::SUCCESS)
+}
