@@ -117,6 +117,9 @@ def test_what_cannot_be_used_is_listed_and_counted_and_the_graph_may_change(lab:
     cluster.apply(meters("sum_by_key", {"name": "m/newer"}))
     device.publish("newer", reading(5, 9))
     connector.while_running(lambda: cluster.read("m/newer,unusable") == {"m/newer": 9, "unusable": 5})
+    cluster.apply(meters("sum_by_key", {"name": "m/newer", "type": "float"}))
+    device.publish("newer", json.dumps(reading(6, 1.5)).encode("utf-8-sig"))
+    connector.while_running(lambda: cluster.read("m/newer,unusable") == {"m/newer": 1.5, "unusable": 5})
 
 
 def test_a_resumed_session_takes_new_topics_and_any_signal_can_go_out(lab: Lab) -> None:

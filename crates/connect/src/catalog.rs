@@ -11,11 +11,6 @@ pub struct Catalog {
     kinds: Kinds,
 }
 
-/// A cause that a newer graph may have mended.
-#[derive(Debug, thiserror::Error)]
-#[error("the graph has no source {0:?}")]
-pub struct Unknown(String);
-
 impl Catalog {
     pub fn of(signals: Vec<SignalInfo>, graph: u64, kinds: Kinds) -> Self {
         let sources = signals.into_iter().filter(|signal| signal.is_source);
@@ -36,16 +31,20 @@ impl Catalog {
     }
 
     pub fn find(&self, name: &str) -> Result<&SignalInfo> {
-        self.sources.get(name).ok_or_else(|| Unknown(name.into()).into())
+        self.sources.get(name).ok_or_else(|| unknown(name))
     }
 
     /// Takes a source out of the messages' reach.
     pub fn reserve(&mut self, name: &str) -> Result<SignalInfo> {
-        self.sources.remove(name).ok_or_else(|| Unknown(name.into()).into())
+        self.sources.remove(name).ok_or_else(|| unknown(name))
     }
 
     /// The cluster would refuse a whole batch for one bad value.
     pub fn admit(&self, source: &SignalInfo, value: Value) -> Result<Value> {
         self.kinds.admit(&source.value_type, value).map_err(|cause| anyhow!("the source {:?}: {cause}", source.name))
     }
+}
+
+fn unknown(name: &str) -> anyhow::Error {
+    anyhow!("the graph has no source {name:?}")
 }

@@ -5,7 +5,7 @@
 
 use crate::Connector;
 use crate::aside::Entry;
-use crate::catalog::{Catalog, Unknown};
+use crate::catalog::Catalog;
 use crate::message::{Message, Place};
 use crate::retry::patiently;
 use anyhow::{Context, Result, bail, ensure};
@@ -19,6 +19,7 @@ const BATCH_BYTES: usize = 1 << 20;
 const MESSAGE_BYTES_MAX: usize = 2 << 20;
 /// The most that an update takes on the wire, apart from a value of a program's own type.
 const UPDATE_BYTES: usize = 48;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 pub struct Ingest<'a> {
     connector: &'a Connector,
@@ -34,7 +35,6 @@ struct Draft {
     messages: usize,
     updates: Vec<Update>,
     aside: Vec<Entry>,
-    has_unknown_source: bool,
 }
 
 impl<'a> Ingest<'a> {
@@ -58,10 +58,11 @@ impl<'a> Ingest<'a> {
     pub async fn save(&mut self, mut messages: &[Message]) -> Result<()> {
         while !messages.is_empty() {
             let draft = self.draft(messages)?;
-            if draft.has_unknown_source && self.follow_graph().await? {
-                continue;
-            }
             if !draft.aside.is_empty() {
+                // A newer graph may have the source, or give it another type.
+                if self.follow_graph().await? {
+                    continue;
+                }
                 self.connector.config.aside_file().append(&draft.aside)?;
             }
             let Err(error) = self.write(Batch::of_updates(self.catalog.graph, draft.updates.into_iter())).await else {
@@ -107,16 +108,13 @@ impl<'a> Ingest<'a> {
     fn add(&self, message: &Message, draft: &mut Draft) -> usize {
         let (start, mut causes) = (draft.updates.len(), vec![]);
         let mut routes = self.connector.config.routes.iter().filter(|route| route.takes(&message.topic)).peekable();
-        match serde_json::from_slice(&message.payload) {
+        match serde_json::from_slice(message.payload.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&message.payload)) {
             _ if routes.peek().is_none() => causes.push("no [[in]] has its topic".into()),
             Err(error) => causes.push(format!("it is not JSON: {error}")),
             Ok(body) => routes.for_each(|route| {
                 route.read(message, &body, &self.catalog, |outcome| match outcome {
                     Ok(update) => draft.updates.push(update),
-                    Err(cause) => {
-                        draft.has_unknown_source |= cause.is::<Unknown>();
-                        causes.push(format!("{cause:#}"));
-                    }
+                    Err(cause) => causes.push(format!("{cause:#}")),
                 });
             }),
         }
