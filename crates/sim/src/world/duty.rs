@@ -275,7 +275,11 @@ impl Duty {
     }
 
     fn is_enough(&self, is_there: impl Fn(usize) -> bool) -> bool {
-        self.census(is_there).iter().all(|roster| roster.needs_no_operator(self.old_images_max))
+        let [least, most] = self.census(is_there);
+        // An unverified member may help too, as it does when it is the tenth. So the worst roster may have any number.
+        let with_fewer = |out| Census { members: most.members - out, unverified: most.unverified - out, ..most };
+        let mut rosters = (0..=most.unverified - least.unverified).map(with_fewer).chain([least]);
+        rosters.all(|roster| roster.needs_no_operator(self.old_images_max))
     }
 
     /// Of the two worst rosters that may be in force: with no unsettled node, and with those that are not well.
@@ -385,6 +389,16 @@ mod tests {
         for (nodes, is_needed) in [("pp-", true), ("ppp", false), ("ppppppppp-", false), ("pppppppp--", true)] {
             let duty = duty(nodes, &[]);
             assert_eq!((duty.needs_operator(), duty.owed_since().is_none()), (is_needed, is_needed), "{nodes}");
+        }
+    }
+
+    #[test]
+    fn nine_of_ten_need_an_operator_unless_all_ten_are_known_to_be_members() {
+        for (unsettled, is_needed) in [(&[9][..], false), (&[8, 9], true)] {
+            let mut duty = duty("ppppppppp-", &[]);
+            let facts = |node| Facts { works: node != 9, is_leaving: unsettled.contains(&node), ..Facts::default() };
+            duty.reassess(4, &Vec::from_iter((0..10).map(facts)), false, None::<fn(usize, usize) -> bool>);
+            assert_eq!(duty.needs_operator(), is_needed);
         }
     }
 
