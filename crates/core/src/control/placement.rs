@@ -25,8 +25,22 @@ pub struct FrameReplay {
     pub is_paired: bool,
     /// The time from that checkpoint to the latest wave.
     pub span_us: Micros,
-    /// The nodes on which such a replay has been too slow.
-    pub overran: BTreeSet<NodeId>,
+    /// The nodes on which such a replay has been too slow, and when.
+    pub overran: BTreeMap<NodeId, Micros>,
+}
+
+/// Why a node had better run no cell, from the weakest reason to the strongest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reluctance {
+    None,
+    /// Its links may stay so for good, and a drain must end all the same.
+    Flaky,
+    Leaving,
+    New,
+    Suspect,
+    Crawling,
+    /// The longer ago, the more likely it is to have recovered.
+    Overran(Micros),
 }
 
 pub struct Placement {
@@ -129,39 +143,33 @@ impl Placement {
         for (cell, assignments) in (0..).zip(&mut self.assignments) {
             assignments.retain(|&node| !is_new(node) || peers.runner(node, cell).is_some());
         }
-        let host = |member: &'_ Member| {
-            (
-                member.id,
-                round_trip_us(member),
-                member.draining
-                    || member.role == Role::Leaving
-                    || peers.is_slow(member.id)
-                    || is_new(member.id)
-                    || (shuns_suspects && is_suspect(member.id)),
-            )
+        let crawls = |node| peers.get(node).is_some_and(|peer| peer.health.is_slow() && peer.symptoms.is_sluggish());
+        let reluctance = |member: &Member| match member.id {
+            node if peers.is_slow(node) && replay.overran.contains_key(&node) => {
+                Reluctance::Overran(replay.overran[&node])
+            }
+            node if crawls(node) => Reluctance::Crawling,
+            node if shuns_suspects && is_suspect(node) => Reluctance::Suspect,
+            node if is_new(node) => Reluctance::New,
+            _ if member.draining || member.role == Role::Leaving => Reluctance::Leaving,
+            node if peers.is_slow(node) => Reluctance::Flaky,
+            _ => Reluctance::None,
         };
-        let mut hosts: Vec<Host> = up
+        // An unwanted runner is better than none, so the best nodes are open to cells whatever ails them.
+        let mut reluctances: Vec<_> = up.iter().map(|member| reluctance(member)).collect();
+        reluctances.sort_unstable();
+        let borne = reluctances.into_iter().take(1 + usize::from(replay.is_paired)).max();
+        let hosts: Vec<Host> = up
             .iter()
-            .map(|member| {
-                let (id, round_trip_us, draining) = host(member);
-                Host {
-                    id,
-                    zone: &member.profile.zone,
-                    round_trip_us,
-                    is_leader: id == cx.me,
-                    is_root: roots.contains(&id),
-                    draining,
-                }
+            .map(|member| Host {
+                id: member.id,
+                zone: &member.profile.zone,
+                round_trip_us: round_trip_us(member),
+                is_leader: member.id == cx.me,
+                is_root: roots.contains(&member.id),
+                draining: Some(reluctance(member)) > borne,
             })
             .collect();
-        // An unwanted twin is better than none. First come those that have long run, and last those that were or are too slow.
-        let crawls = |node| peers.get(node).is_some_and(|peer| peer.health.is_slow() && peer.symptoms.is_sluggish());
-        let reluctance = |node| (replay.overran.contains(&node) || crawls(node), is_new(node));
-        for bound in [(false, false), (false, true), (true, true)] {
-            if replay.is_paired && hosts.iter().filter(|host| !host.draining).count() < 2 {
-                hosts.iter_mut().for_each(|host| host.draining &= reluctance(host.id) > bound);
-            }
-        }
         let current: Vec<Vec<Assignment>> = (0..)
             .zip(&self.assignments)
             .map(|(cell, assignments)| {

@@ -12,7 +12,7 @@ use crate::protocol::block::{Block, LogCommand, Runners};
 use crate::protocol::message::{LeaderMessage, Message, RunnerReport, Seed, Stuck};
 use crate::types::roster::Incarnation;
 use crate::types::{Micros, NodeId, Wave};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// A standard kind may run out of time too, if its cell is expected to take more than this part of it.
 const COSTLY_PART: u64 = 10;
@@ -34,8 +34,8 @@ pub struct Seeding {
     served: BTreeMap<(CellId, Incarnation), Micros>,
     /// The cells that were given longer, and up to which wave.
     patient: BTreeMap<CellId, Wave>,
-    /// The slow processes that each cell was moved off since the last checkpoint.
-    relieved: BTreeMap<CellId, BTreeSet<(NodeId, Incarnation)>>,
+    /// The slow processes that each cell was moved off since the last checkpoint, and when.
+    relieved: BTreeMap<CellId, BTreeMap<(NodeId, Incarnation), Micros>>,
     /// The nodes that have yet to be marked as slow for that.
     pub overrunning: Vec<NodeId>,
 }
@@ -64,9 +64,9 @@ impl Seeding {
     }
 
     /// The nodes that a cell was moved off since the last checkpoint, unless they have started again.
-    pub fn overran(&self, peers: &Peers) -> BTreeSet<NodeId> {
-        let is_running = |&&(node, process): &&(NodeId, _)| peers.get(node).is_some_and(|it| it.incarnation == process);
-        self.relieved.values().flatten().filter(is_running).map(|&(node, _)| node).collect()
+    pub fn overran(&self, peers: &Peers) -> BTreeMap<NodeId, Micros> {
+        let is_running = |&(node, process): &(NodeId, _)| peers.get(node).is_some_and(|it| it.incarnation == process);
+        self.relieved.values().flatten().filter(|(it, _)| is_running(it)).map(|(&(node, _), &us)| (node, us)).collect()
     }
 
     pub fn forget_before(&mut self, checkpoint: Wave) {
@@ -227,7 +227,7 @@ impl Seeding {
         if let Some(peer) = scene.peers.get(node) {
             self.served.insert((cell, peer.incarnation), cx.mono_us());
             self.patient.insert(cell, scene.last);
-            self.relieved.entry(cell).or_default().insert((node, peer.incarnation));
+            self.relieved.entry(cell).or_default().entry((node, peer.incarnation)).or_insert(cx.mono_us());
             self.send_seed(cx, scene, node, cell);
             self.overrunning.push(node);
         }
@@ -243,7 +243,8 @@ impl Seeding {
             runners.filter(|(.., it)| is_slow(it)).map(|(node, process, it)| (node, process, it.cell)).collect();
         for (node, process, cell) in slow {
             let left = self.relieved.entry(cell).or_default();
-            if left.len() < RELIEFS_MAX && left.insert((node, process)) {
+            if left.len() < RELIEFS_MAX || left.contains_key(&(node, process)) {
+                left.entry((node, process)).or_insert(cx.mono_us());
                 self.overrunning.push(node);
             }
         }
