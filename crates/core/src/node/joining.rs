@@ -46,7 +46,7 @@ impl Node {
         let roster = self.store.roster();
         let is_listed =
             roster.and_then(|roster| roster.member(self.cx.me)).is_some_and(|me| me.profile == self.cx.profile);
-        if (is_listed && self.election.has_leader) || self.cx.mono_us() < self.hello_us {
+        if (is_listed && self.election.has_leader()) || self.cx.mono_us() < self.hello_us {
             return;
         }
         self.hello_us = self.cx.mono_us() + RETRY.base_us;
@@ -131,7 +131,7 @@ impl Node {
     /// Neither side of a fork ever follows the other. The later one began with disks that had forgotten the earlier.
     /// Clocks tell which that is, and may be wrong, so a node whose side works and that the other can spare goes on.
     fn on_fork(&mut self, other: &Roster, is_later: bool) {
-        if is_later && (other.member(self.cx.me).is_some() || !self.election.has_leader) {
+        if is_later && (other.member(self.cx.me).is_some() || !self.election.has_leader()) {
             self.cx.output(Output::Halt(Err(RAN_BY_ITSELF.into())));
         } else if self.cx.mono_us() >= self.fork_warning_us {
             self.fork_warning_us = self.cx.mono_us() + LASTING_US;

@@ -230,7 +230,7 @@ impl Node {
 
     fn on_leader_message(&mut self, from: NodeId, term: Term, message: LeaderMessage) {
         if matches!(message, LeaderMessage::Resign) {
-            if self.follower.leader == Some((from, term)) && self.election.has_leader {
+            if self.follower.leader == Some((from, term)) && self.election.has_leader() {
                 self.vote(Election::release);
             }
             return;

@@ -184,14 +184,14 @@ impl Node {
             sinks.flush(around);
             inquiries.flush(around);
         });
-        let cluster = self.follower.current().filter(|_| self.election.has_leader).zip(self.store.roster());
+        let cluster = self.follower.current().filter(|_| self.election.has_leader()).zip(self.store.roster());
         let cluster = cluster.filter(|(cluster_state, roster)| roster.version.0 == cluster_state.view.term);
         self.primaries.deadline_us = None;
         if let Some((cluster_state, roster)) = cluster {
             self.primaries.flush(&mut self.cx, cluster_state, roster);
             self.cx.blob_cache.flush(&mut self.cx.bus, &cluster_state.view, self.cx.now.mono_us);
         }
-        let leader = self.follower.leader.filter(|_| self.election.has_leader);
+        let leader = self.follower.leader.filter(|_| self.election.has_leader());
         self.gateway.flush(&mut self.cx, leader, cluster.map(|(cluster_state, roster)| (cluster_state, &**roster)));
         let is_watching = self.sinks.is_watching() || self.primaries.is_watching(&self.cx);
         if self.follower.is_report_due(&self.cx, is_watching) {
@@ -221,7 +221,7 @@ impl Node {
         self.cx.blob_cache.tick(self.cx.now.mono_us);
         self.store.roster().into_iter().for_each(|roster| self.primaries.tick(&self.cx, roster));
         self.adopt_cluster_state();
-        if let Some(cluster_state) = self.follower.current().filter(|_| self.election.has_leader) {
+        if let Some(cluster_state) = self.follower.current().filter(|_| self.election.has_leader()) {
             self.cells.tick(&mut self.cx, cluster_state);
         }
         match self.cut_off() {
@@ -343,6 +343,6 @@ impl Node {
     }
 
     fn heard_leader(&self) -> Option<NodeId> {
-        self.follower.leader.filter(|_| self.election.has_leader).map(|(node, _)| node)
+        self.follower.leader.filter(|_| self.election.has_leader()).map(|(node, _)| node)
     }
 }

@@ -6,7 +6,7 @@ use crate::types::{Now, Refusal, Status};
 
 impl Node {
     pub fn has_leader(&self) -> bool {
-        self.election.has_leader
+        self.election.has_leader()
     }
 
     fn is_flowing(&self, now: Now) -> bool {
@@ -24,7 +24,7 @@ impl Node {
             format!("{} more nodes to join before the cluster is founded", founding.missing())
         } else if self.store.roster().is_none() {
             "an answer from a leader, through the addresses to join".into()
-        } else if !self.election.has_leader {
+        } else if !self.election.has_leader() {
             let candidate = self.election.candidate().and_then(|node| self.store.roster()?.member(node));
             match (&self.election.obstacle, candidate) {
                 (Some(obstacle), _) => obstacle.clone(),
@@ -41,7 +41,7 @@ impl Node {
     }
 
     pub fn status(&self, now: Now) -> Status {
-        let cluster_state = self.follower.current().filter(|_| self.election.has_leader);
+        let cluster_state = self.follower.current().filter(|_| self.election.has_leader());
         let missing_history = self.store.gap(self.follower.marks.history);
         let disk = status::Disk {
             has_vote: self.store.has_synced_vote(),

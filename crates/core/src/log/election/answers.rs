@@ -1,8 +1,10 @@
-//! What a node tells a candidate that it stands by. Nothing is told before it is synced.
+//! What a node tells candidates. No promise is told before it is synced.
 
-use super::{Election, Voter};
+use super::turns::YIELD_US_MAX;
+use super::{Election, State, Voter};
+use crate::context::Context;
 use crate::protocol::holdings::Holdings;
-use crate::protocol::message::{Message, Promise};
+use crate::protocol::message::{Message, Probed, Promise};
 use crate::types::roster::{Roster, RosterVersion};
 use crate::types::{Micros, NodeId, Term, Wave};
 use std::sync::Arc;
@@ -13,7 +15,48 @@ pub(super) enum Owed {
     Fence(RosterVersion),
 }
 
+pub(super) struct Deferred {
+    came_us: Micros,
+    token: u64,
+    rank: usize,
+    roster: RosterVersion,
+}
+
+impl Deferred {
+    pub fn is_fresh(&self, cx: &Context) -> bool {
+        cx.since(self.came_us) < YIELD_US_MAX
+    }
+}
+
 impl Election {
+    pub fn on_probe(&mut self, voter: &mut Voter, from: NodeId, token: u64, rank: usize, roster: RosterVersion) {
+        let Voter { cx, store, .. } = voter;
+        // It could not keep a promise, so the candidate must look for a mandate without it.
+        if store.is_stuck(cx) {
+            return;
+        }
+        let was_leader_late = self.has_leader() && self.leader_timeout.was_leader_late;
+        let is_trusted = |node| node != from && !was_leader_late && !cx.bus.net.is_stalled(node);
+        if self.state.stands_by(cx.me).is_some_and(is_trusted) {
+            self.deferred.insert(from, Deferred { came_us: cx.mono_us(), token, rank, roster });
+            return;
+        }
+        let (testimony, promised, checkpoint) = (store.testimony(cx), store.promised(), store.checkpoint());
+        let roster = store.roster().filter(|own| own.version > roster).cloned();
+        cx.send(from, Message::Probed(Probed { token, testimony, promised, checkpoint, roster }));
+        if from != cx.me && self.rounds.rivals.insert(from, rank).is_none() {
+            self.yield_to(voter, (rank, from));
+        }
+    }
+
+    pub(super) fn answer_deferred(&mut self, voter: &mut Voter) {
+        for (candidate, probe) in std::mem::take(&mut self.deferred) {
+            if probe.is_fresh(voter.cx) {
+                self.on_probe(voter, candidate, probe.token, probe.rank, probe.roster);
+            }
+        }
+    }
+
     /// The term is at least the one promised so far.
     pub fn on_prepare(
         &mut self,
@@ -25,7 +68,7 @@ impl Election {
         within_us: Micros,
     ) {
         if self.stand_by(voter, from, term, within_us) {
-            self.promises += 1;
+            self.rounds.promises += 1;
             self.owed = Some((from, Owed::Promise(term, have, roster)));
             self.on_synced(voter);
         }
@@ -53,13 +96,14 @@ impl Election {
             return false;
         }
         voter.store.promise(term);
-        self.campaign.take_if(|campaign| campaign.term() != Some(term));
-        (self.bound, self.has_leader) = (Some((candidate, voter.cx.mono_us() + within_us)), false);
+        if self.state.campaign().is_none_or(|own| own.term() != Some(term)) {
+            self.state = State::Promised { candidate, until_us: voter.cx.mono_us() + within_us };
+        }
         true
     }
 
     pub fn on_synced(&mut self, Voter { cx, store, follower }: &mut Voter) {
-        if let Some(campaign) = &mut self.campaign {
+        if let State::Bidding(campaign) = &mut self.state {
             campaign.on_synced(cx, store);
         }
         let is_synced = |(_, owed): &mut (NodeId, Owed)| match *owed {

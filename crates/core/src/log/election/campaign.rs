@@ -26,6 +26,8 @@ pub struct Campaign {
     pub rank: usize,
     /// This node has yet to hear a leader, so others may still be starting.
     awaits_stragglers: bool,
+    /// It asks for no promises before then.
+    earliest_us: Micros,
     pub probed: Survey,
     highest: Term,
     /// When the others were last asked, or a promise last came.
@@ -103,12 +105,13 @@ pub fn may_lead(roster: &Roster, node: NodeId) -> bool {
 }
 
 impl Campaign {
-    pub fn start(cx: &mut Context, store: &Store, rank: usize, awaits_stragglers: bool) -> Self {
+    pub fn start(cx: &mut Context, store: &Store, rank: usize, awaits_stragglers: bool, earliest_us: Micros) -> Self {
         cx.debug("campaign", format!("rank {rank}"));
         let mut campaign = Self {
             phase: Phase::Probing { token: cx.rng.random(), enough_us: None },
             rank,
             awaits_stragglers,
+            earliest_us,
             probed: Survey::default(),
             highest: Term::default(),
             moved_us: 0,
@@ -130,6 +133,10 @@ impl Campaign {
             Phase::Pledging(term) | Phase::Collecting { term, .. } => Some(*term),
             Phase::Fencing(fence) => Some(fence.roster.version.0),
         }
+    }
+
+    pub fn has_asked_for_promises(&self) -> bool {
+        matches!(self.phase, Phase::Collecting { .. } | Phase::Fencing(_))
     }
 
     /// When it is time to [`Self::prepare`].
@@ -194,7 +201,8 @@ impl Campaign {
             Mandate::None => None,
             Mandate::Most if self.awaits_stragglers => enough_us.or(Some(cx.mono_us() + cx.allow(STRAGGLERS))),
             _ => Some(cx.mono_us()),
-        };
+        }
+        .map(|us| us.max(self.earliest_us));
         self.deadline_us = self.deadline_us.max(enough_us.map_or(0, |enough_us| enough_us + 1));
         mandate
     }

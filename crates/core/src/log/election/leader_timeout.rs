@@ -36,6 +36,11 @@ impl LeaderTimeout {
         Self { ran_us: cx.mono_us(), ..Self::default() }
     }
 
+    /// Whether this run of the node has ever had a leader.
+    pub fn has_heard(&self) -> bool {
+        self.heartbeat_due_us > 0
+    }
+
     pub fn note_running(&mut self, cx: &Context) {
         if cx.since(self.ran_us) > PATIENCE.base_us / 2 {
             self.starved_until_us = cx.mono_us() + 4 * PATIENCE.base_us;

@@ -1,0 +1,72 @@
+//! What a node brings to an election: its rank, and the log that it holds.
+
+use crate::context::Context;
+use crate::log::follower::Follower;
+use crate::log::store::Store;
+use crate::protocol::fragment::Fragment;
+use crate::protocol::holdings::proven_saved;
+use crate::types::Micros;
+
+/// A small machine takes in promises at least this fast.
+const FETCHED_BYTES_PER_US: usize = 25;
+
+/// What the election needs from the rest of the node.
+pub struct Voter<'a> {
+    pub cx: &'a mut Context,
+    pub store: &'a mut Store,
+    pub follower: &'a Follower,
+}
+
+impl Voter<'_> {
+    /// Whether this run of the node has its vote. While a majority does, no other node is needed as a candidate.
+    pub(super) fn has_vote(&self) -> bool {
+        let me = self.store.roster().and_then(|roster| roster.member(self.cx.me));
+        me.is_some_and(|me| me.votes(self.cx.incarnation))
+    }
+
+    /// Keepers come first, as they hold the log already. Recent leaders and those who are not fit come last.
+    pub(super) fn rank(&self, has_led: bool) -> usize {
+        let (me, Some(roster)) = (self.cx.me, self.store.roster()) else { return 0 };
+        let keepers = self.follower.cluster_state.as_ref().map_or(&[][..], |cluster_state| &cluster_state.view.keepers);
+        let successors = keepers.iter().skip(1);
+        let (position, first_ranks) = (roster.position(me).unwrap_or(0), roster.members.len().min(8));
+        let is_restarted_keeper = keepers.is_empty() && self.was_keeper();
+        let by_roster = successors.len() + if is_restarted_keeper { position % first_ranks } else { position };
+        let is_fit = !has_led
+            && keepers.first() != Some(&me)
+            && self.store.has_room(self.cx)
+            && !self.follower.symptoms.is_any()
+            && self.has_vote()
+            && roster.member(me).is_some_and(|member| !member.draining);
+        match is_fit {
+            true => successors.clone().position(|&keeper| keeper == me).unwrap_or(by_roster),
+            false => by_roster + first_ranks,
+        }
+    }
+
+    /// How long the promises would take to come in, if each brings as many fragments as this node holds.
+    pub(super) fn fetching_us(&self) -> Micros {
+        let fragments = self.store.fragments_after(self.store.checkpoint()).filter(|fragment| fragment.index.is_some());
+        (fragments.map(|fragment| fragment.bytes.len() * usize::from(fragment.code.n)).sum::<usize>()
+            / FETCHED_BYTES_PER_US) as Micros
+    }
+
+    /// Whether it got the latest coded block whole.
+    pub(super) fn was_keeper(&self) -> bool {
+        let coded = self.store.fragments_after(self.store.checkpoint()).rfind(|fragment| fragment.code.k > 1);
+        coded.is_some_and(|fragment| fragment.index.is_none())
+    }
+
+    /// The whole blocks after the checkpoint that are known to be saved.
+    pub(super) fn saved_blocks(&self) -> Vec<Fragment> {
+        let Some(cluster_state) = &self.follower.cluster_state else {
+            return proven_saved(self.store.fragments_after(self.store.checkpoint()));
+        };
+        let is_saved = |fragment: &Fragment| {
+            fragment.wave <= cluster_state.marks.saved
+                && cluster_state.view.lineage.origin(fragment.wave) == Some(fragment.origin)
+        };
+        let fragments = self.store.fragments_after(self.store.checkpoint());
+        fragments.filter(|fragment| fragment.index.is_none() && is_saved(fragment)).cloned().collect()
+    }
+}
