@@ -9,7 +9,7 @@ use crate::program::Program;
 use crate::program::change::Bridge;
 use crate::program::plan::{self, Assignment, CellShape, Host};
 use crate::types::roster::{Member, Role, Roster, Standing};
-use crate::types::timeout::REVIEW_US;
+use crate::types::timeout::{LAG, REVIEW_US};
 use crate::types::{Micros, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -107,7 +107,9 @@ impl Placement {
     }
 
     pub fn review(&mut self, cx: &Context, roster: &Roster, peers: &Peers, pace: &Pace, replay: &FrameReplay) {
-        let rebalance = cx.since(self.rebalanced_us) > REVIEW_US;
+        // A reactor that hangs would hang on the next node too, and have its time-out anew.
+        let may_hang = || peers.up().flat_map(|(_, peer)| &peer.runners).any(|it| it.busy_us > LAG.base_us);
+        let rebalance = !may_hang() && cx.since(self.rebalanced_us) > REVIEW_US;
         if rebalance {
             self.rebalanced_us = cx.mono_us();
             self.measure(peers, pace);
@@ -145,9 +147,7 @@ impl Placement {
         }
         let crawls = |node| peers.get(node).is_some_and(|peer| peer.health.is_slow() && peer.symptoms.is_sluggish());
         let reluctance = |member: &Member| match member.id {
-            node if peers.is_slow(node) && replay.overran.contains_key(&node) => {
-                Reluctance::Overran(replay.overran[&node])
-            }
+            node if replay.overran.contains_key(&node) => Reluctance::Overran(replay.overran[&node]),
             node if crawls(node) => Reluctance::Crawling,
             node if shuns_suspects && is_suspect(node) => Reluctance::Suspect,
             node if is_new(node) => Reluctance::New,

@@ -243,8 +243,8 @@ impl Seeding {
             runners.filter(|(.., it)| is_slow(it)).map(|(node, process, it)| (node, process, it.cell)).collect();
         for (node, process, cell) in slow {
             let left = self.relieved.entry(cell).or_default();
-            if left.len() < RELIEFS_MAX || left.contains_key(&(node, process)) {
-                left.entry((node, process)).or_insert(cx.mono_us());
+            if left.len() < RELIEFS_MAX && !left.contains_key(&(node, process)) {
+                left.insert((node, process), cx.mono_us());
                 self.overrunning.push(node);
             }
         }
