@@ -164,18 +164,22 @@ impl BlobCache {
 
     /// Asks the keepers first: their copies are whole, and the rest are spared the reading.
     pub fn flush(&mut self, bus: &mut MessageBus, view: &View, now_us: Micros) {
-        if !std::mem::take(&mut self.has_news) {
+        if !std::mem::take(&mut self.has_news) || self.searches.is_empty() {
             return;
         }
         let mut requests = BTreeMap::<NodeId, Vec<Key>>::new();
         let sought_bytes: usize = self.searches.values().map(|search| search.blob_ref.len).sum();
         let sending_us = (sought_bytes.min(SOUGHT_BYTES_MAX) / BYTES_PER_US_MIN) as Micros;
+        // Where there are no keepers, half of the nodes mostly have enough. Each asker begins with itself.
+        let from_me = view.up.iter().cycle().skip(view.up.partition_point(|&node| node < bus.me));
+        let half: Vec<NodeId> = from_me.take(view.up.len().div_ceil(2)).copied().collect();
         for (&key, search) in &mut self.searches {
             let (waited_us, all_answered) = (now_us - search.asked_us, search.awaited.is_empty());
             let nodes = match search.step {
                 Step::New if waited_us < bus.net.slack.allow(OWN_COPY) && search.blob_ref.keepers.contains(&bus.me) => {
                     continue;
                 }
+                Step::New if search.blob_ref.keepers.is_empty() => &half,
                 Step::New => &search.blob_ref.keepers,
                 Step::Keepers if all_answered || waited_us > bus.net.slack.allow(ANSWER) + sending_us => &view.up,
                 Step::Everyone if waited_us > BEHIND.base_us + 4 * sending_us => {

@@ -99,7 +99,7 @@ pub struct AnchorWrite {
     pub is_durable: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DiskRange {
     pub segment: u64,
     pub offset: u64,

@@ -9,8 +9,7 @@ pub mod job;
 pub use io::*;
 
 use crate::net::PacketCost;
-use crate::program::plan::CellId;
-use crate::protocol::message::{CellState, FollowerMessage, Message};
+use crate::protocol::message::{FollowerMessage, Message};
 use crate::protocol::view::ClusterState;
 use crate::protocol::{Reply, RequestId};
 use crate::types::roster::Incarnation;
@@ -40,6 +39,8 @@ pub struct Context {
     pub disk_waves: Wave,
     /// A wave of the history that no member could supply, until the next report.
     pub unreadable_wave: Option<Wave>,
+    /// The last wave with which a state's blob was kept that no member has enough of.
+    pub lost_wave: Wave,
     tokens: u64,
 }
 
@@ -63,6 +64,7 @@ impl Context {
             outputs: vec![],
             disk_waves: Wave::MAX,
             unreadable_wave: None,
+            lost_wave: 0,
         }
     }
 
@@ -98,14 +100,6 @@ impl Context {
 
     pub fn send(&mut self, to: NodeId, message: Message) {
         self.bus.send(to, message);
-    }
-
-    /// Gives the leader a cell's state after `wave`, from a runner that started at `base`.
-    pub fn hand_in(&mut self, cluster_state: &ClusterState, cell: CellId, wave: Wave, base: Wave, state: CellState) {
-        self.tell_leader(
-            cluster_state,
-            FollowerMessage::State { generation: cluster_state.program.generation(), cell, wave, base, state },
-        );
     }
 
     pub fn tell_leader(&mut self, cluster_state: &ClusterState, message: FollowerMessage) {

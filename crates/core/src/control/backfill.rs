@@ -1,5 +1,5 @@
 //! Gives nodes their fragments of old blocks and blobs that they missed or lost. No update depends on this, as a
-//! checkpoint has replaced those blocks. It keeps the history that sinks resume from whole through one lost disk after
+//! checkpoint has replaced those blocks, and its runners renew its blobs. It keeps the history that sinks resume from whole through one lost disk after
 //! another.
 //!
 //! A sweep goes through the nodes' gaps a stretch at a time. While one stretch is sent, the next is read.
@@ -99,7 +99,7 @@ impl Backfill {
         audience: Audience,
         saver: &mut Saver,
         view: &View,
-        history: Wave,
+        kept: Wave,
     ) -> Option<Wave> {
         self.refill.flush(cx, audience, saver);
         // Sinks may be waiting to learn whether the node that is back has what the others lack.
@@ -108,7 +108,7 @@ impl Backfill {
         }
         match &mut self.step {
             Step::Resting if cx.mono_us() >= self.resume_us && self.refill.is_hungry() => {
-                self.begin(cx, audience.peers, view, history);
+                self.begin(cx, audience.peers, view, kept);
             }
             // Fragments are slower to rebuild from, so a slower node's whole blocks get a moment.
             Step::Reading(block_fetch) if block_fetch.is_answered() || cx.since(self.began_us) > TICK_US => {
@@ -131,7 +131,7 @@ impl Backfill {
                 }
                 Err(lost) => {
                     let mut waves = blocks.iter().flat_map(|block| block.blob_refs.iter().map(|_| block.whole.wave));
-                    let wave = waves.nth(blob_fetch.found()).unwrap_or(history);
+                    let wave = waves.nth(blob_fetch.found()).unwrap_or(kept);
                     return self.skip(cx, wave, self.cursor - 1, lost);
                 }
             },
@@ -140,8 +140,8 @@ impl Backfill {
         None
     }
 
-    fn begin(&mut self, cx: &mut Context, peers: &Peers, view: &View, history: Wave) {
-        let cursor = self.cursor.max(history + 1);
+    fn begin(&mut self, cx: &mut Context, peers: &Peers, view: &View, kept: Wave) {
+        let cursor = self.cursor.max(kept + 1);
         let gaps = peers.all().filter_map(|(_, peer)| peer.gap.filter(|_| can_take(cx, peer)));
         let gaps = gaps.chain(self.unreadable.map(|wave| (wave, wave)));
         match gaps.map(|(first, last)| (first.max(cursor), last)).filter(|(first, last)| first <= last).min() {

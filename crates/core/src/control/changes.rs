@@ -10,7 +10,6 @@ use super::placement::Placement;
 use super::quarantine::Inspector;
 use super::seeding::Seeding;
 use crate::context::Context;
-use crate::context::blob_cache::BlobFetch;
 use crate::context::job::JobId;
 use crate::dataflow::outlet::Outlet;
 use crate::program::change::{Bridge, Prepare, STALE_PLAN, check_size};
@@ -19,6 +18,8 @@ use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::message::{Answer, LeaderMessage, Message};
 use crate::protocol::sharding;
+use crate::protocol::state::{Found, Reach};
+use crate::store::StateFetch;
 use crate::types::timeout::{BEHIND, MEMORY_US, OPERATION_US, PROMISE};
 use crate::types::{Micros, NodeId, Refusal};
 use bytes::Bytes;
@@ -26,7 +27,7 @@ use rand::Rng;
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
-use wavefront_graph::SignalId;
+use wavefront_graph::{SavedState, SignalId};
 
 /// Waves go on under the old program if the states take this much longer than the trial did.
 const HOLD_US: Micros = 700_000;
@@ -52,7 +53,7 @@ enum Stage {
     #[default]
     Idle,
     /// Fetches the latest checkpoint's blobs, for the trial.
-    Fetching(Box<Checkpoint>, BlobFetch),
+    Fetching(Box<Checkpoint>, StateFetch),
     Preparing(JobId),
     Offering(Next),
     Holding(Next, Hold),
@@ -69,7 +70,7 @@ struct Next {
 
 enum Hold {
     Collecting,
-    Fetching(Box<Checkpoint>, DedupTable, BlobFetch),
+    Fetching(Box<Checkpoint>, DedupTable, Box<StateFetch>),
     Carrying(JobId),
     Carried(Box<Checkpoint>, Bytes),
 }
@@ -110,16 +111,17 @@ impl Leader {
 
     fn prepare(&mut self, cx: &mut Context, apply: Option<Apply>) {
         let latest = self.checkpoints.latest.clone();
-        let (bytes, blob_fetch) = (latest.bytes(), BlobFetch::new(latest.blob_refs()));
+        let (bytes, fetch) =
+            (latest.bytes(), StateFetch::new(cx, latest.cells.clone(), Reach::Chunks, Found::default()));
         self.changes.apply = apply;
-        self.changes.enter(cx, Stage::Fetching(latest, blob_fetch));
+        self.changes.enter(cx, Stage::Fetching(latest, fetch));
         // Fetching that much would only burden the cluster.
         if let Err(cause) = check_size(bytes / 2) {
             self.refuse_change(cx, Refusal::Invalid(cause));
         }
     }
 
-    fn try_out(&mut self, cx: &mut Context, cells: Option<Vec<Bytes>>) {
+    fn try_out(&mut self, cx: &mut Context, cells: Option<Vec<SavedState>>) {
         let (old, apply) = (self.program.clone(), self.changes.apply.clone());
         let (nodes, entropy) = (self.membership.cluster_size(), cx.rng.random());
         let leader = cx.profile.name.clone();
@@ -190,8 +192,8 @@ impl Leader {
             return self.checkpoints.pack(cx, draft, dedup_table);
         };
         dedup_table.lift_quarantines(&next.bridge);
-        let blob_fetch = BlobFetch::new(draft.blob_refs());
-        *hold = Hold::Fetching(draft, dedup_table, blob_fetch);
+        let fetch = StateFetch::new(cx, draft.states().cloned().collect(), Reach::Chunks, Found::default());
+        *hold = Hold::Fetching(draft, dedup_table, fetch.into());
     }
 
     pub fn on_carried(&mut self, cx: &mut Context, job: JobId, carried: Result<(Box<Checkpoint>, Bytes), String>) {
@@ -209,25 +211,25 @@ impl Leader {
     /// Takes the steps that must not wait for a tick.
     pub(super) fn advance_change(&mut self, cx: &mut Context) {
         match &mut self.changes.stage {
-            Stage::Fetching(latest, blob_fetch) => {
-                if let Ok(Some(states)) = blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us) {
-                    latest.fill(states);
+            Stage::Fetching(latest, fetch) => {
+                if let Ok(Some(found)) = fetch.poll(cx) {
                     // A cluster's first states leave out all that starts afresh.
-                    let cells = (latest.wave > 0).then(|| take(&mut latest.cells));
+                    let cells =
+                        latest.cells.iter().map(|state| state.open(&found).ok().filter(|_| latest.wave > 0)).collect();
                     self.try_out(cx, cells);
                 }
             }
             Stage::Holding(Next { bridge, .. }, hold @ Hold::Fetching(..)) => {
-                if let Hold::Fetching(_, _, blob_fetch) = hold
-                    && let Ok(Some(states)) = blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us)
-                    && let Hold::Fetching(mut draft, dedup_table, _) = std::mem::replace(hold, Hold::Collecting)
+                if let Hold::Fetching(_, _, fetch) = hold
+                    && let Ok(Some(found)) = fetch.poll(cx)
+                    && let Hold::Fetching(draft, dedup_table, _) = std::mem::replace(hold, Hold::Collecting)
                 {
-                    draft.fill(states);
                     let shards = sharding::shard_count(&cx.settings, bridge.new.graph(), bridge.new.nodes);
                     *hold = Hold::Carrying(cx.work(Carry {
                         pack: Pack { draft, dedup_table },
                         bridge: bridge.clone(),
                         shards,
+                        found,
                     }));
                 }
             }

@@ -1,7 +1,9 @@
-//! Takes checkpoints without pausing waves: every cell saves its state after the same wave, and the states go into
-//! the log a chunk at a time.
+//! Takes checkpoints without pausing waves: every cell saves its state after the same wave, and the tops of the
+//! states go into the log a chunk at a time.
 
+use super::collection::{Collection, Runners};
 use super::jobs::Pack;
+use super::renewal::Renewer;
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::program::plan::CellId;
@@ -9,14 +11,14 @@ use crate::protocol::blob::BlobRef;
 use crate::protocol::block::{Block, Chunk, Lineage};
 use crate::protocol::checkpoint::{Bookmark, Checkpoint};
 use crate::protocol::dedup_table::DedupTable;
-use crate::protocol::message::CellState;
+use crate::protocol::message::WriteOrder;
+use crate::protocol::state::CellState;
 use crate::store::quorum::{COPIED_BYTES_MAX, COPIES_MAX};
 use crate::types::roster::RosterVersion;
 use crate::types::timeout::Timeout;
-use crate::types::{Micros, Wave};
+use crate::types::{Micros, NodeId, Wave};
 use bytes::Bytes;
-use std::collections::BTreeSet;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem::replace;
 
 // Every failover replays what came since the checkpoint. These bound that replay.
@@ -39,8 +41,8 @@ const GENTLE_CHUNK_BYTES: usize = 128 << 10;
 const GENTLE_BYTES_PER_US: usize = 32;
 /// States may get lost on their way. The wait doubles each time, as a cell may also just be slow.
 const COLLECTING: Timeout = Timeout::with_slack_percent(1_500_000, 800);
-/// The leader takes this much itself of the states that do not come through the primaries.
-const UNHEARD_BYTES_MAX: usize = 16 << 20;
+/// A block names blobs up to this size, since a repair or an export handles them together.
+const NAMED_BYTES_MAX: usize = 2 << 20;
 const WARNING_GAP_US: Micros = 600_000_000;
 
 pub struct Checkpoints {
@@ -53,8 +55,13 @@ pub struct Checkpoints {
     bytes_since: usize,
     work_since_us: Micros,
     abandoned: u32,
-    /// The cells that were missing when a checkpoint was abandoned, from the second in a row on.
-    pub unheard: Vec<CellId>,
+    pub renewer: Renewer,
+    /// The runner that last wrote each cell's state into blobs.
+    writers: BTreeMap<CellId, NodeId>,
+    /// The new blobs of the checkpoint that is being saved, until blocks name them.
+    unnamed: VecDeque<BlobRef>,
+    /// What the last checkpoint wrote into blobs, and how long it took to collect.
+    written: (usize, Micros),
     /// An export waits for a checkpoint of this wave or a later one.
     wanted: Wave,
     /// The last wave with a chunk.
@@ -67,13 +74,7 @@ pub struct Checkpoints {
 
 enum Stage {
     Idle,
-    Collecting {
-        draft: Box<Checkpoint>,
-        dedup_table: DedupTable,
-        missing: BTreeSet<CellId>,
-        /// A state in a blob must be saved under this or a later one.
-        roster: RosterVersion,
-    },
+    Collecting(Box<Collection>),
     Packing(JobId),
     Writing {
         draft: Box<Checkpoint>,
@@ -91,7 +92,7 @@ enum Stage {
 
 impl Checkpoints {
     /// `known` is the wave of the latest checkpoint that is known to be saved.
-    pub fn new(cx: &Context, latest: Checkpoint, bookmark: Bookmark, known: Wave) -> Self {
+    pub fn new(cx: &Context, latest: Checkpoint, bookmark: Bookmark, known: Wave, blocks: &[Block]) -> Self {
         let is_saved = latest.wave <= known;
         let bookmarks = latest.earlier.iter().copied().chain(is_saved.then_some(bookmark)).collect();
         let started = (latest.wave, cx.mono_us());
@@ -103,7 +104,10 @@ impl Checkpoints {
             bytes_since: 0,
             work_since_us: 0,
             abandoned: 0,
-            unheard: vec![],
+            renewer: Renewer::new(Checkpoint::highest_floor(blocks)),
+            writers: BTreeMap::new(),
+            unnamed: VecDeque::new(),
+            written: (0, 0),
             wanted: 0,
             chunk_wave: 0,
             pinned: 0,
@@ -112,9 +116,14 @@ impl Checkpoints {
         }
     }
 
-    /// The wave of the latest that is saved. Nodes may forget the log before it.
+    /// The wave of the latest that is saved. No election needs the log before it.
     pub fn saved(&self) -> Wave {
         self.bookmarks[self.bookmarks.len() - 1].wave
+    }
+
+    /// That one's floor. Nodes may delete nothing after it.
+    pub fn floor(&self) -> Wave {
+        self.bookmarks[self.bookmarks.len() - 1].floor
     }
 
     pub fn is_idle(&self) -> bool {
@@ -123,7 +132,7 @@ impl Checkpoints {
 
     /// The wave of the latest that has all its states. No quarantine can reach back past it.
     pub fn collected(&self) -> Wave {
-        if matches!(self.stage, Stage::Idle | Stage::Collecting { .. }) {
+        if matches!(self.stage, Stage::Idle | Stage::Collecting(_)) {
             self.latest.wave
         } else {
             self.latest.wave.max(self.started.0)
@@ -136,7 +145,7 @@ impl Checkpoints {
     }
 
     pub fn is_collecting(&self) -> bool {
-        matches!(self.stage, Stage::Collecting { .. })
+        matches!(self.stage, Stage::Collecting(_))
     }
 
     pub fn has_chunks(&self) -> bool {
@@ -145,13 +154,17 @@ impl Checkpoints {
 
     pub fn count(&mut self, batch_bytes: usize, work_us: Micros) {
         self.bytes_since += batch_bytes;
+        self.renewer.count(batch_bytes + RECORD_BYTES);
         self.work_since_us += work_us;
     }
 
     pub fn is_due(&self, cx: &Context, wave: Wave) -> bool {
-        let (since_us, size) = (cx.since(self.started.1), self.latest.bytes());
-        let is_affordable = since_us > SPACING_US_MIN.max((size / BYTES_PER_US_MAX) as Micros)
-            || self.bytes_since > LOG_TO_SIZE_MAX * size.max(8 * BYTES_MIN);
+        let (since_us, (blob_bytes, took_us)) = (cx.since(self.started.1), self.written);
+        let (log_bytes, span_us) = (self.latest.log_bytes(), |bytes| (bytes / BYTES_PER_US_MAX) as Micros);
+        // Blobs are written as fast as the disks take them, so those rest for as long again at most.
+        let (size, rest_us) = (log_bytes + blob_bytes, span_us(log_bytes) + span_us(blob_bytes).min(2 * took_us));
+        let is_affordable =
+            since_us > SPACING_US_MIN.max(rest_us) || self.bytes_since > LOG_TO_SIZE_MAX * size.max(8 * BYTES_MIN);
         let waves = wave - self.started.0;
         let is_long = self.work_since_us > WORK_US_MAX
             || waves > WAVES_MAX
@@ -171,6 +184,7 @@ impl Checkpoints {
         lineage: &Lineage,
         dedup_table: &DedupTable,
         roster: RosterVersion,
+        holds_waves: bool,
     ) {
         cx.debug("checkpoint_started", format!("wave {}", block.wave));
         if let Some(warning) = dedup_table.crowding().filter(|_| cx.mono_us() >= self.next_warning_us) {
@@ -179,38 +193,56 @@ impl Checkpoints {
         }
         let draft = Box::new(Checkpoint {
             wave: block.wave,
+            floor: block.wave,
             time_ms: block.time_ms,
             lineage: lineage.clone(),
             earlier: self.bookmarks.iter().copied().collect(),
             program: self.latest.program.clone(),
             since: self.latest.since,
             dedup_table: Bytes::new(),
-            cells: vec![Bytes::new(); self.latest.cells.len()],
-            deduplicators: vec![Bytes::new(); self.latest.deduplicators.len()],
-            away: vec![],
+            cells: vec![CellState::default(); self.latest.cells.len()],
+            deduplicators: vec![CellState::default(); self.latest.deduplicators.len()],
         });
         let dedup_table = if crate::types::planted!(cx, ReceiptsNotCheckpointed) {
             dedup_table.clone().without_writers()
         } else {
             dedup_table.clone()
         };
-        let missing = (0..(draft.cells.len() + draft.deduplicators.len()) as CellId).collect();
-        self.stage = Stage::Collecting { draft, dedup_table, missing, roster };
+        let quota = self.renewer.quota(cx, &self.latest, holds_waves);
+        self.stage = Stage::Collecting(Collection::new(cx, draft, dedup_table, roster, quota).into());
         (self.started, self.bytes_since, self.work_since_us) = ((block.wave, cx.mono_us()), 0, 0);
     }
 
+    pub fn collection(&mut self, wave: Wave) -> Option<&mut Collection> {
+        let Stage::Collecting(collection) = &mut self.stage else { return None };
+        (collection.draft.wave == wave).then_some(collection)
+    }
+
+    /// The order to write this cell's state, if one is due.
+    pub fn order(&mut self, cx: &Context, runners: Runners, cell: CellId) -> Option<(NodeId, WriteOrder)> {
+        let Stage::Collecting(collection) = &mut self.stage else { return None };
+        let previous = self.latest.state(cell).map(std::slice::from_ref).unwrap_or_default();
+        collection.order(cx, runners, (cell, self.writers.get(&cell).copied()), previous)
+    }
+
     /// Gives the draft once it has every cell's state.
-    pub fn on_state(&mut self, cell: CellId, wave: Wave, state: CellState) -> Option<(Box<Checkpoint>, DedupTable)> {
-        let Stage::Collecting { draft, missing, roster, .. } = &mut self.stage else { return None };
-        let is_outdated = matches!(&state, CellState::Away(_, under) if under < roster);
-        if draft.wave != wave || is_outdated || !missing.remove(&cell) {
-            return None;
-        }
-        draft.set_state(cell, state);
-        if missing.is_empty()
-            && let Stage::Collecting { draft, dedup_table, .. } = replace(&mut self.stage, Stage::Idle)
-        {
-            (self.abandoned, self.unheard) = (0, vec![]);
+    pub fn on_state(
+        &mut self,
+        cx: &Context,
+        (from, cell): (NodeId, CellId),
+        wave: Wave,
+        state: CellState,
+        blobs: Vec<BlobRef>,
+    ) -> Option<(Box<Checkpoint>, DedupTable)> {
+        let collection = self.collection(wave)?;
+        let is_writer = state.has_blobs();
+        let (is_first, is_complete) = (collection.on_state(cell, state, blobs), collection.is_complete());
+        self.writers.extend((is_first && is_writer).then_some((cell, from)));
+        if is_complete && let Stage::Collecting(collection) = replace(&mut self.stage, Stage::Idle) {
+            let Collection { draft, dedup_table, blobs, .. } = *collection;
+            self.written = (blobs.iter().map(|blob_ref| blob_ref.len).sum(), cx.since(self.started.1));
+            self.renewer.on_collected(self.written.0 + draft.log_bytes() + draft.program.bytes());
+            (self.abandoned, self.unnamed) = (0, blobs.into());
             return Some((draft, dedup_table));
         }
         None
@@ -223,6 +255,7 @@ impl Checkpoints {
     /// Runners start from a new program's first checkpoint at once, as they run any wave before it is saved.
     pub fn switch(&mut self, first: Box<Checkpoint>, bytes: Bytes) {
         (self.latest, self.stage) = (first, Stage::Switching(bytes));
+        self.writers.clear();
     }
 
     pub fn on_packed(&mut self, job: JobId, draft: Box<Checkpoint>, bytes: Bytes) {
@@ -230,6 +263,21 @@ impl Checkpoints {
             self.stage =
                 Stage::Writing { draft, chunk_bytes: (bytes.len() / CHUNKS_MAX).max(CHUNK_BYTES_MIN), rest: bytes };
         }
+    }
+
+    /// The blobs that the next block names. Call it before [`Self::next_chunk`].
+    pub fn next_names(&mut self) -> Vec<BlobRef> {
+        let mut room = match self.stage {
+            Stage::Writing { .. } => NAMED_BYTES_MAX,
+            Stage::Switching(_) => usize::MAX,
+            _ => 0,
+        };
+        let mut names = vec![];
+        while let Some(blob_ref) = self.unnamed.pop_front_if(|_| room > 0) {
+            room = room.saturating_sub(blob_ref.len);
+            names.push(blob_ref);
+        }
+        names
     }
 
     /// The chunk for this wave. The further apart waves are, and the more is in them, the more each takes.
@@ -247,6 +295,10 @@ impl Checkpoints {
             return Some(chunk);
         }
         let Stage::Writing { draft, rest, chunk_bytes } = &mut self.stage else { return None };
+        // A checkpoint is saved only with the names of all its blobs.
+        if !self.unnamed.is_empty() {
+            return None;
+        }
         let gentle = (*chunk_bytes).min(GENTLE_CHUNK_BYTES.max(gap_us as usize * GENTLE_BYTES_PER_US));
         let mut len = gentle.max(gap_us as usize * BYTES_PER_US_MAX / 16).max(batch_bytes / 2).min(rest.len());
         if copies > COPIES_MAX {
@@ -266,14 +318,6 @@ impl Checkpoints {
         Some(chunk)
     }
 
-    /// The states in blobs of the checkpoint whose last chunk goes into this wave.
-    pub fn blob_refs(&self, wave: Wave) -> Vec<BlobRef> {
-        match &self.stage {
-            Stage::Saving { draft, end } if *end == wave => draft.blob_refs(),
-            _ => vec![],
-        }
-    }
-
     /// Returns whether there is a new latest checkpoint.
     pub fn on_saved(&mut self, cx: &mut Context, saved: Wave) -> bool {
         let end = match self.stage {
@@ -284,15 +328,15 @@ impl Checkpoints {
         if let Stage::Saving { draft, .. } = replace(&mut self.stage, Stage::Idle) {
             self.latest = draft;
         }
-        cx.debug("checkpoint_saved", format!("wave {}, {} bytes", self.latest.wave, self.latest.bytes()));
+        let (Checkpoint { wave, floor, .. }, written) = (&*self.latest, self.latest.log_bytes() + self.written.0);
+        cx.debug("checkpoint_saved", format!("wave {wave}, {written} of {} bytes, floor {floor}", self.latest.bytes()));
         self.bookmarks.push_back(self.latest.bookmark(end));
         true
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        if matches!(self.stage, Stage::Collecting { .. })
-            && cx.since(self.started.1)
-                > (cx.allow(COLLECTING) + (self.latest.bytes() / BYTES_PER_US_MAX) as Micros) << self.abandoned.min(4)
+        let patience_us = cx.allow(COLLECTING) + (self.latest.log_bytes() / BYTES_PER_US_MAX) as Micros;
+        if matches!(&self.stage, Stage::Collecting(it) if cx.since(it.advanced_us) > patience_us << self.abandoned.min(4))
         {
             cx.debug("checkpoint_abandoned", format!("wave {}", self.started.0));
             self.abandon();
@@ -300,25 +344,17 @@ impl Checkpoints {
     }
 
     pub fn abandon(&mut self) {
-        if let (Stage::Collecting { missing, .. }, 1..) = (&self.stage, self.abandoned) {
-            let mut bytes = 0;
-            let fits = |&cell: &CellId| {
-                let is_within = bytes < UNHEARD_BYTES_MAX;
-                bytes += self.latest.state(cell).map_or(0, |state| match state {
-                    CellState::Here(bytes) => bytes.len(),
-                    CellState::Away(blob_ref, _) => blob_ref.len,
-                });
-                is_within
-            };
-            let cells: BTreeSet<CellId> = missing.iter().chain(&self.unheard).copied().collect();
-            self.unheard = cells.into_iter().take_while(fits).collect();
-        }
         (self.stage, self.abandoned, self.work_since_us) = (Stage::Idle, self.abandoned + 1, WORK_US_MAX + 1);
     }
 
     /// The oldest wave that history can start from.
     pub fn history(&self) -> Wave {
         self.bookmarks[0].wave
+    }
+
+    /// That one's floor. The disks keep and repair the log after it.
+    pub fn kept(&self) -> Wave {
+        self.bookmarks[0].floor
     }
 
     /// Takes the named sinks' oldest position as of wave `last`. A commit releases nothing while it may yet be lost.
@@ -331,10 +367,10 @@ impl Checkpoints {
     }
 
     /// Lets go of history that is dropped, and of what no named sink needs if it is older than `time_ms` or crowds the disks.
-    pub fn expire(&mut self, time_ms: u64, crowded_through: Wave, dropped_through: Wave) {
+    pub fn expire(&mut self, time_ms: u64, crowded_through: Wave, dropped_through: Wave, expired_through: Wave) {
         while let Some(next) = self.bookmarks.get(1) {
-            let is_unwanted = (next.time_ms <= time_ms || self.history() < crowded_through) && next.wave <= self.pinned;
-            if !is_unwanted && self.history() >= dropped_through {
+            let is_unwanted = (next.time_ms <= time_ms || self.kept() < crowded_through) && next.wave <= self.pinned;
+            if !is_unwanted && self.kept() >= dropped_through && self.history() >= expired_through {
                 break;
             }
             self.bookmarks.pop_front();
@@ -350,9 +386,9 @@ impl Checkpoints {
         found
     }
 
-    /// The wave of the first checkpoint that is not before this one.
+    /// The wave of the first checkpoint that needs nothing up to this one.
     pub fn first_from(&self, wave: Wave) -> Option<Wave> {
-        self.bookmarks.iter().map(|bookmark| bookmark.wave).find(|&own| own >= wave)
+        self.bookmarks.iter().find(|bookmark| bookmark.floor >= wave).map(|bookmark| bookmark.wave)
     }
 
     pub fn locate(&self, wave: Wave) -> Option<Bookmark> {

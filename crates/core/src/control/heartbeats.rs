@@ -95,6 +95,8 @@ impl Leader {
         let marks = Marks {
             history: self.checkpoints.history(),
             checkpoint: self.checkpoints.saved(),
+            kept: self.checkpoints.kept(),
+            floor: self.checkpoints.floor(),
             released: self.seeding.released(scene!(self)),
             saved: self.saver.saved,
             quarantines: self

@@ -4,6 +4,7 @@ use crate::context::job::Task;
 use crate::program::change::{Bridge, Prepare};
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
+use crate::protocol::state::{CellState, Found};
 use crate::types::Progress;
 use bytes::Bytes;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ pub struct Carry {
     pub pack: Pack,
     pub bridge: Arc<Bridge>,
     pub shards: usize,
+    pub found: Found,
 }
 
 impl Task for Pack {
@@ -25,9 +27,9 @@ impl Task for Pack {
 
     fn run(mut self, _: &Progress, work_ns: &mut u64) -> Self::Outcome {
         self.draft.dedup_table = crate::types::encode(&self.dedup_table).into();
-        let bytes = crate::types::encode_onto(&self.draft, Vec::with_capacity(self.draft.bytes() + 4096));
+        let bytes = self.draft.encode();
         *work_ns += bytes.len() as u64;
-        (self.draft, bytes.into())
+        (self.draft, bytes)
     }
 }
 
@@ -35,10 +37,13 @@ impl Task for Carry {
     type Outcome = Result<(Box<Checkpoint>, Bytes), String>;
 
     fn run(self, progress: &Progress, work_ns: &mut u64) -> Self::Outcome {
-        let Self { pack: Pack { mut draft, mut dedup_table }, bridge, shards } = self;
-        dedup_table.absorb(&draft.deduplicators)?;
-        draft.cells = bridge.carry(&draft.cells, progress, work_ns)?;
-        draft.deduplicators = dedup_table.share_out(shards);
+        let Self { pack: Pack { mut draft, mut dedup_table }, bridge, shards, found } = self;
+        dedup_table.absorb(&draft.shards_tables(&found)?)?;
+        let cells = draft.cells.iter().map(|state| state.open(&found)).collect::<Result<Vec<_>, _>>()?;
+        draft.cells = bridge.carry(&cells, progress, work_ns)?.iter().map(CellState::inline).collect();
+        draft.deduplicators =
+            dedup_table.share_out(shards).into_iter().map(|it| CellState::inline(&it.into())).collect();
+        draft.floor = draft.wave;
         (draft.program, draft.since) = (bridge.packed.clone(), draft.wave);
         Ok(Pack { draft, dedup_table }.run(progress, work_ns))
     }

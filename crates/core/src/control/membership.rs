@@ -1,4 +1,4 @@
-//! Changes the roster. Each change is complete once a checkpoint of a later wave is saved: from then on, nothing
+//! Changes the roster. Each change is complete once a checkpoint with a later floor is saved: from then on, nothing
 //! that is still needed rests on how things were before.
 
 use super::peers::{Peer, Peers};
@@ -18,7 +18,7 @@ const EVICTED_MAX: usize = 16;
 
 pub struct Membership {
     pub roster: Arc<Roster>,
-    /// The wave of the latest checkpoint that was both started and saved in this term.
+    /// The floor of the latest checkpoint that was both started and saved in this term.
     pub settled: Wave,
     /// The first wave under the present sides. They change again only once that is settled.
     sides_since: Wave,
@@ -59,6 +59,12 @@ impl Membership {
     pub fn cluster_size(&self) -> usize {
         let members = self.roster.members.iter();
         members.filter(|member| member.role != Role::Leaving && !member.draining).count().max(1)
+    }
+
+    /// The floor that would complete every change, if one waits.
+    pub fn wanted_floor(&self) -> Wave {
+        let latest = self.roster.members.iter().map(|member| member.since).fold(self.sides_since, Wave::max);
+        if self.wants_checkpoint { latest } else { 0 }
     }
 
     pub fn on_answer(&mut self, from: NodeId, incarnation: Incarnation) {

@@ -6,6 +6,7 @@ mod backfill;
 mod changes;
 mod checkpoints;
 mod clock;
+mod collection;
 mod desk;
 mod enrolment;
 mod fitness;
@@ -19,12 +20,14 @@ mod placement;
 mod quarantine;
 pub mod recode;
 mod refill;
+mod renewal;
 mod resignation;
 mod retention;
 mod saver;
 mod scene;
 mod seeding;
 mod sequencer;
+mod states;
 mod tail;
 mod takeover;
 mod tree;
@@ -36,21 +39,19 @@ use crate::context::job::JobId;
 use crate::dataflow::outlet::Want;
 use crate::health::Symptoms;
 use crate::program::Program;
-use crate::program::plan::CellId;
 use crate::protocol::block::rewinds;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{
-    CellState, Consumer, FollowerMessage, Hello, LeaderMessage, Message, Pull, Question, Report, Stream,
+    Consumer, FollowerMessage, Hello, LeaderMessage, Message, Pull, Question, Report, Stream,
 };
 use crate::protocol::sharding::Stamp;
 use crate::protocol::view::Course;
 use crate::types::roster::Member;
 use crate::types::timeout::LAG;
-use crate::types::{Invariant, Micros, NodeId, Term, Wave, holds};
+use crate::types::{Invariant, Micros, NodeId, Term, holds};
 use bytes::Bytes;
-use quarantine::Evidence;
 use saver::{Saver, audience};
 use scene::scene;
 use std::sync::Arc;
@@ -125,16 +126,9 @@ impl Leader {
             FollowerMessage::Stranded if self.saver.waiting_us(cx) >= LAG.base_us => {}
             FollowerMessage::Stranded => self.peers.mark_slow(cx, from, "head_stranded"),
             FollowerMessage::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
-            FollowerMessage::State { generation, .. } | FollowerMessage::OutputHashes { generation, .. }
-                if generation != self.program.generation() => {}
-            FollowerMessage::State { cell, wave, base, state, .. } => {
-                if let CellState::Here(state) = &state {
-                    self.inspect(cx, (cell, Evidence::State), wave, base, state);
-                }
-                self.on_state(cx, cell, wave, state);
-            }
-            FollowerMessage::OutputHashes { cell, wave, base, output_hashes, .. } => {
-                self.inspect(cx, (cell, Evidence::OutputHashes), wave, base, &output_hashes)
+            FollowerMessage::Saving { generation, .. } if generation != self.program.generation() => {}
+            FollowerMessage::Saving { cell, wave, base, saving, .. } => {
+                self.on_saving(cx, (from, cell), wave, base, saving)
             }
             FollowerMessage::Ask { incarnation, ticket, question } => {
                 if let Some(peer) =
@@ -150,18 +144,6 @@ impl Leader {
         }
     }
 
-    fn inspect(&mut self, cx: &Context, subject: (CellId, Evidence), wave: Wave, base: Wave, state: &Bytes) {
-        if base >= quarantine::last_disagreement(&self.dedup_table.quarantines) {
-            self.inspector.on_state(cx, &self.program, subject, wave, state);
-        }
-    }
-
-    fn on_state(&mut self, cx: &mut Context, cell: CellId, wave: Wave, state: CellState) {
-        if let Some((draft, dedup_table)) = self.checkpoints.on_state(cell, wave, state) {
-            self.on_collected(cx, draft, dedup_table);
-        }
-    }
-
     fn on_report(&mut self, cx: &mut Context, from: NodeId, mut report: Report) {
         if report.generation != Some(self.program.generation()) {
             report.runners.clear();
@@ -172,6 +154,7 @@ impl Leader {
         let pipeline_us = || 2 * self.peers.round_trip_max_us() + 6 * self.pace.cells_us;
         self.saver.on_report(cx, pipeline_us, from, &report);
         self.retention.on_report(from, report.disk);
+        self.retention.on_lost(report.lost_wave);
         self.backfill.on_unreadable(report.unreadable_wave);
         let (roster, view, attempt) = (report.roster, report.view, report.synced_attempts.iter().copied().max());
         let is_new = self.peers.on_report(cx, from, report);
@@ -232,11 +215,12 @@ impl Leader {
         self.seeding.relieve_slow_runners(cx, scene!(self));
         self.mark_overrunning(cx);
         self.checkpoints.tick(cx);
+        self.order_writes(cx);
         self.review_change(cx);
         self.send_seeds(cx);
         self.retention.count(&self.membership.roster);
         self.retention.review(cx, &mut self.checkpoints, &self.dedup_table.sinks, &self.sequencer, self.saver.saved);
-        self.sequencer.lineage.forget_before(self.checkpoints.history());
+        self.sequencer.lineage.forget_before(self.checkpoints.kept());
         self.review_membership(cx);
         self.peers.has_changed |= self.placement.is_due(cx);
         self.publish(cx);
@@ -253,7 +237,7 @@ impl Leader {
 
     fn mend_history(&mut self, cx: &mut Context) {
         if let Some(view) = &self.told.view {
-            let lost = self.backfill.flush(cx, audience!(self), &mut self.saver, view, self.checkpoints.history());
+            let lost = self.backfill.flush(cx, audience!(self), &mut self.saver, view, self.checkpoints.kept());
             self.retention.on_lost(lost.unwrap_or(0));
         }
     }
@@ -308,6 +292,9 @@ impl Leader {
     pub fn invariant(&self) -> Invariant {
         let checkpoint = self.checkpoints.latest.wave;
         holds!([self.checkpoints.history(), checkpoint, self.sequencer.last].is_sorted());
+        holds!(
+            [self.checkpoints.kept(), self.checkpoints.floor(), self.checkpoints.latest.floor, checkpoint].is_sorted()
+        );
         holds!(self.saver.saved <= self.sequencer.last);
         self.sequencer.invariant(checkpoint)?;
         holds!(self.membership.roster.version.0 == self.term);

@@ -10,7 +10,7 @@ use super::seeding::Seeding;
 use crate::context::Context;
 use crate::health::Verdict;
 use crate::program::Program;
-use crate::program::cell_state::{differing, outline};
+use crate::program::cell_state::differing;
 use crate::program::plan::CellId;
 use crate::protocol::block::{Block, Quarantine, is_quarantined};
 use crate::protocol::message::{Failure, Report, RunnerReport, Stuck};
@@ -21,16 +21,17 @@ use wavefront_graph::SignalId;
 
 const DISAGREED: &str = "its twins disagreed: a reactor must depend on nothing but its inputs and its saved state";
 
-/// Only like is compared with like.
-#[derive(Clone, Copy)]
-pub enum Evidence {
-    State,
-    OutputHashes,
+/// What is known of one cell's state at a checkpoint.
+#[derive(Clone, Default)]
+struct Evidence {
+    wave: Wave,
+    hash: u128,
+    root: Option<Bytes>,
+    has_asked: bool,
 }
 
 pub struct Inspector {
-    /// For each cell, the first evidence of each kind that came for the latest checkpoint.
-    states: Vec<[Option<(Wave, Bytes)>; 2]>,
+    states: Vec<Evidence>,
     /// The wave of the last whole checkpoint that an earlier leader left in the log. Some node may yet start from it.
     inherited_checkpoint: Wave,
     /// Whether a runner has given up since the last wave.
@@ -48,7 +49,12 @@ impl Inspector {
         let chunks = blocks.iter().filter_map(|block| block.chunk.as_ref());
         let inherited_checkpoint =
             chunks.filter(|chunk| chunk.is_last).map(|chunk| chunk.checkpoint).fold(0, Wave::max);
-        Self { states: vec![[None, None]; program.cells.len()], inherited_checkpoint, has_news: false, suspect: None }
+        Self {
+            states: vec![Evidence::default(); program.cells.len()],
+            inherited_checkpoint,
+            has_news: false,
+            suspect: None,
+        }
     }
 
     pub fn on_report(&mut self, sender: Option<&Peer>, report: &Report) {
@@ -56,30 +62,34 @@ impl Inspector {
         self.has_news |= sender.is_some_and(|sender| stuck(&report.runners) > stuck(&sender.runners));
     }
 
+    /// Takes the hash of a runner's root, and perhaps the root. Returns whether to ask the twins for theirs.
     pub fn on_state(
         &mut self,
         cx: &Context,
         program: &Program,
-        (cell, evidence): (CellId, Evidence),
-        wave: Wave,
-        state: &Bytes,
-    ) {
-        let Some(slot) = self.states.get_mut(cell as usize).map(|kinds| &mut kinds[evidence as usize]) else { return };
-        let first = match slot {
-            Some((seen, first)) if *seen == wave => first,
-            Some((seen, _)) if *seen > wave => return,
-            slot => return *slot = Some((wave, state.clone())),
-        };
-        if first == state {
-            return;
+        (cell, wave): (CellId, Wave),
+        hash: u128,
+        root: Option<Bytes>,
+    ) -> bool {
+        let Some(known) = self.states.get_mut(cell as usize).filter(|known| known.wave <= wave) else { return false };
+        if known.wave < wave {
+            *known = Evidence { wave, hash, root: None, has_asked: false };
         }
-        let mut differing = differing(&outline(first).root, &outline(state).root).into_iter();
+        let is_same = known.hash == hash;
+        let (Some(first), Some(root), false) = (&known.root, &root, is_same) else {
+            if known.root.is_none() && root.is_some() {
+                (known.hash, known.root) = (hash, root);
+            }
+            return !is_same && !std::mem::replace(&mut known.has_asked, true);
+        };
+        let mut differing = differing(first, root).into_iter();
         if let Some(reactor) =
             differing.find(|&signal| !program.graph().is_source(signal) && program.cell_of(signal) == cell)
         {
             let (earliest, _) = self.suspect.get_or_insert((reactor, cx.mono_us()));
             *earliest = reactor.min(*earliest);
         }
+        false
     }
 }
 

@@ -20,8 +20,9 @@ pub struct Retention {
     counted: Option<RosterVersion>,
     /// What more than a minority say: the waves that they would like to be rid of, and those that they have no room for.
     most: (Wave, Wave),
-    /// The last wave that no member had enough of, or that an earlier leader let go of.
+    /// The last wave that no member had enough of, and the last that an earlier leader let go of.
     lost_through: Wave,
+    expired_through: Wave,
     /// The latest that any node's refill waits for.
     wanted_checkpoint: Wave,
     pub failing_disks: BTreeSet<NodeId>,
@@ -31,7 +32,7 @@ pub struct Retention {
 
 impl Retention {
     pub fn on_report(&mut self, from: NodeId, disk: DiskReport) {
-        self.on_lost(disk.expired_through);
+        self.expired_through = self.expired_through.max(disk.expired_through);
         self.wanted_checkpoint = self.wanted_checkpoint.max(disk.wanted_checkpoint);
         if self.disks.insert(from, disk) != Some(disk) {
             self.counted = None;
@@ -40,6 +41,10 @@ impl Retention {
 
     pub fn on_lost(&mut self, wave: Wave) {
         self.lost_through = self.lost_through.max(wave);
+    }
+
+    pub fn lost_through(&self) -> Wave {
+        self.lost_through
     }
 
     /// History outlasts any minority of the disks, so the smallest few decide nothing.
@@ -70,14 +75,17 @@ impl Retention {
         let held = sinks.values().copied().filter(|&wave| wave >= checkpoints.history()).min();
         checkpoints.pin(held, last, saved);
         let oldest_ms = time_ms.saturating_sub(cx.settings.history_s * 1000);
-        checkpoints.expire(oldest_ms, crowded, dropped.max(self.lost_through));
+        checkpoints.expire(oldest_ms, crowded, dropped.max(self.lost_through), self.expired_through);
+        checkpoints.renewer.is_crowded = crowded > checkpoints.floor();
 
         let history = checkpoints.history();
         let latest = checkpoints.latest.wave;
-        if crowded.max(self.wanted_checkpoint) > latest && last > latest + WAVES_MIN {
+        let is_floor_in_the_way = crowded.max(self.lost_through) > checkpoints.floor();
+        if (is_floor_in_the_way || self.wanted_checkpoint > latest) && last > latest + WAVES_MIN {
             checkpoints.seal(last);
         }
-        let safe = if crowded > history { checkpoints.first_from(crowded).unwrap_or(latest) } else { history };
+        let safe =
+            if crowded > checkpoints.kept() { checkpoints.first_from(crowded).unwrap_or(latest) } else { history };
         let named = |waves: std::ops::Range<Wave>| {
             let within = sinks.iter().filter(move |(_, wave)| waves.contains(wave));
             within.take(NAMED_MAX).map(|(name, &wave)| (name.clone(), wave))

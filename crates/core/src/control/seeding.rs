@@ -268,7 +268,7 @@ impl Seeding {
 
     fn send_seed(&self, cx: &mut Context, scene: &Scene, node: NodeId, cell: CellId) {
         let latest = &scene.checkpoints.latest;
-        if let Some(state) = latest.state(cell) {
+        if let Some(state) = latest.state(cell).cloned() {
             let (generation, wave, time_ms) = (scene.program.generation(), latest.wave, latest.time_ms);
             let patient_through = self.patient_through(scene, cell);
             let seed = LeaderMessage::Seed(Seed { generation, cell, wave, time_ms, state, patient_through });

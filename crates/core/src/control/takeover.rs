@@ -22,6 +22,7 @@ use crate::protocol::block::{Block, Chunk, Lineage, LogCommand};
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::sharding;
+use crate::protocol::state::CellState;
 use crate::protocol::view::View;
 use crate::types::roster::Roster;
 use crate::types::rules::Mandate;
@@ -66,22 +67,17 @@ impl Leader {
             dedup_table.share_out(sharding::shard_count(&cx.settings, genesis.program.graph(), genesis.nodes));
         let checkpoint = Checkpoint {
             wave,
+            floor: wave,
             time_ms,
             lineage,
             earlier: vec![],
             program: genesis.program.pack(),
             since: 0,
             dedup_table: crate::types::encode(&dedup_table).into(),
-            cells: genesis.cells,
-            deduplicators,
-            away: vec![],
+            cells: genesis.cells.iter().map(CellState::inline).collect(),
+            deduplicators: deduplicators.into_iter().map(|table| CellState::inline(&table.into())).collect(),
         };
-        let chunk = Some(Chunk {
-            checkpoint: wave,
-            is_last: true,
-            is_change: false,
-            bytes: crate::types::encode(&checkpoint).into(),
-        });
+        let chunk = Some(Chunk { checkpoint: wave, is_last: true, is_change: false, bytes: checkpoint.encode() });
         let (parent, batches) = (Term::default(), Bytes::new());
         let block = Block {
             wave: wave + 1,
@@ -217,7 +213,7 @@ impl Leader {
             saver: Saver::new(saved),
             pace: Default::default(),
             clock: Clock::new(cx, (last, time), &clocks, &roster),
-            checkpoints: Checkpoints::new(cx, latest, bookmark, known),
+            checkpoints: Checkpoints::new(cx, latest, bookmark, known, &blocks),
             changes: Changes::new(&program),
             membership: Membership::new(roster, last + 1),
             peers,

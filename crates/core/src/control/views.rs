@@ -80,7 +80,6 @@ impl Leader {
             resync: if self.checkpoints.latest.wave >= disagreement { disagreement } else { 0 },
             first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
             awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up()),
-            unheard: self.checkpoints.unheard.clone(),
             warnings: Warnings {
                 wrong_clocks: self.clock.wrong.clone(),
                 failing_disks: self.retention.failing_disks.clone(),
@@ -107,8 +106,9 @@ impl Leader {
     }
 
     fn tell(&mut self, cx: &mut Context, nodes: &[NodeId], roster: bool, view: bool) {
-        let checkpoint = self.checkpoints.saved();
-        let roster = roster.then(|| LeaderMessage::Roster { roster: self.membership.roster.clone(), checkpoint });
+        let (checkpoint, floor) = (self.checkpoints.saved(), self.checkpoints.floor());
+        let roster =
+            roster.then(|| LeaderMessage::Roster { roster: self.membership.roster.clone(), checkpoint, floor });
         for message in roster.into_iter().chain(self.told.view.clone().filter(|_| view).map(LeaderMessage::View)) {
             for &node in nodes {
                 match (self.peers.get_mut(node), &message) {

@@ -115,6 +115,7 @@ impl Leader {
             || is_mending
             || self.checkpoints.is_due(cx, wave);
         let copies = if self.checkpoints.has_chunks() { audience!(self).copies(cx) } else { 1 };
+        let states = self.checkpoints.next_names();
         let block = Block {
             wave,
             origin: self.term,
@@ -125,15 +126,17 @@ impl Leader {
             batches: Bytes::new(),
             log_commands: draft.log_commands,
             chunk: self.checkpoints.next_chunk(wave, self.saver.saved, self.pace.gap_us, draft.bytes, copies),
-            blobs: Blobs { batches: offered, states: self.checkpoints.blob_refs(wave), contents: vec![] },
+            blobs: Blobs { batches: offered, states, contents: vec![] },
         };
         if block.checkpoint {
+            self.checkpoints.renewer.wanted = self.membership.wanted_floor().max(self.retention.lost_through());
             self.checkpoints.start(
                 cx,
                 &block,
                 &self.sequencer.lineage,
                 &self.dedup_table,
                 self.membership.roster.version,
+                self.changes.is_holding(),
             );
         }
         self.pace.on_closed(cx, wave);
@@ -276,7 +279,7 @@ impl Leader {
         self.desk.release(cx, self.term, saved);
         if self.checkpoints.on_saved(cx, saved) {
             let checkpoint = self.checkpoints.latest.wave;
-            self.membership.settled = checkpoint;
+            self.membership.settled = self.checkpoints.floor();
             self.seeding.forget_before(checkpoint);
             self.review_membership(cx);
             self.sequencer.tail.forget_through(checkpoint);

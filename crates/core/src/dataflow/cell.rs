@@ -1,7 +1,7 @@
 //! One cell's reactors: a wave's share and frames go in, and a record of what changed comes out.
 
 use super::record::Record;
-use crate::program::cell_state::{self, Opened, Saver, pack_with_fresh};
+use crate::program::cell_state::{self, Opened, Saver};
 use crate::program::codec::{self, News};
 use crate::program::plan::CellId;
 use crate::program::{Contents, Program, batch};
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use wavefront_graph::{Engine, SignalId, SignalState, Slot, Unsaved, Value};
+use wavefront_graph::{Engine, SavedState, SignalId, Slot, Unsaved, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 const WORK_NS_PER_BYTE: u64 = 6;
@@ -34,8 +34,13 @@ pub struct Cell {
 }
 
 impl Cell {
-    pub fn restore(program: &Arc<Program>, id: CellId, state: &[u8], progress: &Progress) -> Result<Self, String> {
-        let Opened { states, fresh, saver } = cell_state::open(&Bytes::copy_from_slice(state).into())?;
+    pub fn restore(
+        program: &Arc<Program>,
+        id: CellId,
+        state: &SavedState,
+        progress: &Progress,
+    ) -> Result<Self, String> {
+        let Opened { states, fresh, saver } = cell_state::open(state)?;
         let (part, mut states) = (&program.cells[id as usize], FxHashMap::from_iter(states));
         let Contents { owned, routes, readers } = part.contents.read();
         let owned = owned.to_vec();
@@ -70,17 +75,8 @@ impl Cell {
         self.engine.value(signal)
     }
 
-    pub fn save(&mut self, progress: &Progress) -> Result<Bytes, Unsaved> {
-        self.saver.save(&mut self.engine, &progress.reactor).map(|saved| cell_state::inline(&saved))
-    }
-
-    /// Like a saved state, with nothing in it but each reactor's output hash.
-    pub fn output_hashes(&self) -> Bytes {
-        let bare = |(reactor, hash)| {
-            let outputs = wavefront_graph::Outputs { hash, ..Default::default() };
-            (reactor, SignalState { outputs, ..SignalState::of_value(Value::Bool(false)) })
-        };
-        pack_with_fresh(&self.engine.output_hashes().map(bare).collect::<Vec<_>>(), &[])
+    pub fn save(&mut self, progress: &Progress) -> Result<SavedState, Unsaved> {
+        self.saver.save(&mut self.engine, &progress.reactor)
     }
 
     /// Runs one wave. `frames` has one from each cell upstream, and then a share from each ingest shard.

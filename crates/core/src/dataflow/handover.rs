@@ -1,15 +1,24 @@
-//! Gets a runner's state to whoever collects the checkpoint.
+//! Gets a runner's state into the checkpoint.
 //!
-//! Saving a large state takes about a millisecond for each megabyte. So only one twin does it, while the other's frames
-//! keep the waves going. After a checkpoint that failed, both do.
+//! A small state goes to the leader as it is. Of any other, each twin sends a hash, and the leader orders one of them to
+//! write what the latest checkpoint lacks into blobs. The leader then gets only the top of the state.
 
 use crate::context::Context;
+use crate::context::job::JobId;
 use crate::program::plan::CellId;
-use crate::protocol::message::{CellState, FollowerMessage, Message, ToPrimary};
+use crate::protocol::blob::{BlobRef, Kept, Key};
+use crate::protocol::message::{FollowerMessage, Saving, WriteOrder};
+use crate::protocol::state::{CellState, Entry, Found, Reach};
 use crate::protocol::view::ClusterState;
+use crate::store::packing::{Limits, PackState, Packed};
+use crate::store::{Deposits, StateFetch};
+use crate::types::roster::{Roster, RosterVersion};
 use crate::types::timeout::BEHIND;
-use crate::types::{Micros, Wave};
-use bytes::Bytes;
+use crate::types::{Micros, NodeId, Wave};
+use rand::Rng;
+use std::sync::Arc;
+use wavefront_graph::SavedState;
+use xxhash_rust::xxh3::xxh3_128;
 
 /// At this pace the runners of a large cluster take turns, since all states at once would hold up the waves.
 const BYTES_PER_US: usize = 4;
@@ -19,80 +28,171 @@ pub struct Handover {
     /// The checkpoint that the runner started from, and the last that it came to.
     base: Wave,
     last: Wave,
-    /// Of the last state that it saw.
-    bytes: usize,
-    /// With when it is due.
-    unsent: Option<(Bytes, Micros)>,
+    /// The state after that wave. It shares most of its bytes with the running cell.
+    pub saved: Arc<SavedState>,
+    /// The last state that this runner has read or written, and what that has in blobs.
+    known: (CellState, Vec<Entry>),
+    stage: Stage,
     ran_us: Micros,
 }
 
-/// What a runner keeps of a wave that asks for a checkpoint.
-pub enum Saved {
-    Whole(Bytes),
-    /// The hashes of its reactors' outputs, by which twins are compared, and the state if it was this one's turn.
-    Shared {
-        output_hashes: Bytes,
-        state: Option<Bytes>,
-    },
+enum Stage {
+    Idle,
+    /// It waits for this time to speak.
+    Queued(Micros),
+    /// Finds out what is stored, since another runner wrote it.
+    Learning(Box<(WriteOrder, StateFetch)>),
+    Packing(JobId, RosterVersion),
+    Depositing(Deposits, RosterVersion, Vec<BlobRef>),
+    /// With the new blobs of the known state.
+    Written(Vec<BlobRef>),
+}
+
+fn limits(cx: &Context, cluster_state: &ClusterState) -> Limits {
+    Limits::new(&cx.settings, cx.bus.net.members.len(), cluster_state.view.assignments.len())
 }
 
 impl Handover {
-    pub fn new(cell: CellId, base: Wave, state: &CellState) -> Self {
-        let bytes = if let CellState::Here(state) = state { state.len() } else { 0 };
-        Self { cell, base, last: base, bytes, unsent: None, ran_us: 0 }
+    pub fn new(cell: CellId, base: Wave) -> Self {
+        let (saved, known) = Default::default();
+        Self { cell, base, last: base, saved, known, stage: Stage::Idle, ran_us: 0 }
     }
 
-    /// Whether the twins take turns.
-    pub fn is_shared(&self, cx: &Context, cluster_state: &ClusterState) -> bool {
-        // The leader of a large cluster has no time for two copies. Standard kinds' states cannot differ unseen.
-        let is_one_of_many = cluster_state.view.has_relays && cluster_state.program.graph().own_kinds().is_empty();
-        (is_one_of_many || self.bytes >= cx.settings.large_state_bytes)
-            && cluster_state.shards() == 0
-            && cluster_state.marks.checkpoint >= self.last
+    pub fn on_restored(&mut self, saved: SavedState, known: (CellState, Vec<Entry>)) {
+        (self.saved, self.known) = (saved.into(), known);
     }
 
-    pub fn push(&mut self, cx: &mut Context, cluster_state: &ClusterState, wave: Wave, saved: Saved) {
-        let Self { cell, base, .. } = *self;
-        self.last = wave;
-        let state = match saved {
-            Saved::Whole(state) => Some(state),
-            Saved::Shared { output_hashes, state } => {
-                cx.debug("saved_in_turns", format!("cell {cell}"));
-                let generation = cluster_state.program.generation();
-                cx.tell_leader(
-                    cluster_state,
-                    FollowerMessage::OutputHashes { generation, cell, wave, base, output_hashes },
-                );
-                state
-            }
-        };
-        self.unsent = state.map(|state| {
-            // Each primary has its own turns. The deduplicators' states are the largest, and all at once would hold up
-            // every node.
-            let turn = cluster_state.shard(cell).unwrap_or(cell / cluster_state.shards().max(1) as u32) as usize;
-            let assignments = &cluster_state.view.assignments[cell as usize];
-            let turn = turn * assignments.len() + assignments.iter().position(|&node| node == cx.me).unwrap_or(0);
-            let wait_us = if cluster_state.view.has_relays { (turn * state.len() / BYTES_PER_US) as Micros } else { 0 };
-            self.bytes = state.len();
-            (state, cx.mono_us() + wait_us % BEHIND.base_us)
-        });
+    /// No leader goes on with another's checkpoint.
+    pub fn on_new_term(&mut self) {
+        self.stage = Stage::Idle;
+    }
+
+    pub fn push(&mut self, cx: &mut Context, cluster_state: &ClusterState, wave: Wave, saved: SavedState) {
+        let (view, bytes) = (&cluster_state.view, saved.bytes());
+        (self.last, self.saved) = (wave, saved.into());
+        let wait_us = if view.has_relays { (self.cell as usize * bytes / BYTES_PER_US) as Micros } else { 0 };
+        self.stage = Stage::Queued(cx.mono_us() + wait_us % BEHIND.base_us);
         self.send(cx, cluster_state, true);
     }
 
     /// Sends what is due, after a wave or else on a tick. If the waves have stopped, the leader may be waiting for it.
     pub fn send(&mut self, cx: &mut Context, cluster_state: &ClusterState, is_after_wave: bool) {
-        let Self { cell, base, last: wave, .. } = *self;
         self.ran_us = if is_after_wave { cx.mono_us() } else { self.ran_us };
         let is_lull = cx.since(self.ran_us) > 3 * cx.bus.wave_gap_us;
-        let Some((state, _)) = self.unsent.take_if(|(_, due_us)| is_lull || *due_us <= cx.mono_us()) else { return };
-        let shard =
-            cell.checked_rem(cluster_state.shards() as u32).filter(|_| !cluster_state.view.unheard.contains(&cell));
-        let course = cluster_state.view.course();
-        match shard.and_then(|shard| Some((shard, cluster_state.primary(shard)?))) {
-            Some((shard, primary)) => {
-                cx.send(primary, Message::ToPrimary(shard, ToPrimary::State { course, cell, wave, base, state }))
+        if !matches!(self.stage, Stage::Queued(due_us) if is_lull || due_us <= cx.mono_us()) {
+            return;
+        }
+        let (view, is_large) = (&cluster_state.view, self.saved.bytes() > limits(cx, cluster_state).inline_bytes);
+        let twins = &view.assignments[self.cell as usize];
+        // The leader of a large cluster has no time for two copies.
+        if is_large || (view.has_relays && twins.get(self.last as usize % twins.len().max(1)) != Some(&cx.me)) {
+            self.stage = Stage::Idle;
+            self.tell(cx, cluster_state, Saving::Held { hash: xxh3_128(&self.saved.root), is_large });
+        } else {
+            self.send_inline(cx, cluster_state);
+        }
+    }
+
+    fn send_inline(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
+        self.stage = Stage::Idle;
+        self.tell(cx, cluster_state, Saving::State { state: CellState::inline(&self.saved), blobs: vec![] });
+    }
+
+    fn tell(&self, cx: &mut Context, cluster_state: &ClusterState, saving: Saving) {
+        let (Self { cell, base, last: wave, .. }, generation) = (self, cluster_state.program.generation());
+        let message = FollowerMessage::Saving { generation, cell: *cell, wave: *wave, base: *base, saving };
+        cx.tell_leader(cluster_state, message);
+    }
+
+    fn holds(&self, wave: Wave) -> bool {
+        wave == self.last && wave > self.base
+    }
+
+    /// The twins' hashes differ, and the leader looks for the reactor that is to blame.
+    pub fn on_root_wanted(&self, cx: &mut Context, cluster_state: &ClusterState, wave: Wave) {
+        if self.holds(wave) {
+            self.tell(cx, cluster_state, Saving::Root(self.saved.root.clone()));
+        }
+    }
+
+    /// The leader repeats an order until it has the state.
+    pub fn on_order(&mut self, cx: &mut Context, cluster_state: &ClusterState, order: &WriteOrder) {
+        match &self.stage {
+            _ if !self.holds(order.wave) => {}
+            Stage::Written(_) => self.send_written(cx, cluster_state),
+            Stage::Learning(_) | Stage::Packing(..) | Stage::Depositing(..) => {}
+            _ if self.saved.bytes() <= limits(cx, cluster_state).inline_bytes => self.send_inline(cx, cluster_state),
+            _ if order.previous == std::slice::from_ref(&self.known.0) => {
+                self.pack(cx, cluster_state, order, self.known.1.clone())
             }
-            None => cx.hand_in(cluster_state, cell, wave, base, CellState::Here(state)),
+            _ => {
+                let fetch = StateFetch::new(cx, order.previous.clone(), Reach::Head, Found::default());
+                self.stage = Stage::Learning((order.clone(), fetch).into());
+            }
+        }
+    }
+
+    fn pack(&mut self, cx: &mut Context, cluster_state: &ClusterState, order: &WriteOrder, stored: Vec<Entry>) {
+        let (saved, limits) = (SavedState::clone(&self.saved), limits(cx, cluster_state));
+        let key = Key::for_state(self.last, cx.rng.random());
+        self.stage =
+            Stage::Packing(cx.work(PackState { saved, stored, renewal: order.renewal, limits, key }), order.roster);
+    }
+
+    pub fn is_packing(&self, job: JobId) -> bool {
+        matches!(self.stage, Stage::Packing(own, _) if own == job)
+    }
+
+    pub fn on_packed(&mut self, cx: &mut Context, Packed { state, entries, blobs }: Packed) {
+        let Stage::Packing(_, roster) = self.stage else { return };
+        if state.floor < self.last {
+            cx.debug("chunks_reused", format!("cell {} from wave {}", self.cell, state.floor));
+        }
+        let blob_refs = blobs.iter().map(|(blob_ref, _)| blob_ref.clone()).collect();
+        (self.known, self.stage) = ((state, entries), Stage::Depositing(Deposits::new(blobs), roster, blob_refs));
+    }
+
+    pub fn on_kept(&mut self, cx: &mut Context, cluster_state: &ClusterState, from: NodeId, kept: Kept) {
+        if let Stage::Depositing(deposits, ..) = &mut self.stage
+            && deposits.on_kept(cx, from, kept)
+            && !deposits.is_done()
+        {
+            self.tell(cx, cluster_state, Saving::Advanced);
+        }
+    }
+
+    pub fn bytes_under_way(&self) -> usize {
+        if let Stage::Depositing(deposits, ..) = &self.stage { deposits.bytes_under_way() } else { 0 }
+    }
+
+    /// The roster and the cluster state must be of one term.
+    pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState, roster: &Arc<Roster>, room: &mut usize) {
+        match &mut self.stage {
+            // A twin's state was taken.
+            _ if cluster_state.marks.checkpoint >= self.last => self.stage = Stage::Idle,
+            Stage::Learning(learning) => {
+                let (order, fetch) = &mut **learning;
+                // What cannot be found is written again.
+                let Some(found) = fetch.poll(cx).unwrap_or_else(|_| Some(Found::default())) else { return };
+                let stored =
+                    order.previous.iter().flat_map(|state| state.entries(&found).unwrap_or_default()).collect();
+                let order = order.clone();
+                self.pack(cx, cluster_state, &order, stored);
+            }
+            Stage::Depositing(deposits, least, blob_refs) if roster.version >= *least => {
+                deposits.flush(cx, &cluster_state.view, roster, room);
+                if deposits.is_done() {
+                    self.stage = Stage::Written(std::mem::take(blob_refs));
+                    self.send_written(cx, cluster_state);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn send_written(&self, cx: &mut Context, cluster_state: &ClusterState) {
+        if let Stage::Written(blobs) = &self.stage {
+            self.tell(cx, cluster_state, Saving::State { state: self.known.0.clone(), blobs: blobs.clone() });
         }
     }
 }

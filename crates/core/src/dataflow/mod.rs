@@ -18,10 +18,16 @@ use crate::context::Context;
 use crate::context::job::JobId;
 use crate::program::plan::CellId;
 use crate::program::{Program, generation};
-use crate::protocol::blob::Key;
+use crate::protocol::blob::{Kept, Key};
 use crate::protocol::block::Quarantine;
-use crate::protocol::message::{Flow, FollowerMessage, Message, Producer, Pull, RunnerReport, Seed, Stream};
+use crate::protocol::message::{
+    Flow, FollowerMessage, Message, Producer, Pull, RunnerReport, Seed, Stream, WriteOrder,
+};
+use crate::protocol::state::{Found, hash_of};
 use crate::protocol::view::ClusterState;
+use crate::store::packing::Packed;
+use crate::store::quorum::COPIED_BYTES_MAX;
+use crate::types::roster::Roster;
 use crate::types::timeout::OVERDUE;
 use crate::types::{Invariant, Micros, NodeId, Usage, Wave, holds};
 use deduplicator::Answers;
@@ -30,7 +36,8 @@ use bytes::Bytes;
 use run::Ran;
 use runner::Runner;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use wavefront_graph::SignalId;
+use std::sync::Arc;
+use wavefront_graph::{SavedState, SignalId};
 
 /// Pulls can outrun the view or the seed that lets this node answer them. The consumer repeats one that is dropped.
 const PARKED_MAX: usize = 4096;
@@ -45,6 +52,8 @@ pub struct Cells {
     computed: BTreeMap<(u64, CellId), Wave>,
     /// What runners had released that are starting again for a quarantine.
     emitted: BTreeMap<CellId, BTreeMap<Wave, Bytes>>,
+    /// The last states of runners that may have been dropped, until all cells have their seeds. Most chunks recur.
+    spare: BTreeMap<(u64, CellId), Arc<SavedState>>,
 }
 
 /// The cells that may have run waves that would differ with this quarantine.
@@ -73,6 +82,9 @@ impl Cells {
             if !is_on_course {
                 cx.debug("runner_rolled_back", format!("cell {cell} from wave {}", runner.taken));
             }
+            if old.is_none_or(|old| old.view.term != new.view.term) {
+                runner.handover.on_new_term();
+            }
             // It could not give a runner that starts from the new leader's checkpoint the frames since.
             let is_ahead =
                 old.is_none_or(|old| old.view.term != new.view.term) && runner.base > new.view.first_checkpoint;
@@ -99,6 +111,9 @@ impl Cells {
         for (&cell, runner) in &self.runners {
             let computed = self.computed.entry((runner.epoch, cell)).or_default();
             *computed = runner.computed().max(*computed);
+            if !runner.is_seeding() {
+                self.spare.insert((runner.epoch, cell), runner.handover.saved.clone());
+            }
         }
     }
 
@@ -136,7 +151,9 @@ impl Cells {
             );
             self.remember_progress();
             let computed_before = self.computed.get(&(cluster_state.view.epoch, cell)).copied().unwrap_or(0);
-            let mut runner = Runner::new(cx, cluster_state, seed, computed_before);
+            let chunks = self.spare.values().flat_map(|saved| &saved.chunks).map(|it| (hash_of(it), it.clone()));
+            let at_hand = Found { chunks: chunks.collect(), ..Found::default() };
+            let mut runner = Runner::new(cx, cluster_state, seed, at_hand, computed_before);
             runner.twins.emitted = self.emitted.remove(&cell).unwrap_or_default();
             self.runners.insert(cell, runner);
             self.unpark(cx, cluster_state);
@@ -204,6 +221,31 @@ impl Cells {
         runner.map_or(vec![], |runner| runner.on_ran(cx, cluster_state, ran, took_us))
     }
 
+    pub fn on_order(&mut self, cx: &mut Context, cluster_state: &ClusterState, order: &WriteOrder) {
+        self.runners.get_mut(&order.cell).into_iter().for_each(|it| it.handover.on_order(cx, cluster_state, order));
+    }
+
+    pub fn on_root_wanted(&self, cx: &mut Context, cluster_state: &ClusterState, cell: CellId, wave: Wave) {
+        self.runners.get(&cell).into_iter().for_each(|it| it.handover.on_root_wanted(cx, cluster_state, wave));
+    }
+
+    pub fn on_packed(&mut self, cx: &mut Context, job: JobId, packed: Packed) {
+        if let Some(runner) = self.runners.values_mut().find(|runner| runner.handover.is_packing(job)) {
+            runner.handover.on_packed(cx, packed);
+        }
+    }
+
+    pub fn on_kept(&mut self, cx: &mut Context, cluster_state: &ClusterState, from: NodeId, kept: Kept) {
+        self.runners.values_mut().for_each(|runner| runner.handover.on_kept(cx, cluster_state, from, kept));
+    }
+
+    /// The runners share one window, so that the disks' syncs stay short.
+    pub fn write_states(&mut self, cx: &mut Context, cluster_state: &ClusterState, roster: &Arc<Roster>) {
+        let under_way = self.runners.values().map(|runner| runner.handover.bytes_under_way()).sum();
+        let mut room = COPIED_BYTES_MAX.saturating_sub(under_way);
+        self.runners.values_mut().for_each(|runner| runner.handover.flush(cx, cluster_state, roster, &mut room));
+    }
+
     pub fn has_job(&self, job: JobId) -> bool {
         self.runners.values().any(|runner| runner.has_job(job))
     }
@@ -218,6 +260,9 @@ impl Cells {
         self.parked.retain(|(since_us, ..)| cx.since(*since_us) < OVERDUE.base_us);
         let late = self.seeding.iter().filter(|(_, asked_us)| cx.since(**asked_us) > OVERDUE.base_us);
         let mut unseeded: Vec<CellId> = late.map(|(&cell, _)| cell).collect();
+        if self.seeding.is_empty() {
+            self.spare.clear();
+        }
         let mut dropped = vec![];
         let history_bytes = cx.settings.history_memory_bytes / self.runners.len().max(1);
         for (&cell, runner) in &mut self.runners {

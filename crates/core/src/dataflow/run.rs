@@ -2,7 +2,6 @@
 
 use super::cell::Cell;
 use super::deduplicator::{Answers, Deduplicator};
-use super::handover::Saved;
 use super::record::Record;
 use super::shares;
 use crate::context::job::Task;
@@ -10,10 +9,11 @@ use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::blob::Key;
 use crate::protocol::message::Slice;
+use crate::protocol::state::{CellState, Entry, Found};
 use crate::types::{Progress, Wave};
 use bytes::Bytes;
 use std::sync::Arc;
-use wavefront_graph::Unsaved;
+use wavefront_graph::{SavedState, Unsaved};
 
 pub struct Run {
     pub program: Arc<Program>,
@@ -22,22 +22,22 @@ pub struct Run {
     pub first: Wave,
     /// For each wave, the share from the log, and the frames or else the blobs that the share names.
     pub waves: Vec<(Slice, Vec<Bytes>)>,
-    /// If the twins take turns at saving the state: this one's turn, and how many there are.
-    pub turns: Option<(usize, usize)>,
     pub is_patient: bool,
 }
 
 pub enum Body {
-    Saved(Bytes),
+    Saved(Box<(CellState, Found)>),
     Reactors(Box<Cell>),
     Deduplicator(Box<Deduplicator>),
 }
 
 pub struct Ran {
     pub body: Body,
+    /// The state that it began by reading, and what that has in blobs.
+    pub restored: Option<(SavedState, (CellState, Vec<Entry>))>,
     pub records: Vec<Record>,
     /// The cell's state after each wave that asked for a checkpoint.
-    pub states: Vec<(Wave, Saved)>,
+    pub states: Vec<(Wave, SavedState)>,
     /// Why a state is missing from those. It must not be saved without them, as it would then replay otherwise.
     pub unsaved: Unsaved,
     pub answers: Vec<(Wave, Key, Answers)>,
@@ -51,19 +51,26 @@ impl Task for Run {
     }
 
     fn run(self, progress: &Progress, work_ns: &mut u64) -> Result<Ran, String> {
-        let Self { program, id, body, first, waves, turns, .. } = self;
-        let body = match (body, id.checked_sub(program.cells.len() as CellId)) {
-            (Body::Saved(state), None) => Body::Reactors(Box::new(Cell::restore(&program, id, &state, progress)?)),
-            (Body::Saved(state), Some(shard)) => Body::Deduplicator(Box::new(Deduplicator::restore(shard, &state)?)),
-            (live, _) => live,
-        };
-        let mut ran =
-            Ran { body, records: Vec::with_capacity(waves.len()), states: vec![], unsaved: vec![], answers: vec![] };
+        let Self { program, id, mut body, first, waves, .. } = self;
+        let mut restored = None;
+        if let Body::Saved(stored) = body {
+            let (state, found) = *stored;
+            let (saved, entries) = (state.open(&found)?, state.entries(&found)?);
+            *work_ns += found.blobs.values().map(|blob| blob.len() as u64).sum::<u64>();
+            drop(found);
+            body = match id.checked_sub(program.cells.len() as CellId) {
+                None => Body::Reactors(Box::new(Cell::restore(&program, id, &saved, progress)?)),
+                Some(shard) => Body::Deduplicator(Box::new(Deduplicator::restore(shard, &saved.root)?)),
+            };
+            restored = Some((saved, (state, entries)));
+        }
+        let records = Vec::with_capacity(waves.len());
+        let mut ran = Ran { body, restored, records, states: vec![], unsaved: vec![], answers: vec![] };
         for (wave, (share, frames)) in (first..).zip(&waves) {
             match &mut ran.body {
                 Body::Reactors(cell) => {
                     ran.records.push(cell.step(wave, share, frames, progress, work_ns));
-                    match share.checkpoint.then(|| save(cell, wave, turns, progress)).transpose() {
+                    match share.checkpoint.then(|| cell.save(progress)).transpose() {
                         Ok(saved) => ran.states.extend(saved.map(|saved| (wave, saved))),
                         Err(unsaved) => ran.unsaved = unsaved,
                     }
@@ -76,17 +83,11 @@ impl Task for Run {
                     ran.records.push(shares::deal_batches(&program, share.time, admitted));
                     let blob_refs = shares::blob_refs(&share.bytes);
                     ran.answers.extend(blob_refs.zip(answers).map(|(blob_ref, answers)| (wave, blob_ref.key, answers)));
-                    ran.states.extend(share.checkpoint.then(|| (wave, Saved::Whole(deduplicator.save()))));
+                    ran.states.extend(share.checkpoint.then(|| (wave, deduplicator.save().into())));
                 }
                 Body::Saved(_) => unreachable!("it was restored above"),
             }
         }
         Ok(ran)
     }
-}
-
-fn save(cell: &mut Cell, wave: Wave, turns: Option<(usize, usize)>, progress: &Progress) -> Result<Saved, Unsaved> {
-    let Some((assignment, assignments)) = turns else { return cell.save(progress).map(Saved::Whole) };
-    let state = (wave as usize % assignments == assignment).then(|| cell.save(progress)).transpose()?;
-    Ok(Saved::Shared { output_hashes: cell.output_hashes(), state })
 }

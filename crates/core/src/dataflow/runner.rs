@@ -15,10 +15,10 @@ use crate::net::LINKS_MAX;
 use crate::program::plan::CellId;
 use crate::protocol::blob::Key;
 use crate::protocol::block::is_quarantined;
-use crate::protocol::message::{
-    CellState, Consumer, Failure, Flow, Producer, Pull, RunnerReport, Seed, Slice, Stream, Stuck,
-};
+use crate::protocol::message::{Consumer, Failure, Flow, Producer, Pull, RunnerReport, Seed, Slice, Stream, Stuck};
+use crate::protocol::state::{CellState, Found, Reach};
 use crate::protocol::view::ClusterState;
+use crate::store::StateFetch;
 use crate::types::timeout::{BEHIND, BURST_US, LASTING_US, OVERDUE, RETRY};
 use crate::types::{Invariant, Micros, NodeId, Wave, holds};
 use bytes::Bytes;
@@ -42,9 +42,9 @@ pub struct Runner {
     patient_through: Wave,
     time: WaveTime,
     state: State,
-    /// When it last began to fetch something.
+    /// When it last began to fetch batches.
     sought_us: Micros,
-    handover: Handover,
+    pub handover: Handover,
     /// They hold up checkpoints until the leader has put them in quarantine.
     unsaved: Unsaved,
     /// The log's first, then one for each cell upstream and for each deduplicator.
@@ -60,7 +60,7 @@ pub struct Runner {
 
 enum State {
     /// Fetches the state to start from.
-    Seeding(BlobFetch),
+    Seeding(CellState, Box<StateFetch>),
     Idle(Body),
     /// A deduplicator fetches the blobs that the shares of its next job name.
     Loading(Run, BlobFetch),
@@ -82,7 +82,8 @@ fn is_hub(cluster_state: &ClusterState, producer: Producer) -> bool {
 }
 
 impl Runner {
-    pub fn new(cx: &Context, cluster_state: &ClusterState, seed: Seed, computed_before: Wave) -> Self {
+    /// `at_hand` has chunks that need not be fetched.
+    pub fn new(cx: &Context, cluster_state: &ClusterState, seed: Seed, at_hand: Found, computed_before: Wave) -> Self {
         let Seed { cell: id, wave: base, time_ms, state, patient_through, .. } = seed;
         let mut runner = Self {
             id,
@@ -92,12 +93,9 @@ impl Runner {
             computed_before,
             patient_through,
             time: WaveTime { time_ms, clocks: None },
-            handover: Handover::new(id, base, &state),
+            handover: Handover::new(id, base),
             unsaved: vec![],
-            state: match state {
-                CellState::Here(state) => State::Idle(Body::Saved(state)),
-                CellState::Away(blob_ref, _) => State::Seeding(BlobFetch::new(vec![blob_ref])),
-            },
+            state: State::Seeding(state.clone(), StateFetch::new(cx, vec![state], Reach::Chunks, at_hand).into()),
             sought_us: cx.mono_us(),
             inlets: vec![],
             outlet: Outlet::new(base, is_hub(cluster_state, Producer::Cell(id))),
@@ -196,7 +194,7 @@ impl Runner {
         ran: Result<Ran, String>,
         took_us: Micros,
     ) -> Vec<(Wave, Key, Answers)> {
-        let Ran { body, records, states, unsaved, answers } = match ran {
+        let Ran { body, restored, records, states, unsaved, answers } = match ran {
             Ok(ran) => ran,
             Err(error) => {
                 // It read back when it was saved, so the code on this node is other code.
@@ -217,6 +215,7 @@ impl Runner {
             self.twins.compare_from_now_on(cx, cluster_state);
         }
         self.state = State::Idle(body);
+        restored.into_iter().for_each(|(saved, known)| self.handover.on_restored(saved, known));
         if !unsaved.is_empty() {
             self.unsaved = unsaved;
         }
@@ -268,6 +267,10 @@ impl Runner {
         if let State::Busy { since_us, .. } = self.state { cx.since(since_us) } else { 0 }
     }
 
+    pub fn is_seeding(&self) -> bool {
+        matches!(self.state, State::Seeding(..))
+    }
+
     pub fn is_stopped(&self) -> bool {
         matches!(self.state, State::Stopped { .. })
     }
@@ -293,15 +296,17 @@ impl Runner {
     pub fn reason_to_restart(&self, cx: &Context, cluster_state: &ClusterState) -> Option<&'static str> {
         let is_freed = |stuck: &Stuck| cluster_state.marks.checkpoint >= stuck.wave;
         // A fetch from the keepers and then from everyone takes less.
-        let is_astray = cx.is_past(self.sought_us, RETRY.doubled(1));
+        let is_astray = |since_us| cx.is_past(since_us, RETRY.doubled(1));
         match &self.state {
             State::Stopped { stuck, .. } => stuck.as_ref().is_some_and(is_freed).then_some("runner_retried"),
             // What it looks for may have been deleted.
-            State::Seeding(_) if self.base < cluster_state.marks.history => Some("runner_left_behind"),
+            State::Seeding(..) if self.base < cluster_state.marks.history => Some("runner_left_behind"),
             State::Loading(run, _) if run.first <= cluster_state.marks.history => Some("runner_left_behind"),
             // Or it may be out of reach, while a later checkpoint has no need of it.
-            State::Seeding(_) if is_astray && self.base < cluster_state.marks.checkpoint => Some("runner_left_behind"),
-            State::Loading(run, _) if is_astray && run.first <= cluster_state.marks.checkpoint => {
+            State::Seeding(_, fetch) if is_astray(fetch.advanced_us) && self.base < cluster_state.marks.checkpoint => {
+                Some("runner_left_behind")
+            }
+            State::Loading(run, _) if is_astray(self.sought_us) && run.first <= cluster_state.marks.checkpoint => {
                 Some("runner_left_behind")
             }
             _ if self.base < cluster_state.view.resync => Some("runner_resynced"),
@@ -375,10 +380,8 @@ impl Runner {
         let mut frames = || upstream.iter_mut().filter_map(|inlet| Some(inlet.pop()?.bytes)).collect();
         let waves: Vec<(Slice, Vec<Bytes>)> = (0..count).filter_map(|_| Some((log.pop()?, frames()))).collect();
         let State::Idle(body) = self.take_state() else { unreachable!("it was idle above") };
-        let assignments = cluster_state.view.assignments[self.id as usize].len();
-        let turns = self.handover.is_shared(cx, cluster_state).then_some((self.assignment, assignments));
         let (first, is_patient) = (self.taken + 1, self.taken < self.patient_through);
-        let run = Run { program: cluster_state.program.clone(), id: self.id, body, first, waves, turns, is_patient };
+        let run = Run { program: cluster_state.program.clone(), id: self.id, body, first, waves, is_patient };
         self.taken += count as Wave;
         match cluster_state.shard(self.id) {
             None => self.start(cx, run),
@@ -395,12 +398,15 @@ impl Runner {
     }
 
     fn fetch(&mut self, cx: &mut Context) {
-        let (State::Seeding(blob_fetch) | State::Loading(_, blob_fetch)) = &mut self.state else { return };
+        if let State::Seeding(state, fetch) = &mut self.state
+            && let Ok(Some(found)) = fetch.poll(cx)
+        {
+            self.state = State::Idle(Body::Saved((std::mem::take(state), found).into()));
+        }
+        let State::Loading(_, blob_fetch) = &mut self.state else { return };
         let Ok(Some(contents)) = blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us) else { return };
+        let State::Loading(mut run, _) = self.take_state() else { unreachable!("it was loading above") };
         let mut contents = contents.into_iter();
-        let State::Loading(mut run, _) = self.take_state() else {
-            return self.state = State::Idle(Body::Saved(contents.next().unwrap_or_default()));
-        };
         for (share, blobs) in &mut run.waves {
             blobs.extend(contents.by_ref().take(shares::blob_refs(&share.bytes).count()));
         }

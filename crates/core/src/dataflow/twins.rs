@@ -2,7 +2,6 @@
 //!
 //! So a value leaves a cell only if two runners agree on it, and its readers may take either copy.
 
-use super::handover::Saved;
 use super::inlet::Inlet;
 use super::outlet::{Outlet, Want};
 use super::record::Record;
@@ -14,7 +13,7 @@ use crate::protocol::view::ClusterState;
 use crate::types::{NodeId, Wave};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
-use wavefront_graph::SignalId;
+use wavefront_graph::{SavedState, SignalId};
 
 pub struct Twins {
     cell: CellId,
@@ -34,7 +33,7 @@ pub struct Twins {
 /// What came of one wave.
 pub struct Computed {
     pub record: Record,
-    pub state: Option<Saved>,
+    pub state: Option<SavedState>,
 }
 
 impl Twins {

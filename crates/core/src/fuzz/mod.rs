@@ -86,10 +86,10 @@ fn batches(bytes: &[u8]) -> Option<()> {
 }
 
 fn checkpoint(bytes: &[u8]) -> Option<()> {
-    let checkpoint: Checkpoint = postcard::from_bytes(bytes).ok()?;
+    let checkpoint = Checkpoint::decode(bytes)?;
     postcard::from_bytes::<DedupTable>(&checkpoint.dedup_table).ok()?;
     let program = checkpoint.program.unpack(&KINDS).ok()?;
-    checkpoint.cells.iter().try_for_each(|cell| state(program.graph(), cell))
+    checkpoint.cells.iter().try_for_each(|cell| state(program.graph(), &cell.open(&Default::default()).ok()?.root))
 }
 
 fn graph(bytes: &[u8]) -> Option<()> {
@@ -99,7 +99,8 @@ fn graph(bytes: &[u8]) -> Option<()> {
 }
 
 fn state(graph: &Arc<Graph>, bytes: &[u8]) -> Option<()> {
-    let states: BTreeMap<_, _> = cell_state::unpack(bytes).ok()?.into_iter().collect();
+    let states: BTreeMap<_, _> =
+        cell_state::open(&bytes::Bytes::copy_from_slice(bytes).into()).ok()?.states.into_iter().collect();
     let all: Vec<SignalId> = states.keys().copied().collect();
     let restore = |owned| Engine::new(graph.clone(), owned, &mut |signal| states.get(&signal).cloned()).ok().map(drop);
     // A cell keeps only the readings of another cell's source whose value it does not read, so it cannot own that.

@@ -58,11 +58,11 @@ pub fn samples() -> Vec<Vec<u8>> {
     }
     let chunks = blocks.iter().filter_map(|block| block.chunk.as_ref().filter(|chunk| chunk.is_last));
     for (checkpoint, _) in chunks.filter_map(|chunk| Checkpoint::find(chunk.checkpoint, &blocks)) {
-        add(Decoder::Checkpoint, &encode(&checkpoint));
+        add(Decoder::Checkpoint, &checkpoint.encode());
         for cell in &checkpoint.cells {
             let mut bytes = Vec::new();
             put_bytes(&mut bytes, &encoded);
-            add(Decoder::State, &[&bytes[..], cell].concat());
+            add(Decoder::State, &[&bytes[..], &cell.open(&Default::default()).unwrap().root].concat());
         }
     }
     samples

@@ -1,4 +1,5 @@
-//! A stretch of the log outside its cluster: the blocks from one checkpoint until another is whole.
+//! A stretch of the log outside its cluster: the blocks from one checkpoint until another is whole. Before them come
+//! those since the first one's floor, with nothing in them but the blobs of states.
 //!
 //! ```text
 //! archive = "wavefront archive\n" version(1) section(Contents) section([Block])+
@@ -9,8 +10,9 @@ use super::evaluator::Bench;
 use super::explain::Explainer;
 use super::playback::{Playback, Scope};
 use crate::protocol::block::{Block, Quarantine};
-use crate::protocol::checkpoint::{Bookmark, Checkpoint};
+use crate::protocol::checkpoint::{Bookmark, Checkpoint, Format1Bookmark};
 use crate::protocol::findings::Explanation;
+use crate::protocol::state::{Found, Reach};
 use crate::types::{Moment, Progress, Wave};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -21,7 +23,7 @@ const MAGIC: &[u8] = b"wavefront archive\n";
 /// Blocks tell their own form, so those of version 1 are read in the same way.
 const VERSION: u8 = 2;
 
-/// Reads an archive once, from its start. It holds only a few megabytes of it at a time.
+/// Reads an archive once, from its start. It holds the cells' states, and a few megabytes of the rest at a time.
 pub struct Archive<R> {
     reader: R,
     pub(super) contents: Contents,
@@ -90,13 +92,16 @@ fn take_section<T: DeserializeOwned>(reader: &mut impl Read) -> Result<T, Archiv
 
 impl<R: Read> Archive<R> {
     pub fn open(mut reader: R) -> Result<Self, ArchiveError> {
-        match take(&mut reader, MAGIC.len() + 1)?.strip_prefix(MAGIC) {
-            Some([1..=VERSION]) => {}
+        let contents: Contents = match take(&mut reader, MAGIC.len() + 1)?.strip_prefix(MAGIC) {
+            Some([1]) => {
+                let (first, last, quarantines): (Format1Bookmark, Format1Bookmark, _) = take_section(&mut reader)?;
+                Contents { first: first.into(), last: last.into(), quarantines }
+            }
+            Some([VERSION]) => take_section(&mut reader)?,
             Some(&[other]) => return Err(ArchiveError::UnknownFormat(other)),
             _ => return Err(ArchiveError::NotAnArchive),
-        }
-        let contents: Contents = take_section(&mut reader)?;
-        Ok(Self { reader, read: contents.first.wave, contents })
+        };
+        Ok(Self { reader, read: contents.first.floor, contents })
     }
 
     /// It holds the state after this wave,
@@ -145,12 +150,16 @@ impl<R: Read> Archive<R> {
         Ok(Some(blocks))
     }
 
-    pub(super) fn last_checkpoint(mut self) -> Result<Checkpoint, ArchiveError> {
-        let (wave, mut tail) = (self.contents.last.wave, vec![]);
-        while let Some(blocks) = self.next_blocks()? {
-            tail.extend(blocks.into_iter().filter(|block| block.wave > wave));
+    /// With the blobs of its states.
+    pub(super) fn last_checkpoint(mut self) -> Result<(Checkpoint, Found), ArchiveError> {
+        let (Bookmark { wave, floor, .. }, mut tail, mut found) = (self.contents.last, vec![], Found::default());
+        while let Some(mut blocks) = self.next_blocks()? {
+            blocks.iter_mut().filter(|block| block.wave > floor).for_each(|block| found.take_from(block));
+            tail.extend(blocks.into_iter().filter(|block| block.wave > wave && block.chunk.is_some()));
         }
-        Ok(Checkpoint::require(wave, &tail)?)
+        let checkpoint = Checkpoint::require(wave, &tail)?;
+        let is_whole = checkpoint.states().all(|state| state.missing(&found, Reach::Chunks).is_empty());
+        is_whole.then_some((checkpoint, found)).ok_or(ArchiveError::Damaged)
     }
 }
 
@@ -160,7 +169,7 @@ mod tests {
     use proptest::prelude::*;
 
     fn archive() -> Vec<u8> {
-        let bookmark = Bookmark { wave: 4, time_ms: 0, end: 7, since: 0 };
+        let bookmark = Bookmark { wave: 4, time_ms: 0, end: 7, since: 0, floor: 4 };
         let block = |wave| crate::protocol::block::samples::block(wave, 1, 1);
         let head = head(&Contents { first: bookmark, last: bookmark, quarantines: vec![] });
         put_section(put_section(head, &vec![block(5), block(6)]), &vec![block(7)])

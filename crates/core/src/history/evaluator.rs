@@ -1,8 +1,10 @@
 //! Runs blocks through one engine, which holds only what the wanted signals depend on.
 
+use crate::program::plan::CellId;
 use crate::program::{Program, batch, cell_state};
 use crate::protocol::block::{Block, Quarantine};
 use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::state::Found;
 use crate::types::Progress;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -45,10 +47,12 @@ impl<'a> Bench<'a> {
 }
 
 impl States {
-    pub fn of(checkpoint: &Checkpoint, program: &Program) -> Result<Self, String> {
+    /// Reads only these cells.
+    pub fn of(checkpoint: &Checkpoint, program: &Program, cells: &[CellId], found: &Found) -> Result<Self, String> {
         let (mut by_signal, mut fresh) = (vec![None; program.graph().len()], vec![]);
-        for (id, state) in (0..).zip(&checkpoint.cells) {
-            let (states, brought) = cell_state::unpack_with_fresh(state)?;
+        for &id in cells {
+            let state = checkpoint.cells.get(id as usize).ok_or("the checkpoint lacks a cell")?;
+            let cell_state::Opened { states, fresh: brought, .. } = cell_state::open(&state.open(found)?)?;
             fresh.extend(brought);
             for (signal, state) in states.into_iter().filter(|(signal, _)| program.cell_of(*signal) == id) {
                 by_signal[signal.index()] = Some(state);

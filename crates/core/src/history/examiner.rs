@@ -4,7 +4,6 @@
 use super::evaluator::States;
 use super::playback::Scene;
 use crate::protocol::block::Block;
-use crate::protocol::checkpoint::Checkpoint;
 use crate::types::{Wave, json};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
@@ -26,9 +25,8 @@ pub struct Mismatch {
 
 #[derive(Default)]
 pub struct Examiner {
-    /// The replay's states where the cluster began its latest checkpoint, and the blocks with chunks since.
+    /// The replay's states where the cluster began its latest checkpoint.
     pending: Option<(Wave, States)>,
-    chunks: Vec<Block>,
     pub compared: Wave,
     pub checkpoints: u64,
     pub mismatches: IndexMap<String, Mismatch, FxBuildHasher>,
@@ -39,7 +37,7 @@ impl Examiner {
         Self { compared: wave, ..Self::default() }
     }
 
-    /// The scene has run the block.
+    /// The scene has run the block, in a playback that reads checkpoints.
     pub fn on_block(
         &mut self,
         block: Block,
@@ -47,17 +45,12 @@ impl Examiner {
         is_wanted: impl Fn(SignalId) -> bool,
     ) -> Result<(), String> {
         if block.checkpoint {
-            (self.pending, self.chunks) = (Some((block.wave, scene.evaluator.states())), vec![]);
+            self.pending = Some((block.wave, scene.evaluator.states()));
         }
         let (Some((wave, replayed)), Some(chunk)) = (&self.pending, &block.chunk) else { return Ok(()) };
-        let is_whole = chunk.is_last && chunk.checkpoint == *wave;
-        self.chunks.push(block);
-        if !is_whole {
-            return Ok(());
-        }
         // At a change of the graph, the checkpoint holds what the next program took over.
-        let (checkpoint, graph) = (Checkpoint::require(*wave, &self.chunks)?, scene.program.graph());
-        let recorded = States::of(&checkpoint, &scene.program)?;
+        let Some(recorded) = scene.recorded.as_ref().filter(|_| chunk.checkpoint == *wave) else { return Ok(()) };
+        let graph = scene.program.graph();
         for signal in graph.ids().filter(|signal| is_wanted(*signal) && recorded.fresh.binary_search(signal).is_err()) {
             // A change of the graph may have brought it into the replay's scope.
             let Some(own) = replayed.get(graph, signal) else { continue };

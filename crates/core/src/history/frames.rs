@@ -103,6 +103,7 @@ impl FrameReplay {
 
     /// Runs the next wave, if it is here.
     fn step(&mut self, bench: &mut Bench) -> Result<bool, String> {
+        self.playback.reads_checkpoints = !self.doubted.1.is_empty() || !self.waiting.is_empty();
         let Some((block, scene)) = self.playback.advance()? else { return Ok(false) };
         let frame = match self.goal {
             Goal::FramesAfter(wave) if block.wave > wave => Some(self.wanted.step(&block, scene, bench)),

@@ -3,6 +3,7 @@
 use crate::context::Context;
 use crate::context::blob_cache::{BlobFetch, Lost};
 use crate::log::block_fetch::{BlockFetch, FetchState};
+use crate::protocol::blob::BlobRef;
 use crate::protocol::block::Block;
 use crate::protocol::fragment::{Fragment, Pile};
 use crate::protocol::view::ClusterState;
@@ -17,6 +18,8 @@ pub struct LogReader {
     /// The last wave that was handed out, and the last that is wanted.
     read: Wave,
     last: Wave,
+    /// An export takes the states' blobs too, and begins before the history on offer.
+    is_export: bool,
     block_fetch: Option<BlockFetch>,
     /// Blocks that name blobs, and the fetch for the first so many.
     unfilled: VecDeque<Block>,
@@ -29,9 +32,14 @@ pub enum Haul {
     Filled(Vec<Block>),
 }
 
+/// Those that a reader needs to have in the block.
+pub fn blobs_of(block: &Block, is_export: bool) -> impl Iterator<Item = &BlobRef> {
+    block.blobs.blob_refs().take(if is_export { usize::MAX } else { block.blobs.batches.len() })
+}
+
 impl LogReader {
-    pub fn new(after: Wave, last: Wave) -> Self {
-        Self { read: after, last, block_fetch: None, unfilled: VecDeque::new(), blob_fetch: None }
+    pub fn new(after: Wave, last: Wave, is_export: bool) -> Self {
+        Self { read: after, last, is_export, block_fetch: None, unfilled: VecDeque::new(), blob_fetch: None }
     }
 
     /// The next waves, once they are here. It then asks for more, which come while the caller works on these.
@@ -42,13 +50,12 @@ impl LogReader {
         self.ask(cx, cluster_state);
         let Some(block_fetch) = &mut self.block_fetch else { return Ok(None) };
         let (first, oldest) = (self.read + 1, cluster_state.marks.history);
+        let is_gone = first <= if self.is_export { cluster_state.marks.kept } else { oldest };
         match block_fetch.poll(cx, &cluster_state.view) {
             // Every node deletes expired waves, so one that is out of reach is not worth waiting for.
-            FetchState::Waiting if first <= oldest && block_fetch.awaits_stragglers() => {
-                Err(Refusal::HistoryGone { oldest })
-            }
+            FetchState::Waiting if is_gone && block_fetch.awaits_stragglers() => Err(Refusal::HistoryGone { oldest }),
             FetchState::Waiting => Ok(None),
-            FetchState::Missing { .. } if first <= oldest => Err(Refusal::HistoryGone { oldest }),
+            FetchState::Missing { .. } if is_gone => Err(Refusal::HistoryGone { oldest }),
             FetchState::Missing { .. } => {
                 Err(Refusal::Unavailable(format!("too few nodes that hold wave {first} answered")))
             }
@@ -66,21 +73,22 @@ impl LogReader {
     }
 
     fn fill(&mut self, cx: &mut Context, cluster_state: &ClusterState) -> Result<Option<Haul>, Refusal> {
+        let (is_export, marks) = (self.is_export, cluster_state.marks);
         let (count, blob_fetch) = &mut **self.blob_fetch.get_or_insert_with(|| {
             let (mut blob_refs, mut bytes, mut count) = (vec![], 0, 0);
             while let Some(block) = self.unfilled.get(count).filter(|_| bytes < HAUL_BYTES_MAX) {
-                blob_refs.extend(block.blobs.blob_refs().inspect(|blob_ref| bytes += blob_ref.len).cloned());
+                blob_refs.extend(blobs_of(block, is_export).inspect(|blob_ref| bytes += blob_ref.len).cloned());
                 count += 1;
             }
             Box::new((count, BlobFetch::new(blob_refs)))
         });
-        let (first, history) = (self.unfilled[0].wave, cluster_state.marks.history);
+        let (first, gone) = (self.unfilled[0].wave, if is_export { marks.kept } else { marks.history });
         let mut contents = match blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us) {
             Ok(Some(contents)) => contents.into_iter(),
             Ok(None) => return Ok(None),
-            Err(_) if first <= history => return Err(Refusal::HistoryGone { oldest: history }),
+            Err(_) if first <= gone => return Err(Refusal::HistoryGone { oldest: marks.history }),
             Err(Lost { for_good }) => {
-                let mut waves = self.unfilled.iter().flat_map(|block| block.blobs.blob_refs().map(|_| block.wave));
+                let mut waves = self.unfilled.iter().flat_map(|block| blobs_of(block, is_export).map(|_| block.wave));
                 let wave = waves.nth(blob_fetch.found()).unwrap_or(first);
                 // Only the leader gives history up, so that the status, the warnings and every node's answers agree.
                 if for_good {
@@ -90,8 +98,8 @@ impl LogReader {
             }
         };
         let mut blocks: Vec<Block> = self.unfilled.drain(..*count).collect();
-        for Block { blobs, .. } in &mut blocks {
-            blobs.contents = contents.by_ref().take(blobs.blob_refs().count()).collect();
+        for block in &mut blocks {
+            block.blobs.contents = contents.by_ref().take(blobs_of(block, is_export).count()).collect();
         }
         self.blob_fetch = None;
         Ok(Some(Haul::Filled(blocks)))

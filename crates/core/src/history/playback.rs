@@ -5,11 +5,13 @@ pub use super::evaluator::{Bench, Evaluator};
 use super::evaluator::{States, cone};
 use crate::dataflow::deduplicator::Deduplicator;
 use crate::program::Program;
+use crate::program::plan::CellId;
 use crate::protocol::Selection;
 use crate::protocol::block::Block;
 use crate::protocol::checkpoint::{Bookmark, Checkpoint};
+use crate::protocol::state::{CellState, Found, Reach};
 use crate::types::Wave;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use wavefront_graph::{Kinds, SignalId, WaveTime};
 
@@ -22,6 +24,15 @@ pub struct Playback {
     /// They wait for their turn, and at first for the checkpoint that lies in them.
     blocks: VecDeque<Block>,
     pub scene: Option<Scene>,
+    /// Whether it reads each checkpoint that it passes, for [`Scene::recorded`].
+    pub reads_checkpoints: bool,
+    /// The blocks that it has passed of the next checkpoint.
+    parts: Vec<Block>,
+    found: Found,
+    /// Whether it can be given blobs again. Out of an archive they come once.
+    is_supplied: bool,
+    /// It goes no further until it is given the blobs of these.
+    awaited: Vec<CellState>,
 }
 
 /// Which signals must have values.
@@ -44,6 +55,8 @@ pub struct Scene {
     deduplicators: Vec<Deduplicator>,
     /// The index of each batch of this wave, where shards have given them.
     pub indexes: Vec<u32>,
+    /// What the cluster saved in the checkpoint that ends in this wave.
+    pub recorded: Option<States>,
 }
 
 impl Scene {
@@ -83,23 +96,70 @@ impl Scope {
     }
 }
 
+/// The cells that have these signals or their inputs.
+fn cells_around(program: &Program, signals: &[SignalId]) -> Vec<CellId> {
+    let inputs = signals.iter().flat_map(|&signal| program.graph().inputs(signal));
+    BTreeSet::from_iter(signals.iter().chain(inputs).map(|&signal| program.cell_of(signal))).into_iter().collect()
+}
+
 impl Playback {
     pub fn new(bookmark: Bookmark, kinds: Kinds, scope: Scope, known: Option<Arc<Program>>) -> Self {
-        Self { bookmark, kinds, scope, known, blocks: VecDeque::new(), scene: None }
+        let (blocks, scene, reads_checkpoints, parts, found, awaited) = Default::default();
+        Self {
+            bookmark,
+            kinds,
+            scope,
+            known,
+            blocks,
+            scene,
+            reads_checkpoints,
+            parts,
+            found,
+            is_supplied: false,
+            awaited,
+        }
     }
 
     /// Whether it has run all that it can without more blocks.
     pub fn is_hungry(&self) -> bool {
-        self.scene.is_none() || self.blocks.is_empty()
+        self.blocks.back().is_none_or(|last| self.scene.is_none() && last.wave < self.bookmark.end)
     }
 
-    /// Takes the next blocks, beginning with the one after the checkpoint's wave.
-    pub fn feed(&mut self, blocks: Vec<Block>) -> Result<(), String> {
-        self.blocks.extend(blocks);
-        if self.scene.is_some() || self.blocks.back().is_none_or(|last| last.wave < self.bookmark.end) {
-            return Ok(());
+    /// The states whose blobs it waits for, and those that it has. [`Self::supply`] takes them back.
+    pub fn take_awaited(&mut self) -> Option<(Vec<CellState>, Found)> {
+        (!self.awaited.is_empty()).then(|| (std::mem::take(&mut self.awaited), std::mem::take(&mut self.found)))
+    }
+
+    pub fn supply(&mut self, found: Found) {
+        (self.found, self.is_supplied) = (found, true);
+    }
+
+    /// Takes the next blocks. Those up to the checkpoint's wave count only for their blobs.
+    pub fn feed(&mut self, mut blocks: Vec<Block>) -> Result<(), String> {
+        // An archive has every blob before the end of the checkpoint that needs it.
+        if !self.awaited.is_empty() {
+            return Err("a part of a cell's saved state is missing".into());
         }
-        self.enter(&Checkpoint::require(self.bookmark.wave, &self.blocks)?)
+        blocks.iter_mut().for_each(|block| self.found.take_from(block));
+        self.blocks.extend(blocks.into_iter().filter(|block| block.wave > self.bookmark.wave));
+        if self.scene.is_none() && !self.is_hungry() {
+            self.enter(&Checkpoint::require(self.bookmark.wave, &self.blocks)?)?;
+        }
+        Ok(())
+    }
+
+    /// The states that the scope needs, once their blobs are here.
+    fn read(
+        &mut self,
+        checkpoint: &Checkpoint,
+        program: &Program,
+        owned: &[SignalId],
+    ) -> Result<Option<States>, String> {
+        self.found.forget_before(checkpoint.floor);
+        let cells = cells_around(program, owned);
+        let needed = cells.iter().filter_map(|&cell| checkpoint.state(cell)).chain(&checkpoint.deduplicators);
+        self.awaited = needed.filter(|state| !state.missing(&self.found, Reach::Chunks).is_empty()).cloned().collect();
+        self.awaited.is_empty().then(|| States::of(checkpoint, program, &cells, &self.found)).transpose()
     }
 
     fn enter(&mut self, checkpoint: &Checkpoint) -> Result<(), String> {
@@ -108,30 +168,54 @@ impl Playback {
             Some(known) => known,
             None => checkpoint.program.unpack_for_any_code(&self.kinds)?,
         };
-        let states = States::of(checkpoint, &program)?;
-        let evaluator = Evaluator::new(program.graph(), &self.scope.owned(&program), &states, &program)?;
-        let deduplicators = (0..)
-            .zip(&checkpoint.deduplicators)
-            .map(|(shard, state)| Deduplicator::restore(shard, state))
-            .collect::<Result<_, _>>()?;
-        self.scene = Some(Scene {
-            wave,
-            time: time_ms.into(),
-            program,
-            evaluator,
-            since,
-            fresh: states.fresh,
-            deduplicators,
-            indexes: vec![],
-        });
+        let owned = self.scope.owned(&program);
+        let Some(states) = self.read(checkpoint, &program, &owned)? else { return Ok(()) };
+        let evaluator = Evaluator::new(program.graph(), &owned, &states, &program)?;
+        let tables = (0..).zip(checkpoint.shards_tables(&self.found)?);
+        let deduplicators =
+            tables.map(|(shard, table)| Deduplicator::restore(shard, &table)).collect::<Result<_, _>>()?;
+        if self.is_supplied {
+            self.found = Found::default();
+        }
+        let (time, fresh, indexes) = (time_ms.into(), states.fresh.clone(), vec![]);
+        let recorded = (self.reads_checkpoints && wave > self.bookmark.wave).then_some(states);
+        self.scene = Some(Scene { wave, time, program, evaluator, since, fresh, deduplicators, indexes, recorded });
+        Ok(())
+    }
+
+    /// Deals with the checkpoint that ends in the next block.
+    fn pass_checkpoint(&mut self) -> Result<(), String> {
+        let (Some(scene), Some(block)) = (&mut self.scene, self.blocks.front()) else { return Ok(()) };
+        scene.recorded = None;
+        let Some(last) = block.chunk.as_ref().filter(|it| it.is_last && it.checkpoint > self.bookmark.wave) else {
+            return Ok(());
+        };
+        if !(last.is_change || self.reads_checkpoints || !self.found.blobs.is_empty()) {
+            return Ok(());
+        }
+        let (checkpoint, program) =
+            (Checkpoint::require(last.checkpoint, self.parts.iter().chain([block]))?, scene.program.clone());
+        self.found.forget_before(checkpoint.floor);
+        if last.is_change {
+            self.enter(&checkpoint)?;
+        } else if self.reads_checkpoints {
+            let recorded = self.read(&checkpoint, &program, &self.scope.owned(&program))?;
+            self.scene.as_mut().expect("it has begun").recorded = recorded;
+        }
         Ok(())
     }
 
     /// The next block, and the scene that the caller must run it in.
     pub fn advance(&mut self) -> Result<Option<(Block, &mut Scene)>, String> {
-        let Some(mut block) = self.blocks.pop_front_if(|_| self.scene.is_some()) else { return Ok(None) };
-        if let Some(change) = block.chunk.as_ref().filter(|it| it.is_change && it.checkpoint != self.bookmark.wave) {
-            self.enter(&Checkpoint::require(change.checkpoint, [&block])?)?;
+        self.pass_checkpoint()?;
+        let is_ready = self.scene.is_some() && self.awaited.is_empty();
+        let Some(mut block) = self.blocks.pop_front_if(|_| is_ready) else { return Ok(None) };
+        match &block.chunk {
+            Some(chunk) if chunk.is_last => self.parts.clear(),
+            Some(_) => {
+                self.parts.push(Block { batches: Default::default(), blobs: Default::default(), ..block.clone() })
+            }
+            None => {}
         }
         Ok(self.scene.as_mut().map(|scene| {
             (scene.wave, scene.time) = (block.wave, block.time());

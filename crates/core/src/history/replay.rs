@@ -5,13 +5,17 @@ use super::evaluator::Bench;
 use super::explain::{Explainer, Search};
 use super::export::Pager;
 use super::frames::FrameReplay;
-use super::log_reader::{Haul, LogReader};
+use super::log_reader::{Haul, LogReader, blobs_of};
+use super::playback::Playback;
 use crate::context::Context;
+use crate::context::blob_cache::Lost;
 use crate::context::job::{JobId, Task};
 use crate::protocol::Frame;
 use crate::protocol::block::{Block, Quarantine};
 use crate::protocol::findings::{Explanation, Page, SetAsideReport};
+use crate::protocol::state::Reach;
 use crate::protocol::view::ClusterState;
+use crate::store::StateFetch;
 use crate::types::{Progress, Refusal, Wave};
 
 const REPLAY_STEP_NS: u64 = 1_000_000;
@@ -22,6 +26,9 @@ pub struct Replay {
     subject: Result<Box<Subject>, JobId>,
     /// How many quarantines had withheld waves when it began to run.
     withheld: Option<usize>,
+    /// Of the states that its playback waits for, with the oldest checkpoint that they may be of.
+    state_fetch: Option<Box<StateFetch>>,
+    after: Wave,
 }
 
 pub enum Subject {
@@ -56,7 +63,8 @@ pub type Replayed = Result<(Box<Subject>, Yield), Refusal>;
 impl Replay {
     /// Reads the waves in `after + 1..=last`.
     pub fn new(subject: Subject, after: Wave, last: Wave) -> Self {
-        Self { log_reader: LogReader::new(after, last), subject: Ok(Box::new(subject)), withheld: None }
+        let log_reader = LogReader::new(after, last, matches!(subject, Subject::Export(_)));
+        Self { log_reader, subject: Ok(Box::new(subject)), withheld: None, state_fetch: None, after }
     }
 
     pub fn job(&self) -> Option<JobId> {
@@ -74,7 +82,7 @@ impl Replay {
     }
 
     pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) -> Result<(), Refusal> {
-        let Ok(subject) = &self.subject else { return Ok(()) };
+        let Ok(subject) = &mut self.subject else { return Ok(()) };
         let withheld = cluster_state.view.quarantines.iter().filter(|quarantine| quarantine.is_withheld()).count();
         if *self.withheld.get_or_insert(withheld) != withheld {
             return Err(Refusal::Unavailable(
@@ -86,7 +94,20 @@ impl Replay {
         {
             return Ok(());
         }
-        let is_hungry = subject.is_hungry();
+        if let Some(playback) = subject.playback() {
+            if let Some((states, found)) = playback.take_awaited() {
+                self.state_fetch = Some(StateFetch::new(cx, states, Reach::Chunks, found).into());
+            }
+            if let Some(fetch) = &mut self.state_fetch {
+                match fetch.poll(cx) {
+                    Ok(Some(found)) => playback.supply(found),
+                    Ok(None) => return Ok(()),
+                    Err(lost) => return Err(refusal(cx, cluster_state, self.after, fetch, lost)),
+                }
+                self.state_fetch = None;
+            }
+        }
+        let is_hungry = subject.playback().is_none_or(|playback| playback.is_hungry());
         let haul = if is_hungry { self.log_reader.poll(cx, cluster_state)? } else { None };
         if (haul.is_some() || !is_hungry)
             && let Ok(subject) = std::mem::replace(&mut self.subject, Err(JobId(0)))
@@ -98,14 +119,24 @@ impl Replay {
     }
 }
 
+/// For a replay from this checkpoint, whose fetch has failed.
+fn refusal(cx: &mut Context, cluster_state: &ClusterState, after: Wave, fetch: &StateFetch, lost: Lost) -> Refusal {
+    if after < cluster_state.marks.history {
+        return Refusal::HistoryGone { oldest: cluster_state.marks.history };
+    }
+    // Only the leader gives history up.
+    cx.lost_wave = cx.lost_wave.max(fetch.awaited().filter(|_| lost.for_good).map_or(0, |key| key.until));
+    Refusal::Unavailable(format!("too few nodes that hold the state after wave {after} answered"))
+}
+
 impl Subject {
-    fn is_hungry(&self) -> bool {
+    fn playback(&mut self) -> Option<&mut Playback> {
         match self {
             Self::Frames(FrameReplay { playback, .. })
             | Self::Explain(Explainer { playback, .. })
             | Self::SetAside(Lister { playback, .. })
-            | Self::Search(Search { playback, .. }) => playback.is_hungry(),
-            Self::Export(_) | Self::Waiting(..) => true,
+            | Self::Search(Search { playback, .. }) => Some(playback),
+            Self::Export(_) | Self::Waiting(..) => None,
         }
     }
 }
@@ -118,8 +149,12 @@ impl Task for ReplayStep {
     }
 
     fn run(mut self, progress: &Progress, work_ns: &mut u64) -> Replayed {
-        let blocks = self.haul.map_or(Ok(vec![]), Haul::blocks).map_err(Refusal::Unavailable)?;
-        if blocks.iter().any(|Block { blobs, .. }| blobs.contents.len() < blobs.blob_refs().count()) {
+        let mut blocks = self.haul.map_or(Ok(vec![]), Haul::blocks).map_err(Refusal::Unavailable)?;
+        if let Subject::Export(pager) = &*self.subject {
+            pager.strip(&mut blocks);
+        }
+        let is_export = matches!(*self.subject, Subject::Export(_));
+        if blocks.iter().any(|block| block.blobs.contents.len() < blobs_of(block, is_export).count()) {
             return Ok((Box::new(Subject::Waiting(self.subject, blocks)), Yield::Nothing));
         }
         let mut bench = Bench { quarantines: &self.quarantines, progress, work_ns: 0, budget_ns: REPLAY_STEP_NS };

@@ -9,13 +9,15 @@ use wavefront_graph::{Graph, Kinds};
 impl<R: Read> Archive<R> {
     /// States are migrated to this program's code, or refused.
     pub fn restore(self, kinds: &Kinds, nodes: usize) -> Result<Genesis, ArchiveError> {
-        let (end, checkpoint) = (self.last(), self.last_checkpoint()?);
+        let (end, (checkpoint, found)) = (self.last(), self.last_checkpoint()?);
         let program = checkpoint.program.unpack_for_any_code(kinds)?;
-        let states = States::of(&checkpoint, &program)?;
+        let states = States::of(&checkpoint, &program, &Vec::from_iter(0..program.cells.len() as u32), &found)?;
+        let dedup_table = crate::types::encode(&checkpoint.whole_dedup_table(&found)?).into();
+        drop(found);
         let genesis = Graph::decode(&program.graph().encode(), kinds).and_then(|graph| {
             Genesis::with_states(graph, nodes, |signal| states.get(program.graph(), signal).cloned())
         });
-        let past = Some(Past { end, dedup_table: crate::types::encode(&checkpoint.whole_dedup_table()?).into() });
+        let past = Some(Past { end, dedup_table });
         Ok(Genesis { past, ..genesis.map_err(|error| error.to_string())? })
     }
 }

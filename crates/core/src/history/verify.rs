@@ -33,6 +33,7 @@ impl<R: Read> Archive<R> {
         let (first, last, quarantines, progress) =
             (self.first(), self.last(), self.contents.quarantines.clone(), Progress::default());
         let (mut playback, mut bench) = (self.playback(kinds, Scope::All), Bench::unlimited(&quarantines, &progress));
+        playback.reads_checkpoints = true;
         let (mut examiner, mut rival) = (Examiner::after(first.wave), None);
         let (mut updates, mut outputs, mut changed) = (0, 0, vec![]);
         while let Some(blocks) = self.next_blocks()? {

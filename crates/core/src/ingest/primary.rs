@@ -6,14 +6,11 @@ use crate::context::Context;
 use crate::context::bus::Route;
 use crate::dataflow::deduplicator::{self, Answers};
 use crate::program::batch;
-use crate::program::plan::CellId;
-use crate::protocol::blob::{BlobRef, Key};
-use crate::protocol::fragment::Code;
-use crate::protocol::message::{Answer, CellState, FollowerMessage, Heartbeat, Message, Offer, Tempo, ToPrimary};
+use crate::protocol::blob::{BlobRef, Kept, Key};
+use crate::protocol::message::{Answer, FollowerMessage, Heartbeat, Message, Offer, Tempo, ToPrimary};
 use crate::protocol::sharding::{Shard, Stamp};
 use crate::protocol::view::ClusterState;
 use crate::store::Deposit;
-use crate::store::quorum::{COPIED_BYTES_MAX, COPIES_MAX};
 use crate::types::recent::Recent;
 use crate::types::roster::{Incarnation, Roster, RosterVersion};
 use crate::types::timeout::{GIVE_UP_US, Timeout};
@@ -31,8 +28,6 @@ const HORIZON_WAVES: (Wave, Wave) = (12, 512);
 /// would fill its links until it seemed to have failed.
 const WINDOW: Timeout = Timeout::one_way(500_000);
 const SENT_BYTES_MIN: usize = 12 << 20;
-/// Cells' states must not crowd out batches.
-const STATE_BYTES_PER_US: usize = 3;
 
 #[derive(Default)]
 pub struct Primaries {
@@ -55,9 +50,6 @@ struct Primary {
     /// In the order in which they were made, which a writer's batches must keep.
     blobs: VecDeque<Blob>,
     roster: RosterVersion,
-    /// The checkpoint that cells are sending their states for, and each cell's first.
-    checkpoint: Wave,
-    states: BTreeMap<CellId, State>,
 }
 
 struct Asked {
@@ -74,13 +66,6 @@ struct Blob {
     is_offered: bool,
     /// The wave that it is in, once this node has run it.
     outcome: Option<(Wave, Answers)>,
-}
-
-struct State {
-    base: Wave,
-    bytes: Bytes,
-    deposit: Option<Deposit>,
-    is_reported: bool,
 }
 
 impl Primaries {
@@ -115,32 +100,21 @@ impl Primaries {
         message: ToPrimary,
     ) {
         let Some(primary) = self.primaries.get_mut(&shard) else { return };
-        match message {
-            ToPrimary::Ask { incarnations: (own, theirs), stamp, ticket, epoch, entries } => {
-                if own != cx.incarnation || !self.tickets.entry((from, theirs, shard)).or_default().insert(ticket) {
-                    return;
-                }
-                if self.tempo.has_room && primary.has_room(cx, copies(cluster_state, self.tempo.k)) {
-                    primary.open.push(Asked { asker: (from, ticket), stamp, epoch, entries, since_us: cx.mono_us() });
-                } else {
-                    let refusals = batch::entries(&entries).map(|_| Answer::Refused(Refusal::Overloaded));
-                    answer(cx, (from, ticket), refusals.collect());
-                }
-            }
-            ToPrimary::State { course, .. } if course != cluster_state.view.course() => {}
-            ToPrimary::State { cell, wave, base, state, .. } => {
-                primary.on_state(cx, cluster_state, cell, wave, base, state)
-            }
+        let ToPrimary { incarnations: (own, theirs), stamp, ticket, epoch, entries } = message;
+        if own != cx.incarnation || !self.tickets.entry((from, theirs, shard)).or_default().insert(ticket) {
+            return;
+        }
+        if self.tempo.has_room && primary.has_room(cx, copies(cluster_state, self.tempo.k)) {
+            primary.open.push(Asked { asker: (from, ticket), stamp, epoch, entries, since_us: cx.mono_us() });
+        } else {
+            let refusals = batch::entries(&entries).map(|_| Answer::Refused(Refusal::Overloaded));
+            answer(cx, (from, ticket), refusals.collect());
         }
     }
 
-    pub fn on_kept(&mut self, cx: &Context, from: NodeId, key: Key, code: Code, incarnation: Incarnation) {
-        for Primary { blobs, states, .. } in self.primaries.values_mut() {
-            let states = states.values_mut().filter_map(|state| state.deposit.as_mut());
-            for deposit in blobs.iter_mut().map(|blob| &mut blob.deposit).chain(states) {
-                deposit.on_kept(cx, from, key, code, incarnation);
-            }
-        }
+    pub fn on_kept(&mut self, cx: &Context, from: NodeId, kept: Kept) {
+        let blobs = self.primaries.values_mut().flat_map(|primary| &mut primary.blobs);
+        blobs.for_each(|blob| blob.deposit.on_kept(cx, from, kept));
     }
 
     pub fn on_answered(&mut self, wave: Wave, key: Key, answers: Answers) {
@@ -168,17 +142,12 @@ impl Primaries {
         // disks' syncs.
         let (lane, unbidden_us) = (self.heartbeat as usize, self.tempo.gap_us * 3 / 2);
         let gap_us = if take(&mut self.has_heartbeat) { self.tempo.gap_us / 2 } else { unbidden_us };
-        // With a bare majority each node gets nearly the whole of a state, and all at once would hold up the
-        // heartbeats.
-        let mut room = (cluster_state.view.up.len() > COPIES_MAX * self.tempo.k).then(|| {
-            COPIED_BYTES_MAX.saturating_sub(self.primaries.values().map(Primary::state_bytes_under_way).sum())
-        });
         for (&shard, primary) in &mut self.primaries {
             primary.forget_before(Stamp::of(roster, cluster_state));
             if primary.is_waiting() && cx.since(primary.closed_us) >= gap_us {
                 primary.close(cx, cluster_state, roster, shard);
             }
-            primary.advance(cx, cluster_state, shard, self.tempo.k, lane, &mut room);
+            primary.advance(cx, cluster_state, shard, self.tempo.k, lane);
             let due_us = primary.is_waiting().then_some(primary.closed_us + unbidden_us);
             self.deadline_us = self.deadline_us.into_iter().chain(due_us).min();
         }
@@ -212,37 +181,8 @@ impl Primary {
         self.blobs.iter().find(|blob| blob.deposit.roster.version == self.roster)
     }
 
-    fn state_bytes_under_way(&self) -> usize {
-        self.states.values().filter_map(|state| state.deposit.as_ref()).map(Deposit::bytes_under_way).sum()
-    }
-
     fn is_waiting(&self) -> bool {
-        !self.open.is_empty() || self.states.values().any(|state| state.deposit.is_none())
-    }
-
-    fn on_state(
-        &mut self,
-        cx: &mut Context,
-        cluster_state: &ClusterState,
-        cell: CellId,
-        wave: Wave,
-        base: Wave,
-        bytes: Bytes,
-    ) {
-        if wave > self.checkpoint {
-            (self.checkpoint, self.states) = (wave, BTreeMap::new());
-        }
-        match self.states.get(&cell) {
-            _ if wave < self.checkpoint => {}
-            None => _ = self.states.insert(cell, State { base, bytes, deposit: None, is_reported: false }),
-            // The leader finds the reactor that is to blame.
-            Some(first) if first.bytes != bytes => {
-                for (base, bytes) in [(first.base, first.bytes.clone()), (base, bytes)] {
-                    cx.hand_in(cluster_state, cell, wave, base, CellState::Here(bytes));
-                }
-            }
-            Some(_) => {}
-        }
+        !self.open.is_empty()
     }
 
     /// The leader takes only blobs that were saved under its present roster, and gateways ask again for each.
@@ -250,50 +190,29 @@ impl Primary {
         self.roster = roster;
         self.open.retain(|asked| asked.stamp >= stamp);
         self.blobs.retain(|blob| blob.deposit.roster.version == roster || blob.is_offered);
-        for state in self.states.values_mut().filter(|state| !state.is_reported) {
-            state.deposit.take_if(|deposit| deposit.roster.version != roster);
-        }
     }
 
     fn close(&mut self, cx: &mut Context, cluster_state: &ClusterState, roster: &Arc<Roster>, shard: Shard) {
-        let mut budget = cx.since(self.closed_us).min(100_000) as usize * STATE_BYTES_PER_US + 1;
         self.closed_us = cx.mono_us();
-        let deposit = |cx: &mut Context, until: Wave, bytes: Bytes, is_awaited: bool| {
-            let keepers = cluster_state.view.assignments[cluster_state.deduplicator(shard) as usize].clone();
-            let blob_ref = BlobRef { key: Key { until, id: cx.token() }, len: bytes.len(), keepers };
-            Deposit::new(cx, roster, blob_ref, bytes, is_awaited)
-        };
         let asked: Vec<Asked> =
             self.open.extract_if(.., |asked| asked.stamp == Stamp::of(roster, cluster_state)).collect();
         if !asked.is_empty() {
             let content = deduplicator::wrap(asked.iter().map(|asked| (asked.epoch, &asked.entries)));
             let horizon = (cx.disk_waves / 8).clamp(HORIZON_WAVES.0, HORIZON_WAVES.1);
-            let deposit = deposit(cx, cluster_state.marks.saved + horizon, content, true);
+            let key = Key { until: cluster_state.marks.saved + horizon, id: cx.token() };
+            let keepers = cluster_state.view.assignments[cluster_state.deduplicator(shard) as usize].clone();
+            let deposit = Deposit::new(cx, roster, BlobRef { key, len: content.len(), keepers }, content, true);
             let askers = asked.iter().map(|asked| asked.asker).collect();
             self.blobs.push_back(Blob { deposit, askers, is_offered: false, outcome: None });
         }
-        for state in self.states.values_mut().filter(|state| state.deposit.is_none()) {
-            if budget > 0 {
-                budget = budget.saturating_sub(state.bytes.len());
-                state.deposit = Some(deposit(cx, self.checkpoint + 1, state.bytes.clone(), false));
-            }
-        }
     }
 
-    fn advance(
-        &mut self,
-        cx: &mut Context,
-        cluster_state: &ClusterState,
-        shard: Shard,
-        k: usize,
-        lane: usize,
-        room: &mut Option<usize>,
-    ) {
+    fn advance(&mut self, cx: &mut Context, cluster_state: &ClusterState, shard: Shard, k: usize, lane: usize) {
         let mut is_next = true;
         for Blob { deposit, is_offered, .. } in self.blobs.iter_mut().filter(|blob| !blob.is_offered) {
             // Only the oldest is sent again, since the others may just be queued behind it.
             if is_next || !deposit.is_sent() {
-                deposit.flush(cx, &cluster_state.view, k, lane, None);
+                deposit.flush(cx, &cluster_state.view, k, lane);
             }
             is_next &= deposit.is_saved || crate::types::planted!(cx, BlobOfferedUnsaved);
             if is_next {
@@ -313,17 +232,6 @@ impl Primary {
             let Some(Blob { deposit, askers, outcome: Some((_, answers)), .. }) = last else { break };
             self.answered.count(cx.mono_us(), deposit.blob_ref.len * copies(cluster_state, k), cx.allow(WINDOW));
             askers.into_iter().zip(answers).for_each(|(asker, answers)| answer(cx, asker, answers));
-        }
-        for (&cell, State { base, deposit, is_reported, .. }) in
-            self.states.iter_mut().filter(|(_, it)| !it.is_reported)
-        {
-            let Some(deposit) = deposit else { continue };
-            deposit.flush(cx, &cluster_state.view, k, lane, room.as_mut());
-            if deposit.is_saved {
-                let state = CellState::Away(deposit.blob_ref.clone(), deposit.roster.version);
-                cx.hand_in(cluster_state, cell, self.checkpoint, *base, state);
-                *is_reported = true;
-            }
         }
     }
 }

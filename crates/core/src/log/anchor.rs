@@ -23,7 +23,7 @@ struct Anchor {
     node: NodeId,
     incarnation: Incarnation,
     tie: Option<Tie>,
-    /// The newest segment, and those that an election may need.
+    /// The newest segment, and those that an election or the latest checkpoint may need.
     seals: BTreeMap<u64, Seal>,
 }
 
@@ -32,7 +32,7 @@ struct Anchor {
 struct Seal {
     end: u64,
     hash: u32,
-    /// Once a checkpoint of this wave is saved, the segment may be deleted.
+    /// Once a checkpoint with this floor is saved, the segment may be deleted.
     last_wave: Wave,
 }
 
@@ -65,9 +65,9 @@ impl Claim {
         self.anchor.seals.keys().next_back().copied().unwrap_or(0)
     }
 
-    fn convicts(&self, folder: &BTreeMap<u64, Seal>, checkpoint: Wave) -> bool {
+    fn convicts(&self, folder: &BTreeMap<u64, Seal>, floor: Wave) -> bool {
         let was_deleted = |(segment, seal): (&u64, &Seal)| {
-            seal.last_wave <= checkpoint && folder.range(segment..).next().is_some_and(|(next, _)| next != segment)
+            seal.last_wave <= floor && folder.range(segment..).next().is_some_and(|(next, _)| next != segment)
         };
         !self.open.iter().all(was_deleted)
     }
@@ -116,7 +116,7 @@ impl Anchors {
 
     /// Call this once the folder is loaded. It raises `segment` past all that the anchors name, so that no older copy
     /// can look newer than what is written from now on.
-    pub fn judge(&mut self, cx: &Context, config: &Config, checkpoint: Wave, segment: &mut u64) -> Verdict {
+    pub fn judge(&mut self, cx: &Context, config: &Config, floor: Wave, segment: &mut u64) -> Verdict {
         let is_own = |claim: &Claim| claim.anchor.cluster_name == config.cluster && claim.anchor.node == cx.me;
         let (in_memory, on_disk) = (self.in_memory.take().filter(is_own), self.on_disk.take().filter(is_own));
         let claims = || in_memory.iter().chain(&on_disk);
@@ -132,7 +132,7 @@ impl Anchors {
         };
         match in_memory.as_ref().filter(is_latest) {
             Some(claim) if crate::types::planted!(cx, AnyFolderVerified) => Verdict::Verified(claim.anchor.incarnation),
-            _ if claims().any(|claim| claim.convicts(&self.seals, checkpoint)) => Verdict::Old,
+            _ if claims().any(|claim| claim.convicts(&self.seals, floor)) => Verdict::Old,
             Some(claim) if !claim.open.contains_key(&claim.newest()) => Verdict::Verified(claim.anchor.incarnation),
             _ => Verdict::Unknown,
         }
@@ -145,7 +145,7 @@ impl Anchors {
         (cluster_name, roster): (&str, Option<&Roster>),
         (at, record, bytes): (DiskRange, &Record, &[u8]),
     ) -> AnchorWrite {
-        self.seals.retain(|&segment, seal| segment == at.segment || seal.last_wave > record.checkpoint);
+        self.seals.retain(|&segment, seal| segment == at.segment || seal.last_wave > record.floor);
         let mut seals = self.seals.clone();
         let seal = seals.entry(at.segment).or_default();
         *seal = seal.extended(at, record, bytes);

@@ -172,12 +172,13 @@ impl Follower {
     pub fn report(&mut self, cx: &mut Context, store: &Store, runners: Vec<RunnerReport>, is_watching: bool) {
         (self.report_us, self.reported_watching) = (None, is_watching);
         let Some((_, term)) = self.leader else { return };
-        let gap = store.gap(self.marks.history);
+        let gap = store.gap(self.marks.kept);
         let report = Report {
             incarnation: cx.incarnation,
             roster: store.synced.roster,
             view: self.view.as_ref().filter(|view| view.term == term).map_or(0, |view| view.version),
             synced_attempts: std::mem::take(&mut self.synced_attempts),
+            lost_wave: std::mem::take(&mut cx.lost_wave),
             unreadable_wave: cx.unreadable_wave.take(),
             echo_us: self.echo.0,
             held_us: cx.since(self.echo.1),

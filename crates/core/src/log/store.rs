@@ -36,6 +36,7 @@ pub struct Synced {
     /// Whether the node would count as undamaged after a restart.
     pub is_sound: bool,
     checkpoint: Wave,
+    floor: Wave,
 }
 
 struct Appending {
@@ -102,6 +103,11 @@ impl Store {
 
     pub fn advance_checkpoint(&mut self, wave: Wave) {
         self.state.advance_checkpoint(wave);
+    }
+
+    /// Takes the floor of a checkpoint that it has advanced to. One that lags only keeps more.
+    pub fn advance_floor(&mut self, floor: Wave) {
+        self.state.floor = self.state.floor.max(floor);
     }
 
     pub fn roster(&self) -> Option<&Arc<Roster>> {
@@ -219,10 +225,11 @@ impl Store {
         if self.offset >= self.budget.segment_bytes(cx) {
             self.start_segment();
         }
-        let Stored { promised, checkpoint, damaged, segment, expired_through, .. } = self.state;
+        let Stored { promised, checkpoint, damaged, segment, expired_through, floor, .. } = self.state;
         let identity = self.state.identity.clone().filter(|_| self.offset == 0 || self.synced.roster != roster);
         let (fragments, blob_fragments) = (take(&mut self.queue), self.state.blob_index.start_append());
-        let record = Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, expired_through };
+        let record =
+            Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, expired_through, floor };
         let bytes = Bytes::from(record.encode());
         self.queue_bytes = 0;
         let at = DiskRange { segment, offset: self.offset, len: bytes.len() as u64 };
@@ -233,7 +240,7 @@ impl Store {
             since_us: cx.mono_us(),
             record,
             acks: take(&mut self.queued_acks),
-            synced: Synced { promised, roster, is_sound: !damaged, checkpoint },
+            synced: Synced { promised, roster, is_sound: !damaged, checkpoint, floor },
         });
         cx.output(Output::Disk(DiskOp::Append { segment, offset: self.offset, bytes, anchor }));
     }
@@ -277,9 +284,9 @@ impl Store {
         self.failed_us.is_some_and(|failed_us| cx.since(failed_us) < span_us)
     }
 
-    /// The first run of waves of the history on offer that this node has no useful fragment of, or lacks blobs of.
-    pub fn gap(&self, history: Wave) -> Option<(Wave, Wave)> {
-        let (first, last) = (history.max(self.budget.dropped_through()) + 1, self.checkpoint());
+    /// The first run of waves after `kept` that this node has no useful fragment of, or lacks blobs of.
+    pub fn gap(&self, kept: Wave) -> Option<(Wave, Wave)> {
+        let (first, last) = (kept.max(self.budget.dropped_through()) + 1, self.checkpoint());
         let Stored { index, inventory, .. } = &self.state;
         let gap_from = |first| index.gap(first, last).into_iter().chain(inventory.gap(first, last)).min();
         let (start, mut end) = gap_from(first)?;
@@ -311,6 +318,7 @@ impl Store {
         holds!(self.synced.promised <= self.promised());
         holds!(self.synced.roster <= self.roster_version());
         holds!(self.synced.checkpoint <= self.checkpoint());
+        holds!(self.state.floor <= self.checkpoint());
         holds!(self.roster_version().0 <= self.promised());
         holds!(self.queued_acks.iter().all(|&(term, _)| term <= self.promised()));
         self.state.blob_index.invariant()?;

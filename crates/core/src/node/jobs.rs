@@ -10,6 +10,7 @@ use crate::dataflow::run::Run;
 use crate::history::replay::ReplayStep;
 use crate::log::follower::Unpack;
 use crate::program::change::Prepare;
+use crate::store::packing::PackState;
 
 impl Node {
     pub(super) fn on_done(&mut self, mut done: Done) {
@@ -19,6 +20,8 @@ impl Node {
             for (wave, key, answers) in self.cells.on_ran(cx, cluster_state, job, ran, took_us) {
                 self.primaries.on_answered(wave, key, answers);
             }
+        } else if let Some(packed) = done.take::<PackState>() {
+            self.cells.on_packed(cx, job, packed);
         } else if let Some(replayed) = done.take::<ReplayStep>() {
             self.on_replayed(job, replayed);
         } else if let Some((epoch, program)) = done.take::<Unpack>() {

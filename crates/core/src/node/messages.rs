@@ -182,7 +182,10 @@ impl Node {
                 }
                 self.store.accept_blob_fragment(from, blob_fragment, lane);
             }
-            BlobMessage::Kept { key, code, incarnation } => self.primaries.on_kept(cx, from, key, code, incarnation),
+            BlobMessage::Kept(kept) if kept.key.is_of_state() => {
+                self.follower.current().into_iter().for_each(|it| self.cells.on_kept(cx, it, from, kept))
+            }
+            BlobMessage::Kept(kept) => self.primaries.on_kept(cx, from, kept),
             BlobMessage::Fetch(keys) => self.store.blob_index().on_fetch(cx, from, keys),
             BlobMessage::Fetched { keys, blob_fragments } => {
                 cx.blob_cache.on_fetched(from, &keys, blob_fragments, cx.now.mono_us)
@@ -246,8 +249,12 @@ impl Node {
                 self.follower.on_heartbeat(cx, term, heartbeat);
                 self.primaries.on_heartbeat(heartbeat);
                 self.store.advance_checkpoint(heartbeat.marks.checkpoint);
+                self.store.advance_floor(heartbeat.marks.floor);
             }
-            LeaderMessage::Roster { roster, checkpoint } => self.store.adopt(cx, roster, checkpoint),
+            LeaderMessage::Roster { roster, checkpoint, floor } => {
+                self.store.adopt(cx, roster, checkpoint);
+                self.store.advance_floor(floor);
+            }
             LeaderMessage::View(view) => {
                 self.follower.on_view(view);
                 self.adopt_cluster_state();
@@ -279,6 +286,12 @@ impl Node {
                 {
                     self.cells.on_seed(cx, cluster_state, seed);
                 }
+            }
+            LeaderMessage::Write(order) => {
+                self.follower.current().into_iter().for_each(|it| self.cells.on_order(cx, it, &order))
+            }
+            LeaderMessage::WantRoot(cell, wave) => {
+                self.follower.current().into_iter().for_each(|it| self.cells.on_root_wanted(cx, it, cell, wave))
             }
             LeaderMessage::Answers { ticket, answers } => self.gateway.on_answers(cx, ticket, answers),
             LeaderMessage::Working { ticket } => self.gateway.on_working(ticket),

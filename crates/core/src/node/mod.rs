@@ -189,6 +189,7 @@ impl Node {
         self.primaries.deadline_us = None;
         if let Some((cluster_state, roster)) = cluster {
             self.primaries.flush(&mut self.cx, cluster_state, roster);
+            self.cells.write_states(&mut self.cx, cluster_state, roster);
             self.cx.blob_cache.flush(&mut self.cx.bus, &cluster_state.view, self.cx.now.mono_us);
         }
         let leader = self.follower.leader.filter(|_| self.election.has_leader());
@@ -216,7 +217,7 @@ impl Node {
         if self.election.is_heartbeat_late(&self.cx) {
             self.follower.on_heartbeat_missed(&self.cx);
         }
-        self.store.trim(&mut self.cx, self.follower.marks.history);
+        self.store.trim(&mut self.cx, self.follower.marks);
         self.gateway.tick(&mut self.cx);
         self.cx.blob_cache.tick(self.cx.now.mono_us);
         self.store.roster().into_iter().for_each(|roster| self.primaries.tick(&self.cx, roster));

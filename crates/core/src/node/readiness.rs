@@ -42,7 +42,7 @@ impl Node {
 
     pub fn status(&self, now: Now) -> Status {
         let cluster_state = self.follower.current().filter(|_| self.election.has_leader());
-        let missing_history = self.store.gap(self.follower.marks.history);
+        let missing_history = self.store.gap(self.follower.marks.kept);
         let disk = status::Disk {
             has_vote: self.store.has_synced_vote(),
             is_failing: self.store.disk_report(&self.cx).is_failing,

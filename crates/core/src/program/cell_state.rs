@@ -10,7 +10,7 @@ use crate::types::encode;
 use bytes::Bytes;
 pub use saver::Saver;
 use serde::{Deserialize, Serialize};
-use wavefront_graph::{Chunk, SavedState, SignalId, SignalState};
+use wavefront_graph::{SavedState, SignalId, SignalState};
 
 const LARGEST_LISTED: usize = 16;
 
@@ -23,8 +23,6 @@ enum Tail {
     Flat(Vec<usize>),
     /// No state is listed.
     Packed(saver::Layout),
-    /// No state is listed: this is a root with its chunks.
-    Inline(Bytes, Vec<Bytes>),
 }
 
 pub struct Opened {
@@ -82,7 +80,6 @@ pub fn open(saved: &SavedState) -> Result<Opened, String> {
         Some(Tail::Packed(layout)) => {
             (saver, states) = Saver::open(layout, &saved.chunks).ok_or_else(|| unreadable("its packs do not fit"))?;
         }
-        Some(Tail::Inline(..)) => return open(&outline(&saved.root)),
     }
     Ok(Opened { states, fresh, saver })
 }
@@ -107,36 +104,6 @@ pub fn sizes(root: &[u8]) -> Sizes {
         Ok((states, ..)) => Sizes::of(states.iter().map(|(signal, state)| (*signal, state.bytes() as u64))),
         Err(_) => Sizes::default(),
     }
-}
-
-/// A root and its chunks in one piece.
-pub fn inline(saved: &SavedState) -> Bytes {
-    if saved.chunks.is_empty() {
-        return saved.root.clone();
-    }
-    bare_root(&Tail::Inline(saved.root.clone(), saved.chunks.iter().map(Chunk::bytes).collect()))
-}
-
-/// The inverse of [`inline`].
-pub fn outline(state: &Bytes) -> SavedState {
-    match state.strip_prefix(&NOTHING_LISTED).map(postcard::from_bytes) {
-        Some(Ok(Tail::Inline(root, chunks))) => {
-            SavedState { root, chunks: chunks.into_iter().map(Chunk::new).collect() }
-        }
-        _ => state.clone().into(),
-    }
-}
-
-pub fn pack_with_fresh(states: &[(SignalId, SignalState)], fresh: &[SignalId]) -> Bytes {
-    inline(&flat(states, fresh))
-}
-
-pub fn unpack(state: &[u8]) -> Result<States, String> {
-    Ok(unpack_with_fresh(state)?.0)
-}
-
-pub fn unpack_with_fresh(state: &[u8]) -> Result<(States, Vec<SignalId>), String> {
-    open(&Bytes::copy_from_slice(state).into()).map(|opened| (opened.states, opened.fresh))
 }
 
 /// Two empty lists.

@@ -4,10 +4,9 @@ use super::batch::{self, Batch, Entry};
 use super::plan::{CellId, Kept};
 use super::{Apply, PackedProgram, Program, cell_state, plan};
 use crate::types::Progress;
-use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use wavefront_graph::{Edited, Engine, GraphError, SignalId, SignalState, Update, pattern_matches};
+use wavefront_graph::{Edited, Engine, GraphError, SavedState, SignalId, SignalState, Update, pattern_matches};
 
 /// The state crosses in one block, which every keeper must be able to queue.
 const STATE_BYTES_MAX: usize = 48 << 20;
@@ -45,7 +44,7 @@ pub struct Prepare {
     pub entropy: u32,
     /// The leader's name.
     pub leader: String,
-    pub cells: Option<Vec<Bytes>>,
+    pub cells: Option<Vec<SavedState>>,
 }
 
 impl Prepare {
@@ -151,12 +150,17 @@ impl Bridge {
     }
 
     /// Turns the old cells' states after some wave into the new cells'.
-    pub fn carry(&self, cells: &[Bytes], progress: &Progress, work_ns: &mut u64) -> Result<Vec<Bytes>, String> {
+    pub fn carry(
+        &self,
+        cells: &[SavedState],
+        progress: &Progress,
+        work_ns: &mut u64,
+    ) -> Result<Vec<SavedState>, String> {
         let graph = &self.new.graph;
         *work_ns += WORK_NS_PER_SIGNAL * graph.len() as u64;
         let mut known = vec![None; graph.len()];
         for (id, state) in (0..).zip(cells) {
-            for (signal, state) in cell_state::unpack(state)? {
+            for (signal, state) in cell_state::open(state)?.states {
                 if let Some(heir) = self.heirs[signal.index()].filter(|_| self.old.cell_of(signal) == id) {
                     known[heir.index()] = Some(match self.converted.binary_search(&heir) {
                         Ok(_) => {
@@ -181,11 +185,11 @@ impl Bridge {
             state.ok_or_else(|| format!("the cells' states hold nothing of {}", graph.name(signal)))
         });
         let known: Vec<SignalState> = known.collect::<Result<_, _>>()?;
-        let cells: Vec<Bytes> = (0..self.new.cells.len()).map(|id| self.new_cell(id, &known)).collect();
-        check_size(cells.iter().map(Bytes::len).sum()).map(|()| cells)
+        let cells: Vec<SavedState> = (0..self.new.cells.len()).map(|id| self.new_cell(id, &known)).collect();
+        check_size(cells.iter().map(SavedState::bytes).sum()).map(|()| cells)
     }
 
-    fn new_cell(&self, id: usize, known: &[SignalState]) -> Bytes {
+    fn new_cell(&self, id: usize, known: &[SignalState]) -> SavedState {
         let (graph, owned) = (&self.new.graph, self.new.cells[id].owned());
         let mut held: Vec<SignalId> = owned.iter().flat_map(|&signal| graph.inputs(signal)).copied().collect();
         held.extend(&owned);
@@ -198,7 +202,7 @@ impl Bridge {
         // Sinks must hear of a converted value, as of a new signal.
         let fresh =
             self.fresh.iter().chain(&self.converted).copied().filter(|&signal| self.new.cell_of(signal) as usize == id);
-        cell_state::pack_with_fresh(&held.into_iter().map(state_of).collect::<Vec<_>>(), &fresh.collect::<Vec<_>>())
+        cell_state::flat(&held.into_iter().map(state_of).collect::<Vec<_>>(), &fresh.collect::<Vec<_>>())
     }
 
     /// Packs a batch of the old program for the new one. An error names the source that no longer fits.

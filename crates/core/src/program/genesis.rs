@@ -5,14 +5,14 @@ use crate::types::{Moment, Wave};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
-use wavefront_graph::{Engine, Graph, GraphError, SignalId, SignalState};
+use wavefront_graph::{Engine, Graph, GraphError, SavedState, SignalId, SignalState};
 
 /// A graph, cut for a cluster of `nodes` and evaluated once on its initial values.
 pub struct Genesis {
     pub(crate) nodes: usize,
     pub(crate) program: Arc<Program>,
     /// The state of each cell.
-    pub(crate) cells: Vec<Bytes>,
+    pub(crate) cells: Vec<SavedState>,
     /// If it is restored from a backup.
     pub(crate) past: Option<Past>,
 }
@@ -44,7 +44,7 @@ impl Genesis {
                 saved(signal).inspect(|_| is_restored = true).or_else(import)
             })?;
             // What starts afresh does so again on each runner. That keeps the first block of a large graph small.
-            cells.push(cell_state::pack_with_fresh(&if is_restored { engine.save() } else { imports }, &[]));
+            cells.push(cell_state::flat(&if is_restored { engine.save() } else { imports }, &[]));
             let reactors = owned.iter().filter(|&&signal| !graph.is_source(signal));
             known.extend(reactors.map(|&reactor| {
                 let value = engine.value(reactor).expect("a cell has its own reactors' values").clone();

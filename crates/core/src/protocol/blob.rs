@@ -8,13 +8,36 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Key {
-    /// Disks keep the blob as long as they keep this wave, so no later wave may rest on it.
+    /// Disks keep the blob as long as they keep this wave.
     pub until: Wave,
     pub id: u64,
 }
 
+impl Key {
+    /// Marks the blobs of states. Those of batches are numbered by tokens, which stay below it.
+    const OF_STATE: u64 = 1 << 50;
+
+    /// The first of a run of blobs that are written for this checkpoint.
+    pub fn for_state(checkpoint: Wave, entropy: u64) -> Self {
+        Self { until: checkpoint + 1, id: Self::OF_STATE | entropy >> 15 }
+    }
+
+    pub fn first_after(wave: Wave) -> Self {
+        Self { until: wave + 1, id: 0 }
+    }
+
+    pub fn is_of_state(self) -> bool {
+        self.id >= Self::OF_STATE
+    }
+
+    /// The checkpoint that a state's blob was written for.
+    pub fn checkpoint(self) -> Wave {
+        self.until.saturating_sub(1)
+    }
+}
+
 /// What it takes to find a blob.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BlobRef {
     pub key: Key,
     pub len: usize,
@@ -41,15 +64,19 @@ pub enum BlobMessage {
         is_bulk: bool,
         lane: usize,
     },
-    /// The fragment is synced.
-    Kept {
-        key: Key,
-        code: Code,
-        incarnation: Incarnation,
-    },
+    Kept(Kept),
     Fetch(Vec<Key>),
     Fetched {
         keys: Vec<Key>,
         blob_fragments: Vec<BlobFragment>,
     },
+}
+
+/// A fragment is synced.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Kept {
+    pub key: Key,
+    pub code: Code,
+    pub index: Option<u16>,
+    pub incarnation: Incarnation,
 }

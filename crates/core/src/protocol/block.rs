@@ -37,14 +37,14 @@ impl Block {
     }
 }
 
-/// What a block rests on outside the log, in a cluster with ingest shards.
+/// The blobs that a block names, and which are repaired and exported with it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Blobs {
     /// In order of shard.
     pub batches: Vec<(Shard, BlobRef)>,
-    /// The cells' states of the checkpoint that ends in this block.
+    /// Some of those that were written for the checkpoint that is being saved.
     pub states: Vec<BlobRef>,
-    /// Those of the batches, then of the states. Empty in the log, and fetched by whoever reads history.
+    /// Those of the batches, then of the states. Empty in the log. Whoever reads history fetches those that it needs.
     pub contents: Vec<Bytes>,
 }
 

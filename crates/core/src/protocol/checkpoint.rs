@@ -1,18 +1,24 @@
-//! All of a cluster's state after one wave. It is saved in chunks inside later blocks.
+//! All of a cluster's state after one wave. It is saved in chunks inside later blocks, and leads to blobs.
 
 use super::blob::BlobRef;
 use super::block::{Block, Lineage};
 use super::dedup_table::DedupTable;
-use super::message::CellState;
+use super::state::{CellState, Found};
 use crate::program::PackedProgram;
 use crate::program::plan::CellId;
 use crate::types::Wave;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+/// Format 1 begins with the checkpoint's wave, and format 2 with this, which no wave reaches.
+const FORMAT_2: Wave = Wave::MAX;
+
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Checkpoint<State = Bytes> {
+pub struct Checkpoint {
     pub wave: Wave,
+    /// The oldest checkpoint whose blobs this one still needs, or else `wave`. It never falls. The blocks after it
+    /// name all those blobs, so the disks keep and repair the log from there.
+    pub floor: Wave,
     pub time_ms: u64,
     pub lineage: Lineage,
     /// The earlier checkpoints from which history can be computed again, oldest first.
@@ -21,12 +27,9 @@ pub struct Checkpoint<State = Bytes> {
     /// The last wave before that program. If it is `wave`, the states are what the program starts from.
     pub since: Wave,
     pub dedup_table: Bytes,
-    /// The state of each cell.
-    pub cells: Vec<State>,
+    pub cells: Vec<CellState>,
     /// The writers of each ingest shard. With any, the deduplication table has none.
-    pub deduplicators: Vec<Bytes>,
-    /// The cells and deduplicators whose states are not here but in blobs.
-    pub away: Vec<(CellId, BlobRef)>,
+    pub deduplicators: Vec<CellState>,
 }
 
 /// Where in the log a checkpoint lies.
@@ -37,6 +40,7 @@ pub struct Bookmark {
     /// The block with its last chunk.
     pub end: Wave,
     pub since: Wave,
+    pub floor: Wave,
 }
 
 impl Bookmark {
@@ -54,11 +58,7 @@ impl Checkpoint {
             let Some(chunk) = block.chunk.as_ref().filter(|chunk| chunk.checkpoint == wave) else { continue };
             parts.push(&chunk.bytes[..]);
             if chunk.is_last {
-                let mut checkpoint = Self::decode(&parts.concat().into())?;
-                if let Some(states) = block.blobs.contents.get(block.blobs.batches.len()..).filter(|it| !it.is_empty())
-                {
-                    checkpoint.fill(states.to_vec());
-                }
+                let checkpoint = Self::decode(&parts.concat())?;
                 let bookmark = checkpoint.bookmark(block.wave);
                 return Some((checkpoint, bookmark));
             }
@@ -66,67 +66,122 @@ impl Checkpoint {
         None
     }
 
-    /// Without a copy of the cells' states.
-    fn decode(bytes: &Bytes) -> Option<Self> {
-        let Checkpoint::<&[u8]> {
-            wave,
-            time_ms,
-            lineage,
-            earlier,
-            program,
-            since,
-            dedup_table,
-            cells,
-            deduplicators,
-            away,
-        } = postcard::from_bytes(bytes).ok()?;
-        let cells = cells.into_iter().map(|state| bytes.slice_ref(state)).collect();
-        Some(Self { wave, time_ms, lineage, earlier, program, since, dedup_table, cells, deduplicators, away })
-    }
-
-    pub fn bookmark(&self, end: Wave) -> Bookmark {
-        Bookmark { wave: self.wave, time_ms: self.time_ms, end, since: self.since }
-    }
-
     pub fn require<'a>(wave: Wave, blocks: impl IntoIterator<Item = &'a Block>) -> Result<Self, String> {
         let found = Self::find(wave, blocks).map(|(checkpoint, _)| checkpoint);
         found.ok_or_else(|| format!("the checkpoint of wave {wave} is not whole"))
     }
 
+    /// The highest floor of the checkpoints that begin in these blocks. It is in the first few bytes of each.
+    pub fn highest_floor(blocks: &[Block]) -> Wave {
+        let (mut last, mut highest) = (None, 0);
+        for chunk in blocks.iter().filter_map(|block| block.chunk.as_ref()) {
+            let is_first = last.replace(chunk.checkpoint) != Some(chunk.checkpoint);
+            match postcard::take_from_bytes::<(Wave, Wave, Wave)>(&chunk.bytes) {
+                Ok(((FORMAT_2, _, floor), _)) if is_first => highest = highest.max(floor),
+                _ if is_first => highest = highest.max(chunk.checkpoint),
+                _ => {}
+            }
+        }
+        highest
+    }
+
+    pub fn encode(&self) -> Bytes {
+        crate::types::encode_onto(&(FORMAT_2, self), Vec::with_capacity(self.log_bytes() + 4096)).into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        match postcard::take_from_bytes(bytes).ok()? {
+            (FORMAT_2, rest) => postcard::from_bytes(rest).ok(),
+            _ => postcard::from_bytes::<Format1>(bytes).ok()?.upgrade(),
+        }
+    }
+
+    pub fn bookmark(&self, end: Wave) -> Bookmark {
+        Bookmark { wave: self.wave, time_ms: self.time_ms, end, since: self.since, floor: self.floor }
+    }
+
+    /// The cells', and then the deduplicators'.
+    pub fn states(&self) -> impl Iterator<Item = &CellState> {
+        self.cells.iter().chain(&self.deduplicators)
+    }
+
+    pub fn state(&self, cell: CellId) -> Option<&CellState> {
+        self.states().nth(cell as usize)
+    }
+
+    pub fn set_state(&mut self, cell: CellId, state: CellState) -> Option<()> {
+        self.floor = self.floor.min(state.floor);
+        *self.cells.iter_mut().chain(&mut self.deduplicators).nth(cell as usize)? = state;
+        Some(())
+    }
+
+    /// The size of all state.
     pub fn bytes(&self) -> usize {
-        let here = self.cells.iter().chain(&self.deduplicators).chain([&self.dedup_table]).map(Bytes::len);
-        here.chain(self.away.iter().map(|(_, blob_ref)| blob_ref.len)).sum()
+        self.dedup_table.len() + self.states().map(|state| state.bytes).sum::<usize>()
     }
 
-    pub fn state(&self, cell: CellId) -> Option<CellState> {
-        match self.away.iter().find(|(id, _)| *id == cell) {
-            Some((_, blob_ref)) => Some(CellState::Away(blob_ref.clone(), Default::default())),
-            None => self.cells.iter().chain(&self.deduplicators).nth(cell as usize).cloned().map(CellState::Here),
-        }
-    }
-
-    pub fn set_state(&mut self, cell: CellId, state: CellState) {
-        match (state, (cell as usize).checked_sub(self.cells.len())) {
-            (CellState::Away(blob_ref, _), _) => self.away.push((cell, blob_ref)),
-            (CellState::Here(bytes), Some(shard)) => self.deduplicators[shard] = bytes,
-            (CellState::Here(bytes), None) => self.cells[cell as usize] = bytes,
-        }
-    }
-
-    pub fn blob_refs(&self) -> Vec<BlobRef> {
-        self.away.iter().map(|(_, blob_ref)| blob_ref.clone()).collect()
-    }
-
-    /// Takes in the contents of [`Self::blob_refs`].
-    pub fn fill(&mut self, contents: Vec<Bytes>) {
-        for ((cell, _), state) in std::mem::take(&mut self.away).into_iter().zip(contents) {
-            self.set_state(cell, CellState::Here(state));
-        }
+    /// How much of it is in the log itself.
+    pub fn log_bytes(&self) -> usize {
+        self.dedup_table.len() + self.states().map(CellState::top_bytes).sum::<usize>()
     }
 
     /// The deduplication table with all shards' writers.
-    pub fn whole_dedup_table(&self) -> Result<DedupTable, String> {
+    pub fn whole_dedup_table(&self, found: &Found) -> Result<DedupTable, String> {
         let mut dedup_table = DedupTable::decode(&self.dedup_table)?;
-        dedup_table.absorb(&self.deduplicators).map(|()| dedup_table)
+        dedup_table.absorb(&self.shards_tables(found)?).map(|()| dedup_table)
+    }
+
+    pub fn shards_tables(&self, found: &Found) -> Result<Vec<Bytes>, String> {
+        self.deduplicators.iter().map(|state| Ok(state.open(found)?.root)).collect()
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Format1Bookmark {
+    wave: Wave,
+    time_ms: u64,
+    end: Wave,
+    since: Wave,
+}
+
+impl From<Format1Bookmark> for Bookmark {
+    fn from(Format1Bookmark { wave, time_ms, end, since }: Format1Bookmark) -> Self {
+        Self { wave, time_ms, end, since, floor: wave }
+    }
+}
+
+/// Each state is a root: here, or else `away`.
+#[derive(Deserialize)]
+struct Format1 {
+    wave: Wave,
+    time_ms: u64,
+    lineage: Lineage,
+    earlier: Vec<Format1Bookmark>,
+    program: PackedProgram,
+    since: Wave,
+    dedup_table: Bytes,
+    cells: Vec<Bytes>,
+    deduplicators: Vec<Bytes>,
+    away: Vec<(CellId, BlobRef)>,
+}
+
+impl Format1 {
+    fn upgrade(self) -> Option<Checkpoint> {
+        let Self { wave, time_ms, lineage, earlier, program, since, dedup_table, cells, deduplicators, away } = self;
+        let inline = |roots: Vec<Bytes>| roots.into_iter().map(|root| CellState::inline(&root.into())).collect();
+        let mut checkpoint = Checkpoint {
+            wave,
+            floor: wave,
+            time_ms,
+            lineage,
+            earlier: earlier.into_iter().map(Bookmark::from).collect(),
+            program,
+            since,
+            dedup_table,
+            cells: inline(cells),
+            deduplicators: inline(deduplicators),
+        };
+        away.into_iter().try_for_each(|(cell, root)| checkpoint.set_state(cell, CellState::of_root_in(root)))?;
+        Some(checkpoint)
     }
 }

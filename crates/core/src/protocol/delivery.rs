@@ -1,7 +1,8 @@
 //! What the bus needs to know of each message.
 
 use super::blob::BlobMessage;
-use super::message::{CellState, Flow, FollowerMessage, LeaderMessage, Message, Question, Seed, ToPrimary};
+use super::message::{Flow, FollowerMessage, LeaderMessage, Message, Question, Saving, Seed, ToPrimary};
+use super::state::{CellState, Top};
 use crate::types::Class;
 use bytes::Bytes;
 
@@ -10,8 +11,8 @@ impl Message {
     pub fn class(&self) -> Class {
         match self {
             Self::FromLeader(_, LeaderMessage::Program(_) | LeaderMessage::Refill { .. } | LeaderMessage::Seed(_))
-            | Self::ToLeader(_, FollowerMessage::State { .. })
-            | Self::ToPrimary(_, ToPrimary::State { .. })
+            | Self::FromLeader(_, LeaderMessage::Write(_))
+            | Self::ToLeader(_, FollowerMessage::Saving { saving: Saving::State { .. } | Saving::Root(_), .. })
             | Self::Blob(BlobMessage::Keep { is_bulk: true, .. } | BlobMessage::Fetched { .. })
             | Self::Fetched { .. }
             | Self::Flow(_, Flow::Frames { more: true, .. }) => Class::Bulk,
@@ -37,13 +38,17 @@ impl Message {
             }
             Self::FromLeader(_, LeaderMessage::Spread(spread)) => visit(&mut spread.whole.bytes),
             Self::Flow(_, Flow::Frames { frames, .. }) => frames.iter_mut().for_each(|frame| visit(&mut frame.bytes)),
-            Self::ToPrimary(_, ToPrimary::Ask { entries, .. }) => visit(entries),
+            Self::ToPrimary(_, ToPrimary { entries, .. }) => visit(entries),
             Self::Blob(BlobMessage::Keep { blob_fragment, .. }) => visit(&mut blob_fragment.bytes),
             Self::Blob(BlobMessage::Fetched { blob_fragments, .. }) => {
                 blob_fragments.iter_mut().for_each(|blob_fragment| visit(&mut blob_fragment.bytes))
             }
-            Self::FromLeader(_, LeaderMessage::Seed(Seed { state: CellState::Here(state), .. }))
-            | Self::ToLeader(_, FollowerMessage::State { state: CellState::Here(state), .. }) => visit(state),
+            Self::FromLeader(_, LeaderMessage::Seed(Seed { state, .. }))
+            | Self::ToLeader(_, FollowerMessage::Saving { saving: Saving::State { state, .. }, .. }) => {
+                if let CellState { top: Top::Head(head), .. } = state {
+                    visit(head)
+                }
+            }
             Self::Promise(promise) => promise.fragments.iter_mut().for_each(|fragment| visit(&mut fragment.bytes)),
             _ => {}
         }

@@ -136,4 +136,6 @@ pub struct Page {
 pub struct Cursor {
     pub(crate) after: Wave,
     pub(crate) last: Wave,
+    /// The checkpoint that it begins with. Of the waves up to there, it gives only the states' blobs.
+    pub(crate) first: Wave,
 }

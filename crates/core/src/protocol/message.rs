@@ -6,6 +6,7 @@ use super::checkpoint::Bookmark;
 use super::fragment::{self, Fragment};
 use super::holdings::Holdings;
 use super::sharding::{Shard, Stamp};
+use super::state::CellState;
 use super::view::{Course, Marks, View};
 use crate::health::Symptoms;
 use crate::program::plan::CellId;
@@ -96,6 +97,7 @@ pub enum LeaderMessage {
     Roster {
         roster: Arc<Roster>,
         checkpoint: Wave,
+        floor: Wave,
     },
     View(Arc<View>),
     /// The one in force, or the next.
@@ -115,6 +117,9 @@ pub enum LeaderMessage {
     },
     /// The state of a cell at the latest checkpoint.
     Seed(Seed),
+    Write(WriteOrder),
+    /// Asks for the root of a cell's state at this checkpoint.
+    WantRoot(CellId, Wave),
     Answers {
         ticket: u64,
         answers: Vec<Answer>,
@@ -134,29 +139,21 @@ pub enum FollowerMessage {
     Fit(u64, Result<(), String>),
     WantSeed(CellId, Incarnation),
     Offer(Offer),
-    /// The primary on this node reaches too few nodes to save a blob.
+    /// This node reaches too few nodes to save a blob.
     Stranded,
     /// `base` is the checkpoint from which the runner started.
-    State {
+    Saving {
         generation: u32,
         cell: CellId,
         wave: Wave,
         base: Wave,
-        state: CellState,
+        saving: Saving,
     },
     /// Tickets rise. One that comes after a higher one is dropped, so a refusal stays true.
     Ask {
         incarnation: Incarnation,
         ticket: u64,
         question: Question,
-    },
-    /// What twins are compared by if they take turns at saving.
-    OutputHashes {
-        generation: u32,
-        cell: CellId,
-        wave: Wave,
-        base: Wave,
-        output_hashes: Bytes,
     },
 }
 
@@ -171,19 +168,53 @@ pub struct Seed {
     pub patient_through: Wave,
 }
 
+/// A runner's word on its state at a checkpoint.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum CellState {
-    Here(Bytes),
-    /// In a blob that was saved under this roster.
-    Away(BlobRef, RosterVersion),
+pub enum Saving {
+    /// It has the state, whose root has this hash. A small one is sent by a twin.
+    Held {
+        hash: u128,
+        is_large: bool,
+    },
+    Root(Bytes),
+    /// It has saved a blob, and has more to save.
+    Advanced,
+    /// With the blobs that were saved for it.
+    State {
+        state: CellState,
+        blobs: Vec<BlobRef>,
+    },
 }
 
+/// A runner is to write its state at this checkpoint.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum ToPrimary {
-    /// Batches that were packed for `epoch`. The incarnations are the primary's and the gateway's.
-    Ask { incarnations: (Incarnation, Incarnation), stamp: Stamp, ticket: u64, epoch: u64, entries: Bytes },
-    /// A cell's state, to be saved for the leader.
-    State { course: Course, cell: CellId, wave: Wave, base: Wave, state: Bytes },
+pub struct WriteOrder {
+    pub cell: CellId,
+    pub wave: Wave,
+    /// States of the latest checkpoint. What they have in blobs need not be written.
+    pub previous: Vec<CellState>,
+    pub renewal: Renewal,
+    /// Blobs must be saved under this or a later one.
+    pub roster: RosterVersion,
+}
+
+/// What is to be written again though it is stored: all from before `floor`, and so many of the oldest bytes from before `before`.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Renewal {
+    pub floor: Wave,
+    pub before: Wave,
+    pub bytes: usize,
+}
+
+/// Batches that were packed for `epoch`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ToPrimary {
+    /// The primary's and the gateway's.
+    pub incarnations: (Incarnation, Incarnation),
+    pub stamp: Stamp,
+    pub ticket: u64,
+    pub epoch: u64,
+    pub entries: Bytes,
 }
 
 /// A saved blob of batches, for the next wave.
@@ -285,6 +316,8 @@ pub struct Report {
     pub disk: DiskReport,
     /// A wave of the history that no member could supply to this node.
     pub unreadable_wave: Option<Wave>,
+    /// No member could supply a state's blob that was kept with this wave.
+    pub lost_wave: Wave,
 }
 
 /// It changes with each segment or checkpoint at most.

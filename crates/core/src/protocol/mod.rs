@@ -13,6 +13,7 @@ pub mod message;
 mod requests;
 mod selection;
 pub mod sharding;
+pub mod state;
 pub mod view;
 
 pub use requests::*;

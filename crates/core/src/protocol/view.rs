@@ -40,8 +40,6 @@ pub struct View {
     pub first_checkpoint: Wave,
     /// Whether a member is down that may yet return with history that the others lack.
     pub awaits_absent: bool,
-    /// The cells whose states have not come for several checkpoints in a row. They go to the leader, past any primary.
-    pub unheard: Vec<CellId>,
     pub warnings: Warnings,
 }
 
@@ -142,8 +140,9 @@ impl ClusterState {
     }
 
     pub fn invariant(&self) -> Invariant {
-        let (view, Marks { history, checkpoint, released, saved, .. }) = (&self.view, self.marks);
-        holds!([history, checkpoint, released, saved].is_sorted());
+        let (view, Marks { kept, history, floor, checkpoint, released, saved, .. }) = (&self.view, self.marks);
+        holds!([kept, history, checkpoint, released, saved].is_sorted());
+        holds!([kept, floor, checkpoint].is_sorted());
         holds!(view.covers(&self.marks));
         holds!(view.epoch == self.program.epoch() && view.assignments.len() >= self.program.cells.len());
         holds!(view.up.is_sorted_by(|first, second| first < second));
@@ -158,6 +157,9 @@ pub struct Marks {
     /// The oldest wave that a sink can resume after.
     pub history: Wave,
     pub checkpoint: Wave,
+    /// The floors of those two checkpoints. Disks keep the log after the first, and must after the second.
+    pub kept: Wave,
+    pub floor: Wave,
     /// Every cell has let go of the waves up to here, so a replay of them is not the first to give their values.
     pub released: Wave,
     pub saved: Wave,
@@ -169,6 +171,8 @@ impl Marks {
     pub fn raise(&mut self, other: Self) {
         self.history = self.history.max(other.history);
         self.checkpoint = self.checkpoint.max(other.checkpoint);
+        self.kept = self.kept.max(other.kept);
+        self.floor = self.floor.max(other.floor);
         self.released = self.released.max(other.released);
         self.saved = self.saved.max(other.saved);
         self.quarantines = self.quarantines.max(other.quarantines);

@@ -179,8 +179,8 @@ impl Case {
             }
             Inquiry::SetAside(selection) => self.pursue(around, Goal::SetAside { selection, wave: None }),
             Inquiry::Backup => self.pursue(around, Goal::Seal { from: Since::TheEnd, to: None }),
-            Inquiry::NextPage(Cursor { after, last }) => {
-                self.replay(Subject::Export(Pager { ends: None, last }), after, last)
+            Inquiry::NextPage(Cursor { after, first, last }) => {
+                self.replay(Subject::Export(Pager { ends: None, first, last }), after, last)
             }
         }
     }
@@ -210,7 +210,11 @@ impl Case {
         if first.wave > last.wave {
             return Err(Refusal::Invalid("an export cannot begin after its end".into()));
         }
-        self.replay(Subject::Export(Pager { ends: Some((first, last)), last: last.end }), first.wave, last.end)
+        self.replay(
+            Subject::Export(Pager { ends: Some((first, last)), first: first.wave, last: last.end }),
+            first.floor,
+            last.end,
+        )
     }
 
     /// Looks through the stretch that ends with `through`, unless history ends there too.

@@ -3,7 +3,7 @@
 use super::record::{self, Found};
 use crate::context::bus::Route;
 use crate::context::{Context, DiskOp, DiskRange, Output};
-use crate::protocol::blob::{BlobFragment, BlobMessage, Key};
+use crate::protocol::blob::{BlobFragment, BlobMessage, Kept, Key};
 use crate::protocol::fragment::Code;
 use crate::protocol::message::Message;
 use crate::types::{Invariant, NodeId, Wave, holds};
@@ -23,13 +23,16 @@ pub struct BlobIndex {
     /// For the fragments in the queue, and for those that are being written.
     queued: Vec<Owed>,
     appending: Vec<Owed>,
+    /// Blobs of batches are too many to list.
     extents: Vec<Extent>,
+    /// A checkpoint may have gigabytes under one wave, so the blobs of states are listed one by one.
+    states: BTreeSet<(Key, DiskRange)>,
     reads: BTreeMap<u64, (NodeId, Vec<Key>)>,
 }
 
 struct Extent {
     at: DiskRange,
-    /// They cover each fragment's `until`. New batches, cells' states and refills lie side by side but are far apart in
+    /// They cover each fragment's `until`. New batches and refills lie side by side but are far apart in
     /// waves, so with one span a fetch would read most of the disk.
     spans: Vec<(Wave, Wave)>,
 }
@@ -49,6 +52,7 @@ struct Owed {
     to: NodeId,
     key: Key,
     code: Code,
+    index: Option<u16>,
     lane: usize,
 }
 
@@ -58,7 +62,8 @@ impl BlobIndex {
     }
 
     pub fn accept(&mut self, to: NodeId, blob_fragment: BlobFragment, lane: usize) {
-        self.queued.push(Owed { to, key: blob_fragment.key, code: blob_fragment.code, lane });
+        let BlobFragment { key, code, index, .. } = blob_fragment;
+        self.queued.push(Owed { to, key, code, index, lane });
         self.queue.push(blob_fragment);
     }
 
@@ -77,8 +82,8 @@ impl BlobIndex {
     }
 
     pub fn on_synced(&mut self, cx: &mut Context) {
-        for Owed { to, key, code, lane } in take(&mut self.appending) {
-            let kept = BlobMessage::Kept { key, code, incarnation: cx.incarnation };
+        for Owed { to, key, code, index, lane } in take(&mut self.appending) {
+            let kept = BlobMessage::Kept(Kept { key, code, index, incarnation: cx.incarnation });
             cx.bus.send_by(Route::FanIn(lane), to, Message::Blob(kept));
         }
     }
@@ -86,9 +91,12 @@ impl BlobIndex {
     /// Indexes a record, and returns the last wave that may rest on it.
     pub fn note(&mut self, at: DiskRange, keys: impl Iterator<Item = Key>) -> Wave {
         let mut most = 0;
-        for Key { until, .. } in keys {
-            self.extent_for(at).cover(until);
-            most = most.max(until);
+        for key in keys {
+            match key.is_of_state() {
+                true => _ = self.states.insert((key, at)),
+                false => self.extent_for(at).cover(key.until),
+            }
+            most = most.max(key.until);
         }
         most
     }
@@ -109,12 +117,16 @@ impl BlobIndex {
 
     pub fn forget(&mut self, segment: u64) {
         self.extents.retain(|extent| extent.at.segment != segment);
+        self.states.retain(|(_, at)| at.segment != segment);
     }
 
     fn ranges_for(&self, keys: &[Key]) -> Vec<DiskRange> {
-        let waves: BTreeSet<Wave> = keys.iter().map(|key| key.until).collect();
+        let waves: BTreeSet<Wave> = keys.iter().filter(|key| !key.is_of_state()).map(|key| key.until).collect();
         let is_wanted = |&(first, last): &(Wave, Wave)| waves.range(first..=last).next().is_some();
-        self.extents.iter().filter(|extent| extent.spans.iter().any(is_wanted)).map(|extent| extent.at).collect()
+        let extents = self.extents.iter().filter(|extent| !waves.is_empty() && extent.spans.iter().any(is_wanted));
+        let records = |&key: &Key| self.states.range((key, DiskRange::default())..).take_while(move |it| it.0 == key);
+        let records: BTreeSet<DiskRange> = keys.iter().flat_map(records).map(|&(_, at)| at).collect();
+        extents.map(|extent| extent.at).chain(records).collect()
     }
 
     pub fn on_fetch(&mut self, cx: &mut Context, asker: NodeId, keys: Vec<Key>) {

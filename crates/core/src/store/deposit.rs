@@ -3,18 +3,20 @@
 use super::quorum::Quorum;
 use crate::context::Context;
 use crate::context::bus::Route;
-use crate::protocol::blob::{BlobFragment, BlobMessage, BlobRef, Key};
+use crate::protocol::blob::{BlobFragment, BlobMessage, BlobRef, Kept};
 use crate::protocol::fragment::Code;
 use crate::protocol::message::{FollowerMessage, Message};
 use crate::protocol::view::View;
-use crate::types::roster::{Incarnation, Member, Roster};
-use crate::types::timeout::{RETRY, Timeout};
-use crate::types::{Micros, NodeId};
+use crate::types::roster::{Member, Roster};
+use crate::types::timeout::{BEHIND, RETRY, Timeout};
+use crate::types::{Class, Micros, NodeId};
 use bytes::Bytes;
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 const LIMPING: Timeout = Timeout::round_trip(800_000);
+
+/// A fragment up to this size costs little more than its packet, so it travels with the waves, which relays gather.
+const SMALL_FRAGMENT_BYTES: usize = 2 << 10;
 
 pub struct Deposit {
     pub blob_ref: BlobRef,
@@ -26,9 +28,6 @@ pub struct Deposit {
     /// One for each code that was tried.
     quorums: Vec<Quorum>,
     sent_us: Micros,
-    /// The fragments of this try that had no room yet, and the bytes of those that are sent and not answered.
-    unsent: VecDeque<(NodeId, BlobFragment)>,
-    unanswered: BTreeMap<NodeId, usize>,
     tries: usize,
     /// Whether anyone has answered since the last try began.
     has_news: bool,
@@ -37,7 +36,6 @@ pub struct Deposit {
 impl Deposit {
     pub fn new(cx: &Context, roster: &Arc<Roster>, blob_ref: BlobRef, bytes: Bytes, is_awaited: bool) -> Self {
         let (roster, made_us) = (roster.clone(), cx.mono_us());
-        let (quorums, unsent, unanswered) = Default::default();
         Self {
             blob_ref,
             roster,
@@ -45,47 +43,29 @@ impl Deposit {
             made_us,
             bytes,
             is_awaited,
-            quorums,
+            quorums: vec![],
             sent_us: made_us,
-            unsent,
-            unanswered,
             tries: 0,
             has_news: false,
         }
     }
 
+    /// Starts again if the roster is another, since the old one's quorum may be gone.
+    pub fn follow(&mut self, cx: &Context, roster: &Arc<Roster>) {
+        if self.roster.version != roster.version {
+            *self = Self::new(cx, roster, self.blob_ref.clone(), self.bytes.clone(), self.is_awaited);
+        }
+    }
+
     /// Sends the fragments, at first or when the quorum is late. Any `k` of them are to rebuild the blob.
-    /// With a `room`, it sends only while that lasts, and takes their bytes from it.
-    pub fn flush(&mut self, cx: &mut Context, view: &View, k: usize, lane: usize, mut room: Option<&mut usize>) {
-        if self.is_saved {
-            return;
-        }
-        if !self.is_sent() || cx.since(self.sent_us) > Self::patience_us(cx, self.tries) {
-            self.unanswered.clear();
-            if self.unsent.is_empty() && room.as_deref() != Some(&0) {
-                self.cut(cx, view, k);
-            }
-        }
-        while let Some((to, blob_fragment)) = self.unsent.pop_front_if(|_| room.as_deref() != Some(&0)) {
-            if let Some(room) = room.as_deref_mut() {
-                *room = room.saturating_sub(blob_fragment.bytes.len());
-                self.unanswered.insert(to, blob_fragment.bytes.len());
-            }
-            let (is_keeper, is_first) = (blob_fragment.index.is_none(), self.tries == 1);
-            let route = if is_first && !is_keeper { Route::FanOut(lane) } else { Route::Direct };
-            // A second try takes the other relay back.
-            let (lane, is_awaited) = (lane + usize::from(!is_first), is_keeper && self.is_awaited);
-            cx.bus.send_by(
-                route,
-                to,
-                Message::Blob(BlobMessage::Keep { blob_fragment, is_awaited, is_bulk: !self.is_awaited, lane }),
-            );
-            self.sent_us = cx.mono_us();
+    pub fn flush(&mut self, cx: &mut Context, view: &View, k: usize, lane: usize) {
+        if !self.is_saved && (!self.is_sent() || cx.since(self.sent_us) > Self::patience_us(cx, self.tries)) {
+            self.cut(cx, view, k, lane);
         }
     }
 
     /// Begins a try, with a fragment for each member that lacks one.
-    fn cut(&mut self, cx: &mut Context, view: &View, k: usize) {
+    fn cut(&mut self, cx: &mut Context, view: &View, k: usize, lane: usize) {
         let code = Code::fitting(self.bytes.len(), k.min(self.k_in_reach(cx)), self.roster.members.len());
         let position = self.quorums.iter().position(|quorum| quorum.code == code).unwrap_or_else(|| {
             self.quorums.push(Quorum::new(&self.roster, code));
@@ -102,17 +82,27 @@ impl Deposit {
             cx.send(view.leader, Message::ToLeader(view.term, FollowerMessage::Stranded));
         }
         (self.sent_us, self.tries, self.has_news) = (cx.mono_us(), self.tries + 1, false);
+        let (is_first, stale_us) = (self.tries == 1, cx.mono_us().saturating_sub(cx.allow(BEHIND)));
         for ((index, member), shard) in (0..).zip(&self.roster.members).zip(code.cut(&self.bytes)) {
-            if !self.quorums[position].holds(index.into()) && view.is_up(member.id) {
-                let is_keeper = self.blob_ref.keepers.contains(&member.id);
-                let (index, bytes) = if is_keeper { (None, self.bytes.clone()) } else { (Some(index), shard) };
-                self.unsent.push_back((member.id, BlobFragment { key: self.blob_ref.key, code, index, bytes }));
+            let is_bulk = !self.is_awaited && shard.len() > SMALL_FRAGMENT_BYTES;
+            // Without this, all of a large state would pile up for a member that the quorum does without.
+            let is_swamped = is_bulk && cx.bus.net.is_sending(member.id, Class::Bulk, stale_us);
+            if self.quorums[position].holds(index.into()) || !view.is_up(member.id) || is_swamped {
+                continue;
             }
+            let is_keeper = self.blob_ref.keepers.contains(&member.id);
+            let (index, bytes) = if is_keeper { (None, self.bytes.clone()) } else { (Some(index), shard) };
+            let route = if is_first && !is_keeper { Route::FanOut(lane) } else { Route::Direct };
+            // A second try takes the other relay back.
+            let (lane, is_awaited) = (lane + usize::from(!is_first), is_keeper && self.is_awaited);
+            let blob_fragment = BlobFragment { key: self.blob_ref.key, code, index, bytes };
+            let keep = BlobMessage::Keep { blob_fragment, is_awaited, is_bulk, lane };
+            cx.bus.send_by(route, member.id, Message::Blob(keep));
         }
     }
 
     /// The leader chooses `k` for the nodes that it reaches. This node may reach fewer, as the answers so far show.
-    fn k_in_reach(&self, cx: &Context) -> usize {
+    pub fn k_in_reach(&self, cx: &Context) -> usize {
         let has_answered = |position, _: &Member| self.has_answered(position);
         let is_telling = cx.since(self.made_us) > Self::patience_us(cx, 2) && self.roster.saves(1, has_answered);
         if is_telling { self.roster.code_k(has_answered) } else { usize::MAX }
@@ -126,21 +116,22 @@ impl Deposit {
         cx.allow(RETRY.doubled(tries.clamp(1, 3) - 1))
     }
 
-    /// What it has taken from a room and not yet got an answer for.
-    pub fn bytes_under_way(&self) -> usize {
-        if self.is_saved { 0 } else { self.unanswered.values().sum() }
+    /// Of all fragments in the latest code.
+    pub fn coded_bytes(&self) -> usize {
+        self.quorums.last().map_or(0, |it| self.bytes.len() * usize::from(it.code.n) / usize::from(it.code.k))
     }
 
     pub fn is_sent(&self) -> bool {
         self.tries > 0
     }
 
-    pub fn on_kept(&mut self, cx: &Context, from: NodeId, key: Key, code: Code, incarnation: Incarnation) {
+    pub fn on_kept(&mut self, cx: &Context, from: NodeId, Kept { key, code, index, incarnation }: Kept) {
         if key == self.blob_ref.key
             && !self.is_saved
+            // Under an earlier roster it may have had the fragment that is now another's.
+            && index.is_none_or(|index| self.roster.position(from) == Some(index.into()))
             && let Some(quorum) = self.quorums.iter_mut().find(|quorum| quorum.code == code)
         {
-            self.unanswered.remove(&from);
             self.has_news = true;
             self.is_saved = quorum.count_in(cx, from, incarnation);
         }

@@ -2,14 +2,20 @@
 //! as a block, so that the log need only name them.
 //!
 //! A [`Deposit`] saves a blob and gives a reference to it. Each node finds its fragments through a [`BlobIndex`]. A
-//! [`BlobFetch`](crate::context::blob_cache::BlobFetch) brings blobs back.
+//! [`BlobFetch`](crate::context::blob_cache::BlobFetch) brings blobs back. A cell's state goes in through [`packing`]
+//! and [`Deposits`], and comes out through a [`StateFetch`].
 
 mod blob_index;
 mod deposit;
+mod deposits;
 mod inventory;
+pub mod packing;
 pub mod quorum;
 pub mod record;
+mod state_fetch;
 
 pub use blob_index::BlobIndex;
 pub use deposit::Deposit;
+pub use deposits::Deposits;
 pub use inventory::Inventory;
+pub use state_fetch::StateFetch;

@@ -26,6 +26,8 @@ pub struct Record<R = Arc<Roster>, H = Wave> {
     pub blob_fragments: Vec<BlobFragment>,
     /// Some leader has let go of the history up to this wave. Format 1 lacks it.
     pub expired_through: H,
+    /// The floor of some saved checkpoint. Format 1 lacks it too.
+    pub floor: H,
 }
 
 /// A roster of format 1.
@@ -57,7 +59,16 @@ impl From<Record<Unchained, ()>> for Record {
                     }),
                 )
             });
-        Self { promised, checkpoint, damaged, identity, fragments, blob_fragments, expired_through: 0 }
+        Self {
+            promised,
+            checkpoint,
+            damaged,
+            identity,
+            fragments,
+            blob_fragments,
+            expired_through: 0,
+            floor: checkpoint,
+        }
     }
 }
 
@@ -70,7 +81,11 @@ pub enum Found {
 impl Record {
     /// No cluster gets this far, so the store may count on from any wave that it reads.
     fn is_possible(&self) -> bool {
-        self.fragments.iter().map(|fragment| fragment.wave).chain([self.checkpoint]).all(|wave| wave < Wave::MAX / 2)
+        self.fragments
+            .iter()
+            .map(|fragment| fragment.wave)
+            .chain([self.checkpoint, self.floor])
+            .all(|wave| wave < Wave::MAX / 2)
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -138,6 +153,7 @@ mod tests {
             fragments: vec![],
             blob_fragments: vec![],
             expired_through: 0,
+            floor: 0,
         })
     }
 

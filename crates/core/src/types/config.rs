@@ -57,8 +57,13 @@ pub struct Settings {
     pub bulky_block_bytes: usize,
     /// Whether a busy node asks for huge pages. They are slow to get where a hypervisor takes free memory back.
     pub huge_pages: bool,
-    /// Of a cell with this much state, only one runner saves it for each checkpoint, while the other goes on.
+    /// A cell with more state than this has it in blobs, and not in the log. A small cluster does that much sooner.
     pub large_state_bytes: usize,
+    /// The size of the blobs that states are written in.
+    pub blob_bytes: usize,
+    /// State that does not change is written again once for this much other data, as a percentage of its size. More
+    /// takes more room on the disks, and less takes more writing.
+    pub garbage_percent: usize,
     /// How far back a sink can resume.
     pub history_s: u64,
     /// The most that a node keeps on disk for that.
@@ -95,6 +100,8 @@ impl Default for Settings {
             bulky_block_bytes: 256 << 10,
             huge_pages: false,
             large_state_bytes: 512 << 10,
+            blob_bytes: 1 << 20,
+            garbage_percent: 100,
             history_s: 600,
             history_disk_bytes: 8 << 30,
             history_memory_bytes: 16 << 20,

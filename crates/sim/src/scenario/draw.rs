@@ -49,6 +49,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("cut of single links", 15, cuts::of_single_links),
     ("cut from the leader", 10, cuts::from_the_leader),
     ("small disks", 8, disks::small),
+    ("states in many blobs", 40, disks::with_states_in_many_blobs),
     ("wrong clocks at the founding", 6, clocks::at_the_founding),
     ("wrong clocks across a restart", 5, clocks::across_a_restart),
     ("reactors that differ", 10, reactors::that_differ),

@@ -118,7 +118,7 @@ impl Shards {
                     return;
                 };
                 let (incarnations, epoch, entries) = ((member.incarnation, cx.incarnation), *epoch, entries.clone());
-                let ask = ToPrimary::Ask { incarnations, stamp, ticket, epoch, entries };
+                let ask = ToPrimary { incarnations, stamp, ticket, epoch, entries };
                 cx.bus.send_by(route, primary, Message::ToPrimary(shard, ask));
             });
         }

@@ -6,6 +6,7 @@
 use super::Store;
 use crate::context::{Context, DiskOp, Output};
 use crate::protocol::message::DiskReport;
+use crate::protocol::view::Marks;
 use crate::types::timeout::{BEHIND, LASTING_US, REVIEW_US};
 use crate::types::{Micros, Wave};
 
@@ -82,8 +83,8 @@ impl Store {
         (self.budget.room, self.budget.measure_due_us) = (room.or(self.budget.room), cx.mono_us() + REVIEW_US);
     }
 
-    /// Deletes what lies before the history on offer, and what there is no room for.
-    pub fn trim(&mut self, cx: &mut Context, history: Wave) {
+    /// Deletes what the history on offer does not need, and what there is no room for.
+    pub fn trim(&mut self, cx: &mut Context, Marks { history, kept, .. }: Marks) {
         if cx.mono_us() >= self.budget.measure_due_us {
             self.budget.measure_due_us = Micros::MAX;
             cx.output(Output::Disk(DiskOp::Measure));
@@ -94,10 +95,10 @@ impl Store {
             self.budget.dropped = (0, 0);
         }
         self.state.expired_through = self.state.expired_through.max(history);
-        self.state.inventory.forget_through(history);
-        while self.drop_segment(cx, history, limit).is_some() {}
+        self.state.inventory.forget_through(kept);
+        while self.drop_segment(cx, kept, limit).is_some() {}
         while self.state.index.bytes() > limit && self.drop_segment(cx, Wave::MAX, limit).is_some() {}
-        if self.budget.dropped.0 > history && !std::mem::replace(&mut self.budget.has_warned, true) {
+        if self.budget.dropped.0 > kept && !std::mem::replace(&mut self.budget.has_warned, true) {
             cx.warn(
                 "disk_small",
                 format!("this node has room for {limit} bytes, and leaves older history to the others"),
@@ -105,7 +106,7 @@ impl Store {
         }
         cx.disk_waves = limit.saturating_mul(RECENT_WAVES) / self.budget.recent_bytes().max(1);
         self.budget.crowded_through = self.state.index.excess_through(limit / 4 * 3);
-        self.budget.doomed_through = self.state.index.excess_through(limit / 8 * 7).min(self.synced.checkpoint);
+        self.budget.doomed_through = self.state.index.excess_through(limit / 8 * 7).min(self.synced.floor);
     }
 
     /// Drops the queued fragments if they would take the disk's last room. That is kept for the record of a later
@@ -123,7 +124,7 @@ impl Store {
     }
 
     pub(super) fn must_record_checkpoint(&self) -> bool {
-        self.budget.refused_bytes > 0 && self.synced.checkpoint < self.checkpoint()
+        self.budget.refused_bytes > 0 && self.synced.floor < self.state.floor
     }
 
     /// Old history shares its segments with new waves, and so cannot be deleted before the next checkpoint.
@@ -152,7 +153,7 @@ impl Store {
     fn drop_segment(&mut self, cx: &mut Context, through: Wave, room: u64) -> Option<Wave> {
         // The newest segment with a record holds the promise and the roster.
         let newest = self.state.index.newest_segment()?;
-        let (segment, last_wave) = self.state.index.drop_segment(through.min(self.synced.checkpoint), newest)?;
+        let (segment, last_wave) = self.state.index.drop_segment(through.min(self.synced.floor), newest)?;
         cx.output(Output::Disk(DiskOp::Delete { segment }));
         self.state.blob_index.forget(segment);
         cx.debug("segment_deleted", String::new());

@@ -13,8 +13,8 @@ impl Stored {
         if let Some((found, _)) = self.identity.as_ref().filter(|(found, _)| *found != config.cluster) {
             return Err(StartError::OtherCluster { found: found.clone(), expected: config.cluster.clone() });
         }
-        let is_unreadable = self.damage_through > self.checkpoint;
-        match self.anchors.judge(cx, config, self.checkpoint, &mut self.segment) {
+        let is_unreadable = self.damage_through > self.floor;
+        match self.anchors.judge(cx, config, self.floor, &mut self.segment) {
             Verdict::Verified(earlier) if !is_unreadable => {
                 cx.incarnation = successor(earlier, cx.rng.random());
                 cx.info("restart_verified", "the data folder has all that this node ever synced".into());

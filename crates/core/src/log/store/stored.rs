@@ -17,6 +17,8 @@ use std::sync::Arc;
 pub struct Stored {
     pub(super) promised: Term,
     pub(super) checkpoint: Wave,
+    /// Nothing after this wave may be deleted, as the latest checkpoint may need it.
+    pub(super) floor: Wave,
     pub(super) expired_through: Wave,
     /// The disk has lost something, and the node has not been a voter since.
     pub(super) damaged: bool,
@@ -62,6 +64,7 @@ impl Stored {
             self.anchors.on_loaded(at, &record, &bytes[range]);
             self.take_stock(at, &record);
             self.advance_checkpoint(record.checkpoint);
+            self.floor = self.floor.max(record.floor.min(record.checkpoint));
             self.expired_through = self.expired_through.max(record.expired_through);
             record.fragments.into_iter().for_each(|fragment| self.remember(fragment));
         }

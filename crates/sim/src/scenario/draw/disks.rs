@@ -16,3 +16,11 @@ pub(super) fn small(draw: &mut Draw, scenario: &mut Scenario) {
     scenario.machines.disk_kb = Some([least, least * draw.pick(&[1, 1, 3])]);
     scenario.clients.named = draw.percent(70).into();
 }
+
+/// Small states then take the paths of large ones: old blobs stay in use, and it takes many checkpoints to renew them.
+pub(super) fn with_states_in_many_blobs(draw: &mut Draw, scenario: &mut Scenario) {
+    let settings = &mut scenario.settings;
+    settings.large_state_bytes = draw.pick(&[0, 0, 200]);
+    settings.blob_bytes = draw.pick(&[64, 300, 2000, settings.blob_bytes]);
+    settings.garbage_percent = draw.pick(&[settings.garbage_percent, 3_000, 1_000_000]);
+}

@@ -1,0 +1,120 @@
+//! Collects one checkpoint's states, and chooses the runner that writes each into blobs.
+
+use super::peers::Peers;
+use super::renewal::Quota;
+use crate::context::Context;
+use crate::program::plan::CellId;
+use crate::protocol::blob::BlobRef;
+use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::dedup_table::DedupTable;
+use crate::protocol::message::WriteOrder;
+use crate::protocol::state::CellState;
+use crate::types::roster::RosterVersion;
+use crate::types::timeout::{ANSWER, BEHIND};
+use crate::types::{Micros, NodeId};
+use std::collections::BTreeMap;
+
+pub struct Collection {
+    pub draft: Box<Checkpoint>,
+    pub dedup_table: DedupTable,
+    /// The new blobs of the states that have come.
+    pub blobs: Vec<BlobRef>,
+    /// When it began, or some cell last came nearer to being written.
+    pub advanced_us: Micros,
+    missing: BTreeMap<CellId, Missing>,
+    /// New blobs must be saved under this or a later one.
+    roster: RosterVersion,
+    quota: Quota,
+}
+
+#[derive(Default)]
+struct Missing {
+    /// The runners that have the state.
+    holders: Vec<NodeId>,
+    /// If not, a twin sends it unasked.
+    is_large: bool,
+    writer: Option<NodeId>,
+    /// When the first holder spoke, or the writer was last asked or heard.
+    since_us: Micros,
+}
+
+/// Who may be asked to write.
+#[derive(Clone, Copy)]
+pub struct Runners<'a> {
+    pub peers: &'a Peers,
+    pub assignments: &'a [Vec<NodeId>],
+}
+
+impl Collection {
+    pub fn new(
+        cx: &Context,
+        draft: Box<Checkpoint>,
+        dedup_table: DedupTable,
+        roster: RosterVersion,
+        quota: Quota,
+    ) -> Self {
+        let missing = (0..draft.states().count() as CellId).map(|cell| (cell, Missing::default())).collect();
+        Self { draft, dedup_table, blobs: vec![], advanced_us: cx.mono_us(), missing, roster, quota }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.missing.is_empty()
+    }
+
+    /// Returns whether it is the cell's first.
+    pub fn on_state(&mut self, cell: CellId, state: CellState, blobs: Vec<BlobRef>) -> bool {
+        let is_first = self.missing.remove(&cell).is_some();
+        if is_first {
+            self.draft.set_state(cell, state);
+            self.blobs.extend(blobs);
+        }
+        is_first
+    }
+
+    pub fn on_held(&mut self, cx: &Context, from: NodeId, cell: CellId, is_large: bool) {
+        let Some(missing) = self.missing.get_mut(&cell) else { return };
+        missing.since_us = if missing.holders.is_empty() { cx.mono_us() } else { missing.since_us };
+        missing.is_large |= is_large;
+        // Its runner has started again, and knows of no order.
+        missing.writer.take_if(|writer| *writer == from);
+        if !missing.holders.contains(&from) {
+            missing.holders.push(from);
+        }
+    }
+
+    /// A node writes one cell after another.
+    pub fn on_advanced(&mut self, cx: &Context, from: NodeId) {
+        self.advanced_us = cx.mono_us();
+        self.missing.values_mut().filter(|it| it.writer == Some(from)).for_each(|it| it.since_us = cx.mono_us());
+    }
+
+    /// The order that is due for a cell. The `usual` writer knows what is stored, so it is waited for a little.
+    pub fn order(
+        &mut self,
+        cx: &Context,
+        Runners { peers, assignments }: Runners,
+        (cell, usual): (CellId, Option<NodeId>),
+        previous: &[CellState],
+    ) -> Option<(NodeId, WriteOrder)> {
+        let missing = self.missing.get_mut(&cell)?;
+        let is_able = |node: &NodeId| peers.is_up(*node) && assignments[cell as usize].contains(node);
+        let usual = usual.filter(|node| is_able(node) && missing.writer.is_none());
+        let is_due = match (missing.writer, usual) {
+            (Some(writer), _) => !is_able(&writer) || cx.is_past(missing.since_us, BEHIND),
+            _ if !missing.is_large => cx.is_past(missing.since_us, BEHIND),
+            (None, Some(usual)) => missing.holders.contains(&usual) || cx.is_past(missing.since_us, ANSWER),
+            (None, None) => true,
+        };
+        let able = missing.holders.iter().copied().filter(|node| is_due && is_able(node));
+        let writer = able.min_by_key(|&node| (Some(node) == missing.writer, Some(node) != usual))?;
+        // Whoever was asked goes to the back of the line.
+        missing.holders.sort_by_key(|&node| node == writer);
+        if missing.writer.replace(writer).is_none() {
+            self.advanced_us = cx.mono_us();
+        }
+        missing.since_us = cx.mono_us();
+        let (wave, roster, renewal) = (self.draft.wave, self.roster, self.quota.for_cell(previous));
+        let previous = previous.iter().filter(|state| state.has_blobs()).cloned().collect();
+        Some((writer, WriteOrder { cell, wave, previous, renewal, roster }))
+    }
+}

@@ -1,0 +1,84 @@
+//! Decides how much of the old state each checkpoint writes again.
+//!
+//! The disks keep everything since the oldest blob that is still needed, the *floor*. So state that does not change is
+//! written again bit by bit, oldest first, in step with all else that is written. That frees the disks, and it is also
+//! how a new roster gets its fragments.
+
+use crate::context::Context;
+use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::message::Renewal;
+use crate::protocol::state::CellState;
+use crate::types::Wave;
+
+/// While something waits for the floor, each checkpoint renews so many blobs of each cell, or else this part of it.
+const URGENT_BLOBS: usize = 16;
+const URGENT_PART: usize = 4;
+/// In place of `garbage_percent`, on disks that are filling up.
+const CROWDED_PERCENT: usize = 25;
+
+#[derive(Default)]
+pub struct Renewer {
+    /// No checkpoint may have a lower floor. An earlier leader may have saved one with this, and nodes acted on it.
+    floor_min: Wave,
+    /// What has been written and not yet matched by any renewal.
+    owed_bytes: usize,
+    /// What the present checkpoint was to renew.
+    renewed_bytes: usize,
+    /// A roster or the history waits for this floor.
+    pub wanted: Wave,
+    pub is_crowded: bool,
+}
+
+/// For one checkpoint.
+#[derive(Clone, Copy)]
+pub struct Quota {
+    floor_min: Wave,
+    wanted: Wave,
+    urgent_bytes: usize,
+    /// Of each state, in millionths.
+    share: usize,
+}
+
+impl Renewer {
+    pub fn new(floor_min: Wave) -> Self {
+        Self { floor_min, ..Self::default() }
+    }
+
+    pub fn count(&mut self, bytes: usize) {
+        self.owed_bytes += bytes;
+    }
+
+    /// Takes all that a checkpoint has written.
+    pub fn on_collected(&mut self, bytes: usize) {
+        self.count(bytes.saturating_sub(self.renewed_bytes));
+    }
+
+    /// A checkpoint that waves wait for renews only what it must.
+    pub fn quota(&mut self, cx: &Context, latest: &Checkpoint, holds_waves: bool) -> Quota {
+        let in_blobs = || latest.states().filter(|state| state.has_blobs());
+        let (bytes, blob_bytes) = (in_blobs().map(|state| state.bytes).sum::<usize>(), cx.settings.blob_bytes);
+        let percent = cx.settings.garbage_percent.min(if self.is_crowded { CROWDED_PERCENT } else { usize::MAX });
+        let due = self.owed_bytes.saturating_mul(100) / percent.max(1);
+        // Each cell rounds its share up to whole blobs.
+        let is_worthwhile = !holds_waves && due >= bytes.min(in_blobs().count().saturating_mul(blob_bytes));
+        self.owed_bytes = if is_worthwhile { 0 } else { self.owed_bytes };
+        let due = if is_worthwhile { due.min(bytes) } else { 0 };
+        let (wanted, urgent_bytes) =
+            (if holds_waves { 0 } else { self.wanted }, blob_bytes.saturating_mul(URGENT_BLOBS));
+        let quota =
+            Quota { floor_min: self.floor_min, wanted, urgent_bytes, share: (due * 1_000_000).div_ceil(bytes.max(1)) };
+        self.renewed_bytes = in_blobs().map(|it| quota.for_cell(std::slice::from_ref(it)).bytes.min(it.bytes)).sum();
+        quota
+    }
+}
+
+impl Quota {
+    pub fn for_cell(self, previous: &[CellState]) -> Renewal {
+        let all: usize = previous.iter().map(|state| state.bytes).sum();
+        let (bytes, urgent_bytes) = ((all * self.share).div_ceil(1_000_000), self.urgent_bytes.max(all / URGENT_PART));
+        match previous.iter().any(|state| state.floor < self.wanted) && bytes < urgent_bytes {
+            true => Renewal { floor: self.floor_min, before: self.wanted, bytes: urgent_bytes },
+            false => Renewal { floor: self.floor_min, before: Wave::MAX, bytes },
+        }
+    }
+}

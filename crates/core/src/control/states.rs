@@ -1,0 +1,64 @@
+//! What runners say of their states at a checkpoint, and the leader's answers.
+
+use super::collection::Runners;
+use super::{Leader, quarantine};
+use crate::context::Context;
+use crate::context::bus::Route;
+use crate::program::plan::CellId;
+use crate::protocol::message::{LeaderMessage, Message, Saving};
+use crate::protocol::state::{Found, Top};
+use crate::types::{NodeId, Wave};
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_128;
+
+impl Leader {
+    /// `base` is the checkpoint that the runner started from.
+    pub(super) fn on_saving(
+        &mut self,
+        cx: &mut Context,
+        runner: (NodeId, CellId),
+        wave: Wave,
+        base: Wave,
+        saving: Saving,
+    ) {
+        let (from, cell) = runner;
+        let of_root = |root: Bytes| (xxh3_128(&root), Some(root));
+        let evidence = match &saving {
+            Saving::Held { hash, .. } => Some((*hash, None)),
+            Saving::Root(root) => Some(of_root(root.clone())),
+            Saving::State { state, .. } if matches!(state.top, Top::Head(_)) => {
+                state.head(&Found::default()).ok().map(|head| of_root(head.root))
+            }
+            Saving::State { .. } | Saving::Advanced => None,
+        };
+        let evidence = evidence.filter(|_| base >= quarantine::last_disagreement(&self.dedup_table.quarantines));
+        if evidence.is_some_and(|(hash, root)| self.inspector.on_state(cx, &self.program, (cell, wave), hash, root)) {
+            let twins = &self.placement.assignments[cell as usize];
+            twins.iter().for_each(|&twin| self.send(cx, twin, LeaderMessage::WantRoot(cell, wave)));
+        }
+        match (saving, self.checkpoints.collection(wave)) {
+            (Saving::Held { is_large, .. }, Some(collection)) => {
+                collection.on_held(cx, from, cell, is_large);
+                self.order_write(cx, cell);
+            }
+            (Saving::Advanced, Some(collection)) => collection.on_advanced(cx, from),
+            (Saving::State { state, blobs }, _) => {
+                if let Some((draft, dedup_table)) = self.checkpoints.on_state(cx, runner, wave, state, blobs) {
+                    self.on_collected(cx, draft, dedup_table);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn order_writes(&mut self, cx: &mut Context) {
+        (0..self.placement.assignments.len() as CellId).for_each(|cell| self.order_write(cx, cell));
+    }
+
+    fn order_write(&mut self, cx: &mut Context, cell: CellId) {
+        let runners = Runners { peers: &self.peers, assignments: &self.placement.assignments };
+        if let Some((writer, order)) = self.checkpoints.order(cx, runners, cell) {
+            cx.bus.send_by(Route::Tree, writer, Message::FromLeader(self.term, LeaderMessage::Write(order)));
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! A cell's state as a checkpoint holds it: a few kilobytes at most, which lead to the rest in blobs.
+//!
+//! ```text
+//! top → (pieces of a list of places →)* pieces of the head → the root, and the places of its chunks → chunks
+//! ```
+//!
+//! A small state is all in its top. These types are stored, so variants may only be appended.
+
+use super::blob::{BlobRef, Key};
+use super::block::Block;
+use crate::types::Wave;
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use wavefront_graph::{Chunk, SavedState};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CellState {
+    pub top: Top,
+    /// The checkpoint for which the oldest of its blobs was written. `Wave::MAX` if it has none.
+    pub floor: Wave,
+    /// The size of its root and chunks.
+    pub bytes: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Top {
+    /// An encoded [`Head`].
+    Head(Bytes),
+    /// At depth 0 these are the pieces of the head, and else of a list of places one less deep.
+    Pieces { depth: u8, places: Vec<Place> },
+    /// Format 1: a root in a blob of its own.
+    Root(BlobRef),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Head {
+    pub root: Bytes,
+    pub chunks: Vec<Entry>,
+}
+
+/// Where one chunk is.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Entry {
+    Inline(Bytes),
+    Whole(Place),
+    /// With the hash of the whole.
+    Pieces(Hash, Vec<Place>),
+}
+
+pub type Hash = [u8; 16];
+
+/// Some bytes in a blob.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Place {
+    pub hash: Hash,
+    pub blob: Key,
+    pub blob_len: u32,
+    pub offset: u32,
+    pub len: u32,
+}
+
+/// What a reader of states has at hand. A chunk that is here is not looked for in a blob.
+#[derive(Clone, Default)]
+pub struct Found {
+    pub blobs: BTreeMap<Key, Bytes>,
+    pub chunks: FxHashMap<Hash, Chunk>,
+}
+
+/// How much of a state is wanted.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reach {
+    Head,
+    Chunks,
+}
+
+enum Unread {
+    Missing(Vec<BlobRef>),
+    Damaged,
+}
+
+pub fn hash_of(chunk: &Chunk) -> Hash {
+    chunk.hash().to_le_bytes()
+}
+
+impl Default for CellState {
+    fn default() -> Self {
+        Self::of_head(&Head::default())
+    }
+}
+
+impl CellState {
+    /// All of it in the top.
+    pub fn inline(saved: &SavedState) -> Self {
+        let chunks = saved.chunks.iter().map(|chunk| Entry::Inline(chunk.bytes())).collect();
+        Self::of_head(&Head { root: saved.root.clone(), chunks })
+    }
+
+    pub fn of_head(head: &Head) -> Self {
+        let floor = head.places().map(|place| place.blob.checkpoint()).min().unwrap_or(Wave::MAX);
+        let bytes = head.root.len() + head.chunks.iter().map(Entry::len).sum::<usize>();
+        Self { top: Top::Head(crate::types::encode(head).into()), floor, bytes }
+    }
+
+    pub fn of_root_in(blob_ref: BlobRef) -> Self {
+        Self { floor: blob_ref.key.checkpoint(), bytes: blob_ref.len, top: Top::Root(blob_ref) }
+    }
+
+    pub fn has_blobs(&self) -> bool {
+        self.floor < Wave::MAX
+    }
+
+    /// About what it takes in a checkpoint.
+    pub fn top_bytes(&self) -> usize {
+        match &self.top {
+            Top::Head(head) => head.len(),
+            Top::Pieces { places, .. } => size_of_val(&places[..]),
+            Top::Root(_) => size_of::<Place>(),
+        }
+    }
+
+    /// The blobs to get next. Each may lead to more, and with none it can be read that far.
+    pub fn missing(&self, found: &Found, reach: Reach) -> Vec<BlobRef> {
+        match self.unfold(found, &mut vec![]) {
+            _ if !self.has_blobs() => vec![],
+            Err(Unread::Missing(blob_refs)) => blob_refs,
+            Ok(head) if reach == Reach::Chunks => {
+                found.lacks(head.chunks.iter().filter(|entry| found.chunk(entry).is_none()).flat_map(Entry::places))
+            }
+            Ok(_) | Err(Unread::Damaged) => vec![],
+        }
+    }
+
+    pub fn head(&self, found: &Found) -> Result<Head, String> {
+        Ok(self.unfold(found, &mut vec![])?)
+    }
+
+    /// All that it has in blobs, the pieces of its head too.
+    pub fn entries(&self, found: &Found) -> Result<Vec<Entry>, String> {
+        let mut passed = vec![];
+        let head = self.unfold(found, &mut passed)?;
+        let stored = head.chunks.into_iter().filter(|entry| entry.hash().is_some());
+        Ok(stored.chain(passed.into_iter().map(Entry::Whole)).collect())
+    }
+
+    /// Its chunks are copied, so that they keep no blob in memory.
+    pub fn open(&self, found: &Found) -> Result<SavedState, String> {
+        let Head { root, chunks } = self.head(found)?;
+        let read = |entry: &Entry| match (entry, found.chunk(entry)) {
+            (Entry::Inline(bytes), _) => Ok(Chunk::new(bytes.clone())),
+            (_, Some(chunk)) => Ok(chunk.clone()),
+            (_, None) => Some(Chunk::new(found.join(entry.places())?))
+                .filter(|chunk| Some(hash_of(chunk)) == entry.hash())
+                .ok_or(Unread::Damaged),
+        };
+        Ok(SavedState { root, chunks: chunks.iter().map(read).collect::<Result<_, _>>()? })
+    }
+
+    /// Adds the places that it passes to `passed`.
+    fn unfold(&self, found: &Found, passed: &mut Vec<Place>) -> Result<Head, Unread> {
+        match &self.top {
+            Top::Head(head) => decode(head),
+            Top::Root(blob_ref) => match found.blobs.get(&blob_ref.key) {
+                Some(root) => Ok(Head { root: root.clone(), chunks: vec![] }),
+                None => Err(Unread::Missing(vec![blob_ref.clone()])),
+            },
+            Top::Pieces { depth, places } => {
+                let mut bytes = found.join(places)?;
+                passed.extend(places);
+                for _ in 0..*depth {
+                    let places: Vec<Place> = decode(&bytes)?;
+                    bytes = found.join(&places)?;
+                    passed.extend(places);
+                }
+                decode(&bytes)
+            }
+        }
+    }
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unread> {
+    postcard::from_bytes(bytes).map_err(|_| Unread::Damaged)
+}
+
+impl Head {
+    fn places(&self) -> impl Iterator<Item = &Place> {
+        self.chunks.iter().flat_map(Entry::places)
+    }
+}
+
+impl Entry {
+    pub fn places(&self) -> &[Place] {
+        match self {
+            Self::Inline(_) => &[],
+            Self::Whole(place) => std::slice::from_ref(place),
+            Self::Pieces(_, places) => places,
+        }
+    }
+
+    pub fn hash(&self) -> Option<Hash> {
+        match self {
+            Self::Inline(_) => None,
+            Self::Whole(Place { hash, .. }) | Self::Pieces(hash, _) => Some(*hash),
+        }
+    }
+
+    fn len(&self) -> usize {
+        match self {
+            Self::Inline(bytes) => bytes.len(),
+            stored => stored.places().iter().map(|place| place.len as usize).sum(),
+        }
+    }
+}
+
+impl Found {
+    /// Takes the states' blobs out of a block of an archive.
+    pub fn take_from(&mut self, Block { blobs, .. }: &mut Block) {
+        let contents = blobs.contents.split_off(blobs.batches.len().min(blobs.contents.len()));
+        self.blobs.extend(blobs.states.iter().map(|blob_ref| blob_ref.key).zip(contents));
+    }
+
+    /// Lets go of the blobs that no checkpoint with this floor can need.
+    pub fn forget_before(&mut self, floor: Wave) {
+        self.blobs = self.blobs.split_off(&Key::first_after(floor));
+    }
+
+    fn chunk(&self, entry: &Entry) -> Option<&Chunk> {
+        self.chunks.get(&entry.hash()?)
+    }
+
+    fn lacks<'a>(&self, places: impl IntoIterator<Item = &'a Place>) -> Vec<BlobRef> {
+        let lacking = places.into_iter().filter(|place| !self.blobs.contains_key(&place.blob));
+        let lens: BTreeMap<Key, usize> = lacking.map(|place| (place.blob, place.blob_len as usize)).collect();
+        lens.into_iter().map(|(key, len)| BlobRef { key, len, keepers: vec![] }).collect()
+    }
+
+    fn join(&self, places: &[Place]) -> Result<Bytes, Unread> {
+        let part = |place: &Place| self.blobs.get(&place.blob)?.get(place.offset as usize..)?.get(..place.len as usize);
+        match places.iter().map(part).collect::<Option<Vec<_>>>() {
+            Some(parts) => Ok(parts.concat().into()),
+            None => Err(Some(self.lacks(places)).filter(|it| !it.is_empty()).map_or(Unread::Damaged, Unread::Missing)),
+        }
+    }
+}
+
+impl From<Unread> for String {
+    fn from(unread: Unread) -> Self {
+        match unread {
+            Unread::Missing(_) => "a part of a cell's saved state is missing".into(),
+            Unread::Damaged => "a cell's saved state is damaged".into(),
+        }
+    }
+}

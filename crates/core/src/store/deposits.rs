@@ -1,0 +1,67 @@
+//! Saves many blobs, a few at a time.
+
+use super::Deposit;
+use crate::context::Context;
+use crate::protocol::blob::{BlobRef, Kept};
+use crate::protocol::view::View;
+use crate::types::NodeId;
+use crate::types::roster::{Member, Roster, Standing};
+use bytes::Bytes;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+pub struct Deposits {
+    waiting: VecDeque<(BlobRef, Vec<Bytes>)>,
+    under_way: Vec<Deposit>,
+    /// This node may reach fewer members than the leader does. What one blob has shown of that goes for the rest.
+    k_max: usize,
+}
+
+impl Deposits {
+    pub fn new(blobs: Vec<(BlobRef, Vec<Bytes>)>) -> Self {
+        Self { waiting: blobs.into(), under_way: vec![], k_max: usize::MAX }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.waiting.is_empty() && self.under_way.is_empty()
+    }
+
+    /// Counting all fragments.
+    pub fn bytes_under_way(&self) -> usize {
+        self.under_way.iter().map(Deposit::coded_bytes).sum()
+    }
+
+    /// Returns whether a blob is now saved.
+    pub fn on_kept(&mut self, cx: &Context, from: NodeId, kept: Kept) -> bool {
+        self.under_way.iter_mut().for_each(|deposit| deposit.on_kept(cx, from, kept));
+        let saved = self.under_way.extract_if(.., |deposit| deposit.is_saved);
+        saved.map(|deposit| self.k_max = self.k_max.min(deposit.k_in_reach(cx))).count() > 0
+    }
+
+    /// Begins further blobs while `room` lasts, and takes their bytes from it.
+    pub fn flush(&mut self, cx: &mut Context, view: &View, roster: &Arc<Roster>, room: &mut usize) {
+        if self.under_way.is_empty() && (self.waiting.is_empty() || *room == 0) {
+            return;
+        }
+        let k = k_for(view, roster).min(self.k_max);
+        // All cells take the same relays for a checkpoint, which then gather their small fragments.
+        let flush = |cx: &mut Context, it: &mut Deposit| it.flush(cx, view, k, it.blob_ref.key.until as usize);
+        for deposit in &mut self.under_way {
+            deposit.follow(cx, roster);
+            flush(cx, deposit);
+        }
+        while let Some((blob_ref, parts)) = self.waiting.pop_front_if(|_| *room > 0) {
+            let deposit = self.under_way.push_mut(Deposit::new(cx, roster, blob_ref, parts.concat().into(), false));
+            flush(cx, deposit);
+            *room = room.saturating_sub(deposit.coded_bytes());
+        }
+    }
+}
+
+/// No wave waits for these blobs, so they are halved at least while one member may still be slow.
+fn k_for(view: &View, roster: &Roster) -> usize {
+    let counts =
+        |_, it: &Member| view.is_up(it.id) && !view.slow.contains(&it.id) && it.standing != Standing::Returning;
+    let can_halve = roster.k_max() > 1 && roster.spare(counts) >= Some(2);
+    roster.code_k(counts).max(1 + usize::from(can_halve))
+}

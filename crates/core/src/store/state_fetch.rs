@@ -1,0 +1,54 @@
+//! Collects the blobs of some cells' states, following each from its top.
+
+use crate::context::Context;
+use crate::context::blob_cache::{BlobFetch, Lost};
+use crate::protocol::blob::{BlobRef, Key};
+use crate::protocol::state::{CellState, Found, Reach};
+use crate::types::Micros;
+use std::collections::BTreeMap;
+
+pub struct StateFetch {
+    /// Those that may still lead to more blobs.
+    states: Vec<CellState>,
+    reach: Reach,
+    found: Found,
+    keys: Vec<Key>,
+    blob_fetch: BlobFetch,
+    /// When it began, or last got a blob.
+    pub advanced_us: Micros,
+}
+
+impl StateFetch {
+    pub fn new(cx: &Context, states: Vec<CellState>, reach: Reach, found: Found) -> Self {
+        Self { states, reach, found, keys: vec![], blob_fetch: BlobFetch::default(), advanced_us: cx.mono_us() }
+    }
+
+    /// Gives all that it takes to read them, once.
+    pub fn poll(&mut self, cx: &mut Context) -> Result<Option<Found>, Lost> {
+        loop {
+            let before = self.blob_fetch.found();
+            let contents = self.blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us)?;
+            if contents.is_some() || self.blob_fetch.found() > before {
+                self.advanced_us = cx.mono_us();
+            }
+            let Some(contents) = contents else { return Ok(None) };
+            self.found.blobs.extend(self.keys.drain(..).zip(contents));
+            // After a change of the graph, cells may share a blob.
+            let mut missing = BTreeMap::<Key, BlobRef>::new();
+            self.states.retain(|state| {
+                let blob_refs = state.missing(&self.found, self.reach);
+                blob_refs.into_iter().map(|blob_ref| missing.insert(blob_ref.key, blob_ref)).count() > 0
+            });
+            if missing.is_empty() {
+                return Ok(Some(std::mem::take(&mut self.found)));
+            }
+            self.keys = missing.keys().copied().collect();
+            self.blob_fetch = BlobFetch::new(missing.into_values().collect());
+        }
+    }
+
+    /// The blob that it waits for.
+    pub fn awaited(&self) -> Option<Key> {
+        self.keys.get(self.blob_fetch.found()).copied()
+    }
+}
