@@ -5,8 +5,21 @@ use proptest::test_runner::RngSeed;
 use serde_json::{Value, json};
 use wavefront_core::NodeId;
 use wavefront_core::plan::{Assignment, CellShape, Host, cut, place};
-use wavefront_graph::{Graph, GraphSpec, Kinds, SignalId};
+use wavefront_graph::{Graph, GraphSpec, Kinds, Level, Reactor, SignalId, View, Wave};
 use wavefront_workload::{Shape, Size};
+
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct Echo;
+
+impl Reactor for Echo {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> wavefront_graph::Result<i64> {
+        input.value()
+    }
+}
 
 fn build(spec: &GraphSpec) -> Graph {
     Graph::new(spec, &Kinds::standard()).unwrap()
@@ -160,6 +173,37 @@ proptest! {
             let (home, readers) = (made.cell_of[source.index()], graph.readers(source));
             prop_assert!(home < made.cells);
             prop_assert!(readers.is_empty() || readers.iter().any(|reader| made.cell_of[reader.index()] == home));
+        }
+    }
+
+    #[test]
+    fn no_reactor_waits_for_a_users_kind_that_it_does_not_depend_on(
+        nodes in 1..40usize,
+        reactors in prop::collection::vec((prop::collection::vec(0..100usize, 1..4), 0..12usize), 1..120),
+    ) {
+        let own = ["a", "b", "c"];
+        let name = |number: usize| if number < 3 { format!("in/{number}") } else { format!("r/{number}") };
+        let mut relied = vec![0_u8; 3];
+        let mut specs = vec![];
+        for (number, (back, kind)) in (3..).zip(reactors) {
+            let inputs = back.iter().map(|back| number - 1 - back % number).take(if kind < 3 { 1 } else { 4 });
+            relied.push(inputs.clone().fold(if kind < 3 { 1 << kind } else { 0 }, |all, input| all | relied[input]));
+            let (kind, inputs) = (own.get(kind).unwrap_or(&"sum"), Vec::from_iter(inputs.map(name)));
+            specs.push(json!({ "name": name(number), "kind": kind, "inputs": inputs }));
+        }
+        let sources = Vec::from_iter((0..3).map(|number| json!({ "name": name(number), "type": "int" })));
+        let spec = GraphSpec::from_json(&json!({ "sources": sources, "reactors": specs }).to_string()).unwrap();
+        let graph = Graph::new(&spec, &own.into_iter().fold(Kinds::standard(), Kinds::kind::<Echo>)).unwrap();
+        let made = cut(&graph, nodes);
+        let cell_of = |number| made.cell_of[graph.find(&name(number)).unwrap().index()] as usize;
+        let mut awaited = vec![0; made.cells as usize];
+        (3..relied.len()).for_each(|number| awaited[cell_of(number)] |= relied[number]);
+        for (cell, shape) in made.shapes(&graph).iter().enumerate() {
+            prop_assert!(shape.upstream.iter().all(|&upstream| (upstream as usize) < cell));
+            awaited[cell] = shape.upstream.iter().fold(awaited[cell], |all, &upstream| all | awaited[upstream as usize]);
+        }
+        for (number, &relied) in relied.iter().enumerate().skip(3) {
+            prop_assert_eq!(awaited[cell_of(number)], relied);
         }
     }
 }

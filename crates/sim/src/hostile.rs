@@ -1,5 +1,6 @@
 //! Reactors that misbehave on purpose, which a scenario can add to any graph.
 
+use crate::editions::Editions;
 use crate::random::Random;
 use crate::scenario::GraphPlan;
 use crate::time::{from_seconds, unix_ms};
@@ -9,7 +10,7 @@ use serde_json::json;
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use wavefront_core::Progress;
-use wavefront_graph::{Graph, GraphSpec, Kinds, Level, Reactor, ReactorSpec, Result, SignalId, View, Wave};
+use wavefront_graph::{GraphSpec, Kinds, Level, Reactor, ReactorSpec, Result, SignalId, View, Wave};
 
 pub(crate) const PANICS: &str = "sim_panics";
 const HANGS: &str = "sim_hangs";
@@ -174,11 +175,21 @@ pub(crate) fn watch_for_hangs<T>(setting: Setting, job: impl FnOnce() -> T) -> (
     (done, HUNG.take())
 }
 
-/// Whether any of these signals depends on a reactor that hangs.
-pub(crate) fn may_hang(graph: &Graph, signals: &[SignalId]) -> bool {
-    // Only its own reader reads a hostile reactor.
-    let hangs = |signal: SignalId| !graph.is_source(signal) && graph.kind(signal) == HANGS;
-    signals.iter().any(|&signal| hangs(signal) || graph.inputs(signal).iter().copied().any(hangs))
+/// Whether any of these signals of the first graph waits for a reactor that hangs, in that graph or a later one.
+/// Those that depend on it do, and so does its source if only users' kinds read that, as it then has no other cell.
+pub(crate) fn may_hang(editions: &Editions, signals: &[SignalId]) -> bool {
+    editions.graphs.iter().any(|(graph, _)| {
+        // Only its own reader reads a hostile reactor.
+        let hangs = |&signal: &SignalId| graph.kind(signal) == HANGS;
+        let is_own = |&signal: &SignalId| graph.own_kinds().contains(graph.kind(signal));
+        let relies = |signal: &SignalId| is_own(signal) || graph.inputs(*signal).iter().any(is_own);
+        let waits = |signal: &SignalId| hangs(signal) || graph.inputs(*signal).iter().any(hangs);
+        let mut signals = signals.iter().filter_map(|&signal| graph.find(editions.name(signal)));
+        signals.any(|signal| match graph.is_source(signal) {
+            true => graph.readers(signal).iter().all(relies) && graph.readers(signal).iter().any(waits),
+            false => waits(&signal),
+        })
+    })
 }
 
 /// Each hostile reactor reads a source, and is itself read together with another, so that its errors travel.

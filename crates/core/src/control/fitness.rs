@@ -13,7 +13,7 @@ pub fn has_symptoms(cx: &Context, node: NodeId, peer: &Peer) -> bool {
 
 impl Scene<'_> {
     pub fn lags(&self, cx: &Context, peer: &Peer) -> bool {
-        peer.runners.iter().any(|runner| self.pace.lag_us(cx, runner.wave) > cx.allow(LAG))
+        peer.runners.iter().any(|runner| self.pace.own_lag_us(cx, runner.cell, runner.wave) > cx.allow(LAG))
     }
 
     /// The deduplicator's primary, if it cannot keep up with a twin. It then answers no writer.

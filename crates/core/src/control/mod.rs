@@ -257,7 +257,8 @@ impl Leader {
             cx.bus.multicast(std::mem::take(&mut self.told.lacking_program), &program);
         }
         self.advance_change(cx);
-        self.pace.review(cx, &self.peers, &self.placement.assignments, self.saver.latency_us, self.shards() > 0);
+        let (save_us, bytes) = (self.saver.latency_us, self.sequencer.tail.bytes());
+        self.pace.review(cx, &self.peers, &self.placement.assignments, &self.program, save_us, bytes);
         if cx.mono_us() >= self.wave_due_us(cx) {
             self.close_wave(cx);
         } else if cx.mono_us() >= self.heartbeats.due_us() {

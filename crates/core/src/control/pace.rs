@@ -2,8 +2,10 @@
 
 use super::peers::Peers;
 use crate::context::Context;
-use crate::protocol::message::IDLE_WAVE_US;
-use crate::types::timeout::{BEHIND, MEMORY_US};
+use crate::program::Program;
+use crate::program::plan::CellId;
+use crate::protocol::message::{IDLE_WAVE_US, RunnerReport};
+use crate::types::timeout::{ANSWER, BEHIND, MEMORY_US};
 use crate::types::{Micros, NodeId, Wave};
 use std::collections::VecDeque;
 
@@ -15,6 +17,8 @@ const PACKETS_PER_MEMBER: usize = 2;
 const WAVE_US: Micros = 400;
 /// With ingest shards, so that a blob's time is not up before it is saved.
 const SHARDED_WAVE_US: Micros = 4_000;
+/// The log that may pile up behind a reactor that is given longer.
+const TRIAL_BYTES_MAX: usize = 64 << 20;
 const CLOSED_MAX: usize = 4096;
 const REVIEW_US: Micros = 10_000;
 
@@ -31,9 +35,16 @@ pub struct Pace {
     closed: VecDeque<(Wave, Micros)>,
     /// The last wave that each cell had released, when one of its runners last reported.
     reached: Vec<Wave>,
+    /// When each cell was last seen to wait for a reactor that runs long, in itself or upstream.
+    held_us: Vec<Micros>,
     reviewed_us: Micros,
     baselines_us: [Option<Micros>; 2],
     baseline_since_us: Micros,
+}
+
+/// Whether it waits for a reactor that runs long, or has given up on one.
+pub fn is_held(runner: &RunnerReport) -> bool {
+    runner.stuck.is_some() || runner.busy_us > ANSWER.base_us / 2
 }
 
 impl Pace {
@@ -51,6 +62,7 @@ impl Pace {
     /// For a new program, whose cells all start after this wave.
     pub fn restart(&mut self, cells: usize, wave: Wave) {
         (self.reached, self.has_room) = (vec![wave; cells], true);
+        self.held_us.clear();
     }
 
     /// How long ago the wave after this one was closed, as far as this leader knows.
@@ -59,13 +71,20 @@ impl Pace {
         self.closed.get((wave + 1).saturating_sub(first) as usize).map_or(0, |&(_, closed_us)| cx.since(closed_us))
     }
 
+    /// The part of a runner's lag that is its own: a reactor that holds up every copy of a cell is no node's fault.
+    pub fn own_lag_us(&self, cx: &Context, cell: CellId, wave: Wave) -> Micros {
+        self.lag_us(cx, wave).min(cx.since(self.held_us.get(cell as usize).copied().unwrap_or(0)))
+    }
+
+    /// `unchecked_bytes` is the size of the log since the checkpoint.
     pub fn review(
         &mut self,
         cx: &Context,
         peers: &Peers,
         assignments: &[Vec<NodeId>],
+        program: &Program,
         save_us: Micros,
-        is_sharded: bool,
+        unchecked_bytes: usize,
     ) {
         if cx.since(self.reviewed_us) < REVIEW_US && self.gap_us > 0 {
             return;
@@ -73,6 +92,7 @@ impl Pace {
         self.reviewed_us = cx.mono_us();
         let (mut cells_us, mut work_us) = (0, 0);
         self.reached.resize(assignments.len(), 0);
+        let is_on_trial = self.find_held_cells(cx, peers, assignments, program);
         for ((cell, assignments), reached) in (0..).zip(assignments).zip(&mut self.reached) {
             let runners = || assignments.iter().filter_map(|&node| peers.runner(node, cell));
             let Some(ahead) = runners().max_by_key(|runner| runner.wave) else { continue };
@@ -93,8 +113,29 @@ impl Pace {
             .settings
             .fixed_tick_us
             .unwrap_or(self.cells_us.max(messages_us).max(queues_us))
-            .max(if is_sharded { SHARDED_WAVE_US } else { 1 });
-        (self.work_us, self.has_room) = (work_us, self.lag_us(cx, self.released()) < BEHIND.base_us);
+            .max(if assignments.len() > program.cells.len() { SHARDED_WAVE_US } else { 1 });
+        // Fewer writes would not help a reactor that is given longer, and the other signals need them.
+        let lag_us = match is_on_trial && unchecked_bytes < TRIAL_BYTES_MAX {
+            true => (0..).zip(&self.reached).map(|(cell, &wave)| self.own_lag_us(cx, cell, wave)).fold(0, Micros::max),
+            false => self.lag_us(cx, self.released()),
+        };
+        (self.work_us, self.has_room) = (work_us, lag_us < BEHIND.base_us);
+    }
+
+    /// Returns whether a reactor has run out of time and has no verdict yet.
+    fn find_held_cells(&mut self, cx: &Context, peers: &Peers, assignments: &[Vec<NodeId>], program: &Program) -> bool {
+        self.held_us.resize(program.cells.len(), 0);
+        let mut is_on_trial = false;
+        for ((cell, part), nodes) in (0..).zip(&program.cells).zip(assignments) {
+            let runners = || nodes.iter().filter_map(|&node| peers.runner(node, cell));
+            let front = runners().map(|runner| runner.wave).max();
+            let waits = front.is_some() && runners().filter(|it| Some(it.wave) == front).all(is_held);
+            is_on_trial |= waits && runners().any(|runner| runner.stuck.is_some() || runner.is_patient);
+            let upstream = part.upstream.iter().map(|&cell| self.held_us[cell as usize]);
+            let own_us = if waits { cx.mono_us() } else { self.held_us[cell as usize] };
+            self.held_us[cell as usize] = upstream.fold(own_us, Micros::max);
+        }
+        is_on_trial
     }
 
     /// The last wave that all cells have released.

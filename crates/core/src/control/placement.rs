@@ -1,6 +1,6 @@
 //! Decides who runs each cell and who keeps whole blocks.
 
-use super::pace::Pace;
+use super::pace::{Pace, is_held};
 use super::peers::Peers;
 use crate::context::Context;
 use crate::health::Verdict;
@@ -176,9 +176,14 @@ impl Placement {
                 let lag_us = |node| peers.runner(node, cell).map(|runner| pace.lag_us(cx, runner.wave));
                 let least_us = assignments.iter().filter_map(|&node| lag_us(node)).min().unwrap_or(0);
                 let is_close = |lag_us| lag_us <= least_us + CAUGHT_UP_US + pace.gap_us;
+                // To reach a wave that another cannot finish is not to catch up. Moves would restart its time-out for ever.
+                let (own, arriving) = assignments.split_at(cx.settings.runners.min(assignments.len()));
+                let held = own.iter().filter_map(|&node| peers.runner(node, cell)).filter(|runner| is_held(runner));
+                let held_at = held.map(|runner| runner.wave).max();
+                let is_short = |node| arriving.contains(&node) && peers.runner(node, cell).map(|it| it.wave) <= held_at;
                 assignments
                     .iter()
-                    .map(|&node| Assignment { node, caught_up: lag_us(node).is_some_and(is_close) })
+                    .map(|&node| Assignment { node, caught_up: lag_us(node).is_some_and(is_close) && !is_short(node) })
                     .collect()
             })
             .collect();

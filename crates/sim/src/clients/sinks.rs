@@ -117,7 +117,7 @@ impl Clients<'_> {
                 client,
                 logic: SinkLogic::new(0, (sink == 0).then_some(0)),
                 habit,
-                reads_a_hanging_reactor: hostile::may_hang(&self.setup.graph, &signals),
+                reads_a_hanging_reactor: hostile::may_hang(&self.setup.editions, &signals),
                 signals,
                 call: 0,
                 node: 0,

@@ -5,9 +5,8 @@
 //! 2. The cluster owes service while some member reaches enough working members for the restart rule of
 //!    `docs/guarantees.md`. A majority with intact disks is always enough.
 //! 3. Then each working member that has its disk and reaches a majority owes service to its own clients.
-//! 4. The one exception is a reactor that is given longer than the default time-out, by the settings or because a client
-//!    may have seen its wave. It holds up its whole cell, and so nothing is owed. It also holds up the checkpoint that a
-//!    returned node needs to count again, so that time is no part of [`CATCH_UP`].
+//! 4. A reactor that is given longer than the default time-out holds up the checkpoint that a returned node needs to
+//!    count again, so that time is no part of [`CATCH_UP`]. It excuses only the sinks that depend on it.
 //!
 //! A node cannot talk itself out of any of this. Its word that it has caught up only ends [`CATCH_UP`] early.
 
@@ -235,7 +234,7 @@ impl Duty {
         }
         self.find_who_is_in_touch(now);
         self.find_who_is_connected(&working);
-        keep_since(&mut self.owed_since, self.are_enough && !overruns, now);
+        keep_since(&mut self.owed_since, self.are_enough, now);
     }
 
     fn find_who_is_in_touch(&mut self, now: Micros) {

@@ -1,5 +1,6 @@
 //! How many cells and stages a graph gets on a cluster of some size, and how large a cell may be.
 
+use super::reliance::classes;
 use super::{Topology, hint_ns, reactors};
 use crate::program::plan::CROWD_REACTORS;
 use std::{iter::Sum, ops::Add};
@@ -106,6 +107,8 @@ impl Budget {
             limit.cost_ns = roomy.cost_ns;
         }
         let stages_max = (costly_ns / COSTLY_STAGE_NS).clamp(CHEAP_STAGES_MAX, STAGES_MAX) as u32;
+        // Each step to another reliance takes a stage.
+        let stages_max = stages_max + classes(&topology.reliance).saturating_sub(1) as u32;
         Self { nodes, total, cells, cells_min: costly_cells.clamp(1, nodes), share, limit, stages_max, costly }
     }
 

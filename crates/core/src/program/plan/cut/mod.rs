@@ -7,6 +7,7 @@
 mod budget;
 mod keep;
 mod pack;
+mod reliance;
 mod stages;
 mod topology;
 
@@ -84,9 +85,15 @@ pub fn cut(graph: &Graph, nodes: usize) -> Cut {
         wanted = (wanted * 2 / 3).max(budget.cells_min);
     };
     let cells = packing.cells.max(1);
+    let plain = packing.cell_of.iter().zip(&topology.reliance).filter(|(_, reliance)| **reliance == 0);
+    let mut plain: Vec<CellId> = plain.map(|(&cell, _)| cell).collect();
+    plain.sort_unstable();
+    plain.dedup();
     let home = |source: SignalId| {
         let readers = graph.readers(source).iter();
-        readers.map(|reader| packing.cell_of[reader.index() - graph.source_count()]).min().unwrap_or(source.0 % cells)
+        let readers = readers.map(|reader| reader.index() - graph.source_count());
+        let best = readers.map(|reader| (topology.reliance[reader].count_ones(), packing.cell_of[reader])).min();
+        best.map_or_else(|| plain.get(source.index() % plain.len().max(1)).copied().unwrap_or(0), |(_, cell)| cell)
     };
     Cut { cell_of: sources(graph).map(home).chain(packing.cell_of.iter().copied()).collect(), cells }
 }

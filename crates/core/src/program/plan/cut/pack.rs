@@ -48,8 +48,13 @@ impl Packing {
 pub(super) fn pack(topology: &Topology, staging: &Staging, budget: &Budget, wanted: u64) -> Packing {
     let mut cell_of = vec![CellId::MAX; topology.len() as usize];
     let mut cells = 0;
-    for stage in 0..staging.stages.len() as u32 {
-        let groups: Vec<&[u32]> = staging.stages[stage].iter().map(|&group| &staging.members[group]).collect();
+    let mut groups: Vec<(u32, &[u32])> = (0..staging.stages.len() as u32)
+        .flat_map(|stage| staging.stages[stage].iter().map(move |&group| (stage, &staging.members[group])))
+        .collect();
+    let class = |&(stage, group): &(u32, &[u32])| (stage, topology.reliance[group[0] as usize]);
+    groups.sort_by_key(class);
+    for groups in groups.chunk_by(|one, other| class(one) == class(other)) {
+        let groups: Vec<&[u32]> = groups.iter().map(|&(_, group)| group).collect();
         let size = |reactor: &u32| Size { reactors: 1, cost_ns: topology.cost_ns[*reactor as usize] };
         let sizes: Vec<Size> = groups.iter().map(|group| group.iter().map(size).sum()).collect();
         let count = cell_count(sizes.iter().copied().sum(), staging.limit, budget, wanted);

@@ -133,7 +133,13 @@ impl<'a> Stager<'a> {
             if self.waiting[reader as usize] > 0 {
                 continue;
             }
-            if topology.inputs[reader].iter().all(|&input| self.open_group(input).is_none_or(|other| other == group)) {
+            let is_open = |input: u32| self.stage_of[input as usize] == self.stages;
+            if topology.inputs[reader].iter().any(|&input| is_open(input) && !topology.may_share(input, reader)) {
+                self.deferred.push(reader);
+            } else if topology.inputs[reader]
+                .iter()
+                .all(|&input| self.open_group(input).is_none_or(|other| other == group))
+            {
                 growers.push(reader);
             } else {
                 self.mergers.push((topology.height[reader as usize], Reverse(reader)));
@@ -177,6 +183,7 @@ impl<'a> Stager<'a> {
         let mut shared = Vec::new();
         for &bundle in &topology.bundles[reactor] {
             match self.claimed_by[bundle as usize].and_then(|claimant| self.open_group(claimant)) {
+                Some(group) if !topology.may_share(group, reactor) => {}
                 Some(group) => shared.push((group, topology.bundle_sources[bundle as usize])),
                 None => self.claimed_by[bundle as usize] = Some(reactor),
             }
@@ -206,6 +213,7 @@ impl<'a> Stager<'a> {
             let group = group_of[first as usize];
             let size = self.size[group as usize] + self.budget.size_of(topology, leaf);
             if group != group_of[leaf as usize]
+                && topology.may_share(leaf, first)
                 && size.fits(self.caps.grow)
                 && topology.readers[leaf].iter().all(|&reader| group_of[reader as usize] == group)
                 && topology.bundles[leaf].iter().all(|bundle| received[group].binary_search(bundle).is_ok())

@@ -1,5 +1,6 @@
 //! The graph as the cut sees it: reactors numbered from 0 in topological order, and sources in bundles.
 
+use super::reliance::{Reliance, reliances};
 use super::{hint_ns, reactors, sources};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
@@ -13,6 +14,7 @@ pub(super) struct Topology {
     pub bundles: Lists,
     pub bundle_sources: Vec<u64>,
     pub cost_ns: Vec<u64>,
+    pub reliance: Vec<Reliance>,
     /// The longest path from each reactor to one without readers.
     pub height: Vec<u32>,
 }
@@ -39,8 +41,14 @@ impl Topology {
             bundles: Lists::from_rows(bundles.keys().map(|readers| readers.iter().map(number))).transposed(count),
             bundle_sources: bundles.into_values().collect(),
             cost_ns: reactors(graph).map(|reactor| hint_ns(graph, reactor)).collect(),
+            reliance: reliances(graph),
             height,
         }
+    }
+
+    /// Whether two reactors may be in one cell.
+    pub fn may_share(&self, one: u32, other: u32) -> bool {
+        self.reliance[one as usize] == self.reliance[other as usize]
     }
 
     pub fn len(&self) -> u32 {
