@@ -1,7 +1,9 @@
 //! Carries a cut over to an edited graph, so that signals stay in their cells.
 
+use super::reliance::{Reliance, reliances};
 use super::{Cut, reactors, sources};
 use crate::program::plan::CellId;
+use std::collections::BTreeSet;
 use wavefront_graph::{Graph, SignalId};
 
 /// A cut, and for each of its cells the old one that it continues.
@@ -32,20 +34,23 @@ pub fn keep(graph: &Graph, mut homes: Vec<Option<CellId>>, cells: u32) -> Kept {
         });
         homes[reactor.index()] = Some(home);
     }
-    for source in sources(graph) {
-        let readers = graph.readers(source).iter().filter_map(|reader: &SignalId| homes[reader.index()]);
+    // An edit may bring reactors together that rest on different users' kinds. Their cell is then split.
+    let reliances = reliances(graph);
+    let place =
+        |reactor: &SignalId| (homes[reactor.index()].unwrap_or(0), reliances[reactor.index() - graph.source_count()]);
+    let source_place = |source: SignalId| {
         let own = homes[source.index()];
-        let home = own.filter(|&own| readers.clone().any(|cell| cell == own)).or(readers.min()).or(own);
-        homes[source.index()] = Some(home.unwrap_or(source.0 % cells));
-    }
-    without_empty_cells(homes.into_iter().flatten().collect(), cells)
+        let merit = |&(cell, reliance): &(CellId, Reliance)| (reliance.count_ones(), Some(cell) != own, cell);
+        graph.readers(source).iter().map(place).min_by_key(merit).unwrap_or((own.unwrap_or(source.0 % cells), 0))
+    };
+    numbered(sources(graph).map(source_place).chain(reactors(graph).map(|reactor| place(&reactor))).collect())
 }
 
-fn without_empty_cells(mut cell_of: Vec<CellId>, cells: u32) -> Kept {
-    let mut is_used = vec![false; cells as usize];
-    cell_of.iter().for_each(|&cell| is_used[cell as usize] = true);
-    is_used[0] |= cell_of.is_empty();
-    let origins: Vec<CellId> = (0..cells).filter(|&cell| is_used[cell as usize]).collect();
-    cell_of.iter_mut().for_each(|cell| *cell = origins.partition_point(|origin| origin < cell) as CellId);
-    Kept { cut: Cut { cell_of, cells: origins.len() as u32 }, origins }
+/// A reliance only grows along an edge, so the order of the places is one of the cells.
+fn numbered(places: Vec<(CellId, Reliance)>) -> Kept {
+    let mut used = BTreeSet::from_iter(places.is_empty().then_some((0, 0)));
+    places.iter().for_each(|&place| _ = used.insert(place));
+    let used = Vec::from_iter(used);
+    let cell_of = places.iter().map(|place| used.partition_point(|other| other < place) as CellId).collect();
+    Kept { cut: Cut { cell_of, cells: used.len() as u32 }, origins: used.into_iter().map(|(cell, _)| cell).collect() }
 }
