@@ -51,4 +51,4 @@ leader looks for it as for a gap. Taking the reader's word would be quicker, but
 Of 40 seeds of the first scenario, 5 failed before and none after.
 
 Two stalls of the same sweep were mended already. In 8088846 a disk was full with 40 kB that the node had not counted after a corruption. In 8070005 a writer waited 4 s on a dead node.
-That writer then gave up three attempts on a sound node, after 498, 354 and 270 ms, where a receipt took about 370 ms. Its patience fades while it waits, and doubles only from the third silence. That remains.
+That writer then gave up three attempts on a sound node, after 498, 354 and 270 ms, where a receipt took about 370 ms. Its patience faded while it waited. Now it keeps the longest that it has had until a batch is saved.

@@ -103,6 +103,20 @@ fn patience_follows_slow_answers_and_comes_back() {
 }
 
 #[test]
+fn patience_does_not_fade_while_a_batch_waits() {
+    let (mut writer, mut routes) = (writer_with(1), Routes::new(1, 1));
+    let ticket = sent(&mut writer, 0, &mut routes)[0];
+    let mut now = 240 * MS;
+    writer.handle_answer(now, &mut routes, ticket, Answer::Saved(receipt(1)));
+    assert!(writer.poll_settled().is_some() && writer.push(2).is_ok());
+    for _ in 0..3 {
+        assert_eq!(sent(&mut writer, now, &mut routes).len(), 1);
+        now += 480 * MS;
+        assert_eq!(writer.deadline(), Some(now));
+    }
+}
+
+#[test]
 fn overload_brings_a_pause_and_a_smaller_window() {
     let (mut writer, mut routes) = (writer_with(64), Routes::new(1, 1));
     for ticket in sent(&mut writer, 0, &mut routes) {

@@ -104,6 +104,8 @@ pub struct WriterLogic<B> {
     /// Rounds, and those of them that ended in silence, since a batch was last saved.
     failures: u32,
     silences: u32,
+    /// The most that the routes have allowed for an answer since then. Waiting is no sign that answers have got quicker.
+    patience_us: Micros,
     has_saved: bool,
     stopped: Option<String>,
 }
@@ -125,6 +127,7 @@ impl<B> WriterLogic<B> {
             silent_at: None,
             failures: 0,
             silences: 0,
+            patience_us: 0,
             has_saved: false,
             stopped: None,
         }
@@ -182,7 +185,8 @@ impl<B> WriterLogic<B> {
         if self.sent >= self.window {
             return None;
         }
-        self.silent_at.get_or_insert(now + (routes.patience_us(now) << self.silences.saturating_sub(2).min(2)));
+        self.patience_us = self.patience_us.max(routes.patience_us(now));
+        self.silent_at.get_or_insert(now + (self.patience_us << self.silences.saturating_sub(2).min(2)));
         let ticket = Ticket { node, seq: self.first_seq + self.sent as u64, round: self.round };
         let slot = &mut self.slots[self.sent];
         self.sent += 1;
@@ -248,7 +252,7 @@ impl<B> WriterLogic<B> {
         routes.handle_latency(now, now.saturating_sub(self.slots[place].first_sent_at.unwrap_or(now)));
         self.slots[place].outcome = Some(outcome);
         self.window = (2 * self.window).min(BATCHES_IN_FLIGHT_MAX);
-        (self.failures, self.silences, self.has_saved) = (0, 0, true);
+        (self.failures, self.silences, self.patience_us, self.has_saved) = (0, 0, 0, true);
         // Only the oldest open batch restarts the wait, or later receipts would hide that its own was lost.
         match self.slots.iter().take(self.sent).position(|slot| slot.outcome.is_none()) {
             None => self.silent_at = None,
