@@ -59,14 +59,6 @@ impl Voter<'_> {
 
     /// The whole blocks after the checkpoint that are known to be saved.
     pub(super) fn saved_blocks(&self) -> Vec<Fragment> {
-        let Some(cluster_state) = &self.follower.cluster_state else {
-            return proven_saved(self.store.fragments_after(self.store.checkpoint()));
-        };
-        let is_saved = |fragment: &Fragment| {
-            fragment.wave <= cluster_state.marks.saved
-                && cluster_state.view.lineage.origin(fragment.wave) == Some(fragment.origin)
-        };
-        let fragments = self.store.fragments_after(self.store.checkpoint());
-        fragments.filter(|fragment| fragment.index.is_none() && is_saved(fragment)).cloned().collect()
+        proven_saved(self.store.fragments_after(self.store.checkpoint()))
     }
 }
