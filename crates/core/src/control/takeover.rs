@@ -144,8 +144,9 @@ impl Leader {
                 has_promised || (was_up && !tally.lost.contains(&member.id)),
                 heard_us,
             );
+            let peer = peers.get_mut(member.id).expect("it was inserted just now");
+            peer.symptoms = tally.symptoms.get(&member.id).copied().unwrap_or_default();
             if !has_promised {
-                let peer = peers.get_mut(member.id).expect("it was inserted just now");
                 peer.health.await_promise(cx.mono_us(), election_us + cx.allow(STRAGGLING));
             }
         }

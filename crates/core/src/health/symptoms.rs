@@ -29,14 +29,21 @@ impl Symptoms {
 
     /// On a starved machine all nodes are late, and the one with the most to do is the latest. That is not far worse.
     pub fn are_far_worse_than(&self, other: &Self) -> bool {
-        !other.is_any()
-            && (self.has_flaky_links || self.lateness_us > SLUGGISH_US.max(CRAWLING_RATIO * other.lateness_us))
+        self.lateness_us > SLUGGISH_US.max(CRAWLING_RATIO * other.lateness_us)
+            || (self.has_flaky_links && !other.is_any())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_that_crawls_is_far_worse_off_than_one_whose_links_it_makes_flaky() {
+        let (mut crawling, other) = (Symptoms::default(), Symptoms { lateness_us: 100, has_flaky_links: true });
+        (0..3).for_each(|_| crawling.on_tick(200_000));
+        assert!(crawling.are_far_worse_than(&other) && !other.are_far_worse_than(&crawling));
+    }
 
     #[test]
     fn one_stall_is_not_sluggish_but_two_are() {

@@ -255,6 +255,7 @@ pub struct Hello {
 pub struct Probed {
     pub token: u64,
     pub testimony: Testimony,
+    pub symptoms: Symptoms,
     pub promised: Term,
     pub checkpoint: Wave,
     /// If it is newer than the candidate's.

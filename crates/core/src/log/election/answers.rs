@@ -43,7 +43,8 @@ impl Election {
         }
         let (testimony, promised, checkpoint) = (store.testimony(cx), store.promised(), store.checkpoint());
         let roster = store.roster().filter(|own| own.version > roster).cloned();
-        cx.send(from, Message::Probed(Probed { token, testimony, promised, checkpoint, roster }));
+        let symptoms = voter.follower.symptoms;
+        cx.send(from, Message::Probed(Probed { token, testimony, symptoms, promised, checkpoint, roster }));
         if from != cx.me && self.rounds.rivals.insert(from, rank).is_none() {
             self.yield_to(voter, (rank, from));
         }

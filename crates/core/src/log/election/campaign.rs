@@ -3,6 +3,7 @@
 
 use super::survey::Survey;
 use crate::context::Context;
+use crate::health::Symptoms;
 use crate::log::store::Store;
 use crate::log::time::HELD_UP_MS;
 use crate::protocol::fragment::Fragment;
@@ -74,6 +75,8 @@ struct Fence {
 #[derive(Default)]
 pub struct Tally {
     pub promised: BTreeMap<NodeId, Testimony>,
+    /// From the answers to the probe.
+    pub symptoms: BTreeMap<NodeId, Symptoms>,
     pub clocks: Clocks,
     pub fragments: Vec<Fragment>,
     pub saved: Wave,
@@ -195,6 +198,7 @@ impl Campaign {
         }
         self.highest = self.highest.max(probed.promised);
         self.probed.insert(from, probed.testimony);
+        self.tally.symptoms.insert(from, probed.symptoms);
         let roster = store.roster().filter(|roster| may_lead(roster, cx.me));
         let mandate = roster.map_or(Mandate::None, |roster| self.probed.mandate(cx, roster));
         *enough_us = match mandate {
@@ -205,6 +209,16 @@ impl Campaign {
         .map(|us| us.max(self.earliest_us));
         self.deadline_us = self.deadline_us.max(enough_us.map_or(0, |enough_us| enough_us + 1));
         mandate
+    }
+
+    /// Whether a voter has answered that is far better off than this node.
+    pub fn knows_fitter(&self, roster: &Roster, own: Symptoms) -> bool {
+        let votes =
+            |id| roster.member(id).zip(self.probed.get(id)).is_some_and(|(it, said)| it.votes(said.incarnation));
+        self.tally
+            .symptoms
+            .iter()
+            .any(|(&id, other)| own.are_far_worse_than(other) && votes(id) && may_lead(roster, id))
     }
 
     /// If this bid needs promises from nearly everyone, how many rounds have had no winner. The slowest disk then sets the

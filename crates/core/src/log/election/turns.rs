@@ -5,7 +5,7 @@ use super::{State, Voter};
 use crate::context::Context;
 use crate::log::election::Election;
 use crate::log::recovery::takeover_us_max;
-use crate::types::timeout::{MEMORY_US, ROUND_TRIP_US_MAX, Timeout};
+use crate::types::timeout::{MEMORY_US, OVERDUE, ROUND_TRIP_US_MAX, Timeout};
 use crate::types::{Micros, NodeId};
 use rand::Rng;
 use std::collections::BTreeMap;
@@ -56,6 +56,10 @@ impl Rounds {
         // It cannot know whether a keeper is back, which need fetch nothing and so is worth a part of the time.
         if voter.follower.cluster_state.is_none() && !voter.was_keeper() {
             self.held_until_us = self.held_until_us.max(ready_us + voter.fetching_us() / 4);
+        }
+        // A node on bad links gives up on its leader first, and would make no better one.
+        if voter.store.roster().is_some_and(|roster| campaign.knows_fitter(roster, voter.follower.symptoms)) {
+            self.held_until_us = self.held_until_us.max(ready_us + voter.cx.allow(OVERDUE));
         }
     }
 
@@ -114,7 +118,7 @@ impl Election {
             return;
         }
         if is_behind && rank < EAGER_RANKS {
-            return self.rounds.held_until_us = until_us;
+            return self.rounds.held_until_us = self.rounds.held_until_us.max(until_us);
         }
         let bid_us = match self.state {
             State::Waiting { bid_us } if self.rounds.rivals.len() <= 2 || bid_us < now_us => bid_us,
