@@ -161,6 +161,7 @@ impl Driver {
             self.tap.on_output(&output, now);
             match output {
                 Output::Send { to, address, class, parts } => self.peers.queue(to, address, class, parts),
+                Output::Redial(peer) => self.peers.redial(peer, now),
                 Output::Disk(operation) => self.disk.submit(operation)?,
                 Output::Work(job) if job.is_urgent() => self.urgent_workers.submit(job, now)?,
                 Output::Work(job) => self.workers.submit(job, now)?,

@@ -81,6 +81,8 @@ pub fn describe_packet(packet: &Bytes) -> String {
     let Some((Head { kind, .. }, body)) = Head::split(packet) else { return "unreadable".into() };
     match kind {
         Kind::Detour { .. } => format!("Detour({})", describe_packet(&body)),
+        Kind::Seek(_) => "Seek".into(),
+        Kind::Offer { .. } => "Offer".into(),
         Kind::Ping(_) => "Ping".into(),
         Kind::Pong(_) => "Pong".into(),
         Kind::Session { segment: None, .. } => "Ack".into(),

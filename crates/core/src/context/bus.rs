@@ -182,6 +182,7 @@ impl MessageBus {
         self.net.flush(now_us, |Packet { to, address, class, parts }| {
             outputs.push(Output::Send { to, address, class, parts })
         });
+        outputs.extend(self.net.take_doubted().into_iter().map(Output::Redial));
     }
 
     pub fn invariant(&self) -> Invariant {

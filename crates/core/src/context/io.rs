@@ -16,6 +16,8 @@ pub enum Input {
     },
     /// A connection with this peer closed or was refused. Only a hint: it spares a time-out.
     PeerLost(NodeId),
+    /// A new connection with this peer has replaced the last, which may have lost packets. Only a hint too.
+    Reconnected(NodeId),
     /// This node answered a dial, and is of another cluster.
     OtherCluster(NodeId),
     /// The end of the one outstanding [`DiskOp::Append`].
@@ -53,6 +55,8 @@ pub enum Output {
         /// The packet is these, end to end.
         parts: Vec<Bytes>,
     },
+    /// The connection with this peer seems stuck. If TCP is backing off on it, a new one should take its place.
+    Redial(NodeId),
     Disk(DiskOp),
     /// To be run off the node's thread. Jobs are independent of each other.
     Work(Job),

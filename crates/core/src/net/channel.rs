@@ -201,7 +201,6 @@ impl Receiver {
         (self.next, self.gap.take())
     }
 
-    #[cfg(test)]
     pub fn bytes(&self) -> usize {
         self.partial.len()
     }

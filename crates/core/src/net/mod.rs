@@ -5,6 +5,7 @@
 
 mod channel;
 mod cost;
+mod directory;
 mod groups;
 mod packet;
 mod path;

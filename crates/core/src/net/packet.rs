@@ -22,11 +22,20 @@ pub enum Kind {
     /// Asks whether a path works. It is answered on the same path.
     Ping(Micros),
     Pong(Micros),
-    /// Carries another packet, which a third node passes on. That may take `detours` more detours.
+    /// Asks for routes to these peers.
+    Seek(Vec<NodeId>),
+    /// The sender has just reached the peer, through these nodes.
+    Offer {
+        peer: NodeId,
+        via: Vec<NodeId>,
+    },
+    /// Carries another packet along a route that its sender chose. Each node passes it straight to the next.
     Detour {
-        to: NodeId,
+        /// The third nodes that it has passed, the last first. That is the way back.
+        passed: Vec<NodeId>,
+        /// The nodes after the one that gets this.
+        ahead: Vec<NodeId>,
         class: Class,
-        detours: u8,
     },
 }
 

@@ -1,25 +1,29 @@
-//! The way to one peer: straight, or through a third node while the link is broken.
+//! The way to one peer: straight, or through third nodes while the link is broken.
 //!
-//! A path is *stalled* when nothing that was sent on it is acknowledged. Then others are tried with pings, and one of
-//! them takes over only if it answers while the present one still does not. A peer that is merely slow answers on all
-//! paths at once, and a link that is merely full still carries a probe, which goes first.
+//! A path is *stalled* when nothing that was sent on it is acknowledged. Then other routes are sought, and one of them
+//! takes over only if it works while the present one still does not. A peer that is merely slow answers on all routes
+//! at once, and a link that is merely full still carries a probe, which goes first.
 
-use crate::types::timeout::{MEMORY_US, ROUND_TRIP_US_MAX, Retry, Timeout};
+use crate::types::timeout::{BEHIND, MEMORY_US, ROUND_TRIP_US_MAX, Retry, Timeout};
 use crate::types::{Micros, NodeId};
 
-/// The third node, if there is one.
-pub type Via = Option<NodeId>;
+/// The third nodes on a route, in order. The straight way has none.
+pub type Via = Vec<NodeId>;
 
 /// On top of the round trip. An acknowledgement may wait for two ticks.
-const STALL: Timeout = Timeout::one_way(160_000);
+pub const STALL: Timeout = Timeout::one_way(160_000);
 /// Until it is measured. It allows for the dial.
 const ROUND_TRIP_US: Micros = 150_000;
+/// The mean delay is of about this many round trips.
+const DELAY_SAMPLES: u64 = 8;
 
 #[derive(Default)]
 pub struct Path {
     pub via: Via,
     /// The least of recent round trips: that of the path, without the queues on it.
     pub round_trip_us: Option<Micros>,
+    /// A running mean of how much longer they took.
+    delay_us: Micros,
     /// Since when an acknowledgement is owed.
     owed_us: Option<Micros>,
     stall: Option<Stall>,
@@ -30,8 +34,8 @@ pub struct Path {
 }
 
 struct Stall {
-    pings: Retry,
-    /// The first other path that answered.
+    probes: Retry,
+    /// The shortest other route that is known to work.
     found: Option<Via>,
     /// Whether the present one has since had a tick in which to answer too.
     has_waited: bool,
@@ -39,9 +43,9 @@ struct Stall {
 
 pub enum Step {
     Wait,
-    /// Probe this path, and ping others.
+    /// Probe this path, and seek others.
     Search {
-        is_repeat: bool,
+        repeats: u32,
     },
     PingStraight,
     /// It has changed, so what was on its way must go again.
@@ -54,21 +58,38 @@ impl Path {
         STALL.plus(self.round_trip_us.unwrap_or(ROUND_TRIP_US).min(ROUND_TRIP_US_MAX))
     }
 
+    pub fn is_detour(&self) -> bool {
+        !self.via.is_empty()
+    }
+
+    pub fn is_owed(&self) -> bool {
+        self.owed_us.is_some()
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.stall.is_some()
     }
 
     /// Whether the straight way is broken, or has lately stalled although the peer lived.
     pub fn is_flaky(&self, now_us: Micros) -> bool {
-        self.via.is_some() || self.recovered_us.is_some_and(|recovered_us| now_us < recovered_us + MEMORY_US)
+        self.is_detour() || self.recovered_us.is_some_and(|recovered_us| now_us < recovered_us + MEMORY_US)
+    }
+
+    /// Whether it is of little use just now. TCP hides losses, which show as delays long before they add up to a stall.
+    pub fn is_poor(&self, now_us: Micros) -> bool {
+        let has_just_stalled = self.recovered_us.is_some_and(|recovered_us| now_us < recovered_us + BEHIND.base_us);
+        // That is more than any one late answer can add.
+        let is_delayed = self.delay_us > STALL.base_us / DELAY_SAMPLES;
+        self.is_detour() || self.is_stalled() || has_just_stalled || is_delayed
     }
 
     pub fn on_sent(&mut self, now_us: Micros) {
         self.owed_us.get_or_insert(now_us);
     }
 
-    pub fn excuse(&mut self, span_us: Micros) {
-        self.owed_us.iter_mut().for_each(|owed_us| *owed_us += span_us);
+    /// Only the part of the span counts in which something was owed.
+    pub fn excuse(&mut self, span_us: Micros, now_us: Micros) {
+        self.owed_us.iter_mut().for_each(|owed_us| *owed_us = (*owed_us + span_us).min(now_us));
     }
 
     pub fn on_ack(&mut self, now_us: Micros, sample_us: Option<Micros>, is_more_owed: bool) {
@@ -80,7 +101,10 @@ impl Path {
     }
 
     pub fn on_round_trip(&mut self, sample_us: Micros) {
-        self.round_trip_us = Some(super::least_of_late(self.round_trip_us, sample_us));
+        let least_us = super::least_of_late(self.round_trip_us, sample_us);
+        self.round_trip_us = Some(least_us);
+        self.delay_us =
+            ((DELAY_SAMPLES - 1) * self.delay_us + (sample_us - least_us).min(STALL.base_us)) / DELAY_SAMPLES;
     }
 
     /// The peer's silence was no fault of the link.
@@ -88,28 +112,23 @@ impl Path {
         (self.stall, self.recovered_us) = (None, None);
     }
 
-    /// Something has come back on another path. Returns whether this one has changed.
-    pub fn on_answer(&mut self, via: Via, now_us: Micros, is_prompt: bool) -> bool {
-        match &mut self.stall {
-            _ if via == self.via => {}
-            Some(stall) => _ = stall.found.get_or_insert(via),
-            None if via.is_none() && is_prompt => {
-                self.take(None, now_us);
-                return true;
-            }
-            None => {}
+    /// Another route is known to work.
+    pub fn on_found(&mut self, via: &Via) {
+        if let Some(Stall { found, .. }) = self.stall.as_mut().filter(|_| *via != self.via)
+            && found.as_ref().is_none_or(|found| via.len() < found.len())
+        {
+            *found = Some(via.clone());
         }
-        false
     }
 
-    fn take(&mut self, via: Via, now_us: Micros) {
+    pub fn take(&mut self, via: Via, now_us: Micros) {
         *self = Self { via, recovered_us: Some(now_us), tried_us: now_us, ..Self::default() };
     }
 
     pub fn tick(&mut self, now_us: Micros, patience_us: Micros, backs_off: bool) -> Step {
         match &mut self.stall {
             Some(Stall { found: Some(via), has_waited: true, .. }) => {
-                let via = *via;
+                let via = std::mem::take(via);
                 self.take(via, now_us);
                 Step::Changed
             }
@@ -117,18 +136,19 @@ impl Path {
                 *has_waited = true;
                 Step::Wait
             }
-            Some(stall) => match stall.pings.try_again(now_us, patience_us) {
-                true => {
-                    stall.pings = if backs_off { stall.pings } else { Retry::after(now_us) };
-                    Step::Search { is_repeat: true }
+            Some(Stall { probes, .. }) => {
+                if !probes.try_again(now_us, patience_us) {
+                    return Step::Wait;
                 }
-                false => Step::Wait,
-            },
-            None if self.owed_us.is_some_and(|owed_us| now_us > owed_us + patience_us) => {
-                self.stall = Some(Stall { pings: Retry::after(now_us), found: None, has_waited: false });
-                Step::Search { is_repeat: false }
+                let repeats = probes.repeats;
+                *probes = if backs_off { *probes } else { Retry::after(now_us) };
+                Step::Search { repeats }
             }
-            None if self.via.is_some() && now_us > self.tried_us + MEMORY_US => {
+            None if self.owed_us.is_some_and(|owed_us| now_us > owed_us + patience_us) => {
+                self.stall = Some(Stall { probes: Retry::after(now_us), found: None, has_waited: false });
+                Step::Search { repeats: 0 }
+            }
+            None if !self.via.is_empty() && now_us > self.tried_us + MEMORY_US => {
                 self.tried_us = now_us;
                 Step::PingStraight
             }

@@ -4,8 +4,9 @@ use super::channel::{Receiver, Sender};
 use super::packet::{Ack, Place};
 use super::path::{Path, Via};
 use crate::types::timeout::ACK_DELAY_US;
-use crate::types::{Class, Micros};
+use crate::types::{Class, Micros, NodeId};
 use bytes::Bytes;
+use std::collections::BTreeMap;
 
 pub struct Session {
     pub senders: [Sender; Class::COUNT],
@@ -14,13 +15,16 @@ pub struct Session {
     /// The run of the peer that the receivers belong to.
     peer_run: Option<u32>,
     owed: Option<Owed>,
+    /// Whether the peer's last segment came on a detour.
+    is_peer_on_detour: bool,
+    /// The nodes that wait to be offered this path, and the way back to each.
+    pub seekers: BTreeMap<NodeId, Via>,
     /// When a message was last queued, and when a packet last came.
     pub queued_us: Micros,
     pub heard_us: Option<Micros>,
 }
 
 /// An acknowledgement. It rides with the next segment, or else goes alone at a tick.
-#[derive(Clone, Copy)]
 struct Owed {
     /// It goes back the way that the segment came, which is known to work.
     via: Via,
@@ -38,6 +42,8 @@ impl Session {
             path: Path::default(),
             peer_run: None,
             owed: None,
+            is_peer_on_detour: false,
+            seekers: BTreeMap::new(),
             queued_us: now_us,
             heard_us: None,
         }
@@ -47,9 +53,12 @@ impl Session {
         &self.senders[Class::Bulk as usize]
     }
 
-    #[cfg(test)]
     pub fn bytes(&self) -> usize {
         self.senders.iter().map(|sender| sender.bytes).chain(self.receivers.iter().map(Receiver::bytes)).sum()
+    }
+
+    pub fn needs_route(&self) -> bool {
+        self.path.is_stalled() && (self.oldest_us().is_some() || self.path.is_detour())
     }
 
     pub fn on_packet(&mut self, run: u32, now_us: Micros) {
@@ -66,12 +75,16 @@ impl Session {
         let message = receiver.on_segment(place, bytes);
         // The sender waits for credit, or doubts its path.
         let is_urgent = place.class == Class::Bulk || place.offset > 0 || is_doubted || receiver.has_gap();
-        let since_us = self.owed.map_or(now_us, |owed| owed.since_us);
-        self.owed = Some(Owed { via, since_us, came_us: now_us, is_urgent: is_urgent || self.owes_urgent_ack() });
-        // The peer has found this way, and it works in both directions.
-        if via.is_some() {
-            self.path.on_answer(via, now_us, false);
+        let since_us = self.owed.as_ref().map_or(now_us, |owed| owed.since_us);
+        // The peer has found the link broken, and a route that works in both directions.
+        let has_turned_off = !via.is_empty() && !self.is_peer_on_detour;
+        self.is_peer_on_detour = !via.is_empty();
+        if has_turned_off && !self.path.is_detour() {
+            self.turn(via.clone(), now_us);
+        } else if !via.is_empty() {
+            self.path.on_found(&via);
         }
+        self.owed = Some(Owed { via, since_us, came_us: now_us, is_urgent: is_urgent || self.owes_urgent_ack() });
         message
     }
 
@@ -88,19 +101,25 @@ impl Session {
     }
 
     pub fn owes_urgent_ack(&self) -> bool {
-        self.owed.is_some_and(|owed| owed.is_urgent)
+        self.owed.as_ref().is_some_and(|owed| owed.is_urgent)
     }
 
     /// The acknowledgement that is owed, if a packet on this path may take it.
-    pub fn ack_for(&mut self, via: Via, now_us: Micros) -> Option<Ack> {
-        let owed = self.owed.take_if(|owed| owed.via == via)?;
+    pub fn ack_for(&mut self, via: &Via, now_us: Micros) -> Option<Ack> {
+        let owed = self.owed.take_if(|owed| owed.via == *via)?;
         let held_us = now_us.saturating_sub(owed.came_us).try_into().unwrap_or(u32::MAX);
         Some(Ack { run: self.peer_run?, channels: self.receivers.each_mut().map(Receiver::ack), held_us })
     }
 
     pub fn lone_ack(&mut self, now_us: Micros) -> Option<(Via, Ack)> {
-        let via = self.owed.filter(|owed| owed.is_urgent || now_us > owed.since_us + ACK_DELAY_US)?.via;
-        Some((via, self.ack_for(via, now_us)?))
+        let via =
+            self.owed.as_ref().filter(|owed| owed.is_urgent || now_us > owed.since_us + ACK_DELAY_US)?.via.clone();
+        self.ack_for(&via, now_us).map(|ack| (via, ack))
+    }
+
+    pub fn turn(&mut self, via: Via, now_us: Micros) {
+        self.path.take(via, now_us);
+        self.rewind();
     }
 
     pub fn rewind(&mut self) {

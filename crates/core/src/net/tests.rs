@@ -19,6 +19,7 @@ struct Network {
     now_us: Micros,
     under_way: Vec<(Micros, usize, Bytes)>,
     bytes_sent: usize,
+    packets_to_last: usize,
     /// By the last node.
     received: Vec<(Class, Bytes)>,
     random: Random,
@@ -40,7 +41,7 @@ impl Network {
             transport
         };
         let (nodes, random) = ((0..count).map(node).collect(), Random::seed_from_u64(1));
-        Self { nodes, links, now_us: 0, under_way: vec![], bytes_sent: 0, received: vec![], random }
+        Self { nodes, links, now_us: 0, under_way: vec![], bytes_sent: 0, packets_to_last: 0, received: vec![], random }
     }
 
     /// From the first node to the last.
@@ -66,6 +67,7 @@ impl Network {
                 for Packet { to, parts, .. } in packets {
                     let (to, packet) = ((0..count).find(|&node| id(node) == to).unwrap(), Bytes::from(parts.concat()));
                     self.bytes_sent += packet.len();
+                    self.packets_to_last += usize::from(to == count - 1);
                     self.under_way
                         .extend((self.links)(from, to).into_iter().map(|us| (now_us + us, to, packet.clone())));
                 }
@@ -150,6 +152,62 @@ fn two_nodes_that_each_reach_the_leader_by_a_detour_reach_each_other() {
     network.send(Class::Live, "frame", None);
     network.run_ms(1_000);
     assert_eq!(network.texts(), [&b"beat"[..], b"frame"]);
+}
+
+#[test]
+fn the_one_node_that_reaches_both_sides_is_found_at_the_first_try() {
+    for bridge in 1..29 {
+        let is_broken = move |from, to| from != bridge && to != bridge && (from < 15) != (to < 15);
+        let mut network = Network::new(30, broken_between(is_broken));
+        network.send(Class::Live, "frame", None);
+        network.run_ms(550);
+        assert_eq!(network.texts(), [b"frame"], "through n{bridge}");
+    }
+}
+
+#[test]
+fn nodes_far_from_the_one_link_between_two_sides_reach_each_other() {
+    let (leader, link) = (8, (4, 5));
+    let is_broken = move |from: usize, to: usize| (from < 5) != (to < 5) && (from.min(to), from.max(to)) != link;
+    let mut network = Network::new(10, broken_between(is_broken));
+    for node in (0..10).filter(|&node| node != leader) {
+        network.nodes[node].send(id(leader), Class::Control, vec!["report".into()], None, 0);
+    }
+    network.run_ms(1_000);
+    network.send(Class::Live, "frame", None);
+    network.run_ms(600);
+    assert_eq!(network.texts(), [b"frame"]);
+}
+
+#[test]
+fn a_slow_peer_that_all_seek_gets_one_probe_from_each() {
+    let mut network = Network::new(20, Box::new(|from, _| vec![if from == 19 { 5_000_000 } else { STEP_US }]));
+    network.nodes[..19].iter_mut().for_each(|node| node.send(id(19), Class::Control, vec!["report".into()], None, 0));
+    network.run_ms(1_500);
+    assert_eq!(network.packets_to_last, 19 * 5, "a report and four probes");
+}
+
+#[test]
+fn only_members_and_peers_in_use_stay_in_the_directory() {
+    let mut network = Network::new(2, broken_between(|_, _| false));
+    let own = &mut network.nodes[0];
+    let others = [own.learn("visitor"), own.learn_for_good("seed"), id(1)];
+    network.run_ms(11_000);
+    let (own, mut dialled) = (&mut network.nodes[0], vec![]);
+    others.iter().for_each(|&other| own.ping(other, network.now_us));
+    own.flush(network.now_us, |packet| dialled.push(packet.address.to_string()));
+    dialled.sort();
+    assert_eq!(dialled, ["n1", "seed"]);
+}
+
+#[test]
+fn a_pause_before_a_message_was_sent_does_not_put_off_its_stall() {
+    let mut network = Network::new(2, broken_between(|_, _| true));
+    network.send(Class::Live, "first", None);
+    network.run_ms(5);
+    network.nodes[0].tick(network.now_us, 10_000_000, &mut network.random);
+    network.run_ms(400);
+    assert!(network.nodes[0].is_stalled(id(1)));
 }
 
 #[test]

@@ -24,7 +24,8 @@ pub(super) fn start(
     genesis: Option<Genesis>,
 ) -> Result<(Vec<NodeId>, Option<Genesis>), StartError> {
     let old = store.old_addresses().filter(|&address| *address != *config.profile.address).take(OLD_CONTACTS_MAX);
-    let join: Vec<NodeId> = config.join.iter().map(String::as_str).chain(old).map(|it| cx.bus.net.learn(it)).collect();
+    let join: Vec<NodeId> =
+        config.join.iter().map(String::as_str).chain(old).map(|it| cx.bus.net.learn_for_good(it)).collect();
     let restores = genesis.as_ref().is_some_and(|genesis| genesis.past.is_some());
     let has_data = store.roster().is_some() || store.old_addresses().next().is_some();
     // The leader calls its members, so one that had company need not know where they are.

@@ -97,6 +97,7 @@ impl Node {
                 }
             }
             Input::PeerLost(node) => self.on_peer_lost(node),
+            Input::Reconnected(node) => self.cx.bus.net.on_reconnected(node),
             Input::OtherCluster(node) => self.on_other_cluster(node),
             Input::Appended(outcome) => {
                 let attempts = self.store.on_appended(&mut self.cx, outcome);
@@ -209,7 +210,7 @@ impl Node {
             self.cx.debug("detour", String::new());
         }
         self.follower.symptoms.on_tick(overslept_us);
-        self.follower.symptoms.has_flaky_links = self.cx.bus.net.are_most_flaky(self.cx.now.mono_us);
+        self.follower.symptoms.has_flaky_links = self.cx.bus.net.are_most_poor(self.cx.now.mono_us);
         if let Some(leader) = &mut self.leader {
             leader.tick(&mut self.cx, overslept_us, self.follower.symptoms);
         }

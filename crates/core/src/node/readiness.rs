@@ -57,6 +57,7 @@ impl Node {
         self.cells.add_usage(&mut usage);
         usage.queued_bytes +=
             self.gateway.bytes + self.primaries.bytes() + self.cx.blob_cache.bytes() + self.sinks.queued_bytes();
+        usage.queued_bytes += self.cx.bus.net.bytes();
         usage.log_bytes += self.leader.as_ref().map_or(0, |leader| leader.bytes());
         Status {
             name: self.cx.profile.name.clone(),

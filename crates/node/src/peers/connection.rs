@@ -26,7 +26,7 @@ const PROBE_SPREAD_S: u64 = 170;
 const READS_PER_TURN_MAX: usize = 16;
 
 pub struct Connection {
-    stream: TcpStream,
+    pub stream: TcpStream,
     session: Option<Session>,
     inbox: Inbox,
     pub remote: SocketAddr,
@@ -64,6 +64,12 @@ impl Connection {
 
     pub fn dialled(&self) -> Option<NodeId> {
         self.peer.filter(|_| self.is_dialled)
+    }
+
+    /// Whether TCP waits ever longer to send a packet again, be it the first of a dial. A peer that only reads slowly
+    /// does not cause that.
+    pub fn is_stuck(&self) -> bool {
+        !self.is_open || super::tcp_info::retransmits(&self.stream) > 0
     }
 
     /// Has the events come again that were passed over while this was lent.

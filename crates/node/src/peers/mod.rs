@@ -3,12 +3,16 @@
 //! A peer is dialled when there is first something to send, and a connection serves both directions. Two nodes that
 //! dial each other at the same moment keep both connections, and each writes to one. Nothing is sent again here: the
 //! node's sessions do that.
+//!
+//! TCP's pauses outlast the losses that caused them. So a second connection is dialled beside one that is stuck, and
+//! takes its place once the peer has said hello.
 
 mod bulk;
 mod connection;
 mod delay;
 mod handshake;
 mod secure;
+mod tcp_info;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -94,6 +98,11 @@ enum Timer {
     Backoff(NodeId),
     Dial(Token),
     Hello(Token),
+}
+
+/// Whether none of its connections is of any use now.
+fn is_stuck(peer: &Peer, connections: &FxHashMap<Token, Connection>) -> bool {
+    peer.connections.iter().all(|token| connections.get(token).is_some_and(Connection::is_stuck))
 }
 
 impl Peers {
@@ -265,6 +274,18 @@ impl Peers {
         }
     }
 
+    /// A dial that is still under way is given up for this one.
+    pub fn redial(&mut self, id: NodeId, now: Micros) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        if peer.connections.is_empty() || !is_stuck(peer, &self.connections) {
+            return;
+        }
+        peer.connections.drain(1..).for_each(|token| _ = self.connections.remove(&token));
+        if !peer.is_waiting {
+            self.resolve(id, now);
+        }
+    }
+
     fn resolve(&mut self, id: NodeId, now: Micros) {
         let peer = self.peers.entry(id).or_default();
         let Some(address) = peer.address.clone() else { return };
@@ -284,10 +305,10 @@ impl Peers {
     pub fn on_resolved(&mut self, id: NodeId, addresses: io::Result<Vec<SocketAddr>>, now: Micros) {
         let peer = self.peers.entry(id).or_default();
         peer.is_waiting = false;
-        if !peer.connections.is_empty() {
+        if !is_stuck(peer, &self.connections) {
             return;
         }
-        let attempt = peer.failures as usize;
+        let (is_first, attempt) = (peer.connections.is_empty(), peer.failures as usize);
         let dialled = addresses.and_then(|addresses| {
             let remote = *addresses.get(attempt % addresses.len().max(1)).ok_or(ErrorKind::AddrNotAvailable)?;
             self.add(TcpStream::connect(remote)?, remote, Some(id))
@@ -297,7 +318,8 @@ impl Peers {
                 self.peers.entry(id).or_default().connections.push(token);
                 self.timers.insert((now + DIAL_TIMEOUT_US, Timer::Dial(token)));
             }
-            Err(error) => self.lose(id, &error, now),
+            Err(error) if is_first => self.lose(id, &error, now),
+            Err(_) => {}
         }
     }
 
@@ -344,30 +366,31 @@ impl Peers {
         self.strangers.remove(&token);
         connection.peer = connection.peer.or(self.identity.is_meant_by(&hello).then_some(hello.from));
         let Some(id) = connection.peer else { return Ok(()) };
-        if !connection.is_dialled {
-            self.adopt(id, token, now);
-        }
+        self.adopt(id, token, now);
         self.peers.entry(id).or_default().failures = 0;
         Ok(())
     }
 
-    /// A peer dials only when it has no connection. So, unless the dials crossed, those that we still hold are dead.
+    /// A node dials only when its connections are stuck or gone. So, unless the dials crossed, the earlier ones are dead.
     fn adopt(&mut self, id: NodeId, token: Token, now: Micros) {
         let peer = self.peers.entry(id).or_default();
         let writing_to = peer.connections.first().copied();
-        peer.connections.retain(|old| {
+        let place = peer.connections.iter().position(|&own| own == token);
+        let is_dead = |old: &mut Token| {
             let has_crossed = self.connections.get(old).is_some_and(|old| {
                 old.is_dialled && old.is_open && old.greeted.is_none_or(|(_, at)| now < at + CROSSED_DIALS_US)
             });
-            if !has_crossed {
-                self.connections.remove(old);
-            }
-            has_crossed
-        });
-        peer.connections.push(token);
+            place.is_some() || !has_crossed
+        };
+        let dead: Vec<_> = peer.connections.extract_if(..place.unwrap_or(peer.connections.len()), is_dead).collect();
+        dead.iter().for_each(|old| _ = self.connections.remove(old));
+        peer.connections.extend(place.is_none().then_some(token));
         if peer.connections.first().copied() != writing_to {
             peer.outbox.rewind();
             self.writable.push(id);
+        }
+        if !dead.is_empty() {
+            self.arrivals.push(id, Input::Reconnected(id), now);
         }
     }
 
@@ -399,13 +422,19 @@ impl Peers {
             return;
         };
         let peer = self.peers.entry(id).or_default();
-        if peer.connections.first() == Some(&token) {
+        let was_first = peer.connections.first() == Some(&token);
+        if was_first {
             peer.outbox.rewind();
             self.writable.push(id);
         }
-        peer.connections.retain(|other| *other != token);
+        // A dial that nobody has answered does not keep the peer from being lost.
+        let is_unanswered = |other: &Token| was_first && self.connections.get(other).is_some_and(|it| !it.is_open);
+        let ended: Vec<_> = peer.connections.extract_if(.., |other| *other == token || is_unanswered(other)).collect();
+        ended.iter().for_each(|other| _ = self.connections.remove(other));
         if peer.connections.is_empty() {
             self.lose(id, cause, now);
+        } else if was_first {
+            self.arrivals.push(id, Input::Reconnected(id), now);
         }
     }
 

@@ -13,6 +13,7 @@ struct End {
     clock: Clock,
     packets: Vec<(NodeId, Bytes)>,
     lost: Vec<NodeId>,
+    reconnected: Vec<NodeId>,
 }
 
 impl End {
@@ -33,7 +34,15 @@ impl End {
             None,
         )
         .unwrap();
-        Self { address: address.into(), reader, peers, clock: Clock::start(), packets: vec![], lost: vec![] }
+        Self {
+            address: address.into(),
+            reader,
+            peers,
+            clock: Clock::start(),
+            packets: vec![],
+            lost: vec![],
+            reconnected: vec![],
+        }
     }
 
     fn id(&self) -> NodeId {
@@ -68,6 +77,7 @@ impl End {
             match input {
                 Input::Packet { from, bytes } => self.packets.push((from, bytes)),
                 Input::PeerLost(peer) => self.lost.push(peer),
+                Input::Reconnected(peer) => self.reconnected.push(peer),
                 Input::OtherCluster(_) => {}
                 _ => panic!("not a peer's input"),
             }
@@ -215,6 +225,31 @@ fn a_new_connection_replaces_one_that_died_in_silence() {
     b.send(&a.address, "welcome");
     until([&mut a, &mut b], |[a, _]| !a.packets.is_empty());
     assert!(b.lost.is_empty());
+}
+
+#[test]
+fn only_a_connection_on_which_tcp_backs_off_is_replaced_and_the_peer_is_not_lost() {
+    let (mut a, mut b) = (End::new(), End::new());
+    a.send(&b.address, "first");
+    until([&mut a, &mut b], |[a, b]| b.packets.len() == 1 && a.peers.connections.values().all(|c| c.greeted.is_some()));
+    a.peers.redial(b.id(), 0);
+    assert_eq!(a.peers.connections.len(), 1);
+
+    // A socket filter that returns 0 drops every packet.
+    let drop_all = [socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0)];
+    b.peers.connections.values().for_each(|it| socket2::SockRef::from(&it.stream).attach_filter(&drop_all).unwrap());
+    // However slow this test is, the kernel must not end the connection first.
+    a.peers.connections.values().for_each(|it| socket2::SockRef::from(&it.stream).set_tcp_user_timeout(None).unwrap());
+    a.send(&b.address, "stuck");
+    until([&mut a, &mut b], |[a, b]| {
+        a.peers.redial(b.id(), a.clock.mono_us());
+        a.reconnected == [b.id()]
+    });
+    a.send(&b.address, "second");
+    until([&mut a, &mut b], |[_, b]| b.packets.len() == 2);
+    assert!(b.packets[1].1 == "second" && a.lost.is_empty() && b.lost.is_empty());
+    b.send(&a.address, "answer");
+    until([&mut a, &mut b], |[a, _]| !a.packets.is_empty());
 }
 
 #[test]

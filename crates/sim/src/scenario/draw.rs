@@ -47,6 +47,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("old images of whole machines", 40, old_copies::of_whole_machines),
     ("cut between two sets", 20, cuts::between_two_sets),
     ("cut of single links", 15, cuts::of_single_links),
+    ("cut but for one link", 5, cuts::but_for_one_link),
     ("cut from the leader", 10, cuts::from_the_leader),
     ("small disks", 8, disks::small),
     ("states in many blobs", 40, disks::with_states_in_many_blobs),

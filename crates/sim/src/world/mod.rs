@@ -54,6 +54,12 @@ pub(crate) enum Due {
         run: u32,
         peer: usize,
     },
+    /// A new connection takes the place of one on which TCP was backing off.
+    Redialled {
+        node: usize,
+        run: u32,
+        peer: usize,
+    },
     Call {
         node: usize,
         id: RequestId,
@@ -201,7 +207,9 @@ impl<'a> World<'a> {
             Due::Step { node, run } if self.machines[node].is_in_run(run) => self.on_step(node),
             Due::Synced { node, run } if self.machines[node].is_in_run(run) => self.on_synced(node),
             Due::TimedOut { node, run, peer } if self.machines[node].is_in_run(run) => self.on_timed_out(node, peer),
-            Due::Input { .. } | Due::Step { .. } | Due::Synced { .. } | Due::TimedOut { .. } => {}
+            Due::Redialled { node, run, peer } if self.machines[node].is_in_run(run) => self.on_redialled(node, peer),
+            Due::Input { .. } | Due::Step { .. } | Due::Synced { .. } => {}
+            Due::TimedOut { .. } | Due::Redialled { .. } => {}
             Due::Call { node, id, call } => self.on_call(node, id, call),
             Due::Response { id, response } => {
                 self.with_clients(|clients, desk| clients.on_response(desk, id, response))

@@ -66,6 +66,10 @@ struct Link {
     broken_at: Micros,
     /// When the sender gives up, since TCP could not get a packet through.
     times_out_at: Micros,
+    /// From when TCP's timer has sent a packet again, until that packet gets through or the sender gives up.
+    backs_off: (Micros, Micros),
+    /// When the new connection that is being made will be ready, or the last was.
+    redialled_at: Micros,
 }
 
 pub(crate) struct Network {
@@ -120,18 +124,11 @@ impl Network {
 
     /// `now` is when the sender's core has got to this packet.
     pub fn send(&mut self, now: Micros, from: usize, to: usize, class: Class, bytes: usize) -> Fate {
-        let mut loss = self.loss;
-        let mut held = false;
-        for cut in self.cuts.iter().filter(|cut| cut.hits(from, to)) {
-            match cut.action {
-                Action::Lossy => loss = loss.max(cut.share),
-                Action::Clog => held = true,
-                _ => return self.time_out(now, from, to),
-            }
-        }
-        if held {
-            return Fate::Held;
-        }
+        let loss = match self.loss(from, to) {
+            Ok(loss) => loss,
+            Err(Action::Clog) => return Fate::Held,
+            Err(_) => return self.time_out(now, from, to),
+        };
         let (span, socket_span) = (self.sending_time(bytes), self.sending_time(SOCKET_BYTES));
         let sent_by = &mut self.sent_by[from];
         let start = sent_by[class as usize].max(sent_by[Class::Bulk as usize].clamp(now, now + socket_span));
@@ -142,6 +139,11 @@ impl Network {
             waited +=
                 if retries == 0 { 4 * delay + PROBE_AFTER } else { (2 * delay + RETRANSMIT_AFTER) << (retries - 1) };
             retries += 1;
+        }
+        if retries > 1 {
+            let (since, until) = &mut self.links[from][to].backs_off;
+            *since = if start < *until { *since } else { start + 6 * delay + PROBE_AFTER + RETRANSMIT_AFTER };
+            *until = (*until).max(start + waited.min(GIVE_UP_AFTER) + delay);
         }
         // On a link that is mended, TCP would soon get through, or else the driver would dial again.
         if waited >= GIVE_UP_AFTER || (loss > LOSS_BORNE_MAX && now < self.links[from][to].times_out_at) {
@@ -154,6 +156,44 @@ impl Network {
         let is_in_socket = start < now + socket_span || waited > 0;
         classes.iter_mut().skip(if is_in_socket { 0 } else { class as usize }).for_each(|last| *last = arrival);
         Fate::Arrives(arrival)
+    }
+
+    /// The share of its packets that the link loses, or the fault that lets none through.
+    fn loss(&self, from: usize, to: usize) -> Result<f64, Action> {
+        let cuts = || self.cuts.iter().filter(|cut| cut.hits(from, to));
+        let blocks = cuts().map(|cut| cut.action).filter(|&action| action != Action::Lossy);
+        let worst = blocks.max_by_key(|&action| action != Action::Clog);
+        worst.map_or_else(|| Ok(cuts().map(|cut| cut.share).fold(self.loss, f64::max)), Err)
+    }
+
+    /// Gives the time at which both ends have a new connection, if TCP is backing off and no packet of the dial is lost.
+    pub fn redial(&mut self, now: Micros, from: usize, to: usize) -> Option<Micros> {
+        let Link { backs_off: (since, until), redialled_at, .. } = self.links[from][to];
+        if !(since..until).contains(&now) || now < redialled_at {
+            return None;
+        }
+        let round_trip = (1.0 - self.loss(from, to).ok()?) * (1.0 - self.loss(to, from).ok()?);
+        // One round trip opens it, and one carries the hellos.
+        let ready = self.random.random_bool(round_trip * round_trip).then(|| now + 4 * self.delay(from, to))?;
+        self.links[from][to].redialled_at = ready;
+        Some(ready)
+    }
+
+    /// Returns whether the dial that is ready now still stands.
+    pub fn reconnect(&mut self, now: Micros, a: usize, b: usize) -> bool {
+        let stands = self.links[a][b].redialled_at == now;
+        if stands {
+            self.break_connection(now - 1, a, b);
+            self.links[a][b] = Link { redialled_at: now, last_arrival: [now; Class::COUNT], ..self.links[a][b] };
+            self.links[b][a] = self.links[a][b];
+        }
+        stands
+    }
+
+    /// Whether a connection that would time out now has been replaced.
+    pub fn was_redialled(&self, now: Micros, from: usize, to: usize) -> bool {
+        let link = &self.links[from][to];
+        link.redialled_at > 0 && link.times_out_at != now
     }
 
     fn sending_time(&self, bytes: usize) -> Micros {

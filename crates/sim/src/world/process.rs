@@ -12,7 +12,8 @@ use bytes::Bytes;
 use rand::Rng;
 use std::sync::Arc;
 use wavefront_core::{
-    DiskOp, Event, Input, Job, Level, Node, Output, Program, Refusal, Reply, RequestId, Settings, describe_packet,
+    DiskOp, Event, Input, Job, Level, Node, NodeId, Output, Program, Refusal, Reply, RequestId, Settings,
+    describe_packet,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -203,6 +204,7 @@ impl World<'_> {
         for output in outputs.drain(..) {
             match output {
                 Output::Send { .. } => unreachable!("they were taken out above"),
+                Output::Redial(peer) => self.redial(node, peer),
                 Output::Disk(op) => self.use_disk(node, op),
                 Output::Work(job) => self.work(node, job),
                 Output::Reply { id, reply } => self.respond(id, Response::Reply(reply)),
@@ -253,8 +255,25 @@ impl World<'_> {
         }
     }
 
+    fn redial(&mut self, node: usize, peer: NodeId) {
+        let Some(&peer) = self.by_id.get(&peer) else { return };
+        if let Some(at) = self.network.redial(self.stage.now, node, peer) {
+            self.stage.agenda.add(at, Due::Redialled { node, run: self.machines[node].run, peer });
+        }
+    }
+
+    /// Only a process that runs says hello.
+    pub(super) fn on_redialled(&mut self, node: usize, peer: usize) {
+        let runs = |end: usize| self.machines[end].process.is_some() && !self.machines[end].condition.paused;
+        if runs(node) && runs(peer) && self.network.reconnect(self.stage.now, node, peer) {
+            self.stage.note("redialled", || format!("n{node} to n{peer}"));
+            self.deliver(node, Input::Reconnected(self.machines[peer].id));
+            self.deliver(peer, Input::Reconnected(self.machines[node].id));
+        }
+    }
+
     pub(super) fn on_timed_out(&mut self, node: usize, peer: usize) {
-        if self.network.is_broken(node, peer) {
+        if self.network.is_broken(node, peer) && !self.network.was_redialled(self.stage.now, node, peer) {
             self.deliver(node, Input::PeerLost(self.machines[peer].id));
         }
     }

@@ -16,6 +16,19 @@ pub(super) fn between_two_sets(draw: &mut Draw, scenario: &mut Scenario) {
     scenario.faults.push(cut(draw, at, Target::Named(near), Target::Named(far)));
 }
 
+/// Two sides lose each other, except for one link between them.
+pub(super) fn but_for_one_link(draw: &mut Draw, scenario: &mut Scenario) {
+    if scenario.nodes < 4 {
+        return;
+    }
+    let mut near = draw.some_nodes(scenario, scenario.nodes);
+    let far = near.split_off(draw.0.random_range(2..=scenario.nodes / 2));
+    let (at, near_end) = (draw.moment(scenario), near.split_off(near.len() - 1));
+    let most = cut(draw, at, Target::Named(near), Target::Named(far.clone()));
+    let rest = Fault { nodes: Target::Named(near_end), from: Some(Target::Named(far[1..].to_vec())), ..most.clone() };
+    scenario.faults.extend([most, rest]);
+}
+
 /// Links fail one by one at about the same time, which can leave chains, rings and stars.
 pub(super) fn of_single_links(draw: &mut Draw, scenario: &mut Scenario) {
     if scenario.nodes < 2 {

@@ -3,31 +3,31 @@
 //! Messages of one class arrive in order, or else the session is reset and loses all that it holds. Control and live
 //! messages leave at once. Bulk waits for credit, of which the whole node has one window, so it never fills the sockets.
 
+mod search;
+
 use super::cost::Load;
+use super::directory::Directory;
 use super::packet::{Head, Kind, Place};
 use super::path::{Step, Via};
 use super::session::Session;
-use crate::types::timeout::{BURST_US, MEMORY_US, PROMISE, Slack};
+use crate::types::timeout::{BEHIND, BURST_US, MEMORY_US, PROMISE, Slack};
 use crate::types::window::Window;
 use crate::types::{Class, Invariant, Micros, NodeId, holds};
 use bytes::Bytes;
 use rand::Rng;
-use rand::seq::IndexedRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::Arc;
 
 const BULK_BYTES_MIN: usize = 512 << 10;
-/// How many third nodes one round of a search tries, besides the leader.
-const THIRDS: usize = 4;
-/// Enough for a detour through the leader between two nodes that each reach it by one.
-const DETOURS_MAX: u8 = 2;
 
 pub struct Transport {
     me: NodeId,
     address: Arc<str>,
     run: u32,
-    directory: BTreeMap<NodeId, Arc<str>>,
+    directory: Directory,
+    swept_us: Micros,
+    searched_us: Micros,
     sessions: BTreeMap<NodeId, Session>,
     /// A new session numbers its segments from here, so an old one can be forgotten.
     segments_made: u64,
@@ -39,6 +39,8 @@ pub struct Transport {
     load: Load,
     /// What leaves at the next flush, by the first node on its way.
     wire: BTreeMap<NodeId, Vec<(Class, Vec<Bytes>)>>,
+    /// The connections that may be waiting out a long pause of TCP.
+    doubted: BTreeSet<NodeId>,
     /// Who may carry detours. Every node that counts as up reaches the leader.
     pub members: Vec<NodeId>,
     pub leader: Option<NodeId>,
@@ -62,7 +64,9 @@ impl Transport {
             me: NodeId::of(&address),
             address,
             run,
-            directory: BTreeMap::new(),
+            directory: Directory::default(),
+            swept_us: 0,
+            searched_us: 0,
             sessions: BTreeMap::new(),
             segments_made: 0,
             ready: BTreeSet::new(),
@@ -71,16 +75,20 @@ impl Transport {
             may_send_bulk: false,
             load: Load::default(),
             wire: BTreeMap::new(),
+            doubted: BTreeSet::new(),
             members: vec![],
             leader: None,
             slack: Slack::default(),
         }
     }
 
+    /// It is forgotten again unless it is a member's, or in use.
     pub fn learn(&mut self, address: &str) -> NodeId {
-        let id = NodeId::of(address);
-        self.directory.entry(id).or_insert_with(|| address.into());
-        id
+        self.directory.learn(address, false)
+    }
+
+    pub fn learn_for_good(&mut self, address: &str) -> NodeId {
+        self.directory.learn(address, true)
     }
 
     fn session(&mut self, peer: NodeId, now_us: Micros) -> &mut Session {
@@ -98,7 +106,7 @@ impl Transport {
 
     /// Gives a message with its sender and class, if the packet completes one.
     pub fn receive(&mut self, mut packet: Bytes, now_us: Micros) -> Result<Option<(NodeId, Class, Bytes)>, Unreadable> {
-        let mut via = None;
+        let mut via = vec![];
         self.load.count(now_us, packet.len());
         loop {
             let (Head { sender, kind }, body) = Head::split(&packet).ok_or(Unreadable)?;
@@ -106,23 +114,22 @@ impl Transport {
             match kind {
                 // It has gone round in a circle.
                 _ if from == self.me => {}
-                Kind::Detour { to, .. } if to == self.me => {
-                    (via, packet) = (Some(from), body);
+                Kind::Detour { passed, ahead, .. } if ahead.is_empty() => {
+                    (via, packet) = (passed, body);
                     continue;
                 }
-                Kind::Detour { to, class, detours } => {
-                    let packet = self.head(Kind::Detour { to, class, detours }).before([body]);
-                    let onward = self.onward(to).filter(|&third| third != from);
-                    self.emit_within(to, onward, class, packet, detours.min(DETOURS_MAX));
-                    // Others rely on this node's own detour, so it must notice if that fails.
-                    if let Some(session) = self.sessions.get_mut(&to).filter(|session| session.path.via.is_some()) {
-                        session.path.on_sent(now_us);
-                    }
+                Kind::Detour { mut passed, ahead, class } => {
+                    passed.insert(0, self.me);
+                    self.pass_on(passed, ahead, class, vec![body]);
                 }
-                Kind::Ping(sent_us) => self.signal(from, via, Kind::Pong(sent_us)),
+                Kind::Ping(sent_us) => self.signal(from, &via, Kind::Pong(sent_us)),
                 Kind::Pong(sent_us) => self.on_pong(from, via, sent_us, now_us),
+                Kind::Seek(peers) => self.on_seek(from, &via, peers, now_us),
+                Kind::Offer { peer, via: onward } => self.on_offer(peer, via.into_iter().chain([from]).chain(onward)),
                 Kind::Session { run, ack, segment } => {
                     let ack = ack.filter(|ack| ack.run == self.run);
+                    // The peer misses an acknowledgement, which may be stuck at this end.
+                    self.doubted.extend(segment.filter(|it| it.total == 0).map(|_| *via.first().unwrap_or(&from)));
                     let session = self.session(from, now_us);
                     session.on_packet(run, now_us);
                     let bulk_bytes = ack.map_or(0, |ack| session.on_ack(ack, now_us));
@@ -133,6 +140,7 @@ impl Transport {
                     if bulk_bytes > 0 {
                         self.bulk_window.count(now_us, bulk_bytes, span_us);
                     }
+                    ack.into_iter().for_each(|_| self.offer(from));
                     self.ready.insert(from);
                     return Ok(message.zip(segment).map(|(message, place)| (from, place.class, message)));
                 }
@@ -143,7 +151,7 @@ impl Transport {
 
     /// Measures the round trip to a peer that this node has nothing to say to yet.
     pub fn ping(&mut self, peer: NodeId, now_us: Micros) {
-        self.signal(peer, self.via(peer), Kind::Ping(now_us));
+        self.signal(peer, &self.via(peer), Kind::Ping(now_us));
     }
 
     /// Gives up on what is queued for a peer that the leader has declared down.
@@ -156,17 +164,29 @@ impl Transport {
         let is_prompt = now_us.saturating_sub(sent_us) < self.slack.allow(session.path.patience());
         if via == session.path.via {
             session.path.on_round_trip(now_us.saturating_sub(sent_us));
-        } else if session.path.on_answer(via, now_us, is_prompt) {
-            session.rewind();
+        } else if via.is_empty() && is_prompt {
+            session.turn(via, now_us);
             self.ready.insert(from);
+        } else {
+            session.path.on_found(&via);
         }
     }
 
     /// A connection has closed. Returns whether the peer is lost with it, and not reached another way.
     pub fn on_disconnected(&mut self, peer: NodeId) -> bool {
-        let is_straight = self.via(peer).is_none();
+        let is_straight = self.via(peer).is_empty();
         self.sessions.get_mut(&peer).filter(|_| is_straight).into_iter().for_each(Session::reset);
         is_straight
+    }
+
+    /// A new connection has taken the place of one, and what that held is lost.
+    pub fn on_reconnected(&mut self, neighbour: NodeId) {
+        for (&peer, session) in &mut self.sessions {
+            if *session.path.via.first().unwrap_or(&peer) == neighbour {
+                session.rewind();
+                self.ready.insert(peer);
+            }
+        }
     }
 
     /// Sends the acknowledgements that nothing has taken along, and looks after the paths. Returns how many changed.
@@ -177,22 +197,27 @@ impl Transport {
                 || now_us < session.queued_us.max(session.heard_us.unwrap_or(0)) + 2 * MEMORY_US
         };
         self.sessions.retain(|_, session| is_in_use(session));
-        let (mut packets, mut searching, mut changes) = (vec![], vec![], 0);
+        if now_us > self.swept_us + MEMORY_US {
+            let members = BTreeSet::from_iter(&self.members);
+            self.directory.sweep(|id| members.contains(&id) || self.sessions.contains_key(&id));
+            self.swept_us = now_us;
+        }
+        let (mut packets, mut stalled, mut searches, mut changes) = (vec![], vec![], vec![], 0);
         for (&peer, session) in &mut self.sessions {
-            let (via, patience_us) = (session.path.via, self.slack.allow(session.path.patience()));
+            let patience_us = self.slack.allow(session.path.patience());
             let kind = |ack, segment| Kind::Session { run: self.run, ack, segment };
             packets.extend(session.lone_ack(now_us).map(|(via, ack)| (peer, via, kind(Some(ack), None))));
-            session.path.excuse(overslept_us);
+            session.path.excuse(overslept_us, now_us);
             // Waves wait for the end of a cut, so a search slows down only where there may be very many.
             let backs_off = self.members.len() > super::LINKS_MAX && self.leader != Some(peer);
             match session.path.tick(now_us, patience_us, backs_off) {
                 Step::Wait => {}
-                Step::Search { is_repeat } => {
-                    packets.push((peer, via, kind(None, Some(session.senders[Class::Control as usize].probe()))));
-                    let is_needed = session.oldest_us().is_some() || via.is_some();
-                    searching.extend(is_needed.then_some((peer, via, is_repeat)));
+                Step::Search { repeats } => {
+                    stalled.push(peer);
+                    searches.extend(session.needs_route().then_some(repeats));
+                    packets.extend(session.path.is_detour().then(|| (peer, vec![], Kind::Ping(now_us))));
                 }
-                Step::PingStraight => packets.push((peer, None, Kind::Ping(now_us))),
+                Step::PingStraight => packets.push((peer, vec![], Kind::Ping(now_us))),
                 Step::Changed => {
                     session.rewind();
                     self.ready.insert(peer);
@@ -201,31 +226,30 @@ impl Transport {
             }
             if !session.path.is_stalled() {
                 let probes = session.senders.iter_mut().filter_map(|sender| sender.tail_probe(now_us, patience_us));
-                packets.extend(probes.map(|probe| (peer, via, kind(None, Some(probe)))));
+                packets.extend(probes.map(|probe| (peer, session.path.via.clone(), kind(None, Some(probe)))));
             } else if session.oldest_us().is_some_and(|oldest_us| now_us > oldest_us + self.slack.allow(PROMISE)) {
                 session.reset();
             }
         }
-        packets.into_iter().for_each(|(to, via, kind)| self.signal(to, via, kind));
-        searching.into_iter().for_each(|(peer, stalled, is_repeat)| self.search(peer, stalled, is_repeat, now_us, rng));
+        packets.into_iter().for_each(|(to, via, kind)| self.signal(to, &via, kind));
+        for peer in stalled {
+            self.probe(peer);
+            self.doubted.insert(*self.via(peer).first().unwrap_or(&peer));
+        }
+        self.search(&searches, now_us, rng);
         self.may_send_bulk = true;
         changes
     }
 
-    fn search(&mut self, peer: NodeId, stalled: Via, is_repeat: bool, now_us: Micros, rng: &mut impl Rng) {
-        let is_third = |&node: &NodeId| node != self.me && node != peer;
-        let may_carry = |node: &NodeId| is_third(node) && !self.is_stalled(*node);
-        // When a hub of a large cluster is late, all its peers search at once.
-        let count = if is_repeat || self.members.len() <= super::LINKS_MAX { THIRDS } else { 1 };
-        let mut drawn: Vec<_> = self.members.choose_multiple(rng, 4 * THIRDS).copied().filter(is_third).collect();
-        // A link that has stalled may be the first to work again.
-        drawn.sort_by_key(|&node| self.is_stalled(node));
-        let drawn = drawn.into_iter().take(count);
-        // The leader is the last resort, since it would otherwise carry every search for a node that has died.
-        let thirds = drawn.chain(self.leader.filter(|leader| is_repeat && may_carry(leader))).map(Some);
-        for via in BTreeSet::from_iter(thirds.chain([None])).into_iter().filter(|&via| via != stalled) {
-            self.signal(peer, via, Kind::Ping(now_us));
-        }
+    /// Asks for an acknowledgement at once.
+    fn probe(&mut self, peer: NodeId) {
+        let segment = self.sessions.get(&peer).map(|session| session.senders[Class::Control as usize].probe());
+        self.signal(peer, &self.via(peer), Kind::Session { run: self.run, ack: None, segment });
+    }
+
+    /// The neighbours whose connections the driver should look at.
+    pub fn take_doubted(&mut self) -> BTreeSet<NodeId> {
+        take(&mut self.doubted)
     }
 
     pub fn flush(&mut self, now_us: Micros, mut write: impl FnMut(Packet)) {
@@ -238,11 +262,11 @@ impl Transport {
             }
             let urgent = self.sessions.get_mut(&peer).filter(|session| session.owes_urgent_ack());
             if let Some((via, ack)) = urgent.and_then(|session| session.lone_ack(now_us)) {
-                self.signal(peer, via, Kind::Session { run: self.run, ack: Some(ack), segment: None });
+                self.signal(peer, &via, Kind::Session { run: self.run, ack: Some(ack), segment: None });
             }
         }
         for (to, mut packets) in take(&mut self.wire) {
-            let Some(address) = self.directory.get(&to) else { continue };
+            let Some(address) = self.directory.address(to).filter(|_| to != self.me) else { continue };
             self.load.count(now_us, packets.iter().flat_map(|(_, parts)| parts).map(Bytes::len).sum());
             packets.sort_by_key(|&(class, _)| class);
             packets.into_iter().for_each(|(class, parts)| write(Packet { to, address: address.clone(), class, parts }));
@@ -268,29 +292,32 @@ impl Transport {
     fn send_segment(&mut self, to: NodeId, class: Class, now_us: Micros) -> Option<usize> {
         let session = self.sessions.get_mut(&to)?;
         let (place, parts) = session.senders[class as usize].next_segment(now_us)?;
-        let (via, len) = (session.path.via, parts.iter().map(Bytes::len).sum());
+        let (via, len) = (session.path.via.clone(), parts.iter().map(Bytes::len).sum());
         session.path.on_sent(now_us);
-        let kind = Kind::Session { run: self.run, ack: session.ack_for(via, now_us), segment: Some(place) };
-        self.emit_within(to, via, class, self.head(kind).before(parts), DETOURS_MAX);
+        let kind = Kind::Session { run: self.run, ack: session.ack_for(&via, now_us), segment: Some(place) };
+        self.emit(to, &via, class, self.head(kind).before(parts));
         Some(len)
     }
 
     /// Sends a packet without a body. A probe must not overtake the segments that it follows.
-    fn signal(&mut self, to: NodeId, via: Via, kind: Kind) {
+    fn signal(&mut self, to: NodeId, via: &Via, kind: Kind) {
         let class =
             if let Kind::Session { segment: Some(Place { class, .. }), .. } = kind { class } else { Class::Control };
-        self.emit_within(to, via, class, self.head(kind).before([]), DETOURS_MAX);
+        self.emit(to, via, class, self.head(kind).before([]));
     }
 
-    fn emit_within(&mut self, to: NodeId, via: Via, class: Class, packet: Vec<Bytes>, detours: u8) {
-        match (via, detours.checked_sub(1)) {
-            (Some(third), Some(left)) => {
-                let packet = self.head(Kind::Detour { to, class, detours: left }).before(packet);
-                self.emit_within(third, self.onward(third), class, packet, left);
-            }
-            // Detours outlast their causes and pile up, so the straight way may well work again.
-            _ => self.wire.entry(to).or_default().push((class, packet)),
+    fn emit(&mut self, to: NodeId, via: &Via, class: Class, packet: Vec<Bytes>) {
+        match via.is_empty() {
+            true => self.wire.entry(to).or_default().push((class, packet)),
+            false => self.pass_on(vec![], via.iter().copied().chain([to]).collect(), class, packet),
         }
+    }
+
+    /// To the first of the nodes ahead.
+    fn pass_on(&mut self, passed: Via, mut ahead: Vec<NodeId>, class: Class, packet: Vec<Bytes>) {
+        let next = ahead.remove(0);
+        let packet = self.head(Kind::Detour { passed, ahead, class }).before(packet);
+        self.wire.entry(next).or_default().push((class, packet));
     }
 
     fn head(&self, kind: Kind) -> Head<'_> {
@@ -298,12 +325,7 @@ impl Transport {
     }
 
     fn via(&self, peer: NodeId) -> Via {
-        self.sessions.get(&peer)?.path.via
-    }
-
-    /// The way for a leg of a detour. A stalled one is not followed, or each search would have to wait for another.
-    fn onward(&self, peer: NodeId) -> Via {
-        self.via(peer).filter(|_| !self.is_stalled(peer))
+        self.sessions.get(&peer).map_or(vec![], |session| session.path.via.clone())
     }
 
     pub fn round_trip_us(&self, peer: NodeId) -> Option<Micros> {
@@ -330,14 +352,16 @@ impl Transport {
         self.sessions.get(&peer).is_some_and(|session| session.path.is_flaky(now_us))
     }
 
-    /// Whether so many of the links in use are flaky that the fault must be at this end.
-    pub fn are_most_flaky(&self, now_us: Micros) -> bool {
-        let is_in_use = |session: &&Session| session.heard_us.is_some_and(|heard_us| now_us < heard_us + MEMORY_US);
-        let (mut all, mut flaky) = (0, 0);
-        for session in self.sessions.values().filter(is_in_use) {
-            (all, flaky) = (all + 1, flaky + usize::from(session.path.is_flaky(now_us)));
-        }
-        flaky >= 2 && 2 * flaky > all
+    /// Whether so many of the links in use are poor that the fault must be at this end. A node talks to few others, and
+    /// more than half of those may well be lossy ones.
+    pub fn are_most_poor(&self, now_us: Micros) -> bool {
+        let is_in_use = |session: &&Session| {
+            session.heard_us.is_some_and(|heard_us| now_us < heard_us + BEHIND.base_us)
+                && (session.path.round_trip_us.is_some() || session.path.is_flaky(now_us))
+        };
+        let in_use = self.sessions.values().filter(is_in_use);
+        let poor = in_use.clone().filter(|session| session.path.is_poor(now_us)).count();
+        poor >= 2 && 5 * poor > 3 * in_use.count()
     }
 
     /// Whether it has lately carried enough to explain that the node is late.
@@ -345,7 +369,7 @@ impl Transport {
         self.load.is_heavy(now_us)
     }
 
-    #[cfg(test)]
+    /// Of messages that are not known to have arrived, and of those that have come in part.
     pub fn bytes(&self) -> usize {
         self.sessions.values().map(Session::bytes).sum()
     }

@@ -1,0 +1,76 @@
+//! Finds a route to each peer whose path is stalled.
+//!
+//! The node asks third nodes, in one packet each, for all the peers that it seeks. A third node probes its own path to
+//! such a peer, once for all who ask, and offers that path when it is acknowledged. So a slow peer gets no more than one
+//! probe from each node, and routes of any length grow from those that work.
+
+use super::Transport;
+use crate::net::LINKS_MAX;
+use crate::net::packet::Kind;
+use crate::net::path::{STALL, Via};
+use crate::types::{Micros, NodeId};
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use std::collections::BTreeSet;
+use std::mem::take;
+
+/// When a hub of a large cluster is late, all its peers search at once. So each begins with this many third nodes.
+const FIRST_THIRDS: usize = 2;
+
+impl Transport {
+    /// `repeats` has a count for each stalled path whose turn has come. The others are sought along with those.
+    pub(super) fn search(&mut self, repeats: &[u32], now_us: Micros, rng: &mut impl Rng) {
+        let Some((&least, &most)) = repeats.iter().min().zip(repeats.iter().max()) else { return };
+        let is_large = self.members.len() > LINKS_MAX;
+        if least > 0 && now_us < self.searched_us + (STALL.base_us << if is_large { least.min(4) - 1 } else { 0 }) {
+            return;
+        }
+        self.searched_us = now_us;
+        let sought = self.sessions.iter().filter(|(_, session)| session.needs_route());
+        let sought = sought.map(|(&peer, _)| peer).choose_multiple(rng, LINKS_MAX);
+        let count = if is_large { FIRST_THIRDS << (2 * most.min(2)) } else { LINKS_MAX };
+        let may_carry = |&node: &NodeId| node != self.me && !self.is_stalled(node);
+        let drawn = self.members.choose_multiple(rng, 2 * LINKS_MAX).copied().filter(may_carry).take(count);
+        // Where few links cross a cut, those that other detours use are the likeliest.
+        let proven = self.sessions.values().filter_map(|session| session.path.via.first().copied());
+        // Every node that is up reaches the leader, which a large cluster spares if it can.
+        let last_resort = self.leader.filter(|_| most > 0);
+        let thirds: BTreeSet<_> = proven.chain(last_resort).filter(may_carry).take(LINKS_MAX).chain(drawn).collect();
+        for third in thirds {
+            self.signal(third, &self.via(third), Kind::Seek(sought.clone()));
+        }
+    }
+
+    pub(super) fn on_seek(&mut self, from: NodeId, via: &Via, peers: Vec<NodeId>, now_us: Micros) {
+        for peer in peers.into_iter().take(LINKS_MAX) {
+            if peer == self.me || self.directory.address(peer).is_none() {
+                continue;
+            }
+            let session = self.session(peer, now_us);
+            session.seekers.insert(from, via.clone());
+            if !session.path.is_owed() {
+                session.path.on_sent(now_us);
+                self.probe(peer);
+            }
+        }
+    }
+
+    /// The peer has just acknowledged something.
+    pub(super) fn offer(&mut self, peer: NodeId) {
+        let seekers = self.sessions.get_mut(&peer).map(|session| take(&mut session.seekers));
+        for (seeker, via) in seekers.into_iter().flatten() {
+            self.signal(seeker, &via, Kind::Offer { peer, via: self.via(peer) });
+        }
+    }
+
+    /// `whole` is the route to the third node, that node, and its own route to the peer.
+    pub(super) fn on_offer(&mut self, peer: NodeId, whole: impl Iterator<Item = NodeId>) {
+        let mut via = vec![];
+        // Loops are cut out.
+        for node in whole.take_while(|&node| node != peer) {
+            via.truncate(if node == self.me { 0 } else { via.iter().take_while(|&&hop| hop != node).count() });
+            via.extend((node != self.me).then_some(node));
+        }
+        self.sessions.get_mut(&peer).into_iter().for_each(|session| session.path.on_found(&via));
+    }
+}
