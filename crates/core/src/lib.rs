@@ -37,6 +37,6 @@ pub use protocol::{Command, Frame, Reply, Request, RequestId, Selection, Start};
 pub use types::Bug;
 pub use types::chain::{Chain, Era};
 pub use types::{
-    Class, ClusterId, Config, Micros, NodeId, NodeStatus, Now, Profile, Progress, QuarantineStatus, Receipt, Refusal,
-    Remedy, Settings, Stall, StartError, Status, Usage, Wave, rules,
+    Class, ClusterId, Config, EvictedStatus, Health, Micros, NodeId, NodeStatus, Now, Profile, Progress,
+    QuarantineStatus, Receipt, Refusal, Remedy, Settings, SinkStatus, Stall, StartError, Status, Usage, Wave, rules,
 };

@@ -34,6 +34,7 @@ fn drawn_scenarios() {
     assert!(sweep.enforcement.percent() >= 90.0, "{:?}", sweep.enforcement);
     assert_reached(&sweep, &["elected", "power_lost_in_append", "old_batch_resent", "ended_with_minority_broken"]);
     assert_reached(&sweep, &["wave_explained", "last_change_explained", "archive_exported"]);
+    assert_reached(&sweep, &["time_dated", "log_searched"]);
     assert_reached(&sweep, &["struck_on_graph_changed", "feed_probed", "refused_at_head", "refusal_in_doubt"]);
     assert_reached(&sweep, &["spare_released"]);
 }

@@ -277,3 +277,22 @@ fn a_named_sink_never_starts_before_its_commit() {
         assert!(billing().next().await.unwrap().snapshot);
     });
 }
+
+#[test]
+fn a_message_that_is_too_large_is_not_taken_for_history_that_is_gone() {
+    let cluster = Cluster::start(1);
+    run(async {
+        let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{}", cluster.nodes()[0].http)).unwrap();
+        let (mut stub, huge) = (WavefrontClient::new(endpoint.connect_lazy()), "x".repeat(proto::REQUEST_BYTES_MAX));
+        let read = proto::ReadRequest { patterns: vec![huge.clone()], ..Default::default() };
+        let batches = vec![proto::Batch { writer_name: huge, ..Default::default() }];
+        let writes = futures_util::stream::iter([proto::WriteRequest { batches, aliases: vec![] }]);
+        let written = stub.write(writes).await.unwrap().into_inner().message().await;
+        for status in [written.unwrap_err(), stub.read(read).await.unwrap_err()] {
+            assert_eq!(status.code(), tonic::Code::InvalidArgument, "{status}");
+            assert_eq!(status.metadata().get(proto::ERROR_KEY).unwrap(), "INVALID");
+        }
+        let long_ago = proto::ReadRequest { patterns: vec!["*".into()], at_ms: Some(1 << 40), ..Default::default() };
+        assert_eq!(stub.read(long_ago).await.unwrap_err().code(), tonic::Code::OutOfRange);
+    });
+}

@@ -76,7 +76,7 @@ fn an_alarm_is_explained_down_to_the_updates_and_their_writers() {
     assert!(text.contains("\n      tx/1 (source): 20 → 90\n        gw-7 wrote 90 (seq 1, key 3)\n"), "{text}");
     let text = shell.ok(&format!("explain alarm --wave {later}"));
     assert!(text.starts_with("alarm did not change") && text.contains("excess (linear): 30 → 70"), "{text}");
-    assert!(shell.ok("explain rating").starts_with("rating has not changed in the history that is kept"));
+    assert!(shell.ok("explain rating").starts_with("rating has no change on record"));
 
     // Without a wave it finds the last change, also behind later checkpoints and a lost leader.
     (1..=300).for_each(|seq| _ = write(&cluster.node(0), "chatter", seq, &[("elsewhere", 0, seq as i64)]));

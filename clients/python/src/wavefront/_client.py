@@ -79,9 +79,12 @@ class Client:
         """
         return Sink(self._cluster, _joined(patterns), after, name, every_wave)
 
-    def read(self, *patterns: str, wave: int | None = None) -> Frame:
-        """A snapshot of a past `wave`, or else one no older than any wave acknowledged or emitted before this call."""
-        return Frame.from_json(self._cluster.call(get("/v1/read", signals=_joined(patterns), wave=wave)))
+    def read(self, *patterns: str, wave: int | None = None, at_ms: int | None = None) -> Frame:
+        """A snapshot that is no older than any wave acknowledged or emitted before this call.
+
+        With `wave` it is of that past wave, and with `at_ms` of the last wave that is not after that Unix time.
+        """
+        return Frame.from_json(self._cluster.call(get("/v1/read", signals=_joined(patterns), wave=wave, at=at_ms)))
 
     def drop_sink(self, name: str) -> None:
         """Forgets a named sink's position, and lets go of the history that was kept for it."""

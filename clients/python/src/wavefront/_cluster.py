@@ -131,7 +131,8 @@ class Cluster:
     def _probe(self, node: str, patience_s: float) -> None:
         """Learns the members and the leader, and fails unless the node is ready."""
         status = self.transport.call(node, STATUS, patience_s)
-        if not status.get("ready"):
+        # While outputs stall, no other node would serve better.
+        if not status.get("ready") and status.get("health") != "stalled":
             raise Failure(f"it is not ready, and waits for: {status.get('waiting_for')}", 503)
         with self._lock:
             self.transport.cluster_id = self.transport.cluster_id or status.get("cluster_id")

@@ -124,6 +124,15 @@ impl Client {
         self.snapshot(ReadRequest { patterns: strings(patterns), ..ReadRequest::default() }).await
     }
 
+    /// A snapshot of the last wave that is not after this Unix time.
+    pub async fn read_at_time(
+        &self,
+        patterns: impl IntoIterator<Item: Into<String>>,
+        time_ms: u64,
+    ) -> Result<Frame, Error> {
+        self.snapshot(ReadRequest { patterns: strings(patterns), at_ms: Some(time_ms), ..ReadRequest::default() }).await
+    }
+
     /// A snapshot of a past wave.
     pub async fn read_at(&self, patterns: impl IntoIterator<Item: Into<String>>, wave: u64) -> Result<Frame, Error> {
         self.snapshot(ReadRequest { patterns: strings(patterns), wave: Some(wave), ..ReadRequest::default() }).await
@@ -133,7 +142,8 @@ impl Client {
     /// The frame has values only [by number](Frame::by_number).
     pub async fn read_numbers(&self, graph: u64, numbers: Range<u32>) -> Result<Frame, Error> {
         let numbers = Some(Numbers { first: numbers.start, count: numbers.len() as u32 });
-        let request = &ReadRequest { patterns: strings(["*"]), wave: None, numbers, known_graph: Some(graph) };
+        let request =
+            &ReadRequest { patterns: strings(["*"]), numbers, known_graph: Some(graph), ..Default::default() };
         let response =
             self.cluster.call_large(|mut stub: Stub| async move { stub.read(request.clone()).await }).await?;
         match response.signals {

@@ -56,7 +56,7 @@ impl From<Status> for Failure {
             None if matches!(status.code(), Code::Unauthenticated | Code::PermissionDenied) => {
                 Self::Final(Error::Denied(message))
             }
-            // A message over the size limit.
+            // An answer over this client's size limit.
             None if status.code() == Code::OutOfRange => Self::Final(Error::Invalid(message)),
             None => {
                 let causes = std::iter::successors(std::error::Error::source(&status), |cause| cause.source());

@@ -1,6 +1,7 @@
 //! Takes checkpoints without pausing waves: every cell saves its state after the same wave, and the tops of the
 //! states go into the log a chunk at a time.
 
+use super::bookmarks::{self, Bookmarks};
 use super::collection::{Collection, Runners};
 use super::jobs::Pack;
 use super::renewal::Renewer;
@@ -48,7 +49,7 @@ const WARNING_GAP_US: Micros = 600_000_000;
 pub struct Checkpoints {
     /// From which runners start. It is saved, unless it is the first of a new program.
     pub latest: Box<Checkpoint>,
-    /// Those that history can start from, ending with the latest that is saved.
+    /// Some of those that history can start from, ending with the latest that is saved.
     bookmarks: VecDeque<Bookmark>,
     stage: Stage,
     started: (Wave, Micros),
@@ -331,6 +332,7 @@ impl Checkpoints {
         let (Checkpoint { wave, floor, .. }, written) = (&*self.latest, self.latest.log_bytes() + self.written.0);
         cx.debug("checkpoint_saved", format!("wave {wave}, {written} of {} bytes, floor {floor}", self.latest.bytes()));
         self.bookmarks.push_back(self.latest.bookmark(end));
+        bookmarks::thin(&mut self.bookmarks, cx.settings.bookmarks_max);
         true
     }
 
@@ -345,6 +347,10 @@ impl Checkpoints {
 
     pub fn abandon(&mut self) {
         (self.stage, self.abandoned, self.work_since_us) = (Stage::Idle, self.abandoned + 1, WORK_US_MAX + 1);
+    }
+
+    pub fn bookmarks(&self, max: usize) -> Bookmarks<'_> {
+        Bookmarks { list: &self.bookmarks, max }
     }
 
     /// The oldest wave that history can start from.

@@ -110,6 +110,7 @@ impl Leader {
         Heartbeat {
             is_to_all: false,
             marks,
+            output: self.pace.output(cx, self.saver.saved),
             serial: self.heartbeats.serial,
             clock,
             ahead_ms: self.clock.ahead_ms(),

@@ -4,6 +4,7 @@
 use super::peers::{Peer, Peers};
 use crate::context::Context;
 use crate::protocol::message::{Hello, Message};
+use crate::types::evicted::{CALLED_MAX, Evicted};
 use crate::types::roster::{Incarnation, MEMBERS_MAX, Member, Role, Roster, Standing, minority};
 use crate::types::timeout::LASTING_US;
 use crate::types::{Micros, NodeId, Wave};
@@ -13,8 +14,6 @@ use std::sync::Arc;
 
 /// Fewer could not survive the loss of even one node.
 const EVICT_TO_MIN: usize = 3;
-/// How many evicted nodes are called, and how often.
-const EVICTED_MAX: usize = 16;
 
 pub struct Membership {
     pub roster: Arc<Roster>,
@@ -76,7 +75,7 @@ impl Membership {
     fn call_evicted(&mut self, cx: &mut Context) {
         if cx.mono_us() >= self.call_us {
             self.call_us = cx.mono_us() + LASTING_US;
-            for address in &self.roster.evicted {
+            for Evicted { address, .. } in self.roster.evicted.iter().rev().take(CALLED_MAX) {
                 let node = cx.bus.net.learn(address);
                 cx.send(node, Message::Outranked(Default::default()));
             }
@@ -101,6 +100,20 @@ impl Membership {
         Ok(())
     }
 
+    /// Takes the evicted nodes whose names match out of the status. It can be repeated.
+    pub fn dismiss(&mut self, pattern: &str, next_wave: Wave) -> Result<(), String> {
+        if self.roster.members.iter().any(|member| member.profile.name == pattern) {
+            return Err(format!("{pattern} is a member, and only an evicted node can be dismissed: drain it instead"));
+        }
+        let is_meant = |evicted: &Evicted| wavefront_graph::pattern_matches(pattern, &evicted.name);
+        if self.roster.undismissed().any(is_meant) {
+            let evicted = Arc::make_mut(&mut self.roster).evicted.iter_mut();
+            evicted.for_each(|evicted| evicted.is_dismissed |= is_meant(evicted));
+            self.replace(self.roster.members.clone(), &[], None, next_wave);
+        }
+        Ok(())
+    }
+
     /// `changed_ms` is the time, if the sides change.
     fn replace(&mut self, mut members: Vec<Member>, removed: &[Member], changed_ms: Option<u64>, next_wave: Wave) {
         members.sort_by_key(|member| member.id);
@@ -108,9 +121,8 @@ impl Membership {
         let positions_since = if is_same { self.roster.positions_since } else { next_wave };
         let newly_evicted = removed.iter().filter(|member| !member.draining && member.role != Role::Learner);
         let mut evicted = self.roster.evicted.clone();
-        evicted.extend(newly_evicted.map(|member| member.profile.address.clone()));
-        evicted.retain(|address| members.iter().all(|member| member.profile.address != *address));
-        evicted.drain(..evicted.len().saturating_sub(EVICTED_MAX));
+        evicted.extend(newly_evicted.map(|member| Evicted::new(member, changed_ms.unwrap_or(0))));
+        Evicted::prune(&mut evicted, &members);
         let (term, count) = self.roster.version;
         let (version, chain) = ((term, count + 1), &self.roster.chain);
         self.sides_since = changed_ms.map_or(self.sides_since, |_| next_wave);

@@ -3,6 +3,7 @@
 
 pub mod assembly;
 mod backfill;
+mod bookmarks;
 mod changes;
 mod checkpoints;
 mod clock;
@@ -10,6 +11,7 @@ mod collection;
 mod desk;
 mod enrolment;
 mod fitness;
+mod gauges;
 mod heartbeats;
 pub mod jobs;
 mod membership;

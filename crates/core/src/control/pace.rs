@@ -138,6 +138,13 @@ impl Pace {
         is_on_trial
     }
 
+    /// The newest wave whose outputs can be had, and how long ago it was closed.
+    pub fn output(&self, cx: &Context, saved: Wave) -> Option<(Wave, Micros)> {
+        let wave = self.released().min(saved);
+        let &(_, closed_us) = self.closed.get(wave.checked_sub(self.closed.front()?.0)? as usize)?;
+        Some((wave, cx.since(closed_us)))
+    }
+
     /// The last wave that all cells have released.
     pub fn released(&self) -> Wave {
         self.reached.iter().copied().min().unwrap_or(0)

@@ -15,7 +15,7 @@ use crate::protocol::block::{Blobs, Block, LogCommand};
 use crate::protocol::dedup_table::{SINKS_MAX, Verdict};
 use crate::protocol::message::{Answer, IDLE_WAVE_US, Question};
 use crate::types::timeout::BURST_US;
-use crate::types::{Micros, Receipt, Refusal, Wave};
+use crate::types::{Micros, Moment, Receipt, Refusal, Wave};
 use bytes::Bytes;
 
 const WAVE_BYTES_MIN: usize = 256 << 10;
@@ -70,7 +70,9 @@ impl Leader {
     pub(super) fn close_wave(&mut self, cx: &mut Context) {
         let time = self.clock.next(cx);
         let receipt = Receipt { wave: self.sequencer.last + 1, time_ms: time.time_ms, index: 0 };
-        let log_commands = Vec::from_iter(time.clocks.map(LogCommand::Clocks));
+        let signpost = self.checkpoints.bookmarks(cx.settings.bookmarks_max).signpost(receipt.wave);
+        let log_commands =
+            Vec::from_iter(time.clocks.map(LogCommand::Clocks).into_iter().chain(signpost.map(LogCommand::Signpost)));
         let mut draft = Draft { receipt, batches: vec![], bytes: 0, log_commands, has_room: true };
         let is_for_reactors = self.pace.cells_us > IDLE_WAVE_US / 8;
         // Sending a wave must never keep the leader from its heartbeats. Batches past this wait for the next.
@@ -201,10 +203,20 @@ impl Leader {
             Question::Locate(wave) | Question::Seal(Some(wave)) if wave < self.checkpoints.history() => {
                 Answer::Refused(Refusal::HistoryGone { oldest: self.checkpoints.history() })
             }
-            Question::Locate(wave) => Answer::Located(self.checkpoints.locate(wave).expect("history reaches that far")),
+            Question::Date(time_ms) => {
+                let present = Moment { wave: draft.receipt.wave, time_ms: draft.receipt.time_ms };
+                self.checkpoints.bookmarks(cx.settings.bookmarks_max).date(time_ms, present)
+            }
+            Question::Locate(wave) => {
+                let bookmark = self.checkpoints.locate(wave).expect("history reaches that far");
+                self.checkpoints.bookmarks(cx.settings.bookmarks_max).before(wave, bookmark)
+            }
             Question::Seal(wave) => {
                 let wave = wave.unwrap_or(draft.receipt.wave);
-                self.checkpoints.seal(wave).map_or(Answer::Fresh { wave, position: None }, Answer::Located)
+                match self.checkpoints.seal(wave) {
+                    Some(bookmark) => self.checkpoints.bookmarks(cx.settings.bookmarks_max).from(wave, bookmark),
+                    None => Answer::Fresh { wave, position: None },
+                }
             }
         };
         vec![answer]
@@ -263,6 +275,7 @@ impl Leader {
             Command::CommitSink { sink, wave } => self.decree(draft, LogCommand::CommitSink { sink, wave }),
             Command::DropSink { sink } => self.decree(draft, LogCommand::DropSink { sink }),
             Command::Drain { node } => self.membership.drain(&self.peers, &node, draft.receipt.wave)?,
+            Command::Dismiss { node } => self.membership.dismiss(&node, draft.receipt.wave)?,
             Command::ConfirmGraph { .. } | Command::Vouch | Command::Recover { .. } => {}
         }
         Ok(())

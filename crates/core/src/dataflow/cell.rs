@@ -31,6 +31,8 @@ pub struct Cell {
     fresh: Vec<SignalId>,
     /// Whether it runs any code that did not come with Wavefront.
     pub has_own_kinds: bool,
+    /// As of its start, or the last wave that asked for a checkpoint.
+    pub readings_set_aside: u64,
 }
 
 impl Cell {
@@ -61,6 +63,7 @@ impl Cell {
         Ok(Self {
             program: program.clone(),
             upstream: part.upstream.len(),
+            readings_set_aside: engine.set_aside_count(),
             engine,
             saver,
             routes,
@@ -130,6 +133,9 @@ impl Cell {
         while let Some(signal) = self.fresh.pop() {
             let value = self.engine.value(signal).expect("a cell's fresh signals are its own");
             codec::put_change(if graph.is_source(signal) { sources } else { reactors }, signal, value);
+        }
+        if share.checkpoint {
+            self.readings_set_aside = self.engine.set_aside_count();
         }
         Record::of_parts(share.time, &mut self.parts)
     }

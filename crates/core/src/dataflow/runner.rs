@@ -52,6 +52,7 @@ pub struct Runner {
     pub outlet: Outlet,
     pub twins: Twins,
     snapshots: Snapshots,
+    readings_set_aside: Option<u64>,
     /// Its place among the cell's runners.
     assignment: usize,
     work_us: Micros,
@@ -102,6 +103,7 @@ impl Runner {
             twins: Twins::new(id, base),
             snapshots: Snapshots::default(),
             assignment: 0,
+            readings_set_aside: None,
             work_us: 0,
             turnaround_us: 0,
         };
@@ -213,6 +215,9 @@ impl Runner {
         }
         if matches!(&body, Body::Reactors(cell) if cell.has_own_kinds || cx.settings.compare_standard_kinds) {
             self.twins.compare_from_now_on(cx, cluster_state);
+        }
+        if let Body::Reactors(cell) = &body {
+            self.readings_set_aside = Some(cell.readings_set_aside);
         }
         self.state = State::Idle(body);
         restored.into_iter().for_each(|(saved, known)| self.handover.on_restored(saved, known));
@@ -432,6 +437,7 @@ impl Runner {
             backlog: self.runnable(cx) as u64,
             unsaved: self.unsaved.iter().take(UNSAVED_REPORTED_MAX).cloned().collect(),
             stuck: self.stuck().cloned(),
+            readings_set_aside: self.readings_set_aside,
         }
     }
 

@@ -134,6 +134,19 @@ impl<R: Read> Archive<R> {
         Err(format!("it holds the waves after {} up to {last}, not wave {wave}", first - 1).into())
     }
 
+    /// The last of its waves that is not after this time.
+    pub fn wave_at(mut self, time_ms: u64) -> Result<Wave, ArchiveError> {
+        let (first, last, mut found) = (self.first(), self.last(), None);
+        while time_ms <= last.time_ms
+            && let Some(blocks) = self.next_blocks()?
+        {
+            let fits = |block: &&Block| block.time_ms <= time_ms && block.wave <= last.wave;
+            found = blocks.iter().rfind(fits).map(|block| block.wave).or(found);
+        }
+        let cause = || format!("it holds the times after {} up to {} ms, not {time_ms}", first.time_ms, last.time_ms);
+        Ok(found.ok_or_else(cause)?)
+    }
+
     pub(super) fn playback(&self, kinds: &Kinds, scope: Scope) -> Playback {
         Playback::new(self.contents.first, kinds.clone(), scope, None)
     }

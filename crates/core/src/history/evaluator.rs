@@ -121,6 +121,10 @@ impl Evaluator {
         self.engine.value(signal)
     }
 
+    pub fn outputs(&self, signal: SignalId) -> Option<wavefront_graph::Outputs> {
+        self.engine.outputs(signal)
+    }
+
     pub fn set_aside(&self, signal: SignalId) -> Option<&SetAside> {
         self.engine.set_aside(signal)
     }

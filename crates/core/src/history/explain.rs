@@ -3,11 +3,11 @@
 use super::playback::{Bench, Playback, Scene};
 use crate::program::batch;
 use crate::protocol::block::Block;
-use crate::protocol::findings::{Account, Explanation, Steady, Written};
-use crate::types::Wave;
+use crate::protocol::findings::{Account, Alarm, Crossing, Explanation, Steady, Written};
+use crate::types::{Moment, Wave};
 use indexmap::{IndexMap, IndexSet};
 use rustc_hash::FxBuildHasher;
-use wavefront_graph::{SignalId, Value};
+use wavefront_graph::{Graph, Rise, SignalId, Value};
 
 const SIGNALS_MAX: usize = 10_000;
 const STEADY_MAX: usize = 16;
@@ -20,14 +20,6 @@ pub struct Explainer {
     pub wave: Wave,
 }
 
-/// Looks for the last wave up to `through` in which a signal changed.
-pub struct Search {
-    pub playback: Playback,
-    pub signal: String,
-    pub through: Wave,
-    pub found: Option<Wave>,
-}
-
 impl Explainer {
     pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Option<Explanation>, String> {
         self.playback.feed(blocks)?;
@@ -38,27 +30,6 @@ impl Explainer {
                 return explain(&self.signal, &block, scene, bench).map(Some);
             }
             scene.evaluator.step(&block, bench, |_| {});
-        }
-        Ok(None)
-    }
-}
-
-impl Search {
-    /// Gives the outcome once it has been through all its waves.
-    pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Option<Option<Wave>>, String> {
-        self.playback.feed(blocks)?;
-        while bench.has_time()
-            && let Some((block, scene)) = self.playback.advance()?
-        {
-            let target = scene.program.graph().find(&self.signal);
-            scene.evaluator.step(&block, bench, |signal| {
-                if Some(signal) == target {
-                    self.found = Some(block.wave);
-                }
-            });
-            if block.wave >= self.through {
-                return Ok(Some(self.found));
-            }
         }
         Ok(None)
     }
@@ -124,7 +95,30 @@ fn explain(name: &str, block: &Block, scene: &mut Scene, bench: &mut Bench) -> R
         }
     }
     let signals = accounts.into_values().collect();
-    Ok(Explanation { signal: name.into(), wave: block.wave, time_ms: block.time_ms, changed, signals })
+    let outputs = scene.evaluator.outputs(target).expect(HELD);
+    let (last_change, alarm) =
+        (Some(outputs.last_change).filter(|&wave| wave > 0), alarm(&graph, target, outputs.rise));
+    Ok(Explanation {
+        signal: name.into(),
+        wave: block.wave,
+        time_ms: block.time_ms,
+        changed,
+        last_change,
+        alarm,
+        signals,
+    })
+}
+
+fn alarm(graph: &Graph, signal: SignalId, rise: Option<Box<Rise>>) -> Option<Box<Alarm>> {
+    if graph.is_source(signal) || graph.value_type(signal).name() != "bool" {
+        return None;
+    }
+    let rose = rise.as_ref().and_then(|rise| rise.rose).map(|(wave, time_ms)| Moment { wave, time_ms });
+    let crossed = rise.and_then(|rise| {
+        let ((wave, time_ms), input) = (rise.began, graph.name(*graph.inputs(signal).first()?).into());
+        Some(Crossing { wave, time_ms, input, value: rise.input?, why: None })
+    });
+    Some(Box::new(Alarm { params: serde_json::from_str(graph.params(signal)).unwrap_or_default(), rose, crossed }))
 }
 
 /// Each update with its source, and its batch's writer, seq and index.

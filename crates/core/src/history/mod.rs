@@ -14,6 +14,7 @@ mod log_reader;
 pub(crate) mod playback;
 pub(crate) mod replay;
 pub(crate) mod restore;
+pub(crate) mod seek;
 mod verify;
 mod what_if;
 pub(crate) mod withheld;

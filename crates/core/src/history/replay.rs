@@ -2,11 +2,12 @@
 
 use super::aside::Lister;
 use super::evaluator::Bench;
-use super::explain::{Explainer, Search};
+use super::explain::Explainer;
 use super::export::Pager;
 use super::frames::FrameReplay;
 use super::log_reader::{Haul, LogReader, blobs_of};
 use super::playback::Playback;
+use super::seek::Probed;
 use crate::context::Context;
 use crate::context::blob_cache::Lost;
 use crate::context::job::{JobId, Task};
@@ -34,7 +35,8 @@ pub struct Replay {
 pub enum Subject {
     Frames(FrameReplay),
     Explain(Explainer),
-    Search(Search),
+    /// Looks at one block.
+    Probe,
     SetAside(Lister),
     Export(Pager),
     /// Its job met blocks whose blobs must be fetched first.
@@ -46,7 +48,7 @@ pub enum Yield {
     Nothing,
     Frames(Vec<Frame>),
     Explanation(Explanation),
-    LastChange(Option<Wave>),
+    Probed(Probed),
     SetAside(SetAsideReport),
     Page(Page),
 }
@@ -134,9 +136,8 @@ impl Subject {
         match self {
             Self::Frames(FrameReplay { playback, .. })
             | Self::Explain(Explainer { playback, .. })
-            | Self::SetAside(Lister { playback, .. })
-            | Self::Search(Search { playback, .. }) => Some(playback),
-            Self::Export(_) | Self::Waiting(..) => None,
+            | Self::SetAside(Lister { playback, .. }) => Some(playback),
+            Self::Probe | Self::Export(_) | Self::Waiting(..) => None,
         }
     }
 }
@@ -150,6 +151,9 @@ impl Task for ReplayStep {
 
     fn run(mut self, progress: &Progress, work_ns: &mut u64) -> Replayed {
         let mut blocks = self.haul.map_or(Ok(vec![]), Haul::blocks).map_err(Refusal::Unavailable)?;
+        if let (Subject::Probe, Some(block)) = (&*self.subject, blocks.first()) {
+            return Ok((self.subject, Yield::Probed(Probed::of(block))));
+        }
         if let Subject::Export(pager) = &*self.subject {
             pager.strip(&mut blocks);
         }
@@ -163,13 +167,10 @@ impl Task for ReplayStep {
             Subject::Explain(explainer) => {
                 explainer.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::Explanation))
             }
-            Subject::Search(search) => {
-                search.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::LastChange))
-            }
             Subject::SetAside(lister) => {
                 lister.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::SetAside))
             }
-            Subject::Waiting(..) => Ok(Yield::Nothing),
+            Subject::Probe | Subject::Waiting(..) => Ok(Yield::Nothing),
             Subject::Export(pager) => Ok(Yield::Page(pager.run(&blocks, &self.quarantines))),
         };
         *work_ns += bench.work_ns;

@@ -10,7 +10,7 @@ use crate::program::{PackedProgram, Program};
 use crate::protocol::message::{FollowerMessage, Heartbeat, IDLE_WAVE_US, Message, Report, RunnerReport};
 use crate::protocol::view::{ClusterState, Marks, View};
 use crate::types::timeout::{ACK_DELAY_US, OVERDUE};
-use crate::types::{Micros, NodeId, Progress, Term};
+use crate::types::{Micros, NodeId, Progress, Term, Wave};
 use std::sync::Arc;
 use wavefront_graph::Kinds;
 
@@ -30,6 +30,8 @@ pub struct Follower {
     pub marks: Marks,
     /// When the saved wave last rose.
     pub saved_us: Micros,
+    /// The newest wave that all cells have released, how old it was when this node heard of it, and when that was.
+    pub output: Option<(Wave, Micros, Micros)>,
     /// The latest heartbeat's `sent_us`, and when it came.
     echo: (Micros, Micros),
     pub time: Timekeeper,
@@ -70,6 +72,9 @@ impl Follower {
             self.saved_us = cx.mono_us();
         }
         self.marks.raise(heartbeat.marks);
+        let is_newer = |&(wave, _): &(Wave, Micros)| self.output.is_none_or(|(known, ..)| known < wave);
+        self.output =
+            heartbeat.output.filter(is_newer).map(|(wave, age_us)| (wave, age_us, cx.mono_us())).or(self.output);
         self.time.on_heartbeat(cx, heartbeat.clock, heartbeat.ahead_ms);
         // Frames of an older term must not be released by a newer term's progress, nor any past a quarantine.
         if let Some(cluster_state) =

@@ -5,6 +5,7 @@ mod invariant;
 mod jobs;
 mod joining;
 mod messages;
+mod problems;
 mod readiness;
 mod status;
 
@@ -177,7 +178,7 @@ impl Node {
         }
         self.serve(|sinks, inquiries, around| {
             for (token, answer) in std::mem::take(&mut around.gateway.for_watches) {
-                match inquiries.is_open(token) {
+                match inquiries.takes(token, &answer) {
                     true => inquiries.on_answer(around, token, answer),
                     false => sinks.on_answer(around, token, answer),
                 }

@@ -1,8 +1,8 @@
 //! Whether the node can serve clients, and what it tells of itself.
 
-use super::{Node, status};
+use super::{Node, problems, status};
 use crate::types::timeout::PROMISE;
-use crate::types::{Now, Refusal, Status};
+use crate::types::{Micros, Now, Refusal, Status};
 
 impl Node {
     pub fn has_leader(&self) -> bool {
@@ -40,6 +40,19 @@ impl Node {
         })
     }
 
+    fn output_age_us(&self, now: Now) -> Option<Micros> {
+        self.follower.output.map(|(_, age_us, heard_us)| age_us + now.mono_us.saturating_sub(heard_us))
+    }
+
+    /// Waves may be saved all the while, so only the cells' progress shows that sinks get them.
+    fn stalled_outputs(&self, now: Now) -> Option<String> {
+        match self.output_age_us(now) {
+            Some(age_us) if age_us < self.cx.allow(PROMISE) => None,
+            Some(age_us) => Some(format!("outputs, the newest of which is {} s old", age_us / 1_000_000)),
+            None => Some("outputs, of which it has seen none yet".into()),
+        }
+    }
+
     pub fn status(&self, now: Now) -> Status {
         let cluster_state = self.follower.current().filter(|_| self.election.has_leader());
         let missing_history = self.store.gap(self.follower.marks.kept);
@@ -53,24 +66,31 @@ impl Node {
             .roster()
             .map(|roster| status::describe(&self.cx, roster, disk, cluster_state))
             .unwrap_or_default();
-        let (waiting_for, marks, mut usage) = (self.waiting_for(now), self.follower.marks, self.store.usage());
+        let out_of_touch = self.waiting_for(now);
+        let is_in_touch = out_of_touch.is_none();
+        let (waiting_for, marks, mut usage) =
+            (out_of_touch.or_else(|| self.stalled_outputs(now)), self.follower.marks, self.store.usage());
         self.cells.add_usage(&mut usage);
         usage.queued_bytes +=
             self.gateway.bytes + self.primaries.bytes() + self.cx.blob_cache.bytes() + self.sinks.queued_bytes();
         usage.queued_bytes += self.cx.bus.net.bytes();
         usage.log_bytes += self.leader.as_ref().map_or(0, |leader| leader.bytes());
-        Status {
+        let mut status = Status {
             name: self.cx.profile.name.clone(),
             ready: waiting_for.is_none(),
             waiting_for,
             stall: self.store.roster().and_then(|roster| self.election.stall(&self.cx, roster)),
             saved_wave: marks.saved,
+            output_wave: self.follower.output.map_or(0, |(wave, ..)| wave),
+            output_age_ms: self.output_age_us(now).map(|age_us| age_us / 1000),
             checkpoint_wave: marks.checkpoint,
             history_wave: marks.history,
             missing_history,
             time_ahead_ms: self.follower.time.ahead_ms,
             usage,
             ..cluster
-        }
+        };
+        self.leader.iter().for_each(|leader| leader.add_gauges(&mut status));
+        problems::judge(status, is_in_touch)
     }
 }

@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::protocol::block::{Quarantine, is_quarantined};
 use crate::protocol::view::ClusterState;
 use crate::types::roster::{Member, Role, Roster, Standing};
-use crate::types::{NodeId, NodeStatus, QuarantineStatus, Status, Wave};
+use crate::types::{EvictedStatus, NodeId, NodeStatus, QuarantineStatus, Status, Wave};
 use std::collections::BTreeMap;
 
 /// This node's own.
@@ -89,6 +89,7 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
             .map(|leader| leader.profile.name.clone()),
         can_lose: roster.spare(|_, member| is_voter(member) && is_up(member.id) && !is_failing(member.id)).unwrap_or(0),
         nodes,
+        evicted: roster.undismissed().map(EvictedStatus::from).collect(),
         sinks_at_risk,
         sinks_without_history,
         quarantined: quarantined.collect(),

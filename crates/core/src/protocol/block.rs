@@ -1,6 +1,7 @@
 //! The log's entries, and how one history is told from another.
 
 use super::blob::BlobRef;
+use super::checkpoint::Bookmark;
 use super::sharding::Shard;
 use crate::program::plan::CellId;
 use crate::types::roster::Incarnation;
@@ -68,6 +69,8 @@ pub enum LogCommand {
     Enrol(Runners),
     /// Every block of format 2 has one.
     Clocks(Clocks),
+    /// The latest checkpoint that was saved when this block was made.
+    Signpost(Bookmark),
 }
 
 /// The processes that may run a cell from this block on.

@@ -6,7 +6,7 @@ use super::dedup_table::DedupTable;
 use super::state::{CellState, Found};
 use crate::program::PackedProgram;
 use crate::program::plan::CellId;
-use crate::types::Wave;
+use crate::types::{Moment, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +21,7 @@ pub struct Checkpoint {
     pub floor: Wave,
     pub time_ms: u64,
     pub lineage: Lineage,
-    /// The earlier checkpoints from which history can be computed again, oldest first.
+    /// A bounded choice of the earlier checkpoints from which history can be computed again, oldest first.
     pub earlier: Vec<Bookmark>,
     pub program: PackedProgram,
     /// The last wave before that program. If it is `wave`, the states are what the program starts from.
@@ -33,7 +33,7 @@ pub struct Checkpoint {
 }
 
 /// Where in the log a checkpoint lies.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Bookmark {
     pub wave: Wave,
     pub time_ms: u64,
@@ -43,7 +43,25 @@ pub struct Bookmark {
     pub floor: Wave,
 }
 
+/// A block whose wave is a multiple of this logs the bookmark of the latest saved checkpoint.
+pub const SIGNPOST_WAVES: Wave = 64;
+
+/// What is known of a place in the log, while blocks are read to find it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Bracket {
+    /// A late checkpoint that is not after the wave.
+    Before { wave: Wave, best: Bookmark },
+    /// An early one that is not before it. The signposts in `low + 1..=high` may name a better one.
+    From { wave: Wave, low: Wave, high: Wave, best: Bookmark },
+    /// The last wave that is not after the time. It is in `low..high`.
+    Time { time_ms: u64, low: Wave, high: Wave },
+}
+
 impl Bookmark {
+    pub fn moment(&self) -> Moment {
+        Moment { wave: self.wave, time_ms: self.time_ms }
+    }
+
     /// A new program's first checkpoint has the old one's last wave, but is not how things were in that wave.
     pub fn is_carried(&self) -> bool {
         self.since == self.wave && self.wave > 0

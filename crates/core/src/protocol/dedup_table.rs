@@ -154,7 +154,7 @@ impl DedupTable {
                 let position = self.sinks.entry(sink.clone()).or_default();
                 *position = (*position).max(*wave);
             }
-            LogCommand::Clocks(_) => {}
+            LogCommand::Clocks(_) | LogCommand::Signpost(_) => {}
             LogCommand::DropSink { sink } => _ = self.sinks.remove(sink),
             LogCommand::Quarantine(quarantine) => self.quarantines.push(quarantine.clone()),
             LogCommand::Enrol(_) => {}

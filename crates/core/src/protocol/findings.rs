@@ -1,7 +1,7 @@
 //! What clients ask about the past, and what they are told.
 
 use super::Selection;
-use crate::types::{Wave, json};
+use crate::types::{Moment, Wave, json};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -10,11 +10,17 @@ use wavefront_graph::{Cause, Value};
 
 #[derive(Clone, Debug)]
 pub enum Inquiry {
-    /// Without a wave, it is the last in which the signal changed, or the present if none is left.
     Explain {
         signal: String,
-        wave: Option<Wave>,
+        wave: Wave,
     },
+    /// Explains the signal's last change up to this wave or the present. If that change is gone, it explains that wave.
+    ExplainLast {
+        signal: String,
+        through: Option<Wave>,
+    },
+    /// The last wave that is not after this time.
+    WaveAt(u64),
     /// The first page of an archive that covers the waves in `after + 1..=to`. The defaults are the oldest that is kept, and the present.
     Export {
         after: Option<Wave>,
@@ -30,6 +36,7 @@ pub enum Inquiry {
 #[derive(Clone, Debug)]
 pub enum Finding {
     Explanation(Arc<Explanation>),
+    Wave(Wave),
     Page(Page),
     SetAside(SetAsideReport),
 }
@@ -41,6 +48,7 @@ impl fmt::Display for Finding {
             Self::SetAside(it) => {
                 write!(out, "{} signals have set readings aside by wave {}", it.signals.len(), it.wave)
             }
+            Self::Wave(wave) => write!(out, "wave {wave}"),
             Self::Page(page) => write!(out, "a page of {} bytes", page.bytes.len()),
         }
     }
@@ -53,8 +61,35 @@ pub struct Explanation {
     pub wave: Wave,
     pub time_ms: u64,
     pub changed: bool,
+    /// The last wave up to this one in which it changed, however long ago.
+    pub last_change: Option<Wave>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub alarm: Option<Box<Alarm>>,
     /// The signal itself, then its causes and theirs, each once.
     pub signals: Vec<Account>,
+}
+
+/// Of a reactor whose value is a bool. It is part of the reactor's state, so it outlasts the history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Alarm {
+    /// They hold its limits.
+    pub params: serde_json::Value,
+    /// If it is on.
+    pub rose: Option<Moment>,
+    /// If it is on or about to be, and watches one value.
+    pub crossed: Option<Crossing>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Crossing {
+    pub wave: Wave,
+    pub time_ms: u64,
+    pub input: String,
+    #[serde(with = "json")]
+    pub value: Value,
+    /// Of that wave, if it is an earlier one and is still kept.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub why: Option<Explanation>,
 }
 
 /// What happened to one signal in the wave.

@@ -2,7 +2,7 @@
 
 use super::Command;
 use super::blob::{BlobFragment, BlobMessage, BlobRef};
-use super::checkpoint::Bookmark;
+use super::checkpoint::{Bookmark, Bracket};
 use super::fragment::{self, Fragment};
 use super::holdings::Holdings;
 use super::sharding::{Shard, Stamp};
@@ -278,6 +278,8 @@ pub struct Promise {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub marks: Marks,
+    /// The newest saved wave that all cells have released, and how long ago it was closed, if by this leader.
+    pub output: Option<(Wave, Micros)>,
     pub clock: ClockReading,
     /// Wave time less the clocks.
     pub ahead_ms: i64,
@@ -355,6 +357,8 @@ pub struct RunnerReport {
     pub backlog: u64,
     pub stuck: Option<Stuck>,
     pub unsaved: wavefront_graph::Unsaved,
+    /// As of the last checkpoint that it has passed.
+    pub readings_set_aside: Option<u64>,
 }
 
 /// A runner's word that it will never release this wave.
@@ -401,9 +405,11 @@ pub enum Question {
     Fresh {
         sink: Option<String>,
     },
-    /// Asks for the latest checkpoint that is not after this wave.
+    /// Asks for the last wave that is not after this time.
+    Date(u64),
+    /// Asks for a late checkpoint that is not after this wave.
     Locate(Wave),
-    /// Asks for the first checkpoint that is not before this wave, or the present one. If there is none yet, one is
+    /// Asks for an early checkpoint that is not before this wave, or the present one. If there is none yet, one is
     /// taken, and the answer is `Fresh`, with the wave to ask for again.
     Seal(Option<Wave>),
 }
@@ -413,8 +419,14 @@ pub enum Answer {
     Saved(Receipt),
     Done,
     Applied(Wave),
-    Fresh { wave: Wave, position: Option<Wave> },
+    Fresh {
+        wave: Wave,
+        position: Option<Wave>,
+    },
     Located(Bookmark),
+    Dated(Wave),
+    /// The node that asked turns this into one of those two, by reading the log.
+    Near(Box<Bracket>),
     Refused(Refusal),
 }
 

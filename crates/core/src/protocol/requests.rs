@@ -54,6 +54,10 @@ pub enum Command {
     Drain {
         node: String,
     },
+    /// Takes the evicted nodes whose names match this pattern out of the status.
+    Dismiss {
+        node: String,
+    },
     /// Changes nothing. It is refused, as one to send again, unless the graph of this id is in force.
     ConfirmGraph {
         id: u64,

@@ -4,14 +4,14 @@ use super::Surroundings;
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::history::aside::Lister;
-use crate::history::explain::{Explainer, Search};
+use crate::history::explain::Explainer;
 use crate::history::export::Pager;
 use crate::history::playback::{Playback, Scope};
 use crate::history::replay::{Replay, Replayed, Subject, Yield};
 use crate::history::withheld::Withheld;
 use crate::ingest::gateway::Asker;
-use crate::protocol::checkpoint::Bookmark;
-use crate::protocol::findings::{Cursor, Finding, Inquiry};
+use crate::protocol::checkpoint::{Bookmark, Bracket};
+use crate::protocol::findings::{Cursor, Explanation, Finding, Inquiry};
 use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{Answer, Question};
 use crate::protocol::view::ClusterState;
@@ -23,8 +23,7 @@ use std::collections::BTreeMap;
 
 /// Each may hold a copy of the whole graph's state.
 const OPEN_MAX: usize = 16;
-/// A search that finds nothing in these waves goes on with ever longer stretches before them.
-const FIRST_STRETCH: Wave = 256;
+const SEEKS_MAX: usize = 256;
 
 #[derive(Default)]
 pub struct Inquiries {
@@ -33,7 +32,8 @@ pub struct Inquiries {
 
 struct Case {
     token: u64,
-    request: RequestId,
+    /// A seek has none.
+    request: Option<RequestId>,
     opened_us: Micros,
     goal: Goal,
     replay: Option<Replay>,
@@ -43,21 +43,19 @@ struct Case {
 
 enum Goal {
     /// Waits to hear which wave is the present.
-    Date {
+    Present {
         signal: String,
         wave: Option<Wave>,
+        round: Round,
     },
     Explain {
         signal: String,
         wave: Wave,
+        round: Round,
     },
-    /// The signal has not changed in `through + 1..=present`. `after` is where this stretch begins.
-    Search {
-        signal: String,
-        after: Wave,
-        through: Wave,
-        present: Wave,
-    },
+    WaveAt(u64),
+    /// Refines an answer of the leader, and hands it on to the watch or case of this token.
+    Seek(u64, Bracket),
     /// Waits for a checkpoint that is not before `to`.
     Seal {
         from: Since,
@@ -82,39 +80,71 @@ enum Since {
     TheEnd,
 }
 
+/// One answer takes up to three explanations. Each holds what to answer if its own wave cannot be had.
+#[derive(Clone)]
+enum Round {
+    /// Of the wave that was asked for.
+    Only,
+    /// The same, to learn of the last change before it.
+    First,
+    Change(Box<Explanation>),
+    /// Of the wave in which an alarm's delay began.
+    Crossing(Box<Explanation>),
+}
+
+enum Outcome {
+    Found(Finding),
+    Refined(u64, Answer),
+}
+
 /// `Ok(None)` leaves the case open.
-type Step = Result<Option<Finding>, Refusal>;
+type Step = Result<Option<Outcome>, Refusal>;
+
+fn found(finding: Finding) -> Step {
+    Ok(Some(Outcome::Found(finding)))
+}
 
 impl Inquiries {
     pub fn open(&mut self, around: &mut Surroundings, request: RequestId, inquiry: Inquiry) {
-        if self.open.len() >= OPEN_MAX {
+        if self.open.values().filter(|case| case.request.is_some()).count() >= OPEN_MAX {
             return around.cx.reply(request, Reply::Refused(Refusal::Overloaded));
         }
-        let (token, opened_us) = (around.cx.rng.random(), around.cx.mono_us());
-        let mut case = Case { token, request, opened_us, goal: Goal::Page, replay: None, seal_us: None };
-        let step = case.begin(around, inquiry);
-        self.open.insert(token, case);
-        self.settle(around.cx, token, step);
+        let token = self.add(around.cx, Some(request), Goal::Page);
+        self.advance(around, token, |case, around| case.begin(around, inquiry));
+    }
+
+    fn add(&mut self, cx: &mut Context, request: Option<RequestId>, goal: Goal) -> u64 {
+        let (token, opened_us) = (cx.rng.random(), cx.mono_us());
+        self.open.insert(token, Case { token, request, opened_us, goal, replay: None, seal_us: None });
+        token
     }
 
     pub fn cancel(&mut self, request: RequestId) {
-        self.open.retain(|_, case| case.request != request);
+        self.open.retain(|_, case| case.request != Some(request));
     }
 
-    pub fn is_open(&self, token: u64) -> bool {
-        self.open.contains_key(&token)
+    /// Whether an answer of the leader is to come here, and not to a watch.
+    pub fn takes(&self, token: u64, answer: &Answer) -> bool {
+        self.open.contains_key(&token) || matches!(answer, Answer::Near(_))
     }
 
     pub fn refuse_all(&mut self, cx: &mut Context, refusal: &Refusal) {
-        let cases = std::mem::take(&mut self.open).into_values();
-        cases.for_each(|case| cx.reply(case.request, Reply::Refused(refusal.clone())));
+        let requests = std::mem::take(&mut self.open).into_values().filter_map(|case| case.request);
+        requests.for_each(|request| cx.reply(request, Reply::Refused(refusal.clone())));
     }
 
-    fn settle(&mut self, cx: &mut Context, token: u64, step: Step) {
-        if let Some(outcome) = step.transpose()
-            && let Some(case) = self.open.remove(&token)
-        {
-            cx.reply(case.request, outcome.map_or_else(Reply::Refused, Reply::Found));
+    fn settle(&mut self, around: &mut Surroundings, token: u64, step: Step) {
+        let Some(outcome) = step.transpose() else { return };
+        let reply = match outcome {
+            Ok(Outcome::Refined(asker, answer)) => {
+                self.open.remove(&token);
+                return around.gateway.for_watches.push((asker, answer));
+            }
+            Ok(Outcome::Found(finding)) => Reply::Found(finding),
+            Err(refusal) => Reply::Refused(refusal),
+        };
+        if let Some(request) = self.open.remove(&token).and_then(|case| case.request) {
+            around.cx.reply(request, reply);
         }
     }
 
@@ -126,11 +156,17 @@ impl Inquiries {
     ) {
         let Some(case) = self.open.get_mut(&token) else { return };
         let step = act(case, around).or_else(|refusal| case.on_refusal(around, refusal));
-        self.settle(around.cx, token, step);
+        self.settle(around, token, step);
     }
 
     pub fn on_answer(&mut self, around: &mut Surroundings, token: u64, answer: Answer) {
-        self.advance(around, token, |case, around| case.on_answer(around, answer));
+        let Answer::Near(bracket) = answer else {
+            return self.advance(around, token, |case, around| case.on_answer(around, answer));
+        };
+        around.cx.debug("log_searched", String::new());
+        let has_room = self.open.len() < OPEN_MAX + SEEKS_MAX;
+        let token = self.add(around.cx, None, Goal::Seek(token, *bracket));
+        self.advance(around, token, |case, _| if has_room { case.seek() } else { Err(Refusal::Overloaded) });
     }
 
     fn replays(&mut self) -> impl Iterator<Item = (u64, &mut Replay)> {
@@ -166,11 +202,21 @@ impl Inquiries {
 impl Case {
     fn begin(&mut self, around: &mut Surroundings, inquiry: Inquiry) -> Step {
         match inquiry {
-            Inquiry::Explain { signal, wave: None } if around.cluster_state.program.graph().find(&signal).is_none() => {
+            Inquiry::ExplainLast { signal, through: None }
+                if around.cluster_state.program.graph().find(&signal).is_none() =>
+            {
                 Err(Refusal::Invalid(format!("the graph has no signal {signal:?}")))
             }
-            Inquiry::Explain { wave: Some(0), .. } => Err(Refusal::Invalid("the first wave is 1, not 0".into())),
-            Inquiry::Explain { signal, wave } => self.pursue(around, Goal::Date { signal, wave }),
+            Inquiry::Explain { wave: 0, .. } | Inquiry::ExplainLast { through: Some(0), .. } => {
+                Err(Refusal::Invalid("the first wave is 1, not 0".into()))
+            }
+            Inquiry::Explain { signal, wave } => {
+                self.pursue(around, Goal::Present { signal, wave: Some(wave), round: Round::Only })
+            }
+            Inquiry::ExplainLast { signal, through } => {
+                self.pursue(around, Goal::Present { signal, wave: through, round: Round::First })
+            }
+            Inquiry::WaveAt(time_ms) => self.pursue(around, Goal::WaveAt(time_ms)),
             Inquiry::Export { after: Some(after), to: Some(to) } if after > to => {
                 Err(Refusal::Invalid(format!("an export cannot begin after wave {after} and end at wave {to}")))
             }
@@ -189,13 +235,13 @@ impl Case {
     fn pursue(&mut self, around: &mut Surroundings, goal: Goal) -> Step {
         (self.goal, self.replay) = (goal, None);
         let question = match self.goal {
-            Goal::Date { .. } | Goal::SetAside { wave: None, .. } => Question::Fresh { sink: None },
+            Goal::Present { .. } | Goal::SetAside { wave: None, .. } => Question::Fresh { sink: None },
             Goal::Explain { wave, .. } | Goal::SetAside { wave: Some(wave), .. } => Question::Locate(wave - 1),
-            Goal::Search { after, .. } => Question::Locate(after),
+            Goal::WaveAt(time_ms) => Question::Date(time_ms),
             Goal::Seal { to, .. } => Question::Seal(to),
             Goal::Export { from: Since::Wave(wave), .. } => Question::Locate(wave),
             Goal::Export { last, .. } => Question::Locate(around.cluster_state.marks.history.min(last.wave)),
-            Goal::Page => return Ok(None),
+            Goal::Page | Goal::Seek(..) => return Ok(None),
         };
         around.gateway.ask(around.cx, Asker::Watch(self.token), question);
         Ok(None)
@@ -217,20 +263,34 @@ impl Case {
         )
     }
 
-    /// Looks through the stretch that ends with `through`, unless history ends there too.
-    fn search(
-        &mut self,
-        around: &mut Surroundings,
-        signal: String,
-        through: Wave,
-        present: Wave,
-        oldest: Wave,
-    ) -> Step {
-        let after = through.saturating_sub(FIRST_STRETCH.max(3 * (present - through))).max(oldest);
-        match after < through {
-            true => self.pursue(around, Goal::Search { signal, after, through, present }),
-            false => self.pursue(around, Goal::Explain { signal, wave: present }),
+    fn seek(&mut self) -> Step {
+        let Goal::Seek(asker, bracket) = &self.goal else { return Ok(None) };
+        match bracket.next() {
+            Ok(wave) => self.replay(Subject::Probe, wave - 1, wave),
+            Err(answer) => Ok(Some(Outcome::Refined(*asker, answer))),
         }
+    }
+
+    /// Each explanation tells which wave the next must be of, so however old a change is, nothing is searched.
+    fn on_explained(&mut self, around: &mut Surroundings, explanation: Explanation) -> Step {
+        let Goal::Explain { signal, wave, round } = &mut self.goal else { return Ok(None) };
+        let signals = around.cluster_state.program.graph().find(signal);
+        Withheld::default().check(around.cluster_state, || signals.as_slice(), *wave, false)?;
+        let crossed = explanation.alarm.as_ref().and_then(|alarm| Some(alarm.crossed.as_ref()?.wave));
+        let signal = signal.clone();
+        let (wave, round) = match (std::mem::replace(round, Round::Only), explanation.last_change, crossed) {
+            (Round::Crossing(mut change), ..) => {
+                let crossed = change.alarm.as_mut().and_then(|alarm| alarm.crossed.as_mut());
+                crossed.expect("this round was for it").why = Some(Explanation { alarm: None, ..explanation });
+                return found(Finding::Explanation(change.into()));
+            }
+            (Round::First, Some(wave), _) if !explanation.changed => (wave, Round::Change(Box::new(explanation))),
+            (.., Some(wave)) if explanation.changed && wave < explanation.wave => {
+                (wave, Round::Crossing(Box::new(explanation)))
+            }
+            _ => return found(Finding::Explanation(explanation.into())),
+        };
+        self.pursue(around, Goal::Explain { signal, wave, round })
     }
 
     fn on_answer(&mut self, around: &mut Surroundings, answer: Answer) -> Step {
@@ -239,22 +299,18 @@ impl Case {
         };
         match (answer, &mut self.goal) {
             (Answer::Refused(refusal), _) => Err(refusal),
-            (Answer::Fresh { wave: present, .. }, Goal::Date { signal, wave }) => match (signal.clone(), *wave) {
-                (_, Some(wave)) if wave > present => Err(Refusal::yet_to_come(wave, present)),
-                (signal, Some(wave)) => self.pursue(around, Goal::Explain { signal, wave }),
-                (signal, None) => self.search(around, signal, present, present, around.cluster_state.marks.history),
-            },
-            (Answer::Located(bookmark), Goal::Explain { signal, wave }) => {
+            (Answer::Dated(wave), _) => found(Finding::Wave(wave)),
+            (Answer::Fresh { wave: present, .. }, Goal::Present { signal, wave, round }) => {
+                let (signal, wave, round) = (signal.clone(), wave.unwrap_or(present), round.clone());
+                match wave > present {
+                    true => Err(Refusal::yet_to_come(wave, present)),
+                    false => self.pursue(around, Goal::Explain { signal, wave, round }),
+                }
+            }
+            (Answer::Located(bookmark), Goal::Explain { signal, wave, .. }) => {
                 let (playback, wave) = (playback(bookmark, Scope::Upstream(signal.clone())), *wave);
                 let explainer = Explainer { playback, signal: signal.clone(), wave };
                 self.replay(Subject::Explain(explainer), bookmark.wave, wave.max(bookmark.end))
-            }
-            (Answer::Located(bookmark), Goal::Search { signal, after, through, .. }) => {
-                let selection = Selection::lenient(around.cluster_state.program.clone(), [signal.clone()].into());
-                let (playback, through) = (playback(bookmark, Scope::Selected(selection)), *through);
-                let search = Search { playback, signal: signal.clone(), through, found: None };
-                *after = bookmark.wave;
-                self.replay(Subject::Search(search), bookmark.wave, through.max(bookmark.end))
             }
             (Answer::Fresh { wave, .. }, Goal::SetAside { selection, .. }) => {
                 let goal = Goal::SetAside { selection: selection.clone(), wave: Some(wave.max(1)) };
@@ -280,8 +336,9 @@ impl Case {
     /// History may shrink under a goal that wanted only as much as there is.
     fn on_refusal(&mut self, around: &mut Surroundings, refusal: Refusal) -> Step {
         match (&refusal, &self.goal) {
-            (&Refusal::HistoryGone { oldest }, &Goal::Search { ref signal, through, present, .. }) => {
-                self.search(around, signal.clone(), through, present, oldest)
+            (_, Goal::Seek(asker, bracket)) => Ok(Some(Outcome::Refined(*asker, bracket.give_up(refusal)))),
+            (_, Goal::Explain { round: Round::Change(known) | Round::Crossing(known), .. }) => {
+                found(Finding::Explanation(known.clone().into()))
             }
             (&Refusal::HistoryGone { oldest }, &Goal::Export { from: from @ Since::Oldest, last })
                 if oldest <= last.wave =>
@@ -293,21 +350,13 @@ impl Case {
     }
 
     fn on_replayed(&mut self, around: &mut Surroundings, replayed: Replayed) -> Step {
-        match (replayed?, &self.goal) {
-            ((_, Yield::Explanation(explanation)), goal) => {
-                if let Goal::Explain { signal, wave } = goal {
-                    let signals = around.cluster_state.program.graph().find(signal);
-                    Withheld::default().check(around.cluster_state, || signals.as_slice(), *wave, false)?;
-                }
-                Ok(Some(Finding::Explanation(explanation.into())))
-            }
-            ((_, Yield::SetAside(report)), _) => Ok(Some(Finding::SetAside(report))),
-            ((_, Yield::Page(page)), _) => Ok(Some(Finding::Page(page))),
-            ((_, Yield::LastChange(Some(wave))), Goal::Search { signal, .. }) => {
-                self.pursue(around, Goal::Explain { signal: signal.clone(), wave })
-            }
-            ((_, Yield::LastChange(None)), &Goal::Search { ref signal, after, present, .. }) => {
-                self.search(around, signal.clone(), after, present, around.cluster_state.marks.history)
+        match (replayed?, &mut self.goal) {
+            ((_, Yield::Explanation(explanation)), _) => self.on_explained(around, explanation),
+            ((_, Yield::SetAside(report)), _) => found(Finding::SetAside(report)),
+            ((_, Yield::Page(page)), _) => found(Finding::Page(page)),
+            ((_, Yield::Probed(probed)), Goal::Seek(_, bracket)) => {
+                bracket.narrow(&probed);
+                self.seek()
             }
             ((subject, _), _) => {
                 self.replay.as_mut().expect("the job was this replay's").resume(subject);

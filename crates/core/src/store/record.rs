@@ -4,6 +4,7 @@
 use crate::protocol::blob::BlobFragment;
 use crate::protocol::fragment::Fragment;
 use crate::types::chain::Chain;
+use crate::types::evicted::Evicted;
 use crate::types::roster::{Member, Roster, RosterVersion};
 use crate::types::{StartError, Term, Wave};
 use serde::{Deserialize, Serialize};
@@ -55,7 +56,7 @@ impl From<Record<Unchained, ()>> for Record {
                         chain: Chain::unlinked(era),
                         positions_since,
                         members,
-                        evicted,
+                        evicted: evicted.into_iter().map(Evicted::of_address).collect(),
                     }),
                 )
             });

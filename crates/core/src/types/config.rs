@@ -64,10 +64,12 @@ pub struct Settings {
     /// State that does not change is written again once for this much other data, as a percentage of its size. More
     /// takes more room on the disks, and less takes more writing.
     pub garbage_percent: usize,
-    /// How far back a sink can resume.
+    /// The age at which history goes although the disks have room for it. By default it never does.
     pub history_s: u64,
-    /// The most that a node keeps on disk for that.
+    /// The most that a node keeps on disk.
     pub history_disk_bytes: u64,
+    /// How many earlier checkpoints each checkpoint lists. The others are found through the log.
+    pub bookmarks_max: usize,
     /// Recent outputs that a node keeps in memory. Older ones are computed again from the log.
     pub history_memory_bytes: usize,
     /// The size at which a node starts a new log file.
@@ -102,7 +104,8 @@ impl Default for Settings {
             large_state_bytes: 512 << 10,
             blob_bytes: 1 << 20,
             garbage_percent: 100,
-            history_s: 600,
+            history_s: u32::MAX.into(),
+            bookmarks_max: 256,
             history_disk_bytes: 8 << 30,
             history_memory_bytes: 16 << 20,
             segment_bytes: 16 << 20,

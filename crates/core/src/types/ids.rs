@@ -62,7 +62,7 @@ impl Class {
     pub const ALL: [Self; Self::COUNT] = [Self::Control, Self::Live, Self::Bulk];
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moment {
     pub wave: Wave,
     pub time_ms: u64,

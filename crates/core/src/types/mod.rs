@@ -3,6 +3,7 @@
 mod bugs;
 pub mod chain;
 mod config;
+pub mod evicted;
 mod ids;
 mod invariant;
 pub mod json;

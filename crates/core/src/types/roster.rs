@@ -1,12 +1,12 @@
 //! Who belongs to the cluster, and how many of them it takes to save a block or elect a leader.
 
 use super::chain::Chain;
+use super::evicted::Evicted;
 use super::rules::{Census, Mandate, continues, holders_needed, mandate};
 pub use super::rules::{Incarnation, minority};
 use super::tie::Tie;
 use super::{Invariant, NodeId, Profile, Term, Wave, holds};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 
 pub const MEMBERS_MAX: usize = 4096;
 
@@ -23,8 +23,8 @@ pub struct Roster {
     pub positions_since: Wave,
     /// In order of id.
     pub members: Vec<Member>,
-    /// The addresses of the last members that were evicted, the latest last.
-    pub evicted: Vec<Arc<str>>,
+    /// The latest last.
+    pub evicted: Vec<Evicted>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! A node's account of itself and the cluster.
 
 use super::Wave;
+use super::evicted::Evicted;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -8,6 +9,11 @@ pub struct Status {
     pub name: String,
     /// Whether this node can take writes and serve frames now.
     pub ready: bool,
+    #[serde(default)]
+    pub health: Health,
+    /// Why it is not healthy, in words for an operator, the worst first.
+    #[serde(default)]
+    pub problems: Vec<String>,
     /// Why it is not ready.
     pub waiting_for: Option<String>,
     /// Who answered, if this node's last bid to lead found too few that count.
@@ -15,6 +21,10 @@ pub struct Status {
     pub stall: Option<Stall>,
     pub leader: Option<String>,
     pub saved_wave: Wave,
+    /// The newest wave that is saved and that every cell has run, and how long ago that wave was made.
+    #[serde(default)]
+    pub output_wave: Wave,
+    pub output_age_ms: Option<u64>,
     pub checkpoint_wave: Wave,
     /// The oldest wave that a sink can resume after.
     pub history_wave: Wave,
@@ -26,6 +36,12 @@ pub struct Status {
     /// Named sinks whose position is before `history_wave`. At most 100.
     #[serde(default)]
     pub sinks_without_history: Vec<String>,
+    /// On the leader: the 100 named sinks that are furthest behind.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sinks: Vec<SinkStatus>,
+    /// On the leader: those of the graph's present signals, as of about the last checkpoint.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub readings_set_aside: Option<u64>,
     /// How many more nodes can be lost right now, disks and all, with the cluster going on.
     pub can_lose: usize,
     /// Wave time less the median of the nodes' clocks. It is 0 unless most clocks have jumped.
@@ -37,8 +53,48 @@ pub struct Status {
     /// The cells that run on fewer than two nodes. If such a node is lost, outputs wait while its cells start again.
     pub cells_without_twin: usize,
     pub nodes: Vec<NodeStatus>,
+    /// Former members that were removed for their silence, until they return or are dismissed.
+    #[serde(default)]
+    pub evicted: Vec<EvictedStatus>,
     pub quarantined: Vec<QuarantineStatus>,
     pub usage: Usage,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Health {
+    Healthy,
+    /// Outputs are on time, but something needs attention.
+    Degraded,
+    /// Waves are saved, but the newest output is older than is promised.
+    Stalled,
+    /// This node is not in touch with a leader and a majority.
+    #[default]
+    CutOff,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EvictedStatus {
+    pub name: String,
+    pub zone: String,
+    /// When it was evicted, or 0 if format 1 recorded that.
+    pub time_ms: u64,
+}
+
+impl From<&Evicted> for EvictedStatus {
+    fn from(evicted: &Evicted) -> Self {
+        Self { name: evicted.name.clone(), zone: evicted.zone.clone(), time_ms: evicted.time_ms }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SinkStatus {
+    pub name: String,
+    /// The last that it has committed.
+    pub wave: Wave,
+    /// How long ago that wave was, estimated from the checkpoints around it.
+    pub lag_ms: u64,
 }
 
 /// The members whose word does not count in an election, by name.

@@ -218,6 +218,13 @@ impl Engine {
         self.reactors.binary_search_by_key(&slot, |owned| owned.slot).ok()
     }
 
+    /// How many readings the owned signals have set aside. It looks at each that may have some.
+    pub fn set_aside_count(&self) -> u64 {
+        let sources = self.memories.iter().zip(&self.inlets).filter(|(_, inlet)| inlet.is_owned);
+        let reactors = self.reactors.iter().map(|owned| owned.runner.set_aside());
+        sources.map(|(it, _)| it.memory.aside()).chain(reactors).flatten().map(|aside| aside.count).sum()
+    }
+
     fn settle_sources(&mut self, changed: &mut dyn FnMut(SignalId, &Value)) {
         for &tally in &self.tallied {
             self.marked.insert_all(self.readers.get(self.ids.len() + tally as usize));

@@ -203,6 +203,11 @@ impl Graph {
         if self.is_source(id) { "source" } else { &self.setup(id).kind.name }
     }
 
+    /// As JSON.
+    pub fn params(&self, reactor: SignalId) -> &str {
+        &self.setup(reactor).params
+    }
+
     pub fn value_type(&self, id: SignalId) -> ValueType {
         if self.is_source(id) { self.source_setup(id).value_type } else { self.setup(id).kind.output }
     }

@@ -1,5 +1,6 @@
 //! Who may talk to a node. `docs/security.md` describes it.
 
+pub(crate) mod expiry;
 mod grant;
 mod tls;
 
@@ -46,7 +47,9 @@ pub struct Keys {
 
 impl Keys {
     pub fn follow(dir: &Path) -> io::Result<Self> {
-        let tls = |[authorities, identity]: &[Vec<u8>; 2]| Tls::new(authorities, identity).map(Arc::new);
+        let tls = |[authorities, identity]: &[Vec<u8>; 2]| {
+            Tls::new(authorities, identity).map(Arc::new).inspect(|_| expiry::note(authorities, identity))
+        };
         let grants = |[text]: &[Vec<u8>; 1]| {
             let tokens = TokensFile::parse(text)?.tokens.into_iter();
             Ok(tokens.map(|grant| (grant.sha256.clone(), Arc::new(grant))).collect())

@@ -1,6 +1,7 @@
 //! `Resolve`, `Read` and `Subscribe`.
 
 use super::status;
+use crate::past::{self, Time, WaveOrTime};
 use crate::serving::{FEW_SIGNALS_MAX, aside_if};
 use crate::{Handle, Subscription, selecting};
 use bytes::Bytes;
@@ -37,7 +38,8 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
 }
 
 pub async fn read(handle: &Handle, request: proto::ReadRequest) -> Result<proto::ReadResponse, Refusal> {
-    let proto::ReadRequest { patterns, wave, numbers, known_graph } = request;
+    let proto::ReadRequest { patterns, wave, numbers, known_graph, at_ms } = request;
+    let wave = past::wave(handle, WaveOrTime::either(wave, at_ms.map(Time))?).await?;
     let numbers = numbers.map(|numbers| SignalId(numbers.first)..SignalId(numbers.first.saturating_add(numbers.count)));
     let (selection, frame) = selecting::read_some(handle, patterns, wave, numbers).await?;
     let is_known = known_graph == Some(selection.program.graph_id());

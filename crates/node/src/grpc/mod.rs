@@ -11,6 +11,7 @@ use crate::access::{Caller, Denial, Role};
 use crate::http::Routes;
 use crate::serving::{abridged, aside_if, in_time};
 use crate::subscription::{self, sink_name};
+use axum::middleware::map_response;
 use axum::routing::post_service;
 use futures_util::stream::BoxStream;
 use intake::Intake;
@@ -42,7 +43,11 @@ pub fn add_routes(routes: Routes, handle: Handle) -> Routes {
     let service = Service { handle, intake: Arc::default() };
     let server = WavefrontServer::new(service).max_decoding_message_size(proto::REQUEST_BYTES_MAX);
     METHODS.iter().fold(routes, |routes, &(method, role)| {
-        routes.route(&format!("/{}/{method}", WavefrontServer::<Service>::NAME), role, post_service(server.clone()))
+        routes.route(
+            &format!("/{}/{method}", WavefrontServer::<Service>::NAME),
+            role,
+            post_service(server.clone()).layer(map_response(own_codes)),
+        )
     })
 }
 
@@ -101,7 +106,8 @@ impl Wavefront for Service {
         };
         let cluster_id = self.handle.cluster_id().map(|id| id.to_string()).unwrap_or_default();
         Ok(Response::new(proto::Nodes {
-            ready: found.ready,
+            // While outputs stall, no other node would serve a client better.
+            ready: found.health != wavefront_core::Health::CutOff,
             nodes: found.nodes.into_iter().map(describe).collect(),
             cluster_id,
         }))
@@ -145,6 +151,22 @@ impl From<Denial> for Status {
             Denial::Unauthenticated(cause) => Self::unauthenticated(cause),
             Denial::Forbidden(cause) => Self::permission_denied(abridged(cause)),
         }
+    }
+}
+
+/// Tonic refuses a message that is too large as out of range, which is the code of `HISTORY_GONE`.
+fn own_code(tonics: Status) -> Status {
+    match tonics.code() == Code::OutOfRange && !tonics.metadata().contains_key(proto::ERROR_KEY) {
+        true => status(Refusal::Invalid(format!("{}: split it", tonics.message()))),
+        false => tonics,
+    }
+}
+
+/// For a call that fails before its answer begins.
+async fn own_codes(response: axum::response::Response) -> axum::response::Response {
+    match Status::from_header_map(response.headers()).filter(|status| status.code() == Code::OutOfRange) {
+        Some(status) => own_code(status).into_http(),
+        None => response,
     }
 }
 

@@ -84,7 +84,7 @@ impl WriteStream {
                 return Ok(());
             };
             match requests.poll_next_unpin(context) {
-                Poll::Ready(Some(request)) => self.submit(request?),
+                Poll::Ready(Some(request)) => self.submit(request.map_err(super::own_code)?),
                 Poll::Ready(None) => self.requests = None,
                 Poll::Pending => return Ok(()),
             }

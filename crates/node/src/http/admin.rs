@@ -32,7 +32,7 @@ struct CommitJson {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct DrainJson {
+struct NodeJson {
     node: String,
 }
 
@@ -44,7 +44,7 @@ struct RecoverJson {
 }
 
 pub async fn status(State(handle): State<Handle>) -> ApiResult {
-    let status = in_time(handle.status()).await?;
+    let status = super::monitor::status(&handle).await?;
     let resident_bytes = process::resident_bytes().unwrap_or(0);
     let cluster_id = handle.cluster_id().map(|id| id.to_string());
     Ok(json_response(to_json(&NodeReport { status, cluster_id, cpu_s: process::cpu_seconds(), resident_bytes })))
@@ -70,9 +70,14 @@ pub async fn drop_sink(
 }
 
 pub async fn drain(State(handle): State<Handle>, body: Body) -> ApiResult {
-    let DrainJson { node } = parse_body(&read_body(body).await?)?;
+    let NodeJson { node } = parse_body(&read_body(body).await?)?;
     // No time limit: moving a node's cells takes as long as their state is large.
     done(handle.command(Command::Drain { node }).await)
+}
+
+pub async fn dismiss(State(handle): State<Handle>, body: Body) -> ApiResult {
+    let NodeJson { node } = parse_body(&read_body(body).await?)?;
+    done(in_time(handle.command(Command::Dismiss { node })).await)
 }
 
 pub async fn recover(State(handle): State<Handle>, body: Body) -> ApiResult {

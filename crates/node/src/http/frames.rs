@@ -1,7 +1,8 @@
 //! `GET /v1/read` and `GET /v1/subscribe`.
 
-use super::{ApiError, ApiResult, json_response, to_json};
+use super::{ApiError, ApiResult, event_source, json_response, to_json};
 use crate::access::Caller;
+use crate::past::{self, Time, WaveOrTime};
 use crate::serving::{FEW_SIGNALS_MAX, aside_if};
 use crate::{Handle, SharedFrame};
 use axum::Extension;
@@ -27,6 +28,7 @@ const KEEP_ALIVE: Bytes = Bytes::from_static(b":\n\n");
 pub struct ReadQuery {
     signals: String,
     wave: Option<Wave>,
+    at: Option<Time>,
 }
 
 #[derive(Deserialize)]
@@ -44,8 +46,9 @@ pub async fn read(
     Extension(caller): Extension<Caller>,
     query: Result<Query<ReadQuery>, QueryRejection>,
 ) -> ApiResult {
-    let Query(ReadQuery { signals, wave }) = query?;
+    let Query(ReadQuery { signals, wave, at }) = query?;
     caller.check_read(signals.split(','))?;
+    let wave = past::wave(&handle, WaveOrTime::either(wave, at)?).await?;
     let (_, frame) = crate::selecting::read(&handle, split(&signals), wave).await?;
     Ok(json_response(aside_if(frame.values.len() > FEW_SIGNALS_MAX, move || frame_json(&frame)).await))
 }
@@ -63,11 +66,16 @@ pub async fn subscribe(
     let mut subscription = handle.subscribe(selection, start, empty);
     let first = tokio::time::timeout(FIRST_FRAME_PATIENCE, subscription.next()).await.ok().transpose()?;
 
+    let is_event_source = event_source::is_asking(&headers);
     let events = futures_util::stream::unfold((subscription, first), move |(mut subscription, first)| async move {
         // A refusal ends the stream. The sink learns the cause when it resumes.
         let frame = if let Some(frame) = first { frame } else { subscription.next().await.ok()? };
         let is_shown = empty || frame.snapshot || !frame.is_empty();
-        let event = if is_shown { event(frame).await } else { KEEP_ALIVE };
+        let event = match is_shown {
+            true => event(frame).await,
+            false if is_event_source => event_source::progress(frame.wave),
+            false => KEEP_ALIVE,
+        };
         Some((Ok::<_, Infallible>(event), (subscription, None)))
     });
     let head = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];

@@ -3,6 +3,7 @@
 use super::{ApiResult, json_response, to_json};
 use crate::Handle;
 use crate::access::Caller;
+use crate::past::{self, Time, WaveOrTime};
 use crate::serving::{aside_if, in_time};
 use axum::Extension;
 use axum::body::Body;
@@ -23,13 +24,15 @@ const PAGE_AGAIN: Duration = Duration::from_millis(200);
 pub struct ExplainQuery {
     signal: String,
     wave: Option<Wave>,
+    at: Option<Time>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ExportQuery {
-    after: Option<Wave>,
-    to: Option<Wave>,
+    after: Option<WaveOrTime>,
+    to: Option<WaveOrTime>,
+    at: Option<Time>,
 }
 
 #[derive(Deserialize)]
@@ -37,9 +40,13 @@ pub struct ExportQuery {
 pub struct BackupQuery {}
 
 pub async fn explain(State(handle): State<Handle>, query: Result<Query<ExplainQuery>, QueryRejection>) -> ApiResult {
-    let Query(ExplainQuery { signal, wave }) = query?;
+    let Query(ExplainQuery { signal, wave, at }) = query?;
     let program = handle.program()?;
-    let finding = in_time(handle.inquire(Inquiry::Explain { signal, wave })).await;
+    let inquiry = match (past::wave(&handle, WaveOrTime::either(wave, at)?).await?, at) {
+        (Some(wave), None) => Inquiry::Explain { signal, wave },
+        (through, _) => Inquiry::ExplainLast { signal, through },
+    };
+    let finding = in_time(handle.inquire(inquiry)).await;
     let Finding::Explanation(explanation) = handle.stand_by(&program, finding).await? else {
         unreachable!("the node answers each inquiry in kind")
     };
@@ -63,7 +70,14 @@ pub async fn set_aside(
 }
 
 pub async fn export(State(handle): State<Handle>, query: Result<Query<ExportQuery>, QueryRejection>) -> ApiResult {
-    let Query(ExportQuery { after, to }) = query?;
+    let Query(ExportQuery { after, to, at }) = query?;
+    if at.is_some() && after.or(to).is_some() {
+        return Err(Refusal::Invalid("give `at`, or else `after` and `to`".into()).into());
+    }
+    let (after, to) = match past::wave(&handle, at.map(WaveOrTime::Time)).await? {
+        Some(wave) => (Some(wave.saturating_sub(1)), Some(wave)),
+        None => (past::wave(&handle, after).await?, past::wave(&handle, to).await?),
+    };
     archive(handle, Inquiry::Export { after, to }).await
 }
 

@@ -4,6 +4,7 @@ mod admin;
 mod body;
 mod dashboard;
 mod error;
+mod event_source;
 mod frames;
 mod gate;
 mod graph;
@@ -26,6 +27,7 @@ use crate::access::Role;
 use axum::Router;
 use axum::body::Body;
 use axum::http::{HeaderValue, header::CONTENT_TYPE};
+use axum::middleware::from_fn;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use body::{read_admins_body, read_body};
@@ -38,7 +40,7 @@ fn router(handle: Handle) -> Router {
     let routes = Routes::default()
         .route("/v1/write", Role::WriteSome, post(write::write))
         .route("/v1/read", Role::ReadSome, get(frames::read))
-        .route("/v1/subscribe", Role::ReadSome, get(frames::subscribe))
+        .route("/v1/subscribe", Role::ReadSome, get(frames::subscribe).layer(from_fn(event_source::keep_trying)))
         .route("/v1/status", Role::AnyToken, get(admin::status))
         .route("/v1/sinks/{name}", Role::ReadSome, delete(admin::drop_sink))
         .route("/v1/sinks/{name}/commit", Role::ReadSome, post(admin::commit_sink))
@@ -49,6 +51,7 @@ fn router(handle: Handle) -> Router {
         .route("/v1/export", Role::Admin, get(history::export))
         .route("/v1/backup", Role::Admin, get(history::backup))
         .route("/v1/drain", Role::Admin, post(admin::drain))
+        .route("/v1/dismiss", Role::Admin, post(admin::dismiss))
         .route("/v1/recover", Role::Admin, post(admin::recover))
         .route("/", Role::Public, get(dashboard::assets::page))
         .route("/assets/{file}", Role::Public, get(dashboard::assets::file))

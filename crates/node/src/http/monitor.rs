@@ -8,7 +8,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use serde_json::json;
 use std::time::Duration;
-use wavefront_core::Status;
+use wavefront_core::{Health, Status};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -24,6 +24,7 @@ pub async fn readiness(State(handle): State<Handle>) -> ApiResult {
     let status = status(&handle).await?;
     let cluster_id = handle.cluster_id().map(|id| id.to_string());
     Err(unavailable(match status.nodes.iter().find(|node| node.name == status.name) {
+        _ if status.health == Health::Stalled => "the cluster's outputs have stalled",
         _ if !status.ready => "this node is not in touch with a leader and a majority",
         Some(me) if me.draining => "this node is leaving the cluster",
         Some(me) if me.disk_failing => "this node's disk is full, failing or frozen",
@@ -36,9 +37,11 @@ pub async fn metrics(State(handle): State<Handle>) -> ApiResult {
     Ok(([(CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::report(&status(&handle).await?)).into_response())
 }
 
-async fn status(handle: &Handle) -> Result<Status, ApiError> {
+pub async fn status(handle: &Handle) -> Result<Status, ApiError> {
     let late = |_| unavailable(format!("this node's thread has not answered in {} s", STATUS_TIMEOUT.as_secs()));
-    Ok(tokio::time::timeout(STATUS_TIMEOUT, handle.status()).await.map_err(late)??)
+    let mut status = tokio::time::timeout(STATUS_TIMEOUT, handle.status()).await.map_err(late)??;
+    crate::access::expiry::warn_in(&mut status);
+    Ok(status)
 }
 
 fn unavailable(cause: impl Into<String>) -> ApiError {

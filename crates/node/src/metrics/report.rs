@@ -3,7 +3,7 @@
 use super::{METERS, enlist};
 use crate::process;
 use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TextEncoder};
-use wavefront_core::{NodeStatus, Status};
+use wavefront_core::{Health, NodeStatus, Status};
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -21,6 +21,7 @@ fn gauges(status: &Status) -> prometheus::Result<Registry> {
     let count = |test: fn(&NodeStatus) -> bool| nodes.iter().filter(|node| test(node)).count() as u64;
     let own = [
         ("ready", "1 if this node can take writes and serve frames.", u64::from(status.ready)),
+        ("healthy", "1 if this node is ready and knows of no problem.", u64::from(status.health == Health::Healthy)),
         ("leader", "1 if this node orders the waves.", u64::from(status.leader.as_ref() == Some(&status.name))),
         ("replica", "1 if this node's vote counts.", me.is_some_and(|me| me.replica).into()),
         ("hosted_reactors", "Reactors that run on this node.", me.map_or(0, |me| me.reactors as u64)),
@@ -32,10 +33,12 @@ fn gauges(status: &Status) -> prometheus::Result<Registry> {
     ];
     let cluster = [
         ("saved_wave", "The newest saved wave.", status.saved_wave),
+        ("output_wave", "The newest saved wave that every cell has run.", status.output_wave),
         ("checkpoint_wave", "The wave of the newest checkpoint.", status.checkpoint_wave),
         ("history_wave", "The oldest wave that a sink can resume after.", status.history_wave),
         ("nodes", "Members of the cluster.", nodes.len() as u64),
         ("nodes_up", "Members that the leader hears from.", count(|node| node.up)),
+        ("nodes_evicted", "Nodes that were evicted and not yet dismissed.", status.evicted.len() as u64),
         ("nodes_spare", "How many more nodes can be lost, disks and all.", status.can_lose as u64),
         ("failing_disks", "Members whose disks refuse writes or are frozen.", count(|node| node.disk_failing)),
         ("sinks_at_risk", "Named sinks whose history is the next to go.", status.sinks_at_risk.len() as u64),
@@ -58,6 +61,26 @@ fn gauges(status: &Status) -> prometheus::Result<Registry> {
     if status.leader.is_some() {
         let ahead = Gauge::new("wavefront_time_ahead_seconds", "Wave time less the median of the nodes' clocks.");
         enlist(&registry, ahead)?.set(status.time_ahead_ms as f64 / 1e3);
+    }
+    if let Some(age_ms) = status.output_age_ms {
+        let age = Gauge::new("wavefront_output_age_seconds", "The age of the newest wave that every cell has run.");
+        enlist(&registry, age)?.set(age_ms as f64 / 1e3);
+    }
+    if let Some(count) = status.readings_set_aside {
+        let aside = Gauge::new("wavefront_readings_set_aside", "Readings that were saved but do not count.");
+        enlist(&registry, aside)?.set(count as f64);
+    }
+    let labelled = |name, help, label| enlist(&registry, GaugeVec::new(Opts::new(name, help), &[label]));
+    let lag = labelled("wavefront_sink_lag_seconds", "The age of the last wave that a named sink committed.", "sink")?;
+    let waves = labelled("wavefront_sink_lag_waves", "Saved waves that a named sink has not committed.", "sink")?;
+    for sink in &status.sinks {
+        lag.with_label_values(&[&sink.name]).set(sink.lag_ms as f64 / 1e3);
+        waves.with_label_values(&[&sink.name]).set(status.saved_wave.saturating_sub(sink.wave) as f64);
+    }
+    let expiry = "wavefront_certificate_expiry_timestamp_seconds";
+    let expiry = labelled(expiry, "When the first certificate in a file of the keys folder ends.", "file")?;
+    for (file, end) in crate::access::expiry::ends() {
+        expiry.with_label_values(&[file]).set(end.as_secs_f64());
     }
     let info = Opts::new("wavefront_node_info", "Always 1.");
     let labels = [status.name.as_str(), me.map_or("", |me| &me.zone), env!("CARGO_PKG_VERSION")];

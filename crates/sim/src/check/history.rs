@@ -39,14 +39,23 @@ impl Explained {
         changed: &[SignalId],
         updates: impl FnOnce() -> Vec<(SignalId, Written)>,
     ) -> Result<(), Violation> {
-        let Explanation { signal, signals, .. } = &*self.found;
-        if !(self.found.wave..=self.steady_through.max(self.found.wave)).contains(&wave) {
+        let Explanation { signal, signals, last_change, alarm, .. } = &*self.found;
+        if let Some(crossed) = alarm.as_ref().and_then(|alarm| alarm.crossed.as_ref()).filter(|it| it.wave == wave) {
+            // Since then the alarm may have been wired to another input.
+            if crossed.why.is_some() || wave == self.found.wave {
+                self.check_value(oracle, &crossed.input, &crossed.value)?;
+            }
+        }
+        if !(last_change.unwrap_or(self.found.wave)..=self.steady_through.max(self.found.wave)).contains(&wave) {
             return Ok(());
         }
         let graph = oracle.graph();
         let has_changed = graph.find(signal).is_some_and(|signal| changed.contains(&signal));
-        if wave > self.found.wave {
-            return self.require(!has_changed, || format!("is not of the last change; one came in wave {wave}"));
+        self.require(has_changed == (*last_change == Some(wave)), || {
+            format!("puts the last change in {last_change:?}, but in wave {wave} a change is {has_changed}")
+        })?;
+        if wave != self.found.wave {
+            return Ok(());
         }
         let is_about_it = signals.first().is_some_and(|first| first.name == *signal);
         self.require(is_about_it && has_changed == self.found.changed, || "is wrong about the signal itself".into())?;

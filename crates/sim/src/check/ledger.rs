@@ -169,6 +169,17 @@ impl Ledger {
         }
     }
 
+    /// Of the waves that were heard of: the last that is not after this time, and the first that is.
+    pub fn waves_around(&self, time_ms: u64) -> Option<Range<Wave>> {
+        let (&last, _) = self.times.iter().rev().find(|(_, (own_ms, _))| *own_ms <= time_ms)?;
+        Some(last..*self.times.range(last + 1..).next()?.0)
+    }
+
+    /// That of the first wave from this one on that was heard of.
+    pub fn time_near(&self, wave: Wave) -> Option<u64> {
+        self.times.range(wave..).next().map(|(_, &(time_ms, _))| time_ms)
+    }
+
     /// `wanted` is the wave after which history was asked for, and `pinned` tells whether a named sink holds it.
     pub fn on_history_gone(
         &self,

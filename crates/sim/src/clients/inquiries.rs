@@ -8,7 +8,8 @@ use crate::time::{Micros, SECOND};
 use crate::world::Desk;
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use wavefront_core::history::{Finding, Inquiry, Page};
+use std::sync::Arc;
+use wavefront_core::history::{Explanation, Finding, Inquiry, Page};
 use wavefront_core::{Refusal, Reply, Wave};
 
 /// Each archive is replayed after the run, so there are few, and they are spread over it.
@@ -32,15 +33,20 @@ impl Clients<'_> {
         let (wave, heard) = (Some(self.draw_old_wave(desk)).filter(|&wave| wave > 0)?, desk.ledger.heard);
         let signal = self.setup.graph.name(self.setup.graph.ids().choose(&mut self.random)?).into();
         let has_room = (desk.ledger.archives.len() as Micros) < (desk.stage.now / ARCHIVE_EVERY).min(ARCHIVES_MAX);
-        let first = match self.random.random_range(0..8) {
+        let first = match self.random.random_range(0..10) {
             0 if has_room => Inquiry::Backup,
             1 | 2 if has_room => {
                 let (after, to) =
                     (self.random.random_bool(0.7).then_some(wave), self.random.random_range(wave..=heard));
                 Inquiry::Export { after, to: after.and(self.random.random_bool(0.5).then_some(to)) }
             }
-            0..5 => Inquiry::Explain { signal, wave: None },
-            _ => Inquiry::Explain { signal, wave: Some(wave) },
+            0..4 => Inquiry::ExplainLast { signal, through: None },
+            4 => Inquiry::ExplainLast { signal, through: Some(wave) },
+            5..8 => Inquiry::Explain { signal, wave },
+            _ => {
+                let time_ms = desk.ledger.time_near(wave)? + self.random.random_range(0..3) * 20;
+                desk.ledger.waves_around(time_ms).map(|_| Inquiry::WaveAt(time_ms))?
+            }
         };
         let errand = Errand { open: first.clone(), first, heard, pages: vec![], attempts: 0 };
         Some((Call::Inquire(errand.open.clone()), Visit::Inquire(Box::new(errand))))
@@ -55,7 +61,8 @@ impl Clients<'_> {
             }
             (Response::Reply(Reply::Refused(Refusal::HistoryGone { oldest })), first) => {
                 let after = match *first {
-                    Inquiry::Explain { wave: Some(wave), .. } => wave - 1,
+                    Inquiry::Explain { wave, .. } | Inquiry::ExplainLast { through: Some(wave), .. } => wave - 1,
+                    Inquiry::WaveAt(time_ms) => desk.ledger.waves_around(time_ms).map_or(0, |waves| waves.start),
                     Inquiry::Export { after: Some(wave), .. } => wave,
                     // These choose their own waves, which may expire while they are read.
                     _ => return,
@@ -63,12 +70,22 @@ impl Clients<'_> {
                 desk.ledger.on_history_gone(desk.stage, desk.health, node, Some(after), false, oldest);
             }
             (Response::Reply(Reply::Found(Finding::Explanation(found))), Inquiry::Explain { signal, wave })
-                if found.signal == *signal && wave.is_none_or(|wave| wave == found.wave) =>
+                if found.signal == *signal && *wave == found.wave =>
             {
-                desk.stage.counters.add(if wave.is_some() { "wave_explained" } else { "last_change_explained" });
-                let steady_through = if wave.is_some() { 0 } else { errand.heard };
-                desk.ledger.on_wave(desk.stage, found.wave, found.time_ms);
-                desk.ledger.explanations.push(Explained { at: desk.stage.now, node, found, steady_through });
+                desk.stage.counters.add("wave_explained");
+                on_explained(desk, node, found, 0);
+            }
+            (Response::Reply(Reply::Found(Finding::Explanation(found))), Inquiry::ExplainLast { signal, through })
+                if found.signal == *signal && through.is_none_or(|through| found.wave <= through) =>
+            {
+                let is_gone = !found.changed && found.last_change.is_some();
+                desk.stage.counters.add(if is_gone { "last_change_outlived_history" } else { "last_change_explained" });
+                on_explained(desk, node, found, through.unwrap_or(errand.heard));
+            }
+            (Response::Reply(Reply::Found(Finding::Wave(wave))), &Inquiry::WaveAt(time_ms))
+                if desk.ledger.waves_around(time_ms).is_some_and(|waves| waves.contains(&wave)) =>
+            {
+                desk.stage.counters.add("time_dated");
             }
             (Response::Reply(Reply::Found(Finding::Page(Page { bytes, next }))), first) => {
                 errand.pages.extend_from_slice(&bytes);
@@ -81,8 +98,10 @@ impl Clients<'_> {
                 desk.stage.counters.add("archive_paged");
                 self.go_on(desk, Errand { open: Inquiry::NextPage(cursor), attempts: 0, ..errand });
             }
-            (Response::Reply(Reply::Refused(Refusal::Invalid(_))), Inquiry::Explain { signal, .. })
-                if self.setup.editions.graphs.iter().any(|(graph, _)| graph.find(signal).is_none()) => {}
+            (
+                Response::Reply(Reply::Refused(Refusal::Invalid(_))),
+                Inquiry::Explain { signal, .. } | Inquiry::ExplainLast { signal, .. },
+            ) if self.setup.editions.graphs.iter().any(|(graph, _)| graph.find(signal).is_none()) => {}
             (response, first) => {
                 desk.stage.violate(Promise::InOrder, format!("n{node} answered {first:?} with \"{response}\""));
             }
@@ -93,4 +112,13 @@ impl Clients<'_> {
         let (node, call) = (self.random.random_range(0..desk.health.node_count()), Call::Inquire(errand.open.clone()));
         self.call(desk, VISITOR, node, call, Purpose::Visit(Visit::Inquire(Box::new(errand))));
     }
+}
+
+fn on_explained(desk: &mut Desk, node: usize, found: Arc<Explanation>, steady_through: Wave) {
+    if let Some(why) = found.alarm.as_ref().and_then(|alarm| alarm.crossed.as_ref()?.why.clone()) {
+        desk.stage.counters.add("crossing_explained");
+        on_explained(desk, node, why.into(), 0);
+    }
+    desk.ledger.on_wave(desk.stage, found.wave, found.time_ms);
+    desk.ledger.explanations.push(Explained { at: desk.stage.now, node, found, steady_through });
 }

@@ -10,6 +10,7 @@ mod clocks;
 mod cuts;
 mod disks;
 mod hardware;
+mod history;
 mod old_copies;
 mod reactors;
 mod readings;
@@ -58,6 +59,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("reactors that replay slowly", 6, reactors::that_replay_slowly),
     ("all outputs compared", 5, reactors::all_compared),
     ("default time-outs where they run out", 100, reactors::with_the_default_timeout),
+    ("few bookmarks", 30, history::few_bookmarks),
     ("readings", 25, readings::in_any_order),
 ];
 

@@ -7,8 +7,8 @@ use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use wavefront_core::Wave;
 use wavefront_core::history::{Archive, ArchiveError, Moment};
+use wavefront_node::{Time, WaveOrTime};
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
@@ -28,17 +28,20 @@ pub struct ExportArgs {
 
 #[derive(clap::Args)]
 pub struct Stretch {
-    /// Begin after this wave, or at the checkpoint before it [default: the oldest that is kept]
-    #[arg(long, value_name = "WAVE")]
-    after: Option<Wave>,
-    /// End with this wave, or at the checkpoint after it [default: the present]
-    #[arg(long, value_name = "WAVE")]
-    to: Option<Wave>,
+    /// Begin after this wave or time, or at the checkpoint before it [default: the oldest that is kept]
+    #[arg(long, value_name = "WAVE|TIME")]
+    after: Option<WaveOrTime>,
+    /// End with this wave or time, or at the checkpoint after it [default: the present]
+    #[arg(long, value_name = "WAVE|TIME")]
+    to: Option<WaveOrTime>,
+    /// Only from the checkpoint before this time to the one after it: 2027-01-05T13:02:11Z, "90m ago" or Unix milliseconds
+    #[arg(long, value_name = "TIME", conflicts_with_all = ["after", "to"])]
+    at: Option<Time>,
 }
 
 impl Stretch {
     pub fn download(&self, target: Target) -> Result<impl Read + use<>> {
-        let bounds = [("after", self.after), ("to", self.to)].into_iter();
+        let bounds = [("after", self.after), ("to", self.to), ("at", self.at.map(WaveOrTime::Time))].into_iter();
         download(target, "export", bounds.filter_map(|(key, wave)| Some((key, wave?.to_string()))).collect())
     }
 }

@@ -7,10 +7,11 @@ use anyhow::Result;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write as _;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use wavefront_core::Wave;
-use wavefront_core::history::{Account, Explanation, Moment, Written};
+use wavefront_core::history::{Account, Alarm, Crossing, Explanation, Moment, Written};
+use wavefront_node::Time;
 
 /// Without `--all`: of one signal's causes or updates.
 const SHOWN_MAX: usize = 10;
@@ -23,8 +24,11 @@ pub struct Args {
     /// The wave to explain [default: the last in which the signal changed]
     #[arg(long)]
     wave: Option<Wave>,
+    /// Explain its last change up to this time: 2027-01-05T13:02:11Z, "90m ago" or Unix milliseconds
+    #[arg(long, value_name = "TIME", conflicts_with = "wave")]
+    at: Option<Time>,
     /// Ask this file from `export`, and no cluster
-    #[arg(long, value_name = "FILE", requires = "wave", conflicts_with_all = ["http", "dir"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["http", "dir"])]
     archive: Option<PathBuf>,
     /// Show every cause and update, not only the first few of each signal
     #[arg(long)]
@@ -36,30 +40,81 @@ pub struct Args {
     target: Target,
 }
 
-pub fn run(Args { signal, wave, archive, all, json, target }: Args, app: &App) -> Result<ExitCode> {
-    let explanation: Explanation = match archive.zip(wave) {
-        Some((file, wave)) => archive::read(&file, |archive| archive.explain(app.kinds(), &signal, wave))?,
+pub fn run(Args { signal, wave, at, archive, all, json, target }: Args, app: &App) -> Result<ExitCode> {
+    let explanation: Explanation = match archive {
+        Some(file) => from_archive(&file, app, &signal, wave, at)?,
         None => {
             let (node, _) = target.find()?;
+            let moment = wave.map(|wave| ("wave", wave)).or(at.map(|Time(time_ms)| ("at", time_ms)));
             let request = node.get("explain").query("signal", &signal);
-            node.answer(request.query_pairs(wave.map(|wave| ("wave", wave.to_string()))).call())?
+            node.answer(request.query_pairs(moment.map(|(key, number)| (key, number.to_string()))).call())?
         }
     };
     let text = match json {
         true => serde_json::to_string(&explanation)? + "\n",
-        false => tree(&explanation, wave.is_none(), if all { usize::MAX } else { SHOWN_MAX })?,
+        false => story(&explanation, wave.is_none(), if all { usize::MAX } else { SHOWN_MAX })?,
     };
     super::print::finish(io::stdout().write_all(text.as_bytes()))
 }
 
-fn tree(explanation: &Explanation, is_searched: bool, shown_max: usize) -> Result<String> {
-    let Explanation { ref signal, wave, time_ms, changed, ref signals } = *explanation;
-    let (mut out, when) = (String::new(), archive::describe(Moment { wave, time_ms }));
-    match (changed, is_searched) {
-        (true, _) => writeln!(out, "{signal} changed in {when}")?,
-        (false, false) => writeln!(out, "{signal} did not change in {when}")?,
-        (false, true) => writeln!(out, "{signal} has not changed in the history that is kept; this is {when}")?,
+fn from_archive(file: &Path, app: &App, signal: &str, wave: Option<Wave>, at: Option<Time>) -> Result<Explanation> {
+    let explain = |wave| archive::read(file, |archive| archive.explain(app.kinds(), signal, wave));
+    let (first, last) = archive::read(file, |archive| Ok((archive.first().wave, archive.last().wave)))?;
+    let dated = at.map(|Time(time_ms)| archive::read(file, |archive| archive.wave_at(time_ms))).transpose()?;
+    let mut found = explain(wave.or(dated).unwrap_or(last))?;
+    let earlier = |than: Wave| move |wave: &Wave| (first + 1..than).contains(wave);
+    if let Some(change) = found.last_change.filter(earlier(found.wave)).filter(|_| wave.is_none()) {
+        found = explain(change)?;
     }
+    if let Some(crossed) = found.alarm.as_mut().and_then(|alarm| alarm.crossed.as_mut()).filter(|_| found.changed) {
+        let why = Some(crossed.wave).filter(earlier(found.wave)).map(explain).transpose()?;
+        crossed.why = why.map(|why| Explanation { alarm: None, ..why });
+    }
+    Ok(found)
+}
+
+fn story(explanation: &Explanation, is_searched: bool, shown_max: usize) -> Result<String> {
+    let Explanation { ref signal, wave, time_ms, changed, last_change, ref alarm, .. } = *explanation;
+    let (mut out, when) = (String::new(), archive::describe(Moment { wave, time_ms }));
+    match (last_change, is_searched) {
+        _ if changed => writeln!(out, "{signal} changed in {when}")?,
+        (_, false) => writeln!(out, "{signal} did not change in {when}")?,
+        (Some(last), true) => {
+            writeln!(out, "{signal} last changed in wave {last}, which cannot be had; this is {when}")?
+        }
+        (None, true) => writeln!(out, "{signal} has no change on record; this is {when}")?,
+    }
+    let Some(Alarm { params, rose, crossed }) = alarm.as_deref() else {
+        return tree(out, explanation, signal, shown_max);
+    };
+    let limits = params.as_object().into_iter().flatten().map(|(name, value)| format!("{name} {value}"));
+    let limits = limits.collect::<Vec<_>>().join(", ");
+    if !limits.is_empty() {
+        writeln!(out, "its limits: {limits}")?;
+    }
+    if let Some(rose) = rose.filter(|rose| rose.wave != wave) {
+        writeln!(out, "it rose in {}", archive::describe(rose))?;
+    }
+    if let Some(&Crossing { wave, time_ms, ref input, ref value, .. }) = crossed.as_ref() {
+        writeln!(out, "{input} crossed the limit with {value} in {}", archive::describe(Moment { wave, time_ms }))?;
+    }
+    out = tree(out, explanation, signal, shown_max)?;
+    match crossed {
+        Some(Crossing { why: Some(why), input, wave, .. }) => {
+            writeln!(out, "in wave {wave}:")?;
+            let has_news = why.signals.iter().any(|account| account.name == *input);
+            tree(out, why, if has_news { input } else { signal }, shown_max)
+        }
+        _ => Ok(out),
+    }
+}
+
+fn tree(
+    mut out: String,
+    Explanation { signals, .. }: &Explanation,
+    signal: &String,
+    shown_max: usize,
+) -> Result<String> {
     let accounts: BTreeMap<&String, &Account> = signals.iter().map(|account| (&account.name, account)).collect();
     let (mut stack, mut seen) = (vec![(0, signal)], BTreeSet::new());
     while let Some((depth, name)) = stack.pop() {

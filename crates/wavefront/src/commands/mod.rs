@@ -7,6 +7,7 @@ mod aside;
 mod bench;
 mod connect;
 mod demo;
+mod dismiss;
 mod drain;
 mod edit;
 mod explain;
@@ -50,7 +51,7 @@ enum Command {
     Node(Box<node::Args>),
     /// Write updates to sources, and wait until they are saved
     Write(write::Args),
-    /// Print signals' values, now or in a past wave
+    /// Print signals' values, now or as they were
     Read(read::Args),
     /// Print signals' values as they change, until interrupted
     Watch(watch::Args),
@@ -81,10 +82,12 @@ enum Command {
     Bench(bench::Args),
     /// Write a graph and traffic files for benchmarks
     Generate(generate::Args),
-    /// Show a cluster's nodes and progress; fails if no node is ready
+    /// Show a cluster's nodes and progress; fails if no node is ready, as when outputs stall
     Status(status::Args),
     /// Move all work off a node, and take it out of the cluster
     Drain(drain::Args),
+    /// Take note of an evicted node, so that the status no longer lists it
+    Dismiss(dismiss::Args),
     /// Say why a cluster cannot restart and what is at risk, and let it go on without its missing nodes
     Recover(recover::Args),
 }
@@ -113,6 +116,7 @@ impl Cli {
             Command::Bench(args) => bench::run(args, app),
             Command::Generate(args) => generate::run(args),
             Command::Status(args) => status::run(args),
+            Command::Dismiss(args) => dismiss::run(args),
             Command::Drain(args) => drain::run(args),
             Command::Recover(args) => recover::run(args),
         }

@@ -5,6 +5,7 @@ use super::target::Target;
 use anyhow::Result;
 use std::process::ExitCode;
 use wavefront_client::Client;
+use wavefront_node::Time;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -14,17 +15,21 @@ pub struct Args {
     /// Read the values of this past wave
     #[arg(long)]
     wave: Option<u64>,
+    /// Read the values at this time: 2027-01-05T13:02:11Z, "90m ago" or Unix milliseconds
+    #[arg(long, value_name = "TIME", conflicts_with = "wave")]
+    at: Option<Time>,
     #[command(flatten)]
     format: FrameFormat,
     #[command(flatten)]
     target: Target,
 }
 
-pub fn run(Args { patterns, wave, format, target }: Args) -> Result<ExitCode> {
+pub fn run(Args { patterns, wave, at, format, target }: Args) -> Result<ExitCode> {
     target.with_client(async |client: Client| {
-        let frame = match wave {
-            Some(wave) => client.read_at(patterns, wave).await?,
-            None => client.read(patterns).await?,
+        let frame = match (wave, at) {
+            (Some(wave), _) => client.read_at(patterns, wave).await?,
+            (_, Some(Time(time_ms))) => client.read_at_time(patterns, time_ms).await?,
+            (None, None) => client.read(patterns).await?,
         };
         print::finish(format.print(&frame))
     })

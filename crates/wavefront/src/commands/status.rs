@@ -4,7 +4,7 @@ use super::target::Target;
 use anyhow::Result;
 use std::io::{self, Write};
 use std::process::ExitCode;
-use wavefront_core::{NodeStatus, Status};
+use wavefront_core::{Health, NodeStatus, Status};
 
 /// Up to here, all nodes fit a screen.
 const LISTED_MAX: usize = 16;
@@ -36,7 +36,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn print(out: &mut impl Write, status: &Status, cluster_id: Option<&str>, has_all: bool) -> io::Result<()> {
     let Status { name, saved_wave, history_wave, can_lose, reactors, cells, nodes, .. } = status;
     match &status.waiting_for {
-        None => writeln!(out, "{name} is ready")?,
+        None if status.health == Health::Healthy => writeln!(out, "{name} is ready, and the cluster is healthy")?,
+        None => writeln!(out, "{name} is ready, but the cluster is degraded")?,
         Some(cause) => writeln!(out, "{name} is not ready, and waits for: {cause}")?,
     }
     let Some(leader) = &status.leader else {
@@ -45,10 +46,16 @@ fn print(out: &mut impl Write, status: &Status, cluster_id: Option<&str>, has_al
     };
     let up = nodes.iter().filter(|node| node.up).count();
     let spare = if *can_lose == 0 { "NO".into() } else { can_lose.to_string() };
-    writeln!(out, "{up} of {} nodes are up, and {spare} more can be lost\n", nodes.len())?;
+    writeln!(out, "{up} of {} nodes are up, and {spare} more can be lost", nodes.len() + status.evicted.len())?;
+    // The first line has told what it waits for.
+    status.problems.iter().skip(usize::from(!status.ready)).try_for_each(|problem| writeln!(out, "! {problem}"))?;
+    writeln!(out)?;
     cluster_id.map_or(Ok(()), |id| writeln!(out, "cluster   {id}"))?;
     writeln!(out, "leader    {leader}")?;
     writeln!(out, "waves     {saved_wave} is saved, and sinks can resume after {history_wave}")?;
+    if let Some(age_ms) = status.output_age_ms {
+        writeln!(out, "outputs   of wave {}, {:.1} s old", status.output_wave, age_ms as f64 / 1e3)?;
+    }
     let twins = match status.cells_without_twin {
         0 => "all with a twin".into(),
         alone => format!("{alone} without a twin"),
@@ -65,32 +72,10 @@ fn print(out: &mut impl Write, status: &Status, cluster_id: Option<&str>, has_al
     for reactor in &status.quarantined {
         writeln!(out, "\n{} is quarantined since wave {}: {}", reactor.reactor, reactor.from_wave, reactor.cause)?;
     }
-    warnings(status).try_for_each(|warning| writeln!(out, "\n{warning}"))
-}
-
-fn warnings(status: &Status) -> impl Iterator<Item = String> {
-    let listed = |text: &str, names: Vec<&str>| (!names.is_empty()).then(|| format!("{text}: {}", names.join(", ")));
-    let nodes = |test: fn(&NodeStatus) -> bool| status.nodes.iter().filter(|it| test(it)).map(|it| &*it.name).collect();
-    let seconds = status.time_ahead_ms.unsigned_abs().div_ceil(1000);
-    let time = match status.time_ahead_ms {
-        0 => None,
-        1.. => {
-            Some(format!("Wave time is {seconds} s ahead of the clocks, and runs at half speed until they catch up."))
-        }
-        _ => Some(format!("Most clocks jumped {seconds} s ahead. Wave time follows if they stay so for a minute.")),
-    };
-    let sinks = |text, names: &[String]| listed(text, names.iter().map(String::as_str).collect());
-    [
-        time,
-        listed("Wrong clocks", nodes(|node| node.clock_wrong)),
-        sinks(
-            "The disks are filling, and these sinks will lose their history unless they commit",
-            &status.sinks_at_risk,
-        ),
-        sinks("These sinks have lost their history", &status.sinks_without_history),
-    ]
-    .into_iter()
-    .flatten()
+    if !status.evicted.is_empty() {
+        writeln!(out, "\nStart an evicted node again, or take it off this list with `wavefront dismiss NODE`.")?;
+    }
+    Ok(())
 }
 
 fn print_nodes(out: &mut impl Write, status: &Status, nodes: Vec<&NodeStatus>) -> io::Result<()> {
@@ -102,6 +87,9 @@ fn print_nodes(out: &mut impl Write, status: &Status, nodes: Vec<&NodeStatus>) -
         let known = |count: usize| if status.leader.is_some() { count.to_string() } else { "-".into() };
         let (cells, reactors) = (known(node.cells.len()), known(node.reactors));
         rows.push([&node.name, state(node, status), &node.zone, &node.http, &cells, &reactors].map(String::from));
+    }
+    for node in &status.evicted {
+        rows.push([&node.name, "evicted", &node.zone, "-", "-", "-"].map(String::from));
     }
     let widths: [usize; 6] =
         std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));

@@ -166,7 +166,7 @@ impl Http {
     }
 
     pub fn subscribe(&self, query: &str) -> Sink {
-        self.subscribe_with(query, ("accept", "text/event-stream"))
+        self.subscribe_with(query, ("accept", "*/*"))
     }
 
     pub fn subscribe_with(&self, query: &str, header: (&str, &str)) -> Sink {

@@ -65,7 +65,7 @@ fn outcome(answer: Answer) -> Result<Receipt, Refusal> {
 
 /// A refusal does not, as a later copy may be taken. Nor may a command's asker go on while a copy is under way.
 fn holds_for_later_copies(answer: &Answer) -> bool {
-    matches!(answer, Answer::Saved(_) | Answer::Fresh { .. } | Answer::Located(_))
+    matches!(answer, Answer::Saved(_) | Answer::Fresh { .. } | Answer::Located(_) | Answer::Dated(_) | Answer::Near(_))
 }
 
 /// Answers a client with its own of these.

@@ -1,0 +1,58 @@
+//! One verdict on the cluster, so that the status, the probes, the metrics and the page agree.
+
+use crate::types::{Health, NodeStatus, Status};
+
+/// Of the nodes or sinks that have one problem.
+const NAMED_MAX: usize = 8;
+
+/// Fills in `health` and `problems` from the rest. `is_in_touch` says that only outputs can keep it from being ready.
+pub fn judge(mut status: Status, is_in_touch: bool) -> Status {
+    let stoppage = status.waiting_for.as_ref().map(|cause| format!("{} waits for {cause}", status.name));
+    status.problems = stoppage.into_iter().chain(flaws(&status)).collect();
+    status.health = match status.ready {
+        _ if !is_in_touch => Health::CutOff,
+        false => Health::Stalled,
+        true if status.problems.is_empty() => Health::Healthy,
+        true => Health::Degraded,
+    };
+    status
+}
+
+fn flaws(status: &Status) -> impl Iterator<Item = String> {
+    // Without a leader, a node knows nothing of the others.
+    let known = || status.nodes.iter().filter(|_| status.leader.is_some());
+    let nodes = |text, test: fn(&NodeStatus) -> bool| listed(text, known().filter(|it| test(it)).map(|it| &it.name));
+    let seconds = status.time_ahead_ms.unsigned_abs().div_ceil(1000);
+    let time = match status.time_ahead_ms {
+        0 => None,
+        1.. => {
+            Some(format!("Wave time is {seconds} s ahead of the clocks, and runs at half speed until they catch up"))
+        }
+        _ => Some(format!("Most clocks jumped {seconds} s ahead. Wave time follows if they stay so for a minute")),
+    };
+    [
+        nodes("Down", |node| !node.up),
+        listed("Evicted, and not yet dismissed", status.evicted.iter().map(|node| &node.name)),
+        nodes("Failing disks", |node| node.disk_failing),
+        nodes("Catching up", |node| node.up && !node.replica && !node.disk_failing),
+        listed("Quarantined", status.quarantined.iter().map(|it| &it.reactor)),
+        nodes("Wrong clocks", |node| node.clock_wrong),
+        time,
+        listed(
+            "The disks are filling, and these sinks will lose their history unless they commit",
+            status.sinks_at_risk.iter(),
+        ),
+        listed("These sinks have lost their history", status.sinks_without_history.iter()),
+    ]
+    .into_iter()
+    .flatten()
+}
+
+fn listed<'a>(text: &str, mut names: impl Iterator<Item = &'a String>) -> Option<String> {
+    let first: Vec<&str> = names.by_ref().take(NAMED_MAX).map(String::as_str).collect();
+    match names.count() {
+        _ if first.is_empty() => None,
+        0 => Some(format!("{text}: {}", first.join(", "))),
+        more => Some(format!("{text}: {} and {more} more", first.join(", "))),
+    }
+}

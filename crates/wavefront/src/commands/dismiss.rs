@@ -1,0 +1,24 @@
+//! `wavefront dismiss`.
+
+use super::target::Target;
+use anyhow::{Result, ensure};
+use std::process::ExitCode;
+use wavefront_graph::pattern_matches;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The evicted node's name, in which * stands for any run of characters
+    node: String,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(Args { node, target }: Args) -> Result<ExitCode> {
+    let (asked, report) = target.find()?;
+    asked.command("dismiss", &serde_json::json!({ "node": node }))?;
+    let evicted = report.status.evicted.iter().map(|evicted| evicted.name.as_str());
+    let names: Vec<_> = evicted.filter(|name| pattern_matches(&node, name)).collect();
+    ensure!(!names.is_empty(), "no evicted node is called {node:?}: `wavefront status` lists them");
+    println!("dismissed {}", names.join(", "));
+    Ok(ExitCode::SUCCESS)
+}
