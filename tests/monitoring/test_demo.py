@@ -34,7 +34,7 @@ def test_its_page_shows_the_node_die_and_return_until_ctrl_c(page: Page, tmp_pat
         expect(page.locator("#verdict")).to_have_text("Healthy")
         expect(page.locator("#updates")).to_have_text(re.compile("[1-9]"))
         demo.sendline()
-        expect(page.locator("#verdict")).to_have_text("Serving, with 1 node down")
+        expect(page.locator("#trouble")).to_contain_text(re.compile(r"Down: n\d\."))
         expect(page.locator("#verdict")).to_have_text("Healthy")
 
         nodes = nodes_in(next(tmp_path.iterdir()))

@@ -49,7 +49,7 @@ def test_it_shows_nodes_and_plots(page: Page, large: Node) -> None:
         expect(page.locator(f"[data-node={node['name']}] .chip")).to_have_text([str(cell) for cell in node["cells"]])
     expect(page.locator("[data-state=leader]")).to_have_count(1)
     for plot in ["#rate", "#latency"]:
-        expect(page.locator(f"{plot} output")).to_have_text(re.compile("[1-9]"))
+        expect(page.locator(f"{plot} output").first).to_have_text(re.compile("[1-9]"))
     has_a_line = """canvas => canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data
         .some((red, at, all) => at % 4 == 0 && all[at + 2] > red + 100)"""
     eventually(lambda: all(plot.evaluate(has_a_line) for plot in page.locator("canvas").all()))
@@ -117,7 +117,7 @@ def test_an_alarm_is_explained_down_to_the_write(page: Page, tmp_path: Path) -> 
         page.goto(node.url)
         expect(page.locator("#alarm-note")).to_contain_text("All clear")
         page.get_by_role("button", name="Why did it change?").click()
-        expect(page.locator("#causes")).to_contain_text("It has not changed")
+        expect(page.locator("#causes")).to_contain_text("It has no change on record")
         node.write("gw-1", {"a": 60})
         wave = node.write("gw-2", {"b": 70})
         page.locator(".alarm").click()
@@ -144,7 +144,8 @@ def test_it_follows_nodes_that_die_and_return(page: Page, tmp_path: Path) -> Non
             expect(verdict).to_have_text("Healthy")
 
             os.kill(first.pid, signal.SIGKILL)
-            expect(verdict).to_have_text("Serving, with 1 node down")
+            expect(page.locator("#trouble")).to_have_text("Down: n0.")
+            expect(verdict).to_have_text("Degraded")
             expect(page.locator("[data-state=down] b")).to_have_text("n0")
             expect(page.locator("#spare")).to_have_text("0nodes")
             second.write("gw", {"a": 42})
@@ -153,6 +154,8 @@ def test_it_follows_nodes_that_die_and_return(page: Page, tmp_path: Path) -> Non
             os.kill(second.pid, signal.SIGKILL)
             expect(verdict).to_have_text("Not serving")
             expect(page.locator("[data-state=unknown]")).to_have_count(2)
+            expect(page.locator("#graph-note")).to_have_text("the cluster cannot answer just now")
+            expect(page.locator("#alarm-note")).to_have_text("Out of date: the cluster cannot answer just now")
 
 
 def test_it_asks_for_a_token_until_it_gets_one_that_reads_everything(page: Page, tmp_path: Path) -> None:
@@ -165,7 +168,7 @@ def test_it_asks_for_a_token_until_it_gets_one_that_reads_everything(page: Page,
         offer("wrong")
         expect(page.locator("#login-cause")).to_contain_text("unknown or revoked")
         offer((tmp_path / "keys/writer.token").read_text().strip())
-        expect(page.locator("#login-cause")).to_contain_text("read")
+        expect(page.locator("#login-cause")).to_have_text("That token may not read every signal.")
         expect(page.locator("#focus")).to_have_count(0)
 
         offer((tmp_path / "keys/reader.token").read_text().strip())

@@ -24,6 +24,7 @@ const PAGE_AGAIN: Duration = Duration::from_millis(200);
 pub struct ExplainQuery {
     signal: String,
     wave: Option<Wave>,
+    through: Option<Wave>,
     at: Option<Time>,
 }
 
@@ -40,11 +41,12 @@ pub struct ExportQuery {
 pub struct BackupQuery {}
 
 pub async fn explain(State(handle): State<Handle>, query: Result<Query<ExplainQuery>, QueryRejection>) -> ApiResult {
-    let Query(ExplainQuery { signal, wave, at }) = query?;
+    let Query(ExplainQuery { signal, wave, through, at }) = query?;
     let program = handle.program()?;
-    let inquiry = match (past::wave(&handle, WaveOrTime::either(wave, at)?).await?, at) {
+    let inquiry = match (wave, WaveOrTime::either(through, at)?) {
+        (Some(_), Some(_)) => return Err(Refusal::Invalid("give only one of wave, through and at".into()).into()),
         (Some(wave), None) => Inquiry::Explain { signal, wave },
-        (through, _) => Inquiry::ExplainLast { signal, through },
+        (None, through) => Inquiry::ExplainLast { signal, through: past::wave(&handle, through).await? },
     };
     let finding = in_time(handle.inquire(inquiry)).await;
     let Finding::Explanation(explanation) = handle.stand_by(&program, finding).await? else {

@@ -54,4 +54,13 @@ impl Search {
             self.0.iter().all(|word| name.contains(word))
         }
     }
+
+    /// How many of the words are only a part of a word or number in the name, as `sub/1` is of `sub/12`.
+    fn partial_words(&self, name: &str) -> usize {
+        let name = name.to_lowercase();
+        let joins =
+            |left: &str, right: &str| left.ends_with(char::is_alphanumeric) && right.starts_with(char::is_alphanumeric);
+        let is_whole = |(at, word): (usize, &str)| !joins(&name[..at], word) && !joins(word, &name[at + word.len()..]);
+        self.0.iter().filter(|word| !name.match_indices(word.as_str()).any(is_whole)).count()
+    }
 }

@@ -71,7 +71,8 @@ pub async fn alarms(State(handle): State<Handle>, query: Result<Query<AlarmsQuer
         let failed = values().filter(|(_, value)| value.is_error());
         let active = values().filter(|(_, value)| *value == Value::Bool(true));
         let named = failed.clone().chain(active.clone()).map(|(id, value)| (program.graph().name(*id), value));
-        let matching: Vec<_> = named.filter(|(name, _)| search.matches(name)).collect();
+        let mut matching: Vec<_> = named.filter(|(name, _)| search.matches(name)).collect();
+        matching.sort_by_cached_key(|(name, _)| search.partial_words(name));
         let listed = matching.iter().take(LISTED_MAX);
         to_json(&json!({
             "wave": frame.as_ref().map(|frame| frame.wave),

@@ -33,7 +33,8 @@ pub struct SignalQuery {
     limit: Option<usize>,
 }
 
-/// Short names come first, so a name that is typed in full does. Among equals, outputs come before what feeds them.
+/// Whole words come first, and then names of few parts and short ones, so a name that is typed in full does. Among equals,
+/// outputs come before what feeds them.
 pub async fn list(State(handle): State<Handle>, query: Result<Query<SignalsQuery>, QueryRejection>) -> ApiResult {
     let Query(SignalsQuery { search, limit }) = query?;
     let limit = check_limit(limit)?;
@@ -42,7 +43,10 @@ pub async fn list(State(handle): State<Handle>, query: Result<Query<SignalsQuery
         let mut found: Vec<_> = graph.ids().filter(|&id| search.matches(graph.name(id))).collect();
         match search.0.is_empty() {
             true => found.reverse(),
-            false => found.sort_unstable_by_key(|&id| (graph.name(id).len(), Reverse(id))),
+            false => found.sort_by_cached_key(|&id| {
+                let name = graph.name(id);
+                (search.partial_words(name), name.matches('/').count(), name.len(), Reverse(id))
+            }),
         }
         let listed = found.iter().take(limit).map(|&id| json!({"name": graph.name(id), "kind": graph.kind(id)}));
         to_json(&json!({"matching": found.len(), "signals": listed.collect::<Vec<_>>()}))

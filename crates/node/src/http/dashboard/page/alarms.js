@@ -4,12 +4,36 @@ import { causeOf, get, poll } from "./api.js";
 import { byId, count, h, linkTo, number, on, show, value } from "./dom.js";
 import { explain } from "./explain.js";
 
-function showAlarms({ total, active, failed, matching, alarms }) {
+/** A row outlasts its alarm by this long, since a finger or a pointer may be on its way there. */
+const LINGER_MS = 5000;
+const ROWS_MAX = 1000;
+
+/** By name, in the order in which they came, each with the last wave that showed it. */
+const rows = new Map();
+
+/** No row moves while the pointer or the keyboard is in the list. */
+function update({ wave, matching, alarms }) {
+  const now = performance.now();
+  if (!byId("alarm-list").matches(":hover, :has(:focus-visible)")) {
+    const listed = new Set(alarms.map(({ name }) => name));
+    const isOver = (name, row) => !listed.has(name) && (now - row.seenMs > LINGER_MS || rows.size > ROWS_MAX / 2);
+    for (const [name, row] of rows) if (isOver(name, row)) rows.delete(name);
+  }
+  // A row may also have been crowded out of the answer.
+  for (const row of rows.values()) row.absence = alarms.length === matching ? "cleared" : "earlier";
+  for (const { name, value: json } of alarms) {
+    if (rows.has(name) || rows.size < ROWS_MAX) rows.set(name, { json, wave, seenMs: now });
+  }
+}
+
+function showAlarms(answer) {
+  const { total, active, failed, matching, alarms } = answer;
   const unknown = failed > 0 && h("small.warn", {}, `${number(failed)} failed`);
   show(byId("active"), h(active ? "span.bad" : "span", {}, number(active)), h("small", {}, `of ${number(total)}`), unknown);
-  show(byId("alarm-list"), alarms.map(({ name, value: json }) =>
-    h(`a.alarm.${json === true ? "" : "failed"}`, { href: linkTo(name), "data-alarm": name, title: name },
-      h("b", {}, name), json !== true && value(json), h("span.quiet", {}, "why?"))));
+  update(answer);
+  show(byId("alarm-list"), [...rows].map(([name, { json, absence }]) =>
+    h(`a.alarm.${absence ? "over" : json === true ? "" : "failed"}`, { href: linkTo(name), "data-alarm": name, title: name },
+      h("b", {}, name), json !== true && value(json), h("span.quiet", {}, absence ?? "why?"))));
   show(byId("alarm-note"), note(total, active + failed, matching, alarms.length));
 }
 
@@ -28,6 +52,10 @@ export function watchAlarms() {
     show: showAlarms,
     fail: (error) => show(byId("alarm-note"), `Out of date: ${causeOf(error)}`),
   });
-  byId("sift").addEventListener("input", refresh);
-  on(byId("alarm-list"), "click", "alarm", explain);
+  byId("sift").addEventListener("input", () => {
+    rows.clear();
+    refresh();
+  });
+  // It may have cleared since, but the question is why it was on.
+  on(byId("alarm-list"), "click", "alarm", (name) => explain(name, rows.get(name)?.wave));
 }

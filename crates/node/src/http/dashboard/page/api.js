@@ -4,8 +4,20 @@ import { byId } from "./dom.js";
 
 const TIMEOUT_MS = 5000;
 
+/** What is shown counts as out of date once its next answer has taken this long. */
+const LATE_MS = 2000;
+
+/** The node's messages tell a program what to do next, so only those about the operator's own input are passed on. */
+const REFUSALS = {
+  unavailable: "the cluster cannot answer just now",
+  overloaded: "the cluster is too busy to answer",
+  history_gone: "the cluster no longer keeps that wave",
+  unauthenticated: "That token is unknown or revoked.",
+  forbidden: "That token may not read every signal.",
+};
+
 /** The node's own refusal, as opposed to silence. */
-export class Refusal extends Error {}
+class Refusal extends Error {}
 
 export async function get(route, query = {}, timeoutMs = TIMEOUT_MS) {
   for (;;) {
@@ -18,9 +30,10 @@ export async function get(route, query = {}, timeoutMs = TIMEOUT_MS) {
     });
     const body = JSON.parse(await response.text(), keepLargeIntegers);
     if (response.ok) return body;
-    if (response.status !== 401 && response.status !== 403) throw new Refusal(body.message);
+    const cause = REFUSALS[body.error] ?? body.message;
+    if (response.status !== 401 && response.status !== 403) throw new Refusal(cause);
     // Another request may have got a new token meanwhile.
-    if (token === sessionStorage.getItem("token")) asking ??= askForToken(token ? `Refused: ${body.message}` : "");
+    if (token === sessionStorage.getItem("token")) asking ??= askForToken(token ? cause : "");
   }
 }
 
@@ -30,6 +43,7 @@ function keepLargeIntegers(_, value, context) {
 }
 
 let asking = null;
+export const needsToken = () => asking !== null;
 
 async function askForToken(cause) {
   const [dialog, input] = [byId("login"), byId("token")];
@@ -41,26 +55,35 @@ async function askForToken(cause) {
 }
 
 /**
- * Loads and shows, again and again, while the page is visible. After a failure, `panel` is marked as stale.
+ * Loads and shows, again and again, while the page is visible. While an answer is late or has failed,
+ * and while the page is hidden, `panel` is marked as stale and `fail` has been called.
  * Returns a function that starts the next round at once, and drops the answer to one that is under way.
  */
-export function poll({ panel, everyMs, load, show, fail }) {
+export function poll({ panel, everyMs, lateMs = LATE_MS, load, show, fail }) {
   let [latest, timer] = [0, 0];
+  function settle({ status, value, reason }) {
+    const isFresh = status === "fulfilled";
+    for (const element of document.querySelectorAll(panel)) element.classList.toggle("stale", !isFresh);
+    if (isFresh) show(value);
+    else fail(reason);
+  }
   async function refresh() {
     clearTimeout(timer);
     const round = ++latest;
-    if (document.hidden) return;
+    if (document.hidden) return settle({});
+    timer = setTimeout(settle, lateMs, {});
     const [outcome] = await Promise.allSettled([load()]);
     if (round !== latest) return;
+    clearTimeout(timer);
     timer = setTimeout(refresh, everyMs);
-    const isFresh = outcome.status === "fulfilled";
-    for (const element of document.querySelectorAll(panel)) element.classList.toggle("stale", !isFresh);
-    if (isFresh) show(outcome.value);
-    else fail?.(outcome.reason);
+    settle(outcome);
   }
   document.addEventListener("visibilitychange", refresh);
   refresh();
   return refresh;
 }
 
-export const causeOf = (error) => (error instanceof Refusal ? error.message : "no answer in time");
+export function causeOf(error) {
+  if (error instanceof Refusal) return error.message;
+  return document.hidden ? "paused" : needsToken() ? "waiting for a token" : "no answer in time";
+}

@@ -46,6 +46,7 @@ export function on(parent, type, key, act) {
 
 export const number = (value) => value.toLocaleString("en");
 export const rough = (value) => value.toLocaleString("en", { maximumSignificantDigits: 3 });
+export const when = (timeMs) => new Date(timeMs).toLocaleString();
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 
 /** The address of the page with this signal in the middle of the graph. */

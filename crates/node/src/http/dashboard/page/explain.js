@@ -1,10 +1,10 @@
 // Why a signal last changed: a tree from the signal down to the writes of that wave.
 
 import { causeOf, get } from "./api.js";
-import { byId, h, linkTo, number, show, value } from "./dom.js";
+import { byId, h, linkTo, number, show, value, when } from "./dom.js";
 
-/** The node may have to replay its whole history. */
-const TIMEOUT_MS = 120_000;
+/** The node gives up sooner. */
+const TIMEOUT_MS = 35_000;
 /** Branches open by themselves while the tree is this small. */
 const OPEN_ROWS_MAX = 14;
 const OPEN_DEPTH_MAX = 10;
@@ -13,24 +13,45 @@ const LISTED_MAX = 500;
 
 let latest = 0;
 
-export async function explain(signal) {
+/** Its last change up to the wave `through`, or else up to the present. */
+export async function explain(signal, through) {
   const [round, panel] = [++latest, byId("explanation")];
   const say = (...parts) => round === latest && byId("causes").replaceChildren(...parts);
   panel.hidden = false;
   show(byId("explained"), signal);
   say(h("p.quiet", {}, "Replaying the log…"));
+  // Not once the answer is here, when the pointer may be aiming at another alarm.
+  panel.scrollIntoView({ block: "nearest" });
   try {
-    say(...account(await get("explain", { signal }, TIMEOUT_MS)));
+    say(...story(await get("explain", { signal, ...(through && { through }) }, TIMEOUT_MS)).filter(Boolean));
   } catch (error) {
     say(h("p.warn", {}, causeOf(error)));
   }
-  if (round === latest) panel.scrollIntoView({ block: "nearest", behavior: "smooth" });
 }
 
 byId("dismiss").addEventListener("click", () => (byId("explanation").hidden = true));
 
-function account({ wave, time_ms, changed, signals }) {
-  if (!changed) return [h("p.quiet", {}, "It has not changed in the history that the cluster keeps.")];
+const moment = ({ wave, time_ms }) => `in wave ${number(wave)}, at ${when(time_ms)}`;
+
+function story(explanation) {
+  const { signal, wave, changed, last_change, alarm } = explanation;
+  const { params, rose, crossed } = alarm ?? {};
+  const limits = Object.entries(params ?? {}).flatMap(([name, json], place) => [place ? ", " : "Its limits: ", `${name} `, value(json)]);
+  const unchanged = last_change === null
+    ? "It has no change on record."
+    : `It last changed in wave ${number(last_change)}. The writes of that wave cannot be had.`;
+  return [
+    h("p.quiet", {}, changed ? `It changed ${moment(explanation)}.` : unchanged),
+    limits.length > 0 && h("p", {}, limits),
+    rose && rose.wave !== wave && h("p", {}, `It rose ${moment(rose)}.`),
+    crossed && h("p", {}, link(crossed.input), " crossed the limit with ", value(crossed.value), ` ${moment(crossed)}.`),
+    changed && tree(explanation, signal),
+    crossed?.why && h("p.quiet", {}, `In wave ${number(crossed.wave)}:`),
+    crossed?.why && tree(crossed.why, crossed.input),
+  ];
+}
+
+function tree({ signals }, root) {
   const steps = new Map(signals.map((step) => [step.name, shorten(step)]));
   let rows = 1;
 
@@ -51,8 +72,7 @@ function account({ wave, time_ms, changed, signals }) {
     return details;
   }
 
-  const time = new Date(time_ms).toLocaleString();
-  return [h("p.quiet", {}, `It changed in wave ${number(wave)}, at ${time}.`), branch(steps.get(signals[0].name), 0)];
+  return branch(steps.get(root) ?? steps.get(signals[0].name), 0);
 }
 
 function shorten(step) {

@@ -15,7 +15,7 @@ async function chosenName() {
 function neighbour(signal, onward) {
   const further = signal[onward] > 0 && `, ${count(signal[onward], onward.slice(0, -1))}`;
   return h("a.signal", { href: linkTo(signal.name), title: `${signal.name}: ${signal.kind}${further || ""}` },
-    h("b", {}, signal.name), value(signal.value), h("span.quiet", {}, signal.kind, further));
+    h("b", {}, h("bdi", { dir: "ltr" }, signal.name)), value(signal.value), h("span.quiet", {}, signal.kind, further));
 }
 
 /** Curves from each row to the middle, in a box whose height is that of a full page. */
@@ -88,5 +88,5 @@ export function watchGraph(onCell) {
   });
   byId("narrow").addEventListener("input", () => turnTo({ inputs: 0, readers: 0 }));
   for (const side of ["inputs", "readers"]) on(byId("around"), "click", side, (to) => turnTo({ [side]: Math.max(to, 0) }));
-  on(byId("around"), "click", "explain", explain);
+  on(byId("around"), "click", "explain", (signal) => explain(signal));
 }

@@ -1,7 +1,7 @@
 // Starts the panels, and keeps the headline and the figures.
 
 import { watchAlarms } from "./alarms.js";
-import { get, poll } from "./api.js";
+import { get, needsToken, poll } from "./api.js";
 import { byId, count, h, number, show } from "./dom.js";
 import { watchGraph } from "./graph.js";
 import { markCell, pageOf, showNodes } from "./nodes.js";
@@ -10,20 +10,13 @@ import { offerSearch } from "./search.js";
 
 const OTHER_PAGES_MAX = 8;
 const QUARANTINES_MAX = 5;
+const VERDICTS = {
+  healthy: ["good", "Healthy"],
+  degraded: ["warn", "Degraded"],
+  stalled: ["bad", "Outputs stalled"],
+  cut_off: ["bad", "Not serving"],
+};
 let last = null;
-
-function judge({ ready, nodes, can_lose, quarantined, cells_without_twin, sinks_at_risk, time_ahead_ms }) {
-  const down = nodes.filter((node) => !node.up).length;
-  if (!ready) return ["bad", "Not serving"];
-  if (down) return ["warn", `Serving, with ${count(down, "node")} down`];
-  if (quarantined.length) return ["warn", `Serving, with ${count(quarantined.length, "reactor")} stopped`];
-  if (nodes.some((node) => node.disk_failing)) return ["warn", "Serving, with a disk failing"];
-  if (sinks_at_risk.length) return ["warn", `Serving, with ${count(sinks_at_risk.length, "sink")} short of disk space`];
-  if (time_ahead_ms || nodes.some((node) => node.clock_wrong)) return ["warn", "Serving, with clocks that disagree"];
-  if (nodes.some((node) => !node.replica)) return ["warn", "Serving, while nodes catch up"];
-  if (nodes.length > 1 && cells_without_twin) return ["warn", `Serving, ${count(cells_without_twin, "cell")} with no twin`];
-  return can_lose ? ["good", "Healthy"] : ["warn", "Serving, with no node to spare"];
-}
 
 function announce([level, verdict], ...trouble) {
   byId("verdict").className = level;
@@ -41,27 +34,37 @@ function otherPages() {
 }
 
 function showStatus(status) {
-  const { name, leader, nodes, can_lose } = (last = status);
+  const { name, leader, nodes, evicted, can_lose, output_age_ms } = (last = status);
   const stopped = status.quarantined.slice(0, QUARANTINES_MAX).map(({ reactor, from_wave, cause }) =>
     h("span", {}, `${reactor} is quarantined since wave ${number(from_wave)}: ${cause}`));
-  if (status.ready) announce(judge(status), stopped);
-  else announce(judge(status), `${name} waits for: ${status.waiting_for}.`, otherPages());
+  const problems = status.problems.map((problem) => h("span", {}, `${problem}.`));
+  const remedy = evicted.length > 0 && h("span", {}, "Start an evicted node again, or run ", h("code", {}, "wavefront dismiss NODE"), ".");
+  announce(VERDICTS[status.health], problems, stopped, remedy, status.health === "cut_off" && otherPages());
 
   show(byId("vantage"), `Seen from ${name}`, leader !== null && `, led by ${leader}`);
   const figure = (id, text, unit) => show(byId(id), leader === null ? "–" : [text, h("small", {}, unit)]);
-  figure("up", number(nodes.filter((node) => node.up).length), `of ${number(nodes.length)}`);
+  figure("up", number(nodes.filter((node) => node.up).length), `of ${number(nodes.length + evicted.length)}`);
   figure("spare", h(can_lose ? "span" : "span.warn", {}, number(can_lose)), can_lose === 1 ? "node" : "nodes");
-  figure("wave", number(status.saved_wave));
+  const age = output_age_ms === null ? "–" : (output_age_ms / 1000).toFixed(1);
+  show(byId("age"), h(status.ready ? "span" : "span.bad", {}, age), h("small", {}, "s old"));
   figure("reactors", number(status.reactors), `in ${count(status.cells, "cell")}`);
   showNodes(status);
+}
+
+/** A verdict holds only while it is renewed. The tab's title shows it too. */
+function showSilence() {
+  if (document.hidden) announce(["quiet", "Paused"]);
+  else if (needsToken()) announce(["bad", "Needs a token"]);
+  else announce(["bad", "No answer"], `${last?.name ?? "This node"} does not answer.`, otherPages());
 }
 
 poll({
   panel: "#figures, #nodes",
   everyMs: 500,
+  lateMs: 1000,
   load: () => get("status"),
   show: showStatus,
-  fail: () => announce(["bad", "No answer"], `${last?.name ?? "This node"} does not answer.`, otherPages()),
+  fail: showSilence,
 });
 watchPulse();
 watchAlarms();

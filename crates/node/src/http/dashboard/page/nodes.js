@@ -1,6 +1,6 @@
 // The nodes by zone: a card for each while they are few, and else a tile.
 
-import { byId, count, h, on, show } from "./dom.js";
+import { byId, count, h, on, show, when } from "./dom.js";
 
 const CARDS_MAX = 18;
 const NAMED_TILES_MAX = 300;
@@ -23,6 +23,7 @@ export function markCell(cell) {
 }
 
 function stateOf(node) {
+  if (node.isEvicted) return "evicted";
   if (status.leader === null && node.name !== status.name) return "unknown";
   if (!node.up) return "down";
   if (node.draining) return "draining";
@@ -31,7 +32,8 @@ function stateOf(node) {
 }
 
 function draw() {
-  const { nodes } = status;
+  const evicted = status.evicted.map((node) => ({ ...node, isEvicted: true, cells: [], reactors: 0 }));
+  const nodes = [...status.nodes, ...evicted];
   const zones = Map.groupBy(nodes, (node) => node.zone);
   const groups = zones.size > ZONES_MAX ? [[null, nodes]] : [...zones].sort(([a], [b]) => a.localeCompare(b));
   const pointed = nodes.find((node) => node.name === pointedAt);
@@ -51,7 +53,7 @@ function tile(node, pointed) {
   const more = node.cells.length > CHIPS_MAX && h("span.quiet", {}, `+${node.cells.length - CHIPS_MAX}`);
   return h(
     `a.node.${isTwin ? "twin" : ""}.${isMarked ? "marked" : ""}`,
-    { href: pageOf(node), "data-node": node.name, "data-state": state, "aria-label": detail(node) },
+    { href: !node.isEvicted && pageOf(node), "data-node": node.name, "data-state": state, "aria-label": detail(node) },
     h("b", {}, node.name),
     h("span.state", {}, state),
     h("span.load.quiet", {}, count(node.reactors, "reactor")),
@@ -60,6 +62,7 @@ function tile(node, pointed) {
 }
 
 function detail(node) {
+  if (node.isEvicted) return `${node.name}: evicted${node.time_ms ? ` at ${when(node.time_ms)}` : ""}`;
   const cells = node.cells.length ? ` in cell${node.cells.length > 1 ? "s" : ""} ${node.cells.join(", ")}` : "";
   return `${node.name} (${node.http}, ${node.zone}): ${stateOf(node)}, ${count(node.reactors, "reactor")}${cells}`;
 }

@@ -19,7 +19,10 @@ function plot(panel, lines) {
   const axis = { stroke: () => colour("quiet"), font: "11px system-ui", ticks: { show: false }, gap: 2 };
   const readOut = ({ cursor }) => {
     const at = cursor.idx ?? data[0].length - 1;
-    show(panel.querySelector("output"), data.slice(1).filter((line) => line[at] != null).map((line) => rough(line[at])).join(" · "));
+    panel.querySelectorAll("output").forEach((output, line) => {
+      const figure = data[line + 1][at];
+      show(output, figure == null ? "–" : `${rough(figure)} ${output.dataset.unit ?? ""}`.trim());
+    });
   };
   const chart = new uPlot({
     ...size(),

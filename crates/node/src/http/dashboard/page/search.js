@@ -7,35 +7,58 @@ const FOUND_MAX = 10;
 
 export function offerSearch() {
   const [input, list] = [byId("find"), byId("found")];
-  let searching = null;
+  let [searching, chosen] = [null, 0];
+  const options = () => [...list.querySelectorAll("a")];
+
+  function open(isOpen) {
+    list.hidden = !isOpen;
+    input.setAttribute("aria-expanded", isOpen);
+    if (isOpen) list.scrollIntoView({ block: "nearest" });
+  }
+
+  function choose(place) {
+    const all = options();
+    chosen = (place + all.length) % all.length || 0;
+    all.forEach((option, own) => option.setAttribute("aria-selected", own === chosen));
+    input.setAttribute("aria-activedescendant", all[chosen]?.id ?? "");
+  }
 
   async function search() {
     const text = input.value;
     const rows = await get("signals", { search: text, limit: FOUND_MAX }).then(rowsOf, (error) => remark(causeOf(error)));
     if (text !== input.value) return;
     show(list, rows);
-    list.hidden = document.activeElement !== input;
+    choose(0);
+    open(document.activeElement === input);
   }
 
+  const keys = {
+    ArrowDown: () => (list.hidden ? open(true) : choose(chosen + 1)),
+    ArrowUp: () => (list.hidden ? open(true) : choose(chosen - 1)),
+    Enter: () => options()[chosen]?.click(),
+    Escape: () => open(false),
+  };
   for (const type of ["input", "focus"]) input.addEventListener(type, () => (searching = search()));
-  input.addEventListener("keydown", async ({ key }) => {
-    if (key !== "Enter") return;
+  input.addEventListener("keydown", async (event) => {
+    if (!Object.hasOwn(keys, event.key)) return;
+    event.preventDefault();
     await searching;
-    list.querySelector("a")?.click();
+    keys[event.key]();
   });
   // Some browsers give a link no focus when it is clicked, and the list would close under the pointer.
   list.addEventListener("mousedown", (event) => event.preventDefault());
   list.addEventListener("click", () => {
     input.value = "";
-    document.activeElement.blur();
+    input.blur();
   });
-  byId("finder").addEventListener("focusout", (event) => (list.hidden ||= !list.contains(event.relatedTarget)));
+  input.addEventListener("blur", () => open(false));
 }
 
 const remark = (text) => h("span.quiet", {}, text);
 
 function rowsOf({ matching, signals }) {
-  const rows = signals.map(({ name, kind }) => h("a", { href: linkTo(name), title: name }, h("b", {}, name), remark(kind)));
+  const rows = signals.map(({ name, kind }, place) =>
+    h("a", { id: `found-${place}`, role: "option", tabindex: -1, href: linkTo(name), title: name }, h("b", {}, name), remark(kind)));
   const rest = matching > rows.length && remark(`and ${number(matching - rows.length)} more`);
   return matching ? [...rows, rest] : remark("No signal matches");
 }
