@@ -16,7 +16,7 @@ fn history_makes_room_for_writes_and_spares_a_named_sink_that_keeps_up() {
     let scenario = r#"
         seconds = 30
         traffic = { updates_per_s = 2000, batch = 50 }
-        clients = { named = 1, rewinding = 1 }
+        clients = { named = 1, commit_s = 1, rewinding = 1 }
         machines = { disk_kb = [300, 400] }
         fault = [{ at = 15, do = "kill", nodes = "leader", for = 2 }]"#;
     for seed in 0..3 {

@@ -131,7 +131,8 @@ impl Clients<'_> {
             });
             self.poll_sink(desk, sink);
             if habit != Habit::Steady {
-                desk.stage.after(self.random.random_range(1..CHORE_INTERVAL_MAX), Due::Chore(sink));
+                let pause = self.draw_pause(habit);
+                desk.stage.after(pause, Due::Chore(sink));
             }
         }
     }
@@ -223,12 +224,17 @@ impl Clients<'_> {
         (sink.wait, sink.owed_since) = (Wait::None, desk.stage.now);
     }
 
+    fn draw_pause(&mut self, habit: Habit) -> Micros {
+        let commit = crate::time::from_seconds(self.scenario.clients.commit_s).max(2);
+        self.random.random_range(1..if habit == Habit::Named { commit } else { CHORE_INTERVAL_MAX })
+    }
+
     pub fn on_chore(&mut self, desk: &mut Desk, index: usize) {
         if self.is_storm_over(desk) {
             return;
         }
+        let mut pause = self.draw_pause(self.sinks[index].habit);
         let sink = &mut self.sinks[index];
-        let mut pause = self.random.random_range(1..CHORE_INTERVAL_MAX);
         match (sink.habit, sink.logic.position()) {
             (Habit::Rewinding, _) => {
                 desk.stage.counters.add("sink_rewound");

@@ -191,6 +191,7 @@ impl Draw {
             pipelined: self.pick(&[0.0, 0.5, 1.0]),
             at_leader: self.pick(&[0.0, 0.5]),
             delay_ms: self.pick(&[0.1, 0.1, 5.0]),
+            ..Clients::default()
         }
     }
 

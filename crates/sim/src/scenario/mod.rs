@@ -123,6 +123,8 @@ pub struct Clients {
     pub rewinding: usize,
     /// Sinks whose position the cluster keeps.
     pub named: usize,
+    /// The longest pause before a named sink next commits, or starts again.
+    pub commit_s: f64,
     /// Reads, repeats of old batches, and batches with a wrong `seq`.
     pub visits_per_s: f64,
     /// The share of writers that have many batches in flight. The others have one, as over HTTP.
@@ -230,7 +232,16 @@ impl Default for TrafficPlan {
 
 impl Default for Clients {
     fn default() -> Self {
-        Self { sinks: 1, rewinding: 0, named: 0, visits_per_s: 1.0, pipelined: 1.0, at_leader: 0.5, delay_ms: 0.1 }
+        Self {
+            sinks: 1,
+            rewinding: 0,
+            named: 0,
+            commit_s: 8.0,
+            visits_per_s: 1.0,
+            pipelined: 1.0,
+            at_leader: 0.5,
+            delay_ms: 0.1,
+        }
     }
 }
 
