@@ -53,6 +53,7 @@ paths:
           in: query
           description: A past wave. By default, one no older than any that was acknowledged or emitted before.
           schema: {$ref: "#/components/schemas/Count"}
+        - $ref: "#/components/parameters/at"
       responses:
         "200":
           description: All matching signals.
@@ -206,6 +207,11 @@ paths:
           in: query
           description: By default, that of the signal's last change.
           schema: {$ref: "#/components/schemas/Count"}
+        - name: through
+          in: query
+          description: Explain the last change up to this wave. `at` does the same for a time.
+          schema: {$ref: "#/components/schemas/Count"}
+        - $ref: "#/components/parameters/at"
       responses:
         "200":
           description: The inputs that changed, down to the updates and their writers.
@@ -242,12 +248,13 @@ paths:
       parameters:
         - name: after
           in: query
-          description: By default, the oldest wave that is kept.
-          schema: {$ref: "#/components/schemas/Count"}
+          description: A wave, or a time that is not a plain number. By default, the oldest wave that is kept.
+          schema: {type: string}
         - name: to
           in: query
-          description: By default, the newest wave.
-          schema: {$ref: "#/components/schemas/Count"}
+          description: Likewise. By default, the newest wave.
+          schema: {type: string}
+        - $ref: "#/components/parameters/at"
       responses:
         "200": {$ref: "#/components/responses/Archive"}
         "410": {$ref: "#/components/responses/HistoryGone"}
@@ -291,6 +298,26 @@ paths:
               properties:
                 node: {type: string}
             example: {node: n3}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/dismiss:
+    post:
+      operationId: dismiss
+      summary: Take evicted nodes out of the status
+      x-role: Admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [node]
+              additionalProperties: false
+              properties:
+                node: {type: string, description: "A name, in which `*` stands for any run of characters."}
+            example: {node: "*"}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Refused"}
@@ -495,6 +522,11 @@ components:
       description: Patterns, separated by commas. `*` stands for any run of characters, and each must match a signal.
       schema: {type: string}
       example: grid/*,tx/17
+    at:
+      name: at
+      in: query
+      description: The last wave that is not after this time, in RFC 3339, in Unix milliseconds, or like `90m ago`.
+      schema: {type: string}
     sinkName:
       name: name
       in: path
@@ -670,10 +702,12 @@ components:
 
     Status:
       type: object
-      required: [name, ready, leader, saved_wave, checkpoint_wave, history_wave, can_lose, nodes, quarantined, usage]
+      required: [name, ready, health, problems, evicted, leader, saved_wave, checkpoint_wave, history_wave, can_lose, nodes, quarantined, usage]
       properties:
         name: {type: string}
         ready: {type: boolean, description: Whether this node can take writes and serve frames now.}
+        health: {enum: [healthy, degraded, stalled, cut_off]}
+        problems: {type: array, items: {type: string}, description: Why it is not healthy.}
         waiting_for: {type: [string, "null"], description: Why it is not ready.}
         stall:
           description: The members whose word does not count, while an election fails for that.
@@ -685,6 +719,8 @@ components:
             remedy: {enum: [vouch, accept_loss, none]}
         leader: {type: [string, "null"]}
         saved_wave: {$ref: "#/components/schemas/Count"}
+        output_wave: {$ref: "#/components/schemas/Count", description: The newest saved wave that every cell has run.}
+        output_age_ms: {type: [integer, "null"], description: How long ago that wave was made.}
         checkpoint_wave: {$ref: "#/components/schemas/Count"}
         history_wave: {$ref: "#/components/schemas/Count", description: The oldest wave to resume after.}
         missing_history:
@@ -699,6 +735,27 @@ components:
         cells: {$ref: "#/components/schemas/Count"}
         cells_without_twin: {$ref: "#/components/schemas/Count", description: Those that run on fewer than two nodes.}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        evicted:
+          description: Former members, until they return or are dismissed.
+          type: array
+          items:
+            type: object
+            required: [name, zone, time_ms]
+            properties:
+              name: {type: string}
+              zone: {type: string}
+              time_ms: {$ref: "#/components/schemas/Count"}
+        sinks:
+          description: Only on the leader. The 100 named sinks that are furthest behind.
+          type: array
+          items:
+            type: object
+            required: [name, wave, lag_ms]
+            properties:
+              name: {type: string}
+              wave: {$ref: "#/components/schemas/Count"}
+              lag_ms: {$ref: "#/components/schemas/Count"}
+        readings_set_aside: {$ref: "#/components/schemas/Count", description: Only on the leader.}
         quarantined:
           type: array
           items:
@@ -788,6 +845,27 @@ components:
         wave: {$ref: "#/components/schemas/Count"}
         time_ms: {$ref: "#/components/schemas/Count"}
         changed: {type: boolean}
+        last_change: {type: [integer, "null"], description: The last wave up to this one in which it changed.}
+        alarm:
+          description: Only for a reactor whose value is a bool.
+          type: object
+          required: [params, rose, crossed]
+          properties:
+            params: {description: They hold its limits.}
+            rose:
+              type: [object, "null"]
+              properties:
+                wave: {$ref: "#/components/schemas/Count"}
+                time_ms: {$ref: "#/components/schemas/Count"}
+            crossed:
+              type: [object, "null"]
+              required: [wave, time_ms, input, value]
+              properties:
+                wave: {$ref: "#/components/schemas/Count"}
+                time_ms: {$ref: "#/components/schemas/Count"}
+                input: {type: string}
+                value: {$ref: "#/components/schemas/Value"}
+                why: {$ref: "#/components/schemas/Explanation"}
         signals:
           description: The signal itself, then its causes and theirs, each once.
           type: array
