@@ -4,13 +4,11 @@
 //! list, and the list is saved beside those bytes, which are the state's *root*.
 
 use bytes::Bytes;
-use indexmap::IndexSet;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::FxHashMap;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::cell::{Cell, RefCell};
 use std::fmt;
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
@@ -90,12 +88,6 @@ impl PartialEq for Chunk {
 
 impl Eq for Chunk {}
 
-impl Hash for Chunk {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        hasher.write_u64(Chunk::hash(self) as u64);
-    }
-}
-
 impl fmt::Debug for Chunk {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "Chunk({:032x}, {} bytes)", self.hash(), self.len())
@@ -114,11 +106,36 @@ impl From<Bytes> for SavedState {
     }
 }
 
-type Scope = IndexSet<Chunk, FxBuildHasher>;
+/// Distinct chunks.
+struct Scope {
+    chunks: Vec<Chunk>,
+    /// Of the first chunks. It is filled when there are too many to look through.
+    positions: FxHashMap<u128, usize>,
+}
+
+impl Scope {
+    /// Adds the chunk if it is new. A state may be serialized several times in one scope.
+    fn position(&mut self, chunk: &Chunk) -> usize {
+        const FEW: usize = 16;
+        let Self { chunks, positions } = self;
+        let known = if chunks.len() <= FEW {
+            chunks.iter().position(|known| known == chunk)
+        } else {
+            positions.extend((positions.len()..chunks.len()).map(|position| (chunks[position].hash(), position)));
+            positions.get(&chunk.hash()).copied()
+        };
+        known.unwrap_or_else(|| {
+            chunks.reserve(FEW.saturating_sub(chunks.len()));
+            chunks.push(chunk.clone());
+            chunks.len() - 1
+        })
+    }
+}
 
 thread_local! {
     static SCOPE: RefCell<Option<Scope>> = const { RefCell::new(None) };
     static SIZE: Cell<usize> = const { Cell::new(CHUNK_BYTES) };
+    static STAGGER: Cell<u32> = const { Cell::new(0) };
 }
 
 /// Does some work in a scope that starts with these chunks, which are distinct. Gives them and those that it serialized.
@@ -131,14 +148,32 @@ pub(crate) fn scoped<T>(chunks: &[Chunk], work: impl FnOnce() -> T) -> (T, Vec<C
         }
     }
 
-    let _outer = Leave(SCOPE.replace(Some(chunks.iter().cloned().collect())));
+    let _outer = Leave(SCOPE.replace(Some(Scope { chunks: chunks.to_vec(), positions: FxHashMap::default() })));
     let outcome = work();
-    (outcome, SCOPE.take().into_iter().flatten().collect())
+    (outcome, SCOPE.take().map_or_else(Vec::new, |scope| scope.chunks))
 }
 
 /// Whoever is about to run reactors or sources on this thread sets it, since tables have no other way to their graph.
 pub(crate) fn set_chunk_bytes(bytes: usize) {
     SIZE.set(bytes);
+}
+
+pub(crate) fn chunk_bytes() -> usize {
+    SIZE.get()
+}
+
+/// Runs a reactor with a number of its own, by which its tables choose when to merge. Thousands of reactors may hold
+/// the same rows, and must not all do that in one wave.
+#[inline(always)]
+pub(crate) fn staggered<T>(number: u32, run: impl FnOnce() -> T) -> T {
+    STAGGER.set(number);
+    let outcome = run();
+    STAGGER.set(0);
+    outcome
+}
+
+pub(crate) fn stagger() -> u32 {
+    STAGGER.get()
 }
 
 #[derive(Serialize, Deserialize)]
@@ -150,7 +185,7 @@ enum Reference {
 /// In a reactor's state it is a position in the list of chunks, and anywhere else its bytes.
 impl Serialize for Chunk {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let position = SCOPE.with_borrow_mut(|scope| Some(scope.as_mut()?.insert_full(self.clone()).0));
+        let position = SCOPE.with_borrow_mut(|scope| Some(scope.as_mut()?.position(self)));
         position.map_or_else(|| Reference::Inline(self.bytes()), Reference::InScope).serialize(serializer)
     }
 }
@@ -160,7 +195,7 @@ impl<'de> Deserialize<'de> for Chunk {
         match Reference::deserialize(deserializer)? {
             Reference::Inline(bytes) => Ok(Self::new(bytes)),
             Reference::InScope(position) => SCOPE
-                .with_borrow(|scope| scope.as_ref()?.get_index(position).cloned())
+                .with_borrow(|scope| scope.as_ref()?.chunks.get(position).cloned())
                 .ok_or_else(|| D::Error::custom("a chunk is missing")),
         }
     }

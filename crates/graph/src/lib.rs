@@ -50,6 +50,7 @@ mod series;
 mod spec;
 pub mod standard;
 mod state;
+mod table;
 mod tape;
 mod time;
 mod value;
@@ -89,5 +90,6 @@ pub use kinds::Kinds;
 #[doc(hidden)]
 pub use kinds::{Code, check_code};
 pub use spec::{GraphSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};
+pub use table::{Key, Row, Table, TimeSeries};
 pub use time::{Clocks, WaveTime};
 pub use value::{SignalId, Update, Value};

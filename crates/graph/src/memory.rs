@@ -2,14 +2,13 @@
 //!
 //! It depends on the source's own updates and the waves' times alone, so every copy of the source decides alike.
 
+mod readings;
+
 use crate::limits::DUE_LEAD_MS;
-use crate::series::Series;
-use crate::{Aside, Cause, Change, SetAside, Value};
+use crate::{Aside, Cause, Change, Result, SetAside, Value};
+use readings::Readings;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-
-/// Keys below this index a vector.
-const LOW_KEYS: u64 = 8;
 
 /// A dated update.
 #[derive(Clone)]
@@ -31,7 +30,7 @@ pub(crate) struct Rules {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Memory {
-    low: Vec<Series>,
+    readings: Readings,
     /// Readings before this time count as forgotten, whatever their key.
     pub first_ms: u64,
     /// Of the reading that gives a `last` source its value.
@@ -41,7 +40,6 @@ pub(crate) struct Memory {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Rare {
-    high: BTreeMap<u64, Series>,
     /// The values and revisions that wait for their time, by time and key. Only events are ever several.
     held: BTreeMap<(u64, u64), Vec<(Value, u64)>>,
     aside: SetAside,
@@ -61,14 +59,14 @@ impl Memory {
     }
 
     pub fn has_readings(&self) -> bool {
-        !self.low.is_empty() || self.rare.is_some()
+        !self.readings.is_empty() || self.rare.is_some()
     }
 
     /// The usual case of [`take`](Self::take): an int that is due, and the newest of a low key. False if it is not that.
     #[inline(always)]
     pub fn take_newest(&mut self, key: u64, at_ms: u64, int: i64, rules: Rules, clock_ms: u64) -> bool {
         let is_due = at_ms <= clock_ms + DUE_LEAD_MS && self.rare.as_ref().is_none_or(|rare| rare.held.is_empty());
-        is_due && self.low.get_mut(key as usize).is_some_and(|it| it.push_int(at_ms, int, rules.remember as usize))
+        is_due && self.readings.push_int(key, at_ms, int, rules.remember as usize)
     }
 
     pub fn take(&mut self, mut reading: Dated, rules: Rules, wave: u64, clock_ms: u64) -> Taken {
@@ -89,38 +87,25 @@ impl Memory {
         }
         let (mut old, mut final_ms) = (None, u64::MAX);
         if rules.has_identity {
-            let series = self.series(key);
-            if at_ms < series.first() {
+            if at_ms < self.readings.first_ms(key) {
                 return self.set_aside(reading, Cause::Forgotten, rules, wave);
             }
-            match series.get(at_ms) {
+            match self.readings.get(key, at_ms) {
                 Some((_, standing)) if standing > revision => return Taken::Nothing,
                 known => old = known.map(|(value, _)| value),
             }
-            series.set(at_ms, &reading.value, revision, rules.remember as usize);
+            final_ms = self.readings.set(key, at_ms, &reading.value, revision, rules.remember as usize);
             if old.as_ref() == Some(&reading.value) {
                 return Taken::Nothing;
             }
-            final_ms = series.first();
         }
         Taken::Changed(Change { key, at_ms: Some(at_ms), old, new: Some(reading.value), final_ms, origin: None })
-    }
-
-    #[inline]
-    fn series(&mut self, key: u64) -> &mut Series {
-        if key >= LOW_KEYS {
-            return self.rare().high.entry(key).or_default();
-        }
-        if self.low.len() <= key as usize {
-            self.low.resize_with(key as usize + 1, Series::default);
-        }
-        &mut self.low[key as usize]
     }
 
     /// Fetches what a new reading of this key will touch.
     #[inline]
     pub fn warm(&self, key: u64) -> u64 {
-        self.low.get(key as usize).map_or(0, Series::warm)
+        self.readings.warm(key)
     }
 
     fn rare(&mut self) -> &mut Rare {
@@ -161,21 +146,19 @@ impl Memory {
         self.rare.as_ref().map(|rare| &rare.aside)
     }
 
-    /// The remembered and the held values of a `Custom` type. Those that were set aside stay as they were sent.
-    pub fn texts_mut(&mut self) -> impl Iterator<Item = &mut Value> {
-        let rare = self.rare.as_deref_mut().into_iter().flat_map(|Rare { high, held, .. }| {
-            high.values_mut().flat_map(Series::texts_mut).chain(held.values_mut().flatten().map(|(value, _)| value))
-        });
-        self.low.iter_mut().flat_map(Series::texts_mut).chain(rare)
+    /// Converts the remembered and the held values. Those that were set aside stay as they were sent.
+    pub fn convert(&mut self, convert: &impl Fn(&Value) -> Result<Value>) -> Result<()> {
+        for (value, _) in self.rare.iter_mut().flat_map(|rare| rare.held.values_mut()).flatten() {
+            *value = convert(value)?;
+        }
+        self.readings.convert(convert)
     }
 
     /// Every remembered reading, as if it were new.
     pub fn recall(&self) -> impl Iterator<Item = Change<Value>> {
-        let high = self.rare.iter().flat_map(|rare| &rare.high).map(|(&key, series)| (key, series));
-        (0..).zip(&self.low).chain(high).flat_map(|(key, series)| {
-            let final_ms = series.first();
-            let change = move |(at_ms, value)| Change { key, at_ms, old: None, new: value, final_ms, origin: None };
-            series.iter().map(|(at_ms, value)| (Some(at_ms), Some(value))).map(change)
+        self.readings.iter().map(|((key, at_ms), value)| {
+            let final_ms = self.readings.first_ms(key);
+            Change { key, at_ms: Some(at_ms), old: None, new: Some(value), final_ms, origin: None }
         })
     }
 }

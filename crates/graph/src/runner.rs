@@ -2,7 +2,7 @@
 
 use crate::append::append;
 use crate::author::reactor::{Moment, Passed};
-use crate::chunk::scoped;
+use crate::chunk::{scoped, staggered};
 use crate::error::excerpt;
 use crate::graph::Setup;
 use crate::live::Wires;
@@ -279,7 +279,7 @@ impl Runner {
         call.moment.inputs_are_new |= std::mem::replace(&mut self.wiring_seen, self.wiring) != self.wiring;
         self.wake_ms.take_if(|wake_ms| call.moment.time.is_due(*wake_ms));
         match &mut self.body {
-            Ok(body) => body.react(call, &mut self.wake_ms),
+            Ok(body) => staggered(self.wiring, || body.react(call, &mut self.wake_ms)),
             Err(cause) => {
                 self.wake_ms = None;
                 call.give(Err(Error::new(cause)))

@@ -76,6 +76,7 @@ impl<'a> Setup<'a> {
             (None, None, None) => None,
         };
         let kinds = hostile::add(&scenario.graph, &mut spec, simulation.kinds.clone(), &mut random);
+        let kinds = scenario.graph.chunk_bytes.into_iter().fold(kinds, Kinds::with_chunk_bytes);
         let graph = Arc::new(Graph::new(&spec, &kinds)?);
         let (load, sink_signals, writers) = match traffic {
             Some(traffic) => {
@@ -133,7 +134,8 @@ impl<'a> Setup<'a> {
             at_s += 3.0 * chance * chance * plan.batch as f64 / rate;
             let update = |_| {
                 let source = *sources.choose(&mut random).expect("there is a writable source");
-                let draw = Draw { source, key: random.random_range(0..3), value: random.random_range(-1_000..=1_000) };
+                let draw =
+                    Draw { source, key: random.random_range(0..plan.keys), value: random.random_range(-1_000..=1_000) };
                 let mut update = draw.to_update(&self.graph);
                 if plan.odd > 0.0 && random.random_bool(plan.odd) {
                     make_odd(&mut update, from_seconds(at_s.min(1e9)), &mut random);

@@ -115,5 +115,6 @@ fn updates(ms: u64) -> Vec<Update> {
     let int =
         |key| Update { source: SignalId(0), key, value: Value::Int((ms * key) as i64), at_ms: Some(ms), revision: 0 };
     let float = Update { source: SignalId(1), key: 0, value: Value::Float(0.1), at_ms: None, revision: 0 };
-    (0..8).map(int).chain(ms.is_multiple_of(2 * WRITE_EVERY_MS).then_some(float)).collect()
+    // So few keys leave the state inside the checkpoint. The last is one that a source holds in a table.
+    [0, 1, 7, 8].into_iter().map(int).chain(ms.is_multiple_of(2 * WRITE_EVERY_MS).then_some(float)).collect()
 }

@@ -268,7 +268,7 @@ impl Past {
     /// Takes an update that its source remembers.
     fn recall(&mut self, leaf: &Leaf, change: &Change<Value>, room: usize) {
         self.has_met_a_date |= change.at_ms.is_some();
-        self.enter(leaf, change, change.final_ms, room).forget_before(change.final_ms << 1);
+        self.enter(leaf, change, change.final_ms, room).0.note_forgotten(change.final_ms << 1);
     }
 
     fn enter(&mut self, leaf: &Leaf, change: &Change<Value>, wave_time_ms: u64, room: usize) -> &mut Series {

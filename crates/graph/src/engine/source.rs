@@ -2,21 +2,17 @@
 
 use super::dates::{Dates, LOW_KEYS};
 use crate::append::append;
+use crate::chunk::scoped;
 use crate::graph::SourceSetup;
 use crate::memory::Memory;
 use crate::series::time_of;
-use crate::{Change, Error, ExactSum, FloatSum, IntSum, Merge, Result, Value};
-use indexmap::IndexMap;
-use rustc_hash::FxBuildHasher;
+use crate::{Change, Chunk, Error, ExactSum, FloatSum, IntSum, Merge, Result, Table, Value};
 use serde::{Deserialize, Serialize};
 
 /// The latest int of a key below this is held in an array, if it fits 32 bits.
 const FLAT_KEYS: usize = 8;
 /// Stands in that array for an int that does not fit.
 const ELSEWHERE: i32 = i32::MIN;
-
-/// In order of first use, which is the same for every copy of the source.
-type ByKey<T> = IndexMap<u64, T, FxBuildHasher>;
 
 /// An update of an int source usually touches only this one cache line.
 #[repr(align(64))]
@@ -40,23 +36,27 @@ const _: () = assert!(size_of::<Source>() == 64);
 
 #[derive(Default)]
 struct Rest {
-    keys: Keys,
+    /// The keys that are not in the array.
+    keys: Table<u64, Latest>,
     /// The value, if it is the latest of some other type.
     last: Option<Value>,
     /// The value, if it is a sum of floats.
     floats: Option<Box<FloatSum>>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct Keys {
-    /// The latest update of each key that is not in the array. A float is held as its bits.
-    latest: ByKey<i64>,
-    /// As [`Dates`], for the higher keys.
-    dates: ByKey<u64>,
+/// The update that stands for a key.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Latest {
+    /// As in [`Dates`], for the higher keys. It comes first, so that its upper bytes are the same in a whole chunk.
+    date: u64,
+    /// A float is held as its bits.
+    bits: i64,
 }
 
 /// All that format 1 saved. The dates have since moved to the [`Tail`].
-type Head = (Saved, Option<Keys>, Option<[u64; LOW_KEYS]>);
+type Head = (Saved, Option<OldKeys>, Option<[u64; LOW_KEYS]>);
+/// The [`Latest`] of each key: the bits, and the dates.
+type OldKeys = (Vec<(u64, i64)>, Vec<(u64, u64)>);
 
 #[derive(Serialize, Deserialize)]
 struct Tail<M = Memory, A = Vec<u64>> {
@@ -77,7 +77,7 @@ pub(super) struct Restored {
 
 /// Leaves `initial` out, so that it can change.
 #[derive(Serialize, Deserialize)]
-enum Saved {
+enum Saved<T = Table<u64, Latest>> {
     Last {
         is_written: bool,
     },
@@ -87,6 +87,9 @@ enum Saved {
     FloatByKey,
     /// Only its memory is kept.
     Unread,
+    /// These two have the sum of all keys, so that restoring reads none.
+    IntTable([i32; FLAT_KEYS], i128, T),
+    FloatTable(Box<FloatSum>, T),
 }
 
 impl Source {
@@ -121,8 +124,8 @@ impl Source {
             (Some(Merge::Last), _) => self.rest().last = Some(value.clone()),
             (Some(merge), &Value::Float(float)) => {
                 if merge == Merge::SumByKey {
-                    let replaced = self.rest().keys.latest.insert(key, float.to_bits() as i64);
-                    self.floats().remove(replaced.map_or(0.0, float_of));
+                    let replaced = self.replace_bits(key, float.to_bits() as i64);
+                    self.floats().remove(float_of(replaced));
                 }
                 self.floats().add(float);
             }
@@ -151,8 +154,13 @@ impl Source {
     /// A key that has left the array stays out of it.
     #[inline(never)]
     fn replace_elsewhere(&mut self, key: u64, int: i64) -> i64 {
-        let flat = flat_entry(&mut self.flat, key).map_or(0, |flat| std::mem::replace(flat, ELSEWHERE));
-        self.rest().keys.latest.insert(key, int).unwrap_or(flat.into())
+        let flat = flat_entry(&mut self.flat, key).map(|flat| std::mem::replace(flat, ELSEWHERE));
+        let replaced = self.replace_bits(key, int);
+        flat.filter(|&flat| flat != ELSEWHERE).map_or(replaced, i64::from)
+    }
+
+    fn replace_bits(&mut self, key: u64, bits: i64) -> i64 {
+        self.rest().keys.update(key, |latest| std::mem::replace(&mut latest.bits, bits))
     }
 
     /// The key under which an update's date is kept, if it is.
@@ -173,7 +181,7 @@ impl Source {
         } else if key < LOW_KEYS as u64 {
             self.undated_keys |= 1 << key;
         } else {
-            *self.high_date(key) = stamp;
+            self.replace_high_date(key, |_| stamp);
         }
     }
 
@@ -181,8 +189,11 @@ impl Source {
     #[inline]
     pub fn takes(&mut self, key: u64, date: u64, dates: &mut Dates) -> bool {
         let Some(key) = self.date_key(key) else { return true };
-        let newest = flat_entry(&mut dates.0, key).unwrap_or_else(|| self.high_date(key));
-        std::mem::replace(newest, date.max(*newest)) <= date
+        let newest = match flat_entry(&mut dates.0, key) {
+            Some(newest) => std::mem::replace(newest, date.max(*newest)),
+            None => self.replace_high_date(key, |newest| date.max(newest)),
+        };
+        newest <= date
     }
 
     /// The same for a reading. Of two at one time on a `last` source, that with the higher key stands.
@@ -196,7 +207,9 @@ impl Source {
     }
 
     pub fn forget_high_dates(&mut self) {
-        self.rest.iter_mut().for_each(|rest| rest.keys.dates.clear());
+        for Rest { keys, .. } in self.rest.as_deref_mut().into_iter() {
+            *keys = keys.iter().map(|(key, latest)| (key, Latest { date: 0, ..latest })).collect();
+        }
     }
 
     /// The update that stands for each key, unless it is a reading. Its time is its `final_ms`, as what came before it
@@ -209,11 +222,11 @@ impl Source {
         let latest: Vec<_> = match self.merge {
             Some(Merge::Last) => self.value().into_iter().flatten().map(|value| (0, value)).collect(),
             _ => {
-                let high = keys.clone().flat_map(|keys| &keys.latest).map(|(&key, &bits)| (key, bits));
+                let high = keys.clone().flat_map(Table::iter).map(|(key, latest)| (key, latest.bits));
                 low.chain(high).map(|(key, bits)| (key, number(bits))).collect()
             }
         };
-        let date = |key| dates.get(key as usize).or_else(|| keys.clone().next()?.dates.get(&key)).copied();
+        let date = |key| dates.get(key as usize).copied().or_else(|| Some(keys.clone().next()?.get(key)?.date));
         let undated = latest.into_iter().map(|(key, value)| (key, value, date(key).unwrap_or(0)));
         let change = |(key, value, date)| Change {
             key,
@@ -227,8 +240,8 @@ impl Source {
     }
 
     #[inline(never)]
-    fn high_date(&mut self, key: u64) -> &mut u64 {
-        self.rest().keys.dates.entry(key).or_default()
+    fn replace_high_date(&mut self, key: u64, new: impl FnOnce(u64) -> u64) -> u64 {
+        self.rest().keys.update(key, |Latest { date, .. }| std::mem::replace(date, new(*date)))
     }
 
     /// The usual case of [`Source::value`].
@@ -257,25 +270,30 @@ impl Source {
         last_old_wave_ms: Option<u64>,
         out: &mut Vec<u8>,
     ) {
+        let keys = self.rest.as_ref().map(|rest| &rest.keys).filter(|keys| !keys.is_empty());
+        let floats_less = |initial| {
+            let mut sum = self.rest.as_ref().and_then(|rest| rest.floats.clone()).unwrap_or_default();
+            sum.remove(initial);
+            sum
+        };
         let saved = match (setup.merge, &setup.initial) {
             _ if !self.is_read() => Saved::Unread,
             (Merge::Sum, &Value::Int(initial)) => Saved::IntSum(self.int - i128::from(initial)),
-            (Merge::Sum, &Value::Float(initial)) => {
-                let mut sum = self.rest.as_ref().and_then(|rest| rest.floats.clone()).unwrap_or_default();
-                sum.remove(initial);
-                Saved::FloatSum(sum)
+            (Merge::Sum, &Value::Float(initial)) => Saved::FloatSum(floats_less(initial)),
+            (Merge::SumByKey, &Value::Int(initial)) => keys.map_or(Saved::IntByKey(self.flat), |keys| {
+                Saved::IntTable(self.flat, self.int - i128::from(initial), keys)
+            }),
+            (Merge::SumByKey, &Value::Float(initial)) => {
+                keys.map_or(Saved::FloatByKey, |keys| Saved::FloatTable(floats_less(initial), keys))
             }
-            (Merge::SumByKey, Value::Int(_)) => Saved::IntByKey(self.flat),
-            (Merge::SumByKey, _) => Saved::FloatByKey,
             _ => Saved::Last { is_written: self.is_written },
         };
-        let keys = self.rest.as_ref().map(|rest| &rest.keys);
         let newest = dates.into_iter().max().unwrap_or(0);
         let used = dates.iter().rposition(|&date| date > 0).map_or(0, |last| last + 1);
         let ages = dates.map(|date| if date == 0 { 0 } else { newest - date + 1 });
         let is_written = self.is_written && self.is_read();
         let tail = Tail { is_written, last_old_wave_ms, dates: (newest, &ages[..used]), memory };
-        append(out, &(saved, keys, None::<()>, tail)).expect("numbers encode");
+        append(out, &(saved, None::<()>, None::<()>, tail)).expect("numbers encode");
     }
 
     /// Without `is_read`, only the memory is restored.
@@ -295,8 +313,9 @@ impl Source {
         Ok(Restored { source, dates: dates.filter(|_| is_read).map(Dates), memory, last_old_wave_ms })
     }
 
-    fn of_saved(setup: &SourceSetup, value: &Value, saved: Saved, keys: Option<Keys>) -> Result<Self> {
-        let latest = keys.iter().flat_map(|keys| keys.latest.values().copied());
+    fn of_saved(setup: &SourceSetup, value: &Value, saved: Saved, keys: Option<OldKeys>) -> Result<Self> {
+        let (old_bits, old_dates) = keys.unwrap_or_default();
+        let latest = old_bits.iter().map(|&(_, bits)| bits);
         let mut source = Self::new(setup);
         match (setup.merge, source.is_int, saved) {
             (Merge::Last, _, Saved::Last { is_written: false }) => {}
@@ -313,31 +332,36 @@ impl Source {
             }
             (Merge::Sum, false, Saved::FloatSum(sum)) => source.floats().add_sum(&sum),
             (Merge::SumByKey, false, Saved::FloatByKey) => latest.for_each(|bits| source.floats().add(float_of(bits))),
+            (Merge::SumByKey, true, Saved::IntTable(flat, sum, keys)) => {
+                source.int = source.int.checked_add(sum).ok_or_else(Error::overflow)?;
+                (source.flat, source.rest().keys) = (flat, keys);
+            }
+            (Merge::SumByKey, false, Saved::FloatTable(sum, keys)) => {
+                source.floats().add_sum(&sum);
+                source.rest().keys = keys;
+            }
             _ => return Err(Error::new("it is that of another type or merge")),
         }
-        if let Some(keys) = keys {
-            source.rest().keys = keys;
-        }
+        old_bits.into_iter().for_each(|(key, bits)| _ = source.replace_bits(key, bits));
+        old_dates.into_iter().for_each(|(key, date)| _ = source.replace_high_date(key, |_| date));
         Ok(source)
     }
 }
 
 /// A saved source, with each reading in it converted to another `Custom` type.
 pub(crate) fn convert_readings(
-    bytes: &[u8],
-    chunks: &[crate::Chunk],
+    root: &[u8],
+    chunks: &[Chunk],
     convert: impl Fn(&Value) -> Result<Value>,
-) -> Result<(Vec<u8>, Vec<crate::Chunk>)> {
-    let (_, rest): (Head, _) = postcard::take_from_bytes(bytes)?;
-    let mut converted = bytes[..bytes.len() - rest.len()].to_vec();
-    if !rest.is_empty() {
-        let mut tail: Tail = postcard::from_bytes(rest)?;
-        for value in tail.memory.iter_mut().flat_map(Memory::texts_mut) {
-            *value = convert(value)?;
-        }
-        append(&mut converted, &tail)?;
-    }
-    Ok((converted, chunks.to_vec()))
+) -> Result<(Vec<u8>, Vec<Chunk>)> {
+    let read = || -> Result<(Head, Option<Tail>)> {
+        let (head, rest) = postcard::take_from_bytes(root)?;
+        Ok((head, (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?))
+    };
+    let (head, Some(mut tail)) = scoped(chunks, read).0? else { return Ok((root.to_vec(), Vec::new())) };
+    tail.memory.iter_mut().try_for_each(|memory| memory.convert(&convert))?;
+    let (root, chunks) = scoped(&[], || postcard::to_stdvec(&(head, tail)));
+    Ok((root?, chunks))
 }
 
 #[inline]

@@ -113,6 +113,7 @@ impl Graph {
         if let Some(convert) = self.kinds.conversion(old.value_type(was), self.value_type(id))
             && self.is_source(id)
         {
+            crate::chunk::set_chunk_bytes(self.kinds.chunk_bytes());
             (state, chunks) =
                 convert_readings(&state, &chunks, &**convert).map_err(|error| self.failed_conversion(id, &error))?;
         }

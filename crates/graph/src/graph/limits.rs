@@ -20,13 +20,9 @@ pub const DUE_LEAD_MS: u64 = 60_000;
 pub const FORMULA_SIGNALS_MAX: usize = 32;
 
 /// How many readings of each key a source remembers by default, in a graph with this many sources.
-/// A small graph keeps a year of quarter hours, and 40,000 sources of five keys stay within what a change can carry.
+/// A small graph keeps a year of quarter hours, and one of up to 250,000 sources keeps 41 days.
 pub fn readings_remembered(sources: usize) -> u32 {
-    match sources {
-        ..=32 => 40_000,
-        33..=256 => 4000,
-        _ => (400_000 / sources).max(8) as u32,
-    }
+    if sources <= 32 { 40_000 } else { (1_000_000_000 / sources).min(4000) as u32 }
 }
 
 /// See [`Wave::room`](crate::Wave::room).

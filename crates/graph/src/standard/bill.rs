@@ -2,7 +2,9 @@
 
 use super::accumulate::{Growing, parts};
 use super::calendar::MINUTE_MS;
-use crate::{Amount, Error, ExactSum, Growth, History, Number, Reactor, Result, Shift, Tally, Timeline, View, Wave};
+use crate::{
+    Amount, Error, ExactSum, Growth, History, Number, Reactor, Result, Shift, Table, Tally, Timeline, View, Wave,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -54,7 +56,7 @@ impl<N: Number> Fallback<N> for FallbackPrice<N> {
 #[serde(bound = "")]
 struct Ledger<N: Number> {
     /// By time, and then in order of arrival.
-    entries: BTreeMap<(u64, u32), Entry<N>>,
+    entries: Table<(u64, u32), Entry<N>>,
     /// The times of the first and the last that were dropped for lack of room.
     forgotten: Option<(u64, u64)>,
     /// The time of the first that waits for a price that is not an error.
@@ -68,12 +70,12 @@ struct Ledger<N: Number> {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(bound = "")]
 struct Entry<N: Number> {
-    value: N,
-    price: Option<N>,
     is_taken_back: bool,
     is_dated: bool,
     /// How far the clocks were behind an undated amount's wave time.
     behind_ms: i64,
+    price: Option<N>,
+    value: N,
 }
 
 impl<N: Number> Entry<N> {
@@ -217,14 +219,15 @@ impl<N: Number> Ledger<N> {
         pricing.charge(at_ms, &mut entry, price.ok());
         self.hold_if_unpriced(at_ms, &entry);
         if entry.price.is_none() || at_ms >= pricing.price.open_from_ms(pricing.now_ms) {
-            self.insert(at_ms, entry);
+            self.entries.push(at_ms, entry);
         }
     }
 
     #[inline(never)]
     fn note_undated(&mut self, sum: &N::Sum, price: N, &Pricing { now_ms, behind_ms, .. }: &Pricing<N>) {
         for value in parts(sum.clone()) {
-            self.insert(now_ms, Entry { value, price: Some(price), is_taken_back: false, is_dated: false, behind_ms });
+            self.entries
+                .push(now_ms, Entry { value, price: Some(price), is_taken_back: false, is_dated: false, behind_ms });
         }
     }
 
@@ -249,11 +252,6 @@ impl<N: Number> Ledger<N> {
         }
     }
 
-    fn insert(&mut self, at_ms: u64, entry: Entry<N>) {
-        let last = self.entries.range((at_ms, 0)..=(at_ms, u32::MAX)).next_back();
-        self.entries.insert((at_ms, last.map_or(0, |((_, number), _)| number + 1)), entry);
-    }
-
     fn hold_if_unpriced(&mut self, at_ms: u64, entry: &Entry<N>) {
         if entry.price.is_none() {
             self.held_ms = Some(self.held_ms.unwrap_or(at_ms).min(at_ms));
@@ -269,10 +267,11 @@ impl<N: Number> Ledger<N> {
         if shift.is_from_now {
             // The history has one price for a millisecond, and that is no longer the one of an earlier wave in it.
             let start_ms = if follows_error && !pricing.is_error_at(now_ms) { 0 } else { now_ms };
-            let is_final = |&(at_ms, _): &_, entry: &mut Entry<N>| {
-                !entry.is_dated && entry.price.is_some() && (at_ms == now_ms || pricing.is_error_at(at_ms))
-            };
-            self.entries.extract_if((start_ms, 0)..=(now_ms, u32::MAX), is_final).for_each(drop);
+            for (place @ (at_ms, _), entry) in self.entries_within(start_ms..=now_ms) {
+                if !entry.is_dated && entry.price.is_some() && (at_ms == now_ms || pricing.is_error_at(at_ms)) {
+                    self.entries.remove(place);
+                }
+            }
         }
         if let Some((from_ms, to_ms)) = shift.dated.map(RangeInclusive::into_inner) {
             let start_ms = if pricing.is_error_at(from_ms.saturating_sub(1)) { 0 } else { from_ms };
@@ -297,32 +296,35 @@ impl<N: Number> Ledger<N> {
         is_due: impl Fn(&Entry<N>) -> bool,
         pricing: &mut Pricing<N>,
     ) {
-        let mut entries = std::mem::take(&mut self.entries);
-        let is_priceless = |&(at_ms, _): &(u64, u32), entry: &mut Entry<N>| {
-            match is_due(entry).then(|| pricing.price_at(at_ms, entry.date_ms(at_ms))) {
-                Some(Some(price)) => {
-                    pricing.charge(at_ms, entry, price.ok());
-                    self.hold_if_unpriced(at_ms, entry);
+        for (place @ (at_ms, _), mut entry) in self.entries_within(times).into_iter().filter(|(_, it)| is_due(it)) {
+            match (pricing.price_at(at_ms, entry.date_ms(at_ms)), entry.price) {
+                (Some(price), old) => {
+                    pricing.charge(at_ms, &mut entry, price.ok());
+                    self.hold_if_unpriced(at_ms, &entry);
+                    if entry.price != old {
+                        self.entries.insert(place, entry);
+                    }
                 }
-                Some(None) if entry.price.is_none() => {
-                    self.keep_priceless(at_ms, entry);
-                    return true;
+                (None, None) => {
+                    self.keep_priceless(at_ms, &entry);
+                    self.entries.remove(place);
                 }
-                Some(None) if at_ms >= changed_ms => _ = self.unknown_ms.get_or_insert(at_ms),
-                _ => {}
+                (None, _) if at_ms >= changed_ms => _ = self.unknown_ms.get_or_insert(at_ms),
+                (None, _) => {}
             }
-            false
-        };
-        entries.extract_if((*times.start(), 0)..=(*times.end(), u32::MAX), is_priceless).for_each(drop);
-        self.entries = entries;
+        }
+    }
+
+    fn entries_within(&self, times: RangeInclusive<u64>) -> Vec<((u64, u32), Entry<N>)> {
+        self.entries.range((*times.start(), 0)..=(*times.end(), u32::MAX)).collect()
     }
 
     /// Drops the entries whose price is final, and the oldest beyond `room`. One that waits for its price or its
     /// time stays.
     fn forget(&mut self, open_from_ms: u64, now_ms: u64, room: usize) {
-        while let Some((&(at_ms, _), entry)) = self.entries.first_key_value()
-            && entry.price.is_some()
+        while let Some((at_ms, _)) = self.entries.first_key()
             && (at_ms < open_from_ms || (at_ms < now_ms && self.entries.len() > room))
+            && self.entries.first().is_some_and(|(_, entry)| entry.price.is_some())
         {
             if at_ms >= open_from_ms {
                 let (first_ms, last_ms) = self.forgotten.unwrap_or((at_ms, at_ms));

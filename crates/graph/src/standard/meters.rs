@@ -2,10 +2,10 @@
 
 use crate::formula::name_hash;
 use crate::series::{stamp, time_of};
-use crate::{Change, ExactSum, Number, PerInput, Result, SetAside, Updates, View, Wave};
+use crate::{Change, ExactSum, Number, PerInput, Result, SetAside, Table, Updates, View, Wave};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 /// A source bounds the readings that a meter must keep. Of updates without identity it keeps this many, in case a
 /// reading is dated before them, and more once it has had one.
@@ -38,7 +38,8 @@ pub(super) struct Meter<N: Number, R: Rule<N>> {
     /// After all readings that are forgotten, the last of which has the stamp `base_stamp`.
     base: R,
     base_stamp: u64,
-    samples: VecDeque<Sample<N>>,
+    /// By stamp, and then in order of arrival.
+    samples: Table<(u64, u32), Sample<N>>,
     /// After all of them.
     head: R,
     loose: usize,
@@ -47,9 +48,8 @@ pub(super) struct Meter<N: Number, R: Rule<N>> {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Sample<N> {
-    stamp: u64,
-    value: N,
     has_identity: bool,
+    value: N,
 }
 
 type Increments<N, R> = Vec<(u64, <R as Rule<N>>::Increment)>;
@@ -117,20 +117,22 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         if has_identity {
             (visit.final_ms, self.has_identities) = (change.final_ms, true);
         }
-        let mut place = self.samples.partition_point(|sample| sample.stamp <= stamp);
-        if (place < self.samples.len() || change.old.is_some()) && !visit.is_replayed {
+        let is_late = self.samples.last_key().is_some_and(|(newest, _)| newest > stamp);
+        if (is_late || change.old.is_some()) && !visit.is_replayed {
             // The increments so far, less those of this wave, which nobody has been told.
             visit.old = self.replay(params).1;
             visit.old.truncate(visit.old.len().saturating_sub(visit.new.len()));
             visit.is_replayed = true;
         }
-        let is_replaced = |sample: &Sample<N>| sample.stamp == stamp && sample.has_identity && change.old.is_some();
-        if place > 0 && is_replaced(&self.samples[place - 1]) {
-            place -= 1;
+        if change.old.is_some()
+            && let Some((place, sample)) = self.samples.at_or_before((stamp, u32::MAX))
+            && place.0 == stamp
+            && sample.has_identity
+        {
             self.samples.remove(place);
         }
         let Some(value) = change.new else { return };
-        self.samples.insert(place, Sample { stamp, value, has_identity });
+        self.samples.push(stamp, Sample { value, has_identity });
         self.loose += usize::from(!has_identity);
         if !visit.is_replayed {
             self.head.step(params, time_of(stamp), value, &mut |at_ms, increment| visit.new.push((at_ms, increment)));
@@ -139,8 +141,8 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
 
     fn replay(&self, params: &R::Params) -> (R, Increments<N, R>) {
         let (mut state, mut increments) = (self.base.clone(), Vec::new());
-        for sample in &self.samples {
-            state.step(params, time_of(sample.stamp), sample.value, &mut |at_ms, it| increments.push((at_ms, it)));
+        for ((stamp, _), sample) in self.samples.iter() {
+            state.step(params, time_of(stamp), sample.value, &mut |at_ms, it| increments.push((at_ms, it)));
         }
         (state, increments)
     }
@@ -150,9 +152,11 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         let loose_max = LOOSE_MAX[usize::from(self.has_identities)];
         // An undated update can still come before a reading that is dated ahead.
         let is_final = |at_ms, loose| at_ms <= now_ms && (at_ms < final_ms || loose > loose_max);
-        while let Some(sample) = self.samples.pop_front_if(|it| is_final(time_of(it.stamp), self.loose)) {
-            self.base.step(params, time_of(sample.stamp), sample.value, &mut |_, _| {});
-            self.base_stamp = sample.stamp;
+        while self.samples.first_key().is_some_and(|(stamp, _)| is_final(time_of(stamp), self.loose))
+            && let Some(((stamp, _), sample)) = self.samples.pop_first()
+        {
+            self.base.step(params, time_of(stamp), sample.value, &mut |_, _| {});
+            self.base_stamp = stamp;
             self.loose -= usize::from(!sample.has_identity);
         }
         self.base.open_ms().unwrap_or(time_of(self.base_stamp))

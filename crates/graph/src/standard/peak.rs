@@ -1,9 +1,8 @@
 //! The highest reading, wherever in its wave it came.
 
 use crate::formula::name_hash;
-use crate::{Change, Number, Reactor, Result, Updates, View, Wave};
+use crate::{Change, Number, Reactor, Result, Table, Updates, Value, View, Wave};
 use serde::{Deserialize, Serialize};
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 
 /// `peak`: the greatest update of any input, so far or in the last `ms`.
@@ -13,13 +12,10 @@ pub struct Peak<N: Number = i64> {
     /// The final updates that no later one has matched, with their times: oldest and highest first.
     candidates: VecDeque<(u64, N)>,
     /// The readings that can still be revised, oldest first, by the hash of their input's name and their key.
-    open: BTreeMap<(u64, u64), VecDeque<(u64, N)>>,
-    /// How many of those there are of each value and time, less some that have expired.
-    #[serde(skip)]
-    ranks: Option<Ranks<N>>,
+    open: BTreeMap<(u64, u64), Table<(u64, u32), N>>,
+    /// How many of those there are of each [`rank`], less some that have expired.
+    ranks: Table<(u64, u64), (u32, N)>,
 }
-
-type Ranks<N> = BTreeMap<(Ranked<N>, u64), u32>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields, bound = "N: Number")]
@@ -41,7 +37,10 @@ impl<N: Number> Reactor for Peak<N> {
         let expiry_ms = |at_ms: u64| params.ms.map(|ms| at_ms.saturating_add(ms));
         let is_expired = |at_ms| expiry_ms(at_ms).is_some_and(|expiry_ms| expiry_ms <= now_ms);
         if wave.inputs_are_new() {
-            self.ranks = None;
+            self.ranks = Table::default();
+            for ((at_ms, _), value) in self.open.values().flat_map(Table::iter) {
+                count_in(&mut self.ranks, at_ms, value);
+            }
         }
         let mut finals = BTreeMap::new();
         for input in inputs.changed() {
@@ -66,17 +65,17 @@ impl<N: Number> Reactor for Peak<N> {
         if params.ms.is_none() {
             self.candidates.truncate(1);
         }
-        let ranks = Self::ranks(&mut self.ranks, &self.open);
-        while ranks.last_key_value().is_some_and(|(&(_, at_ms), _)| is_expired(at_ms)) {
-            ranks.pop_last();
+        while self.ranks.first_key().is_some_and(|(_, age)| is_expired(!age)) {
+            self.ranks.pop_first();
         }
-        let settled = self.candidates.front().map(|&(at_ms, value)| (Ranked(value), at_ms));
-        let peak = ranks.last_key_value().map(|(&peak, _)| peak).max(settled);
-        if let Some(expiry_ms) = peak.and_then(|(_, at_ms)| expiry_ms(at_ms)) {
+        let open = self.ranks.first().map(|((_, age), (_, value))| (!age, value));
+        let peaks = open.into_iter().chain(self.candidates.front().copied());
+        let peak = peaks.reduce(|open, settled| std::cmp::min_by_key(open, settled, |&(at_ms, it)| rank(at_ms, it)));
+        if let Some(expiry_ms) = peak.and_then(|(at_ms, _)| expiry_ms(at_ms)) {
             wave.wake_at(expiry_ms);
         }
         inputs.check()?;
-        Ok(peak.map_or(params.empty, |(Ranked(peak), _)| peak))
+        Ok(peak.map_or(params.empty, |(_, peak)| peak))
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
@@ -97,61 +96,47 @@ impl<N: Number> Peak<N> {
     }
 
     fn revise(&mut self, series: (u64, u64), at_ms: u64, change: Change<N>) {
-        let ranks = Self::ranks(&mut self.ranks, &self.open);
         let readings = self.open.entry(series).or_default();
-        let start = readings.partition_point(|&(time_ms, _)| time_ms < at_ms);
-        let is_old = |&(_, value): &(u64, N)| change.old.is_some_and(|old| old.compare(value).is_eq());
-        if let Some(place) = readings.range(start..).take_while(|it| it.0 == at_ms).position(is_old) {
-            readings.remove(start + place).into_iter().for_each(|old| unrank(ranks, old));
+        let find = |old: N| readings.range((at_ms, 0)..=(at_ms, u32::MAX)).find(|(_, it)| old.compare(*it).is_eq());
+        if let Some((place, old)) = change.old.and_then(find) {
+            readings.remove(place);
+            count_out(&mut self.ranks, at_ms, old);
         }
         if let Some(new) = change.new {
-            readings.insert(start, (at_ms, new));
-            *ranks.entry((Ranked(new), at_ms)).or_default() += 1;
+            readings.push(at_ms, new);
+            count_in(&mut self.ranks, at_ms, new);
         }
     }
 
     fn close(&mut self, series: (u64, u64), is_final: impl Fn(u64) -> bool) {
-        let ranks = Self::ranks(&mut self.ranks, &self.open);
-        let readings = self.open.entry(series).or_default();
-        let closed = readings.partition_point(|&(at_ms, _)| is_final(at_ms));
-        let closed: Vec<_> = readings.drain(..closed).inspect(|&closed| unrank(ranks, closed)).collect();
-        closed.into_iter().for_each(|(at_ms, value)| self.settle(at_ms, value));
-    }
-
-    fn ranks<'a>(cache: &'a mut Option<Ranks<N>>, open: &BTreeMap<(u64, u64), VecDeque<(u64, N)>>) -> &'a mut Ranks<N> {
-        cache.get_or_insert_with(|| {
-            let mut ranks = Ranks::new();
-            open.values().flatten().for_each(|&(at_ms, value)| *ranks.entry((Ranked(value), at_ms)).or_default() += 1);
-            ranks
-        })
+        while let Some(readings) = self.open.get_mut(&series)
+            && readings.first_key().is_some_and(|(at_ms, _)| is_final(at_ms))
+            && let Some(((at_ms, _), value)) = readings.pop_first()
+        {
+            count_out(&mut self.ranks, at_ms, value);
+            self.settle(at_ms, value);
+        }
     }
 }
 
-fn unrank<N: Number>(ranks: &mut Ranks<N>, (at_ms, value): (u64, N)) {
-    if let Some(count @ 2..) = ranks.remove(&(Ranked(value), at_ms)) {
-        ranks.insert((Ranked(value), at_ms), count - 1);
-    }
+/// The highest comes first, and of those the newest.
+fn rank<N: Number>(at_ms: u64, value: N) -> (u64, u64) {
+    let rising = match value.into_value() {
+        Ok(Value::Int(int)) => int,
+        _ => {
+            let bits = value.to_float().to_bits() as i64;
+            if bits < 0 { bits ^ i64::MAX } else { bits }
+        }
+    };
+    (i64::MAX.abs_diff(rising), !at_ms)
 }
 
-#[derive(Clone, Copy)]
-struct Ranked<N>(N);
-
-impl<N: Number> Ord for Ranked<N> {
-    fn cmp(&self, other: &Self) -> Ordering {
-        self.0.compare(other.0)
-    }
+fn count_in<N: Number>(ranks: &mut Table<(u64, u64), (u32, N)>, at_ms: u64, value: N) {
+    ranks.update(rank(at_ms, value), |counted| *counted = (counted.0 + 1, value));
 }
 
-impl<N: Number> PartialOrd for Ranked<N> {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
+fn count_out<N: Number>(ranks: &mut Table<(u64, u64), (u32, N)>, at_ms: u64, value: N) {
+    if let Some((count @ 2.., _)) = ranks.remove(rank(at_ms, value)) {
+        ranks.insert(rank(at_ms, value), (count - 1, value));
     }
 }
-
-impl<N: Number> PartialEq for Ranked<N> {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl<N: Number> Eq for Ranked<N> {}

@@ -2,9 +2,9 @@
 
 use super::fresh::{FreshParams, Uptime};
 use crate::series::stamp;
-use crate::{Custom, Error, ExactSum, Number, PerInput, Reactor, Result, Updates, View, Wave};
+use crate::{Custom, Error, ExactSum, Number, PerInput, Reactor, Result, Table, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 const LISTED_MAX: usize = 100;
 
@@ -12,7 +12,7 @@ const LISTED_MAX: usize = 100;
 #[serde(bound = "")]
 struct Keys<N: Number> {
     uptime: Uptime,
-    newest: PerInput<BTreeMap<u64, Newest<N>>>,
+    newest: PerInput<Table<u64, Newest<N>>>,
     #[serde(skip)]
     cache: Option<Sorted<N>>,
 }
@@ -59,7 +59,7 @@ impl<N: Number> Keys<N> {
         let sorted = self.cache.get_or_insert_with(|| {
             let mut sorted = Sorted::default();
             for (input, keys) in newest.iter().enumerate() {
-                keys.iter().for_each(|(&key, &newest)| sorted.insert((input, key), newest));
+                keys.iter().for_each(|(key, newest)| sorted.insert((input, key), newest));
             }
             sorted
         });
@@ -67,23 +67,25 @@ impl<N: Number> Keys<N> {
         for input in inputs.changed() {
             for change in input.changes() {
                 let (keys, meter) = (&mut newest[input.index()], (input.index(), change.key));
-                let (old, stamp) = (keys.get(&change.key).copied(), stamp(change.at_ms, wave.time_ms()));
+                let (old, stamp) = (keys.get(change.key), stamp(change.at_ms, wave.time_ms()));
                 let Some(value) = change.new.filter(|_| old.is_none_or(|old| old.stamp <= stamp)) else { continue };
                 // A revision is no sign of life.
                 let revised = old.filter(|_| change.old.is_some());
                 let heard_ms = revised.map_or_else(|| self.uptime.at(change.at_ms, wave), |old| old.heard_ms);
                 old.into_iter().for_each(|old| sorted.remove(meter, old));
-                sorted.insert(meter, *keys.entry(change.key).insert_entry(Newest { stamp, value, heard_ms }).get());
+                keys.insert(change.key, Newest { stamp, value, heard_ms });
+                sorted.insert(meter, Newest { stamp, value, heard_ms });
             }
         }
         wave.cancel_wake();
         while let Some(&(heard_ms, meter @ (input, key))) = sorted.fresh.first()
             && !self.uptime.wake_while_fresh(heard_ms, wave)
         {
-            let newest = newest[input].get_mut(&key).expect("it was sorted");
-            sorted.remove(meter, *newest);
-            newest.heard_ms = None;
-            sorted.insert(meter, *newest);
+            let fresh = newest[input].get(key).expect("it was sorted");
+            let stale = Newest { heard_ms: None, ..fresh };
+            newest[input].insert(key, stale);
+            sorted.remove(meter, fresh);
+            sorted.insert(meter, stale);
         }
         sorted
     }

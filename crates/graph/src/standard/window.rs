@@ -1,25 +1,18 @@
 //! A sum over a sliding stretch of wave time.
 
-use crate::{Amount, ExactSum, Number, Reactor, Result, Tally, View, Wave};
-use bytes::{Buf, BufMut, BytesMut};
+use crate::{ExactSum, Number, Reactor, Result, Tally, TimeSeries, View, Wave};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
 
 /// `window`: the sum of the inputs' updates whose time is after now − `ms`.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub struct Window<N: Number = i64> {
     total: N::Sum,
-    /// For each wave in the window, oldest first: the time since the one before, and its sum. They are held encoded,
-    /// at about five bytes each, so that saving a long window is one copy.
-    waves: BytesMut,
-    /// The time from which the first entry counts.
-    base_ms: u64,
-    newest_ms: u64,
-    /// The sum of the readings of each time in the window, oldest first.
-    dated: VecDeque<(u64, N::Sum)>,
-    /// Readings before this time have left the window, and stay out if it is made longer.
-    first_ms: u64,
+    /// The sum of the undated updates of each time in the window.
+    undated: TimeSeries<N::Sum>,
+    /// The same for readings. Those that are older than one that has left stay out if the window is made longer.
+    dated: TimeSeries<N::Sum>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,53 +28,42 @@ impl<N: Number> Reactor for Window<N> {
     const VERSION: u32 = 1;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<WindowParams>) -> Result<N> {
-        let start_ms = (wave.time_ms() + 1).saturating_sub(wave.params().ms);
-        let sum = inputs.split_sum(|amount| self.add_dated(amount));
-        while let Some((at_ms, sum)) = self.dated.pop_front_if(|(at_ms, _)| *at_ms < start_ms) {
-            self.total.remove_sum(&sum);
-            self.first_ms = at_ms + 1;
-        }
-        let dated_expiry_ms = self.dated.front().map(|(at_ms, _)| at_ms.saturating_add(wave.params().ms));
-        dated_expiry_ms.into_iter().for_each(|expiry_ms| wave.wake_at(expiry_ms));
-        if sum != N::Sum::default() {
-            let gap_ms = wave.time_ms().saturating_sub(self.newest_ms);
-            postcard::to_io(&(gap_ms, &sum), (&mut self.waves).writer())?;
-            self.newest_ms += gap_ms;
-            self.total.add_sum(&sum);
-        }
-        while !self.waves.is_empty() {
-            let (gap_ms, rest) = postcard::take_from_bytes::<u64>(&self.waves)?;
-            let expiry_ms = (self.base_ms + gap_ms).saturating_add(wave.params().ms);
-            if expiry_ms > wave.time_ms() {
-                wave.wake_at(expiry_ms.min(dated_expiry_ms.unwrap_or(u64::MAX)));
-                break;
+        let Self { total, undated, dated } = self;
+        let sum = inputs.split_sum(|amount| {
+            if let Some(at_ms) = amount.at_ms.filter(|&at_ms| at_ms >= dated.forgotten_before()) {
+                dated.update(at_ms, |sum| amount.add_to(sum));
+                amount.add_to(total);
             }
-            let (sum, rest) = postcard::take_from_bytes::<N::Sum>(rest)?;
-            self.waves.advance(self.waves.len() - rest.len());
-            self.base_ms += gap_ms;
-            self.total.remove_sum(&sum);
+        });
+        if sum != N::Sum::default() {
+            undated.update(wave.time_ms(), |earlier| earlier.add_sum(&sum));
+            total.add_sum(&sum);
+        }
+        let start_ms = (wave.time_ms() + 1).saturating_sub(wave.params().ms);
+        let oldest = [undated, dated].map(|series| {
+            while let Some((_, sum)) = series.pop_before(start_ms) {
+                total.remove_sum(&sum);
+            }
+            series.oldest()
+        });
+        if let Some(oldest_ms) = oldest.into_iter().flatten().min() {
+            wave.wake_at(oldest_ms.saturating_add(wave.params().ms));
         }
         inputs.check()?;
-        self.total.get()
+        total.get()
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        let window = |(total, waves, base_ms, newest_ms)| Self { total, waves, base_ms, newest_ms, ..Self::default() };
-        super::from_format_1(version, state, window)
-    }
-}
-
-impl<N: Number> Window<N> {
-    fn add_dated(&mut self, amount: Amount<N>) {
-        let Some(at_ms) = amount.at_ms.filter(|&at_ms| at_ms >= self.first_ms) else { return };
-        let place = match self.dated.back() {
-            Some(&(newest_ms, _)) if newest_ms >= at_ms => self.dated.partition_point(|&(time_ms, _)| time_ms < at_ms),
-            _ => self.dated.len(),
-        };
-        if self.dated.get(place).is_none_or(|&(time_ms, _)| time_ms != at_ms) {
-            self.dated.insert(place, (at_ms, N::Sum::default()));
-        }
-        amount.add_to(&mut self.dated[place].1);
-        amount.add_to(&mut self.total);
+        let fields = super::from_format_1(version, state, |fields: (N::Sum, Bytes, u64)| fields)?;
+        Some(fields.and_then(|(total, waves, mut time_ms)| {
+            // For each wave: the time since the one before, and its sum.
+            let (mut window, mut waves) = (Self { total, ..Self::default() }, &waves[..]);
+            while !waves.is_empty() {
+                let ((gap_ms, sum), rest) = postcard::take_from_bytes::<(u64, N::Sum)>(waves)?;
+                (time_ms, waves) = (time_ms + gap_ms, rest);
+                window.undated.update(time_ms, |earlier| earlier.add_sum(&sum));
+            }
+            Ok(window)
+        }))
     }
 }

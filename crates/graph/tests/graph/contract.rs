@@ -109,7 +109,7 @@ fn a_long_window_saves_a_few_bytes_a_wave() {
     let mut rig = Rig::new(&[source("a", "last"), reactor("window", "window", &["a"], json!({"ms": 40_000}))]);
     (0..20_000).for_each(|wave| _ = rig.write("a", 500_000).wave_without_failover(wave * 4));
     assert_eq!(rig.get("window"), 10_000 * 500_000_i64);
-    assert!(rig.engine.save()[1].1.state.len() < 10_000 * 5 + 100);
+    assert!(rig.engine.save()[1].1.bytes() < 10_000 * 5 + 100);
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod history;
 mod old_copies;
 mod reactors;
 mod readings;
+mod tables;
 
 use super::{
     Action, Bounds, Clients, Count, Fault, GraphChange, GraphPlan, Links, Machines, Scenario, Shape, Storm, Target,
@@ -61,6 +62,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("default time-outs where they run out", 100, reactors::with_the_default_timeout),
     ("few bookmarks", 30, history::few_bookmarks),
     ("readings", 25, readings::in_any_order),
+    ("tiny chunks", 35, tables::in_tiny_chunks),
 ];
 
 struct Draw(Random);
@@ -171,6 +173,7 @@ impl Draw {
         let storm =
             Storm { at: self.between(0.0, seconds), lasts: self.between(0.2, 2.0), times: self.pick(&[5.0, 20.0]) };
         TrafficPlan {
+            keys: 3,
             file: None,
             weather: None,
             updates_per_s: batches_per_s * batch as f64,

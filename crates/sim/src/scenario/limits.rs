@@ -53,6 +53,8 @@ impl Scenario {
             ("traffic.updates_per_s", traffic.updates_per_s, 0.0, 1e8),
             ("traffic.batch", traffic.batch as f64, 1.0, wavefront_core::BATCH_UPDATES_MAX as f64 - 1.0),
             ("traffic.writers", traffic.writers as f64, 1.0, 1e5),
+            ("traffic.keys", traffic.keys as f64, 1.0, 1e18),
+            ("graph.chunk_bytes", graph.chunk_bytes.unwrap_or(32) as f64, 32.0, 1e6),
             ("traffic.odd", traffic.odd, 0.0, 1.0),
             ("traffic.dated", traffic.dated, 0.0, 1.0),
             ("clients.sinks", clients.sinks as f64, 0.0, 1e4),

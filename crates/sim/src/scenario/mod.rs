@@ -52,6 +52,8 @@ pub struct GraphPlan {
     pub unsavable_at: Vec<f64>,
     /// Adds reactors that take these multiples of `reactor_timeout_ms` over waves from before their process began.
     pub slow_replays: Vec<u64>,
+    /// The size at which tables cut their chunks, in place of the real one.
+    pub chunk_bytes: Option<usize>,
     /// An operator applies these in turn, with leave to drop whatever state they drop.
     pub changes: Vec<GraphChange>,
 }
@@ -75,6 +77,8 @@ pub struct TrafficPlan {
     /// Updates in a batch.
     pub batch: usize,
     pub writers: usize,
+    /// Of each source.
+    pub keys: u64,
     pub storm: Option<Storm>,
     /// The share of updates that have a reading time, a huge key or an extreme value.
     pub odd: f64,
@@ -210,6 +214,7 @@ impl Default for GraphPlan {
             differing_at: Vec::new(),
             unsavable_at: Vec::new(),
             slow_replays: Vec::new(),
+            chunk_bytes: None,
             changes: Vec::new(),
         }
     }
@@ -223,6 +228,7 @@ impl Default for TrafficPlan {
             updates_per_s: 1_000.0,
             batch: 50,
             writers: 4,
+            keys: 3,
             storm: None,
             odd: 0.0,
             dated: 0.0,

@@ -54,7 +54,6 @@ impl Packs {
         numbers
     }
 
-    /// At most once for a number between two seals.
     pub fn put(&mut self, number: u64, bytes: Bytes) {
         self.replace(number, UNSEALED, bytes);
         self.unsealed.push(number);
@@ -69,7 +68,7 @@ impl Packs {
     /// Packs what was put, and gives all packs.
     pub fn seal(&mut self, pack_bytes: usize) -> impl Iterator<Item = &Chunk> {
         let mut numbers = std::mem::take(&mut self.unsealed);
-        let new_bytes: usize = numbers.iter().map(|number| self.items[number].1.len()).sum();
+        let new_bytes: usize = numbers.iter().filter_map(|&number| self.get(number)).map(Bytes::len).sum();
         for pack in self.to_rewrite(new_bytes, pack_bytes) {
             numbers.extend(self.live(pack));
             self.packs.remove(&pack);

@@ -11,8 +11,9 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
-use wavefront_graph::{Chunk, Engine, SavedState, SignalId, SignalState, Unsaved, append};
+use wavefront_graph::{Chunk, Engine, SavedState, SignalId, SignalState, Unsaved, Value, append};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// These three are in units of the size at which tables cut their chunks.
@@ -32,7 +33,8 @@ pub struct Saver {
     uses: FxHashMap<u64, (u128, u32)>,
     serials: FxHashMap<u128, u64>,
     next_serial: u64,
-    sizes: BTreeMap<SignalId, u64>,
+    /// The bytes of each signal, and the [`hash_of`] its chunks.
+    signals: BTreeMap<SignalId, (u64, u128)>,
     /// Uses of chunks that end with the next save, once that has counted the new ones.
     ending: Vec<u64>,
 }
@@ -74,7 +76,7 @@ impl Saver {
                 state.chunks.push(chunk);
             }
             let signal = SignalId(number.try_into().ok()?);
-            saver.sizes.insert(signal, state.bytes() as u64);
+            saver.signals.insert(signal, (state.bytes() as u64, hash_of(&state.chunks)));
             states.push((signal, state));
         }
         let unused = saver.small.numbers().into_iter().filter(|serial| !saver.uses.contains_key(serial));
@@ -87,7 +89,7 @@ impl Saver {
     pub fn renumbered(mut self) -> Self {
         let roots = std::mem::take(&mut self.roots);
         self.ending.extend(roots.numbers().into_iter().filter_map(|number| roots.get(number)).flat_map(serials_in));
-        self.sizes.clear();
+        self.signals.clear();
         self
     }
 
@@ -99,20 +101,17 @@ impl Saver {
         {
             return Ok(root.into());
         }
-        let mut changed = States::new();
-        let unsaved = engine.save_changed(running, |signal, state| changed.push((signal, state.into())));
-        if !unsaved.is_empty() {
-            return Err(unsaved);
-        }
         self.is_packed = true;
-        let (graph, own_kinds) = (engine.graph(), engine.graph().own_kinds());
-        let is_users =
-            |signal| !own_kinds.is_empty() && !graph.is_source(signal) && own_kinds.contains(graph.kind(signal));
-        let mut digests = Vec::new();
-        for (signal, state) in changed {
-            if self.put(signal, &state, chunk_bytes / PACKED_BELOW_ONE_IN) && is_users(signal) {
+        let graph = Arc::clone(engine.graph());
+        let (own_kinds, mut digests, item) = (graph.own_kinds(), Vec::new(), &mut Vec::new());
+        let is_users = |signal| !own_kinds.is_empty() && own_kinds.contains(graph.kind(signal));
+        let unsaved = engine.save_changed(running, |signal, state| {
+            if self.put(signal, &state, chunk_bytes / PACKED_BELOW_ONE_IN, item) && is_users(signal) {
                 digests.push((signal, digest(&state)));
             }
+        });
+        if !unsaved.is_empty() {
+            return Err(unsaved);
         }
         std::mem::take(&mut self.ending).into_iter().for_each(|serial| self.end_use(serial));
 
@@ -121,22 +120,32 @@ impl Saver {
         chunks.extend(self.small.seal(PACK * chunk_bytes).cloned());
         let small_packs = chunks.len() - root_packs;
         chunks.extend(self.large.values().cloned());
-        let sizes = Sizes::of(self.sizes.iter().map(|(&signal, &bytes)| (signal, bytes)));
+        let sizes = Sizes::of(self.signals.iter().map(|(&signal, &(bytes, _))| (signal, bytes)));
         let (large, next_serial) = (self.large.keys().copied().collect(), self.next_serial);
-        let hash = chunks.iter().fold(0_u128, |hash, chunk| hash.rotate_left(1).wrapping_add(chunk.hash()));
+        let hash = hash_of(&chunks);
         let layout = Layout { root_packs, small_packs, large, next_serial, hash, sizes, digests };
         Ok(SavedState { root: bare_root(&Tail::Packed(layout)), chunks })
     }
 
     /// Tells whether the state differs from the last.
-    fn put(&mut self, signal: SignalId, state: &SignalState, packed_below: usize) -> bool {
-        let serials: Vec<_> = state.chunks.iter().map(|chunk| self.begin_use(chunk, packed_below)).collect();
-        let (item, old) = (encode(&(serials, state)), self.roots.get(signal.0.into()));
-        self.ending.extend(old.into_iter().flat_map(serials_in));
-        let differs = old.is_none_or(|old| *old != item);
+    fn put(
+        &mut self,
+        signal: SignalId,
+        state: &SignalState<&Value, &[u8]>,
+        packed_below: usize,
+        item: &mut Vec<u8>,
+    ) -> bool {
+        let (number, hash) = (signal.0.into(), hash_of(&state.chunks));
+        let mut serials = self.roots.get(number).map(serials_in).unwrap_or_default();
+        if self.signals.insert(signal, (state.bytes() as u64, hash)).is_none_or(|(_, old)| old != hash) {
+            self.ending.append(&mut serials);
+            serials.extend(state.chunks.iter().map(|chunk| self.begin_use(chunk, packed_below)));
+        }
+        item.clear();
+        append(item, &(serials, state)).expect("values and bytes encode");
+        let differs = self.roots.get(number).is_none_or(|old| old != item);
         if differs {
-            self.roots.put(signal.0.into(), item.into_boxed_slice().into());
-            self.sizes.insert(signal, state.bytes() as u64);
+            self.roots.put(number, Bytes::copy_from_slice(item));
         }
         differs
     }
@@ -184,7 +193,11 @@ fn serials_in(item: &Bytes) -> Vec<u64> {
     postcard::from_bytes(item).expect("it was read or written before")
 }
 
-pub(super) fn digest(state: &SignalState) -> u32 {
-    state.chunks.iter().fold(xxh3_64(&encode(state)), |digest, chunk| digest.rotate_left(5) ^ chunk.hash() as u64)
-        as u32
+fn hash_of(chunks: &[Chunk]) -> u128 {
+    const ODD: u128 = 0x9E37_79B9_7F4A_7C15_F39C_C060_5CED_C835;
+    chunks.iter().fold(0, |hash, chunk| hash.wrapping_mul(ODD) ^ chunk.hash())
+}
+
+pub(super) fn digest(state: &SignalState<impl Serialize, impl AsRef<[u8]>>) -> u32 {
+    xxh3_64(&encode(&(state, hash_of(&state.chunks)))) as u32
 }

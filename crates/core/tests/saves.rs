@@ -1,0 +1,127 @@
+//! A cell's saves cost what changed, and are the same for twins that started from different ones.
+
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus as Random;
+use serde_json::json;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use wavefront_core::cell_state::{self, Opened, Saver};
+use wavefront_graph::{Chunk, Engine, Graph, Kinds, SavedState, SignalId, limits};
+use wavefront_workload::Size;
+
+const START_MS: u64 = 1_800_000_000_000;
+const QUARTER_HOUR_MS: u64 = 900_000;
+
+struct Twin {
+    engine: Engine,
+    saver: Saver,
+    stored: BTreeSet<u128>,
+}
+
+/// A source's number, a key, a value and a date.
+type Write = (usize, u64, i64, Option<u64>);
+
+impl Twin {
+    fn new(graph: &Arc<Graph>, saved: &SavedState) -> Self {
+        let Opened { states, saver, .. } = cell_state::open(saved).unwrap();
+        let (mut states, all) = (BTreeMap::from_iter(states), Vec::from_iter(graph.ids()));
+        let engine = Engine::new(graph.clone(), &all, &mut |id| states.remove(&id)).unwrap();
+        Self { engine, saver, stored: saved.chunks.iter().map(Chunk::hash).collect() }
+    }
+
+    fn run(&mut self, time_ms: u64, writes: impl IntoIterator<Item = Write>) {
+        self.engine.begin(time_ms, time_ms);
+        for (source, key, int, at_ms) in writes {
+            self.engine.write_int(self.engine.slot(SignalId(source as u32)).unwrap(), key, int, at_ms);
+        }
+        self.engine.run(&AtomicU32::new(0), &mut |_, _| {});
+    }
+
+    /// Also gives the bytes that the last save lacks.
+    fn save(&mut self) -> (SavedState, usize) {
+        let saved = self.saver.save(&mut self.engine, &AtomicU32::new(0)).unwrap();
+        let last = std::mem::replace(&mut self.stored, saved.chunks.iter().map(Chunk::hash).collect());
+        let new: usize = saved.chunks.iter().filter(|chunk| !last.contains(&chunk.hash())).map(Chunk::len).sum();
+        (saved.clone(), saved.root.len() + new)
+    }
+}
+
+fn meters(count: usize, remember: u32) -> Twin {
+    let sources: Vec<_> = (0..count).map(|n| json!({"name": format!("m/{n}"), "remember": remember})).collect();
+    let spec = serde_json::from_value(json!({"sources": sources})).unwrap();
+    Twin::new(&Arc::new(Graph::new(&spec, &Kinds::standard()).unwrap()), &cell_state::flat(&[], &[]))
+}
+
+#[test]
+fn a_restored_twin_saves_the_same_chunks_and_they_hold_the_whole_state() {
+    for seed in 0..30 {
+        let random = &mut Random::seed_from_u64(seed);
+        let kinds = Kinds::standard().with_chunk_bytes(1 << random.random_range(5..11));
+        let spec = wavefront_workload::metering(random.random_range(1..40), Size { seed, ..Size::default() }).graph;
+        let graph = Arc::new(Graph::new(&spec, &kinds).unwrap());
+        let [mut steady, mut restored] = [(); 2].map(|()| Twin::new(&graph, &cell_state::flat(&[], &[])));
+        for time_ms in (START_MS..).step_by(100).take(200) {
+            let write = |random: &mut Random| {
+                let at_ms = random.random_bool(0.7).then(|| time_ms + 62_000 - random.random_range(0..700) * 100);
+                let key = random.random_range(0..40) >> random.random_range(0..5);
+                (random.random_range(0..graph.source_count()), key, random.random_range(0..9), at_ms)
+            };
+            let writes: Vec<_> =
+                (0..random.random_range(0..5) << random.random_range(0..3)).map(|_| write(random)).collect();
+            steady.run(time_ms, writes.clone());
+            restored.run(time_ms, writes);
+            if random.random_bool(0.5) {
+                continue;
+            }
+            let (saved, _) = restored.save();
+            assert_eq!(saved, steady.save().0, "seed {seed}");
+            assert_eq!(cell_state::open(&saved).unwrap().states, steady.engine.save(), "seed {seed}");
+            if random.random_ratio(1, 5) {
+                restored = Twin::new(&graph, &saved);
+            }
+        }
+    }
+}
+
+#[test]
+fn meters_that_each_get_a_reading_are_saved_at_the_cost_of_those() {
+    const METERS: usize = 2000;
+    /// A source, a key, a time and a value.
+    const READING_BYTES: usize = 28;
+    assert!(limits::readings_remembered(200_000) >= 35 * 96);
+    let (mut twin, random) = (meters(METERS, 500), &mut Random::seed_from_u64(1));
+    let (mut written, mut changed) = (0, 0);
+    for quarter in 0..800 {
+        let at_ms = START_MS + quarter * QUARTER_HOUR_MS;
+        // They trickle in, so each save finds a tenth of the meters changed, all over the cell.
+        for part in 0..10 {
+            let reading = |meter| (meter, 0, random.random_range(0..4000), Some(at_ms));
+            twin.run(at_ms + part as u64, (part..METERS).step_by(10).map(reading));
+            match quarter {
+                ..700 => {}
+                700 => _ = twin.save(),
+                _ => (written, changed) = (written + twin.save().1, changed + METERS / 10 * READING_BYTES),
+            }
+        }
+    }
+    let (saved, idle) = twin.save();
+    assert!(written < 10 * changed, "{written} bytes for {changed}");
+    assert!(idle < 500 && saved.chunks.len() < 100, "{idle} bytes, {} chunks", saved.chunks.len());
+    let sizes = cell_state::sizes(&saved.root);
+    assert!(saved.bytes() < 3 * sizes.total as usize && (sizes.total as usize) < 4 * 500 * METERS, "{sizes:?}");
+}
+
+#[test]
+fn a_renumbered_cell_writes_only_its_roots_again() {
+    let mut twin = meters(200, 4000);
+    for at_ms in (START_MS..).step_by(QUARTER_HOUR_MS as usize).take(4000) {
+        twin.run(at_ms, (0..200).map(|meter| (meter, 0, (at_ms % 1009) as i64 + meter as i64, Some(at_ms))));
+    }
+    let (saved, whole) = twin.save();
+    let mut next = Twin::new(&twin.engine.graph().clone(), &saved);
+    next.saver = next.saver.renumbered();
+    let (saved, written) = next.save();
+    assert!(written < whole / 20, "{written} of {whole}");
+    assert_eq!(cell_state::open(&saved).unwrap().states, twin.engine.save());
+}
