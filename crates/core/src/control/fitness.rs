@@ -7,8 +7,11 @@ use crate::program::plan::CellId;
 use crate::types::NodeId;
 use crate::types::timeout::LAG;
 
-pub fn has_symptoms(cx: &Context, node: NodeId, peer: &Peer) -> bool {
-    peer.symptoms.is_any() || cx.bus.net.is_flaky(node, cx.mono_us())
+/// 0 for a node without symptoms. Its own word weighs most, since a bad link with the leader may be the leader's fault.
+pub fn severity(cx: &Context, node: NodeId, peer: &Peer) -> u8 {
+    let (net, now_us) = (&cx.bus.net, cx.mono_us());
+    let is_flaky = net.is_flaky(node, now_us);
+    2 * u8::from(peer.symptoms.is_any()) + u8::from(is_flaky) + u8::from(is_flaky && net.is_poor(node, now_us))
 }
 
 impl Scene<'_> {
@@ -32,7 +35,7 @@ impl Scene<'_> {
         }
         // One without cells is kept from getting any, which costs nothing.
         let matters = |peer: &Peer| peer.health.is_slow() || self.lags(cx, peer) || peer.runners.is_empty();
-        let unwell = self.peers.with_rare_symptoms(cx).filter(|(_, peer)| matters(peer));
+        let unwell = self.peers.unwell(cx).filter(|(_, peer)| matters(peer));
         let deduplicators = (0..).zip(self.assignments).skip(self.program.cells.len());
         let primaries = deduplicators.filter_map(|(deduplicator, assignments)| {
             Some((self.outrun_primary(cx, deduplicator, assignments)?, "head_outrun"))

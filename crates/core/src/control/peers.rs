@@ -1,6 +1,6 @@
 //! What the leader knows of each member, itself included.
 
-use super::fitness::has_symptoms;
+use super::fitness::severity;
 use crate::context::Context;
 use crate::health::{Detector, Symptoms, Verdict};
 use crate::net::{LINKS_MAX, least_of_late};
@@ -117,11 +117,12 @@ impl Peers {
         self.get(id).is_some_and(|peer| peer.health.is_slow())
     }
 
-    /// None if most have symptoms, since there is then no better place for their work.
-    pub fn with_rare_symptoms<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (NodeId, &'a Peer)> {
-        let unwell = || self.up().filter(|&(node, peer)| has_symptoms(cx, node, peer));
-        let are_rare = 2 * unwell().count() <= self.up().count();
-        unwell().filter(move |_| are_rare)
+    /// Those that are worse off than the median node. The others' work has no better place.
+    pub fn unwell<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (NodeId, &'a Peer)> {
+        let mut all: Vec<_> = self.up().map(|(node, peer)| severity(cx, node, peer)).collect();
+        all.sort_unstable();
+        let median = all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        self.up().filter(move |&(node, peer)| severity(cx, node, peer) > median)
     }
 
     /// Whether the member is up, in the incarnation whose acknowledgements count.

@@ -1,6 +1,6 @@
 //! Every reason for which a leader makes way for another. Overload is none, since the next would inherit it.
 
-use super::fitness::has_symptoms;
+use super::fitness::severity;
 use super::peers::Peer;
 use super::scene::Scene;
 use crate::context::Context;
@@ -75,7 +75,7 @@ impl Scene<'_> {
                 && self
                     .peers
                     .get(heir.id)
-                    .is_some_and(|peer| peer.health.verdict() == Verdict::Up && !has_symptoms(cx, heir.id, peer))
+                    .is_some_and(|peer| peer.health.verdict() == Verdict::Up && severity(cx, heir.id, peer) == 0)
         };
         roster.member(cx.me).is_some_and(|me| me.draining && me.since <= self.membership.settled)
             && roster.members.iter().any(is_heir)

@@ -201,7 +201,7 @@ impl Leader {
         let (mut assignments, keepers) =
             view.map(|view| (view.assignments.clone(), view.keepers.clone())).unwrap_or_default();
         // Runners start again with the term, so this is the time to take cells from nodes on flaky links at no cost.
-        let slow: Vec<NodeId> = peers.with_rare_symptoms(cx).map(|(node, _)| node).collect();
+        let slow: Vec<NodeId> = peers.unwell(cx).map(|(node, _)| node).collect();
         slow.iter().for_each(|&node| peers.mark_slow(cx, node, "node_slow"));
         assignments.iter_mut().for_each(|assignments| assignments.retain(|node| !slow.contains(node)));
         cx.bus.learn_roster(&roster);

@@ -348,6 +348,10 @@ impl Transport {
         self.bulky.iter().filter_map(|peer| self.sessions.get(peer)).any(has_queue)
     }
 
+    pub fn is_poor(&self, peer: NodeId, now_us: Micros) -> bool {
+        self.sessions.get(&peer).is_some_and(|session| session.path.is_poor(now_us))
+    }
+
     pub fn is_flaky(&self, peer: NodeId, now_us: Micros) -> bool {
         self.sessions.get(&peer).is_some_and(|session| session.path.is_flaky(now_us))
     }
