@@ -106,7 +106,10 @@ impl Pace {
         let nodes = peers.up().count();
         let links = if cx.bus.tree.is_empty() { nodes } else { cx.bus.groups.largest() };
         let packets = (PACKETS_PER_LINK * links).max(PACKETS_PER_MEMBER * nodes);
-        let messages_us = WAVE_US + cx.packet_cost.of(packets).min(IDLE_WAVE_US);
+        // Where a quorum is far away, up to half as many waves add little to the wait, and halve the packets.
+        let packets_us = cx.packet_cost.of(packets);
+        let messages_us =
+            WAVE_US + (peers.near_us.saturating_mul(3) / 2).clamp(packets_us, 2 * packets_us).min(IDLE_WAVE_US);
         let queues_us = (save_us.saturating_sub(self.baseline_us(cx, save_us)) / 4).min(IDLE_WAVE_US);
         self.cells_us = cells_us.min(BEHIND.base_us);
         self.gap_us = cx
