@@ -59,10 +59,10 @@ impl<S, T> Clone for Folded<S, T> {
 }
 
 /// Signals in any order, as runs of consecutive ids.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct IdRuns(Vec<Run>);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Run {
     /// From the end of the run before.
     step: i32,

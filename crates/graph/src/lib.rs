@@ -84,6 +84,8 @@ pub use graph::edited::Edited;
 pub use graph::pattern::pattern_matches;
 #[doc(hidden)]
 pub use graph::tables::Lists;
+#[doc(hidden)]
+pub use graph::uses::Use;
 pub use graph::{Graph, limits};
 pub use instance::{Instance, Seen};
 pub use kinds::Kinds;

@@ -1,35 +1,39 @@
 //! Puts a new program in force between two waves.
 //!
-//! All that is slow comes first, while waves go on: the program is cut, tried on the latest checkpoint, and unpacked by
-//! every node. Then the leader closes no wave until it has the cells' states, cut anew. They go into the next block,
-//! whole, so a log has either the old program or the new one.
+//! All that is slow comes first, while waves go on: the program is made, and unpacked by every node. Then the leader
+//! closes no wave until it has the new program's first checkpoint. That goes into the next block, whole, so a log has
+//! either the old program or the new one. It is small, since it only leads to the states.
 
 use super::Leader;
-use super::jobs::{Carry, Pack};
+use super::checkpoints::Checkpoints;
+use super::hold::Hold;
+use super::jobs::{Carried, Pack};
 use super::placement::Placement;
 use super::quarantine::Inspector;
 use super::seeding::Seeding;
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::dataflow::outlet::Outlet;
-use crate::program::change::{Bridge, Prepare, STALE_PLAN, check_size};
-use crate::program::{Apply, Program};
+use crate::program::change::Bridge;
+use crate::program::plan::CellId;
+use crate::program::prepare::{Goal, Prepare, STALE_PLAN};
+use crate::program::{Apply, Program, cell_state};
+use crate::protocol::blob::Kept;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
-use crate::protocol::message::{Answer, LeaderMessage, Message};
+use crate::protocol::message::{Answer, LeaderMessage, Message, TransferNews, TransferOrder};
 use crate::protocol::sharding;
-use crate::protocol::state::{Found, Reach};
+use crate::protocol::state::{CellState, Found, Reach};
 use crate::store::StateFetch;
 use crate::types::timeout::{BEHIND, MEMORY_US, OPERATION_US, PROMISE};
-use crate::types::{Micros, NodeId, Refusal};
-use bytes::Bytes;
+use crate::types::{Micros, NodeId, Refusal, Wave};
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
-use wavefront_graph::{SavedState, SignalId};
+use wavefront_graph::SignalId;
 
-/// Waves go on under the old program if the states take this much longer than the trial did.
+/// Waves go on under the old program if a hold gets no further in this time, besides what its work is known to take.
 const HOLD_US: Micros = 700_000;
 const HOLDS_MAX: u32 = 3;
 
@@ -44,45 +48,66 @@ pub struct Changes {
     pub bridge: Option<Arc<Bridge>>,
     /// The size of cluster that the present cut suits.
     cut_for: usize,
-    /// The cluster's size, and when that may be acted on.
+    /// The cluster's size, and when the cut may next be changed unasked.
     size: (usize, Micros),
+    /// The size of each cell's state when it was last found to be of one piece.
+    unsplit: BTreeMap<CellId, usize>,
 }
 
 #[derive(Default)]
 enum Stage {
     #[default]
     Idle,
-    /// Fetches the latest checkpoint's blobs, for the trial.
-    Fetching(Box<Checkpoint>, StateFetch),
-    Preparing(JobId),
+    /// Fetches the heads of the cells that are to be split, for their signals' sizes.
+    Weighing(BTreeMap<CellId, CellState>, Box<StateFetch>),
+    /// With the last wave before it began.
+    Preparing(JobId, Wave),
     Offering(Next),
-    Holding(Next, Hold),
+    Holding(Next, Box<Hold>),
     Announcing,
 }
 
 struct Next {
     bridge: Arc<Bridge>,
-    trial_us: Micros,
+    /// How long the leader's jobs for it have taken.
+    work_us: Micros,
     /// When each node was last sent the program. `None` once it can run it.
     offers: BTreeMap<NodeId, Option<Micros>>,
     holds: u32,
-}
-
-enum Hold {
-    Collecting,
-    Fetching(Box<Checkpoint>, DedupTable, Box<StateFetch>),
-    Carrying(JobId),
-    Carried(Box<Checkpoint>, Bytes),
+    /// The job of a hold that was given up. The next hold waits for it, and allows for its time.
+    late_job: Option<JobId>,
 }
 
 impl Changes {
     pub fn new(program: &Program) -> Self {
-        let (stage, apply, askers, bridge) = Default::default();
-        Self { stage, since_us: 0, apply, askers, bridge, cut_for: program.nodes, size: (0, 0) }
+        let (stage, apply, askers, bridge, unsplit) = Default::default();
+        Self { stage, since_us: 0, apply, askers, bridge, cut_for: program.nodes, size: (0, 0), unsplit }
     }
 
     pub fn is_holding(&self) -> bool {
         matches!(self.stage, Stage::Holding(..))
+    }
+
+    /// A checkpoint just before the hold leaves little to write in it.
+    pub fn wants_checkpoint(&self, checkpoints: &Checkpoints) -> bool {
+        matches!(self.stage, Stage::Preparing(_, after) if checkpoints.started() <= after && checkpoints.writing_us() > 0)
+    }
+
+    pub fn on_transfer(&mut self, cx: &Context, wave: Wave, number: usize, news: TransferNews) {
+        if let Stage::Holding(_, hold) = &mut self.stage
+            && hold.wave == wave
+        {
+            hold.on_transfer(cx, number, news);
+        }
+    }
+
+    /// The change that this job starts signals for.
+    fn next_for(&mut self, job: JobId) -> Option<&mut Next> {
+        match &mut self.stage {
+            Stage::Holding(next, hold) if hold.job() == Some(job) => Some(next),
+            Stage::Offering(next) if next.late_job == Some(job) => Some(next),
+            _ => None,
+        }
     }
 
     fn enter(&mut self, cx: &Context, stage: Stage) {
@@ -105,32 +130,21 @@ impl Leader {
         } else if apply.base != present {
             self.refuse_change(cx, Refusal::Invalid(STALE_PLAN.into()));
         } else {
-            self.prepare(cx, Some(apply));
+            changes.apply = Some(apply.clone());
+            self.prepare(cx, Goal::Edit(apply));
         }
     }
 
-    fn prepare(&mut self, cx: &mut Context, apply: Option<Apply>) {
-        let latest = self.checkpoints.latest.clone();
-        let (bytes, fetch) =
-            (latest.bytes(), StateFetch::new(cx, latest.cells.clone(), Reach::Chunks, Found::default()));
-        self.changes.apply = apply;
-        self.changes.enter(cx, Stage::Fetching(latest, fetch));
-        // Fetching that much would only burden the cluster.
-        if let Err(cause) = check_size(bytes / 2) {
-            self.refuse_change(cx, Refusal::Invalid(cause));
-        }
-    }
-
-    fn try_out(&mut self, cx: &mut Context, cells: Option<Vec<SavedState>>) {
-        let (old, apply) = (self.program.clone(), self.changes.apply.clone());
-        let (nodes, entropy) = (self.membership.cluster_size(), cx.rng.random());
-        let leader = cx.profile.name.clone();
-        let job = cx.work(Prepare { old, apply, nodes, entropy, leader, cells });
-        self.changes.enter(cx, Stage::Preparing(job));
+    fn prepare(&mut self, cx: &mut Context, goal: Goal) {
+        let (old, nodes, leader) = (self.program.clone(), self.membership.cluster_size(), cx.profile.name.clone());
+        let may_cut_anew = self.checkpoints.latest.bytes() <= cx.settings.cell_state_bytes / 2;
+        let entropy = cx.rng.random();
+        let job = cx.work(Prepare { old, goal, nodes, may_cut_anew, entropy, leader });
+        self.changes.enter(cx, Stage::Preparing(job, self.sequencer.last));
     }
 
     pub fn on_prepared(&mut self, cx: &mut Context, job: JobId, bridge: Result<Arc<Bridge>, String>, took_us: Micros) {
-        if !matches!(self.changes.stage, Stage::Preparing(preparing) if preparing == job) {
+        if !matches!(self.changes.stage, Stage::Preparing(preparing, _) if preparing == job) {
             return;
         }
         match bridge {
@@ -139,7 +153,8 @@ impl Leader {
                 (self.changes.cut_for, self.changes.stage) = (bridge.new.nodes, Stage::Idle);
             }
             Ok(bridge) => {
-                self.changes.stage = Stage::Offering(Next { bridge, trial_us: took_us, offers: [].into(), holds: 0 });
+                self.changes.stage =
+                    Stage::Offering(Next { bridge, work_us: took_us, offers: [].into(), holds: 0, late_job: None });
                 self.review_change(cx);
             }
         }
@@ -147,12 +162,10 @@ impl Leader {
 
     /// A reactor that hangs or crashes as it starts or migrates costs only the change.
     pub fn on_stuck(&mut self, cx: &mut Context, job: JobId, reactor: SignalId, cause: &str) {
-        if !matches!(self.changes.stage, Stage::Preparing(own) | Stage::Holding(_, Hold::Carrying(own)) if own == job) {
-            return;
+        if let Some(next) = self.changes.next_for(job) {
+            let cause = format!("reactor {:?} cannot be started: {cause}", next.bridge.new.graph().name(reactor));
+            self.refuse_change(cx, Refusal::Invalid(cause));
         }
-        let edited = self.changes.apply.as_ref().and_then(|it| self.program.graph().edited_as_packed(&it.edit).ok());
-        let name = edited.map(|edited| edited.graph.name(reactor).to_string()).unwrap_or_default();
-        self.refuse_change(cx, Refusal::Invalid(format!("reactor {name:?} cannot be started: {cause}")));
     }
 
     /// A node's word on whether it can run the program that it was sent.
@@ -172,69 +185,73 @@ impl Leader {
     pub(super) fn is_change_due(&self, cx: &Context) -> bool {
         let Stage::Offering(next) = &self.changes.stage else { return false };
         let waited_us = cx.since(self.changes.since_us);
-        let is_passed_over = |node| waited_us > MEMORY_US + next.trial_us && self.peers.is_slow(node);
+        let is_passed_over = |node| waited_us > MEMORY_US + next.work_us && self.peers.is_slow(node);
         // Between two holds, a runner that is missing can be replaced.
         (next.holds == 0 || waited_us > PROMISE.base_us)
+            && next.late_job.is_none()
             && self.checkpoints.is_idle()
             && self.peers.up().all(|(node, _)| next.offers.get(&node) == Some(&None) || is_passed_over(node))
     }
 
     pub(super) fn hold_waves(&mut self, cx: &mut Context) {
-        if let Stage::Offering(next) = take(&mut self.changes.stage) {
-            cx.debug("change_started", format!("after wave {}", self.sequencer.last + 1));
-            self.changes.enter(cx, Stage::Holding(next, Hold::Collecting));
+        let Stage::Offering(next) = take(&mut self.changes.stage) else { return };
+        let (Bridge { new, moves, .. }, wave) = (&*next.bridge, self.sequencer.last + 1);
+        cx.debug("change_started", format!("after wave {wave}"));
+        // Both twins are asked, so that the death of one is not waited for.
+        for (number, transfer) in moves.transfers.iter().enumerate() {
+            let (epoch, roster) = (self.program.epoch(), self.membership.roster.version);
+            let order = Box::new(TransferOrder { epoch, wave, number, transfer: transfer.clone(), roster });
+            let twins = &self.placement.assignments[transfer.cell as usize];
+            twins.iter().for_each(|&twin| self.send(cx, twin, LeaderMessage::Transfer(order.clone())));
         }
+        let hold =
+            Hold::new(cx, wave, next.bridge.clone(), sharding::shard_count(&cx.settings, new.graph(), new.nodes));
+        self.changes.enter(cx, Stage::Holding(next, hold.into()));
     }
 
     /// Every cell's state has come, for an ordinary checkpoint or for the change.
-    pub(super) fn on_collected(&mut self, cx: &mut Context, draft: Box<Checkpoint>, mut dedup_table: DedupTable) {
-        let Stage::Holding(next, hold) = &mut self.changes.stage else {
-            return self.checkpoints.pack(cx, draft, dedup_table);
-        };
-        dedup_table.lift_quarantines(&next.bridge);
-        let fetch = StateFetch::new(cx, draft.states().cloned().collect(), Reach::Chunks, Found::default());
-        *hold = Hold::Fetching(draft, dedup_table, fetch.into());
+    pub(super) fn on_collected(&mut self, cx: &mut Context, draft: Box<Checkpoint>, dedup_table: DedupTable) {
+        match &mut self.changes.stage {
+            Stage::Holding(_, hold) => hold.on_collected(Pack { draft, dedup_table }),
+            _ => self.checkpoints.pack(cx, draft, dedup_table),
+        }
     }
 
-    pub fn on_carried(&mut self, cx: &mut Context, job: JobId, carried: Result<(Box<Checkpoint>, Bytes), String>) {
-        let Stage::Holding(_, hold) = &mut self.changes.stage else { return };
-        match carried {
-            _ if !matches!(hold, Hold::Carrying(carrying) if *carrying == job) => {}
-            Ok((checkpoint, bytes)) => *hold = Hold::Carried(checkpoint, bytes),
-            Err(cause) => {
-                self.peers.excuse_hold(cx, self.changes.since_us);
-                self.refuse_change(cx, Refusal::Invalid(cause));
-            }
+    pub fn on_carried(&mut self, cx: &mut Context, job: JobId, carried: Result<Carried, String>, took_us: Micros) {
+        let Some(next) = self.changes.next_for(job) else { return };
+        (next.late_job, next.work_us) = (None, next.work_us + took_us);
+        match (carried, &mut self.changes.stage) {
+            (Ok(carried), Stage::Holding(_, hold)) => hold.on_carried(carried),
+            (Ok(_), _) => {}
+            (Err(cause), _) => self.refuse_change(cx, Refusal::Invalid(cause)),
+        }
+    }
+
+    pub fn on_kept(&mut self, cx: &Context, from: NodeId, kept: Kept) {
+        if let Stage::Holding(_, hold) = &mut self.changes.stage {
+            hold.on_kept(cx, from, kept);
         }
     }
 
     /// Takes the steps that must not wait for a tick.
     pub(super) fn advance_change(&mut self, cx: &mut Context) {
         match &mut self.changes.stage {
-            Stage::Fetching(latest, fetch) => {
-                if let Ok(Some(found)) = fetch.poll(cx) {
-                    // A cluster's first states leave out all that starts afresh.
-                    let cells =
-                        latest.cells.iter().map(|state| state.open(&found).ok().filter(|_| latest.wave > 0)).collect();
-                    self.try_out(cx, cells);
+            Stage::Weighing(cells, fetch) => match fetch.poll(cx) {
+                Ok(Some(found)) => {
+                    let sizes = |state: &CellState| Some(cell_state::sizes(&state.head(&found).ok()?.root));
+                    let cells = cells.iter().filter_map(|(&cell, state)| Some((cell, sizes(state)?))).collect();
+                    self.prepare(cx, Goal::Split(cells, (cx.settings.cell_state_bytes as u64 / 2).max(1)));
+                }
+                Ok(None) => {}
+                Err(_) => self.changes.stage = Stage::Idle,
+            },
+            Stage::Holding(_, hold) => {
+                let is_ready = self.told.view.as_ref().is_some_and(|it| hold.advance(cx, it, &self.membership.roster));
+                // With the old program's waves all saved, no later leader needs to run that program again.
+                if is_ready && self.saver.saved == self.sequencer.last {
+                    self.switch(cx);
                 }
             }
-            Stage::Holding(Next { bridge, .. }, hold @ Hold::Fetching(..)) => {
-                if let Hold::Fetching(_, _, fetch) = hold
-                    && let Ok(Some(found)) = fetch.poll(cx)
-                    && let Hold::Fetching(draft, dedup_table, _) = std::mem::replace(hold, Hold::Collecting)
-                {
-                    let shards = sharding::shard_count(&cx.settings, bridge.new.graph(), bridge.new.nodes);
-                    *hold = Hold::Carrying(cx.work(Carry {
-                        pack: Pack { draft, dedup_table },
-                        bridge: bridge.clone(),
-                        shards,
-                        found,
-                    }));
-                }
-            }
-            // With the old program's waves all saved, no later leader needs to run that program again.
-            Stage::Holding(_, Hold::Carried(..)) if self.saver.saved == self.sequencer.last => self.switch(cx),
             Stage::Announcing if self.saver.saved > self.checkpoints.latest.since => {
                 let is_known = self.peers.up().all(|(_, peer)| peer.generation == Some(self.program.generation()));
                 if is_known || cx.since(self.changes.since_us) > PROMISE.base_us {
@@ -246,10 +263,15 @@ impl Leader {
     }
 
     fn switch(&mut self, cx: &mut Context) {
-        let Stage::Holding(Next { bridge, .. }, Hold::Carried(checkpoint, bytes)) = take(&mut self.changes.stage)
-        else {
-            return;
-        };
+        let Stage::Holding(Next { bridge, .. }, hold) = take(&mut self.changes.stage) else { return };
+        let (carried, blob_refs) = hold.finish().expect("it is ready");
+        let Carried { checkpoint, bytes, .. } = *carried;
+        if checkpoint.carry.as_ref().is_some_and(|carry| carry.inherited.iter().any(|states| states.len() > 1)) {
+            cx.debug("transfer_in_blobs", String::new());
+        }
+        if bridge.origins.windows(2).any(|pair| pair[0] == pair[1]) {
+            cx.debug("cell_split", String::new());
+        }
         let (program, held_ms) = (bridge.new.clone(), cx.since(self.changes.since_us) / 1000);
         let (wave, cells) = (self.sequencer.last + 1, program.cells.len());
         let name = if self.changes.apply.is_some() { "graph_changed" } else { "graph_recut" };
@@ -259,7 +281,8 @@ impl Leader {
             self.dedup_table = DedupTable::decode(&checkpoint.dedup_table).expect("it was encoded just now");
         }
         let assignments = self.placement.after_change(&bridge, shards);
-        self.checkpoints.switch(checkpoint, bytes);
+        self.checkpoints.switch(checkpoint, bytes, blob_refs);
+        self.changes.unsplit.clear();
         self.dedup_table.lift_quarantines(&bridge);
         (self.sequencer.tail, self.sequencer.shares) = (Default::default(), Outlet::new(self.sequencer.last, true));
         self.placement = Placement::new(cx, &program, shards, assignments, take(&mut self.placement.keepers));
@@ -291,13 +314,14 @@ impl Leader {
         match &mut self.changes.stage {
             Stage::Idle if is_misfit && cx.mono_us() >= self.changes.size.1 => {
                 self.changes.size.1 = cx.mono_us() + OPERATION_US / 2;
-                self.prepare(cx, None);
+                self.prepare(cx, Goal::Resize);
             }
-            Stage::Fetching(..) | Stage::Preparing(_) | Stage::Offering(_) if waited_us > OPERATION_US => {
+            Stage::Idle if cx.mono_us() >= self.changes.size.1 => self.weigh_heavy_cells(cx),
+            Stage::Weighing(..) | Stage::Preparing(..) | Stage::Offering(_) if waited_us > OPERATION_US => {
                 self.refuse_change(cx, Refusal::Unavailable("the nodes did not get ready for the change".into()));
             }
-            Stage::Offering(Next { bridge, offers, trial_us, .. }) => {
-                let is_due = |sent_us: &Micros| cx.since(*sent_us) > BEHIND.base_us + *trial_us;
+            Stage::Offering(Next { bridge, offers, work_us, .. }) => {
+                let is_due = |sent_us: &Micros| cx.since(*sent_us) > BEHIND.base_us + *work_us;
                 let is_owed = |node: &NodeId| offers.get(node).is_none_or(|sent| sent.as_ref().is_some_and(is_due));
                 let owed: Vec<NodeId> = self.peers.up().map(|(node, _)| node).filter(is_owed).collect();
                 offers.extend(owed.iter().map(|&node| (node, Some(cx.mono_us()))));
@@ -310,26 +334,51 @@ impl Leader {
             }
             // Only a new wave can quarantine the reactor.
             Stage::Holding(..) if is_hung => self.give_up_hold(cx),
-            Stage::Holding(next, _) if waited_us > HOLD_US + next.trial_us + 2 * self.peers.round_trip_max_us() => {
-                self.give_up_hold(cx);
+            Stage::Holding(next, hold) => {
+                let work_us = next.work_us + self.checkpoints.writing_us() + 2 * self.peers.round_trip_max_us();
+                if cx.since(hold.advanced_us) > HOLD_US + work_us {
+                    self.give_up_hold(cx);
+                }
             }
             _ => {}
         }
     }
 
+    /// Begins to split the cells with too much state. One that cannot be split is tried again once it has grown.
+    fn weigh_heavy_cells(&mut self, cx: &Context) {
+        let (latest, unsplit) = (&self.checkpoints.latest, &mut self.changes.unsplit);
+        let is_heavy = |(cell, state): &(CellId, &CellState)| {
+            state.bytes > cx.settings.cell_state_bytes.max(unsplit.get(cell).map_or(0, |bytes| bytes + bytes / 4))
+        };
+        let heavy = (0..).zip(&latest.cells).filter(is_heavy).filter(|_| latest.wave > latest.since);
+        let cells: BTreeMap<CellId, CellState> = heavy.map(|(cell, state)| (cell, state.clone())).collect();
+        if !cells.is_empty() {
+            unsplit.extend(cells.iter().map(|(&cell, state)| (cell, state.bytes)));
+            let fetch = StateFetch::new(cx, cells.values().cloned().collect(), Reach::Head, Found::default());
+            self.changes.enter(cx, Stage::Weighing(cells, fetch.into()));
+        }
+    }
+
     fn give_up_hold(&mut self, cx: &mut Context) {
-        let Stage::Holding(next, _) = take(&mut self.changes.stage) else { return };
+        let Stage::Holding(next, hold) = take(&mut self.changes.stage) else { return };
         cx.debug("change_put_off", format!("after wave {}", self.sequencer.last));
         self.checkpoints.abandon();
         self.peers.excuse_hold(cx, self.changes.since_us);
         match next.holds + 1 {
             HOLDS_MAX => self.refuse_change(cx, Refusal::Unavailable("the cells are too far behind to change".into())),
-            holds => self.changes.enter(cx, Stage::Offering(Next { holds, ..next })),
+            holds => self.changes.enter(cx, Stage::Offering(Next { holds, late_job: hold.job(), ..next })),
         }
     }
 
     fn refuse_change(&mut self, cx: &mut Context, refusal: Refusal) {
         cx.info("change_refused", refusal.to_string());
+        if self.changes.is_holding() {
+            self.peers.excuse_hold(cx, self.changes.since_us);
+        }
+        if self.changes.apply.is_none() {
+            self.changes.size.1 = cx.mono_us() + OPERATION_US / 2;
+            self.changes.unsplit.clear();
+        }
         self.end_change(Answer::Refused(refusal));
     }
 

@@ -10,6 +10,7 @@ use crate::context::job::JobId;
 use crate::program::plan::CellId;
 use crate::protocol::blob::BlobRef;
 use crate::protocol::block::{Block, Chunk, Lineage};
+use crate::protocol::carry::StoredCell;
 use crate::protocol::checkpoint::{Bookmark, Checkpoint};
 use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::message::WriteOrder;
@@ -145,6 +146,11 @@ impl Checkpoints {
         self.started.0
     }
 
+    /// About how long it may take to write the cells' states, going by the last time.
+    pub fn writing_us(&self) -> Micros {
+        (self.written.0 / BYTES_PER_US_MAX) as Micros
+    }
+
     pub fn is_collecting(&self) -> bool {
         matches!(self.stage, Stage::Collecting(_))
     }
@@ -203,6 +209,7 @@ impl Checkpoints {
             dedup_table: Bytes::new(),
             cells: vec![CellState::default(); self.latest.cells.len()],
             deduplicators: vec![CellState::default(); self.latest.deduplicators.len()],
+            carry: None,
         });
         let dedup_table = if crate::types::planted!(cx, ReceiptsNotCheckpointed) {
             dedup_table.clone().without_writers()
@@ -222,7 +229,7 @@ impl Checkpoints {
     /// The order to write this cell's state, if one is due.
     pub fn order(&mut self, cx: &Context, runners: Runners, cell: CellId) -> Option<(NodeId, WriteOrder)> {
         let Stage::Collecting(collection) = &mut self.stage else { return None };
-        let previous = self.latest.state(cell).map(std::slice::from_ref).unwrap_or_default();
+        let previous = || self.latest.stored(cell).iter().flat_map(StoredCell::states).cloned().collect();
         collection.order(cx, runners, (cell, self.writers.get(&cell).copied()), previous)
     }
 
@@ -254,7 +261,8 @@ impl Checkpoints {
     }
 
     /// Runners start from a new program's first checkpoint at once, as they run any wave before it is saved.
-    pub fn switch(&mut self, first: Box<Checkpoint>, bytes: Bytes) {
+    pub fn switch(&mut self, first: Box<Checkpoint>, bytes: Bytes, blob_refs: Vec<BlobRef>) {
+        self.unnamed.extend(blob_refs);
         (self.latest, self.stage) = (first, Stage::Switching(bytes));
         self.writers.clear();
     }

@@ -94,7 +94,7 @@ impl Collection {
         cx: &Context,
         Runners { peers, assignments }: Runners,
         (cell, usual): (CellId, Option<NodeId>),
-        previous: &[CellState],
+        previous: impl FnOnce() -> Vec<CellState>,
     ) -> Option<(NodeId, WriteOrder)> {
         let missing = self.missing.get_mut(&cell)?;
         let is_able = |node: &NodeId| peers.is_up(*node) && assignments[cell as usize].contains(node);
@@ -113,8 +113,9 @@ impl Collection {
             self.advanced_us = cx.mono_us();
         }
         missing.since_us = cx.mono_us();
-        let (wave, roster, renewal) = (self.draft.wave, self.roster, self.quota.for_cell(previous));
-        let previous = previous.iter().filter(|state| state.has_blobs()).cloned().collect();
+        let mut previous = previous();
+        let (wave, roster, renewal) = (self.draft.wave, self.roster, self.quota.for_cell(&previous));
+        previous.retain(CellState::has_blobs);
         Some((writer, WriteOrder { cell, wave, previous, renewal, roster }))
     }
 }

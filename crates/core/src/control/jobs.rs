@@ -1,25 +1,42 @@
 //! The leader's jobs that make a checkpoint's bytes, or prepare a change of the graph.
 
 use crate::context::job::Task;
-use crate::program::change::{Bridge, Prepare};
+use crate::program::change::Bridge;
+use crate::program::moves::Patch;
+use crate::program::prepare::Prepare;
+use crate::protocol::carry::Carry;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::state::{CellState, Found};
+use crate::store::state_write::{StatePacker, StateWrite};
 use crate::types::Progress;
 use bytes::Bytes;
+use indexmap::IndexSet;
+use rustc_hash::FxBuildHasher;
 use std::sync::Arc;
+
+const PREPARE_NS_PER_SIGNAL: u64 = 300;
 
 pub struct Pack {
     pub draft: Box<Checkpoint>,
     pub dedup_table: DedupTable,
 }
 
-/// Packs a checkpoint for the next program, with this many ingest shards.
-pub struct Carry {
+/// Turns the old program's last checkpoint into the new one's first, with this many ingest shards.
+pub struct CarryOver {
     pub pack: Pack,
     pub bridge: Arc<Bridge>,
     pub shards: usize,
+    /// Each with whether it is to be read.
+    pub transfers: Vec<(CellState, bool)>,
     pub found: Found,
+    pub packer: StatePacker,
+}
+
+pub struct Carried {
+    pub checkpoint: Box<Checkpoint>,
+    pub bytes: Bytes,
+    pub patches: Vec<StateWrite>,
 }
 
 impl Task for Pack {
@@ -33,26 +50,43 @@ impl Task for Pack {
     }
 }
 
-impl Task for Carry {
-    type Outcome = Result<(Box<Checkpoint>, Bytes), String>;
+impl Task for CarryOver {
+    type Outcome = Result<Carried, String>;
 
     fn run(self, progress: &Progress, work_ns: &mut u64) -> Self::Outcome {
-        let Self { pack: Pack { mut draft, mut dedup_table }, bridge, shards, found } = self;
-        dedup_table.absorb(&draft.shards_tables(&found)?)?;
-        let cells = draft.cells.iter().map(|state| state.open(&found)).collect::<Result<Vec<_>, _>>()?;
-        draft.cells = bridge.carry(&cells, progress, work_ns)?.iter().map(CellState::inline).collect();
-        draft.deduplicators =
-            dedup_table.share_out(shards).into_iter().map(|it| CellState::inline(&it.into())).collect();
-        draft.floor = draft.wave;
+        let Self { pack: Pack { mut draft, mut dedup_table }, bridge, shards, transfers, found, mut packer } = self;
+        let read = |(state, is_read): &(CellState, bool)| is_read.then(|| state.open(&found)).transpose();
+        let contents = transfers.iter().map(read).collect::<Result<Vec<_>, _>>()?;
+        let (mut patches, mut inherited, mut places) = (vec![], vec![], IndexSet::<usize, FxBuildHasher>::default());
+        for (cell, Patch { saved, transfers }) in bridge.patches(&contents, progress, work_ns)?.into_iter().enumerate()
+        {
+            patches.push(packer.pack(saved, progress, work_ns));
+            let origin = bridge.origins.get(cell).map(|&origin| origin as usize);
+            let all = origin.into_iter().chain(transfers.into_iter().map(|number| draft.cells.len() + number));
+            inherited.push(all.map(|number| places.insert_full(number).0).collect());
+        }
+        let old: Vec<&CellState> = draft.cells.iter().chain(transfers.iter().map(|(state, _)| state)).collect();
+        let states: Vec<CellState> = places.into_iter().map(|number| old[number].clone()).collect();
+        draft.carry =
+            (!states.is_empty()).then(|| Carry { renumbering: bridge.renumbering.clone(), states, inherited });
+        draft.cells = patches.iter().map(|patch| patch.state.clone()).collect();
+        if shards != draft.deduplicators.len() {
+            dedup_table.absorb(&draft.shards_tables(&found)?)?;
+            let tables = dedup_table.share_out(shards).into_iter().map(|it| packer.pack(it.into(), progress, work_ns));
+            patches.extend(tables);
+            draft.deduplicators = patches[draft.cells.len()..].iter().map(|table| table.state.clone()).collect();
+        }
         (draft.program, draft.since) = (bridge.packed.clone(), draft.wave);
-        Ok(Pack { draft, dedup_table }.run(progress, work_ns))
+        let (checkpoint, bytes) = Pack { draft, dedup_table }.run(progress, work_ns);
+        Ok(Carried { checkpoint, bytes, patches })
     }
 }
 
 impl Task for Prepare {
     type Outcome = Result<Arc<Bridge>, String>;
 
-    fn run(self, progress: &Progress, work_ns: &mut u64) -> Self::Outcome {
-        self.bridge(progress, work_ns)
+    fn run(self, _: &Progress, work_ns: &mut u64) -> Self::Outcome {
+        *work_ns += PREPARE_NS_PER_SIGNAL * self.old.graph().len() as u64;
+        self.bridge().map(Arc::new)
     }
 }

@@ -13,6 +13,7 @@ mod enrolment;
 mod fitness;
 mod gauges;
 mod heartbeats;
+mod hold;
 pub mod jobs;
 mod membership;
 mod offers;
@@ -128,6 +129,7 @@ impl Leader {
             FollowerMessage::Stranded if self.saver.waiting_us(cx) >= LAG.base_us => {}
             FollowerMessage::Stranded => self.peers.mark_slow(cx, from, "head_stranded"),
             FollowerMessage::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
+            FollowerMessage::Transfer { wave, number, news } => self.changes.on_transfer(cx, wave, number, news),
             FollowerMessage::Saving { generation, .. } if generation != self.program.generation() => {}
             FollowerMessage::Saving { cell, wave, base, saving, .. } => {
                 self.on_saving(cx, (from, cell), wave, base, saving)

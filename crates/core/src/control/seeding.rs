@@ -268,10 +268,10 @@ impl Seeding {
 
     fn send_seed(&self, cx: &mut Context, scene: &Scene, node: NodeId, cell: CellId) {
         let latest = &scene.checkpoints.latest;
-        if let Some(state) = latest.state(cell).cloned() {
+        if let Some(stored) = latest.stored(cell) {
             let (generation, wave, time_ms) = (scene.program.generation(), latest.wave, latest.time_ms);
             let patient_through = self.patient_through(scene, cell);
-            let seed = LeaderMessage::Seed(Seed { generation, cell, wave, time_ms, state, patient_through });
+            let seed = LeaderMessage::Seed(Seed { generation, cell, wave, time_ms, stored, patient_through });
             cx.send(node, Message::FromLeader(scene.term, seed));
         }
     }

@@ -76,6 +76,7 @@ impl Leader {
             dedup_table: crate::types::encode(&dedup_table).into(),
             cells: genesis.cells.iter().map(CellState::inline).collect(),
             deduplicators: deduplicators.into_iter().map(|table| CellState::inline(&table.into())).collect(),
+            carry: None,
         };
         let chunk = Some(Chunk { checkpoint: wave, is_last: true, is_change: false, bytes: checkpoint.encode() });
         let (parent, batches) = (Term::default(), Bytes::new());

@@ -115,6 +115,7 @@ impl Leader {
         let is_wanted = self.changes.is_holding()
             || self.membership.wants_checkpoint
             || is_mending
+            || self.changes.wants_checkpoint(&self.checkpoints)
             || self.checkpoints.is_due(cx, wave);
         let copies = if self.checkpoints.has_chunks() { audience!(self).copies(cx) } else { 1 };
         let states = self.checkpoints.next_names();

@@ -1,7 +1,7 @@
 //! One cell's reactors: a wave's share and frames go in, and a record of what changed comes out.
 
 use super::record::Record;
-use crate::program::cell_state::{self, Opened, Saver};
+use crate::program::cell_state::{Opened, Saver};
 use crate::program::codec::{self, News};
 use crate::program::plan::CellId;
 use crate::program::{Contents, Program, batch};
@@ -39,10 +39,9 @@ impl Cell {
     pub fn restore(
         program: &Arc<Program>,
         id: CellId,
-        state: &SavedState,
+        Opened { states, fresh, saver }: Opened,
         progress: &Progress,
     ) -> Result<Self, String> {
-        let Opened { states, fresh, saver } = cell_state::open(state)?;
         let (part, mut states) = (&program.cells[id as usize], FxHashMap::from_iter(states));
         let Contents { owned, routes, readers } = part.contents.read();
         let owned = owned.to_vec();
@@ -178,7 +177,13 @@ mod tests {
         assert_eq!(program.graph().open_len(), 0);
         let opened_for = |id: usize| {
             let program = program.pack().unpack(&Kinds::standard()).unwrap();
-            Cell::restore(&program, id as u32, &cells[id], &Default::default()).unwrap();
+            Cell::restore(
+                &program,
+                id as u32,
+                crate::program::cell_state::open(&cells[id]).unwrap(),
+                &Default::default(),
+            )
+            .unwrap();
             program.graph().open_len()
         };
         let mut opened: Vec<usize> = (0..cells.len()).map(opened_for).collect();
@@ -191,7 +196,9 @@ mod tests {
         let (graph, stored) = (stored_graph(), include_bytes!("../../tests/data/folded-program"));
         let program = postcard::from_bytes::<PackedProgram>(stored).unwrap().unpack(graph.kinds()).unwrap();
         let made = Genesis::new(graph, 1).unwrap();
-        let cell = Cell::restore(&program, 0, &made.cells[0], &Default::default()).unwrap();
+        let cell =
+            Cell::restore(&program, 0, crate::program::cell_state::open(&made.cells[0]).unwrap(), &Default::default())
+                .unwrap();
         assert_eq!(cell.value(program.graph().find("twice").unwrap()), Some(&Value::Int(0)));
     }
 }

@@ -7,6 +7,7 @@ use crate::context::Context;
 use crate::context::job::JobId;
 use crate::program::plan::CellId;
 use crate::protocol::blob::{BlobRef, Kept, Key};
+use crate::protocol::carry::Basis;
 use crate::protocol::message::{FollowerMessage, Saving, WriteOrder};
 use crate::protocol::state::{CellState, Entry, Found, Reach};
 use crate::protocol::view::ClusterState;
@@ -58,8 +59,8 @@ impl Handover {
         Self { cell, base, last: base, saved, known, stage: Stage::Idle, ran_us: 0 }
     }
 
-    pub fn on_restored(&mut self, saved: SavedState, known: (CellState, Vec<Entry>)) {
-        (self.saved, self.known) = (saved.into(), known);
+    pub fn on_restored(&mut self, Basis { saved, state, entries }: Basis) {
+        (self.saved, self.known) = (saved.into(), (state, entries));
     }
 
     /// No leader goes on with another's checkpoint.
@@ -104,7 +105,7 @@ impl Handover {
         cx.tell_leader(cluster_state, message);
     }
 
-    fn holds(&self, wave: Wave) -> bool {
+    pub fn holds(&self, wave: Wave) -> bool {
         wave == self.last && wave > self.base
     }
 

@@ -12,6 +12,7 @@ mod runner;
 pub mod shares;
 mod snapshots;
 pub mod spread;
+pub mod transfers;
 mod twins;
 
 use crate::context::Context;
@@ -54,6 +55,7 @@ pub struct Cells {
     emitted: BTreeMap<CellId, BTreeMap<Wave, Bytes>>,
     /// The last states of runners that may have been dropped, until all cells have their seeds. Most chunks recur.
     spare: BTreeMap<(u64, CellId), Arc<SavedState>>,
+    pub transfers: transfers::Transfers,
 }
 
 /// The cells that may have run waves that would differ with this quarantine.
@@ -237,12 +239,17 @@ impl Cells {
 
     pub fn on_kept(&mut self, cx: &mut Context, cluster_state: &ClusterState, from: NodeId, kept: Kept) {
         self.runners.values_mut().for_each(|runner| runner.handover.on_kept(cx, cluster_state, from, kept));
+        self.transfers.on_kept(cx, cluster_state, from, kept);
     }
 
     /// The runners share one window, so that the disks' syncs stay short.
     pub fn write_states(&mut self, cx: &mut Context, cluster_state: &ClusterState, roster: &Arc<Roster>) {
-        let under_way = self.runners.values().map(|runner| runner.handover.bytes_under_way()).sum();
-        let mut room = COPIED_BYTES_MAX.saturating_sub(under_way);
+        let under_way = self.runners.values().map(|runner| runner.handover.bytes_under_way()).sum::<usize>();
+        let mut room = COPIED_BYTES_MAX.saturating_sub(under_way + self.transfers.bytes_under_way());
+        let held = |cell, wave| {
+            self.runners.get(&cell).filter(|it| it.handover.holds(wave)).map(|it| it.handover.saved.clone())
+        };
+        self.transfers.flush(cx, (cluster_state, roster), held, &mut room);
         self.runners.values_mut().for_each(|runner| runner.handover.flush(cx, cluster_state, roster, &mut room));
     }
 

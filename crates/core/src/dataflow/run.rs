@@ -8,8 +8,9 @@ use crate::context::job::Task;
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::blob::Key;
+use crate::protocol::carry::{Basis, StoredCell};
 use crate::protocol::message::Slice;
-use crate::protocol::state::{CellState, Entry, Found};
+use crate::protocol::state::Found;
 use crate::types::{Progress, Wave};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -26,15 +27,15 @@ pub struct Run {
 }
 
 pub enum Body {
-    Saved(Box<(CellState, Found)>),
+    Saved(Box<(StoredCell, Found)>),
     Reactors(Box<Cell>),
     Deduplicator(Box<Deduplicator>),
 }
 
 pub struct Ran {
     pub body: Body,
-    /// The state that it began by reading, and what that has in blobs.
-    pub restored: Option<(SavedState, (CellState, Vec<Entry>))>,
+    /// The state that it began by reading.
+    pub restored: Option<Basis>,
     pub records: Vec<Record>,
     /// The cell's state after each wave that asked for a checkpoint.
     pub states: Vec<(Wave, SavedState)>,
@@ -54,15 +55,18 @@ impl Task for Run {
         let Self { program, id, mut body, first, waves, .. } = self;
         let mut restored = None;
         if let Body::Saved(stored) = body {
-            let (state, found) = *stored;
-            let (saved, entries) = (state.open(&found)?, state.entries(&found)?);
+            let (stored, found) = *stored;
+            let basis = stored.basis(&found)?;
             *work_ns += found.blobs.values().map(|blob| blob.len() as u64).sum::<u64>();
-            drop(found);
             body = match id.checked_sub(program.cells.len() as CellId) {
-                None => Body::Reactors(Box::new(Cell::restore(&program, id, &saved, progress)?)),
-                Some(shard) => Body::Deduplicator(Box::new(Deduplicator::restore(shard, &saved.root)?)),
+                None => {
+                    let opened = stored.open(&basis.saved, &found)?;
+                    drop(found);
+                    Body::Reactors(Box::new(Cell::restore(&program, id, opened, progress)?))
+                }
+                Some(shard) => Body::Deduplicator(Box::new(Deduplicator::restore(shard, &basis.saved.root)?)),
             };
-            restored = Some((saved, (state, entries)));
+            restored = Some(basis);
         }
         let records = Vec::with_capacity(waves.len());
         let mut ran = Ran { body, restored, records, states: vec![], unsaved: vec![], answers: vec![] };

@@ -15,8 +15,9 @@ use crate::net::LINKS_MAX;
 use crate::program::plan::CellId;
 use crate::protocol::blob::Key;
 use crate::protocol::block::is_quarantined;
+use crate::protocol::carry::StoredCell;
 use crate::protocol::message::{Consumer, Failure, Flow, Producer, Pull, RunnerReport, Seed, Slice, Stream, Stuck};
-use crate::protocol::state::{CellState, Found, Reach};
+use crate::protocol::state::{Found, Reach};
 use crate::protocol::view::ClusterState;
 use crate::store::StateFetch;
 use crate::types::timeout::{BEHIND, BURST_US, LASTING_US, OVERDUE, RETRY};
@@ -61,7 +62,7 @@ pub struct Runner {
 
 enum State {
     /// Fetches the state to start from.
-    Seeding(CellState, Box<StateFetch>),
+    Seeding(StoredCell, Box<StateFetch>),
     Idle(Body),
     /// A deduplicator fetches the blobs that the shares of its next job name.
     Loading(Run, BlobFetch),
@@ -85,7 +86,8 @@ fn is_hub(cluster_state: &ClusterState, producer: Producer) -> bool {
 impl Runner {
     /// `at_hand` has chunks that need not be fetched.
     pub fn new(cx: &Context, cluster_state: &ClusterState, seed: Seed, at_hand: Found, computed_before: Wave) -> Self {
-        let Seed { cell: id, wave: base, time_ms, state, patient_through, .. } = seed;
+        let Seed { cell: id, wave: base, time_ms, stored, patient_through, .. } = seed;
+        let fetch = StateFetch::new(cx, stored.states().cloned().collect(), Reach::Chunks, at_hand);
         let mut runner = Self {
             id,
             base,
@@ -96,7 +98,7 @@ impl Runner {
             time: WaveTime { time_ms, clocks: None },
             handover: Handover::new(id, base),
             unsaved: vec![],
-            state: State::Seeding(state.clone(), StateFetch::new(cx, vec![state], Reach::Chunks, at_hand).into()),
+            state: State::Seeding(stored, fetch.into()),
             sought_us: cx.mono_us(),
             inlets: vec![],
             outlet: Outlet::new(base, is_hub(cluster_state, Producer::Cell(id))),
@@ -220,7 +222,7 @@ impl Runner {
             self.readings_set_aside = Some(cell.readings_set_aside);
         }
         self.state = State::Idle(body);
-        restored.into_iter().for_each(|(saved, known)| self.handover.on_restored(saved, known));
+        restored.into_iter().for_each(|basis| self.handover.on_restored(basis));
         if !unsaved.is_empty() {
             self.unsaved = unsaved;
         }

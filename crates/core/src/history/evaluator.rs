@@ -51,8 +51,8 @@ impl States {
     pub fn of(checkpoint: &Checkpoint, program: &Program, cells: &[CellId], found: &Found) -> Result<Self, String> {
         let (mut by_signal, mut fresh) = (vec![None; program.graph().len()], vec![]);
         for &id in cells {
-            let state = checkpoint.cells.get(id as usize).ok_or("the checkpoint lacks a cell")?;
-            let cell_state::Opened { states, fresh: brought, .. } = cell_state::open(&state.open(found)?)?;
+            let stored = checkpoint.stored(id).ok_or("the checkpoint lacks a cell")?;
+            let cell_state::Opened { states, fresh: brought, .. } = stored.open(&stored.basis(found)?.saved, found)?;
             fresh.extend(brought);
             for (signal, state) in states.into_iter().filter(|(signal, _)| program.cell_of(*signal) == id) {
                 by_signal[signal.index()] = Some(state);

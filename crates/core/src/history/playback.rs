@@ -157,7 +157,8 @@ impl Playback {
     ) -> Result<Option<States>, String> {
         self.found.forget_before(checkpoint.floor);
         let cells = cells_around(program, owned);
-        let needed = cells.iter().filter_map(|&cell| checkpoint.state(cell)).chain(&checkpoint.deduplicators);
+        let stored: Vec<_> = cells.iter().filter_map(|&cell| checkpoint.stored(cell)).collect();
+        let needed = stored.iter().flat_map(|cell| cell.states()).chain(&checkpoint.deduplicators);
         self.awaited = needed.filter(|state| !state.missing(&self.found, Reach::Chunks).is_empty()).cloned().collect();
         self.awaited.is_empty().then(|| States::of(checkpoint, program, &cells, &self.found)).transpose()
     }

@@ -4,12 +4,13 @@ use super::Node;
 use crate::context::Output;
 use crate::context::job::Done;
 use crate::control::assembly::Assemble;
-use crate::control::jobs::{Carry, Pack};
+use crate::control::jobs::{CarryOver, Pack};
 use crate::control::recode::Recode;
 use crate::dataflow::run::Run;
+use crate::dataflow::transfers::FillTransfer;
 use crate::history::replay::ReplayStep;
 use crate::log::follower::Unpack;
-use crate::program::change::Prepare;
+use crate::program::prepare::Prepare;
 use crate::store::packing::PackState;
 
 impl Node {
@@ -22,6 +23,8 @@ impl Node {
             }
         } else if let Some(packed) = done.take::<PackState>() {
             self.cells.on_packed(cx, job, packed);
+        } else if let Some(filled) = done.take::<FillTransfer>() {
+            self.cells.transfers.on_filled(cx, job, filled);
         } else if let Some(replayed) = done.take::<ReplayStep>() {
             self.on_replayed(job, replayed);
         } else if let Some((epoch, program)) = done.take::<Unpack>() {
@@ -37,8 +40,8 @@ impl Node {
             } else if let Some(bridge) = done.take::<Prepare>() {
                 bridge.iter().for_each(|bridge| self.follower.learn(bridge.new.clone()));
                 leader.on_prepared(cx, job, bridge, took_us);
-            } else if let Some(carried) = done.take::<Carry>() {
-                leader.on_carried(cx, job, carried);
+            } else if let Some(carried) = done.take::<CarryOver>() {
+                leader.on_carried(cx, job, carried, took_us);
             } else if let Some(recoded) = done.take::<Recode>() {
                 leader.on_recoded(cx, job, recoded);
             } else {

@@ -183,6 +183,7 @@ impl Node {
                 self.store.accept_blob_fragment(from, blob_fragment, lane);
             }
             BlobMessage::Kept(kept) if kept.key.is_of_state() => {
+                self.leader.iter_mut().for_each(|leader| leader.on_kept(cx, from, kept));
                 self.follower.current().into_iter().for_each(|it| self.cells.on_kept(cx, it, from, kept))
             }
             BlobMessage::Kept(kept) => self.primaries.on_kept(cx, from, kept),
@@ -290,6 +291,7 @@ impl Node {
             LeaderMessage::Write(order) => {
                 self.follower.current().into_iter().for_each(|it| self.cells.on_order(cx, it, &order))
             }
+            LeaderMessage::Transfer(order) => self.cells.transfers.on_order(term, *order),
             LeaderMessage::WantRoot(cell, wave) => {
                 self.follower.current().into_iter().for_each(|it| self.cells.on_root_wanted(cx, it, cell, wave))
             }

@@ -84,6 +84,16 @@ pub fn open(saved: &SavedState) -> Result<Opened, String> {
     Ok(Opened { states, fresh, saver })
 }
 
+/// The states of these signals, rising. It is an error if one is missing.
+pub fn open_some(saved: &SavedState, signals: &[SignalId]) -> Result<States, String> {
+    let wanted = std::collections::BTreeSet::from_iter(signals.iter().copied());
+    let states = match read_root(&saved.root)? {
+        (.., Some(Tail::Packed(layout))) => Saver::read(layout, &saved.chunks, &wanted).unwrap_or_default(),
+        _ => open(saved)?.states.into_iter().filter(|(signal, _)| wanted.contains(signal)).collect(),
+    };
+    if states.len() == wanted.len() { Ok(states) } else { Err(unreadable("it lacks a signal")) }
+}
+
 /// The signals whose states differ between two twins' roots. Of a large state it sees only the users' reactors.
 pub fn differing(one: &[u8], other: &[u8]) -> Vec<SignalId> {
     let digests = |root| match read_root(root).ok()? {

@@ -7,8 +7,10 @@ pub mod change;
 pub mod codec;
 mod genesis;
 mod layout;
+pub mod moves;
 mod packed;
 pub mod plan;
+pub mod prepare;
 #[cfg(test)]
 pub mod tests;
 

@@ -1,5 +1,8 @@
-use super::change::Prepare;
-use super::{Apply, Genesis, PackedProgram, batch, plan};
+use super::cell_state::Sizes;
+use super::change::Bridge;
+use super::prepare::{Goal, Prepare};
+use super::{Apply, Genesis, PackedProgram, Program, batch, plan};
+use std::sync::Arc;
 use wavefront_graph::{Graph, GraphSpec, Kinds, SignalId, Update, Value};
 use wavefront_workload::{Shape, Size};
 
@@ -78,6 +81,23 @@ fn a_program_from_another_time_zone_database_opens_and_gets_rules() {
     assert_eq!(reopened.graph.outdated_zones().len(), 1);
 }
 
+fn prepare(old: &Arc<Program>, goal: Goal) -> Bridge {
+    Prepare { old: old.clone(), goal, nodes: 30, may_cut_anew: true, entropy: 0, leader: String::new() }
+        .bridge()
+        .unwrap()
+}
+
+#[test]
+fn a_cell_is_split_by_state_unless_one_signal_has_most_of_it() {
+    let old = Genesis::new(generated(Shape::Halvard, 1.0), 2).unwrap().program;
+    let split = |largest| prepare(&old, Goal::Split([(0, Sizes { total: 3 << 30, largest })].into(), 1 << 30));
+    let bridge = split(vec![]);
+    let parts = bridge.origins.iter().filter(|&&origin| origin == 0).count();
+    assert!((3..=5).contains(&parts) && bridge.moves.transfers.is_empty(), "{:?}", bridge.origins);
+    assert!(bridge.new.cells[..parts].iter().all(|part| 2 * part.owned().len() < old.cells[0].owned().len()));
+    assert!(split(vec![(old.cells[0].owned()[0], 5 << 29)]).new.has_the_cut_of(&old));
+}
+
 #[test]
 fn an_edit_leaves_other_signals_in_their_cells() {
     let old = Genesis::new(generated(Shape::Halvard, 1.0), 30).unwrap().program;
@@ -88,10 +108,11 @@ fn an_edit_leaves_other_signals_in_their_cells() {
         "rewire": [{"name": old.graph.name(first), "add": ["new/load"]}],
     });
     let edit = serde_json::from_value(edit).unwrap();
-    let apply = Some(Apply::new(old.graph_id(), &edit, &old.graph.edited(&edit).unwrap(), vec![]));
-    assert!(apply.as_ref().unwrap().edit.len() < 4000);
-    let prepare = Prepare { old: old.clone(), apply, nodes: 30, entropy: 0, leader: String::new(), cells: None };
-    let new = prepare.bridge(&Default::default(), &mut 0).unwrap().new.clone();
+    let apply = Apply::new(old.graph_id(), &edit, &old.graph.edited(&edit).unwrap(), vec![]);
+    assert!(apply.edit.len() < 4000);
+    let bridge = prepare(&old, Goal::Edit(apply));
+    assert!(bridge.moves.transfers.is_empty(), "no state moves");
+    let new = bridge.new;
     let cell_of = |name| new.cell_of(new.graph.find(name).unwrap());
     assert!((0..=last.0).map(SignalId).all(|id| cell_of(old.graph.name(id)) == old.cell_of(id)));
     assert_eq!([cell_of("new"), cell_of("new/load")], [old.cell_of(first); 2]);

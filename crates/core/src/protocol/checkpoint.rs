@@ -2,6 +2,7 @@
 
 use super::blob::BlobRef;
 use super::block::{Block, Lineage};
+use super::carry::{Carry, StoredCell};
 use super::dedup_table::DedupTable;
 use super::state::{CellState, Found};
 use crate::program::PackedProgram;
@@ -30,6 +31,8 @@ pub struct Checkpoint {
     pub cells: Vec<CellState>,
     /// The writers of each ingest shard. With any, the deduplication table has none.
     pub deduplicators: Vec<CellState>,
+    /// Only in a new program's first checkpoint.
+    pub carry: Option<Carry>,
 }
 
 /// Where in the log a checkpoint lies.
@@ -118,13 +121,20 @@ impl Checkpoint {
         Bookmark { wave: self.wave, time_ms: self.time_ms, end, since: self.since, floor: self.floor }
     }
 
-    /// The cells', and then the deduplicators'.
+    /// The cells', then the deduplicators', and then those that the cells inherit.
     pub fn states(&self) -> impl Iterator<Item = &CellState> {
-        self.cells.iter().chain(&self.deduplicators)
+        self.cells.iter().chain(&self.deduplicators).chain(self.carry.iter().flat_map(|carry| &carry.states))
     }
 
-    pub fn state(&self, cell: CellId) -> Option<&CellState> {
-        self.states().nth(cell as usize)
+    /// Of a cell or a deduplicator.
+    pub fn stored(&self, cell: CellId) -> Option<StoredCell> {
+        let own = self.cells.iter().chain(&self.deduplicators).nth(cell as usize)?.clone();
+        let Some((carry, places)) = self.carry.as_ref().and_then(|it| Some((it, it.inherited.get(cell as usize)?)))
+        else {
+            return Some(StoredCell { own, ..StoredCell::default() });
+        };
+        let inherited = places.iter().map(|&place| carry.states.get(place).cloned()).collect::<Option<_>>()?;
+        Some(StoredCell { inherited, renumbering: carry.renumbering.clone(), own })
     }
 
     pub fn set_state(&mut self, cell: CellId, state: CellState) -> Option<()> {
@@ -198,6 +208,7 @@ impl Format1 {
             dedup_table,
             cells: inline(cells),
             deduplicators: inline(deduplicators),
+            carry: None,
         };
         away.into_iter().try_for_each(|(cell, root)| checkpoint.set_state(cell, CellState::of_root_in(root)))?;
         Some(checkpoint)

@@ -1,7 +1,8 @@
 //! What the bus needs to know of each message.
 
 use super::blob::BlobMessage;
-use super::message::{Flow, FollowerMessage, LeaderMessage, Message, Question, Saving, Seed, ToPrimary};
+use super::carry::StoredCell;
+use super::message::{Flow, FollowerMessage, LeaderMessage, Message, Question, Saving, Seed, ToPrimary, TransferNews};
 use super::state::{CellState, Top};
 use crate::types::Class;
 use bytes::Bytes;
@@ -11,7 +12,8 @@ impl Message {
     pub fn class(&self) -> Class {
         match self {
             Self::FromLeader(_, LeaderMessage::Program(_) | LeaderMessage::Refill { .. } | LeaderMessage::Seed(_))
-            | Self::FromLeader(_, LeaderMessage::Write(_))
+            | Self::FromLeader(_, LeaderMessage::Write(_) | LeaderMessage::Transfer(_))
+            | Self::ToLeader(_, FollowerMessage::Transfer { news: TransferNews::Made(..), .. })
             | Self::ToLeader(_, FollowerMessage::Saving { saving: Saving::State { .. } | Saving::Root(_), .. })
             | Self::Blob(BlobMessage::Keep { is_bulk: true, .. } | BlobMessage::Fetched { .. })
             | Self::Fetched { .. }
@@ -43,7 +45,7 @@ impl Message {
             Self::Blob(BlobMessage::Fetched { blob_fragments, .. }) => {
                 blob_fragments.iter_mut().for_each(|blob_fragment| visit(&mut blob_fragment.bytes))
             }
-            Self::FromLeader(_, LeaderMessage::Seed(Seed { state, .. }))
+            Self::FromLeader(_, LeaderMessage::Seed(Seed { stored: StoredCell { own: state, .. }, .. }))
             | Self::ToLeader(_, FollowerMessage::Saving { saving: Saving::State { state, .. }, .. }) => {
                 if let CellState { top: Top::Head(head), .. } = state {
                     visit(head)

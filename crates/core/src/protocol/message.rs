@@ -2,6 +2,7 @@
 
 use super::Command;
 use super::blob::{BlobFragment, BlobMessage, BlobRef};
+use super::carry::StoredCell;
 use super::checkpoint::{Bookmark, Bracket};
 use super::fragment::{self, Fragment};
 use super::holdings::Holdings;
@@ -9,6 +10,7 @@ use super::sharding::{Shard, Stamp};
 use super::state::CellState;
 use super::view::{Course, Marks, View};
 use crate::health::Symptoms;
+use crate::program::moves::Transfer;
 use crate::program::plan::CellId;
 use crate::program::{Apply, Code, PackedProgram};
 use crate::types::roster::{Incarnation, Roster, RosterVersion, Testimony};
@@ -102,6 +104,7 @@ pub enum LeaderMessage {
     View(Arc<View>),
     /// The one in force, or the next.
     Program(PackedProgram),
+    Transfer(Box<TransferOrder>),
     /// A fragment to sync.
     Store {
         fragment: Fragment,
@@ -149,6 +152,11 @@ pub enum FollowerMessage {
         base: Wave,
         saving: Saving,
     },
+    Transfer {
+        wave: Wave,
+        number: usize,
+        news: TransferNews,
+    },
     /// Tickets rise. One that comes after a higher one is dropped, so a refusal stays true.
     Ask {
         incarnation: Incarnation,
@@ -163,7 +171,7 @@ pub struct Seed {
     pub cell: CellId,
     pub wave: Wave,
     pub time_ms: u64,
-    pub state: CellState,
+    pub stored: StoredCell,
     /// Its reactors get longer up to this wave. A runner that has run out of time there starts again for that.
     pub patient_through: Wave,
 }
@@ -184,6 +192,25 @@ pub enum Saving {
         state: CellState,
         blobs: Vec<BlobRef>,
     },
+}
+
+/// A runner is to make a transfer from its state after this wave, which is the last of the program with this epoch.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TransferOrder {
+    pub epoch: u64,
+    pub wave: Wave,
+    pub number: usize,
+    pub transfer: Transfer,
+    /// Blobs must be saved under this or a later one.
+    pub roster: RosterVersion,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum TransferNews {
+    /// A blob of it is saved.
+    Advanced,
+    /// With the blobs that were saved for it.
+    Made(CellState, Vec<BlobRef>),
 }
 
 /// A runner is to write its state at this checkpoint.

@@ -2,6 +2,7 @@
 
 pub mod blob;
 pub mod block;
+pub mod carry;
 pub mod checkpoint;
 pub mod dedup_table;
 mod delivery;

@@ -13,6 +13,7 @@ pub mod packing;
 pub mod quorum;
 pub mod record;
 mod state_fetch;
+pub mod state_write;
 
 pub use blob_index::BlobIndex;
 pub use deposit::Deposit;

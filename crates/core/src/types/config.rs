@@ -59,6 +59,8 @@ pub struct Settings {
     pub huge_pages: bool,
     /// A cell with more state than this has it in blobs, and not in the log. A small cluster does that much sooner.
     pub large_state_bytes: usize,
+    /// A cell with more state than this is split, so that it restores quickly.
+    pub cell_state_bytes: usize,
     /// The size of the blobs that states are written in.
     pub blob_bytes: usize,
     /// State that does not change is written again once for this much other data, as a percentage of its size. More
@@ -102,6 +104,7 @@ impl Default for Settings {
             bulky_block_bytes: 256 << 10,
             huge_pages: false,
             large_state_bytes: 512 << 10,
+            cell_state_bytes: 128 << 20,
             blob_bytes: 1 << 20,
             garbage_percent: 100,
             history_s: u32::MAX.into(),

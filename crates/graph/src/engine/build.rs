@@ -101,7 +101,7 @@ impl Engine {
         let mut partition = Partition::with_capacity(sources.len());
         sources.iter().for_each(|_| partition.push(0));
         for (&id, place) in owned_reactors.iter().zip(0..) {
-            ported(&graph, id).filter(is_tallied).for_each(|(input, _)| partition.label(slot_of(input), place));
+            graph.ported(id).filter(is_tallied).for_each(|(input, _)| partition.label(slot_of(input), place));
         }
         let Classes { class_of, roots, labels } = partition.finish();
         let listed = |tally| labels.get(tally).iter().map(move |&place| (place as usize, tally as u32));
@@ -123,7 +123,7 @@ impl Engine {
             let (wake_edge, passing) = (edge_slots.len() as u32, graph.passing(id));
             let mut tallies = tallies_of.get(place).iter().map(|tally| ids.len() as u32 + tally);
             edge_slots.push(u32::MAX);
-            for (input, port) in ported(&graph, id) {
+            for (input, port) in graph.ported(id) {
                 // A list has no more tallies than sources, so they take the places of the first.
                 if is_tallied(&(input, port)) {
                     edge_slots.extend(tallies.next());
@@ -144,7 +144,7 @@ impl Engine {
             edge_reactors.resize(edge_slots.len(), place as u32);
             let runner = Runner::new(graph.setup(id), graph.wiring(id));
             let (slot, end_edge) = (slot_of(id) as u32, edge_slots.len() as u32);
-            let alarm = match (graph.inputs(id).len(), ported(&graph, id).next()) {
+            let alarm = match (graph.inputs(id).len(), graph.ported(id).next()) {
                 _ if graph.value_type(id) != <bool as crate::Data>::TYPE => Alarm::None,
                 (1, Some((_, port))) if port.reads_value => Alarm::OnALevel,
                 _ => Alarm::Other,
@@ -248,6 +248,10 @@ impl Engine {
     fn start_source(&mut self, slot: usize, saved: Option<SignalState>) -> Result<Value> {
         let Some(saved) = saved else { return Ok(self.source_value(slot)) };
         let (setup, is_read) = (self.graph.source_setup(self.ids[slot]), self.sources[slot].is_read());
+        // The value alone is enough for an engine that only starts the source's readers, and runs no wave.
+        if saved.state.is_empty() {
+            return Ok(if is_read { saved.value } else { self.source_value(slot) });
+        }
         let Restored { source, dates, memory, last_old_wave_ms } =
             scoped(&saved.chunks, || Source::restore(setup, is_read, &saved.value, &saved.state)).0?;
         (self.sources[slot], self.last_old_wave_ms) = (source, self.last_old_wave_ms.max(last_old_wave_ms));
@@ -307,12 +311,6 @@ fn recall(
             .map_err(|error| refusal(graph, id, &error))?;
     let changes = memory.iter().flat_map(|memory| memory.recall()).chain(source.recall(dates.unwrap_or_default()));
     Ok(changes.map(|change| Change { origin: Some(leaf.name_hash), ..change }).collect())
-}
-
-/// A reactor's inputs, each with its port.
-fn ported(graph: &Graph, reactor: SignalId) -> impl Iterator<Item = (SignalId, &Port)> {
-    let inputs = graph.inputs(reactor);
-    inputs.iter().copied().zip(graph.setup(reactor).kind.ports_for(inputs.len()).expect("the graph is checked"))
 }
 
 fn sorted(mut ids: Vec<SignalId>) -> Vec<SignalId> {

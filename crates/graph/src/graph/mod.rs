@@ -17,10 +17,12 @@ mod section;
 mod select;
 mod setup;
 pub(crate) mod tables;
+pub mod uses;
 
 pub(crate) use passing::Passing;
 pub(crate) use setup::{Merging, Setup, SourceSetup};
 
+use crate::author::ports::Port;
 use crate::formula::{Formula, Tuner};
 use crate::memory::Rules;
 use crate::zones::{Atlas, Zones};
@@ -371,12 +373,17 @@ impl Graph {
         self.formulas(reactor).fold(self.inputs(reactor).iter().fold(params, add), add_formula) as u32
     }
 
+    /// A reactor's inputs, each with its port.
+    pub(crate) fn ported(&self, reactor: SignalId) -> impl Iterator<Item = (SignalId, &Port)> {
+        let inputs = self.inputs(reactor);
+        inputs.iter().copied().zip(self.setup(reactor).kind.ports_for(inputs.len()).expect("the graph is checked"))
+    }
+
     /// Those of the inputs that the reactor reads over time.
     fn read_over_time(&self, reactor: SignalId) -> impl Iterator<Item = SignalId> {
-        let kind = &self.setup(reactor).kind;
-        let inputs = if kind.ports.iter().any(|port| port.reads_past) { self.inputs(reactor) } else { &[] };
-        let ported = inputs.iter().zip(kind.ports_for(self.input_count(reactor)).expect("the graph is checked"));
-        ported.filter(|(_, port)| port.reads_past).map(|(&input, _)| input)
+        let has_any = self.setup(reactor).kind.ports.iter().any(|port| port.reads_past);
+        let ported = has_any.then(|| self.ported(reactor)).into_iter().flatten();
+        ported.filter(|(_, port)| port.reads_past).map(|(input, _)| input)
     }
 
     fn formulas(&self, reactor: SignalId) -> impl Iterator<Item = Formula> {

@@ -6,6 +6,7 @@
 //! A failure that takes several things at once, in the right order, is too rare by chance. It gets a *pattern*: a
 //! function in a file of its own under `draw/`, and a line in [`PATTERNS`].
 
+mod changes;
 mod clocks;
 mod cuts;
 mod disks;
@@ -53,6 +54,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("cut from the leader", 10, cuts::from_the_leader),
     ("small disks", 8, disks::small),
     ("states in many blobs", 40, disks::with_states_in_many_blobs),
+    ("heavy cells", 15, changes::with_heavy_cells),
     ("wrong clocks at the founding", 6, clocks::at_the_founding),
     ("wrong clocks across a restart", 5, clocks::across_a_restart),
     ("reactors that differ", 10, reactors::that_differ),

@@ -3,7 +3,7 @@
 use crate::types::encode;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use wavefront_graph::Chunk;
 
 /// With more packs than this under a quarter of the full size, the smaller half of them are joined.
@@ -27,20 +27,36 @@ struct Pack {
     live_bytes: usize,
 }
 
+/// Those of a pack's items that are wanted.
+fn items_in(pack: &Chunk, mut is_wanted: impl FnMut(u64) -> bool) -> Option<Vec<(u64, Bytes)>> {
+    let (first, pieces) = pack.pieces().split_first()?;
+    let (index, mut rest): (Vec<(u64, usize)>, _) = postcard::take_from_bytes(first).ok()?;
+    let mut items = vec![];
+    for (place, (number, len)) in index.into_iter().enumerate() {
+        let inner = if pieces.is_empty() { rest.split_off(..len)? } else { &[] };
+        if is_wanted(number) {
+            items.push((number, pieces.get(place).map_or_else(|| first.slice_ref(inner), Bytes::clone)));
+        }
+    }
+    Some(items)
+}
+
 impl Packs {
     pub fn open(chunks: &[Chunk]) -> Option<Self> {
         let mut packs = Self::default();
         for chunk in chunks {
-            let (index, rest): (Vec<(u64, usize)>, _) = postcard::take_from_bytes(chunk.pieces().first()?).ok()?;
-            let mut rest = chunk.pieces()[0].slice_ref(rest);
-            let mut pieces = chunk.pieces()[1..].iter().cloned();
-            let item = |(number, len)| {
-                let bytes = pieces.next().or_else(|| (len <= rest.len()).then(|| rest.split_to(len)))?;
-                Some((number, bytes))
-            };
-            packs.push(chunk.clone(), index.into_iter().map(item).collect::<Option<_>>()?);
+            packs.push(chunk.clone(), items_in(chunk, |_| true)?);
         }
         Some(packs)
+    }
+
+    /// The newest items of these numbers. It goes no further back than it must.
+    pub fn find(chunks: &[Chunk], mut wanted: BTreeSet<u64>) -> Option<BTreeMap<u64, Bytes>> {
+        let (mut found, mut older) = (BTreeMap::new(), chunks.iter());
+        while !wanted.is_empty() {
+            found.extend(items_in(older.next_back()?, |number| wanted.remove(&number))?);
+        }
+        Some(found)
     }
 
     pub fn get(&self, number: u64) -> Option<&Bytes> {

@@ -10,7 +10,7 @@ use crate::types::encode;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use wavefront_graph::{Chunk, Engine, SavedState, SignalId, SignalState, Unsaved, Value, append};
@@ -82,6 +82,24 @@ impl Saver {
         let unused = saver.small.numbers().into_iter().filter(|serial| !saver.uses.contains_key(serial));
         unused.for_each(|serial| saver.small.remove(serial));
         Some((saver, states))
+    }
+
+    /// Reads only these signals, and the indexes of the packs that it must.
+    pub(super) fn read(layout: Layout, chunks: &[Chunk], signals: &BTreeSet<SignalId>) -> Option<States> {
+        let (root_packs, rest) = chunks.split_at_checked(layout.root_packs)?;
+        let (small_packs, large) = rest.split_at_checked(layout.small_packs)?;
+        let large: BTreeMap<u64, &Chunk> = layout.large.into_iter().zip(large).collect();
+        let roots = Packs::find(root_packs, signals.iter().map(|signal| signal.0.into()).collect())?;
+        let serials = roots.values().flat_map(serials_in).filter(|serial| !large.contains_key(serial));
+        let small = Packs::find(small_packs, serials.collect())?;
+        let chunk =
+            |serial| large.get(&serial).copied().cloned().or_else(|| small.get(&serial).cloned().map(Chunk::new));
+        let state = |(number, item): (u64, Bytes)| {
+            let (serials, state): (Vec<u64>, SignalState) = postcard::from_bytes(&item).ok()?;
+            let chunks = serials.into_iter().map(chunk).collect::<Option<_>>()?;
+            Some((SignalId(number as u32), SignalState { chunks, ..state }))
+        };
+        roots.into_iter().map(state).collect()
     }
 
     /// For a new engine whose signals have other ids. The chunks that it still has are not written again.

@@ -20,6 +20,8 @@ const COSTLY_CELLS_PER_NODE: u64 = 4;
 const CHEAP_STAGES_MAX: u64 = 6;
 /// Stages of any graph: 1.2 s if every link takes 50 ms, within the 2 s that outputs may take.
 const STAGES_MAX: u64 = 24;
+/// Stages that one cell may be split into.
+const SPLIT_STAGES_MAX: u32 = 2;
 /// Cheap cells smaller than this add links to a large cluster and take no work off anyone.
 const CHEAP_CELL_REACTORS_MIN: u64 = 50;
 /// Up to this many nodes, each node's share of the updates decides the throughput.
@@ -112,6 +114,15 @@ impl Budget {
         Self { nodes, total, cells, cells_min: costly_cells.clamp(1, nodes), share, limit, stages_max, costly }
     }
 
+    /// For splitting one cell into parts of about this cost.
+    pub fn of_parts(topology: &Topology, part_ns: u64) -> Self {
+        let total =
+            Size { reactors: u64::from(topology.len()).max(1), cost_ns: topology.cost_ns.iter().sum::<u64>().max(1) };
+        let (cells, share) = ((total.cost_ns / part_ns).max(1), Size { cost_ns: part_ns, ..total });
+        let limit = share.scaled(3, 2);
+        Self { nodes: 1, total, cells, cells_min: cells, share, limit, stages_max: SPLIT_STAGES_MAX, costly: false }
+    }
+
     /// What a reactor adds to its group. One that is too large for any cell still leaves room for cheap neighbours.
     pub fn size_of(&self, topology: &Topology, reactor: u32) -> Size {
         Size { reactors: 1, cost_ns: topology.cost_ns[reactor as usize].min(self.share.cost_ns) }
@@ -120,7 +131,7 @@ impl Budget {
 
 /// Two cells a node in a small cluster. In a large one, where links are the cost, just enough that two runners reach
 /// every node and one runner two thirds of them.
-fn cheap_cells(nodes: u64, reactors: u64) -> u64 {
+pub(super) fn cheap_cells(nodes: u64, reactors: u64) -> u64 {
     let small = 2 * nodes.clamp(2, SMALL_CLUSTER_NODES);
     let large = (nodes * 7 / 10).max(nodes.min(100));
     small.max(large.min(reactors / CHEAP_CELL_REACTORS_MIN))

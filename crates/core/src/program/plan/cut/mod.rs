@@ -8,6 +8,7 @@ mod budget;
 mod keep;
 mod pack;
 mod reliance;
+mod split;
 mod stages;
 mod topology;
 

@@ -21,13 +21,26 @@ pub(super) struct Topology {
 
 impl Topology {
     pub fn new(graph: &Graph) -> Self {
-        let count = graph.len() - graph.source_count();
-        let number = |reactor: &SignalId| reactor.0 - graph.source_count() as u32;
-        let readers = Lists::from_rows(reactors(graph).map(|reactor| graph.readers(reactor).iter().map(number)));
+        let number = |reactor: &SignalId| Some(reactor.0 - graph.source_count() as u32);
+        let cost_ns = reactors(graph).map(|reactor| hint_ns(graph, reactor)).collect();
+        let whole = Self::of(graph, reactors(graph), number, sources(graph).map(|source| (source, 1)), cost_ns);
+        Self { reliance: reliances(graph), ..whole }
+    }
+
+    /// Of some reactors that may share a cell, rising, which `number` numbers. Each source comes with how many it counts as.
+    pub fn of(
+        graph: &Graph,
+        reactors: impl Iterator<Item = SignalId>,
+        number: impl Fn(&SignalId) -> Option<u32> + Copy,
+        sources: impl Iterator<Item = (SignalId, u64)>,
+        cost_ns: Vec<u64>,
+    ) -> Self {
+        let count = cost_ns.len();
+        let readers = Lists::from_rows(reactors.map(|reactor| graph.readers(reactor).iter().filter_map(number)));
 
         let mut bundles: IndexMap<&[SignalId], u64, FxBuildHasher> = IndexMap::default();
-        for source in sources(graph) {
-            *bundles.entry(graph.readers(source)).or_default() += 1;
+        for (source, times) in sources {
+            *bundles.entry(graph.readers(source)).or_default() += times;
         }
 
         let mut height = vec![0; count];
@@ -38,10 +51,11 @@ impl Topology {
         Self {
             inputs: readers.transposed(count),
             readers,
-            bundles: Lists::from_rows(bundles.keys().map(|readers| readers.iter().map(number))).transposed(count),
+            bundles: Lists::from_rows(bundles.keys().map(|readers| readers.iter().filter_map(number)))
+                .transposed(count),
             bundle_sources: bundles.into_values().collect(),
-            cost_ns: reactors(graph).map(|reactor| hint_ns(graph, reactor)).collect(),
-            reliance: reliances(graph),
+            reliance: vec![0; count],
+            cost_ns,
             height,
         }
     }

@@ -1,0 +1,125 @@
+//! What happens between the old program's last wave and the new one's first.
+//!
+//! The cells' states go into an ordinary checkpoint, and their runners make the transfers. The leader reads only the small
+//! transfers and those that it starts signals from, and makes each new cell's patch.
+
+use super::jobs::{Carried, CarryOver, Pack};
+use crate::context::Context;
+use crate::context::job::JobId;
+use crate::program::change::Bridge;
+use crate::protocol::blob::{BlobRef, Kept};
+use crate::protocol::message::TransferNews;
+use crate::protocol::state::{CellState, Found, Reach};
+use crate::protocol::view::View;
+use crate::store::StateFetch;
+use crate::store::quorum::COPIED_BYTES_MAX;
+use crate::store::state_write::StatePacker;
+use crate::types::roster::Roster;
+use crate::types::{Micros, NodeId, Wave};
+use std::mem::{replace, take};
+use std::sync::Arc;
+
+pub struct Hold {
+    /// The old program's last.
+    pub wave: Wave,
+    bridge: Arc<Bridge>,
+    shards: usize,
+    transfers: Vec<Option<CellState>>,
+    /// Those of the transfers and the patches.
+    blob_refs: Vec<BlobRef>,
+    step: Step,
+    /// When it began, or last saved or fetched a blob.
+    pub advanced_us: Micros,
+}
+
+enum Step {
+    Collecting,
+    Collected(Pack),
+    Fetching(Pack, Box<StateFetch>),
+    Carrying(JobId),
+    Writing(Box<Carried>),
+}
+
+impl Hold {
+    /// `shards` is how many the new program has.
+    pub fn new(cx: &Context, wave: Wave, bridge: Arc<Bridge>, shards: usize) -> Self {
+        let (transfers, advanced_us) = (vec![None; bridge.moves.transfers.len()], cx.mono_us());
+        Self { wave, bridge, shards, transfers, blob_refs: vec![], step: Step::Collecting, advanced_us }
+    }
+
+    pub fn on_collected(&mut self, mut pack: Pack) {
+        pack.dedup_table.lift_quarantines(&self.bridge);
+        self.step = Step::Collected(pack);
+    }
+
+    pub fn on_transfer(&mut self, cx: &Context, number: usize, news: TransferNews) {
+        match (self.transfers.get_mut(number), news) {
+            (Some(None), TransferNews::Advanced) => self.advanced_us = cx.mono_us(),
+            (Some(transfer @ None), TransferNews::Made(state, blob_refs)) => {
+                *transfer = Some(state);
+                self.blob_refs.extend(blob_refs);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn job(&self) -> Option<JobId> {
+        if let Step::Carrying(job) = self.step { Some(job) } else { None }
+    }
+
+    pub fn on_carried(&mut self, carried: Carried) {
+        self.step = Step::Writing(carried.into());
+    }
+
+    pub fn on_kept(&mut self, cx: &Context, from: NodeId, kept: Kept) {
+        let Step::Writing(carried) = &mut self.step else { return };
+        if carried.patches.iter_mut().any(|patch| patch.deposits.on_kept(cx, from, kept)) {
+            self.advanced_us = cx.mono_us();
+        }
+    }
+
+    /// Takes the next steps, and tells whether the new program's first checkpoint is ready.
+    pub fn advance(&mut self, cx: &mut Context, view: &View, roster: &Arc<Roster>) -> bool {
+        self.step = match replace(&mut self.step, Step::Collecting) {
+            Step::Collected(pack) if self.transfers.iter().all(Option::is_some) => {
+                let reshared =
+                    pack.draft.deduplicators.iter().filter(|_| pack.draft.deduplicators.len() != self.shards);
+                let read = self.read_transfers().filter(|(_, is_read)| *is_read).map(|(state, _)| state);
+                let fetch =
+                    StateFetch::new(cx, read.chain(reshared.cloned()).collect(), Reach::Chunks, Found::default());
+                self.fetch(cx, pack, fetch.into())
+            }
+            Step::Fetching(pack, fetch) => self.fetch(cx, pack, fetch),
+            step => step,
+        };
+        let Step::Writing(carried) = &mut self.step else { return false };
+        let under_way = carried.patches.iter().map(|patch| patch.deposits.bytes_under_way()).sum();
+        let mut room = COPIED_BYTES_MAX.saturating_sub(under_way);
+        carried.patches.iter_mut().for_each(|patch| patch.deposits.flush(cx, view, roster, &mut room));
+        carried.patches.iter().all(|patch| patch.deposits.is_done())
+    }
+
+    /// Each transfer, and whether the leader reads it. In a new cut, every cell would else read nearly all of them.
+    fn read_transfers(&self) -> impl Iterator<Item = (CellState, bool)> {
+        self.transfers.iter().flatten().zip(&self.bridge.moves.transfers).map(|(state, transfer)| {
+            (state.clone(), transfer.is_for_starting || !state.has_blobs() || self.bridge.origins.is_empty())
+        })
+    }
+
+    fn fetch(&mut self, cx: &mut Context, pack: Pack, mut fetch: Box<StateFetch>) -> Step {
+        let Ok(Some(found)) = fetch.poll(cx) else {
+            self.advanced_us = self.advanced_us.max(fetch.advanced_us);
+            return Step::Fetching(pack, fetch);
+        };
+        let (bridge, transfers, packer) =
+            (self.bridge.clone(), self.read_transfers().collect(), StatePacker::new(cx, self.wave));
+        Step::Carrying(cx.work(CarryOver { pack, bridge, shards: self.shards, transfers, found, packer }))
+    }
+
+    /// Gives the checkpoint that is ready, and the blobs that it adds to those of the old cells.
+    pub fn finish(mut self) -> Option<(Box<Carried>, Vec<BlobRef>)> {
+        let Step::Writing(mut carried) = self.step else { return None };
+        self.blob_refs.extend(carried.patches.iter_mut().flat_map(|patch| take(&mut patch.blob_refs)));
+        Some((carried, self.blob_refs))
+    }
+}

@@ -1,0 +1,104 @@
+//! Makes the transfers that a change of the graph needs from this node's cells, once they have run the last wave.
+
+use crate::context::Context;
+use crate::context::job::{JobId, Task};
+use crate::program::moves::Transfer;
+use crate::program::plan::CellId;
+use crate::protocol::blob::Kept;
+use crate::protocol::message::{FollowerMessage, TransferNews, TransferOrder};
+use crate::protocol::view::ClusterState;
+use crate::store::state_write::{StatePacker, StateWrite};
+use crate::types::roster::Roster;
+use crate::types::{NodeId, Progress, Term, Wave};
+use std::sync::Arc;
+use wavefront_graph::SavedState;
+
+#[derive(Default)]
+pub struct Transfers(Vec<(Term, TransferOrder, Stage)>);
+
+enum Stage {
+    Waiting,
+    Filling(JobId),
+    Writing(StateWrite),
+}
+
+pub struct FillTransfer(Transfer, Arc<SavedState>, StatePacker);
+
+impl Task for FillTransfer {
+    type Outcome = Result<StateWrite, String>;
+
+    fn run(mut self, progress: &Progress, work_ns: &mut u64) -> Self::Outcome {
+        Ok(self.2.pack(self.0.fill(&self.1)?, progress, work_ns))
+    }
+}
+
+impl Transfers {
+    pub fn on_order(&mut self, term: Term, order: TransferOrder) {
+        self.0.push((term, order, Stage::Waiting));
+    }
+
+    /// Without the transfer, the leader takes the twin's or puts the change off.
+    pub fn on_filled(&mut self, cx: &mut Context, job: JobId, filled: Result<StateWrite, String>) {
+        let Some(place) = self.0.iter().position(|(.., stage)| matches!(stage, Stage::Filling(own) if *own == job))
+        else {
+            return;
+        };
+        match filled {
+            Ok(write) => self.0[place].2 = Stage::Writing(write),
+            Err(cause) => {
+                cx.warn("state_unreadable", format!("cell {}: {cause}", self.0.remove(place).1.transfer.cell))
+            }
+        }
+    }
+
+    pub fn on_kept(&mut self, cx: &mut Context, cluster_state: &ClusterState, from: NodeId, kept: Kept) {
+        for (_, order, stage) in &mut self.0 {
+            if let Stage::Writing(write) = stage
+                && write.deposits.on_kept(cx, from, kept)
+            {
+                tell(cx, cluster_state, order, TransferNews::Advanced);
+            }
+        }
+    }
+
+    pub fn bytes_under_way(&self) -> usize {
+        let bytes =
+            |stage: &Stage| if let Stage::Writing(write) = stage { write.deposits.bytes_under_way() } else { 0 };
+        self.0.iter().map(|(.., stage)| bytes(stage)).sum()
+    }
+
+    /// `held` gives a cell's state after a wave. The roster and the cluster state must be of one term.
+    pub fn flush(
+        &mut self,
+        cx: &mut Context,
+        (cluster_state, roster): (&ClusterState, &Arc<Roster>),
+        held: impl Fn(CellId, Wave) -> Option<Arc<SavedState>>,
+        room: &mut usize,
+    ) {
+        let ClusterState { view, marks, .. } = cluster_state;
+        self.0.retain_mut(|(term, order, stage)| {
+            match stage {
+                _ if (*term, order.epoch) != (view.term, view.epoch) || marks.saved > order.wave => return false,
+                Stage::Waiting => {
+                    if let Some(saved) = held(order.transfer.cell, order.wave) {
+                        let packer = StatePacker::new(cx, order.wave);
+                        *stage = Stage::Filling(cx.work(FillTransfer(order.transfer.clone(), saved, packer)));
+                    }
+                }
+                Stage::Writing(StateWrite { state, blob_refs, deposits }) if roster.version >= order.roster => {
+                    deposits.flush(cx, view, roster, room);
+                    if deposits.is_done() {
+                        tell(cx, cluster_state, order, TransferNews::Made(state.clone(), std::mem::take(blob_refs)));
+                        return false;
+                    }
+                }
+                Stage::Filling(_) | Stage::Writing(_) => {}
+            }
+            true
+        });
+    }
+}
+
+fn tell(cx: &mut Context, cluster_state: &ClusterState, order: &TransferOrder, news: TransferNews) {
+    cx.tell_leader(cluster_state, FollowerMessage::Transfer { wave: order.wave, number: order.number, news });
+}

@@ -1,0 +1,178 @@
+//! The states that leave their cells in a change of the graph.
+//!
+//! A new cell goes on from the state of the old cell that it continues. Whatever else it needs comes in *transfers*, which
+//! the old cells' runners make. The leader gets transfers too, from which it starts the new and the migrated signals.
+
+use super::change::Bridge;
+use super::plan::CellId;
+use super::{Program, cell_state};
+use crate::types::Progress;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use wavefront_graph::{Engine, IdRuns, SavedState, SignalId, SignalState, Use};
+
+const WORK_NS_PER_SIGNAL: u64 = 300;
+
+/// Some of the signals that an old cell owns.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Transfer {
+    pub cell: CellId,
+    /// Only the leader needs it.
+    pub is_for_starting: bool,
+    whole: IdRuns,
+    values: IdRuns,
+}
+
+#[derive(Default)]
+pub struct Moves {
+    pub transfers: Vec<Transfer>,
+    /// For each new cell, the signals that its origin cannot give it, rising, and whether it needs more than the value.
+    lacking: Vec<Vec<(SignalId, bool)>>,
+}
+
+/// What a new cell starts from, beside its origin.
+pub struct Patch {
+    pub saved: SavedState,
+    /// Those that the leader did not read.
+    pub transfers: BTreeSet<usize>,
+}
+
+impl Transfer {
+    /// Takes it out of its cell's state.
+    pub fn fill(&self, cell: &SavedState) -> Result<SavedState, String> {
+        let (whole, values) = (self.whole.to_vec(), self.values.to_vec());
+        let mut states = cell_state::open_some(cell, &[&whole[..], &values].concat())?;
+        for (_, state) in states.iter_mut().filter(|(signal, _)| values.binary_search(signal).is_ok()) {
+            *state = SignalState::of_value(state.value.clone());
+        }
+        Ok(cell_state::flat(&states, &[]))
+    }
+}
+
+/// Calls `each` for all that the cell holds, with what it does with them. A signal may come several times.
+fn each_use(program: &Program, cell: CellId, mut each: impl FnMut(SignalId, Use)) {
+    for signal in program.cells[cell as usize].owned() {
+        each(signal, Use::OWN);
+        program.graph.uses(signal).for_each(|(input, used)| each(input, used));
+    }
+}
+
+impl Moves {
+    pub(super) fn of(bridge: &Bridge) -> Self {
+        let (old, new) = (&bridge.old, &bridge.new);
+        let mut wanted = BTreeMap::<(CellId, bool), BTreeMap<SignalId, bool>>::new();
+        let mut order = |signal: SignalId, is_whole: bool, is_for_starting| {
+            if let Some(was) = bridge.predecessors[signal.index()].filter(|_| is_for_starting || !bridge.starts(signal))
+            {
+                *wanted.entry((old.cell_of(was), is_for_starting)).or_default().entry(was).or_default() |= is_whole;
+            }
+        };
+        for &signal in &bridge.started {
+            order(signal, true, true);
+            new.graph.inputs(signal).iter().for_each(|&input| order(input, false, true));
+            new.graph.formula_sources(signal).into_iter().for_each(|source| order(source, true, true));
+        }
+        let mut repriced = vec![BTreeSet::new(); new.cells.len()];
+        for &reactor in &bridge.repriced {
+            repriced[new.cell_of(reactor) as usize].extend(new.graph.formula_sources(reactor));
+        }
+        let (mut had, mut lacking) = (vec![Use::NONE; old.graph.len()], vec![]);
+        for (cell, formula_sources) in (0..).zip(repriced) {
+            let (origin, mut lacks) = (bridge.origins.get(cell as usize), BTreeMap::<SignalId, bool>::new());
+            let mut held = vec![];
+            if let Some(&origin) = origin {
+                each_use(old, origin, |signal, used| {
+                    had[signal.index()] |= used;
+                    held.push(signal);
+                });
+            }
+            let mut need = |signal: SignalId, used: Use| {
+                let has = bridge.predecessors[signal.index()].is_some_and(|was| had[was.index()].covers(used));
+                if !has || bridge.starts(signal) {
+                    *lacks.entry(signal).or_default() |= used == Use::OWN || new.graph.is_source(signal);
+                }
+            };
+            each_use(new, cell, &mut need);
+            formula_sources.into_iter().for_each(|source| need(source, Use::VALUE));
+            held.into_iter().for_each(|signal| had[signal.index()] = Use::NONE);
+            lacks.iter().for_each(|(&signal, &is_whole)| order(signal, is_whole, false));
+            lacking.push(lacks.into_iter().collect());
+        }
+        let transfer = |((cell, is_for_starting), signals): (_, BTreeMap<SignalId, bool>)| {
+            let (whole, values): (Vec<SignalId>, Vec<SignalId>) = signals.keys().partition(|id| signals[id]);
+            Transfer { cell, is_for_starting, whole: IdRuns::new(&whole), values: IdRuns::new(&values) }
+        };
+        Self { transfers: wanted.into_iter().map(transfer).collect(), lacking }
+    }
+}
+
+impl Bridge {
+    fn starts(&self, signal: SignalId) -> bool {
+        self.started.binary_search(&signal).is_ok()
+    }
+
+    /// Gives each new cell's patch. `contents` has each transfer for starting, and any of the others.
+    pub fn patches(
+        &self,
+        contents: &[Option<SavedState>],
+        progress: &Progress,
+        work_ns: &mut u64,
+    ) -> Result<Vec<Patch>, String> {
+        let (mut known, mut for_starting, mut unread) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        for (number, (transfer, content)) in self.moves.transfers.iter().zip(contents).enumerate() {
+            let Some(content) = content else {
+                unread.insert(transfer.cell, number);
+                continue;
+            };
+            let states = cell_state::open(content)?.states.into_iter();
+            let states = states.filter_map(|(was, state)| Some((self.heirs[was.index()]?, state)));
+            if transfer.is_for_starting { &mut for_starting } else { &mut known }.extend(states);
+        }
+        *work_ns += WORK_NS_PER_SIGNAL * (known.len() + for_starting.len() + self.started.len()) as u64;
+        known.extend(self.start(for_starting, progress)?);
+
+        let patch = |(cell, lacks): (CellId, &Vec<(SignalId, bool)>)| {
+            let (mut states, mut transfers) = (vec![], BTreeSet::new());
+            for &(signal, is_whole) in lacks {
+                let donor = self.predecessors[signal.index()].and_then(|was| unread.get(&self.old.cell_of(was)));
+                match (known.get(&signal), donor) {
+                    (Some(state), _) if is_whole => states.push((signal, state.clone())),
+                    (Some(state), _) => states.push((signal, SignalState::of_value(state.value.clone()))),
+                    (None, Some(&number)) => _ = transfers.insert(number),
+                    (None, None) => return Err(format!("no cell has the state of {}", self.new.graph.name(signal))),
+                }
+            }
+            // Sinks must hear of a converted value, as of a new signal.
+            let is_fresh = |id: &SignalId| self.predecessors[id.index()].is_none() || self.converts(*id).is_some();
+            let fresh = lacks.iter().map(|&(id, _)| id).filter(is_fresh).filter(|&id| self.new.cell_of(id) == cell);
+            Ok(Patch { saved: cell_state::flat(&states, &Vec::from_iter(fresh)), transfers })
+        };
+        (0..).zip(&self.moves.lacking).map(patch).collect()
+    }
+
+    /// The signal that it was, if its values are converted to another type.
+    fn converts(&self, signal: SignalId) -> Option<SignalId> {
+        let was = self.predecessors[signal.index()].filter(|_| self.starts(signal));
+        was.filter(|&was| self.new.graph.converts(signal, &self.old.graph, was))
+    }
+
+    /// The first states of the new and the migrated signals.
+    fn start(
+        &self,
+        mut given: BTreeMap<SignalId, SignalState>,
+        progress: &Progress,
+    ) -> Result<Vec<(SignalId, SignalState)>, String> {
+        let graph = &self.new.graph;
+        for (&signal, state) in &mut given {
+            if let Some(was) = self.converts(signal) {
+                let carry = || graph.carry_state(signal, &self.old.graph, was, state.clone());
+                *state = progress.watch(signal, carry).map_err(|error| error.to_string())?;
+            }
+        }
+        let mut saved = |signal| given.get(&signal).cloned();
+        let engine = Engine::new_watched(graph.clone(), &self.started, &mut saved, &progress.reactor);
+        let mut states = engine.map_err(|error| error.to_string())?.save_watched(&progress.reactor);
+        states.retain(|&(signal, _)| self.starts(signal));
+        Ok(states)
+    }
+}

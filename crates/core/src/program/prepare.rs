@@ -1,0 +1,114 @@
+//! A job: makes the next program. It keeps the cut where it can, since state is costly to move.
+
+use super::cell_state::Sizes;
+use super::change::Bridge;
+use super::plan::{self, CellId, Kept};
+use super::{Apply, Program};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use wavefront_graph::{Edited, SignalId, pattern_matches};
+
+/// An edit that adds and removes more than this part of the signals would leave the cells uneven.
+const LARGE_EDIT_PART: usize = 4;
+/// A cut may take this many more hops than a new one would, since that would move most of the state.
+const SPARE_HOPS: u32 = 1;
+pub const STALE_PLAN: &str = "the graph has changed since the plan: plan again";
+const NAMES_SHOWN_MAX: usize = 10;
+
+pub struct Prepare {
+    pub old: Arc<Program>,
+    pub goal: Goal,
+    pub nodes: usize,
+    /// Whether the state is so small that all of it may move.
+    pub may_cut_anew: bool,
+    pub entropy: u32,
+    /// The leader's name.
+    pub leader: String,
+}
+
+pub enum Goal {
+    Edit(Apply),
+    /// Cells that suit the cluster's size.
+    Resize,
+    /// These cells in parts of about so many bytes.
+    Split(BTreeMap<CellId, Sizes>, u64),
+}
+
+impl Prepare {
+    pub fn bridge(&self) -> Result<Bridge, String> {
+        let (old, graph) = (&self.old, &self.old.graph);
+        let namesakes = || Vec::from_iter(graph.ids().map(Some));
+        let (cut, origins, nodes) = match &self.goal {
+            Goal::Edit(apply) => return self.edit(apply),
+            Goal::Resize if self.may_cut_anew => (plan::cut(graph, self.nodes), vec![], self.nodes),
+            Goal::Resize => {
+                let mut kept = self.present_cut();
+                kept.split_by_cost(graph, self.nodes, 0..kept.cut.cells);
+                (kept.cut, kept.origins, self.nodes)
+            }
+            Goal::Split(cells, part_bytes) => {
+                let (mut kept, even) = (self.present_cut(), |cell: CellId, sizes: &Sizes| {
+                    let unlisted = sizes.total - sizes.largest.iter().map(|(_, bytes)| bytes).sum::<u64>();
+                    unlisted.div_ceil(old.cells[cell as usize].owned().len().max(1) as u64)
+                });
+                let even: BTreeMap<CellId, u64> = cells.iter().map(|(&cell, it)| (cell, even(cell, it))).collect();
+                let counts = cells.iter().map(|(&cell, it)| (cell, (it.total / part_bytes).max(2))).collect();
+                kept.split(graph, counts, |cell, signal| {
+                    cells[&cell].largest.iter().find(|(id, _)| *id == signal).map_or(even[&cell], |&(_, bytes)| bytes)
+                });
+                (kept.cut, kept.origins, old.nodes)
+            }
+        };
+        let new = Program::new(self.epoch(), graph.clone(), &cut, nodes, vec![]);
+        Ok(Bridge::new(old.clone(), new, origins, &namesakes(), &[]))
+    }
+
+    fn epoch(&self) -> u64 {
+        (u64::from(self.old.generation()) + 1) << 32 | u64::from(self.entropy)
+    }
+
+    fn present_cut(&self) -> Kept {
+        let (cell_of, cells) = (self.old.graph.ids().map(|id| self.old.cell_of(id)).collect(), self.old.cells.len());
+        Kept { cut: plan::Cut { cell_of, cells: cells as CellId }, origins: (0..cells as CellId).collect() }
+    }
+
+    fn edit(&self, apply: &Apply) -> Result<Bridge, String> {
+        let Self { old, leader, .. } = self;
+        let Edited { graph, plan, namesakes } = (old.graph.edited_as_packed(&apply.edit))
+            .map_err(|error| format!("on {leader}, the node's reactor code cannot run the graph: {error}"))?;
+        if Apply::id_of(&graph) != apply.graph_id() {
+            return Err(STALE_PLAN.into());
+        }
+        check_drops(&plan.drops_state, &apply.drop_state)?;
+
+        let graph = Arc::new(graph);
+        let homes = namesakes.iter().map(|namesake| namesake.map(|was| old.cell_of(was))).collect();
+        let mut kept = plan::keep(&graph, homes, old.cells.len() as CellId);
+        let added = graph.ids().filter(|id: &SignalId| namesakes[id.index()].is_none());
+        let grown: BTreeSet<CellId> = added.map(|id| kept.cut.cell_of[id.index()]).collect();
+        kept.split_by_cost(&graph, old.nodes, grown);
+
+        let program = |cut: &_, nodes| Program::new(self.epoch(), graph.clone(), cut, nodes, plan.removed.clone());
+        let new = program(&kept.cut, old.nodes);
+        let is_large = (plan.added.len() + plan.removed.len()) * LARGE_EDIT_PART > old.graph.len();
+        let anew = (self.may_cut_anew && (is_large || new.hops() > old.hops())).then(|| plan::cut(&graph, self.nodes));
+        let (new, origins) = match anew.filter(|anew| is_large || anew.hops(&graph) + SPARE_HOPS < new.hops()) {
+            Some(anew) => (program(&anew, self.nodes), vec![]),
+            None => (new, kept.origins),
+        };
+        Ok(Bridge::new(old.clone(), new, origins, &namesakes, &plan.migrated))
+    }
+}
+
+fn check_drops(dropped: &[String], allowed: &[String]) -> Result<(), String> {
+    let (patterns, names): (BTreeSet<&String>, BTreeSet<&String>) = allowed.iter().partition(|name| name.contains('*'));
+    let is_allowed =
+        |name: &String| names.contains(name) || patterns.iter().any(|pattern| pattern_matches(pattern, name));
+    let refused: Vec<&str> = dropped.iter().filter(|name| !is_allowed(name)).map(String::as_str).collect();
+    if refused.is_empty() {
+        return Ok(());
+    }
+    let shown = refused[..refused.len().min(NAMES_SHOWN_MAX)].join(", ");
+    let more = refused.len().checked_sub(NAMES_SHOWN_MAX + 1).map_or(String::new(), |n| format!(" and {} more", n + 1));
+    Err(format!("the change would drop the state of {shown}{more}: keep them, or name them in drop_state"))
+}

@@ -1,0 +1,9 @@
+//! Changes of the graph and of its cut that small states would not bring about.
+
+use super::Draw;
+use crate::scenario::Scenario;
+
+/// Cells are split as their states grow, and edits must keep the cut, however large they are.
+pub(super) fn with_heavy_cells(draw: &mut Draw, scenario: &mut Scenario) {
+    scenario.settings.cell_state_bytes = draw.pick(&[100, 400, 2000]);
+}
