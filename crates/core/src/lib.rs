@@ -32,7 +32,9 @@ pub use program::batch::{BATCH_UPDATES_MAX, Batch, Batches, WRITER_NAME_BYTES_MA
 #[doc(hidden)]
 pub use program::cell_state;
 pub use program::{Apply, Genesis, Program, plan};
-pub use protocol::{Command, Frame, Reply, Request, RequestId, Selection, Start};
+pub use protocol::feeds::{FromHub, ToHub};
+pub use protocol::{Command, Frame, Reading, Reply, Request, RequestId, Selection, Start};
+pub use serve::hub::{Hub, HubInput, HubOutput};
 #[cfg(feature = "planted-bugs")]
 pub use types::Bug;
 pub use types::chain::{Chain, Era};

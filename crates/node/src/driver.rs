@@ -6,6 +6,7 @@ use crate::disk::{Anchors, Disk, Folder};
 use crate::mailbox::{Mailbox, Message};
 use crate::metrics::Tap;
 use crate::peers::{Identity, Peers};
+use crate::readers::Readers;
 use crate::requests::Requests;
 use crate::workers::Workers;
 use crate::{Error, Handle, LinkDelay, process};
@@ -15,7 +16,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use wavefront_core::{Config, Event, Input, Level, Micros, Node, Now, Output};
+use wavefront_core::{Config, Event, Input, Level, Micros, Node, Now, Output, ToHub};
 
 /// The mailbox and the alarm. They only end a poll. All other tokens belong to [`Peers`].
 const WAKE: Token = Token(usize::MAX);
@@ -34,7 +35,10 @@ pub struct Driver {
     workers: Workers<wavefront_core::Job>,
     /// These need no watchdog.
     urgent_workers: Workers<wavefront_core::Job>,
+    background_workers: Workers<wavefront_core::Job>,
     requests: Requests,
+    readers: Arc<Readers>,
+    for_readers: Vec<ToHub>,
     tap: Tap,
     #[cfg(feature = "mimalloc")]
     hoard: crate::hoard::Hoard,
@@ -55,18 +59,22 @@ impl Driver {
         let mailbox = Arc::new(Mailbox::new(Waker::new(poll.registry(), WAKE)?));
         let reactor_timeout_us = config.settings.reactor_timeout_ms.saturating_mul(1_000);
         let identity = Identity::new(&config.profile.address, &config.join);
+        let readers = Readers::start(mailbox.clone())?;
         Ok(Self {
             node,
             #[cfg(feature = "mimalloc")]
             hoard: crate::hoard::Hoard::new(config.settings.huge_pages, clock.mono_us()),
             clock,
             alarm: Alarm::new(poll.registry(), WAKE)?,
-            handle: Handle::new(mailbox.clone()),
+            handle: Handle::new(mailbox.clone(), readers.clone()),
             peers: Peers::new(identity, listener, poll.registry(), mailbox.clone(), tls, link_delay)?,
             disk: Disk::new(folder, anchors, mailbox.clone())?,
             workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us),
             urgent_workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us),
+            background_workers: Workers::new(mailbox.clone(), process::cores() / 2, reactor_timeout_us).in_background(),
             requests: Requests::default(),
+            readers,
+            for_readers: vec![],
             tap: Tap::default(),
             halt: None,
             poll,
@@ -90,8 +98,8 @@ impl Driver {
         let mut node_deadline = 0;
 
         loop {
-            let deadline = if inputs.is_empty() { node_deadline } else { 0 };
-            self.wait(&mut events, deadline.min(self.peers.deadline()).min(self.workers.deadline()))?;
+            let watch_at = self.workers.deadline().min(self.background_workers.deadline());
+            self.wait(&mut events, watch_at.min(node_deadline).min(self.peers.deadline()))?;
 
             let now = self.clock.now();
             self.mailbox.take(&mut messages);
@@ -106,13 +114,14 @@ impl Driver {
             #[cfg(feature = "mimalloc")]
             self.hoard.observe(&inputs, now.mono_us);
             self.workers.watch(now.mono_us, &mut inputs)?;
+            self.background_workers.watch(now.mono_us, &mut inputs)?;
 
             if !inputs.is_empty() || node_deadline <= now.mono_us {
                 inputs.iter().for_each(|input| self.tap.on_input(input, now.mono_us));
                 inputs.drain(..).for_each(|input| self.node.handle(now, input));
                 node_deadline = self.node.flush(self.clock.now(), &mut outputs);
             }
-            self.carry_out(&mut outputs, &mut inputs)?;
+            self.carry_out(&mut outputs)?;
             if let Some(outcome) = self.halt.take() {
                 return Ok(outcome);
             }
@@ -152,7 +161,7 @@ impl Driver {
     }
 
     /// Starts the disk and the workers first, so that they run while this thread writes to sockets. Clients come last.
-    fn carry_out(&mut self, outputs: &mut Vec<Output>, inputs: &mut Vec<Input>) -> io::Result<()> {
+    fn carry_out(&mut self, outputs: &mut Vec<Output>) -> io::Result<()> {
         let now = self.clock.mono_us();
         self.handle.set_cluster(self.node.cluster_id());
         self.handle.has_leader.store(self.node.has_leader(), Relaxed);
@@ -164,16 +173,23 @@ impl Driver {
                 Output::Redial(peer) => self.peers.redial(peer, now),
                 Output::Disk(operation) => self.disk.submit(operation)?,
                 Output::Work(job) if job.is_urgent() => self.urgent_workers.submit(job, now)?,
+                Output::Work(job) if job.is_background() => self.background_workers.submit(job, now)?,
                 Output::Work(job) => self.workers.submit(job, now)?,
                 Output::Reply { id, reply } => self.requests.queue(id, reply),
-                Output::Program(program) => self.handle.set_program(program),
+                Output::ToHub(notice) => self.for_readers.push(notice),
+                Output::Program(program) => {
+                    // The hub has it first, so that no reader brings it a program that it does not know.
+                    self.readers.pass_on(&mut self.for_readers);
+                    self.handle.set_program(program);
+                }
                 Output::Event(event) => log(&event),
                 Output::Halt(outcome) => self.halt = Some(outcome),
             }
         }
         let (writes, took) = self.peers.send(now);
         self.node.note_writes(writes, took.as_micros() as Micros);
-        self.requests.deliver(inputs);
+        self.readers.pass_on(&mut self.for_readers);
+        self.requests.deliver();
         Ok(())
     }
 }

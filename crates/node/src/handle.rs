@@ -1,7 +1,8 @@
 //! A running node as its servers see it, whatever protocol they speak.
 
 use crate::mailbox::{Mailbox, Message};
-use crate::requests::Recipient;
+use crate::readers::Readers;
+use crate::selecting::Selector;
 use crate::serving::in_time;
 use parking_lot::RwLock;
 use std::pin::Pin;
@@ -11,8 +12,8 @@ use std::task::{Context, Poll, ready};
 use tokio::sync::oneshot;
 use wavefront_core::history::{Finding, Inquiry};
 use wavefront_core::{
-    Apply, BATCH_UPDATES_MAX, Batch, Batches, ClusterId, Command, Frame, Program, Receipt, Refusal, Reply, Request,
-    RequestId, Selection, Status, WRITER_NAME_BYTES_MAX, Wave,
+    Apply, BATCH_UPDATES_MAX, Batch, Batches, ClusterId, Command, Program, Receipt, Refusal, Reply, Request, RequestId,
+    Selection, Status, WRITER_NAME_BYTES_MAX, Wave,
 };
 
 const PATTERNS_MAX: usize = 4096;
@@ -21,6 +22,8 @@ const PATTERNS_MAX: usize = 4096;
 #[derive(Clone)]
 pub struct Handle {
     mailbox: Arc<Mailbox>,
+    pub(crate) readers: Arc<Readers>,
+    pub(crate) selector: Arc<Selector>,
     program: Arc<RwLock<Option<Arc<Program>>>>,
     /// 0 until the node knows it.
     cluster: Arc<AtomicU64>,
@@ -31,9 +34,11 @@ pub struct Handle {
 }
 
 impl Handle {
-    pub(crate) fn new(mailbox: Arc<Mailbox>) -> Self {
+    pub(crate) fn new(mailbox: Arc<Mailbox>, readers: Arc<Readers>) -> Self {
         Self {
             mailbox,
+            readers,
+            selector: Arc::default(),
             program: Arc::default(),
             cluster: Arc::default(),
             has_leader: Arc::default(),
@@ -99,7 +104,7 @@ impl Handle {
             return Err(Refusal::Invalid(format!("at most {PATTERNS_MAX} patterns are allowed: use `*` in them")));
         }
         let program = self.program()?;
-        Selection::new(program.clone(), patterns).or_else(|error| match is_past && program.generation() > 0 {
+        self.selector.resolve(&program, patterns).or_else(|error| match is_past && program.generation() > 0 {
             true => Ok(Selection::lenient(program, patterns.iter().map(ToString::to_string).collect())),
             false => Err(Refusal::Invalid(error.to_string())),
         })
@@ -113,11 +118,6 @@ impl Handle {
     pub fn write_many(&self, batches: Batches) -> Answer<Vec<Result<Receipt, Refusal>>> {
         let outcomes = |reply| if let Reply::Written(outcomes) = reply { Some(outcomes) } else { None };
         self.ask(Request::WriteMany(batches), outcomes)
-    }
-
-    pub fn read(&self, signals: Selection, at: Option<Wave>) -> Answer<Arc<Frame>> {
-        let frame = |reply| if let Reply::Frame(frame) = reply { Some(frame) } else { None };
-        self.ask(Request::Read { signals, at }, frame)
     }
 
     /// Gives the wave from which the graph is in force.
@@ -144,20 +144,17 @@ impl Handle {
 
     fn ask<T>(&self, request: Request, expected: fn(Reply) -> Option<T>) -> Answer<T> {
         let (asker, reply) = oneshot::channel();
-        Answer { ticket: self.send(request, Recipient::Once(asker)), reply, expected }
-    }
-
-    pub(crate) fn send(&self, request: Request, recipient: Recipient) -> Ticket {
-        Ticket { id: self.mailbox.send_request(request, recipient), mailbox: self.mailbox.clone() }
+        let ticket = Ticket { id: self.mailbox.send_request(request, asker), mailbox: self.mailbox.clone() };
+        Answer { ticket, reply, expected }
     }
 }
 
-fn halted() -> Refusal {
+pub(crate) fn halted() -> Refusal {
     Refusal::Unavailable("this node has stopped".into())
 }
 
 /// Cancels its request when dropped.
-pub(crate) struct Ticket {
+struct Ticket {
     mailbox: Arc<Mailbox>,
     /// `None` once the request has ended, or if the mailbox had no room for it.
     id: Option<RequestId>,
@@ -165,7 +162,7 @@ pub(crate) struct Ticket {
 
 impl Ticket {
     /// Why no reply came.
-    pub fn unanswered(&mut self) -> Refusal {
+    fn unanswered(&mut self) -> Refusal {
         if self.id.take().is_some() { halted() } else { Refusal::Overloaded }
     }
 }

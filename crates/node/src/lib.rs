@@ -2,13 +2,14 @@
 //!
 //! One thread owns the node and its peers' sockets, so a packet is read, handled and answered without a thread hop.
 //! All that can block or take long is done by other threads, which start when first needed and answer through one
-//! mailbox: the disk, reactors, and clients' connections.
+//! mailbox: the disk, reactors, the readers' hub, and clients' connections.
 
 #[cfg(not(target_os = "linux"))]
 compile_error!("a Wavefront node needs Linux");
 
 pub mod access;
 mod aside;
+mod budget;
 mod clock;
 mod disk;
 mod driver;
@@ -23,6 +24,7 @@ mod naming;
 mod past;
 mod peers;
 mod process;
+mod readers;
 mod requests;
 mod selecting;
 mod serving;

@@ -37,6 +37,15 @@ pub fn resident_bytes() -> Option<u64> {
     Some(pages * rustix::param::page_size() as u64)
 }
 
+/// For the calling thread, and those that it starts. Each step takes a fifth off its share of a busy core.
+pub fn lower_priority(niceness: i32) {
+    if niceness > 0
+        && let Err(error) = rustix::process::nice(niceness)
+    {
+        tracing::warn!(%error, "cannot lower a thread's priority");
+    }
+}
+
 pub fn named(name: &str) -> Builder {
     Builder::new().name(name.into())
 }

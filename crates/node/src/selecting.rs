@@ -1,18 +1,95 @@
 //! Turns a client's patterns into signals, whichever protocol brought them and whichever graph they are of.
 
-use crate::Handle;
+use crate::budget::Budget;
+use crate::handle::halted;
+use crate::process::cores;
+use crate::readers::Recipient;
 use crate::serving::{FEW_SIGNALS_MAX, aside_if, in_time};
+use crate::{Handle, SharedFrame};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use std::ops::Range;
 use std::sync::Arc;
-use wavefront_core::{Frame, Program, Refusal, Selection, Start, Wave};
-use wavefront_graph::SignalId;
+use std::sync::LazyLock;
+use std::time::Duration;
+use tokio::time::Instant;
+use wavefront_core::{Program, Reading, Refusal, Selection, Start, Wave};
+use wavefront_graph::{GraphError, SignalId};
+
+/// What the remembered selections may hold together, beside the latest.
+const REMEMBERED_SIGNALS_MAX: usize = 4 << 20;
+const SIGNALS_PER_PATTERN: usize = 64;
+/// What wide reads may send for each of the machine's cores. It is about 25 MB of JSON, so peers keep their share of the network.
+const VALUES_PER_S_PER_CORE: usize = 1_000_000;
+/// A wide read that would wait longer for its turn is refused.
+const TURN_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Selector {
+    /// Selections that took a search through all names, and their size. A crowd asks for the same again and again.
+    remembered: Mutex<(FxHashMap<Arc<[String]>, Selection>, usize)>,
+    wide_reads: Mutex<Budget>,
+}
+
+impl Selector {
+    pub fn resolve(&self, program: &Arc<Program>, patterns: &[&str]) -> Result<Selection, GraphError> {
+        let selection = Selection::new(program.clone(), patterns)?;
+        if is_long(program, &selection.patterns) {
+            let (selections, size) = &mut *self.remembered.lock();
+            if *size > REMEMBERED_SIGNALS_MAX || selections.values().next().is_some_and(|it| it.program != *program) {
+                (*selections, *size) = Default::default();
+            }
+            *size += selection.signals.len() + SIGNALS_PER_PATTERN * patterns.len();
+            selections.insert(selection.patterns.clone(), selection.clone());
+        }
+        Ok(selection)
+    }
+
+    fn recall(&self, program: &Arc<Program>, patterns: &[String]) -> Option<Selection> {
+        self.remembered.lock().0.get(patterns).filter(|known| known.program == *program).cloned()
+    }
+
+    async fn await_turn(&self, signals: usize) -> Result<(), Refusal> {
+        static VALUES_PER_S: LazyLock<f64> = LazyLock::new(|| (VALUES_PER_S_PER_CORE * cores()) as f64);
+        if signals <= FEW_SIGNALS_MAX {
+            return Ok(());
+        }
+        let now = Instant::now();
+        let wait = {
+            let mut budget = self.wide_reads.lock();
+            let wait = Some(budget.wait(now)).filter(|&wait| wait <= TURN_MAX).ok_or(Refusal::Overloaded)?;
+            budget.spend(now, Duration::from_secs_f64(signals as f64 / *VALUES_PER_S));
+            wait
+        };
+        if !wait.is_zero() {
+            tokio::time::sleep_until(now + wait).await;
+        }
+        Ok(())
+    }
+}
+
+impl Handle {
+    /// One snapshot: a fresh one, or that of wave `at`.
+    pub async fn read(&self, signals: Selection, at: Option<Wave>) -> Result<Arc<SharedFrame>, Refusal> {
+        self.selector.await_turn(signals.signals.len()).await?;
+        let (asker, answer) = tokio::sync::oneshot::channel();
+        let mut ticket = self.readers.open(Reading::Read { signals, at }, Recipient::Once(asker));
+        let answer = answer.await;
+        ticket.id = None;
+        answer.map_err(|_| halted())?
+    }
+}
 
 pub async fn select(handle: &Handle, patterns: Vec<String>, is_past: bool) -> Result<Selection, Refusal> {
     if patterns.is_empty() {
         return Err(Refusal::Invalid("give at least one pattern".into()));
     }
     let (program, selector) = (handle.program()?, handle.clone());
-    let found = aside_if(is_long(&program, &patterns), move || selector.select(&borrow(&patterns), is_past)).await;
+    let is_long = is_long(&program, &patterns);
+    if is_long && let Some(known) = handle.selector.recall(&program, &patterns) {
+        return Ok(known);
+    }
+    let found = aside_if(is_long, move || selector.select(&borrow(&patterns), is_past)).await;
     handle.stand_by(&program, found).await
 }
 
@@ -30,7 +107,7 @@ pub async fn read(
     handle: &Handle,
     patterns: Vec<String>,
     at: Option<Wave>,
-) -> Result<(Selection, Arc<Frame>), Refusal> {
+) -> Result<(Selection, Arc<SharedFrame>), Refusal> {
     read_some(handle, patterns, at, None).await
 }
 
@@ -40,7 +117,7 @@ pub async fn read_some(
     patterns: Vec<String>,
     at: Option<Wave>,
     numbers: Option<Range<SignalId>>,
-) -> Result<(Selection, Arc<Frame>), Refusal> {
+) -> Result<(Selection, Arc<SharedFrame>), Refusal> {
     let mut selection = select(handle, patterns, at.is_some()).await?;
     if let Some(numbers) = numbers {
         let [start, end] = [numbers.start, numbers.end].map(|id| selection.signals.partition_point(|&it| it < id));

@@ -30,7 +30,7 @@ pub struct Options {
     pub listen_clients: SocketAddr,
     pub protection: Protection,
     pub link_delay: Option<LinkDelay>,
-    /// The most threads that serve clients. The default is a quarter of the cores, from 1 to 8.
+    /// The most threads that serve writers, and as many for sinks and for reads. The default is a quarter of the cores, from 1 to 8.
     pub client_threads: Option<usize>,
 }
 

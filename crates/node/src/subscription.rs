@@ -1,22 +1,27 @@
 //! A sink's stream of frames as a server sees it, whatever protocol it speaks.
 
 use crate::access::Grant;
-use crate::handle::{Handle, Ticket};
-use crate::requests::{Feed, Item, Recipient};
+use crate::budget::Budget;
+use crate::handle::{Handle, halted};
+use crate::readers::{BACKED_UP_BYTES, Buffer, Item, Recipient, Ticket};
 use bytes::Bytes;
+use std::cell::Cell;
 use std::ops::Deref;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
-use wavefront_core::{Frame, Refusal, Request, Selection, Start, Wave};
+use wavefront_core::{Frame, Reading, Refusal, Selection, Start, Wave};
+use wavefront_graph::{SignalId, Value};
 
 const SINK_NAME_BYTES_MAX: usize = 256;
-/// A sink that has caught up rests this long for each sink of the node. Its frames then share a write, and however many
-/// sinks there are, they cost the node at most 40,000 writes a second. Timers ignore rests under a millisecond.
-const REST_PER_SINK: Duration = Duration::from_micros(25);
-const REST_MIN: Duration = Duration::from_millis(1);
+/// A thread's sinks cost it at most 40,000 writes a second. Past that they rest in turn, and their frames share a write.
+const WRITE_COST: Duration = Duration::from_micros(25);
+
+thread_local! {
+    static WRITES: Cell<Budget> = Cell::default();
+}
 
 /// The name under which the cluster keeps this caller's sink.
 pub fn sink_name(caller: &Grant, name: String) -> Result<String, Refusal> {
@@ -37,14 +42,22 @@ pub fn start(caller: &Grant, sink: Option<String>, after: Option<Wave>) -> Resul
 }
 
 impl Handle {
-    /// Without `every_wave`, an empty frame comes only as the first, or after a second without any frame.
-    pub fn subscribe(&self, signals: Selection, start: Start, every_wave: bool) -> Subscription {
+    /// An empty frame comes only as the first, or after `quiet_ms` of wave time without any. With 0, every wave has a frame.
+    pub fn subscribe(&self, signals: Selection, start: Start, quiet_ms: u64) -> Subscription {
         let (items, receiver) = mpsc::unbounded_channel();
         let unread_bytes = Arc::<AtomicUsize>::default();
-        let feed = Feed { items, unread_bytes: unread_bytes.clone(), every_wave, last_time_ms: None };
-        let ticket = self.send(Request::Subscribe { signals: signals.clone(), start }, Recipient::Stream(feed));
+        let recipient = Recipient::Stream(Buffer { items, unread_bytes: unread_bytes.clone() });
+        let ticket = self.readers.open(Reading::Subscribe { signals: signals.clone(), start, quiet_ms }, recipient);
         self.sinks.fetch_add(1, Relaxed);
-        Subscription { woke_at: None, handle: self.clone(), signals, every_wave, ticket, items: receiver, unread_bytes }
+        Subscription {
+            handle: self.clone(),
+            signals,
+            quiet_ms,
+            ticket,
+            items: receiver,
+            unread_bytes,
+            has_written: false,
+        }
     }
 }
 
@@ -52,12 +65,12 @@ impl Handle {
 pub struct Subscription {
     handle: Handle,
     signals: Selection,
-    every_wave: bool,
+    quiet_ms: u64,
     ticket: Ticket,
     items: mpsc::UnboundedReceiver<Item>,
     unread_bytes: Arc<AtomicUsize>,
-    /// When the present run of frames began.
-    woke_at: Option<Instant>,
+    /// Whether it has given a frame since it last waited.
+    has_written: bool,
 }
 
 impl Drop for Subscription {
@@ -69,23 +82,27 @@ impl Drop for Subscription {
 impl Subscription {
     /// The next frame, or the refusal that ends the stream. Dropping this future loses nothing.
     pub async fn next(&mut self) -> Result<Arc<SharedFrame>, Refusal> {
-        if let Some(woke_at) = self.woke_at.filter(|_| self.items.is_empty()) {
-            let rest = REST_PER_SINK * self.handle.sinks.load(Relaxed);
-            self.woke_at = None;
-            if rest >= REST_MIN {
-                // The timer rounds up.
-                tokio::time::sleep_until(woke_at + rest - REST_MIN / 2).await;
+        if self.items.is_empty() && std::mem::take(&mut self.has_written) {
+            let (now, mut writes) = (Instant::now(), WRITES.get());
+            let rest = writes.wait(now);
+            writes.spend(now, WRITE_COST);
+            WRITES.set(writes);
+            if !rest.is_zero() {
+                tokio::time::sleep_until(now + rest).await;
             }
         }
         loop {
-            match self.items.recv().await.ok_or_else(|| self.ticket.unanswered())? {
+            match self.items.recv().await.ok_or_else(halted)? {
                 Item::Frame(frame) => {
-                    self.unread_bytes.fetch_sub(frame.weight_bytes, Relaxed);
-                    self.woke_at.get_or_insert_with(Instant::now);
+                    let unread = self.unread_bytes.fetch_sub(frame.weight_bytes, Relaxed);
+                    if unread >= BACKED_UP_BYTES && unread - frame.weight_bytes < BACKED_UP_BYTES {
+                        self.ticket.note_drained();
+                    }
+                    self.has_written = true;
                     return Ok(frame);
                 }
                 Item::Lagged(wave) => {
-                    *self = self.handle.subscribe(self.signals.clone(), Start::After(wave), self.every_wave);
+                    *self = self.handle.subscribe(self.signals.clone(), Start::After(wave), self.quiet_ms);
                 }
                 Item::Refused(refusal) => return Err(refusal),
             }
@@ -93,19 +110,43 @@ impl Subscription {
     }
 }
 
-/// A frame with its encodings, each made once for all sinks that get it.
+static ALL_FRAMES_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// A frame with its encodings, each made once for all readers that get it.
 pub struct SharedFrame {
     frame: Arc<Frame>,
-    /// The frame's own, taken once for all its sinks.
+    /// If that is a snapshot of more signals: those that are wanted, and the frame of only them.
+    part: Option<(Selection, OnceLock<Box<Frame>>)>,
     pub(crate) weight_bytes: usize,
+    pub(crate) json: OnceLock<Bytes>,
     pub(crate) server_sent_event: OnceLock<Bytes>,
     pub(crate) protobuf: OnceLock<Bytes>,
 }
 
 impl SharedFrame {
-    pub(crate) fn new(frame: Arc<Frame>) -> Arc<Self> {
-        let weight_bytes = size_of::<Self>() + frame.weight_bytes();
-        Arc::new(Self { frame, weight_bytes, server_sent_event: OnceLock::new(), protobuf: OnceLock::new() })
+    pub(crate) fn new(frame: Arc<Frame>, part: Option<Selection>) -> Arc<Self> {
+        let part_bytes = |part: &Selection| part.signals.len() * size_of::<(SignalId, Value)>();
+        let weight_bytes = size_of::<Self>() + part.as_ref().map_or_else(|| frame.weight_bytes(), part_bytes);
+        ALL_FRAMES_BYTES.fetch_add(weight_bytes, Relaxed);
+        let (part, [json, server_sent_event, protobuf]) =
+            (part.map(|part| (part, OnceLock::new())), Default::default());
+        Arc::new(Self { frame, part, weight_bytes, json, server_sent_event, protobuf })
+    }
+
+    /// Of all that wait for a reader.
+    pub(crate) fn all_bytes() -> usize {
+        ALL_FRAMES_BYTES.load(Relaxed)
+    }
+
+    /// Unlike the field, this does not cut the part out.
+    pub(crate) fn wave(&self) -> Wave {
+        self.frame.wave
+    }
+}
+
+impl Drop for SharedFrame {
+    fn drop(&mut self) {
+        ALL_FRAMES_BYTES.fetch_sub(self.weight_bytes, Relaxed);
     }
 }
 
@@ -113,6 +154,9 @@ impl Deref for SharedFrame {
     type Target = Frame;
 
     fn deref(&self) -> &Frame {
-        &self.frame
+        match &self.part {
+            Some((wanted, part)) => part.get_or_init(|| wanted.part_of(&self.frame).into()),
+            None => &self.frame,
+        }
     }
 }

@@ -66,8 +66,9 @@ fn candidates(Shrunk { scenario, violation }: &Shrunk) -> Vec<Scenario> {
     try_out(&|s| (s.graph.panicking, s.graph.hanging_at) = (0, Vec::new()));
     try_out(&|s| s.graph.unsavable_at.clear());
     try_out(&|s| (s.graph.differing_at, s.graph.slow_replays) = (Vec::new(), Vec::new()));
-    try_out(&|s| s.clients = Clients { sinks: 0, rewinding: 0, named: 0, visits_per_s: 0.0, ..s.clients });
+    try_out(&|s| s.clients = Clients { sinks: 0, rewinding: 0, named: 0, crowd: 0, visits_per_s: 0.0, ..s.clients });
     try_out(&|s| s.clients.visits_per_s = 0.0);
+    try_out(&|s| s.clients.crowd = 0);
     try_out(&|s| s.clients.sinks = 0);
     try_out(&|s| s.clients.rewinding = 0);
     try_out(&|s| s.clients.named = 0);

@@ -2,6 +2,7 @@
 
 use super::job::{Done, Job, JobId};
 use crate::program::Program;
+use crate::protocol::feeds::{FromHub, ToHub};
 use crate::protocol::{Reply, Request, RequestId};
 use crate::types::{Class, NodeId, Wave};
 use bytes::Bytes;
@@ -41,8 +42,9 @@ pub enum Input {
         id: RequestId,
         request: Request,
     },
-    /// The client of a request is gone, or reads too slowly. It gets no more replies.
+    /// The client of a request is gone. It gets no more replies.
     Cancel(RequestId),
+    FromHub(FromHub),
 }
 
 pub enum Output {
@@ -64,6 +66,8 @@ pub enum Output {
         id: RequestId,
         reply: Reply,
     },
+    /// For the [`Hub`](crate::Hub), in order.
+    ToHub(ToHub),
     /// The graph now in force, with which the driver resolves names and encodes batches.
     Program(Arc<Program>),
     Event(Event),

@@ -17,6 +17,8 @@ pub(crate) trait Task: Send + 'static {
 
     /// See [`Job::is_urgent`].
     const IS_URGENT: bool = false;
+    /// See [`Job::is_background`].
+    const IS_BACKGROUND: bool = false;
 
     /// Whether its reactors get longer than `reactor_timeout_ms`.
     fn is_patient(&self) -> bool {
@@ -39,6 +41,7 @@ pub struct Job {
     id: JobId,
     work: Box<Work>,
     is_urgent: bool,
+    is_background: bool,
     is_patient: bool,
     progress: Arc<Progress>,
 }
@@ -56,6 +59,7 @@ impl Job {
         Self {
             id,
             is_urgent: T::IS_URGENT,
+            is_background: T::IS_BACKGROUND,
             is_patient: task.is_patient(),
             work: Box::new(|progress, work_ns| Box::new(Finished::<T>(task.run(progress, work_ns)))),
             progress: Arc::default(),
@@ -69,6 +73,11 @@ impl Job {
     /// Whether it is brief, runs no reactor, and holds up every write. Then it should not wait behind other jobs.
     pub fn is_urgent(&self) -> bool {
         self.is_urgent
+    }
+
+    /// Whether no live wave waits for it. Then it should get only the time that other jobs leave.
+    pub fn is_background(&self) -> bool {
+        self.is_background
     }
 
     /// How many times `reactor_timeout_ms` its reactors may take.

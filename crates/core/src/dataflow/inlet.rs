@@ -214,7 +214,12 @@ impl Inlet {
 
     /// Sends the pulls that are due, for all inlets of one consumer.
     pub fn flush_all(cx: &mut Context, inlets: &mut [Self]) {
-        let is_crowded = 2 * inlets.len() > LINKS_MAX;
+        Self::flush_among(cx, inlets, inlets.len());
+    }
+
+    /// For some of the inlets that end on this node together.
+    pub fn flush_among(cx: &mut Context, inlets: &mut [Self], all: usize) {
+        let is_crowded = 2 * all > LINKS_MAX;
         inlets.iter_mut().for_each(|inlet| inlet.flush(cx, is_crowded));
     }
 

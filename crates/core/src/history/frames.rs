@@ -7,6 +7,7 @@ use super::playback::{Bench, Playback, Scene, Scope};
 use super::replay::{Replay, Subject};
 use crate::protocol::block::Block;
 use crate::protocol::checkpoint::Bookmark;
+use crate::protocol::feeds::Goal;
 use crate::protocol::view::ClusterState;
 use crate::protocol::{Frame, Selection};
 use crate::types::{Refusal, Wave};
@@ -26,20 +27,6 @@ pub struct FrameReplay {
     /// Each with the wave up to which the replay must be borne out first.
     waiting: VecDeque<(Wave, Frame)>,
     has_snapshot: bool,
-}
-
-#[derive(Clone, Copy)]
-pub enum Goal {
-    FramesAfter(Wave),
-    SnapshotAt(Wave),
-}
-
-impl Goal {
-    /// The latest wave whose checkpoint it can start from.
-    pub fn wave(self) -> Wave {
-        let (Self::FramesAfter(wave) | Self::SnapshotAt(wave)) = self;
-        wave
-    }
 }
 
 /// The selection in the program that the playback has reached.

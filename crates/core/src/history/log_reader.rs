@@ -7,7 +7,7 @@ use crate::protocol::blob::BlobRef;
 use crate::protocol::block::Block;
 use crate::protocol::fragment::{Fragment, Pile};
 use crate::protocol::view::ClusterState;
-use crate::types::{NodeId, Refusal, Wave};
+use crate::types::{Invariant, NodeId, Refusal, Wave, holds};
 use std::collections::VecDeque;
 
 const HAUL_WAVES_MAX: Wave = 512;
@@ -110,6 +110,17 @@ impl LogReader {
         if self.block_fetch.is_none() && self.read < last {
             self.block_fetch = Some(BlockFetch::start(cx, &cluster_state.view, self.read + 1, last));
         }
+    }
+
+    /// The last wave that its caller has, and has not given back.
+    pub fn handed_out(&self) -> Wave {
+        self.unfilled.front().map_or(self.read, |first| first.wave - 1)
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        holds!(self.block_fetch.as_ref().is_none_or(|it| it.first == self.read + 1 && it.last <= self.last));
+        holds!(self.unfilled.iter().map(|block| block.wave).eq(self.handed_out() + 1..=self.read));
+        Ok(())
     }
 
     pub fn awaits(&self, token: u64) -> bool {

@@ -10,7 +10,7 @@ use crate::protocol::Selection;
 use crate::protocol::block::Block;
 use crate::protocol::checkpoint::{Bookmark, Checkpoint};
 use crate::protocol::state::{CellState, Found, Reach};
-use crate::types::Wave;
+use crate::types::{Invariant, Wave, holds};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use wavefront_graph::{Kinds, SignalId, WaveTime};
@@ -161,6 +161,13 @@ impl Playback {
         let needed = stored.iter().flat_map(|cell| cell.states()).chain(&checkpoint.deduplicators);
         self.awaited = needed.filter(|state| !state.missing(&self.found, Reach::Chunks).is_empty()).cloned().collect();
         self.awaited.is_empty().then(|| States::of(checkpoint, program, &cells, &self.found)).transpose()
+    }
+
+    /// No wave up to `fed` is left out or comes twice.
+    pub fn invariant(&self, fed: Wave) -> Invariant {
+        let run = self.scene.as_ref().map_or(self.bookmark.wave, |scene| scene.wave);
+        holds!(self.blocks.iter().map(|block| block.wave).eq(run + 1..=fed));
+        Ok(())
     }
 
     fn enter(&mut self, checkpoint: &Checkpoint) -> Result<(), String> {

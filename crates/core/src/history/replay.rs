@@ -1,4 +1,4 @@
-//! Works through old waves on a node, in jobs that are short enough for live cells to run in between.
+//! Works through old waves on a node, in short jobs that give way to live cells.
 
 use super::aside::Lister;
 use super::evaluator::Bench;
@@ -17,7 +17,7 @@ use crate::protocol::findings::{Explanation, Page, SetAsideReport};
 use crate::protocol::state::Reach;
 use crate::protocol::view::ClusterState;
 use crate::store::StateFetch;
-use crate::types::{Progress, Refusal, Wave};
+use crate::types::{Invariant, Progress, Refusal, Wave, holds};
 
 const REPLAY_STEP_NS: u64 = 1_000_000;
 
@@ -71,6 +71,14 @@ impl Replay {
 
     pub fn job(&self) -> Option<JobId> {
         self.subject.as_ref().err().copied()
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        holds!(!matches!(self.subject.as_deref(), Ok(Subject::Waiting(..))));
+        if let Ok(Subject::Frames(FrameReplay { playback, .. })) = self.subject.as_deref() {
+            playback.invariant(self.log_reader.handed_out())?;
+        }
+        self.log_reader.invariant()
     }
 
     pub fn resume(&mut self, subject: Box<Subject>) {
@@ -144,6 +152,8 @@ impl Subject {
 
 impl Task for ReplayStep {
     type Outcome = Replayed;
+
+    const IS_BACKGROUND: bool = true;
 
     fn is_patient(&self) -> bool {
         true

@@ -18,6 +18,7 @@ impl Node {
         }
         self.primaries.invariant()?;
         self.sinks.invariant()?;
+        self.inquiries.invariant()?;
         self.leader.as_ref().map_or(Ok(()), |leader| leader.invariant())
     }
 }

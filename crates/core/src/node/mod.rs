@@ -21,10 +21,11 @@ use crate::log::follower::Follower;
 use crate::log::founding::Founding;
 use crate::log::store::{Store, Stored};
 use crate::program::Genesis;
+use crate::protocol::feeds::FromHub;
 use crate::protocol::message::{Message, Question};
 use crate::protocol::{Command, Reply, Request, RequestId};
 use crate::serve::inquiries::Inquiries;
-use crate::serve::{Sinks, Surroundings, Wish};
+use crate::serve::{Feeds, Surroundings};
 use crate::types::timeout::TICK_US;
 use crate::types::{Config, Micros, NodeId, Now, Refusal, StartError};
 use wavefront_graph::Kinds;
@@ -44,7 +45,7 @@ pub struct Node {
     gateway: Gateway,
     cells: Cells,
     primaries: Primaries,
-    sinks: Sinks,
+    sinks: Feeds,
     inquiries: Inquiries,
     tick_us: Micros,
     hello_us: Micros,
@@ -122,10 +123,8 @@ impl Node {
                 self.cells.on_stuck(&self.cx, job, reactor, wave, cause);
             }
             Input::Request { id, request } => self.on_request(id, request),
-            Input::Cancel(id) => {
-                self.sinks.cancel(id);
-                self.inquiries.cancel(id);
-            }
+            Input::Cancel(id) => self.inquiries.cancel(id),
+            Input::FromHub(request) => self.on_feed_request(request),
         }
     }
 
@@ -232,7 +231,7 @@ impl Node {
                 self.sinks.refuse_all(&mut self.cx, &refusal);
                 self.inquiries.refuse_all(&mut self.cx, &refusal);
             }
-            None => self.sinks.tick(&mut self.cx),
+            None => self.serve(|sinks, _, around| sinks.tick(around)),
         }
         self.greet();
     }
@@ -265,12 +264,13 @@ impl Node {
                 self.gateway.ask(&self.cx, Asker::Clients(vec![(id, None)]), Question::Apply(apply))
             }
             Request::Inquire(inquiry) => self.serve(|_, inquiries, around| inquiries.open(around, id, inquiry)),
-            Request::Read { signals, at } => {
-                self.watch(|sinks, around| sinks.open(around, id, signals, Wish::Read(at)))
-            }
-            Request::Subscribe { signals, start } => {
-                self.watch(|sinks, around| sinks.open(around, id, signals, Wish::Subscribe(start)));
-            }
+        }
+    }
+
+    fn on_feed_request(&mut self, request: FromHub) {
+        match self.cut_off() {
+            Some(refusal) => self.sinks.on_request(Err((&mut self.cx, refusal)), request),
+            None => self.serve(|sinks, _, around| sinks.on_request(Ok(around), request)),
         }
     }
 
@@ -311,6 +311,7 @@ impl Node {
     fn adopt_cluster_state(&mut self) {
         let Some(new) = self.follower.next_cluster_state(&mut self.cx) else { return };
         let old = self.follower.cluster_state.as_ref();
+        self.sinks.on_cluster_state(&mut self.cx, old, &new);
         if old.is_none_or(|old| old.view.epoch != new.view.epoch) {
             self.cx.output(Output::Program(new.program.clone()));
         }
@@ -323,7 +324,6 @@ impl Node {
         self.cells.on_cluster_state(&mut self.cx, old, &new);
         self.primaries.on_cluster_state(&self.cx, old, &new);
         self.gateway.on_cluster_state(&mut self.cx, &new);
-        self.sinks.on_cluster_state(&new);
         self.follower.cluster_state = Some(new);
     }
 
@@ -331,11 +331,7 @@ impl Node {
         act(&mut self.election, &mut Voter { cx: &mut self.cx, store: &mut self.store, follower: &self.follower })
     }
 
-    fn watch(&mut self, act: impl FnOnce(&mut Sinks, &mut Surroundings)) {
-        self.serve(|sinks, _, around| act(sinks, around));
-    }
-
-    fn serve(&mut self, act: impl FnOnce(&mut Sinks, &mut Inquiries, &mut Surroundings)) {
+    fn serve(&mut self, act: impl FnOnce(&mut Feeds, &mut Inquiries, &mut Surroundings)) {
         if let Some(cluster_state) = &self.follower.cluster_state {
             act(
                 &mut self.sinks,

@@ -7,6 +7,7 @@ pub mod checkpoint;
 pub mod dedup_table;
 mod delivery;
 pub mod erasure;
+pub mod feeds;
 pub mod findings;
 pub mod fragment;
 pub mod holdings;

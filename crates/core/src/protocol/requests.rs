@@ -17,16 +17,21 @@ pub enum Request {
     Write(Batch),
     /// Like one write after another. Gets [`Reply::Written`], or one refusal for all.
     WriteMany(Batches),
-    /// Gets one snapshot frame: a fresh one, or the one of wave `at`.
-    Read { signals: Selection, at: Option<Wave> },
-    /// Gets a frame for every wave, empty ones too, until it is cancelled or refused.
-    Subscribe { signals: Selection, start: Start },
     /// Gets [`Reply::Done`] once the command has taken effect and is saved.
     Command(Command),
     /// Gets [`Reply::Found`].
     Inquire(Inquiry),
     /// Gets [`Reply::Applied`] once the graph is in force, be it by this request or an earlier one.
     Apply(Apply),
+}
+
+/// What a client asks of the [`Hub`](crate::Hub).
+pub enum Reading {
+    /// Gets one snapshot frame: a fresh one, or the one of wave `at`.
+    Read { signals: Selection, at: Option<Wave> },
+    /// Gets frames until it is cancelled or refused. An empty one comes only as the first, or when there has been none
+    /// for `quiet_ms` of wave time. With 0, every wave has a frame.
+    Subscribe { signals: Selection, start: Start, quiet_ms: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,8 +82,6 @@ pub enum Reply {
     Saved(Receipt),
     /// Each batch's outcome, in order.
     Written(Vec<Result<Receipt, Refusal>>),
-    /// Subscribers with the same selection share a frame.
-    Frame(Arc<Frame>),
     Done,
     Found(Finding),
     /// The graph has been in force since this wave.
@@ -103,6 +106,11 @@ pub struct Frame {
 }
 
 impl Frame {
+    /// Another frame of the same wave.
+    pub(crate) fn with(&self, values: Vec<(SignalId, Value)>, removed: Vec<String>) -> Self {
+        Self { program: self.program.clone(), values, removed, ..*self }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.values.is_empty() && self.removed.is_empty()
     }

@@ -3,6 +3,7 @@
 use super::Frame;
 use crate::program::Program;
 use crate::types::Wave;
+use rustc_hash::FxHashSet;
 use std::fmt;
 use std::sync::Arc;
 use wavefront_graph::{GraphError, SignalId, Value, WaveTime, pattern_matches};
@@ -51,6 +52,35 @@ impl Selection {
         }
     }
 
+    /// Its own part of a snapshot of more signals, of the same program.
+    pub fn part_of(&self, snapshot: &Frame) -> Frame {
+        let mut rest = &snapshot.values[..];
+        let values = self.signals.iter().filter_map(|signal| {
+            // Most selections are runs of neighbours.
+            if rest.first().is_some_and(|(next, _)| next < signal) {
+                rest = &rest[rest.partition_point(|(next, _)| next < signal)..];
+            }
+            rest.first().filter(|(next, _)| next == signal).cloned().inspect(|_| rest = &rest[1..])
+        });
+        snapshot.with(values.collect(), vec![])
+    }
+
+    /// Those of these names that it matches.
+    pub(crate) fn matching(&self, names: &[String]) -> Vec<String> {
+        if names.is_empty() {
+            return vec![];
+        }
+        let (globs, plain): (Vec<&str>, FxHashSet<&str>) =
+            (self.globs().collect(), self.patterns.iter().map(String::as_str).collect());
+        let is_wanted =
+            |name: &&String| plain.contains(name.as_str()) || globs.iter().any(|glob| pattern_matches(glob, name));
+        names.iter().filter(is_wanted).cloned().collect()
+    }
+
+    pub(crate) fn globs(&self) -> impl Iterator<Item = &str> {
+        self.patterns.iter().map(String::as_str).filter(|pattern| pattern.contains('*'))
+    }
+
     /// `since` is the last wave before this program.
     pub(crate) fn frame(
         &self,
@@ -60,9 +90,7 @@ impl Selection {
         values: Vec<(SignalId, Value)>,
         since: Wave,
     ) -> Frame {
-        let is_wanted = |name: &&String| self.patterns.iter().any(|pattern| pattern_matches(pattern, name));
-        let removed = if wave == since + 1 && !snapshot { &self.program.removed[..] } else { &[] };
-        let removed = removed.iter().filter(is_wanted).cloned().collect();
+        let removed = self.matching(if wave == since + 1 && !snapshot { &self.program.removed } else { &[] });
         let clock_ms = Some(time.clock_ms()).filter(|&clock_ms| clock_ms != time.time_ms && !snapshot);
         Frame { program: self.program.clone(), wave, time_ms: time.time_ms, clock_ms, snapshot, values, removed }
     }

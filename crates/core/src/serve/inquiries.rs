@@ -17,7 +17,7 @@ use crate::protocol::message::{Answer, Question};
 use crate::protocol::view::ClusterState;
 use crate::protocol::{Reply, RequestId, Selection};
 use crate::types::timeout::{OPERATION_US, TICK_US};
-use crate::types::{Micros, NodeId, Refusal, Wave};
+use crate::types::{Invariant, Micros, NodeId, Refusal, Wave};
 use rand::Rng;
 use std::collections::BTreeMap;
 
@@ -196,6 +196,10 @@ impl Inquiries {
         for token in self.open.keys().copied().collect::<Vec<_>>() {
             self.advance(around, token, Case::flush);
         }
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        self.open.values().flat_map(|case| &case.replay).try_for_each(Replay::invariant)
     }
 }
 

@@ -2,26 +2,32 @@
 
 use crate::context::Context;
 use crate::context::job::JobId;
-use crate::history::frames::{FrameReplay, Goal};
+use crate::history::frames::FrameReplay;
 use crate::history::replay::{Replay, Subject};
 use crate::protocol::checkpoint::Bookmark;
+use crate::protocol::feeds::Goal;
 use crate::protocol::view::ClusterState;
 use crate::protocol::{Frame, Selection};
-use crate::types::{Refusal, Wave};
+use crate::types::{Invariant, Refusal, Wave, holds};
 use std::collections::VecDeque;
 
-const LANES_MAX: usize = 4;
-/// Each stretch pays for restoring a checkpoint.
-const STRETCHES_MAX: Wave = 32;
+/// Each stretch pays for restoring a checkpoint, so there are more only if their frames would not fit in a lane.
+const STRETCHES: Wave = 48;
 const STRETCH_WAVES_MIN: Wave = 128;
-/// A lane that is not the first rests while this much of its frames waits.
-const WAITING_BYTES_MAX: usize = 12 << 20;
+/// A lane rests while this much of its frames waits.
+const WAITING_BYTES_MAX: usize = 16 << 20;
+/// Making this much of frames costs about as much as restoring one signal.
+const RESTORE_BYTES_PER_SIGNAL: usize = 64;
 
 pub struct Lanes {
     selection: Selection,
     /// Never empty. Each ends where the next begins.
     lanes: VecDeque<Lane>,
     stretch: Wave,
+    /// How many waves have been made, and the bytes of their frames.
+    made: (Wave, usize),
+    /// How often in a row the stretch has held no further checkpoint.
+    misses: u32,
     /// The wave at whose checkpoint the last lane was to begin.
     sought: Wave,
     is_seeking: bool,
@@ -32,7 +38,7 @@ struct Lane {
     /// It has made the frames in `after + 1..=reached`.
     after: Wave,
     reached: Wave,
-    waiting: Vec<Frame>,
+    waiting: VecDeque<Frame>,
     waiting_bytes: usize,
 }
 
@@ -45,36 +51,46 @@ impl Lanes {
         bookmark: Bookmark,
     ) -> Self {
         let (sought, stretch) = match goal {
-            Goal::FramesAfter(wave) => (wave, cluster_state.marks.checkpoint.saturating_sub(wave) / STRETCHES_MAX),
+            Goal::FramesAfter(wave) => (wave, cluster_state.marks.checkpoint.saturating_sub(wave) / STRETCHES),
             Goal::SnapshotAt(_) => (0, Wave::MAX),
         };
         let (lanes, stretch) = (VecDeque::new(), stretch.max(STRETCH_WAVES_MIN));
-        let mut lanes = Self { selection, lanes, stretch, sought, is_seeking: false };
+        let mut lanes = Self { selection, lanes, stretch, made: (0, 0), misses: 0, sought, is_seeking: false };
         lanes.add(cx, cluster_state, goal, bookmark, sought);
         lanes
     }
 
     fn add(&mut self, cx: &Context, cluster_state: &ClusterState, goal: Goal, bookmark: Bookmark, after: Wave) {
         let replay = FrameReplay::replay(cluster_state, self.selection.clone(), goal, bookmark, &cx.kinds);
-        self.lanes.push_back(Lane { replay, after, reached: after, waiting: vec![], waiting_bytes: 0 });
+        self.lanes.push_back(Lane { replay, after, reached: after, waiting: VecDeque::new(), waiting_bytes: 0 });
     }
 
     /// The wave whose checkpoint is to be located, if there is room for another lane.
-    pub fn seek(&mut self, cluster_state: &ClusterState) -> Option<Wave> {
-        let wave = self.sought.max(self.lanes.back()?.reached).saturating_add(self.stretch);
+    pub fn seek(&mut self, cluster_state: &ClusterState, lanes_max: usize) -> Option<Wave> {
+        let wave = self.sought.max(self.lanes.back()?.reached).saturating_add(self.next_stretch());
         // A sink whose next wave is missing asks again and again, and would each time have the later ones fetched.
         let has_begun = self.lanes.len() > 1 || self.lanes[0].reached > self.lanes[0].after;
-        if !has_begun || self.is_seeking || self.lanes.len() == LANES_MAX || wave >= cluster_state.marks.checkpoint {
+        if !has_begun || self.is_seeking || self.lanes.len() >= lanes_max || wave >= cluster_state.marks.checkpoint {
             return None;
         }
         (self.sought, self.is_seeking) = (wave, true);
         Some(wave)
     }
 
+    /// A lane that fills up rests until its turn comes, so a wide selection needs short stretches to keep all at work.
+    fn next_stretch(&self) -> Wave {
+        let (waves, bytes) = self.made;
+        let room = (WAITING_BYTES_MAX / 2).max(RESTORE_BYTES_PER_SIGNAL * self.selection.program.graph().len());
+        let fitting = waves.saturating_mul(room as Wave).checked_div(bytes as Wave).unwrap_or(Wave::MAX);
+        self.stretch.min(fitting.max(STRETCH_WAVES_MIN)).saturating_mul(1 << self.misses.min(8))
+    }
+
     pub fn on_located(&mut self, cx: &mut Context, cluster_state: &ClusterState, bookmark: Bookmark) {
+        self.misses += 1;
         if std::mem::take(&mut self.is_seeking) && self.lanes.back().is_some_and(|last| bookmark.wave > last.reached) {
             cx.debug("replay_split", format!("at wave {}", bookmark.wave));
             self.add(cx, cluster_state, Goal::FramesAfter(bookmark.wave), bookmark, bookmark.wave);
+            self.misses = 0;
         }
     }
 
@@ -91,25 +107,33 @@ impl Lanes {
         self.lanes.get(place + 1).map_or(Wave::MAX, |next| next.after)
     }
 
-    /// Gives the frames whose turn has come.
-    pub fn on_replayed(&mut self, job: JobId, subject: Box<Subject>, frames: Vec<Frame>) -> Vec<Frame> {
-        let Some(place) = self.replays().position(|replay| replay.job() == Some(job)) else { return vec![] };
+    pub fn on_replayed(&mut self, job: JobId, subject: Box<Subject>, frames: Vec<Frame>) {
+        let Some(place) = self.replays().position(|replay| replay.job() == Some(job)) else { return };
         let (end, lane) = (self.end(place), &mut self.lanes[place]);
         lane.replay.resume(subject);
         for frame in frames.into_iter().take_while(|frame| frame.wave <= end) {
-            lane.reached = frame.wave;
-            lane.waiting_bytes += frame.weight_bytes();
-            lane.waiting.push(frame);
+            let bytes = frame.weight_bytes();
+            self.made = (self.made.0 + 1, self.made.1 + bytes);
+            (lane.reached, lane.waiting_bytes) = (frame.wave, lane.waiting_bytes + bytes);
+            lane.waiting.push_back(frame);
         }
-        let mut due = vec![];
-        loop {
-            due.append(&mut self.lanes[0].waiting);
-            self.lanes[0].waiting_bytes = 0;
-            if self.lanes[0].reached < self.end(0) {
-                return due;
+    }
+
+    /// The frames whose turn has come, until they have this many bytes.
+    pub fn take(&mut self, bytes_max: usize) -> Vec<Frame> {
+        let (mut frames, mut bytes) = (vec![], 0);
+        while bytes < bytes_max {
+            if let Some(frame) = self.lanes[0].waiting.pop_front() {
+                let weight = frame.weight_bytes();
+                (bytes, self.lanes[0].waiting_bytes) = (bytes + weight, self.lanes[0].waiting_bytes - weight);
+                frames.push(frame);
+            } else if self.lanes[0].reached >= self.end(0) {
+                self.lanes.pop_front();
+            } else {
+                break;
             }
-            self.lanes.pop_front();
         }
+        frames
     }
 
     pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) -> Result<(), Refusal> {
@@ -124,5 +148,15 @@ impl Lanes {
 
     pub fn queued_bytes(&self) -> usize {
         self.lanes.iter().map(|lane| lane.waiting_bytes).sum()
+    }
+
+    pub fn invariant(&self, lanes_max: usize) -> Invariant {
+        holds!((1..=lanes_max).contains(&self.lanes.len()));
+        for (place, lane) in self.lanes.iter().enumerate() {
+            holds!(lane.reached <= self.end(place));
+            holds!(lane.waiting.back().is_none_or(|last| last.wave == lane.reached));
+            lane.replay.invariant()?;
+        }
+        Ok(())
     }
 }

@@ -1,168 +1,230 @@
 //! Reads and subscriptions. Nothing here sends a client a wave that is not saved.
+//!
+//! Clients talk to the [`hub`], which runs on another thread. The node only serves the hub's feeds, so its own work
+//! does not grow with the readers.
 
+pub mod hub;
 pub mod inquiries;
 mod lanes;
+mod rerun;
 mod watch;
 
-pub use watch::{Surroundings, Wish};
-
-use crate::context::Context;
 use crate::context::job::JobId;
+use crate::context::{Context, Output};
 use crate::history::replay::Replayed;
-use crate::program::codec;
+use crate::ingest::gateway::{Asker, Gateway};
+use crate::protocol::feeds::{End, FeedId, FeedReply, FeedRequest, FromHub, Notice, ToHub};
 use crate::protocol::fragment::Fragment;
-use crate::protocol::message::{Answer, Flow, Message, Slice, Stream};
+use crate::protocol::message::{Answer, Flow, Message, Question, Stream};
 use crate::protocol::view::ClusterState;
-use crate::protocol::{Frame, Reply, RequestId, Selection};
-use crate::types::{Invariant, NodeId, Refusal, Wave, holds};
+use crate::types::timeout::{BEHIND, GIVE_UP_US};
+use crate::types::{Invariant, Micros, NodeId, Refusal, Wave, holds};
 use rand::Rng;
+use rerun::Rerun;
 use std::collections::BTreeMap;
 use watch::Watch;
 
-const REQUESTS_MAX: usize = 65_536;
-/// Each holds a copy of the cells that it depends on.
-const REPLAYS_MAX: usize = 16;
-
+/// The node's end of the hub's feeds.
 #[derive(Default)]
-pub struct Sinks {
-    watches: BTreeMap<u64, Watch>,
-    /// The watch of each request.
-    requests: BTreeMap<RequestId, u64>,
+pub struct Feeds {
+    /// By token. Other nodes see it, so it is random and fits no feed of an earlier run.
+    open: BTreeMap<u64, (FeedId, Source)>,
+    tokens: BTreeMap<FeedId, u64>,
 }
 
-/// One frame from cells' slices. Where a signal comes twice, the later slice holds the newer value.
-fn merge(selection: &Selection, since: Wave, wave: Wave, snapshot: bool, slices: Vec<Slice>) -> Frame {
-    let mut values: Vec<_> = slices.iter().flat_map(|slice| codec::changes(&slice.bytes)).collect();
-    values.reverse();
-    values.sort_by_key(|&(signal, _)| signal);
-    values.dedup_by_key(|&mut (signal, _)| signal);
-    let time = slices.iter().map(|slice| slice.time).max_by_key(|time| time.time_ms).unwrap_or_default();
-    selection.frame(wave, time, snapshot, values, since)
+enum Source {
+    Watch(Box<Watch>),
+    Rerun(Box<Rerun>),
+    /// Waits for the leader to tell a named sink's position.
+    Position,
 }
 
-impl Sinks {
-    pub fn open(&mut self, around: &mut Surroundings, id: RequestId, selection: Selection, wish: Wish) {
-        let refusal = if selection.patterns.is_empty() {
-            Refusal::Invalid("no signal was asked for: name at least one".into())
-        } else if self.requests.len() >= REQUESTS_MAX {
-            Refusal::Overloaded
-        } else {
-            let token = around.cx.rng.random();
-            self.requests.insert(id, token);
-            self.watches.insert(token, Watch::new(around, token, id, selection, wish));
-            return;
-        };
-        around.cx.reply(id, Reply::Refused(refusal));
+/// What a feed needs from the rest of the node.
+pub struct Surroundings<'a> {
+    pub cx: &'a mut Context,
+    pub cluster_state: &'a ClusterState,
+    pub gateway: &'a mut Gateway,
+}
+
+/// An error ends the feed, and tells the hub why unless it has had its last answer.
+type Step = Result<(), Option<End>>;
+
+impl Surroundings<'_> {
+    fn ask(&mut self, token: u64, question: Question) {
+        self.gateway.ask(self.cx, Asker::Watch(token), question);
     }
 
-    pub fn cancel(&mut self, id: RequestId) {
-        if let Some(watch) = self.requests.remove(&id).and_then(|token| self.watches.get_mut(&token)) {
-            watch.subscribers.retain(|&subscriber| subscriber != id);
+    fn refuse(&self, refusal: Refusal) -> Option<End> {
+        Some(End::Refused { refusal, history: self.cluster_state.marks.history })
+    }
+
+    /// A feed that gets nowhere ends, so that its sinks try another node. Its own fetches and questions fail first.
+    fn check_progress(&mut self, moved_us: Micros) -> Step {
+        if self.cx.since(moved_us) <= GIVE_UP_US + BEHIND.base_us {
+            return Ok(());
         }
+        self.cx.debug("watch_stalled", String::new());
+        Err(self.refuse(Refusal::Unavailable("no frames are reaching this node".into())))
+    }
+}
+
+fn tell(cx: &mut Context, id: FeedId, reply: FeedReply) {
+    cx.output(Output::ToHub(ToHub(Notice::Feed(id, reply))));
+}
+
+fn refuse(cx: &mut Context, id: FeedId, refusal: Refusal) {
+    tell(cx, id, FeedReply::Ended(End::Refused { refusal, history: Wave::MIN }));
+}
+
+impl Feeds {
+    /// `around` is a refusal while the node is out of touch.
+    pub fn on_request(&mut self, around: Result<&mut Surroundings, (&mut Context, Refusal)>, request: FromHub) {
+        let (FromHub(id, request), known) = (request, &self.tokens);
+        let (around, token) = match (&request, around) {
+            (FeedRequest::Cancel, _) => return drop(self.tokens.remove(&id).and_then(|it| self.open.remove(&it))),
+            (FeedRequest::More, _) => {
+                if let Some((_, Source::Rerun(rerun))) = known.get(&id).and_then(|token| self.open.get_mut(token)) {
+                    rerun.on_more();
+                }
+                return;
+            }
+            (_, Err((cx, refusal))) => return refuse(cx, id, refusal),
+            (_, Ok(around)) => {
+                let token = around.cx.rng.random();
+                (around, token)
+            }
+        };
+        let source = match request {
+            FeedRequest::Watch { selection, .. } if selection.program != around.cluster_state.program => {
+                return tell(around.cx, id, FeedReply::Ended(End::Done));
+            }
+            FeedRequest::Watch { selection, cells, wish } => {
+                Source::Watch(Watch::new(around, (token, id), selection, cells, wish).into())
+            }
+            FeedRequest::Replay { selection, goal, lanes } => {
+                Source::Rerun(Rerun::new(around, (token, id), selection, goal, lanes).into())
+            }
+            FeedRequest::Position(sink) => {
+                around.ask(token, Question::Fresh { sink: Some(sink) });
+                Source::Position
+            }
+            FeedRequest::More | FeedRequest::Cancel => unreachable!("they open nothing"),
+        };
+        self.tokens.insert(id, token);
+        self.open.insert(token, (id, source));
     }
 
     pub fn is_watching(&self) -> bool {
-        !self.watches.is_empty()
+        !self.open.is_empty()
     }
 
     pub fn refuse_all(&mut self, cx: &mut Context, refusal: &Refusal) {
-        while let Some((&token, _)) = self.watches.first_key_value() {
-            self.end(cx, token, Some(refusal));
+        self.open.clear();
+        std::mem::take(&mut self.tokens).into_keys().for_each(|id| refuse(cx, id, refusal.clone()));
+    }
+
+    fn settle(&mut self, cx: &mut Context, token: u64, step: Step) {
+        if let Err(end) = step
+            && let Some((id, _)) = self.open.remove(&token)
+        {
+            self.tokens.remove(&id);
+            end.into_iter().for_each(|end| tell(cx, id, FeedReply::Ended(end)));
         }
     }
 
-    fn end(&mut self, cx: &mut Context, token: u64, refusal: Option<&Refusal>) {
-        let Some(watch) = self.watches.remove(&token) else { return };
-        for id in watch.subscribers.iter().chain([&watch.opener]) {
-            if self.requests.get(id) == Some(&token) {
-                self.requests.remove(id);
-            }
-        }
-        if let Some(refusal) = refusal {
-            watch.subscribers.iter().for_each(|&id| cx.reply(id, Reply::Refused(refusal.clone())));
+    fn step_all(&mut self, around: &mut Surroundings, mut act: impl FnMut(&mut Source, &mut Surroundings) -> Step) {
+        let steps = self.open.iter_mut().map(|(&token, (_, source))| (token, act(source, around)));
+        for (token, step) in steps.filter(|(_, step)| step.is_err()).collect::<Vec<_>>() {
+            self.settle(around.cx, token, step);
         }
     }
 
-    pub fn on_cluster_state(&mut self, new: &ClusterState) {
-        self.watches.values_mut().for_each(|watch| watch.follow(new));
+    fn watches(&mut self) -> impl Iterator<Item = &mut Watch> {
+        self.open
+            .values_mut()
+            .filter_map(|(_, it)| if let Source::Watch(watch) = it { Some(&mut **watch) } else { None })
+    }
+
+    fn reruns(&mut self) -> impl Iterator<Item = &mut Rerun> {
+        self.open
+            .values_mut()
+            .filter_map(|(_, it)| if let Source::Rerun(rerun) = it { Some(&mut **rerun) } else { None })
+    }
+
+    pub fn on_cluster_state(&mut self, cx: &mut Context, old: Option<&ClusterState>, new: &ClusterState) {
+        if old.is_none_or(|old| old.program != new.program) {
+            cx.output(Output::ToHub(ToHub(Notice::Program(new.program.clone()))));
+        }
+        let steps: Vec<_> = self.watches().map(|watch| (watch.token, watch.follow(new))).collect();
+        steps.into_iter().for_each(|(token, step)| self.settle(cx, token, step));
     }
 
     pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, token: u64, stream: Stream, flow: Flow) {
-        match self.watches.get_mut(&token) {
-            Some(watch) => watch.on_flow(cx, from, stream, flow),
-            None => cx.send(from, Message::Stop(stream)),
+        match self.open.get_mut(&token) {
+            Some((_, Source::Watch(watch))) => watch.on_flow(cx, from, stream, flow),
+            _ => cx.send(from, Message::Stop(stream)),
         }
     }
 
     pub fn on_answer(&mut self, around: &mut Surroundings, token: u64, answer: Answer) {
-        let others = self.watches.iter().filter(|&(&other, watch)| other != token && watch.is_replaying());
-        let is_busy = || others.count() >= REPLAYS_MAX;
-        let answer = if matches!(answer, Answer::Located(_)) && is_busy() {
-            Answer::Refused(Refusal::Overloaded)
-        } else {
-            answer
+        let step = match (self.open.get_mut(&token), answer) {
+            (Some((_, Source::Rerun(rerun))), answer) => rerun.on_answer(around, answer),
+            (_, Answer::Refused(refusal)) => Err(around.refuse(refusal)),
+            (Some((_, Source::Watch(watch))), Answer::Fresh { wave, .. }) => return watch.fresh = Some(wave),
+            (Some((id, Source::Position)), Answer::Fresh { position, .. }) => {
+                tell(around.cx, *id, FeedReply::Position(position));
+                Err(None)
+            }
+            _ => Ok(()),
         };
-        if let Some(Err(refusal)) = self.watches.get_mut(&token).map(|watch| watch.on_answer(around, answer)) {
-            self.end(around.cx, token, Some(&refusal));
-        }
+        self.settle(around.cx, token, step);
     }
 
     pub fn on_fetched(&mut self, cluster_state: &ClusterState, from: NodeId, token: u64, fragments: Vec<Fragment>) {
-        if let Some(watch) = self.watches.values_mut().find(|watch| watch.is_fetching(token)) {
-            watch.on_fetched(cluster_state, from, token, fragments);
+        if let Some(replay) = self.reruns().flat_map(Rerun::replays).find(|replay| replay.log_reader.awaits(token)) {
+            replay.log_reader.on_fetched(cluster_state, from, fragments);
         }
     }
 
     pub fn on_replayed(&mut self, around: &mut Surroundings, job: JobId, replayed: Replayed) {
-        let Some((&token, watch)) = self.watches.iter_mut().find(|(_, watch)| watch.has_job(job)) else { return };
-        if let Err(refusal) = replayed.and_then(|(subject, found)| watch.on_replayed(around, job, subject, found)) {
-            self.end(around.cx, token, Some(&refusal));
-        }
+        let Some(rerun) = self.reruns().find(|rerun| rerun.has_job(job)) else { return };
+        let (token, step) = (rerun.token, rerun.on_replayed(around, job, replayed));
+        self.settle(around.cx, token, step);
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
-        let stalled = self.watches.iter_mut().filter_map(|(&token, watch)| Some((token, watch.tick(cx).err()?)));
-        for (token, refusal) in stalled.collect::<Vec<_>>() {
-            cx.debug("watch_stalled", String::new());
-            self.end(cx, token, Some(&refusal));
-        }
-        self.share();
-    }
-
-    /// Subscribers who want the same and stand at the same wave need only one watch.
-    fn share(&mut self) {
-        let (mut hosts, mut guests) = (BTreeMap::new(), vec![]);
-        for (&token, watch) in &self.watches {
-            let Some(position) = watch.live_position() else { continue };
-            let host = *hosts.entry((position, &watch.selection.patterns)).or_insert(token);
-            guests.extend((host != token).then_some((token, host)));
-        }
-        for (guest, host) in guests {
-            let subscribers = self.watches.remove(&guest).map(|watch| watch.subscribers).unwrap_or_default();
-            self.requests.extend(subscribers.iter().map(|&id| (id, host)));
-            self.watches.entry(host).and_modify(|watch| watch.subscribers.extend(subscribers));
-        }
+    pub fn tick(&mut self, around: &mut Surroundings) {
+        self.step_all(around, |source, around| match source {
+            Source::Watch(watch) => watch.tick(around),
+            Source::Rerun(rerun) => rerun.tick(around),
+            Source::Position => Ok(()),
+        });
     }
 
     pub fn flush(&mut self, around: &mut Surroundings) {
-        let mut ended = vec![];
-        for (&token, watch) in &mut self.watches {
-            let refusal = watch.flush(around).err();
-            if refusal.is_some() || watch.subscribers.is_empty() {
-                ended.push((token, refusal));
-            }
-        }
-        ended.into_iter().for_each(|(token, refusal)| self.end(around.cx, token, refusal.as_ref()));
+        let inlets = self.watches().map(|watch| watch.inlets()).sum();
+        self.step_all(around, |source, around| match source {
+            Source::Watch(watch) => watch.flush(around, inlets),
+            Source::Rerun(rerun) => rerun.flush(around),
+            Source::Position => Ok(()),
+        });
     }
 
     pub fn queued_bytes(&self) -> usize {
-        self.watches.values().map(Watch::queued_bytes).sum()
+        let bytes = |(_, source): &(FeedId, Source)| match source {
+            Source::Watch(watch) => watch.queued_bytes(),
+            Source::Rerun(rerun) => rerun.queued_bytes(),
+            Source::Position => 0,
+        };
+        self.open.values().map(bytes).sum()
     }
 
     pub fn invariant(&self) -> Invariant {
-        holds!(self.requests.values().all(|token| self.watches.contains_key(token)));
-        for (token, watch) in &self.watches {
-            holds!(watch.subscribers.iter().all(|id| self.requests.get(id) == Some(token)));
+        holds!(self.tokens.len() == self.open.len());
+        for (token, (id, source)) in &self.open {
+            holds!(self.tokens.get(id) == Some(token));
+            if let Source::Rerun(rerun) = source {
+                rerun.invariant()?;
+            }
         }
         Ok(())
     }

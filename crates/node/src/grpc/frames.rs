@@ -9,7 +9,7 @@ use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use prost::Message;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::time::timeout;
 use tonic::Status;
 use wavefront_core::{Frame, Refusal, Selection, Start};
@@ -18,8 +18,10 @@ use wavefront_proto::{self as proto, SubscribeRequest, SubscribeResponse};
 
 /// How often a sink hears that its first frame is still being worked on.
 const WORKING_EVERY: Duration = Duration::from_millis(100);
-/// A sink that does not want every wave gets an empty frame, as a sign of life, after this long without any.
-const QUIET_MAX: Duration = Duration::from_millis(30);
+/// A sink that does not want every wave gets an empty frame, as a sign of life, after this much wave time without any.
+/// The longer time is for a node with a crowd of sinks.
+const QUIET_MS_MAX: (u64, u64) = (30, 100);
+const CROWD: u32 = 1_000;
 
 pub async fn describe(selection: &Selection) -> proto::Signals {
     let Selection { program, signals, .. } = selection.clone();
@@ -78,11 +80,12 @@ async fn open(
     SubscribeRequest { patterns, every_wave, known_graph, .. }: SubscribeRequest,
 ) -> Result<impl Stream<Item = Result<SubscribeResponse, Refusal>>, Refusal> {
     let selection = selecting::for_sink(&handle, patterns, &start).await?;
-    let subscription = handle.subscribe(selection.clone(), start, true);
+    let quiet_ms = if handle.sinks.load(Relaxed) < CROWD { QUIET_MS_MAX.0 } else { QUIET_MS_MAX.1 };
+    let subscription = handle.subscribe(selection.clone(), start, if every_wave { 0 } else { quiet_ms });
     let is_known = known_graph == Some(selection.program.graph_id());
     let signals = if is_known { None } else { Some(describe(&selection).await) };
-    let frames = stream::try_unfold(Feed { subscription, selection, sent_at: None }, move |mut feed| async move {
-        feed.next(every_wave).await.map(|response| Some((response, feed)))
+    let frames = stream::try_unfold(Feed { subscription, selection }, move |mut feed| async move {
+        feed.next().await.map(|response| Some((response, feed)))
     });
     Ok(stream::iter(signals.map(|signals| Ok(SubscribeResponse { signals: Some(signals), frame: Bytes::new() })))
         .chain(frames))
@@ -92,22 +95,16 @@ struct Feed {
     subscription: Subscription,
     /// In the graph whose numbers the client knows.
     selection: Selection,
-    sent_at: Option<Instant>,
 }
 
 impl Feed {
-    /// Skips the empty frames that come soon after the last one sent.
-    async fn next(&mut self, every_wave: bool) -> Result<SubscribeResponse, Refusal> {
-        let mut frame = self.subscription.next().await?;
-        while !every_wave && frame.is_empty() && self.sent_at.is_some_and(|at| at.elapsed() < QUIET_MAX) {
-            frame = self.subscription.next().await?;
-        }
+    async fn next(&mut self) -> Result<SubscribeResponse, Refusal> {
+        let frame = self.subscription.next().await?;
         let mut signals = None;
         if frame.program.graph_id() != self.selection.program.graph_id() {
             self.selection = selecting::moved(&self.selection, &frame.program).await;
             signals = Some(describe(&self.selection).await);
         }
-        self.sent_at = Some(Instant::now());
         Ok(SubscribeResponse {
             signals,
             frame: frame.protobuf.get_or_init(|| pack(&frame).encode_to_vec().into()).clone(),

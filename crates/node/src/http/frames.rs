@@ -1,6 +1,6 @@
 //! `GET /v1/read` and `GET /v1/subscribe`.
 
-use super::{ApiError, ApiResult, event_source, json_response, to_json};
+use super::{ApiError, ApiResult, event_source, shared_json_response, to_json};
 use crate::access::Caller;
 use crate::past::{self, Time, WaveOrTime};
 use crate::serving::{FEW_SIGNALS_MAX, aside_if};
@@ -21,6 +21,8 @@ use wavefront_core::{Frame, Wave};
 
 /// How long the answer's head waits for the first frame, so that a refusal can still have its own status.
 const FIRST_FRAME_PATIENCE: Duration = Duration::from_secs(5);
+/// A sink that does not want every wave still hears something after this much wave time.
+const QUIET_MS_MAX: u64 = 1_000;
 const KEEP_ALIVE: Bytes = Bytes::from_static(b":\n\n");
 
 #[derive(Deserialize)]
@@ -50,7 +52,10 @@ pub async fn read(
     caller.check_read(signals.split(','))?;
     let wave = past::wave(&handle, WaveOrTime::either(wave, at)?).await?;
     let (_, frame) = crate::selecting::read(&handle, split(&signals), wave).await?;
-    Ok(json_response(aside_if(frame.values.len() > FEW_SIGNALS_MAX, move || frame_json(&frame)).await))
+    let is_long = frame.json.get().is_none() && frame.values.len() > FEW_SIGNALS_MAX;
+    Ok(shared_json_response(
+        aside_if(is_long, move || frame.json.get_or_init(|| frame_json(&frame).into()).clone()).await,
+    ))
 }
 
 pub async fn subscribe(
@@ -63,7 +68,7 @@ pub async fn subscribe(
     let start = crate::subscription::start(&caller, sink, last_event_id(&headers)?.or(after))?;
     caller.check_read(signals.split(','))?;
     let selection = crate::selecting::for_sink(&handle, split(&signals), &start).await?;
-    let mut subscription = handle.subscribe(selection, start, empty);
+    let mut subscription = handle.subscribe(selection, start, if empty { 0 } else { QUIET_MS_MAX });
     let first = tokio::time::timeout(FIRST_FRAME_PATIENCE, subscription.next()).await.ok().transpose()?;
 
     let is_event_source = event_source::is_asking(&headers);

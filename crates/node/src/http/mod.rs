@@ -9,6 +9,7 @@ mod frames;
 mod gate;
 mod graph;
 mod history;
+mod lanes;
 mod monitor;
 mod pinning;
 mod routes;
@@ -70,6 +71,10 @@ fn to_json(value: &impl Serialize) -> Vec<u8> {
 }
 
 fn json_response(json: Vec<u8>) -> Response {
+    shared_json_response(json.into())
+}
+
+fn shared_json_response(json: bytes::Bytes) -> Response {
     ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Body::from(json)).into_response()
 }
 

@@ -1,7 +1,7 @@
 //! Refuses requests that are meant for another cluster. Those that name none are served.
 
 use super::ApiError;
-use super::routes::is_grpc;
+use super::routes::{is_grpc, refuse};
 use crate::Handle;
 use axum::http::{Request, StatusCode};
 use axum::response::{IntoResponse, Response};
@@ -13,11 +13,7 @@ use wavefront_proto::{CLUSTER_KEY, ERROR_KEY, RefusalCode};
 pub fn refusal<B>(handle: &Handle, request: &Request<B>) -> Option<Response> {
     let meant = request.headers().get(CLUSTER_KEY)?;
     let Some(own) = handle.cluster_id() else {
-        let refusal = Refusal::Unavailable("this node has not yet joined a cluster".into());
-        return Some(match is_grpc(request) {
-            true => crate::grpc::status(refusal).into_http(),
-            false => ApiError::from(refusal).into_response(),
-        });
+        return Some(refuse(request, Refusal::Unavailable("this node has not yet joined a cluster".into())));
     };
     if meant.as_bytes().eq_ignore_ascii_case(own.to_string().as_bytes()) {
         return None;

@@ -10,6 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::middleware::map_request;
 use axum::response::{IntoResponse, Response};
 use axum::routing::MethodRouter;
+use wavefront_core::Refusal;
 
 #[derive(Default)]
 pub struct Routes(Router<Handle>);
@@ -52,6 +53,11 @@ pub fn is_grpc<B>(request: &Request<B>) -> bool {
 }
 
 /// In the protocol of the request.
+pub fn refuse<B>(request: &Request<B>, refusal: Refusal) -> Response {
+    if is_grpc(request) { crate::grpc::status(refusal).into_http() } else { ApiError::from(refusal).into_response() }
+}
+
+/// Likewise.
 pub fn deny<B>(request: &Request<B>, denial: Denial) -> Response {
     if is_grpc(request) { tonic::Status::from(denial).into_http() } else { ApiError::from(denial).into_response() }
 }

@@ -1,19 +1,20 @@
-//! Accepts clients' connections and spreads them over threads.
-//!
-//! Each thread has a runtime of its own, and a connection stays where it is put, so no request wakes a second thread.
+//! Accepts clients' connections, and speaks HTTP on them.
 
 use super::gate::{Gate, Visit};
-use super::routes::deny;
+use super::lanes::{Lanes, Roaming, Seat, Use};
+use super::routes::{deny, refuse};
 use super::{ApiError, pinning, router};
 use crate::Handle;
 use crate::access::Denial;
-use crate::process::{named, open_file_limit, spawn_vital};
+use crate::process::open_file_limit;
 use axum::Router;
 use axum::extract::Request;
+use axum::http::HeaderValue;
 use axum::http::header::CONNECTION;
 use futures_util::future::Either;
+use hyper::rt::Executor;
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use socket2::{SockRef, TcpKeepalive};
@@ -22,7 +23,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime;
 use tokio_rustls::TlsAcceptor;
 use wavefront_core::Refusal;
 
@@ -38,27 +38,25 @@ const STREAMS_PER_CONNECTION_MAX: u32 = 200;
 const TLS_HANDSHAKE: u8 = 22;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-/// Returns at once, with the first thread started. Another starts when all have a connection and one more comes.
+/// Returns at once, with the first thread started.
 pub fn serve(listener: std::net::TcpListener, handle: Handle, gate: Gate, threads_max: usize) -> io::Result<()> {
-    let first = Lane::start()?;
-    let listener = {
-        let _context = first.runtime.enter();
-        TcpListener::from_std(listener)?
-    };
     // The rest of the open files are for peers and the disk.
     let connections_max = CONNECTIONS_MAX.min(open_file_limit() / 4 * 3);
+    let lanes = Lanes::new(threads_max, connections_max - connections_max / 8);
+    let runtime = lanes.pick(Use::Writes)?.runtime.clone();
+    let listener = {
+        let _context = runtime.enter();
+        TcpListener::from_std(listener)?
+    };
     let refusal = Refusal::Unavailable(format!("this node has its limit of {connections_max} connections"));
     let refuser = Router::new().fallback(async move || ([(CONNECTION, "close")], ApiError::from(refusal)));
-    let runtime = first.runtime.clone();
-    let router = router(handle.clone());
-    let server = Server { lanes: vec![first], threads_max, connections_max, router, refuser, gate, handle };
+    let server = Server { lanes, connections_max, router: router(handle.clone()), refuser, gate, handle };
     runtime.spawn(server.accept(listener));
     Ok(())
 }
 
 struct Server {
-    lanes: Vec<Lane>,
-    threads_max: usize,
+    lanes: Arc<Lanes>,
     connections_max: usize,
     router: Router,
     refuser: Router,
@@ -66,29 +64,8 @@ struct Server {
     handle: Handle,
 }
 
-/// One thread.
-struct Lane {
-    runtime: runtime::Handle,
-    /// Each connection holds a clone.
-    tally: Arc<()>,
-}
-
-impl Lane {
-    fn start() -> io::Result<Self> {
-        let mut builder = runtime::Builder::new_current_thread();
-        let runtime = builder.enable_all().thread_name("clients-aside").max_blocking_threads(2).build()?;
-        let lane = Self { runtime: runtime.handle().clone(), tally: Arc::new(()) };
-        spawn_vital(named("clients"), move || runtime.block_on(std::future::pending()))?;
-        Ok(lane)
-    }
-
-    fn connections(&self) -> usize {
-        Arc::strong_count(&self.tally) - 1
-    }
-}
-
 impl Server {
-    async fn accept(mut self, listener: TcpListener) {
+    async fn accept(self, listener: TcpListener) {
         loop {
             if let Err(error) = listener.accept().await.and_then(|(stream, _)| self.assign(stream)) {
                 tracing::warn!(%error, "cannot accept a client's connection");
@@ -97,24 +74,20 @@ impl Server {
         }
     }
 
-    fn assign(&mut self, stream: TcpStream) -> io::Result<()> {
-        let open: usize = self.lanes.iter().map(Lane::connections).sum();
+    fn assign(&self, stream: TcpStream) -> io::Result<()> {
+        let open = self.lanes.connections();
         if open >= self.connections_max + REFUSALS_MAX {
             return Ok(());
         }
-        if self.lanes.len() < self.threads_max && self.lanes.iter().all(|lane| lane.connections() > 0) {
-            self.lanes.extend(Lane::start().inspect_err(|_| self.threads_max = 0));
-        }
-        let lane = self.lanes.iter().min_by_key(|lane| lane.connections()).expect("there is a first lane");
-        let (stream, tally, is_refused) = (stream.into_std()?, lane.tally.clone(), open >= self.connections_max);
+        let (stream, seat, is_refused) = (stream.into_std()?, self.lanes.seat()?, open >= self.connections_max);
         let router = if is_refused { &self.refuser } else { &self.router }.clone();
         let (gate, handle) = (self.gate.clone(), self.handle.clone());
-        lane.runtime.spawn(async move {
+        seat.clone().execute(async move {
             let patience = if is_refused { REFUSAL_TIMEOUT } else { Duration::MAX };
-            if let Ok(Err(error)) = tokio::time::timeout(patience, converse(stream, router, gate, &handle)).await {
+            let conversation = converse(stream, router, gate, (&handle, &seat));
+            if let Ok(Err(error)) = tokio::time::timeout(patience, conversation).await {
                 tracing::debug!(%error, "a client's connection failed");
             }
-            drop(tally);
         });
         Ok(())
     }
@@ -124,7 +97,7 @@ async fn converse(
     stream: std::net::TcpStream,
     router: Router,
     gate: Gate,
-    handle: &Handle,
+    host: (&Handle, &Seat),
 ) -> Result<(), axum::BoxError> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT))?;
@@ -135,14 +108,15 @@ async fn converse(
         let mut first = [0];
         // The library's time limit starts only once it has seen which version of HTTP this is.
         tokio::time::timeout(IDLE_TIMEOUT, stream.peek(&mut first)).await??;
+        let stream = Roaming::new(stream);
         match tls {
-            None => speak_http(stream, router, handle, |request| visit.admit(request)).await,
+            None => speak_http(stream, router, host, |request| visit.admit(request)).await,
             Some(tls) if first == [TLS_HANDSHAKE] => {
-                speak_http(tls.accept(stream).await?, router, handle, |request| visit.admit(request)).await
+                speak_http(tls.accept(stream).await?, router, host, |request| visit.admit(request)).await
             }
             Some(_) => {
                 let cause = "this node speaks only TLS: use https, with the cluster's ca.pem and a token";
-                speak_http(stream, router, handle, |_| Err(Denial::Unauthenticated(cause))).await
+                speak_http(stream, router, host, |_| Err(Denial::Unauthenticated(cause))).await
             }
         }
     };
@@ -157,17 +131,19 @@ async fn converse(
 async fn speak_http(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
-    handle: &Handle,
+    (handle, seat): (&Handle, &Seat),
     admit: impl Fn(&mut Request<hyper::body::Incoming>) -> Result<(), Denial>,
 ) -> Result<(), axum::BoxError> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request| {
-        match pinning::refusal(handle, &request).or_else(|| admit(&mut request).err().map(|it| deny(&request, it))) {
+        let refusal = pinning::refusal(handle, &request);
+        let refusal = refusal.or_else(|| admit(&mut request).err().map(|denial| deny(&request, denial)));
+        match refusal.or_else(|| (!seat.note(Use::of(request.uri().path()))).then(|| turn_away(&request))) {
             None => Either::Left(router.call(request)),
             Some(refusal) => Either::Right(std::future::ready(Ok(refusal))),
         }
     });
-    let mut builder = auto::Builder::new(TokioExecutor::new());
+    let mut builder = auto::Builder::new(seat.clone());
     builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
     builder
         .http2()
@@ -175,4 +151,13 @@ async fn speak_http(
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(2 * STREAM_WINDOW_BYTES);
     builder.serve_connection(TokioIo::new(stream), service).await
+}
+
+/// For a reader that would take a connection which is kept for writers.
+fn turn_away<B>(request: &Request<B>) -> axum::response::Response {
+    let mut response = refuse(request, Refusal::Overloaded);
+    if request.version() < axum::http::Version::HTTP_2 {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
 }

@@ -4,7 +4,7 @@ mod report;
 mod tap;
 
 pub use report::{CONTENT_TYPE, report};
-pub use tap::Tap;
+pub use tap::{Tap, count_refusal};
 
 use prometheus::core::Collector;
 use prometheus::{Counter, Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, Opts, Registry};
@@ -17,16 +17,16 @@ pub static METERS: LazyLock<Meters> = LazyLock::new(|| Meters::new().expect("the
 const BUCKETS_S: [f64; 18] =
     [0.00025, 0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.02, 0.03, 0.05, 0.075, 0.1, 0.25, 0.5, 1.0, 2.0, 5.0];
 
-/// Only the node's thread writes these, except for `updates`, so they cost no contention.
+/// One thread writes each of these, except for `updates` and `refusals`, so they cost no contention.
 pub struct Meters {
     registry: Registry,
     pub writes: Histogram,
-    reads: Histogram,
+    pub reads: Histogram,
     syncs: Histogram,
     pub updates: IntCounter,
     batches: IntCounter,
-    frames: IntCounter,
-    subscriptions: IntGauge,
+    pub frames: IntCounter,
+    pub subscriptions: IntGauge,
     refusals: IntCounterVec,
     events: IntCounterVec,
     work_s: Counter,

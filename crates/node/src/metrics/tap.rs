@@ -6,14 +6,9 @@ use wavefront_core::{DiskOp, Input, Micros, Output, Refusal, Reply, Request, Req
 
 #[derive(Default)]
 pub struct Tap {
-    open: FxHashMap<RequestId, Open>,
+    /// When each open write came.
+    writes: FxHashMap<RequestId, Micros>,
     append_us: Micros,
-}
-
-enum Open {
-    Write { since_us: Micros },
-    Read { since_us: Micros },
-    Subscription,
 }
 
 impl Tap {
@@ -22,8 +17,10 @@ impl Tap {
             Input::Packet { bytes, .. } => METERS.received_bytes.inc_by(bytes.len() as u64),
             Input::Appended(Ok(())) => METERS.syncs.observe(seconds(now_us - self.append_us)),
             Input::Done(done) => METERS.work_s.inc_by(seconds(done.took_us)),
-            Input::Request { id, request } => self.open(*id, request, now_us),
-            Input::Cancel(id) => _ = self.close(*id),
+            Input::Request { id, request: Request::Write(_) | Request::WriteMany(_) } => {
+                _ = self.writes.insert(*id, now_us)
+            }
+            Input::Cancel(id) => _ = self.writes.remove(id),
             _ => {}
         }
     }
@@ -42,43 +39,18 @@ impl Tap {
     }
 
     fn on_reply(&mut self, id: RequestId, reply: &Reply, now_us: Micros) {
-        if matches!(reply, Reply::Frame(_)) && matches!(self.open.get(&id), Some(Open::Subscription)) {
-            return METERS.frames.inc();
-        }
-        match (self.close(id), reply) {
+        match (self.writes.remove(&id), reply) {
             (_, Reply::Refused(refusal)) => count_refusal(refusal),
-            (Some(Open::Write { since_us }), Reply::Written(outcomes)) => {
+            (Some(since_us), Reply::Written(outcomes)) => {
                 let refusals = outcomes.iter().filter_map(|outcome| outcome.as_ref().err());
                 count_saved(
                     outcomes.len() - refusals.inspect(|refusal| count_refusal(refusal)).count(),
                     now_us - since_us,
                 );
             }
-            (Some(Open::Write { since_us }), _) => count_saved(1, now_us - since_us),
-            (Some(Open::Read { since_us }), _) => METERS.reads.observe(seconds(now_us - since_us)),
+            (Some(since_us), _) => count_saved(1, now_us - since_us),
             _ => {}
         }
-    }
-
-    fn open(&mut self, id: RequestId, request: &Request, since_us: Micros) {
-        let open = match request {
-            Request::Write(_) | Request::WriteMany(_) => Open::Write { since_us },
-            Request::Read { at: None, .. } => Open::Read { since_us },
-            Request::Subscribe { .. } => {
-                METERS.subscriptions.inc();
-                Open::Subscription
-            }
-            _ => return,
-        };
-        self.open.insert(id, open);
-    }
-
-    fn close(&mut self, id: RequestId) -> Option<Open> {
-        let open = self.open.remove(&id)?;
-        if matches!(open, Open::Subscription) {
-            METERS.subscriptions.dec();
-        }
-        Some(open)
     }
 }
 
@@ -89,7 +61,7 @@ fn count_saved(batches: usize, took_us: Micros) {
     }
 }
 
-fn count_refusal(refusal: &Refusal) {
+pub fn count_refusal(refusal: &Refusal) {
     METERS.refusals.with_label_values(&[crate::http::status_and_code(refusal).1]).inc();
 }
 

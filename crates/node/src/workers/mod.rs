@@ -8,7 +8,7 @@ mod tests;
 
 use crate::clock::NEVER;
 use crate::mailbox::{Mailbox, Message};
-use crate::process::{named, spawn_vital};
+use crate::process::{lower_priority, named, spawn_vital};
 use guard::Guard;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -79,6 +79,7 @@ pub struct Workers<W: Work> {
     mailbox: Arc<Mailbox>,
     workers: Vec<Worker<W::Probe>>,
     workers_max: usize,
+    niceness: i32,
     timeout_us: Micros,
     watch_at: Micros,
 }
@@ -112,7 +113,13 @@ impl<W: Work> Workers<W> {
         guard::install_handlers();
         let queue = Arc::new(Mutex::new(Queue { waiting: VecDeque::new(), idle: Vec::new() }));
         // With a single thread, one endless reactor would hold up every cell until its time-out.
-        Self { queue, mailbox, workers: Vec::new(), workers_max: workers_max.max(2), timeout_us, watch_at: NEVER }
+        let workers_max = workers_max.max(2);
+        Self { queue, mailbox, workers: Vec::new(), workers_max, niceness: 0, timeout_us, watch_at: NEVER }
+    }
+
+    /// Its threads then get a tenth of a core that another thread wants too.
+    pub fn in_background(self) -> Self {
+        Self { niceness: 10, ..self }
     }
 
     pub fn submit(&mut self, work: W, now: Micros) -> io::Result<()> {
@@ -133,7 +140,12 @@ impl<W: Work> Workers<W> {
     fn hire(&mut self) -> io::Result<()> {
         let desk = Arc::new(Desk { job: Mutex::new(None), guard: Guard::new(self.mailbox.clone(), STACK_BYTES) });
         let (own_desk, queue, mailbox) = (desk.clone(), self.queue.clone(), self.mailbox.clone());
-        match spawn_vital(named("reactors").stack_size(STACK_BYTES), move || work(&own_desk, &queue, &mailbox)) {
+        let (name, niceness) = (if self.niceness > 0 { "replays" } else { "reactors" }, self.niceness);
+        let run = move || {
+            lower_priority(niceness);
+            work(&own_desk, &queue, &mailbox)
+        };
+        match spawn_vital(named(name).stack_size(STACK_BYTES), run) {
             Ok(thread) => self.workers.push(Worker { thread, desk, seen: None, seen_for_us: 0, ran_us: 0 }),
             Err(error) if self.workers.is_empty() => return Err(error),
             Err(error) => {

@@ -158,6 +158,23 @@ impl Ledger {
         self.sightings.push(Sighting { at: stage.now, client, node, signals, frame });
     }
 
+    /// A sink that gets this frame next after wave `before` is thereby told that the frames between are empty.
+    pub fn on_skipped(
+        &mut self,
+        stage: &Stage,
+        client: usize,
+        node: usize,
+        signals: &Arc<[SignalId]>,
+        before: Wave,
+        next: &Frame,
+    ) {
+        for wave in before + 1..next.wave {
+            let (program, signals) = (next.program.clone(), signals.clone());
+            let frame = Arc::new(Frame { program, wave, values: vec![], removed: vec![], ..*next });
+            self.sightings.push(Sighting { at: stage.now, client, node, signals, frame });
+        }
+    }
+
     pub fn on_wave(&mut self, stage: &mut Stage, wave: Wave, time_ms: u64) {
         if wave > self.heard {
             (self.heard, self.heard_at) = (wave, stage.now);

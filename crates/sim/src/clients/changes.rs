@@ -105,6 +105,7 @@ impl Clients<'_> {
         let reply = match &response {
             Response::Lost | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded)) => return,
             Response::Reply(reply) => reply,
+            Response::Frame(_) => unreachable!("only the hub sends frames"),
         };
         match (step, reply) {
             (Step::Apply { may_drop: true }, &Reply::Applied(wave)) => {

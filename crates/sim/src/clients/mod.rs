@@ -22,7 +22,7 @@ use rand::Rng;
 use std::collections::BTreeMap;
 use std::iter::Peekable;
 use wavefront_client::logic::{Routes, Ticket};
-use wavefront_core::{Reply, RequestId};
+use wavefront_core::RequestId;
 
 pub(crate) struct Clients<'a> {
     /// One way, between any client and any node.
@@ -148,7 +148,7 @@ impl<'a> Clients<'a> {
         desk.stage.record(Actor::Client(client), Kind::Reply, [id, response.digest()], || {
             format!("{response} (#{id} from n{node})")
         });
-        if !matches!((&purpose, &response), (Purpose::Stream { .. }, Response::Reply(Reply::Frame(_)))) {
+        if !matches!((&purpose, &response), (Purpose::Stream { .. }, Response::Frame(_))) {
             self.calls.remove(&id);
         }
         match purpose {

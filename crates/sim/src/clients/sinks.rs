@@ -15,6 +15,8 @@ use wavefront_core::{Command, Frame, Refusal, Reply, RequestId, Start, Wave};
 use wavefront_graph::SignalId;
 
 const CHORE_INTERVAL_MAX: Micros = 8 * SECOND;
+/// As over gRPC.
+const QUIET_MS: u64 = 30;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Habit {
@@ -39,6 +41,8 @@ pub(super) struct Sink {
     pub client: usize,
     pub logic: SinkLogic,
     habit: Habit,
+    /// With more than 0, it is not sent every empty frame.
+    quiet_ms: u64,
     signals: Arc<[SignalId]>,
     reads_a_hanging_reactor: bool,
     pub call: RequestId,
@@ -62,17 +66,21 @@ struct Expected {
     snapshot: Option<Wave>,
     /// The frame after a wave in this range, both ends included.
     after: Option<(Wave, Wave)>,
+    /// Or any later frame, if those between are empty.
+    may_skip: bool,
 }
 
 impl Expected {
     fn after(wave: Wave) -> Self {
-        Self { snapshot: None, after: Some((wave, wave)) }
+        Self { snapshot: None, after: Some((wave, wave)), may_skip: false }
     }
 
     fn admits(&self, frame: &Frame) -> bool {
         match frame.snapshot {
             true => self.snapshot.is_some_and(|oldest| frame.wave >= oldest),
-            false => self.after.is_some_and(|(first, last)| (first + 1..=last + 1).contains(&frame.wave)),
+            false => {
+                self.after.is_some_and(|(first, last)| frame.wave > first && (self.may_skip || frame.wave <= last + 1))
+            }
         }
     }
 }
@@ -96,10 +104,10 @@ impl Sink {
                 let (first, last) = (self.committed.max(at_least), self.offered.max(at_least));
                 let after = last.map(|last| (first.unwrap_or(0), last));
                 let snapshot = first.is_none().then_some(heard);
-                (Start::Named { sink: self.name(), at_least }, Expected { snapshot, after })
+                (Start::Named { sink: self.name(), at_least }, Expected { snapshot, after, may_skip: false })
             }
             (_, Some(wave)) => (Start::After(wave), Expected::after(wave)),
-            (_, None) => (Start::Snapshot, Expected { snapshot: Some(heard), after: None }),
+            (_, None) => (Start::Snapshot, Expected { snapshot: Some(heard), after: None, may_skip: false }),
         }
     }
 }
@@ -109,14 +117,22 @@ impl Clients<'_> {
     pub(super) fn add_sinks(&mut self, desk: &mut Desk) {
         let plan = &self.scenario.clients;
         let counts = [(Habit::Steady, 1 + plan.sinks), (Habit::Rewinding, plan.rewinding), (Habit::Named, plan.named)];
-        for (sink, habit) in counts.into_iter().flat_map(|(habit, count)| std::iter::repeat_n(habit, count)).enumerate()
-        {
+        let loners: Vec<_> = counts.into_iter().flat_map(|(habit, count)| std::iter::repeat_n(habit, count)).collect();
+        for sink in 0..loners.len() + plan.crowd {
             let client = self.add_seat(desk, sink == 0);
-            let signals = if sink == 0 { self.setup.sink_signals.clone() } else { self.draw_signals() };
+            let (habit, signals, quiet_ms) = match loners.get(sink) {
+                Some(&habit) if sink == 0 => (habit, self.setup.sink_signals.clone(), 0),
+                Some(&habit) => (habit, self.draw_signals(), 0),
+                None => {
+                    self.seats[client].routes.set_leader(desk.health.leader());
+                    self.draw_one_of_a_crowd()
+                }
+            };
             self.sinks.push(Sink {
                 client,
                 logic: SinkLogic::new(0, (sink == 0).then_some(0)),
                 habit,
+                quiet_ms,
                 reads_a_hanging_reactor: hostile::may_hang(&self.setup.editions, &signals),
                 signals,
                 call: 0,
@@ -134,6 +150,20 @@ impl Clients<'_> {
                 let pause = self.draw_pause(habit);
                 desk.stage.after(pause, Due::Chore(sink));
             }
+        }
+    }
+
+    /// Most want a signal or two, and some the same as another sink.
+    fn draw_one_of_a_crowd(&mut self) -> (Habit, Arc<[SignalId]>, u64) {
+        let signals = match self.random.random_range(0..4) {
+            0 => self.sinks[self.random.random_range(0..self.sinks.len())].signals.clone(),
+            1 => self.draw_signals(),
+            count => self.draw_signals().iter().copied().take(count - 1).collect(),
+        };
+        match self.random.random_range(0..8) {
+            0 => (Habit::Named, signals, 0),
+            1 => (Habit::Rewinding, signals, QUIET_MS),
+            _ => (Habit::Steady, signals, QUIET_MS),
         }
     }
 
@@ -161,7 +191,7 @@ impl Clients<'_> {
             let sink = &mut self.sinks[index];
             let (start, expected) = sink.start(subscription.after, desk.ledger.heard);
             (sink.node, sink.expected) = (node, expected);
-            let call = Call::Subscribe { signals: sink.signals.clone(), start };
+            let call = Call::Subscribe { signals: sink.signals.clone(), start, quiet_ms: sink.quiet_ms };
             let purpose = Purpose::Stream { sink: index, round: subscription.round };
             self.sinks[index].call = self.call(desk, client, node, call, purpose);
         }
@@ -174,8 +204,11 @@ impl Clients<'_> {
         let (client, node) = (sink.client, sink.node);
         let routes = &mut self.seats[client].routes;
         match response {
-            Response::Reply(Reply::Frame(frame)) if sink.expected.admits(&frame) => {
-                sink.expected = Expected::after(frame.wave);
+            Response::Frame(frame) if sink.expected.admits(&frame) => {
+                if let Some((before, _)) = sink.expected.after.filter(|_| sink.expected.may_skip) {
+                    desk.ledger.on_skipped(desk.stage, client, node, &sink.signals, before, &frame);
+                }
+                sink.expected = Expected { may_skip: sink.quiet_ms > 0, ..Expected::after(frame.wave) };
                 if sink.logic.handle_frame(now, routes, round, frame.wave) {
                     let is_behind = frame.wave < desk.ledger.heard;
                     sink.replaying &= is_behind;

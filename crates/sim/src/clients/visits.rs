@@ -11,6 +11,7 @@ use std::sync::Arc;
 use wavefront_core::{Command, Refusal, Reply, RequestId, Wave};
 use wavefront_graph::SignalId;
 
+const CROWD_READS: usize = 40;
 const RETRY_INTERVAL: Micros = 2 * SECOND;
 /// Further ahead than any writer gets in a run.
 const SEQ_OUT_OF_REACH: u64 = 1 << 40;
@@ -75,7 +76,10 @@ impl Clients<'_> {
             4..6 => self.draw_inquiry(desk),
             _ => self.draw_write(desk),
         };
-        if let Some((call, visit)) = visit {
+        // A crowd reads at once, and more than the hub's budget allows one by one.
+        let crowd = if self.scenario.clients.crowd > 0 && self.random.random_ratio(1, 4) { CROWD_READS } else { 0 };
+        let reads: Vec<_> = (0..crowd).map(|_| self.draw_read(desk, None)).collect();
+        for (call, visit) in visit.into_iter().chain(reads) {
             self.call(desk, VISITOR, node, call, Purpose::Visit(visit));
         }
     }
@@ -105,19 +109,21 @@ impl Clients<'_> {
         if let Visit::Inquire(errand) = visit {
             return self.on_inquiry_answered(desk, *errand, node, response);
         }
+        if let (Visit::Read { signals, waves, is_final }, Response::Frame(frame)) = (&visit, &response)
+            && frame.snapshot
+            && (waves.0..=waves.1).contains(&frame.wave)
+        {
+            if *is_final {
+                self.final_read = FinalRead::Answered(frame.wave);
+            }
+            return desk.ledger.on_frame(desk.stage, VISITOR, node, signals.clone(), frame.clone());
+        }
         let reply = match &response {
             Response::Lost | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded)) => return,
             Response::Reply(reply) => reply.clone(),
+            Response::Frame(_) => return self.on_wrong_answer(desk, &visit, node, &response),
         };
         match (visit, reply) {
-            (Visit::Read { signals, waves, is_final }, Reply::Frame(frame))
-                if frame.snapshot && (waves.0..=waves.1).contains(&frame.wave) =>
-            {
-                if is_final {
-                    self.final_read = FinalRead::Answered(frame.wave);
-                }
-                desk.ledger.on_frame(desk.stage, VISITOR, node, signals, frame);
-            }
             (Visit::Read { waves, .. }, Reply::Refused(Refusal::HistoryGone { oldest })) if waves.0 == waves.1 => {
                 desk.ledger.on_history_gone(desk.stage, desk.health, node, Some(waves.0), false, oldest);
             }
@@ -143,11 +149,13 @@ impl Clients<'_> {
             }
             (Visit::Commit { .. }, Reply::Refused(Refusal::HistoryGone { .. })) => {}
             (Visit::Vouch, Reply::Done) => desk.health.duty.on_vouched(node),
-            (visit, _) => {
-                let (promise, request) = self.describe(&visit);
-                desk.stage.violate(promise, format!("n{node} answered {request} with \"{response}\""));
-            }
+            (visit, _) => self.on_wrong_answer(desk, &visit, node, &response),
         }
+    }
+
+    fn on_wrong_answer(&self, desk: &mut Desk, visit: &Visit, node: usize, response: &Response) {
+        let (promise, request) = self.describe(visit);
+        desk.stage.violate(promise, format!("n{node} answered {request} with \"{response}\""));
     }
 
     fn describe(&self, visit: &Visit) -> (Promise, String) {

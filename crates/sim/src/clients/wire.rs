@@ -6,14 +6,16 @@ use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
 use wavefront_core::history::Inquiry;
-use wavefront_core::{Apply, Batch, Command, Input, Program, Reply, Request, RequestId, Selection, Start, Wave};
+use wavefront_core::{
+    Apply, Batch, Command, Frame, HubInput, Input, Program, Reading, Reply, Request, RequestId, Selection, Start, Wave,
+};
 use wavefront_graph::{SignalId, Update, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) enum Call {
     Write { writer: Rc<str>, seq: u64, updates: Rc<[Update]> },
     Read { signals: Arc<[SignalId]>, at: Option<Wave> },
-    Subscribe { signals: Arc<[SignalId]>, start: Start },
+    Subscribe { signals: Arc<[SignalId]>, start: Start, quiet_ms: u64 },
     Command(Command),
     Inquire(Inquiry),
     Apply(Apply),
@@ -22,21 +24,29 @@ pub(crate) enum Call {
 
 impl Call {
     /// Does the driver's part. Returns nothing if that takes a program and the node has announced none.
-    pub fn into_input(self, id: RequestId, program: Option<&Arc<Program>>, editions: &Editions) -> Option<Input> {
+    pub fn into_inputs(
+        self,
+        id: RequestId,
+        program: Option<&Arc<Program>>,
+        editions: &Editions,
+    ) -> Option<(Option<Input>, Option<HubInput>)> {
+        let for_hub = |reading| Some((None, Some(HubInput::Request { id, reading })));
         let select = |signals: Arc<[SignalId]>| {
             let names = signals.iter().map(|&signal| editions.name(signal).to_string());
             Some(Selection::lenient(program?.clone(), names.chain(editions.later_names.iter().cloned()).collect()))
         };
         let request = match self {
             Self::Write { writer, seq, updates } => Request::Write(pack(program?, editions, &writer, seq, &updates)),
-            Self::Read { signals, at } => Request::Read { signals: select(signals)?, at },
-            Self::Subscribe { signals, start } => Request::Subscribe { signals: select(signals)?, start },
+            Self::Read { signals, at } => return for_hub(Reading::Read { signals: select(signals)?, at }),
+            Self::Subscribe { signals, start, quiet_ms } => {
+                return for_hub(Reading::Subscribe { signals: select(signals)?, start, quiet_ms });
+            }
             Self::Command(command) => Request::Command(command),
             Self::Inquire(inquiry) => Request::Inquire(inquiry),
             Self::Apply(apply) => Request::Apply(apply),
-            Self::Cancel => return Some(Input::Cancel(id)),
+            Self::Cancel => return Some((Some(Input::Cancel(id)), Some(HubInput::Cancel(id)))),
         };
-        Some(Input::Request { id, request })
+        Some((Some(Input::Request { id, request }), None))
     }
 }
 
@@ -54,7 +64,7 @@ impl fmt::Display for Call {
         match self {
             Self::Write { seq, updates, .. } => write!(f, "write: seq {seq}, {} updates", updates.len()),
             Self::Read { signals, at } => write!(f, "read: {} signals at {at:?}", signals.len()),
-            Self::Subscribe { signals, start } => write!(f, "subscribe: {} signals from {start:?}", signals.len()),
+            Self::Subscribe { signals, start, .. } => write!(f, "subscribe: {} signals from {start:?}", signals.len()),
             Self::Command(command) => write!(f, "command: {command:?}"),
             Self::Inquire(inquiry) => write!(f, "inquire: {inquiry:?}"),
             Self::Apply(apply) => write!(f, "apply: graph {}", apply.graph_id()),
@@ -65,6 +75,7 @@ impl fmt::Display for Call {
 
 pub(crate) enum Response {
     Reply(Reply),
+    Frame(Arc<Frame>),
     /// The connection broke or was refused.
     Lost,
 }
@@ -80,7 +91,7 @@ impl Response {
         };
         match self {
             Self::Reply(Reply::Saved(receipt)) => mix(mix(receipt.wave, receipt.time_ms), receipt.index.into()),
-            Self::Reply(Reply::Frame(frame)) => {
+            Self::Frame(frame) => {
                 let values = frame.values.iter().map(|(signal, value)| mix(signal.0.into(), value_bits(value)));
                 values.fold(mix(frame.wave << 1 | u64::from(frame.snapshot), frame.time_ms), mix)
             }
@@ -93,7 +104,7 @@ impl fmt::Display for Response {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Reply(Reply::Saved(receipt)) => write!(f, "saved: wave {}, index {}", receipt.wave, receipt.index),
-            Self::Reply(Reply::Frame(frame)) => {
+            Self::Frame(frame) => {
                 let kind = if frame.snapshot { "snapshot" } else { "frame" };
                 write!(f, "{kind}: wave {}, {} values", frame.wave, frame.values.len())
             }

@@ -14,6 +14,7 @@ mod hardware;
 mod history;
 mod old_copies;
 mod reactors;
+mod readers;
 mod readings;
 mod tables;
 
@@ -65,6 +66,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("few bookmarks", 30, history::few_bookmarks),
     ("readings", 25, readings::in_any_order),
     ("tiny chunks", 35, tables::in_tiny_chunks),
+    ("crowd", 15, readers::in_a_crowd),
 ];
 
 struct Draw(Random);
@@ -192,6 +194,7 @@ impl Draw {
             sinks: self.0.random_range(0..=2),
             rewinding: self.percent(40).into(),
             named: self.percent(30).into(),
+            crowd: 0,
             visits_per_s: self.pick(&[0.0, 1.0, 4.0]),
             pipelined: self.pick(&[0.0, 0.5, 1.0]),
             at_leader: self.pick(&[0.0, 0.5]),

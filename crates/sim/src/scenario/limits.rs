@@ -60,6 +60,7 @@ impl Scenario {
             ("clients.sinks", clients.sinks as f64, 0.0, 1e4),
             ("clients.rewinding", clients.rewinding as f64, 0.0, 1e4),
             ("clients.named", clients.named as f64, 0.0, 1e3),
+            ("clients.crowd", clients.crowd as f64, 0.0, 1e4),
             ("clients.visits_per_s", clients.visits_per_s, 0.0, 1e4),
             ("clients.pipelined", clients.pipelined, 0.0, 1.0),
             ("clients.at_leader", clients.at_leader, 0.0, 1.0),

@@ -129,6 +129,8 @@ pub struct Clients {
     pub named: usize,
     /// The longest pause before a named sink next commits, or starts again.
     pub commit_s: f64,
+    /// Further sinks of all these kinds, which begin on one node and want few signals. Reads then come in crowds too.
+    pub crowd: usize,
     /// Reads, repeats of old batches, and batches with a wrong `seq`.
     pub visits_per_s: f64,
     /// The share of writers that have many batches in flight. The others have one, as over HTTP.
@@ -243,6 +245,7 @@ impl Default for Clients {
             rewinding: 0,
             named: 0,
             commit_s: 8.0,
+            crowd: 0,
             visits_per_s: 1.0,
             pipelined: 1.0,
             at_leader: 0.5,

@@ -128,7 +128,7 @@ impl World<'_> {
                 let machine = &mut self.machines[node];
                 machine.run += 1;
                 machine.dark = false;
-                machine.process = Some(Process::new(core, self.scenario.machines.cores, self.stage.now));
+                machine.process = Some(Process::new(core, self.scenario, self.stage.now));
                 self.health.on_start(node);
                 // Clients that called while the machine was dark now have their connections reset.
                 self.clients.on_node_lost(&mut self.stage, node);

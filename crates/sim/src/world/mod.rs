@@ -8,6 +8,7 @@ mod duty;
 mod faults;
 mod health;
 mod history;
+mod hub;
 mod machine;
 mod network;
 mod phases;

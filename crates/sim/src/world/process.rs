@@ -1,18 +1,19 @@
 //! The simulated driver of one node: it feeds the core its inputs and carries out its outputs.
 
+use super::hub::HubDriver;
 use super::network::{Fate, SOCKET_BYTES};
 use super::{Due, Packet, World};
 use crate::clients::{Call, Response};
 use crate::hostile;
 use crate::report::Promise;
-use crate::scenario::node_name;
+use crate::scenario::{Scenario, node_name};
 use crate::time::{MILLISECOND, Micros, SECOND, from_millis, unix_ms};
 use crate::trace::{Actor, Kind};
 use bytes::Bytes;
 use rand::Rng;
 use std::sync::Arc;
 use wavefront_core::{
-    DiskOp, Event, Input, Job, Level, Node, NodeId, Output, Program, Refusal, Reply, RequestId, Settings,
+    DiskOp, Event, HubInput, Input, Job, Level, Node, NodeId, Output, Program, Refusal, Reply, RequestId, Settings,
     describe_packet,
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -35,6 +36,7 @@ const STEPS_PER_CHECK: u64 = 32;
 
 pub(super) struct Process {
     pub core: Node,
+    hub: HubDriver,
     started: Micros,
     /// Until when it lets a reactor run for longer than the default time-out.
     pub overruns_until: Micros,
@@ -60,9 +62,11 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub fn new(core: Node, cores: usize, started: Micros) -> Self {
+    pub fn new(core: Node, scenario: &Scenario, started: Micros) -> Self {
+        let cores = scenario.machines.cores;
         Self {
             core,
+            hub: HubDriver::new(cores, scenario.clients.crowd > 0),
             started,
             crawls_until: 0,
             overruns_until: 0,
@@ -130,7 +134,7 @@ impl World<'_> {
         }
         process.next_step = Micros::MAX;
         let deadline = process.deadline;
-        if process.inbox.is_empty() && now < deadline {
+        if process.inbox.is_empty() && process.hub.inbox.is_empty() && now < deadline {
             self.wake_at(node, deadline);
         } else {
             self.stage.record(Actor::Node(node), Kind::Timer, [0, 0], || "wake".into());
@@ -152,13 +156,16 @@ impl World<'_> {
         let machine = &mut self.machines[node];
         let process = machine.process.as_mut().expect("only a running node steps");
         let clock = machine.clock.read(self.stage.now);
-        let inputs = process.inbox.len() as u64;
         self.acting = Some(node);
+        if !process.hub.inbox.is_empty() {
+            process.hub.turn(clock.mono_us, &mut process.inbox);
+        }
+        let inputs = process.inbox.len() as u64;
         process.inbox.drain(..).for_each(|input| process.core.handle(clock, input));
         let wait = process.core.flush(clock, &mut outputs).saturating_sub(clock.mono_us);
         process.steps += 1;
         if process.steps.is_multiple_of(STEPS_PER_CHECK)
-            && let Err(condition) = process.core.invariant()
+            && let Err(condition) = process.core.invariant().and_then(|()| process.hub.hub.invariant())
         {
             self.stage.violate(Promise::Running, format!("{} breaks an invariant of {condition}", node_name(node)));
         }
@@ -197,13 +204,21 @@ impl World<'_> {
         let is_crowded = process.workers.iter().all(|&free_at| free_at > self.stage.now);
         process.busy_until = self.stage.now + machine.condition.stretch(work * (1 + Micros::from(is_crowded)));
         process.deadline = process.busy_until.max(self.stage.now + machine.clock.true_span(wait));
-        let deadline = process.deadline;
+        for output in outputs.extract_if(.., |output| matches!(output, Output::ToHub(_))) {
+            let Output::ToHub(notice) = output else { continue };
+            process.hub.inbox.push(HubInput::FromNode(notice));
+        }
+        let hub_wait = process.hub.turn(clock.mono_us, &mut process.inbox);
+        let hub_wait = if process.inbox.is_empty() { machine.clock.true_span(hub_wait.min(wait)) } else { 0 };
+        process.deadline = process.deadline.min(process.busy_until.max(self.stage.now + hub_wait));
+        let (deadline, responses) = (process.deadline, std::mem::take(&mut process.hub.responses));
         self.wake_at(node, deadline);
+        responses.into_iter().for_each(|(id, response)| self.respond(id, response));
 
         let mut halt = None;
         for output in outputs.drain(..) {
             match output {
-                Output::Send { .. } => unreachable!("they were taken out above"),
+                Output::Send { .. } | Output::ToHub(_) => unreachable!("they were taken out above"),
                 Output::Redial(peer) => self.redial(node, peer),
                 Output::Disk(op) => self.use_disk(node, op),
                 Output::Work(job) => self.work(node, job),
@@ -417,9 +432,14 @@ impl World<'_> {
         match machine
             .process
             .as_ref()
-            .map(|process| call.into_input(id, process.program.as_ref(), &self.setup.editions))
+            .map(|process| call.into_inputs(id, process.program.as_ref(), &self.setup.editions))
         {
-            Some(Some(input)) => self.deliver(node, input),
+            Some(Some((for_node, for_hub))) => {
+                let process = self.process(node);
+                process.inbox.extend(for_node);
+                process.hub.inbox.extend(for_hub);
+                self.step_when_free(node);
+            }
             Some(None) => {
                 let refusal = Refusal::Unavailable("this node does not know the graph yet".into());
                 self.respond(id, Response::Reply(Reply::Refused(refusal)));

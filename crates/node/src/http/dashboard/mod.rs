@@ -5,10 +5,10 @@ pub mod overview;
 pub mod signals;
 
 use super::ApiError;
-use crate::Handle;
 use crate::serving::{FEW_SIGNALS_MAX, aside_if, in_time};
+use crate::{Handle, SharedFrame};
 use std::sync::Arc;
-use wavefront_core::{Frame, Program, Refusal, Selection};
+use wavefront_core::{Program, Refusal, Selection};
 use wavefront_graph::SignalId;
 
 /// The most entries in one list of an answer.
@@ -20,7 +20,11 @@ async fn scan<T: Send + 'static>(program: &Arc<Program>, work: impl FnOnce(&Prog
     aside_if(program.graph().len() > FEW_SIGNALS_MAX, move || work(&program)).await
 }
 
-async fn read(handle: &Handle, program: &Arc<Program>, mut signals: Vec<SignalId>) -> Result<Arc<Frame>, ApiError> {
+async fn read(
+    handle: &Handle,
+    program: &Arc<Program>,
+    mut signals: Vec<SignalId>,
+) -> Result<Arc<SharedFrame>, ApiError> {
     signals.sort_unstable();
     signals.dedup();
     let patterns = signals.iter().map(|&signal| program.graph().name(signal).to_owned()).collect();

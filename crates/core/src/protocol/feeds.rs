@@ -1,0 +1,92 @@
+//! What passes between a node and its [`Hub`](crate::Hub).
+//!
+//! A *feed* is one selection of signals on its way from the node to the hub, which shares it among readers.
+
+use super::message::Slice;
+use super::{Frame, Selection};
+use crate::program::Program;
+use crate::program::plan::CellId;
+use crate::types::{Refusal, Wave};
+use std::sync::Arc;
+use wavefront_graph::SignalId;
+
+/// Chosen by the hub, and never used twice.
+pub type FeedId = u64;
+
+/// For [`Input::FromHub`](crate::Input::FromHub).
+pub struct FromHub(pub(crate) FeedId, pub(crate) FeedRequest);
+
+pub enum FeedRequest {
+    /// Frames from the runners, for as long as the selection's program is in force.
+    Watch {
+        selection: Selection,
+        /// The selection's signals in each cell, in order of cell. Never empty.
+        cells: Vec<(CellId, Arc<[SignalId]>)>,
+        wish: Wish,
+    },
+    /// Frames that are computed again, in up to this many stretches side by side.
+    Replay {
+        selection: Selection,
+        goal: Goal,
+        lanes: usize,
+    },
+    /// The hub is ready for a replay's next frames.
+    More,
+    /// Asks what this named sink has committed.
+    Position(String),
+    Cancel,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Wish {
+    /// A fresh snapshot, and no more.
+    Read,
+    /// Every wave after this one. Without one, a fresh snapshot and every wave after that.
+    Follow(Option<Wave>),
+}
+
+#[derive(Clone, Copy)]
+pub enum Goal {
+    FramesAfter(Wave),
+    SnapshotAt(Wave),
+}
+
+impl Goal {
+    /// The latest wave whose checkpoint it can start from.
+    pub fn wave(self) -> Wave {
+        let (Self::FramesAfter(wave) | Self::SnapshotAt(wave)) = self;
+        wave
+    }
+}
+
+/// For [`HubInput::FromNode`](crate::HubInput::FromNode).
+pub struct ToHub(pub(crate) Notice);
+
+pub enum Notice {
+    Program(Arc<Program>),
+    Feed(FeedId, FeedReply),
+}
+
+pub enum FeedReply {
+    /// One wave of a watch, as the cells packed it. `since` is the last wave before the program.
+    Slices {
+        wave: Wave,
+        since: Wave,
+        is_snapshot: bool,
+        slices: Vec<Slice>,
+    },
+    Frames(Vec<Frame>),
+    Position(Option<Wave>),
+    /// A feed also ends with the snapshot or the position that was all it asked for.
+    Ended(End),
+}
+
+#[derive(Clone)]
+pub enum End {
+    /// A replay has reached the waves that runners keep, or a watch the end of its program.
+    Done,
+    /// No runner has the next wave. They have at least those after this one.
+    Behind { kept_after: Wave },
+    /// `history` is the oldest wave after which any signal may still be had.
+    Refused { refusal: Refusal, history: Wave },
+}

@@ -1,0 +1,134 @@
+//! Readers that wait for one feed or share it, in groups that get the very same frames.
+
+use super::readers::InterestId;
+use crate::protocol::{Frame, RequestId, Selection};
+use crate::types::Wave;
+use rustc_hash::FxHashMap;
+
+pub struct Reader {
+    pub id: RequestId,
+    /// It is owed nothing up to this wave, nor up to its feed's position. `None` before its snapshot.
+    pub after: Option<Wave>,
+    /// Its first frame is sent even if it is empty.
+    pub has_begun: bool,
+}
+
+pub struct Group {
+    pub interest: InterestId,
+    pub selection: Selection,
+    /// `None` for reads.
+    pub quiet_ms: Option<u64>,
+    /// The wave time from which an empty frame is sent too.
+    pub due_ms: u64,
+    pub readers: Vec<Reader>,
+}
+
+impl Group {
+    pub fn with(&self, readers: Vec<Reader>) -> Self {
+        Self { selection: self.selection.clone(), readers, ..*self }
+    }
+
+    /// Takes out the readers whose positions pass the test.
+    pub fn split_off(&mut self, is_taken: impl Fn(Option<Wave>) -> bool) -> Self {
+        let taken = self.readers.extract_if(.., |reader| is_taken(reader.after)).collect();
+        self.with(taken)
+    }
+
+    pub fn position(&self) -> Option<Wave> {
+        self.readers.iter().map(|reader| reader.after).min()?
+    }
+
+    /// The wave time from which it must be offered every frame.
+    pub fn wakes_at_ms(&self) -> u64 {
+        if self.readers.iter().all(|reader| reader.has_begun) { self.due_ms } else { 0 }
+    }
+
+    /// Gives the readers that are to get this frame, and notes that they have.
+    pub fn offer(&mut self, frame: &Frame) -> Vec<RequestId> {
+        let is_due = frame.snapshot || !frame.is_empty() || frame.time_ms >= self.due_ms;
+        if is_due {
+            self.due_ms = frame.time_ms.saturating_add(self.quiet_ms.unwrap_or(0));
+        }
+        let owed = self.readers.iter_mut().filter(|it| it.after < Some(frame.wave) && (is_due || !it.has_begun));
+        let note = |reader: &mut Reader| {
+            (reader.after, reader.has_begun) = (Some(frame.wave), true);
+            reader.id
+        };
+        owed.map(note).collect()
+    }
+}
+
+#[derive(Default)]
+pub struct Audience {
+    groups: Vec<Group>,
+    places: FxHashMap<(InterestId, Option<u64>), usize>,
+}
+
+impl Audience {
+    pub fn add(&mut self, group: Group) {
+        let place = *self.places.entry((group.interest, group.quiet_ms)).or_insert(self.groups.len());
+        match self.groups.get_mut(place) {
+            Some(known) => {
+                known.due_ms = known.due_ms.min(group.due_ms);
+                known.readers.extend(group.readers);
+            }
+            None => self.groups.push(group),
+        }
+    }
+
+    pub fn groups(&self) -> &[Group] {
+        &self.groups
+    }
+
+    pub fn groups_mut(&mut self) -> &mut [Group] {
+        &mut self.groups
+    }
+
+    pub fn into_groups(self) -> impl Iterator<Item = Group> {
+        self.groups.into_iter()
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = RequestId> {
+        self.groups.iter().flat_map(|group| &group.readers).map(|reader| reader.id)
+    }
+
+    /// That of the reader who is furthest behind.
+    pub fn position(&self) -> Option<Wave> {
+        self.groups.iter().map(Group::position).min()?
+    }
+
+    /// Says whether that has moved any group.
+    pub fn retain(&mut self, is_open: impl Fn(RequestId) -> bool) -> bool {
+        self.groups.iter_mut().for_each(|group| group.readers.retain(|reader| is_open(reader.id)));
+        let has_gaps = self.groups.iter().any(|group| group.readers.is_empty());
+        if has_gaps {
+            *self = std::mem::take(self).into_groups().filter(|group| !group.readers.is_empty()).collect();
+        }
+        has_gaps
+    }
+}
+
+impl FromIterator<Group> for Audience {
+    fn from_iter<T: IntoIterator<Item = Group>>(groups: T) -> Self {
+        let mut audience = Self::default();
+        groups.into_iter().for_each(|group| audience.add(group));
+        audience
+    }
+}
+
+/// All that these groups select in their common program, with the patterns in order. Also their interest, if all have the same.
+pub fn union<'a>(groups: impl Iterator<Item = &'a Group> + Clone) -> Option<(Selection, Option<InterestId>)> {
+    let first = groups.clone().next()?;
+    let whole = groups.clone().all(|group| group.interest == first.interest).then_some(first.interest);
+    let mut patterns: Vec<&String> = groups.clone().flat_map(|group| group.selection.patterns.iter()).collect();
+    patterns.sort_unstable();
+    patterns.dedup();
+    let mut union = Selection { patterns: patterns.into_iter().cloned().collect(), ..first.selection.clone() };
+    if whole.is_none() {
+        let mut signals: Vec<_> = groups.flat_map(|group| group.selection.signals.iter().copied()).collect();
+        signals.sort();
+        signals.dedup();
+        union.signals = signals.into();
+    }
+    Some((union, whole))
+}

@@ -1,0 +1,184 @@
+//! Deals a feed's frames out to its readers. A frame costs only as much as the groups that it concerns.
+
+use super::HubOutput;
+use super::audience::{Audience, Group};
+use super::line::Plan;
+use super::readers::InterestId;
+use crate::program::codec;
+use crate::protocol::feeds::FeedId;
+use crate::protocol::message::Slice;
+use crate::protocol::{Frame, RequestId, Selection};
+use crate::types::{Invariant, Wave, holds};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::Arc;
+use wavefront_graph::SignalId;
+
+pub struct Feed {
+    pub plan: Plan,
+    /// Its patterns are in order.
+    pub selection: Selection,
+    /// The interest that is owed all of each frame.
+    pub whole: Option<InterestId>,
+    /// The last wave that it has brought. `None` before its snapshot.
+    pub position: Option<Wave>,
+    pub has_begun: bool,
+    pub audience: Audience,
+    /// The feeds whose readers it takes over when it begins. Until then those serve them.
+    pub replaces: Vec<FeedId>,
+    index: Option<Index>,
+}
+
+/// Finds groups by their places in the audience.
+struct Index {
+    graph_id: u64,
+    /// In rising order.
+    by_signal: Vec<(SignalId, u32)>,
+    /// Those that are owed whole frames, and so are not listed by signal.
+    whole: Vec<u32>,
+    /// One entry for each group, no later than when it wakes.
+    by_time: BinaryHeap<Reverse<(u64, u32)>>,
+}
+
+/// One frame from cells' slices. Where a signal comes twice, the later slice holds the newer value.
+pub fn unpack(selection: &Selection, wave: Wave, since: Wave, is_snapshot: bool, slices: &[Slice]) -> Frame {
+    let mut values: Vec<_> = slices.iter().flat_map(|slice| codec::changes(&slice.bytes)).collect();
+    values.reverse();
+    values.sort_by_key(|&(signal, _)| signal);
+    values.dedup_by_key(|&mut (signal, _)| signal);
+    let time = slices.iter().map(|slice| slice.time).max_by_key(|time| time.time_ms).unwrap_or_default();
+    selection.frame(wave, time, is_snapshot, values, since)
+}
+
+impl Index {
+    /// A replay's frames may be of an earlier graph than the groups' selections.
+    fn new(audience: &Audience, whole: Option<InterestId>, frame: &Frame) -> Self {
+        let (by_signal, by_time) = Default::default();
+        let mut index = Self { graph_id: frame.program.graph_id(), by_signal, whole: vec![], by_time };
+        for (place, group) in (0..).zip(audience.groups()) {
+            index.by_time.push(Reverse((group.wakes_at_ms(), place)));
+            match Some(group.interest) == whole {
+                true => index.whole.push(place),
+                false => {
+                    index.by_signal.extend(group.selection.on(&frame.program).signals.iter().map(|&it| (it, place)))
+                }
+            }
+        }
+        index.by_signal.sort();
+        index
+    }
+
+    /// Pairs of a group and the place of a value in the frame, in rising order.
+    fn concerned(&self, frame: &Frame) -> Vec<(u32, u32)> {
+        let (mut rest, mut pairs) = (&self.by_signal[..], vec![]);
+        for (value, (signal, _)) in (0..).zip(&frame.values) {
+            if rest.is_empty() {
+                break;
+            }
+            rest = &rest[rest.partition_point(|(listed, _)| listed < signal)..];
+            pairs.extend(rest.iter().take_while(|(listed, _)| listed == signal).map(|&(_, group)| (group, value)));
+        }
+        pairs.sort_unstable();
+        pairs
+    }
+}
+
+fn send(outputs: &mut Vec<HubOutput>, readers: Vec<RequestId>, frame: &Arc<Frame>, part: Option<Selection>) {
+    if !readers.is_empty() {
+        outputs.push(HubOutput::Frame { readers, frame: frame.clone(), part });
+    }
+}
+
+impl Feed {
+    pub fn new(
+        plan: Plan,
+        selection: Selection,
+        whole: Option<InterestId>,
+        position: Option<Wave>,
+        audience: Audience,
+    ) -> Self {
+        Self { plan, selection, whole, position, has_begun: false, audience, replaces: vec![], index: None }
+    }
+
+    /// Whether it brings all that the group wants, in any graph.
+    pub fn covers(&self, group: &Group) -> bool {
+        group.selection.patterns.iter().all(|pattern| self.selection.patterns.binary_search(pattern).is_ok())
+    }
+
+    /// The group must be covered, and not be behind the feed.
+    pub fn adopt(&mut self, group: Group) {
+        self.audience.add(group);
+        self.index = None;
+    }
+
+    pub fn retain(&mut self, is_open: impl Fn(RequestId) -> bool) {
+        if self.audience.retain(is_open) {
+            self.index = None;
+        }
+    }
+
+    /// Takes out its readers, each with its true position.
+    pub fn take_groups(&mut self) -> impl Iterator<Item = Group> + use<> {
+        let position = self.position;
+        self.index = None;
+        std::mem::take(&mut self.audience).into_groups().map(move |mut group| {
+            group.readers.iter_mut().for_each(|reader| reader.after = reader.after.max(position));
+            group
+        })
+    }
+
+    pub fn into_groups(mut self) -> impl Iterator<Item = Group> {
+        self.take_groups()
+    }
+
+    pub fn fan_out(&mut self, frame: Frame, outputs: &mut Vec<HubOutput>) {
+        let frame = Arc::new(frame);
+        (self.position, self.has_begun) = (Some(frame.wave), true);
+        if frame.snapshot {
+            for group in self.audience.groups_mut() {
+                let part = (Some(group.interest) != self.whole).then(|| group.selection.clone());
+                send(outputs, group.offer(&frame), &frame, part);
+            }
+            return;
+        }
+        self.index.take_if(|index| index.graph_id != frame.program.graph_id());
+        let index = self.index.get_or_insert_with(|| Index::new(&self.audience, self.whole, &frame));
+        let groups = self.audience.groups_mut();
+        for &place in &index.whole {
+            send(outputs, groups[place as usize].offer(&frame), &frame, None);
+        }
+        let mut offer_part = |group: &mut Group, values| {
+            let part = frame.with(values, group.selection.matching(&frame.removed));
+            if !part.is_empty() {
+                send(outputs, group.offer(&part), &Arc::new(part), None);
+            }
+        };
+        for pairs in index.concerned(&frame).chunk_by(|one, next| one.0 == next.0) {
+            let values = pairs.iter().map(|&(_, value)| frame.values[value as usize].clone());
+            offer_part(&mut groups[pairs[0].0 as usize], values.collect());
+        }
+        // A reader that has had this wave takes no second frame of it.
+        if !frame.removed.is_empty() {
+            groups.iter_mut().for_each(|group| offer_part(group, vec![]));
+        }
+        let (mut woken, mut readers) = (vec![], vec![]);
+        while index.by_time.peek().is_some_and(|&Reverse((at_ms, _))| at_ms <= frame.time_ms) {
+            woken.extend(index.by_time.pop());
+        }
+        let empty = frame.with(vec![], vec![]);
+        for Reverse((_, place)) in woken {
+            readers.extend(groups[place as usize].offer(&empty));
+            index.by_time.push(Reverse((groups[place as usize].wakes_at_ms(), place)));
+        }
+        send(outputs, readers, &Arc::new(empty), None);
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        let groups = self.audience.groups();
+        holds!(groups.iter().all(|group| self.covers(group)));
+        holds!(self.index.as_ref().is_none_or(|index| index.by_time.len() == groups.len()));
+        let is_waiting = |group: &Group| group.readers.iter().any(|reader| reader.after.is_none());
+        holds!(self.position.is_none() || !groups.iter().any(is_waiting));
+        Ok(())
+    }
+}

@@ -1,0 +1,144 @@
+//! Who reads what. Readers with the same selection have one *interest*, which is resolved and counted once.
+
+use crate::program::Program;
+use crate::program::plan::CellId;
+use crate::protocol::{RequestId, Selection};
+use crate::types::{Invariant, Refusal, holds};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use wavefront_graph::SignalId;
+
+/// For reads, and again for subscriptions. The hub's work in a wave grows with the signals of all different selections.
+const READERS_MAX: usize = 65_536;
+const SIGNALS_MAX: usize = 1 << 20;
+/// A large graph may be selected whole this many times over.
+const GRAPHS_MAX: usize = 4;
+
+pub type InterestId = u64;
+
+#[derive(Default)]
+pub struct Readers {
+    /// Each with its name, if it is a named sink.
+    open: FxHashMap<RequestId, (InterestId, Option<String>)>,
+    interests: FxHashMap<InterestId, Interest>,
+    ids: FxHashMap<Key, InterestId>,
+    last_id: InterestId,
+    /// Of the subscriptions, and of the reads.
+    loads: [Load; 2],
+}
+
+#[derive(Default)]
+struct Load {
+    readers: usize,
+    signals: usize,
+}
+
+/// A read may want only a run of the signals that its patterns match.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Key {
+    is_read: bool,
+    patterns: Arc<[String]>,
+    graph_id: u64,
+    first: Option<SignalId>,
+    signals: usize,
+}
+
+struct Interest {
+    key: Key,
+    selection: Selection,
+    cells: Option<Arc<[CellId]>>,
+    readers: usize,
+}
+
+impl Readers {
+    pub fn open(
+        &mut self,
+        id: RequestId,
+        selection: &Selection,
+        is_read: bool,
+        sink: Option<String>,
+    ) -> Result<InterestId, Refusal> {
+        let Selection { program, patterns, signals, .. } = selection;
+        if patterns.is_empty() {
+            return Err(Refusal::Invalid("no signal was asked for: name at least one".into()));
+        }
+        let (patterns, first) = (patterns.clone(), signals.first().copied());
+        let key = Key { is_read, patterns, graph_id: program.graph_id(), first, signals: signals.len() };
+        let (load, known) = (&mut self.loads[usize::from(is_read)], self.ids.get(&key).copied());
+        let has_room =
+            known.is_some() || load.signals + key.signals <= SIGNALS_MAX + GRAPHS_MAX * program.graph().len();
+        if !has_room || load.readers >= READERS_MAX {
+            return Err(Refusal::Overloaded);
+        }
+        let interest = known.unwrap_or_else(|| {
+            self.last_id += 1;
+            load.signals += key.signals;
+            self.ids.insert(key.clone(), self.last_id);
+            self.last_id
+        });
+        let new = || Interest { key, selection: selection.clone(), cells: None, readers: 0 };
+        self.interests.entry(interest).or_insert_with(new).readers += 1;
+        load.readers += 1;
+        self.open.insert(id, (interest, sink));
+        Ok(interest)
+    }
+
+    /// Gives its interest, if it was open.
+    pub fn close(&mut self, reader: RequestId) -> Option<InterestId> {
+        let (id, _) = self.open.remove(&reader)?;
+        let interest = self.interests.get_mut(&id)?;
+        let load = &mut self.loads[usize::from(interest.key.is_read)];
+        (interest.readers, load.readers) = (interest.readers - 1, load.readers - 1);
+        if interest.readers == 0 {
+            load.signals -= interest.key.signals;
+            self.ids.remove(&interest.key);
+            self.interests.remove(&id);
+        }
+        Some(id)
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn is_open(&self, reader: RequestId) -> bool {
+        self.open.contains_key(&reader)
+    }
+
+    pub fn sink(&self, reader: RequestId) -> Option<String> {
+        self.open.get(&reader)?.1.clone()
+    }
+
+    fn interest(&mut self, id: InterestId) -> &mut Interest {
+        self.interests.get_mut(&id).expect("it has an open reader")
+    }
+
+    pub fn selection(&mut self, id: InterestId, program: &Arc<Program>) -> Selection {
+        let interest = self.interest(id);
+        if interest.selection.program != *program {
+            (interest.selection, interest.cells) = (interest.selection.on(program), None);
+        }
+        interest.selection.clone()
+    }
+
+    /// Those of its signals, in the program that [`Self::selection`] was last asked for.
+    pub fn cells(&mut self, id: InterestId) -> Arc<[CellId]> {
+        let Interest { selection, cells, .. } = self.interest(id);
+        let find = || {
+            let mut cells = BTreeSet::new();
+            cells.extend(selection.signals.iter().map(|&signal| selection.program.cell_of(signal)));
+            if cells.is_empty() { [0].into() } else { cells.into_iter().collect() }
+        };
+        cells.get_or_insert_with(find).clone()
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        let (interests, loads) = (self.interests.values(), self.loads.iter());
+        holds!(self.ids.len() == self.interests.len());
+        holds!(interests.clone().map(|it| it.readers).sum::<usize>() == self.open.len());
+        holds!(loads.clone().map(|it| it.readers).sum::<usize>() == self.open.len());
+        holds!(loads.map(|it| it.signals).sum::<usize>() == interests.map(|it| it.key.signals).sum::<usize>());
+        Ok(())
+    }
+}

@@ -1,0 +1,146 @@
+//! A feed of old waves, which are computed again. It goes only as fast as the hub takes its frames.
+
+use super::lanes::Lanes;
+use super::{Step, Surroundings, tell};
+use crate::context::job::JobId;
+use crate::history::replay::{Replay, Replayed, Yield};
+use crate::history::withheld::Withheld;
+use crate::protocol::Selection;
+use crate::protocol::feeds::{End, FeedId, FeedReply, Goal};
+use crate::protocol::message::{Answer, Question};
+use crate::types::{Invariant, Micros, Refusal};
+
+/// The hub's live frames wait behind no more than this.
+const HANDFUL_BYTES: usize = 256 << 10;
+
+pub struct Rerun {
+    pub token: u64,
+    id: FeedId,
+    selection: Selection,
+    goal: Goal,
+    lanes_max: usize,
+    /// `None` until the leader has told where to begin.
+    lanes: Option<Lanes>,
+    /// Whether the hub is ready for more.
+    may_send: bool,
+    withheld: Withheld,
+    moved_us: Micros,
+}
+
+impl Rerun {
+    pub fn new(
+        around: &mut Surroundings,
+        (token, id): (u64, FeedId),
+        selection: Selection,
+        goal: Goal,
+        lanes_max: usize,
+    ) -> Self {
+        around.ask(token, Question::Locate(goal.wave()));
+        let (withheld, moved_us) = (Withheld::default(), around.cx.mono_us());
+        Self { token, id, selection, goal, lanes_max, lanes: None, may_send: true, withheld, moved_us }
+    }
+
+    pub fn on_answer(&mut self, around: &mut Surroundings, answer: Answer) -> Step {
+        let (cx, cluster_state) = (&mut *around.cx, around.cluster_state);
+        match (answer, &mut self.lanes, self.goal) {
+            // It is for a further lane, which the replay can do without.
+            (Answer::Refused(Refusal::HistoryGone { .. }), Some(_), _) => {}
+            (Answer::Refused(refusal), ..) => return Err(around.refuse(refusal)),
+            (Answer::Located(bookmark), Some(lanes), _) => lanes.on_located(cx, cluster_state, bookmark),
+            (Answer::Located(bookmark), None, Goal::SnapshotAt(wave))
+                if bookmark.wave == wave && bookmark.is_carried() =>
+            {
+                around.ask(self.token, Question::Locate(wave - 1));
+            }
+            (Answer::Located(bookmark), None, goal) => {
+                cx.debug("replay", format!("from wave {}", bookmark.wave));
+                self.lanes = Some(Lanes::new(cx, cluster_state, self.selection.clone(), goal, bookmark));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn on_more(&mut self) {
+        self.may_send = true;
+    }
+
+    pub fn replays(&mut self) -> impl Iterator<Item = &mut Replay> {
+        self.lanes.iter_mut().flat_map(Lanes::replays_mut)
+    }
+
+    fn jobs(&self) -> impl Iterator<Item = JobId> {
+        self.lanes.iter().flat_map(Lanes::replays).filter_map(Replay::job)
+    }
+
+    pub fn has_job(&self, id: JobId) -> bool {
+        self.jobs().any(|job| job == id)
+    }
+
+    pub fn on_replayed(&mut self, around: &mut Surroundings, job: JobId, replayed: Replayed) -> Step {
+        let (subject, found) = replayed.map_err(|refusal| around.refuse(refusal))?;
+        if let Some(lanes) = &mut self.lanes {
+            lanes.on_replayed(job, subject, if let Yield::Frames(frames) = found { frames } else { vec![] });
+        }
+        self.moved_us = around.cx.mono_us();
+        Ok(())
+    }
+
+    pub fn tick(&mut self, around: &mut Surroundings) -> Step {
+        if !self.may_send || self.jobs().next().is_some() {
+            self.moved_us = around.cx.mono_us();
+        }
+        around.check_progress(self.moved_us)
+    }
+
+    pub fn flush(&mut self, around: &mut Surroundings) -> Step {
+        self.send(around)?;
+        let Some(lanes) = &mut self.lanes else { return Ok(()) };
+        // The frames that lead up to a missing wave go first, so that their sinks ask for that one next.
+        if let Err(refusal) = lanes.flush(around.cx, around.cluster_state) {
+            let refusal = around.refuse(refusal);
+            return self.send_up_to(around, usize::MAX).and(Err(refusal));
+        }
+        if let Some(wave) = lanes.seek(around.cluster_state, self.lanes_max) {
+            around.ask(self.token, Question::Locate(wave));
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, around: &mut Surroundings) -> Step {
+        if self.may_send { self.send_up_to(around, HANDFUL_BYTES) } else { Ok(()) }
+    }
+
+    fn send_up_to(&mut self, around: &mut Surroundings, bytes: usize) -> Step {
+        let (cluster_state, mut refusal) = (around.cluster_state, None);
+        let mut frames = self.lanes.as_mut().map_or(vec![], |lanes| lanes.take(bytes));
+        // It may have begun under an earlier graph.
+        let signals = || self.selection.on(&cluster_state.program).signals;
+        let allowed = frames.iter().take_while(|frame| {
+            refusal = self.withheld.check(cluster_state, signals, frame.wave, frame.snapshot).err();
+            refusal.is_none()
+        });
+        let allowed = allowed.count();
+        frames.truncate(allowed);
+        let reached = frames.last().map(|frame| frame.wave);
+        if reached.is_some() {
+            (self.may_send, self.moved_us) = (false, around.cx.mono_us());
+            tell(around.cx, self.id, FeedReply::Frames(frames));
+        }
+        match (refusal, reached, self.goal) {
+            (Some(refusal), ..) => Err(around.refuse(refusal)),
+            (_, Some(_), Goal::SnapshotAt(_)) => Err(None),
+            // Runners keep at least the frames since the checkpoint.
+            (_, Some(wave), _) if wave >= cluster_state.marks.checkpoint => Err(Some(End::Done)),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.lanes.as_ref().map_or(0, Lanes::queued_bytes)
+    }
+
+    pub fn invariant(&self) -> Invariant {
+        self.lanes.as_ref().map_or(Ok(()), |lanes| lanes.invariant(self.lanes_max))
+    }
+}

@@ -1,0 +1,264 @@
+//! The thread of the [`Hub`]: it takes readers' requests and the node's feeds, and hands frames to the clients' threads.
+
+use crate::SharedFrame;
+use crate::mailbox::{Mailbox, Message};
+use crate::metrics::{METERS, count_refusal};
+use crate::process::{cores, named, spawn_vital};
+use parking_lot::{Condvar, Mutex};
+use rustc_hash::FxHashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use tokio::sync::{mpsc, oneshot};
+use wavefront_core::{Hub, HubInput, HubOutput, Input, Micros, Reading, Refusal, RequestId, ToHub, Wave};
+
+/// A replay rests while each of its sinks has this much unread.
+pub const BACKED_UP_BYTES: usize = 4 << 20;
+/// Unread frames of one sink. Once all together pass the second bound, each gets an equal share of that instead.
+const SINK_BUFFER_BYTES_MAX: usize = 32 << 20;
+const ALL_SINK_BUFFERS_BYTES_MAX: usize = 1 << 30;
+
+pub enum Recipient {
+    Once(oneshot::Sender<Result<Arc<SharedFrame>, Refusal>>),
+    Stream(Buffer),
+}
+
+/// The sending end of a [`Subscription`](crate::Subscription).
+pub struct Buffer {
+    pub items: mpsc::UnboundedSender<Item>,
+    pub unread_bytes: Arc<AtomicUsize>,
+}
+
+pub enum Item {
+    Frame(Arc<SharedFrame>),
+    /// The sink read too slowly, and the node dropped it after this wave.
+    Lagged(Wave),
+    Refused(Refusal),
+}
+
+enum Letter {
+    Open(RequestId, Reading, Recipient),
+    Cancel(RequestId),
+    FromNode(ToHub),
+    /// A sink is no longer backed up.
+    Drained,
+}
+
+/// How other threads reach this one.
+#[derive(Default)]
+pub struct Readers {
+    /// With the last request's id.
+    unread: Mutex<(Vec<Letter>, RequestId)>,
+    arrived: Condvar,
+}
+
+/// Cancels its request when dropped.
+pub struct Ticket {
+    readers: Arc<Readers>,
+    /// `None` once the request has ended.
+    pub id: Option<RequestId>,
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.readers.post(self.id.map(Letter::Cancel));
+    }
+}
+
+impl Ticket {
+    pub fn note_drained(&self) {
+        self.readers.post([Letter::Drained]);
+    }
+}
+
+impl Readers {
+    pub fn start(node: Arc<Mailbox>) -> io::Result<Arc<Self>> {
+        let readers = Arc::<Self>::default();
+        let own = readers.clone();
+        spawn_vital(named("hub"), move || own.serve(&node))?;
+        Ok(readers)
+    }
+
+    pub fn open(self: &Arc<Self>, reading: Reading, recipient: Recipient) -> Ticket {
+        let mut unread = self.unread.lock();
+        unread.1 += 1;
+        let id = unread.1;
+        unread.0.push(Letter::Open(id, reading, recipient));
+        drop(unread);
+        self.arrived.notify_one();
+        Ticket { readers: self.clone(), id: Some(id) }
+    }
+
+    pub fn pass_on(&self, from_node: &mut Vec<ToHub>) {
+        self.post(from_node.drain(..).map(Letter::FromNode));
+    }
+
+    fn post(&self, letters: impl IntoIterator<Item = Letter>) {
+        let mut letters = letters.into_iter().peekable();
+        if letters.peek().is_some() {
+            self.unread.lock().0.extend(letters);
+            self.arrived.notify_one();
+        }
+    }
+
+    fn serve(&self, node: &Mailbox) {
+        let (mut hub, mut recipients, started) = (Hub::new(cores()), Recipients::default(), Instant::now());
+        let (mut letters, mut outputs, mut deadline_us) = (vec![], vec![], Micros::MAX);
+        loop {
+            self.take(&mut letters, (deadline_us < Micros::MAX).then(|| started + Duration::from_micros(deadline_us)));
+            let now = Instant::now();
+            for letter in letters.drain(..) {
+                match letter {
+                    Letter::Open(id, reading, recipient) => {
+                        recipients.open(
+                            id,
+                            recipient,
+                            matches!(reading, Reading::Read { at: None, .. }).then_some(now),
+                        );
+                        hub.handle(HubInput::Request { id, reading });
+                    }
+                    Letter::Cancel(id) => {
+                        recipients.close(id);
+                        hub.handle(HubInput::Cancel(id));
+                    }
+                    Letter::FromNode(notice) => hub.handle(HubInput::FromNode(notice)),
+                    Letter::Drained => {}
+                }
+            }
+            deadline_us =
+                hub.flush((now - started).as_micros() as Micros, |id| recipients.is_backed_up(id), &mut outputs);
+            for output in outputs.drain(..) {
+                match output {
+                    HubOutput::ToNode(request) => node.send(Message::Input(Input::FromHub(request))),
+                    HubOutput::Frame { readers, frame, part } => {
+                        let frame = SharedFrame::new(frame, part);
+                        self.post(recipients.send(&readers, &frame).into_iter().map(Letter::Cancel));
+                    }
+                    HubOutput::Refused { id, refusal } => recipients.refuse(id, refusal),
+                }
+            }
+        }
+    }
+
+    fn take(&self, empty: &mut Vec<Letter>, deadline: Option<Instant>) {
+        let mut unread = self.unread.lock();
+        match deadline {
+            _ if !unread.0.is_empty() => {}
+            Some(deadline) => _ = self.arrived.wait_until(&mut unread, deadline),
+            None => self.arrived.wait(&mut unread),
+        }
+        std::mem::swap(&mut unread.0, empty);
+    }
+}
+
+#[derive(Default)]
+struct Recipients {
+    /// Each read of the present with when it came.
+    open: FxHashMap<RequestId, (Recipient, Option<Instant>)>,
+    subscriptions: usize,
+}
+
+impl Recipients {
+    fn open(&mut self, id: RequestId, recipient: Recipient, since: Option<Instant>) {
+        self.subscriptions += usize::from(matches!(recipient, Recipient::Stream(_)));
+        METERS.subscriptions.set(self.subscriptions as i64);
+        self.open.insert(id, (recipient, since));
+    }
+
+    fn close(&mut self, id: RequestId) -> Option<(Recipient, Option<Instant>)> {
+        let closed = self.open.remove(&id)?;
+        self.subscriptions -= usize::from(matches!(closed.0, Recipient::Stream(_)));
+        METERS.subscriptions.set(self.subscriptions as i64);
+        Some(closed)
+    }
+
+    fn is_backed_up(&self, id: RequestId) -> bool {
+        match self.open.get(&id) {
+            Some((Recipient::Stream(buffer), _)) => buffer.unread_bytes.load(Relaxed) >= BACKED_UP_BYTES,
+            _ => true,
+        }
+    }
+
+    /// Gives the sinks that were dropped for having fallen behind.
+    fn send(&mut self, readers: &[RequestId], frame: &Arc<SharedFrame>) -> Vec<RequestId> {
+        let buffer_bytes_max = match SharedFrame::all_bytes() > ALL_SINK_BUFFERS_BYTES_MAX {
+            true => SINK_BUFFER_BYTES_MAX.min(ALL_SINK_BUFFERS_BYTES_MAX / self.subscriptions.max(1)),
+            false => SINK_BUFFER_BYTES_MAX,
+        };
+        let mut dropped = vec![];
+        for &id in readers {
+            if let Some((Recipient::Stream(buffer), _)) = self.open.get(&id) {
+                METERS.frames.inc();
+                if !buffer.send(frame, buffer_bytes_max) {
+                    dropped.extend(self.close(id).map(|_| id));
+                }
+            } else if let Some((Recipient::Once(asker), since)) = self.close(id) {
+                since.into_iter().for_each(|since| METERS.reads.observe(since.elapsed().as_secs_f64()));
+                drop(asker.send(Ok(frame.clone())));
+            }
+        }
+        dropped
+    }
+
+    fn refuse(&mut self, id: RequestId, refusal: Refusal) {
+        let Some((recipient, _)) = self.close(id) else { return };
+        count_refusal(&refusal);
+        match recipient {
+            Recipient::Once(asker) => drop(asker.send(Err(refusal))),
+            Recipient::Stream(buffer) => drop(buffer.items.send(Item::Refused(refusal))),
+        }
+    }
+}
+
+impl Buffer {
+    /// Returns false if it is now full.
+    fn send(&self, frame: &Arc<SharedFrame>, bytes_max: usize) -> bool {
+        // The new frame is not counted yet, so one huge snapshot does not make a sink slow.
+        let has_room = self.unread_bytes.fetch_add(frame.weight_bytes, Relaxed) < bytes_max;
+        let _ = self.items.send(Item::Frame(frame.clone()));
+        if !has_room {
+            let _ = self.items.send(Item::Lagged(frame.wave()));
+        }
+        has_room
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use wavefront_core::{Frame, Genesis};
+    use wavefront_graph::{Graph, GraphSpec, Kinds, SignalId, Value};
+
+    /// Sends a hundred frames of these values to a sink that does not read. Gives the waves that it has, and where it was dropped.
+    fn flood(values: Vec<Value>) -> (Vec<Wave>, Wave) {
+        let graph = Graph::new(&GraphSpec::default(), &Kinds::standard()).unwrap();
+        let program = Genesis::new(graph, 1).unwrap().program().clone();
+        let values = (0..).map(SignalId).zip(values).collect();
+        let frame = Frame { program, wave: 0, time_ms: 0, clock_ms: None, snapshot: false, values, removed: vec![] };
+        let (mut recipients, (items, mut sink)) = (Recipients::default(), mpsc::unbounded_channel());
+        recipients.open(1, Recipient::Stream(Buffer { items, unread_bytes: Arc::default() }), None);
+        let send = |wave| recipients.send(&[1], &SharedFrame::new(Arc::new(Frame { wave, ..frame.clone() }), None));
+        assert_eq!((1..=100).flat_map(send).collect::<Vec<_>>(), [1]);
+        assert_eq!(recipients.subscriptions, 0);
+        let mut waves = vec![];
+        loop {
+            match sink.try_recv() {
+                Ok(Item::Frame(frame)) => waves.push(frame.wave),
+                Ok(Item::Lagged(wave)) => return (waves, wave),
+                _ => panic!("the sink was not told"),
+            }
+        }
+    }
+
+    #[test]
+    fn a_sink_that_does_not_read_is_cancelled_and_told_where() {
+        let (waves, last) = flood(vec![Value::Int(1); 20_000]);
+        assert!(last < 100 && waves == (1..=last).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn long_values_count_towards_what_a_sink_may_leave_unread() {
+        assert_eq!(flood(vec![Value::Json("1".repeat(SINK_BUFFER_BYTES_MAX / 10).into())]).1, 11);
+    }
+}
