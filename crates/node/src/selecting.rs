@@ -24,10 +24,12 @@ const VALUES_PER_S_PER_CORE: usize = 1_000_000;
 /// A wide read that would wait longer for its turn is refused.
 const TURN_MAX: Duration = Duration::from_secs(5);
 
+type ByPatterns = FxHashMap<Arc<[String]>, Selection>;
+
 #[derive(Default)]
 pub struct Selector {
     /// Selections that took a search through all names, and their size. A crowd asks for the same again and again.
-    remembered: Mutex<(FxHashMap<Arc<[String]>, Selection>, usize)>,
+    remembered: Mutex<(ByPatterns, usize)>,
     wide_reads: Mutex<Budget>,
 }
 

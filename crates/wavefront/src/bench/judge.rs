@@ -2,6 +2,7 @@
 //! with, so beside a long run it needs no more memory than beside a short one.
 
 use super::Plan;
+use super::crowd::Truth;
 use super::receipts::{Landed, Receipts};
 use super::sinks::{Heard, Records};
 use super::tally::Tally;
@@ -45,6 +46,11 @@ impl<'a> Judge<'a> {
         Ok(judge)
     }
 
+    /// The wave of the latest frame that has been judged.
+    pub fn position(&self) -> u64 {
+        self.position.wave
+    }
+
     /// Goes on until all sending threads have ended.
     pub fn follow(&mut self) -> Result<()> {
         while let Some(slowest) = (0..self.lanes.len()).min_by_key(|&lane| self.lanes[lane].0) {
@@ -65,8 +71,9 @@ impl<'a> Judge<'a> {
         Ok(())
     }
 
-    /// The pages hold all signals, and were read in turn after the run. Gives the figures, and what was wrong.
-    pub fn finish(mut self, pages: &[Frame]) -> Result<(Tally<'a>, Option<String>)> {
+    /// The pages hold all signals, and were read in turn after the run. Gives the figures, and what was wrong
+    /// or else what a crowd should have heard.
+    pub fn finish(mut self, pages: &[Frame]) -> Result<(Tally<'a>, Result<Truth, String>)> {
         self.follow()?;
         for page in pages {
             self.advance(page.wave)?;
@@ -85,7 +92,7 @@ impl<'a> Judge<'a> {
             ),
             None => problem,
         });
-        Ok((self.tally, problem))
+        Ok((self.tally, problem.map_or_else(|| Ok(self.verifier.map(|it| it.truth).unwrap_or_default()), Err)))
     }
 
     fn advance(&mut self, complete: u64) -> Result<()> {
@@ -103,7 +110,8 @@ impl<'a> Judge<'a> {
             }
             self.intruded = self.intruded.or_else(|| skips_an_index(&batches).then_some(frame.wave));
             self.tally.count(&frame, &batches);
-            self.verify(|verifier| verifier.check_wave(&before, &frame, &mut batches));
+            let start = self.tally.start;
+            self.verify(|verifier| verifier.check_wave(&before, &frame, &mut batches, start));
             self.compare_others(&frame, &batches);
         }
         Ok(())

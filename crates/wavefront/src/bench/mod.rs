@@ -4,6 +4,7 @@
 //! It follows a short run, so that it takes no core from it, and goes alongside a long one.
 
 mod churn;
+mod crowd;
 mod fault;
 mod grpc;
 mod http;
@@ -22,6 +23,7 @@ use crate::operator::Remote;
 use crate::runtime::runtime;
 use anyhow::{Context, Result, ensure};
 pub use churn::Churn;
+use crowd::Crowd;
 pub use fault::Fault;
 use judge::Judge;
 use load::{Lane, Load, Played, Sending};
@@ -74,6 +76,8 @@ pub struct Options {
     /// Let the first of those sinks read too
     #[arg(long, requires = "subscribers")]
     no_stall: bool,
+    #[command(flatten)]
+    crowd: crowd::Options,
     /// Leave the sending to this many processes that are started with --part-of
     #[arg(long, requires = "listen", conflicts_with = "http", value_parser = clap::value_parser!(u32).range(1..=1000))]
     parts: Option<u32>,
@@ -174,6 +178,7 @@ pub fn run(
         None => Senders::Lanes(Lane::on_grpc(&plan.load, 0)?),
     };
     plan.note("the parts are ready; waiting for the sink's snapshot");
+    let crowd = Crowd::gather(&plan)?;
     let (sinks, records) = Sinks::start(&plan)?;
     plan.note("playing the traffic");
     let (outboxes, receipts) = (0..sending.parts * sending.threads).map(|_| mpsc::channel()).unzip();
@@ -183,10 +188,12 @@ pub fn run(
     plan.load.schedule.start_at(start_ms);
     let struck_at = OnceLock::new();
     let mut judge = Judge::new(&plan, receipts, records, verifier, Tally::new(&plan, start, &struck_at))?;
+    crowd.begin(start, judge.position());
     let (findings, last) = std::thread::scope(|scope| {
         let following = plan.is_long().then(|| scope.spawn(|| judge.follow()));
         let run = Run { plan: &plan, nodes, status: &status, start, start_ms, struck_at: &struck_at };
         let findings = run.play(senders, outboxes, harm, &before)?;
+        crowd.await_reads();
         plan.note("reading the final values");
         let last = match pages.step_by(PAGE_SIGNALS as usize).map(read_page).collect::<Result<Vec<_>>>() {
             Err(_) if control.block_on(client.graph(kinds)).is_ok_and(|(_, number)| number != graph_number) => {
@@ -199,13 +206,19 @@ pub fn run(
             }
             last => last?,
         };
-        sinks.finish(last.last().map_or(0, |page| page.wave))?;
+        let last_wave = last.last().map_or(0, |page| page.wave);
+        crowd.end(last_wave);
+        sinks.finish(last_wave)?;
         following.map(|thread| join(thread.join())).transpose()?;
         anyhow::Ok((findings, last))
     })?;
     plan.note("checking");
-    let (tally, problem) = judge.finish(&last)?;
-    Ok(Report::new(&plan, tally, problem, findings))
+    let (tally, truth) = judge.finish(&last)?;
+    let (readers, problem) = match truth {
+        Ok(truth) => crowd.finish(&truth)?,
+        Err(problem) => (Default::default(), Some(problem)),
+    };
+    Ok(Report::new(&plan, tally, problem, findings, readers))
 }
 
 enum Senders {

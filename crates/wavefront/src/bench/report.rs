@@ -2,6 +2,7 @@
 
 use super::Plan;
 use super::churn::Churned;
+use super::crowd;
 use super::fault::Struck;
 use super::load::Played;
 use super::tally::{Spread, Tally};
@@ -44,6 +45,8 @@ pub struct Report {
     /// Of the further subscribers that kept a record.
     #[serde(skip_serializing_if = "Option::is_none")]
     subscribers_latency_ms: Option<Spread>,
+    #[serde(flatten)]
+    readers: crowd::Report,
     #[serde(skip_serializing_if = "Option::is_none")]
     fault: Option<FaultReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -76,7 +79,13 @@ struct Period {
 }
 
 impl Report {
-    pub(super) fn new(plan: &Plan, mut tally: Tally, problem: Option<String>, findings: Findings) -> Self {
+    pub(super) fn new(
+        plan: &Plan,
+        mut tally: Tally,
+        problem: Option<String>,
+        findings: Findings,
+        readers: crowd::Report,
+    ) -> Self {
         let Findings { played, struck, churned, holdings, used, clock_error } = findings;
         let periods = tally.close().into_iter().enumerate().filter_map(|(at, (updates, latency_ms))| {
             let (from_s, holdings) = (plan.period()?.as_secs() * at as u64, holdings.get(at).copied());
@@ -98,6 +107,7 @@ impl Report {
             retries: played.retries,
             shed_batches: played.shed_batches,
             subscribers_latency_ms: (!tally.others.is_empty()).then(|| tally.others.spread()),
+            readers,
             fault: struck.map(|struck| FaultReport {
                 node: struck.node.clone(),
                 reactors: struck.reactors,
@@ -123,6 +133,7 @@ impl fmt::Display for Report {
         if let Some(latency) = &self.subscribers_latency_ms {
             writeln!(out, "to other sinks  {latency}")?;
         }
+        write!(out, "{}", self.readers)?;
         writeln!(out, "to the receipt  {}", self.acknowledgement_ms)?;
         writeln!(out, "receipt to sink max {:.2} ms", self.sink_lag_max_ms)?;
         writeln!(out, "generator's lag {}", self.generator_lag_ms)?;

@@ -12,7 +12,7 @@ use std::time::Instant;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use wavefront_client::Sink;
+use wavefront_client::{Frame, Sink};
 use wavefront_graph::{SignalId, Value};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -32,6 +32,11 @@ pub struct Heard {
 }
 
 impl Heard {
+    pub fn of(frame: &Frame) -> Self {
+        let (at, values) = (Instant::now(), frame.by_number().iter().map(|(id, value)| (*id, value)));
+        Self { wave: frame.wave, time_ms: frame.time_ms, at, hash: Self::hash(values) }
+    }
+
     /// The order does not matter.
     pub fn hash<'a>(values: impl Iterator<Item = (SignalId, &'a Value)>) -> u64 {
         let hash_one = |(id, value): (SignalId, &Value)| {
@@ -102,11 +107,7 @@ impl Subscriber {
         let next = async {
             match self {
                 Self::Http(sink) => sink.next().await,
-                Self::Grpc(sink) => {
-                    let frame = sink.next().await?;
-                    let (at, values) = (Instant::now(), frame.by_number().iter().map(|(id, value)| (*id, value)));
-                    Ok(Heard { wave: frame.wave, time_ms: frame.time_ms, at, hash: Heard::hash(values) })
-                }
+                Self::Grpc(sink) => Ok(Heard::of(&sink.next().await?)),
             }
         };
         timeout(STALL_MAX, next).await.with_context(|| format!("a sink got no frame for {} s", STALL_MAX.as_secs()))?

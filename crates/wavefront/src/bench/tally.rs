@@ -71,7 +71,7 @@ impl fmt::Display for Spread {
 
 pub struct Tally<'a> {
     plan: &'a Plan,
-    start: Instant,
+    pub start: Instant,
     struck_at: &'a OnceLock<Instant>,
     pub latency: Times,
     /// Of the further subscribers that keep a record.

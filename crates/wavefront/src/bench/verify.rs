@@ -1,9 +1,11 @@
 //! Compares every frame and every final value with the oracle's.
 
 use super::Plan;
+use super::crowd::Truth;
 use super::receipts::Landed;
 use super::sinks::Heard;
 use anyhow::{Result, bail, ensure};
+use std::time::{Duration, Instant};
 use wavefront_client::Frame;
 use wavefront_graph::SignalId;
 use wavefront_workload::Oracle;
@@ -16,6 +18,7 @@ pub struct Verifier<'a> {
     read_at: ReadAt<'a>,
     oracle: Oracle,
     is_sink: Vec<bool>,
+    pub truth: Truth,
 }
 
 impl<'a> Verifier<'a> {
@@ -23,7 +26,8 @@ impl<'a> Verifier<'a> {
     pub fn new(plan: &'a Plan, first: &Frame, read_at: ReadAt<'a>) -> Result<Self> {
         let mut is_sink = vec![false; plan.graph.len()];
         plan.load.schedule.sinks.iter().for_each(|id| is_sink[id.index()] = true);
-        let verifier = Self { plan, read_at, oracle: Oracle::new(plan.graph.clone()), is_sink };
+        let verifier =
+            Self { plan, read_at, oracle: Oracle::new(plan.graph.clone()), is_sink, truth: Truth::default() };
         if let Some(difference) = verifier.difference(first) {
             bail!(
                 "this cluster has had writes before ({difference}), so its outputs cannot be verified: \
@@ -33,13 +37,13 @@ impl<'a> Verifier<'a> {
         Ok(verifier)
     }
 
-    pub fn check_snapshot(&self, snapshot: &Heard) -> Result<()> {
+    pub fn check_snapshot(&mut self, snapshot: &Heard) -> Result<()> {
         let is_right = snapshot.hash == self.hash(&self.plan.load.schedule.sinks);
         ensure!(is_right, "the sink's snapshot is not the graph's initial values");
-        Ok(())
+        self.truth.begin(self.plan, &self.oracle, snapshot)
     }
 
-    pub fn check_wave(&mut self, before: &Heard, frame: &Heard, batches: &mut [Landed]) -> Result<()> {
+    pub fn check_wave(&mut self, before: &Heard, frame: &Heard, batches: &mut [Landed], start: Instant) -> Result<()> {
         let Heard { wave, time_ms, hash, .. } = *frame;
         ensure!(time_ms >= before.time_ms, "time falls in wave {wave}");
         batches.sort_by_key(|batch| batch.index);
@@ -49,8 +53,10 @@ impl<'a> Verifier<'a> {
         let stream = |batch: &Landed| &self.plan.load.schedule.streams[batch.stream as usize];
         let reach = |batch: &Landed| stream(batch).reach(batch.number);
         self.oracle.write_batches(batches, reach, |batch| stream(batch).updates(batch.number), time_ms);
-        let changed = self.oracle.finish(wave, time_ms).iter().copied();
-        let changed: Vec<_> = changed.filter(|id| self.is_sink[id.index()]).collect();
+        let mut changed = self.oracle.finish(wave, time_ms).to_vec();
+        let due_us = batches.iter().map(|batch| stream(batch).due_us(batch.number)).min();
+        self.truth.note(frame, due_us.map(|due_us| start + Duration::from_micros(due_us)), &changed, &self.oracle);
+        changed.retain(|id| self.is_sink[id.index()]);
         if hash != self.hash(&changed) {
             let detail = (self.read_at)(wave).and_then(|frame| self.difference(&frame));
             let detail = detail.as_deref().unwrap_or("a later read does not show how");

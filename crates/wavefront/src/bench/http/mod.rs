@@ -3,11 +3,11 @@
 mod sink;
 mod writers;
 
-pub use sink::HttpSink;
+pub use sink::{HttpSink, parse_frame};
 pub use writers::HttpWriters;
 
 use super::{Plan, micros_since};
-use anyhow::Result;
+use anyhow::{Result, bail};
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Bytes, Incoming};
 use hyper::{Request, Response};
@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use wavefront_client::Credentials;
 use wavefront_client::logic::{Micros, NodeIndex, Routes};
+use wavefront_node::ErrorBody;
 
 /// What the writers or sinks of one thread share.
 pub struct Session {
@@ -32,6 +33,11 @@ pub struct Session {
 
 impl Session {
     pub fn new(plan: Arc<Plan>, spread: bool) -> Arc<Self> {
+        Self::with_http2(plan, spread, false)
+    }
+
+    /// Over HTTP/2, all its requests to a node share one connection.
+    pub fn with_http2(plan: Arc<Plan>, spread: bool, is_http2: bool) -> Arc<Self> {
         let mut routes = Routes::new(plan.load.addresses.len(), crate::random());
         routes.set_leader(plan.leader);
         routes.set_spread(spread);
@@ -39,7 +45,7 @@ impl Session {
         connector.set_nodelay(true);
         connector.enforce_http(false);
         let tls = trusting(plan.load.entry.credentials.as_ref().map_or(&[], Credentials::authorities));
-        let client = Client::builder(TokioExecutor::new()).build((connector, tls).into());
+        let client = Client::builder(TokioExecutor::new()).http2_only(is_http2).build((connector, tls).into());
         Arc::new(Self { plan, client, routes: Mutex::new(routes), started: Instant::now() })
     }
 
@@ -49,6 +55,17 @@ impl Session {
 
     fn instant(&self, at: Micros) -> tokio::time::Instant {
         (self.started + Duration::from_micros(at)).into()
+    }
+
+    /// The answer's body, or nothing if the request is worth trying again.
+    pub async fn get(&self, node: NodeIndex, route: &str) -> Result<Option<Incoming>> {
+        match self.request(node, route, None).await {
+            Ok(response) if response.status().is_success() => Ok(Some(response.into_body())),
+            Ok(response) if response.status().is_client_error() && response.status() != 429 => {
+                bail!(json::<ErrorBody>(response).await?.message)
+            }
+            _ => Ok(None),
+        }
     }
 
     /// A POST if there is a body, and otherwise a GET.

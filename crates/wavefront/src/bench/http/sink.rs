@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Instant;
 use tokio::time::{sleep_until, timeout_at};
 use wavefront_client::logic::{SinkLogic, Subscription};
-use wavefront_graph::Value;
+use wavefront_graph::{Graph, Value};
 use wavefront_node::ErrorBody;
 
 pub struct HttpSink {
@@ -29,6 +29,15 @@ struct FrameJson {
     wave: u64,
     time_ms: u64,
     values: HashMap<String, serde_json::Value>,
+}
+
+pub fn parse_frame(graph: &Graph, json: &[u8]) -> Result<Heard> {
+    let FrameJson { wave, time_ms, values } = serde_json::from_slice(json).context("a frame is malformed")?;
+    let at = Instant::now();
+    let number = |(name, json): (&String, _)| Some((graph.find(name)?, Value::from_json(json)));
+    let values = values.iter().map(number).collect::<Option<Vec<_>>>();
+    let values = values.context("a frame names a signal that is not in the graph")?;
+    Ok(Heard { wave, time_ms, at, hash: Heard::hash(values.iter().map(|(id, value)| (*id, value))) })
 }
 
 impl HttpSink {
@@ -86,14 +95,9 @@ impl HttpSink {
             let line = &self.text[self.taken..][..len];
             self.taken += len + 1;
             let Some(data) = line.strip_prefix(b"data:") else { continue };
-            let FrameJson { wave, time_ms, values } = serde_json::from_slice(data).context("a frame is malformed")?;
-            let (at, graph) = (Instant::now(), &self.session.plan.graph);
-            if self.logic.handle_frame(self.session.now(), &mut self.session.routes.lock(), round, wave) {
-                let number = |(name, json): (&String, _)| Some((graph.find(name)?, Value::from_json(json)));
-                let values = values.iter().map(number).collect::<Option<Vec<_>>>();
-                let values = values.context("a frame names a signal that is not in the graph")?;
-                let hash = Heard::hash(values.iter().map(|(id, value)| (*id, value)));
-                return Ok(Some(Heard { wave, time_ms, at, hash }));
+            let frame = parse_frame(&self.session.plan.graph, data)?;
+            if self.logic.handle_frame(self.session.now(), &mut self.session.routes.lock(), round, frame.wave) {
+                return Ok(Some(frame));
             }
         }
         Ok(None)
