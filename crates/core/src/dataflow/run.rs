@@ -4,6 +4,7 @@ use super::cell::Cell;
 use super::deduplicator::{Answers, Deduplicator};
 use super::record::Record;
 use super::shares;
+use super::snapshots::{self, Signals};
 use crate::context::job::Task;
 use crate::program::Program;
 use crate::program::plan::CellId;
@@ -24,6 +25,8 @@ pub struct Run {
     /// For each wave, the share from the log, and the frames or else the blobs that the share names.
     pub waves: Vec<(Slice, Vec<Bytes>)>,
     pub is_patient: bool,
+    /// Whose values are wanted after the last wave.
+    pub snapshots: Vec<Signals>,
 }
 
 pub enum Body {
@@ -42,6 +45,7 @@ pub struct Ran {
     /// Why a state is missing from those. It must not be saved without them, as it would then replay otherwise.
     pub unsaved: Unsaved,
     pub answers: Vec<(Wave, Key, Answers)>,
+    pub snapshots: Vec<(Signals, Bytes)>,
 }
 
 impl Task for Run {
@@ -69,7 +73,7 @@ impl Task for Run {
             restored = Some(basis);
         }
         let records = Vec::with_capacity(waves.len());
-        let mut ran = Ran { body, restored, records, states: vec![], unsaved: vec![], answers: vec![] };
+        let mut ran = Ran { body, restored, records, states: vec![], unsaved: vec![], answers: vec![], snapshots: vec![] };
         for (wave, (share, frames)) in (first..).zip(&waves) {
             match &mut ran.body {
                 Body::Reactors(cell) => {
@@ -91,6 +95,9 @@ impl Task for Run {
                 }
                 Body::Saved(_) => unreachable!("it was restored above"),
             }
+        }
+        if let Body::Reactors(cell) = &ran.body {
+            ran.snapshots = snapshots::pack(cell, self.snapshots);
         }
         Ok(ran)
     }

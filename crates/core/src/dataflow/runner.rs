@@ -198,7 +198,7 @@ impl Runner {
         ran: Result<Ran, String>,
         took_us: Micros,
     ) -> Vec<(Wave, Key, Answers)> {
-        let Ran { body, restored, records, states, unsaved, answers } = match ran {
+        let Ran { body, restored, records, states, unsaved, answers, snapshots } = match ran {
             Ok(ran) => ran,
             Err(error) => {
                 // It read back when it was saved, so the code on this node is other code.
@@ -235,6 +235,7 @@ impl Runner {
             let state = states.next_if(|(saved_after, _)| *saved_after == wave).map(|(_, state)| state);
             self.twins.push(Computed { record, state });
         }
+        self.snapshots.put(snapshots, self.computed(), self.time);
         self.release(cx, cluster_state);
         answers
     }
@@ -352,7 +353,7 @@ impl Runner {
     pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
         self.release(cx, cluster_state);
         if let State::Idle(Body::Reactors(cell)) = &self.state {
-            self.snapshots.take(cell, self.twins.computed(), self.time);
+            self.snapshots.take_if_few(cell, self.twins.computed(), self.time);
         }
         self.snapshots.send(cx, &cluster_state.program, &mut self.outlet);
         self.outlet.lane = Some(self.assignment);
@@ -380,7 +381,8 @@ impl Runner {
         let count = self.runnable(cx).min(JOB_WAVES_MAX).min(1 + (JOB_US_MAX / (self.work_us + 1)) as usize);
         // Until its cost is known, a restored cell runs one wave at a time.
         let count = if is_live && self.turnaround_us > 0 { count } else { count.min(usize::from(is_live)) };
-        if count == 0 && is_live {
+        let snapshots = self.snapshots.wanted();
+        if count == 0 && is_live && (snapshots.is_empty() || !matches!(body, Body::Reactors(_))) {
             return;
         }
         let Some((log, upstream)) = self.inlets.split_first_mut() else { return };
@@ -388,7 +390,7 @@ impl Runner {
         let waves: Vec<(Slice, Vec<Bytes>)> = (0..count).filter_map(|_| Some((log.pop()?, frames()))).collect();
         let State::Idle(body) = self.take_state() else { unreachable!("it was idle above") };
         let (first, is_patient) = (self.taken + 1, self.taken < self.patient_through);
-        let run = Run { program: cluster_state.program.clone(), id: self.id, body, first, waves, is_patient };
+        let run = Run { program: cluster_state.program.clone(), id: self.id, body, first, waves, is_patient, snapshots };
         self.taken += count as Wave;
         match cluster_state.shard(self.id) {
             None => self.start(cx, run),
@@ -421,7 +423,9 @@ impl Runner {
     }
 
     fn start(&mut self, cx: &mut Context, run: Run) {
-        let is_typical = !matches!(run.body, Body::Saved(_)) && run.waves.iter().all(|(share, _)| !share.checkpoint);
+        let is_typical = !matches!(run.body, Body::Saved(_))
+            && !run.waves.is_empty()
+            && run.waves.iter().all(|(share, _)| !share.checkpoint);
         self.state = State::Busy { job: cx.work(run), since_us: cx.mono_us(), is_typical };
     }
 

@@ -6,10 +6,15 @@ use crate::context::Context;
 use crate::program::{Program, codec};
 use crate::protocol::message::{Flow, Pull, Slice, Stream};
 use crate::types::{NodeId, Wave};
+use bytes::Bytes;
 use std::sync::Arc;
 use wavefront_graph::{SignalId, WaveTime};
 
 const WAITING_MAX: usize = 4096;
+/// More values than this are left to the cell's next job.
+const FEW_SIGNALS_MAX: usize = 512;
+
+pub type Signals = Arc<[SignalId]>;
 
 /// Each waits for the cell to come back from a job, and then for the wave of its values to be released.
 #[derive(Default)]
@@ -23,6 +28,16 @@ struct Snapshot {
     values: Option<(Wave, Slice)>,
 }
 
+pub fn pack(cell: &Cell, wanted: Vec<Signals>) -> Vec<(Signals, Bytes)> {
+    let pack_one = |signals: Signals| {
+        let mut bytes = vec![];
+        let values = signals.iter().filter_map(|&signal| Some((signal, cell.value(signal)?)));
+        values.for_each(|(signal, value)| codec::put_change(&mut bytes, signal, value));
+        (signals, bytes.into())
+    };
+    wanted.into_iter().map(pack_one).collect()
+}
+
 impl Snapshots {
     pub fn push(&mut self, node: NodeId, stream: Stream, signals: Arc<[SignalId]>, pull: Pull) {
         if self.0.len() < WAITING_MAX {
@@ -30,13 +45,25 @@ impl Snapshots {
         }
     }
 
+    /// The signals of those that have no values yet.
+    pub fn wanted(&self) -> Vec<Signals> {
+        self.0.iter().filter(|snapshot| snapshot.values.is_none()).map(|snapshot| snapshot.signals.clone()).collect()
+    }
+
     /// The cell has just run this wave.
-    pub fn take(&mut self, cell: &Cell, wave: Wave, time: WaveTime) {
-        for snapshot in self.0.iter_mut().filter(|snapshot| snapshot.values.is_none()) {
-            let mut bytes = vec![];
-            let values = snapshot.signals.iter().filter_map(|&signal| Some((signal, cell.value(signal)?)));
-            values.for_each(|(signal, value)| codec::put_change(&mut bytes, signal, value));
-            snapshot.values = Some((wave, Slice { time, checkpoint: false, bytes: bytes.into() }));
+    pub fn take_if_few(&mut self, cell: &Cell, wave: Wave, time: WaveTime) {
+        let wanted = self.wanted();
+        if wanted.iter().map(|signals| signals.len()).sum::<usize>() <= FEW_SIGNALS_MAX {
+            self.put(pack(cell, wanted), wave, time);
+        }
+    }
+
+    pub fn put(&mut self, packed: Vec<(Signals, Bytes)>, wave: Wave, time: WaveTime) {
+        for (signals, bytes) in packed {
+            let is_owed = |it: &&mut Snapshot| it.values.is_none() && Arc::ptr_eq(&it.signals, &signals);
+            if let Some(snapshot) = self.0.iter_mut().find(is_owed) {
+                snapshot.values = Some((wave, Slice { time, checkpoint: false, bytes }));
+            }
         }
     }
 
