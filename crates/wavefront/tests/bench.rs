@@ -56,6 +56,20 @@ fn halvard_is_verified_while_the_leader_dies_and_a_second_run_is_refused() {
     assert!(!again.status.success() && String::from_utf8_lossy(&again.stderr).contains("has had writes before"));
 }
 
+#[test]
+fn crowds_of_readers_get_right_answers_while_a_node_dies() {
+    let flags = "--crowd 300 --readers 10 --returning 3 --return-at 1 --fault kill:busiest@1";
+    let report = Bench::new("halvard", 3).verified(&Vec::from_iter(flags.split(' ')));
+    assert_eq!((&report["crowd"]["subscribers"], &report["returning"]["sinks"]), (&300.into(), &3.into()));
+    assert!(report["crowd"]["resumed"].as_u64() > Some(0) && report["reads"]["each"][0].as_u64() > Some(0));
+}
+
+#[test]
+fn one_node_serves_eleven_thousand_subscribers_beside_readers_of_everything() {
+    let report = Bench::new("halvard", 1).verified(&["--crowd", "11000", "--readers", "5", "--signals", "*"]);
+    assert_eq!(report["crowd"]["resumed"], 0);
+}
+
 fn run_with_a_change(flags: &[&str]) -> Output {
     let bench = Bench::new("mesh", 1);
     let (node, file) = (bench.cluster.node(0), bench.files.path().join("graph.json"));

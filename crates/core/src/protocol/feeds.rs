@@ -76,6 +76,8 @@ pub enum FeedReply {
         slices: Vec<Slice>,
     },
     Frames(Vec<Frame>),
+    /// These cells of a watch lack waves that others of them brought a while ago.
+    Late(Vec<CellId>),
     Position(Option<Wave>),
     /// A feed also ends with the snapshot or the position that was all it asked for.
     Ended(End),

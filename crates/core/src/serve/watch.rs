@@ -9,7 +9,7 @@ use crate::protocol::Selection;
 use crate::protocol::feeds::{End, FeedId, FeedReply, Wish};
 use crate::protocol::message::{Consumer, Flow, Message, Producer, Question, Slice, Stream};
 use crate::protocol::view::{ClusterState, Course};
-use crate::types::timeout::RETRY;
+use crate::types::timeout::{ANSWER, RETRY};
 use crate::types::{Micros, NodeId, Wave, planted};
 use std::sync::Arc;
 use wavefront_graph::SignalId;
@@ -32,6 +32,8 @@ pub struct Watch {
     until: Option<Wave>,
     withheld: Withheld,
     moved_us: Micros,
+    /// The latest wave that any cell had brought, and when that was.
+    front: (Option<Wave>, Micros),
 }
 
 impl Watch {
@@ -60,6 +62,7 @@ impl Watch {
             until: None,
             withheld: Withheld::default(),
             moved_us: around.cx.mono_us(),
+            front: (None, 0),
         };
         watch.connect(around.cluster_state);
         watch
@@ -112,8 +115,22 @@ impl Watch {
     pub fn tick(&mut self, around: &mut Surroundings) -> Step {
         if self.until.is_none() {
             self.inlets.iter_mut().for_each(|inlet| inlet.tick(around.cx, false));
+            self.report_late_cells(around.cx);
         }
         around.check_progress(self.moved_us)
+    }
+
+    fn report_late_cells(&mut self, cx: &mut Context) {
+        let (front, since_us) = self.front;
+        if front > self.position && !cx.is_past(since_us, ANSWER) {
+            return;
+        }
+        let late = self.cells.iter().zip(&self.inlets).filter(|(_, inlet)| inlet.received() < front);
+        let late: Vec<_> = late.map(|((cell, _), _)| *cell).collect();
+        if !late.is_empty() && front > self.position {
+            tell(cx, self.id, FeedReply::Late(late));
+        }
+        self.front = (self.inlets.iter().map(Inlet::received).max().flatten(), cx.mono_us());
     }
 
     /// `all_inlets` counts those of the node's other watches too.

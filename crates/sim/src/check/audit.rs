@@ -118,7 +118,7 @@ impl Auditor<'_> {
         let (places, last_known) = self.places()?;
         let firsts = ledger.first_waves(self.editions);
         let (firsts, last_certain) = firsts.map_err(|message| violation(Promise::InOrder, 0, message))?;
-        let mut sightings: Vec<&Sighting> = ledger.sightings.iter().collect();
+        let mut sightings: Vec<&Sighting> = ledger.sightings.iter().chain(&ledger.silences).collect();
         sightings.sort_by_key(|sighting| sighting.frame.wave);
         let (mut places, mut sightings) = (&places[..], &sightings[..]);
 

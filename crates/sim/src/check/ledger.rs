@@ -58,6 +58,8 @@ pub(crate) struct Ledger {
     /// Each change that was confirmed: a wave in which it was in force, and its number.
     pub(super) applied: Vec<(Wave, usize)>,
     pub(super) sightings: Vec<Sighting>,
+    /// The empty frames that were left out. They tell nothing of their waves' times and graphs.
+    pub(super) silences: Vec<Sighting>,
     /// Each wave's `time_ms`, and when that was first heard.
     pub(super) times: BTreeMap<Wave, (u64, Micros)>,
     /// By reactor: the wave from which it is quarantined, and why.
@@ -171,7 +173,7 @@ impl Ledger {
         for wave in before + 1..next.wave {
             let (program, signals) = (next.program.clone(), signals.clone());
             let frame = Arc::new(Frame { program, wave, values: vec![], removed: vec![], ..*next });
-            self.sightings.push(Sighting { at: stage.now, client, node, signals, frame });
+            self.silences.push(Sighting { at: stage.now, client, node, signals, frame });
         }
     }
 

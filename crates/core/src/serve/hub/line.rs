@@ -37,6 +37,8 @@ pub struct Plan {
     pub purpose: Purpose,
     /// If the feed may be refused for its signals, the only interest that it serves.
     pub alone: Option<InterestId>,
+    /// A cell that all its readers read, and that has lately held up others.
+    pub late: Option<CellId>,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

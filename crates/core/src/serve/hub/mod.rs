@@ -6,8 +6,11 @@
 
 mod audience;
 mod feed;
+mod late;
 mod line;
 mod readers;
+#[cfg(test)]
+mod tests;
 mod tidy;
 
 use crate::program::Program;
@@ -17,14 +20,15 @@ use crate::protocol::{Frame, Reading, RequestId, Selection, Start};
 use crate::types::{Invariant, Micros, Refusal, Wave, holds};
 use audience::{Audience, Group, Reader};
 use feed::Feed;
+use late::LateCells;
 use line::{Lines, Plan, Purpose, Span};
 use readers::Readers;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use wavefront_graph::SignalId;
 
-/// Sinks share a feed only if they read the same cells, so that a slow cell delays no others. Past this many different
-/// sets of several cells, the rest share one feed.
+/// Sinks share a feed if they read the same cells. Past this many different sets of several cells, the rest share one
+/// feed, until a cell is [`late`].
 const SPANS_MAX: usize = 8;
 /// The leader is asked for the positions of this many named sinks at a time.
 const LOOKUPS_MAX: usize = 256;
@@ -66,6 +70,7 @@ pub struct Hub {
     last_feed: FeedId,
     /// The sets of several cells that have feeds of their own.
     spans: BTreeSet<Arc<[CellId]>>,
+    late: LateCells,
     /// Named sinks whose position is to be asked for, and those whose position has been.
     unasked: VecDeque<Lookup>,
     asked: BTreeMap<FeedId, Lookup>,
@@ -95,6 +100,7 @@ impl Hub {
             feeds: BTreeMap::new(),
             last_feed: 0,
             spans: BTreeSet::new(),
+            late: LateCells::default(),
             unasked: VecDeque::new(),
             asked: BTreeMap::new(),
             paused: vec![],
@@ -125,6 +131,7 @@ impl Hub {
         is_backed_up: impl Fn(RequestId) -> bool,
         outputs: &mut Vec<HubOutput>,
     ) -> Micros {
+        self.late.advance(now_us);
         self.tidy(now_us);
         while self.asked.len() < LOOKUPS_MAX
             && let Some(lookup) = self.unasked.pop_front()
@@ -176,7 +183,9 @@ impl Hub {
         let group = Group { interest, selection, quiet_ms, due_ms: 0, readers: vec![reader] };
         match (sink, at) {
             (Some(sink), _) => self.unasked.push_back(Lookup { group, sink, doubt: None }),
-            (_, Some(wave)) => self.lines.join(Plan { purpose: Purpose::ReadAt(wave), alone: Some(interest) }, group),
+            (_, Some(wave)) => {
+                self.lines.join(Plan { purpose: Purpose::ReadAt(wave), alone: Some(interest), late: None }, group)
+            }
             _ => self.place(group, false),
         }
     }
@@ -185,6 +194,7 @@ impl Hub {
     fn on_program(&mut self, program: Arc<Program>) {
         self.program = Some(program);
         self.spans.clear();
+        self.late.clear();
         for (plan, audience) in self.lines.take_followers() {
             audience.into_groups().for_each(|group| self.place(group, plan.alone.is_some()));
         }
@@ -216,7 +226,8 @@ impl Hub {
             Some(_) => Purpose::Follow(self.span(&group)),
             None => Purpose::Snapshot { is_read: group.quiet_ms.is_none(), is_wide: line::is_wide(&group.selection) },
         };
-        self.lines.join(Plan { purpose, alone: is_alone.then_some(group.interest) }, group);
+        let late = self.late_cell(&group).filter(|_| !matches!(purpose, Purpose::Follow(Some(_))));
+        self.lines.join(Plan { purpose, alone: is_alone.then_some(group.interest), late }, group);
     }
 
     /// Drops its cancelled readers, and brings its selection to the program in force. Says whether anyone is left.
@@ -246,7 +257,7 @@ impl Hub {
             let span = self.span(&audience.groups()[0]);
             let cells = self.readers.cells(audience.groups()[0].interest);
             if audience.groups().iter().all(|group| self.readers.cells(group.interest) == cells) {
-                plan.purpose = Purpose::Follow(span);
+                (plan.late, plan.purpose) = (plan.late.filter(|_| span.is_none()), Purpose::Follow(span));
             }
         }
         let replay = |goal, lanes| FeedRequest::Replay { selection: selection.clone(), goal, lanes };
@@ -269,8 +280,13 @@ impl Hub {
         self.feeds.remove(&id).inspect(|feed| self.lines.release(&feed.plan))
     }
 
+    fn cancel(&mut self, id: FeedId) -> Option<Feed> {
+        self.tell_node(id, FeedRequest::Cancel);
+        self.remove(id)
+    }
+
     fn on_reply(&mut self, id: FeedId, reply: FeedReply) {
-        if !matches!(reply, FeedReply::Ended(_)) {
+        if matches!(reply, FeedReply::Slices { .. }) {
             self.begin(id);
         }
         let Some(feed) = self.feeds.get_mut(&id) else { return };
@@ -283,6 +299,7 @@ impl Hub {
                 frames.into_iter().for_each(|frame| feed.fan_out(frame, &mut self.outputs));
                 self.paused.push(id);
             }
+            FeedReply::Late(cells) => return self.on_late(id, cells),
             FeedReply::Ended(end) => return self.on_ended(id, end),
             FeedReply::Position(_) => unreachable!("the node answers in kind"),
         }
@@ -335,7 +352,7 @@ impl Hub {
         while self.refresh(&mut group) {
             let own = distance(group.readers[0].after);
             let part = group.split_off(|after| distance(after) == own);
-            let plan = Plan { purpose: Purpose::Replay(own), alone: is_alone.then_some(part.interest) };
+            let plan = Plan { purpose: Purpose::Replay(own), alone: is_alone.then_some(part.interest), late: None };
             let can_join =
                 |feed: &&mut Feed| feed.plan == plan && feed.position <= part.position() && feed.covers(&part);
             match self.feeds.values_mut().find(can_join) {

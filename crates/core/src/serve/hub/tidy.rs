@@ -5,9 +5,9 @@
 
 use super::audience::{self, Audience};
 use super::feed::Feed;
-use super::line::{FOLLOWERS, Plan, Purpose, Span};
+use super::line::{FOLLOWERS, Plan, Purpose};
 use super::{Hub, watch};
-use crate::protocol::feeds::{FeedId, FeedRequest, Wish};
+use crate::protocol::feeds::{FeedId, Wish};
 use crate::types::timeout::TICK_US;
 use crate::types::{Micros, Wave};
 use std::collections::BTreeMap;
@@ -41,35 +41,31 @@ impl Hub {
         }
         self.chores = Chores { next_us: now_us + TICK_US, ..Chores::default() };
         self.end_idle();
-        let mut by_span = BTreeMap::<Span, Vec<FeedId>>::new();
+        let mut by_plan = BTreeMap::<Plan, Vec<FeedId>>::new();
         for (&id, feed) in self.feeds.iter().filter(|(_, feed)| Some(&feed.selection.program) == self.program.as_ref())
         {
-            if let Purpose::Follow(span) = &feed.plan.purpose {
-                by_span.entry(span.clone()).or_default().push(id);
+            if let Plan { purpose: purpose @ Purpose::Follow(_), late, .. } = feed.plan.clone() {
+                let late = late.filter(|cell| self.late.has(cell));
+                by_plan.entry(Plan { purpose, alone: None, late }).or_default().push(id);
             }
         }
         self.spans.retain(|cells| {
-            let span = Some(cells.clone());
-            by_span.contains_key(&span) || self.lines.plans().any(|it| it.purpose == Purpose::Follow(span.clone()))
+            let purpose = Purpose::Follow(Some(cells.clone()));
+            by_plan.keys().chain(self.lines.plans()).any(|plan| plan.purpose == purpose)
         });
-        for (span, ids) in by_span {
-            self.chores.has_rivals |= ids.len() > 1;
-            self.merge(now_us, span, ids);
+        for (plan, ids) in by_plan {
+            self.chores.has_rivals |= ids.len() > 1 || plan.late.is_some();
+            self.merge(now_us, plan, ids);
         }
     }
 
     fn end_idle(&mut self) {
         let has_readers = |id: &FeedId| self.feeds.get(id).is_some_and(|feed| !feed.audience.groups().is_empty());
         let idle = self.feeds.iter().filter(|(id, feed)| !has_readers(id) && !feed.replaces.iter().any(has_readers));
-        idle.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.cancel(id));
+        idle.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| drop(self.cancel(id)));
     }
 
-    fn cancel(&mut self, id: FeedId) {
-        self.remove(id);
-        self.tell_node(id, FeedRequest::Cancel);
-    }
-
-    fn merge(&mut self, now_us: Micros, span: Span, mut ids: Vec<FeedId>) {
+    fn merge(&mut self, now_us: Micros, plan: Plan, mut ids: Vec<FeedId>) {
         let feeds = &self.feeds;
         if ids.iter().any(|id| !feeds[id].replaces.is_empty()) {
             return;
@@ -89,7 +85,6 @@ impl Hub {
         let after = ids.iter().filter_map(|id| self.feeds[id].position).min();
         let request = watch(&selection, Wish::Follow(after));
         self.lines.charge(now_us, FOLLOWERS, &request);
-        let plan = Plan { purpose: Purpose::Follow(span), alone: None };
         let mut successor = Feed::new(plan, selection, whole, after, Audience::default());
         successor.replaces = ids;
         let id = self.request(request);
