@@ -105,7 +105,7 @@ impl Clients<'_> {
         let reply = match &response {
             Response::Lost | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded)) => return,
             Response::Reply(reply) => reply,
-            Response::Frame(_) => unreachable!("only the hub sends frames"),
+            Response::Frame(_) | Response::Working => unreachable!("only readers get those"),
         };
         match (step, reply) {
             (Step::Apply { may_drop: true }, &Reply::Applied(wave)) => {

@@ -148,7 +148,7 @@ impl<'a> Clients<'a> {
         desk.stage.record(Actor::Client(client), Kind::Reply, [id, response.digest()], || {
             format!("{response} (#{id} from n{node})")
         });
-        if !matches!((&purpose, &response), (Purpose::Stream { .. }, Response::Frame(_))) {
+        if !matches!((&purpose, &response), (Purpose::Stream { .. }, Response::Frame(_) | Response::Working)) {
             self.calls.remove(&id);
         }
         match purpose {

@@ -177,13 +177,6 @@ impl Clients<'_> {
     pub(super) fn poll_sink(&mut self, desk: &mut Desk, index: usize) {
         let (now, sink) = (desk.stage.now, &mut self.sinks[index]);
         let client = sink.client;
-        if let Some(&Purpose::Stream { round, .. }) = self.calls.get(&sink.call).map(|call| &call.purpose)
-            && (sink.replaying || sink.is_catching_up())
-            && desk.health.duty.owed_by(sink.node).is_some()
-        {
-            // A working driver shows signs of life while old history is computed again.
-            sink.logic.handle_working(now, round);
-        }
         if let Some(subscription) = sink.logic.poll_subscribe(now, &mut self.seats[client].routes) {
             self.check_sink_lag(desk, index);
             self.cancel(desk, self.sinks[index].call);
@@ -239,6 +232,7 @@ impl Clients<'_> {
                 }
                 sink.logic.handle_refused(now, routes, round);
             }
+            Response::Working => sink.logic.handle_working(now, round),
             Response::Lost => sink.logic.handle_lost(now, routes, round),
             other => {
                 let message =

@@ -121,7 +121,7 @@ impl Clients<'_> {
         let reply = match &response {
             Response::Lost | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded)) => return,
             Response::Reply(reply) => reply.clone(),
-            Response::Frame(_) => return self.on_wrong_answer(desk, &visit, node, &response),
+            Response::Frame(_) | Response::Working => return self.on_wrong_answer(desk, &visit, node, &response),
         };
         match (visit, reply) {
             (Visit::Read { waves, .. }, Reply::Refused(Refusal::HistoryGone { oldest })) if waves.0 == waves.1 => {

@@ -76,6 +76,8 @@ impl fmt::Display for Call {
 pub(crate) enum Response {
     Reply(Reply),
     Frame(Arc<Frame>),
+    /// The node has a leader, and no first frame yet.
+    Working,
     /// The connection broke or was refused.
     Lost,
 }
@@ -113,6 +115,7 @@ impl fmt::Display for Response {
             Self::Reply(Reply::Found(finding)) => write!(f, "found: {finding}"),
             Self::Reply(Reply::Done) => write!(f, "done"),
             Self::Reply(Reply::Refused(refusal)) => write!(f, "refused: {refusal:?}"),
+            Self::Working => write!(f, "working"),
             Self::Lost => write!(f, "connection lost"),
         }
     }

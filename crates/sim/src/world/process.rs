@@ -158,7 +158,7 @@ impl World<'_> {
         let clock = machine.clock.read(self.stage.now);
         self.acting = Some(node);
         if !process.hub.inbox.is_empty() {
-            process.hub.turn(clock.mono_us, &mut process.inbox);
+            process.hub.turn(clock.mono_us, process.core.has_leader(), &mut process.inbox);
         }
         let inputs = process.inbox.len() as u64;
         process.inbox.drain(..).for_each(|input| process.core.handle(clock, input));
@@ -208,7 +208,7 @@ impl World<'_> {
             let Output::ToHub(notice) = output else { continue };
             process.hub.inbox.push(HubInput::FromNode(notice));
         }
-        let hub_wait = process.hub.turn(clock.mono_us, &mut process.inbox);
+        let hub_wait = process.hub.turn(clock.mono_us, process.core.has_leader(), &mut process.inbox);
         let hub_wait = if process.inbox.is_empty() { machine.clock.true_span(hub_wait.min(wait)) } else { 0 };
         process.deadline = process.deadline.min(process.busy_until.max(self.stage.now + hub_wait));
         let (deadline, responses) = (process.deadline, std::mem::take(&mut process.hub.responses));
