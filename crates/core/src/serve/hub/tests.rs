@@ -177,7 +177,7 @@ fn a_hanging_cell_holds_up_only_its_own_readers() {
     (0..200).for_each(|id| rig.read(1000 + id, rig.select(&[id, 7 * id])));
     rig.run(100);
     let is_free = |id: &u64| rig.select(&[*id, 7 * id]).signals.iter().all(|&it| rig.program.cell_of(it) != hanging);
-    assert!((20..180).contains(&(0..200).filter(is_free).count()));
+    assert!((100..200).contains(&(0..200).filter(is_free).count()));
     for id in (0..200).filter(is_free) {
         rig.assert_served(id, &[id, 7 * id]);
         assert!(rig.heard.contains_key(&(1000 + id)));
