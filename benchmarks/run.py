@@ -144,6 +144,13 @@ def summary(report: Json, case: Case) -> str:
         line += f" 429s {refused} after-ack {report['sink_lag_max_ms']:.0f}"
     if others := report.get("subscribers_latency_ms"):
         line += f" others99 {others['p99']:.3g}"
+    if crowd := report.get("crowd"):
+        line += f" crowd99 {crowd['latency_ms']['p99']:.3g}"
+    if reads := report.get("reads"):
+        line += f" reads/s {reads['per_s']} read99 {reads['latency_ms']['p99']:.3g} refused {reads['refused']}"
+    if back := report.get("returning"):
+        before, meanwhile = back["live_before_ms"]["p99"], back["live_meanwhile_ms"]["p99"]
+        line += f" caught-up {back['caught_up_s'][1]:.1f} s live99 {before:.3g} then {meanwhile:.3g}"
     if fault := report.get("fault"):
         line += f" wait {fault['longest_wait_ms']:.0f} ({fault['reactors']} reactors)"
     if "--timeline" in case.flags:
