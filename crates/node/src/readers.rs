@@ -131,14 +131,16 @@ impl Readers {
             for output in outputs.drain(..) {
                 match output {
                     HubOutput::ToNode(request) => node.send(Message::Input(Input::FromHub(request))),
-                    HubOutput::Frame { readers, frame, part } => {
-                        let frame = SharedFrame::new(frame, part);
-                        self.post(recipients.send(&readers, &frame).into_iter().map(Letter::Cancel));
-                    }
+                    HubOutput::Frame { readers, frame } => self.send(&mut recipients, &readers, frame.into()),
+                    HubOutput::Snapshot { readers, snapshot } => self.send(&mut recipients, &readers, snapshot.into()),
                     HubOutput::Refused { id, refusal } => recipients.refuse(id, refusal),
                 }
             }
         }
+    }
+
+    fn send(&self, recipients: &mut Recipients, readers: &[RequestId], frame: SharedFrame) {
+        self.post(recipients.send(readers, &frame.into()).into_iter().map(Letter::Cancel));
     }
 
     fn take(&self, empty: &mut Vec<Letter>, deadline: Option<Instant>) {
@@ -238,7 +240,7 @@ mod tests {
         let frame = Frame { program, wave: 0, time_ms: 0, clock_ms: None, snapshot: false, values, removed: vec![] };
         let (mut recipients, (items, mut sink)) = (Recipients::default(), mpsc::unbounded_channel());
         recipients.open(1, Recipient::Stream(Buffer { items, unread_bytes: Arc::default() }), None);
-        let send = |wave| recipients.send(&[1], &SharedFrame::new(Arc::new(Frame { wave, ..frame.clone() }), None));
+        let send = |wave| recipients.send(&[1], &Arc::new(Arc::new(Frame { wave, ..frame.clone() }).into()));
         assert_eq!((1..=100).flat_map(send).collect::<Vec<_>>(), [1]);
         assert_eq!(recipients.subscriptions, 0);
         let mut waves = vec![];

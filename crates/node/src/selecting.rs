@@ -78,7 +78,7 @@ impl Handle {
         let mut ticket = self.readers.open(Reading::Read { signals, at }, Recipient::Once(asker));
         let answer = answer.await;
         ticket.id = None;
-        answer.map_err(|_| halted())?
+        Ok(answer.map_err(|_| halted())??.unpacked().await)
     }
 }
 

@@ -1,19 +1,17 @@
 //! A sink's stream of frames as a server sees it, whatever protocol it speaks.
 
+use crate::SharedFrame;
 use crate::access::Grant;
 use crate::budget::Budget;
 use crate::handle::{Handle, halted};
 use crate::readers::{BACKED_UP_BYTES, Buffer, Item, Recipient, Ticket};
-use bytes::Bytes;
 use std::cell::Cell;
-use std::ops::Deref;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
-use wavefront_core::{Frame, Reading, Refusal, Selection, Start, Wave};
-use wavefront_graph::{SignalId, Value};
+use wavefront_core::{Reading, Refusal, Selection, Start, Wave};
 
 const SINK_NAME_BYTES_MAX: usize = 256;
 /// A thread's sinks cost it at most 40,000 writes a second. Past that they rest in turn, and their frames share a write.
@@ -56,6 +54,7 @@ impl Handle {
             ticket,
             items: receiver,
             unread_bytes,
+            next: None,
             has_written: false,
         }
     }
@@ -69,6 +68,8 @@ pub struct Subscription {
     ticket: Ticket,
     items: mpsc::UnboundedReceiver<Item>,
     unread_bytes: Arc<AtomicUsize>,
+    /// It has left the queue, and may take a while to unpack.
+    next: Option<Arc<SharedFrame>>,
     /// Whether it has given a frame since it last waited.
     has_written: bool,
 }
@@ -92,71 +93,24 @@ impl Subscription {
             }
         }
         loop {
+            if let Some(frame) = self.next.clone() {
+                let frame = frame.unpacked().await;
+                self.next = None;
+                return Ok(frame);
+            }
             match self.items.recv().await.ok_or_else(halted)? {
                 Item::Frame(frame) => {
                     let unread = self.unread_bytes.fetch_sub(frame.weight_bytes, Relaxed);
                     if unread >= BACKED_UP_BYTES && unread - frame.weight_bytes < BACKED_UP_BYTES {
                         self.ticket.note_drained();
                     }
-                    self.has_written = true;
-                    return Ok(frame);
+                    (self.next, self.has_written) = (Some(frame), true);
                 }
                 Item::Lagged(wave) => {
                     *self = self.handle.subscribe(self.signals.clone(), Start::After(wave), self.quiet_ms);
                 }
                 Item::Refused(refusal) => return Err(refusal),
             }
-        }
-    }
-}
-
-static ALL_FRAMES_BYTES: AtomicUsize = AtomicUsize::new(0);
-
-/// A frame with its encodings, each made once for all readers that get it.
-pub struct SharedFrame {
-    frame: Arc<Frame>,
-    /// If that is a snapshot of more signals: those that are wanted, and the frame of only them.
-    part: Option<(Selection, OnceLock<Box<Frame>>)>,
-    pub(crate) weight_bytes: usize,
-    pub(crate) json: OnceLock<Bytes>,
-    pub(crate) server_sent_event: OnceLock<Bytes>,
-    pub(crate) protobuf: OnceLock<Bytes>,
-}
-
-impl SharedFrame {
-    pub(crate) fn new(frame: Arc<Frame>, part: Option<Selection>) -> Arc<Self> {
-        let part_bytes = |part: &Selection| part.signals.len() * size_of::<(SignalId, Value)>();
-        let weight_bytes = size_of::<Self>() + part.as_ref().map_or_else(|| frame.weight_bytes(), part_bytes);
-        ALL_FRAMES_BYTES.fetch_add(weight_bytes, Relaxed);
-        let (part, [json, server_sent_event, protobuf]) =
-            (part.map(|part| (part, OnceLock::new())), Default::default());
-        Arc::new(Self { frame, part, weight_bytes, json, server_sent_event, protobuf })
-    }
-
-    /// Of all that wait for a reader.
-    pub(crate) fn all_bytes() -> usize {
-        ALL_FRAMES_BYTES.load(Relaxed)
-    }
-
-    /// Unlike the field, this does not cut the part out.
-    pub(crate) fn wave(&self) -> Wave {
-        self.frame.wave
-    }
-}
-
-impl Drop for SharedFrame {
-    fn drop(&mut self) {
-        ALL_FRAMES_BYTES.fetch_sub(self.weight_bytes, Relaxed);
-    }
-}
-
-impl Deref for SharedFrame {
-    type Target = Frame;
-
-    fn deref(&self) -> &Frame {
-        match &self.part {
-            Some((wanted, part)) => part.get_or_init(|| wanted.part_of(&self.frame).into()),
-            None => &self.frame,
         }
     }
 }

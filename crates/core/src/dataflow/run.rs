@@ -73,7 +73,8 @@ impl Task for Run {
             restored = Some(basis);
         }
         let records = Vec::with_capacity(waves.len());
-        let mut ran = Ran { body, restored, records, states: vec![], unsaved: vec![], answers: vec![], snapshots: vec![] };
+        let mut ran =
+            Ran { body, restored, records, states: vec![], unsaved: vec![], answers: vec![], snapshots: vec![] };
         for (wave, (share, frames)) in (first..).zip(&waves) {
             match &mut ran.body {
                 Body::Reactors(cell) => {

@@ -390,7 +390,8 @@ impl Runner {
         let waves: Vec<(Slice, Vec<Bytes>)> = (0..count).filter_map(|_| Some((log.pop()?, frames()))).collect();
         let State::Idle(body) = self.take_state() else { unreachable!("it was idle above") };
         let (first, is_patient) = (self.taken + 1, self.taken < self.patient_through);
-        let run = Run { program: cluster_state.program.clone(), id: self.id, body, first, waves, is_patient, snapshots };
+        let run =
+            Run { program: cluster_state.program.clone(), id: self.id, body, first, waves, is_patient, snapshots };
         self.taken += count as Wave;
         match cluster_state.shard(self.id) {
             None => self.start(cx, run),

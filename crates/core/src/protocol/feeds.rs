@@ -3,12 +3,11 @@
 //! A *feed* is one selection of signals on its way from the node to the hub, which shares it among readers.
 
 use super::message::Slice;
-use super::{Frame, Selection};
+use super::{ByCell, Frame, Selection};
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::types::{Refusal, Wave};
 use std::sync::Arc;
-use wavefront_graph::SignalId;
 
 /// Chosen by the hub, and never used twice.
 pub type FeedId = u64;
@@ -20,8 +19,7 @@ pub enum FeedRequest {
     /// Frames from the runners, for as long as the selection's program is in force.
     Watch {
         selection: Selection,
-        /// The selection's signals in each cell, in order of cell. Never empty.
-        cells: Vec<(CellId, Arc<[SignalId]>)>,
+        cells: ByCell,
         wish: Wish,
     },
     /// Frames that are computed again, in up to this many stretches side by side.

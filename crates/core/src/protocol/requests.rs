@@ -106,6 +106,8 @@ pub struct Frame {
 }
 
 impl Frame {
+    pub(crate) const VALUE_BYTES: usize = size_of::<(SignalId, Value)>();
+
     /// Another frame of the same wave.
     pub(crate) fn with(&self, values: Vec<(SignalId, Value)>, removed: Vec<String>) -> Self {
         Self { program: self.program.clone(), values, removed, ..*self }

@@ -2,11 +2,16 @@
 
 use super::Frame;
 use crate::program::Program;
+use crate::program::plan::CellId;
 use crate::types::Wave;
 use rustc_hash::FxHashSet;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use wavefront_graph::{GraphError, SignalId, Value, WaveTime, pattern_matches};
+
+/// Some signals in each of their cells, in order of cell. Never empty.
+pub type ByCell = Vec<(CellId, Arc<[SignalId]>)>;
 
 /// Patterns, and the signals of one program that they match.
 #[derive(Clone)]
@@ -52,8 +57,17 @@ impl Selection {
         }
     }
 
+    /// With no signal left, any cell can tell that the waves go on.
+    pub(crate) fn by_cell(&self) -> ByCell {
+        let mut by_cell = BTreeMap::<CellId, Vec<SignalId>>::from_iter(self.signals.is_empty().then_some((0, vec![])));
+        for &signal in self.signals.iter() {
+            by_cell.entry(self.program.cell_of(signal)).or_default().push(signal);
+        }
+        by_cell.into_iter().map(|(cell, signals)| (cell, signals.into())).collect()
+    }
+
     /// Its own part of a snapshot of more signals, of the same program.
-    pub fn part_of(&self, snapshot: &Frame) -> Frame {
+    pub(crate) fn part_of(&self, snapshot: &Frame) -> Frame {
         let mut rest = &snapshot.values[..];
         let values = self.signals.iter().filter_map(|signal| {
             // Most selections are runs of neighbours.

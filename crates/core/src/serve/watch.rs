@@ -5,10 +5,10 @@ use crate::context::Context;
 use crate::dataflow::inlet::Inlet;
 use crate::history::withheld::{self, Withheld};
 use crate::program::plan::CellId;
-use crate::protocol::Selection;
 use crate::protocol::feeds::{End, FeedId, FeedReply, Wish};
 use crate::protocol::message::{Consumer, Flow, Message, Producer, Question, Slice, Stream};
 use crate::protocol::view::{ClusterState, Course};
+use crate::protocol::{ByCell, Selection};
 use crate::types::timeout::{ANSWER, RETRY};
 use crate::types::{Micros, NodeId, Wave, planted};
 use std::sync::Arc;
@@ -18,7 +18,7 @@ pub struct Watch {
     pub token: u64,
     id: FeedId,
     selection: Selection,
-    cells: Vec<(CellId, Arc<[SignalId]>)>,
+    cells: ByCell,
     /// One for each of those.
     inlets: Vec<Inlet>,
     /// A read ends with its snapshot.
@@ -42,7 +42,7 @@ impl Watch {
         around: &mut Surroundings,
         (token, id): (u64, FeedId),
         selection: Selection,
-        cells: Vec<(CellId, Arc<[SignalId]>)>,
+        cells: ByCell,
         wish: Wish,
     ) -> Self {
         let after = if let Wish::Follow(after) = wish { after } else { None };

@@ -4,7 +4,7 @@ use crate::clients::Response;
 use crate::time::{MILLISECOND, Micros};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use wavefront_core::{Hub, HubInput, HubOutput, Input, Reading, Reply, RequestId};
+use wavefront_core::{Frame, Hub, HubInput, HubOutput, Input, Reading, Reply, RequestId};
 
 /// As over gRPC.
 const WORKING_EVERY: Micros = 100 * MILLISECOND;
@@ -24,6 +24,10 @@ impl HubDriver {
         Self { hub: Hub::new(cores), inbox: vec![], responses: vec![], waiting: BTreeMap::new(), has_slow_readers }
     }
 
+    fn send(&mut self, readers: Vec<RequestId>, frame: Arc<Frame>) {
+        self.responses.extend(readers.into_iter().map(|id| (id, Response::Frame(frame.clone()))));
+    }
+
     /// Returns how long it can wait for its next turn.
     pub fn turn(&mut self, now: Micros, has_leader: bool, to_node: &mut Vec<Input>) -> Micros {
         for input in self.inbox.drain(..) {
@@ -40,10 +44,8 @@ impl HubDriver {
         for output in outputs {
             match output {
                 HubOutput::ToNode(request) => to_node.push(Input::FromHub(request)),
-                HubOutput::Frame { readers, frame, part } => {
-                    let frame = part.map_or(frame.clone(), |part| Arc::new(part.part_of(&frame)));
-                    self.responses.extend(readers.into_iter().map(|id| (id, Response::Frame(frame.clone()))));
-                }
+                HubOutput::Frame { readers, frame } => self.send(readers, frame),
+                HubOutput::Snapshot { readers, snapshot } => self.send(readers, snapshot.frame()),
                 HubOutput::Refused { id, refusal } => {
                     self.responses.push((id, Response::Reply(Reply::Refused(refusal))))
                 }

@@ -45,13 +45,17 @@ impl Group {
 
     /// Gives the readers that are to get this frame, and notes that they have.
     pub fn offer(&mut self, frame: &Frame) -> Vec<RequestId> {
-        let is_due = frame.snapshot || !frame.is_empty() || frame.time_ms >= self.due_ms;
+        self.offer_wave(frame.wave, frame.time_ms, !frame.is_empty())
+    }
+
+    pub fn offer_wave(&mut self, wave: Wave, time_ms: u64, has_news: bool) -> Vec<RequestId> {
+        let is_due = has_news || time_ms >= self.due_ms;
         if is_due {
-            self.due_ms = frame.time_ms.saturating_add(self.quiet_ms.unwrap_or(0));
+            self.due_ms = time_ms.saturating_add(self.quiet_ms.unwrap_or(0));
         }
-        let owed = self.readers.iter_mut().filter(|it| it.after < Some(frame.wave) && (is_due || !it.has_begun));
+        let owed = self.readers.iter_mut().filter(|it| it.after < Some(wave) && (is_due || !it.has_begun));
         let note = |reader: &mut Reader| {
-            (reader.after, reader.has_begun) = (Some(frame.wave), true);
+            (reader.after, reader.has_begun) = (Some(wave), true);
             reader.id
         };
         owed.map(note).collect()

@@ -4,9 +4,9 @@ use super::HubOutput;
 use super::audience::{Audience, Group};
 use super::line::Plan;
 use super::readers::InterestId;
-use crate::program::codec;
+use super::renumbering::Renumbering;
+use super::snapshot::Snapshot;
 use crate::protocol::feeds::FeedId;
-use crate::protocol::message::Slice;
 use crate::protocol::{Frame, RequestId, Selection};
 use crate::types::{Invariant, Wave, holds};
 use std::cmp::Reverse;
@@ -40,28 +40,19 @@ struct Index {
     by_time: BinaryHeap<Reverse<(u64, u32)>>,
 }
 
-/// One frame from cells' slices. Where a signal comes twice, the later slice holds the newer value.
-pub fn unpack(selection: &Selection, wave: Wave, since: Wave, is_snapshot: bool, slices: &[Slice]) -> Frame {
-    let mut values: Vec<_> = slices.iter().flat_map(|slice| codec::changes(&slice.bytes)).collect();
-    values.reverse();
-    values.sort_by_key(|&(signal, _)| signal);
-    values.dedup_by_key(|&mut (signal, _)| signal);
-    let time = slices.iter().map(|slice| slice.time).max_by_key(|time| time.time_ms).unwrap_or_default();
-    selection.frame(wave, time, is_snapshot, values, since)
-}
-
 impl Index {
     /// A replay's frames may be of an earlier graph than the groups' selections.
     fn new(audience: &Audience, whole: Option<InterestId>, frame: &Frame) -> Self {
         let (by_signal, by_time) = Default::default();
         let mut index = Self { graph_id: frame.program.graph_id(), by_signal, whole: vec![], by_time };
+        let mut renumbering = Renumbering::default();
         for (place, group) in (0..).zip(audience.groups()) {
             index.by_time.push(Reverse((group.wakes_at_ms(), place)));
             match Some(group.interest) == whole {
                 true => index.whole.push(place),
-                false => {
-                    index.by_signal.extend(group.selection.on(&frame.program).signals.iter().map(|&it| (it, place)))
-                }
+                false => index
+                    .by_signal
+                    .extend(renumbering.on(&group.selection, &frame.program).signals.iter().map(|&it| (it, place))),
             }
         }
         index.by_signal.sort();
@@ -83,9 +74,9 @@ impl Index {
     }
 }
 
-fn send(outputs: &mut Vec<HubOutput>, readers: Vec<RequestId>, frame: &Arc<Frame>, part: Option<Selection>) {
+fn send(outputs: &mut Vec<HubOutput>, readers: Vec<RequestId>, frame: &Arc<Frame>) {
     if !readers.is_empty() {
-        outputs.push(HubOutput::Frame { readers, frame: frame.clone(), part });
+        outputs.push(HubOutput::Frame { readers, frame: frame.clone() });
     }
 }
 
@@ -131,26 +122,32 @@ impl Feed {
         self.take_groups()
     }
 
+    pub fn share(&mut self, snapshot: Snapshot, outputs: &mut Vec<HubOutput>) {
+        (self.position, self.has_begun) = (Some(snapshot.wave), true);
+        for group in self.audience.groups_mut() {
+            let own =
+                if Some(group.interest) == self.whole { snapshot.clone() } else { snapshot.cut(&group.selection) };
+            let readers = group.offer_wave(snapshot.wave, snapshot.time_ms, true);
+            outputs.push(HubOutput::Snapshot { readers, snapshot: own });
+        }
+    }
+
     pub fn fan_out(&mut self, frame: Frame, outputs: &mut Vec<HubOutput>) {
+        if frame.snapshot {
+            return self.share(Snapshot::of(frame), outputs);
+        }
         let frame = Arc::new(frame);
         (self.position, self.has_begun) = (Some(frame.wave), true);
-        if frame.snapshot {
-            for group in self.audience.groups_mut() {
-                let part = (Some(group.interest) != self.whole).then(|| group.selection.clone());
-                send(outputs, group.offer(&frame), &frame, part);
-            }
-            return;
-        }
         self.index.take_if(|index| index.graph_id != frame.program.graph_id());
         let index = self.index.get_or_insert_with(|| Index::new(&self.audience, self.whole, &frame));
         let groups = self.audience.groups_mut();
         for &place in &index.whole {
-            send(outputs, groups[place as usize].offer(&frame), &frame, None);
+            send(outputs, groups[place as usize].offer(&frame), &frame);
         }
         let mut offer_part = |group: &mut Group, values| {
             let part = frame.with(values, group.selection.matching(&frame.removed));
             if !part.is_empty() {
-                send(outputs, group.offer(&part), &Arc::new(part), None);
+                send(outputs, group.offer(&part), &Arc::new(part));
             }
         };
         for pairs in index.concerned(&frame).chunk_by(|one, next| one.0 == next.0) {
@@ -170,7 +167,7 @@ impl Feed {
             readers.extend(groups[place as usize].offer(&empty));
             index.by_time.push(Reverse((groups[place as usize].wakes_at_ms(), place)));
         }
-        send(outputs, readers, &Arc::new(empty), None);
+        send(outputs, readers, &Arc::new(empty));
     }
 
     pub fn invariant(&self) -> Invariant {

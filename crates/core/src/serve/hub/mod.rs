@@ -9,14 +9,18 @@ mod feed;
 mod late;
 mod line;
 mod readers;
+mod renumbering;
+mod snapshot;
 #[cfg(test)]
 mod tests;
 mod tidy;
 
+pub use snapshot::Snapshot;
+
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::feeds::{End, FeedId, FeedReply, FeedRequest, FromHub, Goal, Notice, ToHub, Wish};
-use crate::protocol::{Frame, Reading, RequestId, Selection, Start};
+use crate::protocol::{ByCell, Frame, Reading, RequestId, Selection, Start};
 use crate::types::{Invariant, Micros, Refusal, Wave, holds};
 use audience::{Audience, Group, Reader};
 use feed::Feed;
@@ -25,7 +29,6 @@ use line::{Lines, Plan, Purpose, Span};
 use readers::Readers;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use wavefront_graph::SignalId;
 
 /// Sinks share a feed if they read the same cells. Past this many different sets of several cells, the rest share one
 /// feed, until a cell is [`late`].
@@ -46,11 +49,14 @@ pub enum HubInput {
 
 pub enum HubOutput {
     ToNode(FromHub),
-    /// With `part`, the readers are owed only [`Selection::part_of`] the frame. That can take long, so it is left to them.
     Frame {
         readers: Vec<RequestId>,
         frame: Arc<Frame>,
-        part: Option<Selection>,
+    },
+    /// A read ends with it.
+    Snapshot {
+        readers: Vec<RequestId>,
+        snapshot: Snapshot,
     },
     /// Ends the request.
     Refused {
@@ -71,6 +77,8 @@ pub struct Hub {
     /// The sets of several cells that have feeds of their own.
     spans: BTreeSet<Arc<[CellId]>>,
     late: LateCells,
+    /// Clients that read much in a loop ask for the same again and again.
+    last_wide: Option<(Selection, ByCell)>,
     /// Named sinks whose position is to be asked for, and those whose position has been.
     unasked: VecDeque<Lookup>,
     asked: BTreeMap<FeedId, Lookup>,
@@ -101,6 +109,7 @@ impl Hub {
             last_feed: 0,
             spans: BTreeSet::new(),
             late: LateCells::default(),
+            last_wide: None,
             unasked: VecDeque::new(),
             asked: BTreeMap::new(),
             paused: vec![],
@@ -195,6 +204,7 @@ impl Hub {
         self.program = Some(program);
         self.spans.clear();
         self.late.clear();
+        self.last_wide = None;
         for (plan, audience) in self.lines.take_followers() {
             audience.into_groups().for_each(|group| self.place(group, plan.alone.is_some()));
         }
@@ -267,12 +277,25 @@ impl Hub {
                 let others = self.feeds.values().filter(|feed| matches!(feed.plan.purpose, Purpose::Replay(_)));
                 replay(Goal::FramesAfter(wave), (self.lanes / (1 + others.count())).max(2))
             }
-            (Purpose::Follow(_), _) => watch(&selection, Wish::Follow(after)),
-            _ => watch(&selection, Wish::Read),
+            (purpose, _) => {
+                let wish = if matches!(purpose, Purpose::Follow(_)) { Wish::Follow(after) } else { Wish::Read };
+                self.watch(&selection, wish)
+            }
         };
         self.lines.charge(now_us, line, &request);
         let id = self.request(request);
         self.feeds.insert(id, Feed::new(plan, selection, whole, after, audience));
+    }
+
+    fn watch(&mut self, selection: &Selection, wish: Wish) -> FeedRequest {
+        let is_same =
+            |(last, _): &(Selection, _)| last.program == selection.program && last.signals == selection.signals;
+        let cells =
+            self.last_wide.as_ref().filter(|it| is_same(it)).map_or_else(|| selection.by_cell(), |it| it.1.clone());
+        if line::is_wide(selection) {
+            self.last_wide = Some((selection.clone(), cells.clone()));
+        }
+        FeedRequest::Watch { selection: selection.clone(), cells, wish }
     }
 
     /// Forgets a feed that has ended.
@@ -291,9 +314,11 @@ impl Hub {
         }
         let Some(feed) = self.feeds.get_mut(&id) else { return };
         match reply {
-            FeedReply::Slices { wave, since, is_snapshot, slices } => {
-                let frame = feed::unpack(&feed.selection, wave, since, is_snapshot, &slices);
-                feed.fan_out(frame, &mut self.outputs);
+            FeedReply::Slices { wave, since, is_snapshot: true, slices } => {
+                feed.share(Snapshot::packed(feed.selection.clone(), wave, since, slices), &mut self.outputs);
+            }
+            FeedReply::Slices { wave, since, slices, .. } => {
+                feed.fan_out(snapshot::unpack(&feed.selection, wave, since, false, &slices), &mut self.outputs);
             }
             FeedReply::Frames(frames) => {
                 frames.into_iter().for_each(|frame| feed.fan_out(frame, &mut self.outputs));
@@ -391,14 +416,4 @@ impl Hub {
         holds!(placed.iter().filter(|&&id| self.readers.is_open(id)).count() == self.readers.len());
         Ok(())
     }
-}
-
-fn watch(selection: &Selection, wish: Wish) -> FeedRequest {
-    // With no signal left, any cell can tell that the waves go on.
-    let mut by_cell = BTreeMap::<CellId, Vec<SignalId>>::from_iter(selection.signals.is_empty().then_some((0, vec![])));
-    for &signal in selection.signals.iter() {
-        by_cell.entry(selection.program.cell_of(signal)).or_default().push(signal);
-    }
-    let cells = by_cell.into_iter().map(|(cell, signals)| (cell, signals.into())).collect();
-    FeedRequest::Watch { selection: selection.clone(), cells, wish }
 }

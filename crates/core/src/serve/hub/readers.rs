@@ -1,11 +1,11 @@
 //! Who reads what. Readers with the same selection have one *interest*, which is resolved and counted once.
 
+use super::renumbering::Renumbering;
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::{RequestId, Selection};
 use crate::types::{Invariant, Refusal, holds};
 use rustc_hash::FxHashMap;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use wavefront_graph::SignalId;
 
@@ -24,6 +24,7 @@ pub struct Readers {
     interests: FxHashMap<InterestId, Interest>,
     ids: FxHashMap<Key, InterestId>,
     last_id: InterestId,
+    renumbering: Renumbering,
     /// Of the subscriptions, and of the reads.
     loads: [Load; 2],
 }
@@ -110,26 +111,18 @@ impl Readers {
         self.open.get(&reader)?.1.clone()
     }
 
-    fn interest(&mut self, id: InterestId) -> &mut Interest {
-        self.interests.get_mut(&id).expect("it has an open reader")
-    }
-
     pub fn selection(&mut self, id: InterestId, program: &Arc<Program>) -> Selection {
-        let interest = self.interest(id);
+        let interest = self.interests.get_mut(&id).expect("it has an open reader");
         if interest.selection.program != *program {
-            (interest.selection, interest.cells) = (interest.selection.on(program), None);
+            (interest.selection, interest.cells) = (self.renumbering.on(&interest.selection, program), None);
         }
         interest.selection.clone()
     }
 
     /// Those of its signals, in the program that [`Self::selection`] was last asked for.
     pub fn cells(&mut self, id: InterestId) -> Arc<[CellId]> {
-        let Interest { selection, cells, .. } = self.interest(id);
-        let find = || {
-            let mut cells = BTreeSet::new();
-            cells.extend(selection.signals.iter().map(|&signal| selection.program.cell_of(signal)));
-            if cells.is_empty() { [0].into() } else { cells.into_iter().collect() }
-        };
+        let Interest { selection, cells, .. } = self.interests.get_mut(&id).expect("it has an open reader");
+        let find = || selection.by_cell().into_iter().map(|(cell, _)| cell).collect();
         cells.get_or_insert_with(find).clone()
     }
 

@@ -4,7 +4,7 @@ use super::*;
 use crate::program::{Genesis, codec};
 use crate::protocol::message::Slice;
 use proptest::prelude::*;
-use wavefront_graph::{Graph, Kinds, Value};
+use wavefront_graph::{Graph, Kinds, SignalId, Value};
 use wavefront_workload::{Shape, Size};
 
 const WAVE_MS: u64 = 10;
@@ -15,7 +15,7 @@ fn period(signal: SignalId) -> Wave {
 }
 
 struct Watched {
-    cells: Vec<(CellId, Arc<[SignalId]>)>,
+    cells: ByCell,
     wish: Wish,
 }
 
@@ -66,13 +66,15 @@ impl Rig {
                     self.watches.insert(id, Watched { cells, wish });
                 }
                 HubOutput::ToNode(FromHub(id, _)) => drop(self.watches.remove(&id)),
-                HubOutput::Frame { readers, frame, part } => {
-                    let frame = part.map_or_else(|| Frame::clone(&frame), |part| part.part_of(&frame));
-                    readers.into_iter().for_each(|id| self.heard.entry(id).or_default().push(frame.clone()));
-                }
+                HubOutput::Frame { readers, frame } => self.hear(readers, &frame),
+                HubOutput::Snapshot { readers, snapshot } => self.hear(readers, &snapshot.frame()),
                 HubOutput::Refused { refusal, .. } => self.refused.push(refusal),
             }
         }
+    }
+
+    fn hear(&mut self, readers: Vec<RequestId>, frame: &Frame) {
+        readers.into_iter().for_each(|id| self.heard.entry(id).or_default().push(frame.clone()));
     }
 
     fn run(&mut self, waves: Wave) {

@@ -3,10 +3,10 @@
 //! A feed's signals never change. A *successor* is opened beside the old feeds, and takes their readers over with its
 //! first frame, so nobody waits for it.
 
+use super::Hub;
 use super::audience::{self, Audience};
 use super::feed::Feed;
 use super::line::{FOLLOWERS, Plan, Purpose};
-use super::{Hub, watch};
 use crate::protocol::feeds::{FeedId, Wish};
 use crate::types::timeout::TICK_US;
 use crate::types::{Micros, Wave};
@@ -83,7 +83,7 @@ impl Hub {
         }
         let Some((selection, whole)) = audience::union(groups) else { return };
         let after = ids.iter().filter_map(|id| self.feeds[id].position).min();
-        let request = watch(&selection, Wish::Follow(after));
+        let request = self.watch(&selection, Wish::Follow(after));
         self.lines.charge(now_us, FOLLOWERS, &request);
         let mut successor = Feed::new(plan, selection, whole, after, Audience::default());
         successor.replaces = ids;

@@ -1,0 +1,79 @@
+//! A frame with its encodings, each made once for all readers that get it.
+
+use crate::serving::{FEW_SIGNALS_MAX, aside_if};
+use bytes::Bytes;
+use std::ops::Deref;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use wavefront_core::{Frame, Snapshot, Wave};
+
+static ALL_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+pub struct SharedFrame {
+    frame: OnceLock<Arc<Frame>>,
+    /// What the frame is made from, by the first reader that looks at it.
+    snapshot: Option<Box<Snapshot>>,
+    pub(crate) weight_bytes: usize,
+    pub(crate) json: OnceLock<Bytes>,
+    pub(crate) server_sent_event: OnceLock<Bytes>,
+    pub(crate) protobuf: OnceLock<Bytes>,
+}
+
+impl From<Arc<Frame>> for SharedFrame {
+    fn from(frame: Arc<Frame>) -> Self {
+        Self::new(frame.weight_bytes(), frame.into(), None)
+    }
+}
+
+impl From<Snapshot> for SharedFrame {
+    fn from(snapshot: Snapshot) -> Self {
+        Self::new(snapshot.weight_bytes, OnceLock::new(), Some(snapshot.into()))
+    }
+}
+
+impl SharedFrame {
+    fn new(frame_bytes: usize, frame: OnceLock<Arc<Frame>>, snapshot: Option<Box<Snapshot>>) -> Self {
+        let (weight_bytes, [json, server_sent_event, protobuf]) = (size_of::<Self>() + frame_bytes, Default::default());
+        ALL_BYTES.fetch_add(weight_bytes, Relaxed);
+        Self { frame, snapshot, weight_bytes, json, server_sent_event, protobuf }
+    }
+
+    /// Of all that wait for a reader.
+    pub(crate) fn all_bytes() -> usize {
+        ALL_BYTES.load(Relaxed)
+    }
+
+    /// Unlike the field, this does not unpack a snapshot.
+    pub(crate) fn wave(&self) -> Wave {
+        self.snapshot.as_ref().map_or_else(|| self.deref().wave, |snapshot| snapshot.wave)
+    }
+
+    /// Unpacks a snapshot where that holds up no other client.
+    pub(crate) async fn unpacked(self: Arc<Self>) -> Arc<Self> {
+        let is_long =
+            self.frame.get().is_none() && self.snapshot.as_ref().is_some_and(|it| it.values > FEW_SIGNALS_MAX);
+        aside_if(is_long, move || {
+            self.frame();
+            self
+        })
+        .await
+    }
+
+    fn frame(&self) -> &Frame {
+        self.frame.get_or_init(|| self.snapshot.as_ref().expect("it has a frame or a snapshot").frame())
+    }
+}
+
+impl Drop for SharedFrame {
+    fn drop(&mut self) {
+        ALL_BYTES.fetch_sub(self.weight_bytes, Relaxed);
+    }
+}
+
+impl Deref for SharedFrame {
+    type Target = Frame;
+
+    fn deref(&self) -> &Frame {
+        self.frame()
+    }
+}
