@@ -768,6 +768,15 @@ components:
                 type: [integer, "null"]
                 description: If set, the waves from `from_wave` up to this one cannot be had of signals that depend on the reactor.
               cause: {type: string}
+        largest_states:
+          description: The 10 signals with the most state on this node, as of its last checkpoint.
+          type: array
+          items:
+            type: object
+            required: [signal, bytes]
+            properties:
+              signal: {type: string}
+              bytes: {$ref: "#/components/schemas/Count"}
         usage:
           description: The bytes that this node holds in memory and on disk.
           type: object

@@ -40,5 +40,6 @@ pub use types::Bug;
 pub use types::chain::{Chain, Era};
 pub use types::{
     Class, ClusterId, Config, EvictedStatus, Health, Micros, NodeId, NodeStatus, Now, Profile, Progress,
-    QuarantineStatus, Receipt, Refusal, Remedy, Settings, SinkStatus, Stall, StartError, Status, Usage, Wave, rules,
+    QuarantineStatus, Receipt, Refusal, Remedy, Settings, SinkStatus, Stall, StartError, StateStatus, Status, Usage,
+    Wave, rules,
 };

@@ -1,7 +1,7 @@
 //! One cell's reactors: a wave's share and frames go in, and a record of what changed comes out.
 
 use super::record::Record;
-use crate::program::cell_state::{Opened, Saver};
+use crate::program::cell_state::{self, Opened, Saver, Sizes};
 use crate::program::codec::{self, News};
 use crate::program::plan::CellId;
 use crate::program::{Contents, Program, batch};
@@ -20,6 +20,8 @@ pub struct Cell {
     program: Arc<Program>,
     engine: Engine,
     saver: Saver,
+    /// As of the last save.
+    pub sizes: Arc<Sizes>,
     upstream: usize,
     /// For each route that ends here, the slots of its sources.
     routes: FxHashMap<u64, Box<[Slot]>>,
@@ -42,6 +44,7 @@ impl Cell {
         Opened { states, fresh, saver }: Opened,
         progress: &Progress,
     ) -> Result<Self, String> {
+        let sizes = Sizes::of_states(&states).into();
         let (part, mut states) = (&program.cells[id as usize], FxHashMap::from_iter(states));
         let Contents { owned, routes, readers } = part.contents.read();
         let owned = owned.to_vec();
@@ -65,6 +68,7 @@ impl Cell {
             readings_set_aside: engine.set_aside_count(),
             engine,
             saver,
+            sizes,
             routes,
             exports,
             parts: vec![vec![]; part.downstream.len() + 3],
@@ -78,7 +82,9 @@ impl Cell {
     }
 
     pub fn save(&mut self, progress: &Progress) -> Result<SavedState, Unsaved> {
-        self.saver.save(&mut self.engine, &progress.reactor)
+        self.saver
+            .save(&mut self.engine, &progress.reactor)
+            .inspect(|saved| self.sizes = cell_state::sizes(&saved.root).into())
     }
 
     /// Runs one wave. `frames` has one from each cell upstream, and then a share from each ingest shard.

@@ -17,6 +17,7 @@ mod twins;
 
 use crate::context::Context;
 use crate::context::job::JobId;
+use crate::program::cell_state::Sizes;
 use crate::program::plan::CellId;
 use crate::program::{Program, generation};
 use crate::protocol::blob::{Kept, Key};
@@ -297,6 +298,10 @@ impl Cells {
 
     pub fn reports(&self, cx: &Context) -> Vec<RunnerReport> {
         self.runners.values().map(|runner| runner.report(cx)).collect()
+    }
+
+    pub fn sizes(&self) -> impl Iterator<Item = &Sizes> {
+        self.runners.values().map(|runner| &*runner.sizes)
     }
 
     pub fn add_usage(&self, usage: &mut Usage) {

@@ -12,6 +12,7 @@ use crate::context::blob_cache::BlobFetch;
 use crate::context::job::JobId;
 use crate::context::{Context, Output};
 use crate::net::LINKS_MAX;
+use crate::program::cell_state::Sizes;
 use crate::program::plan::CellId;
 use crate::protocol::blob::Key;
 use crate::protocol::block::is_quarantined;
@@ -23,6 +24,7 @@ use crate::store::StateFetch;
 use crate::types::timeout::{BEHIND, BURST_US, LASTING_US, OVERDUE, RETRY};
 use crate::types::{Invariant, Micros, NodeId, Wave, holds};
 use bytes::Bytes;
+use std::sync::Arc;
 use wavefront_graph::WaveTime;
 use wavefront_graph::{SignalId, Unsaved};
 
@@ -54,6 +56,7 @@ pub struct Runner {
     pub twins: Twins,
     snapshots: Snapshots,
     readings_set_aside: Option<u64>,
+    pub sizes: Arc<Sizes>,
     /// Its place among the cell's runners.
     assignment: usize,
     work_us: Micros,
@@ -106,6 +109,7 @@ impl Runner {
             snapshots: Snapshots::default(),
             assignment: 0,
             readings_set_aside: None,
+            sizes: Arc::default(),
             work_us: 0,
             turnaround_us: 0,
         };
@@ -220,6 +224,7 @@ impl Runner {
         }
         if let Body::Reactors(cell) = &body {
             self.readings_set_aside = Some(cell.readings_set_aside);
+            self.sizes = cell.sizes.clone();
         }
         self.state = State::Idle(body);
         restored.into_iter().for_each(|basis| self.handover.on_restored(basis));

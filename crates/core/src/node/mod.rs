@@ -7,6 +7,7 @@ mod joining;
 mod messages;
 mod problems;
 mod readiness;
+mod state_sizes;
 mod status;
 
 use crate::context::job::JobId;

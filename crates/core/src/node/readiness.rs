@@ -91,6 +91,7 @@ impl Node {
             ..cluster
         };
         self.leader.iter().for_each(|leader| leader.add_gauges(&mut status));
+        cluster_state.iter().for_each(|it| super::state_sizes::add(&mut status, &it.program, self.cells.sizes()));
         problems::judge(status, is_in_touch)
     }
 }

@@ -43,6 +43,10 @@ pub struct Sizes {
 }
 
 impl Sizes {
+    pub fn of_states(states: &[(SignalId, SignalState)]) -> Self {
+        Self::of(states.iter().map(|(signal, state)| (*signal, state.bytes() as u64)))
+    }
+
     fn of(signals: impl Iterator<Item = (SignalId, u64)>) -> Self {
         let mut sizes = Self::default();
         for (signal, bytes) in signals {
@@ -111,7 +115,7 @@ pub fn differing(one: &[u8], other: &[u8]) -> Vec<SignalId> {
 pub fn sizes(root: &[u8]) -> Sizes {
     match read_root(root) {
         Ok((.., Some(Tail::Packed(layout)))) => layout.sizes,
-        Ok((states, ..)) => Sizes::of(states.iter().map(|(signal, state)| (*signal, state.bytes() as u64))),
+        Ok((states, ..)) => Sizes::of_states(&states),
         Err(_) => Sizes::default(),
     }
 }

@@ -57,7 +57,16 @@ pub struct Status {
     #[serde(default)]
     pub evicted: Vec<EvictedStatus>,
     pub quarantined: Vec<QuarantineStatus>,
+    /// Of the signals on this node, as of its last checkpoint.
+    #[serde(default)]
+    pub largest_states: Vec<StateStatus>,
     pub usage: Usage,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StateStatus {
+    pub signal: String,
+    pub bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -167,4 +176,7 @@ pub struct Usage {
     /// Writes, frames and disk records that wait for their turn.
     pub queued_bytes: usize,
     pub disk_bytes: u64,
+    /// The states of its cells, as of their last checkpoint.
+    #[serde(default)]
+    pub state_bytes: u64,
 }

@@ -29,6 +29,7 @@ fn gauges(status: &Status) -> prometheus::Result<Registry> {
         ("log_memory_bytes", "The log since the last checkpoint, in memory.", usage.log_bytes as u64),
         ("history_memory_bytes", "Outputs kept for other runners and for sinks.", usage.history_bytes as u64),
         ("queued_bytes", "Writes, frames and disk records that wait.", usage.queued_bytes as u64),
+        ("state_bytes", "The state of the cells that run on this node.", usage.state_bytes),
         ("disk_bytes", "The size of this node's log on disk.", usage.disk_bytes),
     ];
     let cluster = [
@@ -77,6 +78,8 @@ fn gauges(status: &Status) -> prometheus::Result<Registry> {
         lag.with_label_values(&[&sink.name]).set(sink.lag_ms as f64 / 1e3);
         waves.with_label_values(&[&sink.name]).set(status.saved_wave.saturating_sub(sink.wave) as f64);
     }
+    let states = labelled("wavefront_signal_state_bytes", "The largest states on this node.", "signal")?;
+    status.largest_states.iter().for_each(|state| states.with_label_values(&[&state.signal]).set(state.bytes as f64));
     let expiry = "wavefront_certificate_expiry_timestamp_seconds";
     let expiry = labelled(expiry, "When the first certificate in a file of the keys folder ends.", "file")?;
     for (file, end) in crate::access::expiry::ends() {
