@@ -34,7 +34,7 @@ use serde::de::DeserializeOwned;
 pub use stale::{FreshKeys, FreshSum, Stale, StaleKeys};
 pub use tariff::{Rate, Tariff, TariffParams};
 pub use threshold::{Limits, LowerLimit, Threshold, ThresholdParams};
-pub use window::{Window, WindowParams};
+pub use window::{Extent, SteppedWindow, Window, WindowParams};
 
 pub(crate) fn register(kinds: Kinds) -> Kinds {
     macro_rules! with_both_forms {
@@ -53,6 +53,8 @@ pub(crate) fn register(kinds: Kinds) -> Kinds {
     .overload::<Threshold<f64, LowerLimit<f64>>>("threshold")
     .overload::<Bill<i64, FallbackPrice<i64>>>("bill")
     .overload::<Bill<f64, FallbackPrice<f64>>>("bill")
+    .overload::<Window<i64, SteppedWindow>>("window")
+    .overload::<Window<f64, SteppedWindow>>("window")
     .kind::<Fresh>("fresh")
     .kind::<FreshKeys>("fresh_keys")
     .kind::<StaleKeys>("stale_keys")

@@ -1,18 +1,35 @@
 //! A sum over a sliding stretch of wave time.
 
-use crate::{ExactSum, Number, Reactor, Result, Tally, TimeSeries, View, Wave};
+use crate::{Error, ExactSum, Number, Reactor, Result, Tally, TimeSeries, View, Wave};
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::marker::PhantomData;
 
 /// `window`: the sum of the inputs' updates whose time is after now − `ms`.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Window<N: Number = i64> {
+pub struct Window<N: Number = i64, P = WindowParams> {
     total: N::Sum,
     /// The sum of the undated updates of each time in the window.
     undated: TimeSeries<N::Sum>,
     /// The same for readings. Those that are older than one that has left stay out if the window is made longer.
     dated: TimeSeries<N::Sum>,
+    #[serde(skip)]
+    params: PhantomData<fn(P)>,
+}
+
+impl<N: Number, P> Default for Window<N, P> {
+    fn default() -> Self {
+        let (total, undated, dated, params) = Default::default();
+        Self { total, undated, dated, params }
+    }
+}
+
+/// The params of a [`Window`]: [`WindowParams`] or [`SteppedWindow`].
+pub trait Extent: DeserializeOwned + Send + Sync + 'static {
+    fn ms(&self) -> u64;
+    fn step_ms(&self) -> u64;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,25 +38,55 @@ pub struct WindowParams {
     pub ms: u64,
 }
 
-impl<N: Number> Reactor for Window<N> {
+impl Extent for WindowParams {
+    fn ms(&self) -> u64 {
+        self.ms
+    }
+
+    fn step_ms(&self) -> u64 {
+        1
+    }
+}
+
+/// Dates each update at the last millisecond of its step, so a long window keeps one sum for a step, not for each wave.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SteppedWindow {
+    pub ms: u64,
+    pub step_ms: u64,
+}
+
+impl Extent for SteppedWindow {
+    fn ms(&self) -> u64 {
+        self.ms
+    }
+
+    fn step_ms(&self) -> u64 {
+        self.step_ms
+    }
+}
+
+impl<N: Number, P: Extent> Reactor for Window<N, P> {
     type Inputs = Tally<N>;
     type Output = N;
-    type Params = WindowParams;
+    type Params = P;
     const VERSION: u32 = 1;
 
-    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<WindowParams>) -> Result<N> {
-        let Self { total, undated, dated } = self;
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<P>) -> Result<N> {
+        let Self { total, undated, dated, .. } = self;
+        let (ms, step_ms) = (wave.params().ms(), wave.params().step_ms());
+        let end_of_step = |time_ms: u64| time_ms - time_ms % step_ms + (step_ms - 1);
         let sum = inputs.split_sum(|amount| {
-            if let Some(at_ms) = amount.at_ms.filter(|&at_ms| at_ms >= dated.forgotten_before()) {
+            if let Some(at_ms) = amount.at_ms.map(end_of_step).filter(|&at_ms| at_ms >= dated.forgotten_before()) {
                 dated.update(at_ms, |sum| amount.add_to(sum));
                 amount.add_to(total);
             }
         });
         if sum != N::Sum::default() {
-            undated.update(wave.time_ms(), |earlier| earlier.add_sum(&sum));
+            undated.update(end_of_step(wave.time_ms()), |earlier| earlier.add_sum(&sum));
             total.add_sum(&sum);
         }
-        let start_ms = (wave.time_ms() + 1).saturating_sub(wave.params().ms);
+        let start_ms = (wave.time_ms() + 1).saturating_sub(ms);
         let oldest = [undated, dated].map(|series| {
             while let Some((_, sum)) = series.pop_before(start_ms) {
                 total.remove_sum(&sum);
@@ -47,10 +94,15 @@ impl<N: Number> Reactor for Window<N> {
             series.oldest()
         });
         if let Some(oldest_ms) = oldest.into_iter().flatten().min() {
-            wave.wake_at(oldest_ms.saturating_add(wave.params().ms));
+            wave.wake_at(oldest_ms.saturating_add(ms));
         }
         inputs.check()?;
         total.get()
+    }
+
+    fn check(params: &P, _: usize) -> Result<()> {
+        let fits = (1..=params.ms().max(1)).contains(&params.step_ms());
+        if fits { Ok(()) } else { Err(Error::new("step_ms must be at least 1 and at most ms")) }
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {

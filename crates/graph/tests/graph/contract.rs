@@ -105,6 +105,15 @@ fn a_window_is_open_at_its_start_and_expires_without_traffic() {
 }
 
 #[test]
+fn a_window_with_steps_keeps_one_sum_for_each() {
+    let params = json!({"ms": 40_000, "step_ms": 10_000});
+    let mut rig = Rig::new(&[source("a", "last"), reactor("window", "window", &["a"], params)]);
+    (0..5000).for_each(|wave| _ = rig.write("a", 1).wave_without_failover(wave * 4));
+    assert!(rig.engine.save()[1].1.bytes() < 100);
+    assert_eq!([49_998, 49_999, 59_998, 59_999].map(|time_ms| rig.wave(time_ms).get("window")), [5000, 2500, 2500, 0]);
+}
+
+#[test]
 fn a_long_window_saves_a_few_bytes_a_wave() {
     let mut rig = Rig::new(&[source("a", "last"), reactor("window", "window", &["a"], json!({"ms": 40_000}))]);
     (0..20_000).for_each(|wave| _ = rig.write("a", 500_000).wave_without_failover(wave * 4));

@@ -92,7 +92,9 @@ impl Model {
             },
             "total" => Self::Total(0),
             "count" => Self::Count(0),
-            "window" => Self::Window { ms: params["ms"].as_u64()?, window: Box::default() },
+            "window" if params.get("step_ms").is_none() => {
+                Self::Window { ms: params["ms"].as_u64()?, window: Box::default() }
+            }
             "peak" => {
                 let ms = params["ms"].as_u64().unwrap_or(u64::MAX);
                 Self::Peak { ms, empty: int_or("empty", 0)?, peak: Box::default() }
