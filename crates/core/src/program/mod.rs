@@ -21,6 +21,7 @@ pub use packed::PackedProgram;
 pub use wavefront_graph::Code;
 pub(crate) use wavefront_graph::check_code;
 
+use crate::types::{Invariant, holds};
 use layout::Index;
 use plan::{CellId, Cut};
 use std::fmt;
@@ -74,6 +75,17 @@ impl Program {
 
     pub(crate) fn has_the_cut_of(&self, other: &Self) -> bool {
         self.index.cut_id == other.index.cut_id
+    }
+
+    /// The cells form a DAG in the order of their numbers, and both ends know each link.
+    pub(crate) fn invariant(&self) -> Invariant {
+        for (cell, part) in (0..).zip(&self.cells) {
+            holds!(
+                part.upstream.iter().chain([&cell]).chain(&part.downstream).is_sorted_by(|first, next| first < next)
+            );
+            holds!(part.upstream.iter().all(|&from| self.cells[from as usize].downstream.binary_search(&cell).is_ok()));
+        }
+        Ok(())
     }
 }
 

@@ -147,7 +147,7 @@ impl ClusterState {
         holds!(view.epoch == self.program.epoch() && view.assignments.len() >= self.program.cells.len());
         holds!(view.up.is_sorted_by(|first, second| first < second));
         holds!(view.assignments.iter().all(|twins| BTreeSet::from_iter(twins).len() == twins.len()));
-        Ok(())
+        self.program.invariant()
     }
 }
 
