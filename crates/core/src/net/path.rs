@@ -29,6 +29,8 @@ pub struct Path {
     stall: Option<Stall>,
     /// When a stall last ended.
     recovered_us: Option<Micros>,
+    /// When the straight way last took over from a detour.
+    returned_us: Option<Micros>,
     /// When this detour was taken, or the straight way was last tried.
     tried_us: Micros,
 }
@@ -72,7 +74,7 @@ impl Path {
 
     /// Whether the straight way is broken, or has lately stalled although the peer lived.
     pub fn is_flaky(&self, now_us: Micros) -> bool {
-        self.is_detour() || self.recovered_us.is_some_and(|recovered_us| now_us < recovered_us + MEMORY_US)
+        self.is_detour() || self.recovered_us.max(self.returned_us).is_some_and(|then_us| now_us < then_us + MEMORY_US)
     }
 
     /// Whether it is of little use just now. TCP hides losses, which show as delays long before they add up to a stall.
@@ -80,7 +82,7 @@ impl Path {
         let has_just_stalled = self.recovered_us.is_some_and(|recovered_us| now_us < recovered_us + BEHIND.base_us);
         // That is more than any one late answer can add.
         let is_delayed = self.delay_us > STALL.base_us / DELAY_SAMPLES;
-        self.is_detour() || self.is_stalled() || has_just_stalled || is_delayed
+        self.is_stalled() || has_just_stalled || is_delayed
     }
 
     pub fn on_sent(&mut self, now_us: Micros) {
@@ -90,6 +92,12 @@ impl Path {
     /// Only the part of the span counts in which something was owed.
     pub fn excuse(&mut self, span_us: Micros, now_us: Micros) {
         self.owed_us.iter_mut().for_each(|owed_us| *owed_us = (*owed_us + span_us).min(now_us));
+        self.delay_us = self.delay_us.saturating_sub(span_us);
+    }
+
+    /// This node's own queues may have caused it.
+    pub fn forget_delay(&mut self) {
+        self.delay_us = 0;
     }
 
     pub fn on_ack(&mut self, now_us: Micros, sample_us: Option<Micros>, is_more_owed: bool) {
@@ -122,7 +130,9 @@ impl Path {
     }
 
     pub fn take(&mut self, via: Via, now_us: Micros) {
-        *self = Self { via, recovered_us: Some(now_us), tried_us: now_us, ..Self::default() };
+        let recovered_us = if self.is_stalled() { Some(now_us) } else { self.recovered_us };
+        let returned_us = if via.is_empty() { Some(now_us) } else { self.returned_us };
+        *self = Self { via, recovered_us, returned_us, tried_us: now_us, ..Self::default() };
     }
 
     pub fn tick(&mut self, now_us: Micros, patience_us: Micros, backs_off: bool) -> Step {
@@ -148,7 +158,11 @@ impl Path {
                 self.stall = Some(Stall { probes: Retry::after(now_us), found: None, has_waited: false });
                 Step::Search { repeats: 0 }
             }
-            None if !self.via.is_empty() && now_us > self.tried_us + MEMORY_US => {
+            // A detour that outlasts its cause breaks with the next cut. But a link that has just failed again must wait.
+            None if !self.via.is_empty()
+                && now_us > self.tried_us + patience_us
+                && self.returned_us.is_none_or(|returned_us| now_us > returned_us + MEMORY_US) =>
+            {
                 self.tried_us = now_us;
                 Step::PingStraight
             }

@@ -19,6 +19,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::Arc;
 
+/// With this much on its way, delays may come from this node's own queues and say nothing of its links.
+const QUEUE_BYTES: usize = 64 << 10;
 const BULK_BYTES_MIN: usize = 512 << 10;
 
 pub struct Transport {
@@ -202,6 +204,10 @@ impl Transport {
             self.directory.sweep(|id| members.contains(&id) || self.sessions.contains_key(&id));
             self.swept_us = now_us;
         }
+        let flowing = self.sessions.values().filter(|session| !session.path.is_stalled());
+        if flowing.map(Session::bytes).sum::<usize>() > QUEUE_BYTES {
+            self.sessions.values_mut().for_each(|session| session.path.forget_delay());
+        }
         let (mut packets, mut stalled, mut searches, mut changes) = (vec![], vec![], vec![], 0);
         for (&peer, session) in &mut self.sessions {
             let patience_us = self.slack.allow(session.path.patience());
@@ -217,7 +223,10 @@ impl Transport {
                     searches.extend(session.needs_route().then_some(repeats));
                     packets.extend(session.path.is_detour().then(|| (peer, vec![], Kind::Ping(now_us))));
                 }
-                Step::PingStraight => packets.push((peer, vec![], Kind::Ping(now_us))),
+                Step::PingStraight => {
+                    packets.push((peer, vec![], Kind::Ping(now_us)));
+                    self.doubted.insert(peer);
+                }
                 Step::Changed => {
                     session.rewind();
                     self.ready.insert(peer);
