@@ -26,7 +26,7 @@ use crate::protocol::state::CellState;
 use crate::protocol::view::View;
 use crate::types::roster::Roster;
 use crate::types::rules::Mandate;
-use crate::types::timeout::{LAG, Timeout};
+use crate::types::timeout::{ANSWER, LAG, Timeout};
 use crate::types::{Moment, NodeId, Term, Wave};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -148,7 +148,9 @@ impl Leader {
             let peer = peers.get_mut(member.id).expect("it was inserted just now");
             peer.symptoms = tally.symptoms.get(&member.id).copied().unwrap_or_default();
             if !has_promised {
-                peer.health.await_promise(cx.mono_us(), election_us + cx.allow(STRAGGLING));
+                let is_alive = campaign.probed.get(member.id).is_some();
+                let again_us = if is_alive { election_us } else { election_us.min(cx.allow(ANSWER)) };
+                peer.health.await_promise(cx.mono_us(), again_us + cx.allow(STRAGGLING));
             }
         }
         let clocks = tally.clocks.clone();

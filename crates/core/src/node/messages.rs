@@ -89,8 +89,9 @@ impl Node {
             Message::Reject(_) | Message::Farewell { .. } => {}
             Message::Outgrown { roster, checkpoint } => self.on_outgrown(from, roster, checkpoint),
 
-            Message::Probe { token, rank, roster } => {
+            Message::Probe { token, rank, roster, resigned } => {
                 self.founding = None;
+                resigned.into_iter().for_each(|term| self.vote(|election, voter| election.on_resigned(voter, term)));
                 self.vote(|election, voter| election.on_probe(voter, from, token, rank, roster));
             }
             Message::Probed(probed) => self.vote(|election, voter| election.on_probed(voter, from, probed)),
@@ -234,8 +235,8 @@ impl Node {
 
     fn on_leader_message(&mut self, from: NodeId, term: Term, message: LeaderMessage) {
         if matches!(message, LeaderMessage::Resign) {
-            if self.follower.leader == Some((from, term)) && self.election.has_leader() {
-                self.vote(Election::release);
+            if self.follower.leader == Some((from, term)) {
+                self.vote(|election, voter| election.on_resigned(voter, term));
             }
             return;
         }

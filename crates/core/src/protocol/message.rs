@@ -42,6 +42,8 @@ pub enum Message {
         token: u64,
         rank: usize,
         roster: RosterVersion,
+        /// The last term whose leader is known to have resigned.
+        resigned: Option<Term>,
     },
     Probed(Probed),
     Prepare {

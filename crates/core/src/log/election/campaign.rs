@@ -29,6 +29,8 @@ pub struct Campaign {
     awaits_stragglers: bool,
     /// It asks for no promises before then.
     earliest_us: Micros,
+    /// Its probes pass this on, since a leader often resigns because few hear it.
+    pub resigned: Option<Term>,
     pub probed: Survey,
     highest: Term,
     /// When the others were last asked, or a promise last came.
@@ -108,13 +110,20 @@ pub fn may_lead(roster: &Roster, node: NodeId) -> bool {
 }
 
 impl Campaign {
-    pub fn start(cx: &mut Context, store: &Store, rank: usize, awaits_stragglers: bool, earliest_us: Micros) -> Self {
-        cx.debug("campaign", format!("rank {rank}"));
+    pub fn start(
+        cx: &mut Context,
+        store: &Store,
+        rank: usize,
+        awaits_stragglers: bool,
+        earliest_us: Micros,
+        resigned: Option<Term>,
+    ) -> Self {
         let mut campaign = Self {
             phase: Phase::Probing { token: cx.rng.random(), enough_us: None },
             rank,
             awaits_stragglers,
             earliest_us,
+            resigned,
             probed: Survey::default(),
             highest: Term::default(),
             moved_us: 0,
@@ -159,7 +168,7 @@ impl Campaign {
             (roster.members.iter().map(|it| it.id), self.deadline_us.saturating_sub(cx.mono_us()));
         let (question, asked): (_, Vec<NodeId>) = match &self.phase {
             &Phase::Probing { token, .. } => (
-                Message::Probe { token, rank: self.rank, roster: roster.version },
+                Message::Probe { token, rank: self.rank, roster: roster.version, resigned: self.resigned },
                 members.filter(|&id| self.probed.get(id).is_none()).collect(),
             ),
             Phase::Pledging(_) => return,

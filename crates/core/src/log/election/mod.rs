@@ -21,6 +21,7 @@ pub use voter::Voter;
 use super::follower::Follower;
 use super::store::Store;
 use crate::context::Context;
+use crate::net::LINKS_MAX;
 use crate::protocol::message::{Heartbeat, Message, Probed, Promise};
 use crate::types::roster::{Incarnation, Roster};
 use crate::types::rules::Mandate;
@@ -37,6 +38,17 @@ use turns::{Rounds, YIELD_US_MAX};
 const MISSED: Timeout = Timeout::round_trip(60_000);
 /// A node that starts gives the others this long to find it, even if its disk says that there are none.
 pub const LISTEN_US: Micros = 600_000;
+
+/// A node that starts may have an old roster, so the present leader gets time to call it before it asks for promises.
+fn listen_us(voter: &Voter) -> Micros {
+    match voter.members() {
+        // Its restart was verified.
+        _ if voter.has_vote() => 0,
+        // One or two old images would be all that such a roster needs.
+        ..=2 => LISTEN_US,
+        _ => PATIENCE.base_us,
+    }
+}
 
 enum State {
     /// It trusts a leader, which may be itself.
@@ -75,6 +87,8 @@ pub struct Election {
     round_trip_us: Micros,
     /// When this node last stopped leading.
     led_us: Option<Micros>,
+    /// The term of the last leader, if that is known to have resigned. Its heartbeats may still be on their way.
+    resigned: Option<Term>,
     /// Probes that came while it stood by another node.
     deferred: BTreeMap<NodeId, Deferred>,
     /// What it tells a candidate once that is synced.
@@ -93,12 +107,15 @@ impl Election {
             leader_timeout: LeaderTimeout::new(voter.cx),
             round_trip_us: 0,
             led_us: None,
+            resigned: None,
             deferred: BTreeMap::new(),
             owed: None,
             obstacle: None,
             survey: None,
         };
-        election.wait(voter, voter.cx.allow(PATIENCE).min(LISTEN_US));
+        // A probe disturbs no leader, but it dials every member.
+        let wait_us = if voter.members() <= LINKS_MAX { 0 } else { voter.cx.allow(PATIENCE).min(LISTEN_US) };
+        election.wait(voter, wait_us);
         election
     }
 
@@ -136,6 +153,9 @@ impl Election {
     }
 
     pub fn on_heartbeat(&mut self, cx: &Context, leader: NodeId, term: Term, heartbeat: Heartbeat) {
+        if self.resigned == Some(term) {
+            return;
+        }
         if let Some(until_us) = self.leader_timeout.on_heartbeat(cx, (leader, term), heartbeat, self.has_leader()) {
             (self.state, self.round_trip_us) = (State::Following { leader, until_us }, heartbeat.round_trip_us);
             (self.rounds, self.owed, self.obstacle, self.survey) = Default::default();
@@ -147,6 +167,17 @@ impl Election {
             State::Bidding(campaign) => campaign.on_peer_lost(node),
             state if state.stands_by(voter.cx.me) == Some(node) => self.release(voter),
             _ => {}
+        }
+    }
+
+    pub fn on_resigned(&mut self, voter: &mut Voter, term: Term) {
+        if voter.follower.leader.is_some_and(|(_, followed)| followed == term) {
+            self.resigned = Some(term);
+            match &mut self.state {
+                State::Following { .. } => self.release(voter),
+                State::Bidding(campaign) => campaign.resigned = self.resigned,
+                State::Promised { .. } | State::Waiting { .. } => {}
+            }
         }
     }
 
@@ -171,16 +202,27 @@ impl Election {
         let is_starting = !self.leader_timeout.has_heard();
         // An operator who vouches has given up on the silent nodes.
         let awaits_stragglers = is_starting && !voter.store.testimony(voter.cx).vouched;
-        // A voter's restart was verified, so its roster is no old one. Any other probes while it listens.
-        let earliest_us = if voter.has_vote() { 0 } else { voter.cx.started_us + LISTEN_US };
+        let earliest_us = voter.cx.started_us + listen_us(voter);
         let rank = self.rank(voter);
-        self.state =
-            State::Bidding(Campaign::start(voter.cx, voter.store, rank, awaits_stragglers, earliest_us).into());
-        self.rounds.bids += 1;
+        if !self.is_first_look() {
+            voter.cx.debug("campaign", format!("rank {rank}"));
+        }
+        self.state = State::Bidding(
+            Campaign::start(voter.cx, voter.store, rank, awaits_stragglers, earliest_us, self.resigned).into(),
+        );
+    }
+
+    /// A node that starts probes whether or not there is a leader, so that is no campaign until another answers.
+    fn is_first_look(&self) -> bool {
+        !self.leader_timeout.has_heard() && self.rounds.bids == 0
     }
 
     pub fn on_probed(&mut self, voter: &mut Voter, from: NodeId, probed: Probed) {
+        let is_first_look = self.is_first_look();
         let State::Bidding(campaign) = &mut self.state else { return };
+        if is_first_look && from != voter.cx.me && campaign.probed.nodes().all(|node| node == voter.cx.me) {
+            voter.cx.debug("campaign", format!("rank {}", campaign.rank));
+        }
         let was_ready = campaign.ready_us().is_some();
         let mandate = campaign.on_probed(voter.cx, voter.store, from, probed);
         if let Some(ready_us) = campaign.ready_us().filter(|_| !was_ready) {
@@ -237,6 +279,7 @@ impl Election {
         self.obstacle = voter.store.roster().map(|roster| campaign.obstacle(voter.cx, roster));
         self.survey = campaign.term().is_none().then(|| std::mem::take(&mut campaign.probed));
         let rest_us = self.rounds.rest_us(voter.cx, campaign);
+        self.rounds.bids += 1;
         self.wait(voter, rest_us);
         self.answer_deferred(voter);
     }

@@ -1,10 +1,12 @@
 //! Whose turn it is to bid, and how long a bid may take. None of this bears on safety.
 
 use super::campaign::Campaign;
+use super::leader_timeout::PATIENCE;
 use super::{State, Voter};
 use crate::context::Context;
 use crate::log::election::Election;
 use crate::log::recovery::takeover_us_max;
+use crate::net::LINKS_MAX;
 use crate::types::timeout::{MEMORY_US, OVERDUE, ROUND_TRIP_US_MAX, Timeout};
 use crate::types::{Micros, NodeId};
 use rand::Rng;
@@ -16,8 +18,8 @@ const TURN: Timeout = Timeout::one_way(15_000);
 const YIELD_US: Micros = 80_000;
 /// The most that a rival gets, and how long a probe waits for an answer.
 pub(super) const YIELD_US_MAX: Micros = 400_000;
-/// How long a candidate may take over its promises, besides the round trip. It doubles while they come late, for the sake of long logs.
-const PREPARING: Timeout = Timeout::round_trip(600_000);
+/// A promise takes a candidate this part of a turn, with its dial.
+const PROMISES_PER_TURN: Micros = 8;
 /// A new leader copies its log at least this fast, which its first round allows for.
 const COPIED_BYTES_PER_US: usize = 400;
 /// Nodes of later rank do not probe while a rival does, or all of a large cluster would.
@@ -33,7 +35,7 @@ pub(super) struct Rounds {
     pub rivals: BTreeMap<NodeId, usize>,
     /// Until then this node asks for no promises, since a rival of better rank may be about to.
     pub held_until_us: Micros,
-    /// This node's bids, and how many in a row got a promise too late.
+    /// This node's failed bids, and how many in a row got a promise too late.
     pub bids: u32,
     late_bids: u32,
     pub was_promised_late: bool,
@@ -68,12 +70,14 @@ impl Rounds {
         self.late_bids = if std::mem::take(&mut self.was_promised_late) { self.late_bids + 1 } else { 0 };
         let doublings = self.late_bids.max(campaign.rounds_failed_among_all(voter.cx, voter.store)).min(DOUBLINGS_MAX);
         // The last winner may have been deposed while it read a long log, and so would this one be.
-        let earned_us = PREPARING.base_us << self.promises.saturating_mul(2).min(DOUBLINGS_MAX);
+        let earned_us = (2 * PATIENCE.base_us) << self.promises.saturating_mul(2).min(DOUBLINGS_MAX);
         let log_bytes = voter.store.usage().log_bytes;
         let reading_us = takeover_us_max(log_bytes).min(earned_us + (log_bytes / COPIED_BYTES_PER_US) as Micros);
         let round_trips_us = campaign.probed.nodes().filter_map(|node| voter.cx.bus.net.round_trip_us(node));
         let path_us = round_trips_us.max().unwrap_or(0).min(ROUND_TRIP_US_MAX) + voter.fetching_us();
-        (voter.cx.allow(PREPARING) << doublings).max(reading_us) + path_us
+        // A candidate is waited for as a leader is, once the promises have had their time.
+        let promises_us = 2 * voter.store.sync_us + voter.members() as Micros * TURN.base_us / PROMISES_PER_TURN;
+        ((voter.cx.allow(Timeout::round_trip(PATIENCE.base_us)) + promises_us) << doublings).max(reading_us) + path_us
     }
 
     /// The rest after a bid that has failed.
@@ -99,7 +103,9 @@ impl Election {
         let turn_us = voter.cx.allow(TURN) + self.round_trip_us / 3;
         let jitter_us = voter.cx.rng.random_range(0..=turn_us * turns.min(2) / 2);
         let late_turns = if voter.has_vote() { 0 } else { rank.saturating_sub(EAGER_RANKS as u64) };
-        turns * turn_us + jitter_us + late_turns * RESTARTED_TURN_US
+        // In a small cluster the probes may overlap, and show who is first.
+        let later_us = if voter.members() <= LINKS_MAX { voter.cx.allow(TURN) } else { turn_us };
+        turns.min(1) * turn_us + turns.saturating_sub(1) * later_us + jitter_us + late_turns * RESTARTED_TURN_US
     }
 
     /// A rival may be deaf or dead, so it gets no more time than it needs.

@@ -18,6 +18,10 @@ pub struct Voter<'a> {
 }
 
 impl Voter<'_> {
+    pub(super) fn members(&self) -> usize {
+        self.store.roster().map_or(0, |roster| roster.members.len())
+    }
+
     /// Whether this run of the node has its vote. While a majority does, no other node is needed as a candidate.
     pub(super) fn has_vote(&self) -> bool {
         let me = self.store.roster().and_then(|roster| roster.member(self.cx.me));
