@@ -25,8 +25,15 @@ pub struct FrameReplay {
     pub is_paired: bool,
     /// The time from that checkpoint to the latest wave.
     pub span_us: Micros,
-    /// The nodes on which such a replay has been too slow, and when.
-    pub overran: BTreeMap<NodeId, Micros>,
+    /// The nodes on which such a replay has been too slow.
+    pub overran: BTreeMap<NodeId, Overrun>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Overrun {
+    Once,
+    /// Also when it was given longer, so it may hang yet.
+    Again,
 }
 
 /// Why a node had better run no cell, from the weakest reason to the strongest.
@@ -39,8 +46,7 @@ enum Reluctance {
     New,
     Suspect,
     Crawling,
-    /// The longer ago, the more likely it is to have recovered.
-    Overran(Micros),
+    Overran(Overrun),
 }
 
 pub struct Placement {

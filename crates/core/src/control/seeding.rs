@@ -2,6 +2,7 @@
 
 use super::enrolment::{Candidates, Enrolment};
 use super::peers::Peers;
+use super::placement::Overrun;
 use super::quarantine::Inspector;
 use super::scene::Scene;
 use crate::context::Context;
@@ -34,8 +35,8 @@ pub struct Seeding {
     served: BTreeMap<(CellId, Incarnation), Micros>,
     /// The cells that were given longer, and up to which wave.
     patient: BTreeMap<CellId, Wave>,
-    /// The slow processes that each cell was moved off since the last checkpoint, and when.
-    relieved: BTreeMap<CellId, BTreeMap<(NodeId, Incarnation), Micros>>,
+    /// The slow processes that each cell was moved off since the last checkpoint.
+    relieved: BTreeMap<CellId, BTreeMap<(NodeId, Incarnation), Overrun>>,
     /// The nodes that have yet to be marked as slow for that.
     pub overrunning: Vec<NodeId>,
 }
@@ -64,9 +65,10 @@ impl Seeding {
     }
 
     /// The nodes that a cell was moved off since the last checkpoint, unless they have started again.
-    pub fn overran(&self, peers: &Peers) -> BTreeMap<NodeId, Micros> {
+    pub fn overran(&self, peers: &Peers) -> BTreeMap<NodeId, Overrun> {
         let is_running = |&(node, process): &(NodeId, _)| peers.get(node).is_some_and(|it| it.incarnation == process);
-        self.relieved.values().flatten().filter(|(it, _)| is_running(it)).map(|(&(node, _), &us)| (node, us)).collect()
+        let running = self.relieved.values().flatten().filter(|(it, _)| is_running(it));
+        running.map(|(&(node, _), &overrun)| (node, overrun)).collect()
     }
 
     pub fn forget_before(&mut self, checkpoint: Wave) {
@@ -227,7 +229,7 @@ impl Seeding {
         if let Some(peer) = scene.peers.get(node) {
             self.served.insert((cell, peer.incarnation), cx.mono_us());
             self.patient.insert(cell, scene.last);
-            self.relieved.entry(cell).or_default().entry((node, peer.incarnation)).or_insert(cx.mono_us());
+            self.relieved.entry(cell).or_default().entry((node, peer.incarnation)).or_insert(Overrun::Once);
             self.send_seed(cx, scene, node, cell);
             self.overrunning.push(node);
         }
@@ -243,8 +245,7 @@ impl Seeding {
             runners.filter(|(.., it)| is_slow(it)).map(|(node, process, it)| (node, process, it.cell)).collect();
         for (node, process, cell) in slow {
             let left = self.relieved.entry(cell).or_default();
-            if left.len() < RELIEFS_MAX && !left.contains_key(&(node, process)) {
-                left.insert((node, process), cx.mono_us());
+            if left.len() < RELIEFS_MAX && left.insert((node, process), Overrun::Again) != Some(Overrun::Again) {
                 self.overrunning.push(node);
             }
         }

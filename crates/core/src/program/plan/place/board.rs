@@ -307,8 +307,11 @@ impl<'a> Board<'a> {
                 }
             } else if !booked && let Some(lane) = self.least_wanted_lane(cell, runner.host) {
                 self.shift_load(cell, lane, runner.host);
-                let others_live = self.rows[cell].assigned().all(|(other, stays)| other == lane || stays.caught_up);
-                if runner.caught_up && others_live {
+                // A runner that keeps up goes only if the others do too. One that is behind is no loss.
+                let row = &self.rows[cell];
+                let can_go = row.lanes[lane].is_some_and(|leaver| !leaver.caught_up)
+                    || row.assigned().all(|(_, it)| it.caught_up);
+                if runner.caught_up && can_go {
                     self.rows[cell].lanes[lane] = Some(runner);
                 } else {
                     self.rows[cell].arriving.push(runner);
