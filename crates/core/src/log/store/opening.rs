@@ -13,7 +13,9 @@ impl Stored {
         if let Some((found, _)) = self.identity.as_ref().filter(|(found, _)| *found != config.cluster) {
             return Err(StartError::OtherCluster { found: found.clone(), expected: config.cluster.clone() });
         }
-        let is_unreadable = self.damage_through > self.floor;
+        // Nothing rests on what a node wrote before it was last readmitted.
+        let was_readmitted = std::mem::take(&mut self.returns).get(&cx.me) == Some(&true);
+        let is_unreadable = self.damage_through > self.floor && !was_readmitted;
         match self.anchors.judge(cx, config, self.floor, &mut self.segment) {
             Verdict::Verified(earlier) if !is_unreadable => {
                 cx.incarnation = successor(earlier, cx.rng.random());

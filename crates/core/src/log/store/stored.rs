@@ -6,8 +6,8 @@ use crate::log::index::{Entry, Index};
 use crate::protocol::fragment::Fragment;
 use crate::store::record::{self, Found, Record};
 use crate::store::{BlobIndex, Inventory};
-use crate::types::roster::Roster;
-use crate::types::{StartError, Term, Wave};
+use crate::types::roster::{Roster, Standing};
+use crate::types::{NodeId, StartError, Term, Wave};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,6 +24,8 @@ pub struct Stored {
     pub(super) damaged: bool,
     /// Unreadable bytes may have held waves up to this one.
     pub(super) damage_through: Wave,
+    /// Since those bytes: the members that have been returning, and whether they have then voted again.
+    pub(super) returns: BTreeMap<NodeId, bool>,
     pub(super) identity: Option<(String, Arc<Roster>)>,
     /// The fragments after the checkpoint, which an election may need.
     pub(super) tail: BTreeMap<Wave, Vec<Fragment>>,
@@ -50,10 +52,13 @@ impl Stored {
         self.index.add_file(segment, bytes.len() as u64);
         for found in record::scan(&bytes) {
             let Found::Record(range, record) = found? else {
-                self.damage_through = Wave::MAX;
+                (self.damage_through, self.returns) = (Wave::MAX, BTreeMap::new());
                 continue;
             };
             (self.promised, self.damaged) = (self.promised.max(record.promised), record.damaged);
+            if let Some((_, roster)) = record.identity.as_ref().filter(|_| self.damage_through > 0) {
+                self.note_returns(roster);
+            }
             self.identity = record.identity.clone().or(self.identity.take());
             if let Some(fragment) = record.fragments.last().filter(|fragment| fragment.wave > record.checkpoint)
                 && self.damage_through == Wave::MAX
@@ -69,6 +74,16 @@ impl Stored {
             record.fragments.into_iter().for_each(|fragment| self.remember(fragment));
         }
         Ok(())
+    }
+
+    fn note_returns(&mut self, roster: &Roster) {
+        for member in &roster.members {
+            match member.standing {
+                Standing::Returning => _ = self.returns.entry(member.id).or_default(),
+                Standing::Witness => {}
+                Standing::Voter => _ = self.returns.entry(member.id).and_modify(|has_voted| *has_voted = true),
+            }
+        }
     }
 
     pub(super) fn take_stock(&mut self, at: DiskRange, record: &Record) {
