@@ -88,7 +88,15 @@ impl Leader {
         }
         let k = usize::from(audience!(self).code(cx, usize::MAX).k);
         let k = if cx.bus.net.slack.is_large_cluster() { bolder_k(k).min(self.membership.roster.k_max()) } else { k };
-        Tempo { gap_us: self.pace.gap_us, has_room: self.pace.has_room, k }
+        let mut disks: Vec<_> = self.peers.up().filter_map(|(_, peer)| peer.disk_waves).collect();
+        disks.sort_unstable();
+        let disk_waves = disks.into_iter().rev().take(self.membership.roster.holders_needed(1)).min();
+        Tempo {
+            gap_us: self.pace.gap_us,
+            has_room: self.pace.has_room,
+            k,
+            disk_waves: disk_waves.unwrap_or(cx.disk_waves),
+        }
     }
 
     pub(super) fn next_heartbeat(&self, cx: &Context) -> Heartbeat {

@@ -52,6 +52,7 @@ pub struct Peer {
     pub gap: Option<(Wave, Wave)>,
     /// Whether its disk has yet to lose the mark of being empty or damaged.
     pub is_damaged: bool,
+    pub disk_waves: Option<Wave>,
     /// Whether its disk has taken anything in this run.
     pub has_synced: bool,
 }
@@ -176,6 +177,7 @@ impl Peers {
         (peer.generation, peer.symptoms) = (report.generation, report.symptoms);
         (peer.whole_through, peer.is_damaged) = (report.whole_through, report.is_damaged);
         peer.lacks_program = report.view > 0 && report.generation.is_none();
+        peer.disk_waves = Some(report.disk_waves.into());
         peer.has_synced = report.roster != RosterVersion::default();
         self.has_changed |= peer.uptime_us.replace(report.uptime_us).is_none() || is_new;
         is_new

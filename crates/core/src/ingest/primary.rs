@@ -145,7 +145,7 @@ impl Primaries {
         for (&shard, primary) in &mut self.primaries {
             primary.forget_before(Stamp::of(roster, cluster_state));
             if primary.is_waiting() && cx.since(primary.closed_us) >= gap_us {
-                primary.close(cx, cluster_state, roster, shard);
+                primary.close(cx, cluster_state, roster, shard, self.tempo.disk_waves);
             }
             primary.advance(cx, cluster_state, shard, self.tempo.k, lane);
             let due_us = primary.is_waiting().then_some(primary.closed_us + unbidden_us);
@@ -192,13 +192,20 @@ impl Primary {
         self.blobs.retain(|blob| blob.deposit.roster.version == roster || blob.is_offered);
     }
 
-    fn close(&mut self, cx: &mut Context, cluster_state: &ClusterState, roster: &Arc<Roster>, shard: Shard) {
+    fn close(
+        &mut self,
+        cx: &mut Context,
+        cluster_state: &ClusterState,
+        roster: &Arc<Roster>,
+        shard: Shard,
+        disk_waves: Wave,
+    ) {
         self.closed_us = cx.mono_us();
         let asked: Vec<Asked> =
             self.open.extract_if(.., |asked| asked.stamp == Stamp::of(roster, cluster_state)).collect();
         if !asked.is_empty() {
             let content = deduplicator::wrap(asked.iter().map(|asked| (asked.epoch, &asked.entries)));
-            let horizon = (cx.disk_waves / 8).clamp(HORIZON_WAVES.0, HORIZON_WAVES.1);
+            let horizon = (disk_waves / 8).clamp(HORIZON_WAVES.0, HORIZON_WAVES.1);
             let key = Key { until: cluster_state.marks.saved + horizon, id: cx.token() };
             let keepers = cluster_state.view.assignments[cluster_state.deduplicator(shard) as usize].clone();
             let deposit = Deposit::new(cx, roster, BlobRef { key, len: content.len(), keepers }, content, true);

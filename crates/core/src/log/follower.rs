@@ -193,6 +193,7 @@ impl Follower {
             is_watching,
             generation: self.current().map(|cluster_state| cluster_state.program.generation()),
             runners: if self.current().is_some() { runners } else { vec![] },
+            disk_waves: cx.disk_waves.try_into().unwrap_or(u16::MAX),
             is_damaged: !store.synced.is_sound,
             whole_through: gap.map_or(store.checkpoint(), |(first, _)| first - 1),
             gap: gap.filter(|_| store.has_room(cx)),

@@ -264,6 +264,8 @@ pub struct Tempo {
     pub gap_us: Micros,
     pub has_room: bool,
     pub k: usize,
+    /// How many waves the smallest of the disks holds that a quorum needs.
+    pub disk_waves: Wave,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -343,6 +345,8 @@ pub struct Report {
     pub generation: Option<u32>,
     pub runners: Vec<RunnerReport>,
     pub is_damaged: bool,
+    /// How many waves its disk holds, as far as that matters.
+    pub disk_waves: u16,
     pub whole_through: Wave,
     pub gap: Option<(Wave, Wave)>,
     pub disk: DiskReport,
