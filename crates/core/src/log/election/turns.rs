@@ -1,7 +1,6 @@
 //! Whose turn it is to bid, and how long a bid may take. None of this bears on safety.
 
 use super::campaign::Campaign;
-use super::leader_timeout::PATIENCE;
 use super::{State, Voter};
 use crate::context::Context;
 use crate::log::election::Election;
@@ -18,8 +17,8 @@ const TURN: Timeout = Timeout::one_way(15_000);
 const YIELD_US: Micros = 80_000;
 /// The most that a rival gets, and how long a probe waits for an answer.
 pub(super) const YIELD_US_MAX: Micros = 400_000;
-/// A promise takes a candidate this part of a turn, with its dial.
-const PROMISES_PER_TURN: Micros = 8;
+/// How long a candidate may take over its promises, besides the round trip. It doubles while they come late, for the sake of long logs.
+const PREPARING: Timeout = Timeout::round_trip(600_000);
 /// A new leader copies its log at least this fast, which its first round allows for.
 const COPIED_BYTES_PER_US: usize = 400;
 /// Nodes of later rank do not probe while a rival does, or all of a large cluster would.
@@ -70,14 +69,12 @@ impl Rounds {
         self.late_bids = if std::mem::take(&mut self.was_promised_late) { self.late_bids + 1 } else { 0 };
         let doublings = self.late_bids.max(campaign.rounds_failed_among_all(voter.cx, voter.store)).min(DOUBLINGS_MAX);
         // The last winner may have been deposed while it read a long log, and so would this one be.
-        let earned_us = (2 * PATIENCE.base_us) << self.promises.saturating_mul(2).min(DOUBLINGS_MAX);
+        let earned_us = PREPARING.base_us << self.promises.saturating_mul(2).min(DOUBLINGS_MAX);
         let log_bytes = voter.store.usage().log_bytes;
         let reading_us = takeover_us_max(log_bytes).min(earned_us + (log_bytes / COPIED_BYTES_PER_US) as Micros);
         let round_trips_us = campaign.probed.nodes().filter_map(|node| voter.cx.bus.net.round_trip_us(node));
         let path_us = round_trips_us.max().unwrap_or(0).min(ROUND_TRIP_US_MAX) + voter.fetching_us();
-        // A candidate is waited for as a leader is, once the promises have had their time.
-        let promises_us = 2 * voter.store.sync_us + voter.members() as Micros * TURN.base_us / PROMISES_PER_TURN;
-        ((voter.cx.allow(Timeout::round_trip(PATIENCE.base_us)) + promises_us) << doublings).max(reading_us) + path_us
+        (voter.cx.allow(PREPARING) << doublings).max(reading_us) + path_us
     }
 
     /// The rest after a bid that has failed.
