@@ -35,6 +35,10 @@ const TRIGGERS: [&str; 4] = ["roster_changed", "checkpoint_started", "campaign",
 /// The leader begins to hold waves for a change of the graph, and sends the new graph's first block.
 const CHANGE_TRIGGERS: [&str; 3] = ["change_started", "graph_changed", "graph_changed"];
 
+/// A cluster of this many small machines costs as much as a hundred others, so it is rare.
+const HALVARD_NODES: usize = 150;
+const SEEDS_PER_HALVARD: u32 = 4_000;
+
 const FAULTS_MIN: usize = 3;
 
 /// Adds faults to a drawn scenario, or changes it in any other way.
@@ -84,7 +88,8 @@ fn is_sure_to_strike(fault: &Fault, nodes: usize) -> bool {
 impl Scenario {
     pub(crate) fn draw(seed: u64, nodes: Option<usize>, seconds: Option<f64>) -> Self {
         let mut draw = Draw(stream(seed, "scenario", 0));
-        let nodes = nodes.unwrap_or(draw.nodes());
+        let is_halvards = stream(seed, "size", 0).random_ratio(1, SEEDS_PER_HALVARD);
+        let nodes = nodes.or(is_halvards.then_some(HALVARD_NODES)).unwrap_or(draw.nodes());
         let seconds = seconds.unwrap_or(SECONDS);
         let zones = draw.pick(&[1, 2, 3, 3, 3, 5]);
         let mut scenario = Self {
@@ -109,6 +114,9 @@ impl Scenario {
             if draw.percent(percent) {
                 pattern(&mut draw, &mut scenario);
             }
+        }
+        if nodes >= HALVARD_NODES {
+            hardware::small_machines(&mut draw, &mut scenario);
         }
         scenario.faults.retain(|fault| fault.at <= seconds);
         scenario.faults.sort_by(|a, b| a.at.total_cmp(&b.at));
