@@ -166,6 +166,9 @@ impl Membership {
                 false => draft.is_waiting = true,
             }
         }
+        if changes_sides {
+            cx.debug("sides_changed", String::new());
+        }
         self.wants_checkpoint = draft.is_waiting;
         if let Cow::Owned(members) = draft.members {
             self.replace(members, &removed, changes_sides.then_some(cx.now.wall_ms), next_wave);

@@ -74,9 +74,8 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(Scenario { settings, machines, .. }: &Scenario) -> Self {
-        let budget_may_bind =
-            machines.disk_kb.is_some() || settings.history_disk_bytes < Settings::default().history_disk_bytes;
+    pub fn new(Scenario { settings, .. }: &Scenario) -> Self {
+        let budget_may_bind = settings.history_disk_bytes < Settings::default().history_disk_bytes;
         Self {
             history_ms: if budget_may_bind { 0 } else { settings.history_s.saturating_mul(1_000) },
             ..Self::default()

@@ -71,6 +71,12 @@ impl Disk {
         self.room.is_some_and(|room| bytes.sum::<usize>() as u64 > room)
     }
 
+    /// Whether the node may be short of room. It keeps up to three eighths free, and asks for more at three quarters of the rest.
+    pub fn is_crowded(&self) -> bool {
+        let bytes = || self.segments.values().map(|content| content.len() as u64).sum::<u64>();
+        self.room.is_some_and(|room| bytes() > room * 2 / 5)
+    }
+
     /// The promises assume room for the log since the last checkpoint, which no node may delete. So where faults hold
     /// checkpoints up until that takes half of the disk, the operator doubles it. Tells whether that happened.
     pub fn grow_for(&mut self, bytes: usize) -> bool {

@@ -117,8 +117,19 @@ impl Census {
     }
 }
 
+/// How far the last change of the members has come.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Change {
+    Made,
+    Checkpointing,
+    /// A later checkpoint is saved, so a majority has synced it.
+    #[default]
+    Saved,
+}
+
 #[derive(Default)]
 pub(crate) struct Duty {
+    change: Change,
     nodes: Vec<Node>,
     evict_after: Micros,
     old_images_max: Option<usize>,
@@ -204,8 +215,17 @@ impl Duty {
         self.nodes[node].is_vouched = false;
     }
 
+    pub(super) fn on_event(&mut self, name: &str) {
+        self.change = match (name, self.change) {
+            ("sides_changed", _) => Change::Made,
+            ("checkpoint_started", Change::Made) => Change::Checkpointing,
+            ("checkpoint_saved", Change::Checkpointing) => Change::Saved,
+            _ => self.change,
+        };
+    }
+
     pub(super) fn on_disk_lost(&mut self, node: usize) {
-        let is_changing = self.count(|node| node.place == Place::Unsettled) > 0;
+        let is_changing = self.change != Change::Saved && self.count(|node| node.place == Place::Unsettled) > 0;
         let own = &mut self.nodes[node];
         own.has_lost_change = is_changing || (own.has_lost_change && own.disk == Disk::Lost);
         (own.disk, own.is_vouched, own.catching_up_for) = (Disk::Lost, false, 0);
@@ -398,6 +418,21 @@ mod tests {
             let facts = |node| Facts { works: node != 9, is_leaving: unsettled.contains(&node), ..Facts::default() };
             duty.reassess(4, &Vec::from_iter((0..10).map(facts)), false, None::<fn(usize, usize) -> bool>);
             assert_eq!(duty.needs_operator(), is_needed);
+        }
+    }
+
+    #[test]
+    fn a_lost_disk_counts_as_silent_only_if_a_change_of_the_members_was_unsaved() {
+        let events = ["sides_changed", "checkpoint_started", "checkpoint_saved"];
+        for (count, is_needed) in [(0, false), (1, true), (2, true), (3, false)] {
+            let mut duty = duty("pppw", &[]);
+            let facts =
+                [false, false, false, true].map(|is_leaving| Facts { works: true, is_leaving, ..Facts::default() });
+            duty.reassess(4, &facts, false, None::<fn(usize, usize) -> bool>);
+            events[..count].iter().for_each(|event| duty.on_event(event));
+            duty.on_disk_lost(0);
+            duty.reassess(5, &facts, false, None::<fn(usize, usize) -> bool>);
+            assert_eq!(duty.needs_operator(), is_needed, "after {count} events");
         }
     }
 

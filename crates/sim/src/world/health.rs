@@ -242,7 +242,7 @@ impl Health {
     }
 
     pub fn history_is_owed(&self) -> bool {
-        self.clocks_trusted && !self.history.is_forfeit
+        self.clocks_trusted && !self.history.is_forfeit && !self.history.lacks_room()
     }
 
     /// Whether sinks and nodes may have to wait for history that only an absent member can still have.

@@ -13,6 +13,9 @@ pub(super) struct History {
     lost: BTreeSet<usize>,
     staying_min: usize,
     pub is_forfeit: bool,
+    /// Those whose disks have been filling, and those of them that have said that they leave history to the others.
+    pub crowded: BTreeSet<usize>,
+    pub shed: BTreeSet<usize>,
 }
 
 impl History {
@@ -30,8 +33,13 @@ impl History {
 
     /// Whether history may be only with these members. It is still owed, but not before they return.
     pub fn is_out_of_reach(&self, absent: impl Iterator<Item = usize>) -> bool {
-        self.is_forfeit
-            || self.is_beyond_minority(self.lost.len() + absent.filter(|it| !self.lost.contains(it)).count())
+        let lacking = BTreeSet::from_iter(self.lost.union(&self.shed).copied().chain(absent));
+        self.is_forfeit || self.is_beyond_minority(lacking.len())
+    }
+
+    /// Whether so many disks are short of room that the oldest history may go.
+    pub fn lacks_room(&self) -> bool {
+        !self.crowded.is_empty() && self.is_beyond_minority(self.lost.union(&self.crowded).count())
     }
 
     fn is_beyond_minority(&self, count: usize) -> bool {

@@ -333,6 +333,9 @@ impl World<'_> {
                 if machine.disk.grow_for(bytes.len()) {
                     self.stage.note("disk_enlarged", || node_name(node));
                 }
+                if machine.disk.is_crowded() {
+                    self.health.history.crowded.insert(node);
+                }
                 let transfer = bytes.len() as u64 / self.scenario.machines.disk_mb_s;
                 match machine.disk.begin_append(segment, offset, bytes) {
                     Ok(()) => self.stage.after(latency + transfer, Due::Synced { node, run }),
@@ -464,6 +467,10 @@ impl World<'_> {
         {
             self.health.history.on_lost(node);
         }
+        if name == "disk_small" && self.health.history.crowded.contains(&node) {
+            self.health.history.shed.insert(node);
+        }
+        self.health.duty.on_event(name);
         if name == "waves_withheld" {
             self.ledger.withheld_ends.extend(detail.rsplit(' ').next().and_then(|last| last.parse::<u64>().ok()));
         }
