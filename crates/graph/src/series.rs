@@ -58,7 +58,7 @@ impl Series {
 
     /// The time of the first entry after this one.
     pub fn after(&self, time: u64) -> Option<u64> {
-        self.0.range(time.checked_add(1)?..).next().map(|(time, _)| time)
+        self.0.after(time).map(|(time, _)| time)
     }
 
     /// Adds or replaces an entry, and then forgets all but the newest `count`.

@@ -121,7 +121,7 @@ impl High {
                 span.count += usize::from(readings.insert((key, at_ms), revised).is_none());
             }
             while span.count > count {
-                let (oldest, _) = readings.range((key, span.first_ms)..).next().expect("it was counted");
+                let (oldest, _) = readings.at_or_after((key, span.first_ms)).expect("it was counted");
                 readings.remove_held(oldest);
                 (span.first_ms, span.count) = (oldest.1 + 1, span.count - 1);
             }

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 /// Every period of every zone begins on a quarter hour.
 const QUARTER_HOUR_MS: u64 = 15 * MINUTE_MS;
@@ -93,6 +93,8 @@ struct Pricing<'a, N: Number> {
     now_ms: u64,
     behind_ms: i64,
     growth: &'a mut Growing<N>,
+    /// The last run of errors that it has walked through, and the price at its end.
+    errors: Option<(Range<u64>, Option<Result<N>>)>,
 }
 
 impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
@@ -106,8 +108,15 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
         let Self { owed, unpriced, prices, ledger, .. } = self;
         let (shift, mut growth) = (prices.follow(&price, wave), Growing::new(wave));
         let behind_ms = wave.time_ms().wrapping_sub(wave.clock_ms()) as i64;
-        let mut pricing =
-            Pricing { owed, prices, price: &price, now_ms: wave.time_ms(), behind_ms, growth: &mut growth };
+        let mut pricing = Pricing {
+            owed,
+            prices,
+            price: &price,
+            now_ms: wave.time_ms(),
+            behind_ms,
+            growth: &mut growth,
+            errors: None,
+        };
         if let Some(ledger) = ledger {
             ledger.reprice(shift, &mut pricing);
         }
@@ -175,16 +184,26 @@ fn combine<N: Number>(mut amounts: Vec<Amount<N>>, mut each: impl FnMut(Amount<N
 
 impl<N: Number> Pricing<'_, N> {
     /// The price then, or the next good one if that was an error. `None` if it is forgotten.
-    fn price_at(&mut self, mut at_ms: u64, mut date_ms: u64) -> Option<Result<N>> {
-        loop {
-            match (self.prices.at_wave(self.price, at_ms, date_ms)?, at_ms) {
-                (Ok(price), _) => return Some(Ok(price)),
-                (Err(_), failed_ms) => match self.prices.next_change(failed_ms) {
-                    Some(next_ms) => (at_ms, date_ms) = (next_ms, next_ms),
-                    None => return Some(self.price.value()),
-                },
+    fn price_at(&mut self, at_ms: u64, date_ms: u64) -> Option<Result<N>> {
+        if let price @ Ok(_) = self.prices.at_wave(self.price, at_ms, date_ms)? {
+            return Some(price);
+        }
+        if !self.errors.as_ref().is_some_and(|(times, _)| times.contains(&at_ms)) {
+            let (end_ms, price) = self.next_good_price(at_ms);
+            self.errors = Some((at_ms..end_ms, price));
+        }
+        self.errors.as_ref()?.1.clone()
+    }
+
+    /// With its time.
+    fn next_good_price(&mut self, mut failed_ms: u64) -> (u64, Option<Result<N>>) {
+        while let Some(next_ms) = self.prices.next_change(failed_ms) {
+            match self.prices.at(self.price, next_ms) {
+                Some(Err(_)) => failed_ms = next_ms,
+                price => return (next_ms, price),
             }
         }
+        (u64::MAX, Some(self.price.value()))
     }
 
     fn is_error_at(&mut self, at_ms: u64) -> bool {

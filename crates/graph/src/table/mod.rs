@@ -144,7 +144,16 @@ impl<K: Key, V: Row> Table<K, V> {
     }
 
     /// The row with the greatest key up to this one.
+    #[inline]
     pub fn at_or_before(&self, key: K) -> Option<(K, V)> {
+        if self.stored_last.is_some() {
+            return self.merged_at_or_before(key);
+        }
+        let (key, value) = &self.recent[self.place(key).map_or_else(|place| place.checked_sub(1), Some)?];
+        Some((*key, value.clone()?))
+    }
+
+    fn merged_at_or_before(&self, key: K) -> Option<(K, V)> {
         let mut bits = key.to_bits();
         loop {
             let count = match self.recent.back() {
@@ -165,6 +174,16 @@ impl<K: Key, V: Row> Table<K, V> {
             }
             bits = found_bits.checked_sub(1)?;
         }
+    }
+
+    /// The row with the least key from this one on.
+    #[inline]
+    pub fn at_or_after(&self, key: K) -> Option<(K, V)> {
+        if Some(key) <= self.stored_last {
+            return self.range(key..).next();
+        }
+        let (key, value) = self.recent.get(self.place(key).unwrap_or_else(|place| place))?;
+        Some((*key, value.clone()?))
     }
 
     /// In order of keys.

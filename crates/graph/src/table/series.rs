@@ -51,6 +51,12 @@ impl<V: Row> TimeSeries<V> {
         self.0.at_or_before(time)
     }
 
+    /// The oldest value that is later than this time, with its own.
+    #[inline]
+    pub fn after(&self, time: u64) -> Option<(u64, V)> {
+        self.0.at_or_after(time.checked_add(1)?)
+    }
+
     /// These two give a time.
     #[inline]
     pub fn oldest(&self) -> Option<u64> {

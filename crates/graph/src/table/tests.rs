@@ -60,6 +60,7 @@ fn play<K: Key + fmt::Debug, V: Row + Default + PartialEq + fmt::Debug>(
         assert_eq!(table.last(), model.last_key_value().map(owned), "seed {seed}");
         assert_eq!(table.last_key(), model.keys().next_back().copied(), "seed {seed}");
         assert_eq!(table.at_or_before(other), model.range(..=other).next_back().map(owned), "seed {seed}");
+        assert_eq!(table.at_or_after(other), model.range(other..).next().map(owned), "seed {seed}");
         if random.random_ratio(1, 50) {
             let keys = (Bound::Excluded(one.min(other)), Bound::Included(one.max(other)));
             assert!(table.range(keys).eq(model.range(keys).map(owned)), "seed {seed}");
