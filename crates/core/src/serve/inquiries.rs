@@ -203,6 +203,17 @@ impl Inquiries {
     }
 }
 
+impl Goal {
+    /// The wave after which it needs the history, if it is about one.
+    fn after(&self) -> Option<Wave> {
+        match *self {
+            Self::Explain { wave, .. } | Self::SetAside { wave: Some(wave), .. } => Some(wave - 1),
+            Self::Export { from: Since::Wave(wave), .. } => Some(wave),
+            _ => None,
+        }
+    }
+}
+
 impl Case {
     fn begin(&mut self, around: &mut Surroundings, inquiry: Inquiry) -> Step {
         match inquiry {
@@ -348,6 +359,11 @@ impl Case {
                 if oldest <= last.wave =>
             {
                 self.pursue(around, Goal::Export { from, last })
+            }
+            // Its checkpoint has expired, and a later one still comes before the wave that is wanted.
+            (&Refusal::HistoryGone { oldest }, goal) if self.replay.is_some() && goal.after() >= Some(oldest) => {
+                let goal = std::mem::replace(&mut self.goal, Goal::Page);
+                self.pursue(around, goal)
             }
             _ => Err(refusal),
         }

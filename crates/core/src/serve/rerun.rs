@@ -17,6 +17,7 @@ pub struct Rerun {
     pub token: u64,
     id: FeedId,
     selection: Selection,
+    /// What is still owed.
     goal: Goal,
     lanes_max: usize,
     /// `None` until the leader has told where to begin.
@@ -45,6 +46,7 @@ impl Rerun {
         match (answer, &mut self.lanes, self.goal) {
             // It is for a further lane, which the replay can do without.
             (Answer::Refused(Refusal::HistoryGone { .. }), Some(_), _) => {}
+            (Answer::Refused(Refusal::HistoryGone { oldest }), None, Goal::FramesAfter(wave)) if oldest <= wave => {}
             (Answer::Refused(refusal), ..) => return Err(around.refuse(refusal)),
             (Answer::Located(bookmark), Some(lanes), _) => lanes.on_located(cx, cluster_state, bookmark),
             (Answer::Located(bookmark), None, Goal::SnapshotAt(wave))
@@ -52,7 +54,8 @@ impl Rerun {
             {
                 around.ask(self.token, Question::Locate(wave - 1));
             }
-            (Answer::Located(bookmark), None, goal) => {
+            // An answer for its earlier lanes may come late.
+            (Answer::Located(bookmark), None, goal) if bookmark.wave <= goal.wave() => {
                 cx.debug("replay", format!("from wave {}", bookmark.wave));
                 self.lanes = Some(Lanes::new(cx, cluster_state, self.selection.clone(), goal, bookmark));
             }
@@ -98,12 +101,23 @@ impl Rerun {
         let Some(lanes) = &mut self.lanes else { return Ok(()) };
         // The frames that lead up to a missing wave go first, so that their sinks ask for that one next.
         if let Err(refusal) = lanes.flush(around.cx, around.cluster_state) {
-            let refusal = around.refuse(refusal);
-            return self.send_up_to(around, usize::MAX).and(Err(refusal));
+            self.send_up_to(around, usize::MAX)?;
+            return self.on_failed(around, refusal);
         }
         if let Some(wave) = lanes.seek(around.cluster_state, self.lanes_max) {
             around.ask(self.token, Question::Locate(wave));
         }
+        Ok(())
+    }
+
+    /// Its checkpoint may have expired, and a later one still come before the wave that is wanted.
+    fn on_failed(&mut self, around: &mut Surroundings, refusal: Refusal) -> Step {
+        if !matches!(refusal, Refusal::HistoryGone { oldest } if oldest <= self.goal.wave()) {
+            return Err(around.refuse(refusal));
+        }
+        around.cx.debug("replay_located_again", String::new());
+        around.ask(self.token, Question::Locate(self.goal.wave()));
+        self.lanes = None;
         Ok(())
     }
 
@@ -132,6 +146,10 @@ impl Rerun {
             (_, Some(_), Goal::SnapshotAt(_)) => Err(None),
             // Runners keep at least the frames since the checkpoint.
             (_, Some(wave), _) if wave >= cluster_state.marks.checkpoint => Err(Some(End::Done)),
+            (_, Some(wave), _) => {
+                self.goal = Goal::FramesAfter(wave);
+                Ok(())
+            }
             _ => Ok(()),
         }
     }
