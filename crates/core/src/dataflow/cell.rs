@@ -145,24 +145,34 @@ impl Cell {
         Record::of_parts(share.time, &mut self.parts)
     }
 
-    fn take_share<'a>(&mut self, share: &'a [u8]) {
+    fn take_share(&mut self, share: &[u8]) {
         for run in batch::runs(share) {
             let Some(slots) = self.routes.get(&run.route) else {
                 let (reactor, cause) = super::shares::read_quarantine(run.updates);
                 self.engine.quarantine(reactor, cause);
                 continue;
             };
-            let mut updates = batch::updates(run.updates);
-            let ahead = |mut updates: batch::Updates<'a>| std::iter::from_fn(move || updates.next_int());
-            self.engine.warm(ahead(updates.clone()).map(|(place, ..)| slots[place]));
-            let dated = ahead(updates.clone()).map_while(|(place, key, _, at_ms)| at_ms.map(|_| (slots[place], key)));
-            self.engine.warm_readings(dated);
-            while let Some((place, key, int, at_ms)) = updates.next_int() {
-                self.engine.write_int(slots[place], key, int, at_ms);
-            }
-            for update in updates {
-                self.engine.write(slots[update.place], update.key, update.value, update.at_ms, update.revision);
-            }
+            write_run(&mut self.engine, run.updates, |place| Some(slots[place]));
+        }
+    }
+}
+
+/// Writes a run's updates to those of its sources that have a slot. A first pass fetches them, so that the cache misses overlap.
+#[inline]
+pub fn write_run<'a>(engine: &mut Engine, run: &'a [u8], slot: impl Fn(usize) -> Option<Slot>) {
+    let mut updates = batch::updates(run);
+    let ahead = |mut updates: batch::Updates<'a>| std::iter::from_fn(move || updates.next_int());
+    engine.warm(ahead(updates.clone()).filter_map(|(place, ..)| slot(place)));
+    let dated = ahead(updates.clone()).take_while(|(.., at_ms)| at_ms.is_some());
+    engine.warm_readings(dated.filter_map(|(place, key, ..)| Some((slot(place)?, key))));
+    while let Some((place, key, int, at_ms)) = updates.next_int() {
+        if let Some(slot) = slot(place) {
+            engine.write_int(slot, key, int, at_ms);
+        }
+    }
+    for update in updates {
+        if let Some(slot) = slot(update.place) {
+            engine.write(slot, update.key, update.value, update.at_ms, update.revision);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Runs blocks through one engine, which holds only what the wanted signals depend on.
 
+use crate::dataflow::cell::write_run;
 use crate::program::plan::CellId;
 use crate::program::{Program, batch, cell_state};
 use crate::protocol::block::{Block, Quarantine};
@@ -147,11 +148,7 @@ impl Evaluator {
         for run in batch::entries(&block.batches).flat_map(|entry| batch::runs(entry.runs)) {
             let Some(slots) = self.feeds.get(run.route as usize).filter(|slots| !slots.is_empty()) else { continue };
             bench.work_ns += WORK_NS_PER_BYTE * run.updates.len() as u64;
-            for update in batch::updates(run.updates) {
-                if let Some(slot) = slots[update.place] {
-                    self.engine.write(slot, update.key, update.value, update.at_ms, update.revision);
-                }
-            }
+            write_run(&mut self.engine, run.updates, |place| slots[place]);
         }
         let graph = self.graph().clone();
         bench.progress.wave.store(block.wave, Relaxed);
