@@ -144,7 +144,7 @@ impl WriteStream {
     fn encode(&mut self, program: &Program, writer: u32, seq: u64, bytes: &[u8]) -> Result<Packed, Unfit> {
         let packed = &mut self.packed;
         packed.clear();
-        packed.merge_quickly(bytes).map_err(|error| Refusal::Invalid(format!("the batch's `updates`: {error}")))?;
+        packed.merge(bytes).map_err(|error| Refusal::Invalid(format!("the batch's `updates`: {error}")))?;
         let unnamed = || Refusal::Invalid(format!("writer {writer} has no name on this stream: set `writer_name`"));
         let writer = self.writers.get(&writer).ok_or_else(unnamed)?;
         Handle::check_batch(writer, seq, packed.sources.len())?;
