@@ -15,7 +15,9 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime;
 
-const READS_NICENESS: i32 = 5;
+/// A node with this many subscriptions gives further ones a low priority. The first few are as urgent as the waves.
+const CROWD: u32 = 256;
+const NICENESS: i32 = 5;
 
 thread_local! {
     /// The number of the lane that this thread is.
@@ -26,15 +28,17 @@ thread_local! {
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub enum Use {
     Reads,
+    Crowd,
     Sinks,
     Writes,
 }
 
 impl Use {
-    pub fn of(path: &str) -> Option<Self> {
+    /// `sinks` counts the node's subscriptions.
+    pub fn of(path: &str, sinks: u32) -> Option<Self> {
         match path.rsplit_once('/')? {
             ("/v1", "read" | "explain" | "alarms" | "signals" | "signal") | (_, "Read") => Some(Self::Reads),
-            ("/v1", "subscribe") | (_, "Subscribe") => Some(Self::Sinks),
+            ("/v1", "subscribe") | (_, "Subscribe") => Some(if sinks < CROWD { Self::Sinks } else { Self::Crowd }),
             ("/v1", "write") | (_, "Write") => Some(Self::Writes),
             _ => None,
         }
@@ -48,7 +52,7 @@ pub struct Lane {
 }
 
 pub struct Lanes {
-    by_use: Mutex<[Vec<Arc<Lane>>; 3]>,
+    by_use: Mutex<[Vec<Arc<Lane>>; 4]>,
     threads_max: usize,
     /// The connections that are used only to read or to subscribe, and the most that may be.
     readers: AtomicUsize,
@@ -99,13 +103,13 @@ impl Lanes {
 impl Lane {
     /// A thread inherits its priority and cannot raise it. So the first lane starts the others.
     fn start(number: usize, purpose: Use, first: Option<&Self>) -> io::Result<Self> {
-        let name = ["reads", "sinks", "clients"][purpose as usize];
+        let name = ["reads", "crowd", "sinks", "clients"][purpose as usize];
         let mut builder = runtime::Builder::new_current_thread();
         let runtime = builder.enable_all().thread_name(format!("{name}-aside")).max_blocking_threads(2).build()?;
         let lane = Self { number, runtime: runtime.handle().clone() };
         let run = move || {
             OWN_LANE.set(number);
-            lower_priority(if purpose == Use::Reads { READS_NICENESS } else { 0 });
+            lower_priority(if purpose < Use::Sinks { NICENESS } else { 0 });
             runtime.block_on(std::future::pending())
         };
         let spawn = move || spawn_vital(named(name), run).map(drop);
@@ -245,11 +249,11 @@ mod tests {
     fn readers_leave_connections_for_writers() {
         let lanes = Lanes::new(1, 1);
         let [first, second] = [(); 2].map(|()| lanes.seat().unwrap());
-        assert!(first.note(Use::of("/v1/read")) && first.note(Use::of("/v1/subscribe")));
-        assert!(!second.note(Use::of("/v1/read")));
-        assert!(second.note(Use::of("/v1/write")) && second.note(Use::of("/v1/read")));
+        assert!(first.note(Use::of("/v1/read", 0)) && first.note(Use::of("/v1/subscribe", 0)));
+        assert!(!second.note(Use::of("/v1/read", 0)));
+        assert!(second.note(Use::of("/v1/write", 0)) && second.note(Use::of("/v1/read", 0)));
         drop(first);
-        assert!(lanes.seat().unwrap().note(Use::of("/v1/read")));
+        assert!(lanes.seat().unwrap().note(Use::of("/v1/read", 0)));
     }
 
     #[test]

@@ -20,6 +20,7 @@ use hyper_util::service::TowerToHyperService;
 use socket2::{SockRef, TcpKeepalive};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -136,9 +137,10 @@ async fn speak_http(
 ) -> Result<(), axum::BoxError> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request| {
+        let purpose = Use::of(request.uri().path(), handle.sinks.load(Relaxed));
         let refusal = pinning::refusal(handle, &request);
         let refusal = refusal.or_else(|| admit(&mut request).err().map(|denial| deny(&request, denial)));
-        match refusal.or_else(|| (!seat.note(Use::of(request.uri().path()))).then(|| turn_away(&request))) {
+        match refusal.or_else(|| (!seat.note(purpose)).then(|| turn_away(&request))) {
             None => Either::Left(router.call(request)),
             Some(refusal) => Either::Right(std::future::ready(Ok(refusal))),
         }
