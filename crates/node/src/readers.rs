@@ -103,44 +103,22 @@ impl Readers {
     }
 
     fn serve(&self, node: &Mailbox) {
-        let (mut hub, mut recipients, started) = (Hub::new(cores()), Recipients::default(), Instant::now());
-        let (mut letters, mut outputs, mut deadline_us) = (vec![], vec![], Micros::MAX);
+        let (hub, recipients, outputs) = (Hub::new(cores()), Recipients::default(), vec![]);
+        let mut desk = Desk { hub, recipients, outputs, node, started: Instant::now() };
+        let (mut letters, mut deadline) = (vec![], None);
         loop {
-            self.take(&mut letters, (deadline_us < Micros::MAX).then(|| started + Duration::from_micros(deadline_us)));
+            self.take(&mut letters, deadline);
             let now = Instant::now();
             for letter in letters.drain(..) {
-                match letter {
-                    Letter::Open(id, reading, recipient) => {
-                        recipients.open(
-                            id,
-                            recipient,
-                            matches!(reading, Reading::Read { at: None, .. }).then_some(now),
-                        );
-                        hub.handle(HubInput::Request { id, reading });
-                    }
-                    Letter::Cancel(id) => {
-                        recipients.close(id);
-                        hub.handle(HubInput::Cancel(id));
-                    }
-                    Letter::FromNode(notice) => hub.handle(HubInput::FromNode(notice)),
-                    Letter::Drained => {}
+                // A backlog of waves would otherwise pile up as frames for all readers.
+                let is_wave = matches!(letter, Letter::FromNode(_));
+                desk.handle(letter, now);
+                if is_wave {
+                    desk.flush(now);
                 }
             }
-            deadline_us =
-                hub.flush((now - started).as_micros() as Micros, |id| recipients.is_backed_up(id), &mut outputs);
-            for output in outputs.drain(..) {
-                match output {
-                    HubOutput::ToNode(request) => node.send(Message::Input(Input::FromHub(request))),
-                    HubOutput::Frame { readers, frame } => self.send(&mut recipients, &readers, frame.into()),
-                    HubOutput::Snapshot { readers, snapshot } => self.send(&mut recipients, &readers, snapshot.into()),
-                    HubOutput::Refused { id, refusal } => recipients.refuse(id, refusal),
-                }
-            }
+            deadline = desk.flush(Instant::now());
         }
-    }
-
-    fn send(&self, recipients: &mut Recipients, readers: &[RequestId], frame: SharedFrame) {
-        self.post(recipients.send(readers, &frame.into()).into_iter().map(Letter::Cancel));
     }
 
     fn take(&self, empty: &mut Vec<Letter>, deadline: Option<Instant>) {
@@ -151,6 +129,49 @@ impl Readers {
             None => self.arrived.wait(&mut unread),
         }
         std::mem::swap(&mut unread.0, empty);
+    }
+}
+
+struct Desk<'a> {
+    hub: Hub,
+    recipients: Recipients,
+    outputs: Vec<HubOutput>,
+    node: &'a Mailbox,
+    started: Instant,
+}
+
+impl Desk<'_> {
+    fn handle(&mut self, letter: Letter, now: Instant) {
+        self.hub.handle(match letter {
+            Letter::Open(id, reading, recipient) => {
+                self.recipients.open(id, recipient, matches!(reading, Reading::Read { at: None, .. }).then_some(now));
+                HubInput::Request { id, reading }
+            }
+            Letter::Cancel(id) => {
+                self.recipients.close(id);
+                HubInput::Cancel(id)
+            }
+            Letter::FromNode(notice) => HubInput::FromNode(notice),
+            Letter::Drained => return,
+        });
+    }
+
+    /// Gives the time by which it must be called again.
+    fn flush(&mut self, now: Instant) -> Option<Instant> {
+        let Self { hub, recipients, outputs, node, started } = self;
+        let deadline_us = hub.flush((now - *started).as_micros() as Micros, |id| recipients.is_backed_up(id), outputs);
+        let mut dropped = vec![];
+        for output in outputs.drain(..) {
+            match output {
+                HubOutput::ToNode(request) => node.send(Message::Input(Input::FromHub(request))),
+                HubOutput::Frame { readers, frame } => dropped.extend(recipients.send(&readers, frame.into())),
+                HubOutput::Snapshot { readers, snapshot } => dropped.extend(recipients.send(&readers, snapshot.into())),
+                HubOutput::Refused { id, refusal } => recipients.refuse(id, refusal),
+            }
+        }
+        let deadline_us = if dropped.is_empty() { deadline_us } else { 0 };
+        dropped.into_iter().for_each(|id| hub.handle(HubInput::Cancel(id)));
+        (deadline_us < Micros::MAX).then(|| *started + Duration::from_micros(deadline_us))
     }
 }
 
@@ -183,7 +204,8 @@ impl Recipients {
     }
 
     /// Gives the sinks that were dropped for having fallen behind.
-    fn send(&mut self, readers: &[RequestId], frame: &Arc<SharedFrame>) -> Vec<RequestId> {
+    fn send(&mut self, readers: &[RequestId], frame: SharedFrame) -> Vec<RequestId> {
+        let frame = &frame.queued(readers.len() * size_of::<Item>());
         let buffer_bytes_max = match SharedFrame::all_bytes() > ALL_SINK_BUFFERS_BYTES_MAX {
             true => SINK_BUFFER_BYTES_MAX.min(ALL_SINK_BUFFERS_BYTES_MAX / self.subscriptions.max(1)),
             false => SINK_BUFFER_BYTES_MAX,
@@ -240,7 +262,7 @@ mod tests {
         let frame = Frame { program, wave: 0, time_ms: 0, clock_ms: None, snapshot: false, values, removed: vec![] };
         let (mut recipients, (items, mut sink)) = (Recipients::default(), mpsc::unbounded_channel());
         recipients.open(1, Recipient::Stream(Buffer { items, unread_bytes: Arc::default() }), None);
-        let send = |wave| recipients.send(&[1], &Arc::new(Arc::new(Frame { wave, ..frame.clone() }).into()));
+        let send = |wave| recipients.send(&[1], Arc::new(Frame { wave, ..frame.clone() }).into());
         assert_eq!((1..=100).flat_map(send).collect::<Vec<_>>(), [1]);
         assert_eq!(recipients.subscriptions, 0);
         let mut waves = vec![];

@@ -14,6 +14,8 @@ pub struct SharedFrame {
     /// What the frame is made from, by the first reader that looks at it.
     snapshot: Option<Box<Snapshot>>,
     pub(crate) weight_bytes: usize,
+    /// Of its places in its readers' queues.
+    queued_bytes: usize,
     pub(crate) json: OnceLock<Bytes>,
     pub(crate) server_sent_event: OnceLock<Bytes>,
     pub(crate) protobuf: OnceLock<Bytes>,
@@ -35,7 +37,13 @@ impl SharedFrame {
     fn new(frame_bytes: usize, frame: OnceLock<Arc<Frame>>, snapshot: Option<Box<Snapshot>>) -> Self {
         let (weight_bytes, [json, server_sent_event, protobuf]) = (size_of::<Self>() + frame_bytes, Default::default());
         ALL_BYTES.fetch_add(weight_bytes, Relaxed);
-        Self { frame, snapshot, weight_bytes, json, server_sent_event, protobuf }
+        Self { frame, snapshot, weight_bytes, queued_bytes: 0, json, server_sent_event, protobuf }
+    }
+
+    pub(crate) fn queued(mut self, bytes: usize) -> Arc<Self> {
+        self.queued_bytes += bytes;
+        ALL_BYTES.fetch_add(bytes, Relaxed);
+        self.into()
     }
 
     /// Of all that wait for a reader.
@@ -66,7 +74,7 @@ impl SharedFrame {
 
 impl Drop for SharedFrame {
     fn drop(&mut self) {
-        ALL_BYTES.fetch_sub(self.weight_bytes, Relaxed);
+        ALL_BYTES.fetch_sub(self.weight_bytes + self.queued_bytes, Relaxed);
     }
 }
 

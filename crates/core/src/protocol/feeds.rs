@@ -9,6 +9,13 @@ use crate::program::plan::CellId;
 use crate::types::{Refusal, Wave};
 use std::sync::Arc;
 
+/// A replay's frames go to the hub this much at a time, so that live ones wait behind no more.
+pub const HANDFUL_BYTES: usize = 256 << 10;
+
+pub fn weight_bytes(slices: &[Slice]) -> usize {
+    size_of::<ToHub>() + size_of_val(slices) + slices.iter().map(|slice| slice.bytes.len()).sum::<usize>()
+}
+
 /// Chosen by the hub, and never used twice.
 pub type FeedId = u64;
 
@@ -28,7 +35,7 @@ pub enum FeedRequest {
         goal: Goal,
         lanes: usize,
     },
-    /// The hub is ready for a replay's next frames.
+    /// The hub is ready for a replay's next frames, or has dealt out [`HANDFUL_BYTES`] more of a watch's.
     More,
     /// Asks what this named sink has committed.
     Position(String),

@@ -83,8 +83,10 @@ impl Feeds {
         let (around, token) = match (&request, around) {
             (FeedRequest::Cancel, _) => return drop(self.tokens.remove(&id).and_then(|it| self.open.remove(&it))),
             (FeedRequest::More, _) => {
-                if let Some((_, Source::Rerun(rerun))) = known.get(&id).and_then(|token| self.open.get_mut(token)) {
-                    rerun.on_more();
+                match known.get(&id).and_then(|token| self.open.get_mut(token)) {
+                    Some((_, Source::Rerun(rerun))) => rerun.on_more(),
+                    Some((_, Source::Watch(watch))) => watch.on_more(),
+                    _ => {}
                 }
                 return;
             }

@@ -6,12 +6,9 @@ use crate::context::job::JobId;
 use crate::history::replay::{Replay, Replayed, Yield};
 use crate::history::withheld::Withheld;
 use crate::protocol::Selection;
-use crate::protocol::feeds::{End, FeedId, FeedReply, Goal};
+use crate::protocol::feeds::{End, FeedId, FeedReply, Goal, HANDFUL_BYTES};
 use crate::protocol::message::{Answer, Question};
 use crate::types::{Invariant, Micros, Refusal};
-
-/// The hub's live frames wait behind no more than this.
-const HANDFUL_BYTES: usize = 256 << 10;
 
 pub struct Rerun {
     pub token: u64,

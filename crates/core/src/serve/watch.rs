@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::dataflow::inlet::Inlet;
 use crate::history::withheld::{self, Withheld};
 use crate::program::plan::CellId;
-use crate::protocol::feeds::{End, FeedId, FeedReply, Wish};
+use crate::protocol::feeds::{End, FeedId, FeedReply, HANDFUL_BYTES, Wish, weight_bytes};
 use crate::protocol::message::{Consumer, Flow, Message, Producer, Question, Slice, Stream};
 use crate::protocol::view::{ClusterState, Course};
 use crate::protocol::{ByCell, Selection};
@@ -13,6 +13,10 @@ use crate::types::timeout::{ANSWER, RETRY};
 use crate::types::{Micros, NodeId, Wave, planted};
 use std::sync::Arc;
 use wavefront_graph::SignalId;
+
+/// While the hub has this much to deal out, further waves wait here. Once too many do, its sinks are left to a replay.
+const WINDOW_BYTES: usize = 8 * HANDFUL_BYTES;
+const QUEUED_BYTES_MAX: usize = 32 << 20;
 
 pub struct Watch {
     pub token: u64,
@@ -30,6 +34,7 @@ pub struct Watch {
     /// The last wave before the selection's program, and before the next program if that has taken over already.
     since: Wave,
     until: Option<Wave>,
+    at_hub_bytes: usize,
     withheld: Withheld,
     moved_us: Micros,
     /// The latest wave that any cell had brought, and when that was.
@@ -60,6 +65,7 @@ impl Watch {
             fresh: planted!(around.cx, StaleSnapshot).then_some(0),
             since: around.cluster_state.view.since,
             until: None,
+            at_hub_bytes: 0,
             withheld: Withheld::default(),
             moved_us: around.cx.mono_us(),
             front: (None, 0),
@@ -101,6 +107,10 @@ impl Watch {
         Ok(())
     }
 
+    pub fn on_more(&mut self) {
+        self.at_hub_bytes = self.at_hub_bytes.saturating_sub(HANDFUL_BYTES);
+    }
+
     pub fn inlets(&self) -> usize {
         self.inlets.len()
     }
@@ -137,15 +147,22 @@ impl Watch {
     pub fn flush(&mut self, around: &mut Surroundings, all_inlets: usize) -> Step {
         let cluster_state = around.cluster_state;
         let saved = if planted!(around.cx, UnsavedWaveEmitted) { Wave::MAX } else { cluster_state.marks.saved };
-        while let Some((wave, slices)) = self.next_wave(cluster_state, saved) {
+        while self.at_hub_bytes < WINDOW_BYTES
+            && let Some((wave, slices)) = self.next_wave(cluster_state, saved)
+        {
             let (since, is_snapshot) = (self.since, self.position.is_none());
             let signals = || self.selection.on(&cluster_state.program).signals;
             self.withheld.check(cluster_state, signals, wave, is_snapshot).map_err(|it| around.refuse(it))?;
             (self.position, self.moved_us) = (Some(wave), around.cx.mono_us());
+            self.at_hub_bytes += weight_bytes(&slices);
             tell(around.cx, self.id, FeedReply::Slices { wave, since, is_snapshot, slices });
             if self.is_read {
                 return Err(None);
             }
+        }
+        let is_held = self.at_hub_bytes >= WINDOW_BYTES;
+        if is_held {
+            self.moved_us = around.cx.mono_us();
         }
         // An old program's last frames are on their way when the next takes over. Those that are late are computed again.
         if self.until.is_some_and(|until| self.position >= Some(until) || around.cx.is_past(self.moved_us, RETRY)) {
@@ -154,7 +171,8 @@ impl Watch {
         let is_stranded = |inlet: &Inlet| inlet.is_gone() && (inlet.len() == 0 || self.position.is_none());
         // No runner has the frames of an earlier program, so asking would only cost a round trip.
         let is_too_old = self.position.is_some_and(|position| position < self.since);
-        match (is_too_old || self.inlets.iter().any(is_stranded), self.position) {
+        let is_overrun = is_held && self.queued_bytes() > QUEUED_BYTES_MAX;
+        match (is_too_old || is_overrun || self.inlets.iter().any(is_stranded), self.position) {
             (false, _) => Inlet::flush_among(around.cx, &mut self.inlets, all_inlets),
             (true, None) => self.reconnect(cluster_state)?,
             (true, Some(_)) => {

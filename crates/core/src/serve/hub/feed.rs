@@ -26,6 +26,8 @@ pub struct Feed {
     pub audience: Audience,
     /// The feeds whose readers it takes over when it begins. Until then those serve them.
     pub replaces: Vec<FeedId>,
+    /// What it has dealt out of a watch, and not yet told the node.
+    pub dealt_bytes: usize,
     index: Option<Index>,
 }
 
@@ -88,7 +90,17 @@ impl Feed {
         position: Option<Wave>,
         audience: Audience,
     ) -> Self {
-        Self { plan, selection, whole, position, has_begun: false, audience, replaces: vec![], index: None }
+        Self {
+            plan,
+            selection,
+            whole,
+            position,
+            has_begun: false,
+            audience,
+            replaces: vec![],
+            dealt_bytes: 0,
+            index: None,
+        }
     }
 
     /// Whether it brings all that the group wants, in any graph.

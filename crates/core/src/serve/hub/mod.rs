@@ -19,7 +19,9 @@ pub use snapshot::Snapshot;
 
 use crate::program::Program;
 use crate::program::plan::CellId;
-use crate::protocol::feeds::{End, FeedId, FeedReply, FeedRequest, FromHub, Goal, Notice, ToHub, Wish};
+use crate::protocol::feeds::{
+    End, FeedId, FeedReply, FeedRequest, FromHub, Goal, HANDFUL_BYTES, Notice, ToHub, Wish, weight_bytes,
+};
 use crate::protocol::{ByCell, Frame, Reading, RequestId, Selection, Start};
 use crate::types::{Invariant, Micros, Refusal, Wave, holds};
 use audience::{Audience, Group, Reader};
@@ -313,6 +315,12 @@ impl Hub {
             self.begin(id);
         }
         let Some(feed) = self.feeds.get_mut(&id) else { return };
+        if let FeedReply::Slices { slices, .. } = &reply {
+            feed.dealt_bytes += weight_bytes(slices);
+            let more = || HubOutput::ToNode(FromHub(id, FeedRequest::More));
+            self.outputs.extend(std::iter::repeat_with(more).take(feed.dealt_bytes / HANDFUL_BYTES));
+            feed.dealt_bytes %= HANDFUL_BYTES;
+        }
         match reply {
             FeedReply::Slices { wave, since, is_snapshot: true, slices } => {
                 feed.share(Snapshot::packed(feed.selection.clone(), wave, since, slices), &mut self.outputs);

@@ -65,6 +65,7 @@ impl Rig {
                     self.opened += 1;
                     self.watches.insert(id, Watched { cells, wish });
                 }
+                HubOutput::ToNode(FromHub(_, FeedRequest::More)) => {}
                 HubOutput::ToNode(FromHub(id, _)) => drop(self.watches.remove(&id)),
                 HubOutput::Frame { readers, frame } => self.hear(readers, &frame),
                 HubOutput::Snapshot { readers, snapshot } => self.hear(readers, &snapshot.frame()),
