@@ -139,7 +139,7 @@ thread_local! {
 }
 
 /// Does some work in a scope that starts with these chunks, which are distinct. Gives them and those that it serialized.
-pub(crate) fn scoped<T>(chunks: &[Chunk], work: impl FnOnce() -> T) -> (T, Vec<Chunk>) {
+pub fn scoped<T>(chunks: &[Chunk], work: impl FnOnce() -> T) -> (T, Vec<Chunk>) {
     struct Leave(Option<Scope>);
 
     impl Drop for Leave {
@@ -156,6 +156,11 @@ pub(crate) fn scoped<T>(chunks: &[Chunk], work: impl FnOnce() -> T) -> (T, Vec<C
 /// Whoever is about to run reactors or sources on this thread sets it, since tables have no other way to their graph.
 pub(crate) fn set_chunk_bytes(bytes: usize) {
     SIZE.set(bytes);
+}
+
+/// For a table that belongs to no graph. Else its chunks would depend on what the thread did before.
+pub fn use_default_chunks() {
+    SIZE.set(CHUNK_BYTES);
 }
 
 pub(crate) fn chunk_bytes() -> usize {

@@ -70,6 +70,8 @@ pub use author::ports::{Input, Inputs, Level, Levels, Ports, Tally, Timeline, Up
 pub use author::reactor::{Error, Reactor, Result, Wave};
 pub use author::view::{InputView, InputsView, Reading};
 pub use chunk::{Chunk, SavedState};
+#[doc(hidden)]
+pub use chunk::{scoped, use_default_chunks};
 pub use dating::check_at_ms;
 pub use edit::{Edit, Retune, Rewire};
 pub use engine::{Engine, Outputs, Rise, SignalState, Slot, Unsaved};

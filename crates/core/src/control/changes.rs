@@ -143,13 +143,24 @@ impl Leader {
         self.changes.enter(cx, Stage::Preparing(job, self.sequencer.last));
     }
 
+    /// With many writers it is one at least. A shard's table is saved like a cell, and no new leader has to read it.
+    fn shards_for(&self, cx: &Context, program: &Program) -> usize {
+        let shards_bytes = self.checkpoints.latest.deduplicators.iter().map(|state| state.bytes).sum();
+        let needs_one = cx.settings.ingest_shards.is_none() && self.dedup_table.needs_a_shard(shards_bytes);
+        sharding::shard_count(&cx.settings, program.graph(), program.nodes).max(needs_one.into())
+    }
+
     pub fn on_prepared(&mut self, cx: &mut Context, job: JobId, bridge: Result<Arc<Bridge>, String>, took_us: Micros) {
         if !matches!(self.changes.stage, Stage::Preparing(preparing, _) if preparing == job) {
             return;
         }
         match bridge {
             Err(cause) => self.refuse_change(cx, Refusal::Invalid(cause)),
-            Ok(bridge) if self.changes.apply.is_none() && bridge.new.has_the_cut_of(&bridge.old) => {
+            Ok(bridge)
+                if self.changes.apply.is_none()
+                    && bridge.new.has_the_cut_of(&bridge.old)
+                    && self.shards_for(cx, &bridge.new) == self.shards() =>
+            {
                 (self.changes.cut_for, self.changes.stage) = (bridge.new.nodes, Stage::Idle);
             }
             Ok(bridge) => {
@@ -204,8 +215,7 @@ impl Leader {
             let twins = &self.placement.assignments[transfer.cell as usize];
             twins.iter().for_each(|&twin| self.send(cx, twin, LeaderMessage::Transfer(order.clone())));
         }
-        let hold =
-            Hold::new(cx, wave, next.bridge.clone(), sharding::shard_count(&cx.settings, new.graph(), new.nodes));
+        let hold = Hold::new(cx, wave, next.bridge.clone(), self.shards_for(cx, new));
         self.changes.enter(cx, Stage::Holding(next, hold.into()));
     }
 
@@ -278,6 +288,7 @@ impl Leader {
         cx.info(name, format!("from wave {wave}, in {cells} cells, after a hold of {held_ms} ms"));
         let shards = checkpoint.deduplicators.len();
         if shards != self.shards() {
+            cx.info("shards_changed", format!("to {shards}"));
             self.dedup_table = DedupTable::decode(&checkpoint.dedup_table).expect("it was encoded just now");
         }
         let assignments = self.placement.after_change(&bridge, shards);
@@ -311,7 +322,12 @@ impl Leader {
             runners.map(|runner| runner.stuck.is_some()).min() == Some(true)
         };
         let is_hung = self.changes.is_holding() && (0..).zip(&self.placement.assignments).any(hangs);
+        let lacks_a_shard =
+            self.shards() == 0 && cx.settings.ingest_shards.is_none() && self.dedup_table.needs_a_shard(0);
         match &mut self.changes.stage {
+            Stage::Idle if lacks_a_shard && cx.mono_us() >= self.changes.size.1 => {
+                self.prepare(cx, Goal::Split([].into(), 1))
+            }
             Stage::Idle if is_misfit && cx.mono_us() >= self.changes.size.1 => {
                 self.changes.size.1 = cx.mono_us() + OPERATION_US / 2;
                 self.prepare(cx, Goal::Resize);

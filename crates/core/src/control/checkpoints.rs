@@ -45,7 +45,6 @@ const GENTLE_BYTES_PER_US: usize = 32;
 const COLLECTING: Timeout = Timeout::with_slack_percent(1_500_000, 800);
 /// A block names blobs up to this size, since a repair or an export handles them together.
 const NAMED_BYTES_MAX: usize = 2 << 20;
-const WARNING_GAP_US: Micros = 600_000_000;
 
 pub struct Checkpoints {
     /// From which runners start. It is saved, unless it is the first of a new program.
@@ -71,7 +70,6 @@ pub struct Checkpoints {
     /// The oldest position of a named sink as of a saved wave. And the next, with the wave that must be saved first.
     pinned: Wave,
     next_pinned: Option<(Wave, Wave)>,
-    next_warning_us: Micros,
 }
 
 enum Stage {
@@ -114,7 +112,6 @@ impl Checkpoints {
             chunk_wave: 0,
             pinned: 0,
             next_pinned: None,
-            next_warning_us: 0,
         }
     }
 
@@ -194,10 +191,6 @@ impl Checkpoints {
         holds_waves: bool,
     ) {
         cx.debug("checkpoint_started", format!("wave {}", block.wave));
-        if let Some(warning) = dedup_table.crowding().filter(|_| cx.mono_us() >= self.next_warning_us) {
-            cx.warn("writers_crowded", warning);
-            self.next_warning_us = cx.mono_us() + WARNING_GAP_US;
-        }
         let draft = Box::new(Checkpoint {
             wave: block.wave,
             floor: block.wave,

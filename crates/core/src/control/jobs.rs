@@ -43,7 +43,7 @@ impl Task for Pack {
     type Outcome = (Box<Checkpoint>, Bytes);
 
     fn run(mut self, _: &Progress, work_ns: &mut u64) -> Self::Outcome {
-        self.draft.dedup_table = crate::types::encode(&self.dedup_table).into();
+        self.draft.dedup_table = self.dedup_table.encode();
         let bytes = self.draft.encode();
         *work_ns += bytes.len() as u64;
         (self.draft, bytes)
@@ -72,7 +72,7 @@ impl Task for CarryOver {
         draft.cells = patches.iter().map(|patch| patch.state.clone()).collect();
         if shards != draft.deduplicators.len() {
             dedup_table.absorb(&draft.shards_tables(&found)?)?;
-            let tables = dedup_table.share_out(shards).into_iter().map(|it| packer.pack(it.into(), progress, work_ns));
+            let tables = dedup_table.share_out(shards).into_iter().map(|it| packer.pack(it, progress, work_ns));
             patches.extend(tables);
             draft.deduplicators = patches[draft.cells.len()..].iter().map(|table| table.state.clone()).collect();
         }

@@ -61,7 +61,7 @@ impl Leader {
                 lineage.extend(start.wave, origin);
                 (start, DedupTable::decode(&past.dedup_table).expect("the restore has encoded it"))
             }
-            None => (Moment { wave: 0, time_ms: clock_ms }, DedupTable::default()),
+            None => (Moment { wave: 0, time_ms: clock_ms }, DedupTable::new(cx.settings.busy_writers)),
         };
         let deduplicators =
             dedup_table.share_out(sharding::shard_count(&cx.settings, genesis.program.graph(), genesis.nodes));
@@ -73,9 +73,9 @@ impl Leader {
             earlier: vec![],
             program: genesis.program.pack(),
             since: 0,
-            dedup_table: crate::types::encode(&dedup_table).into(),
+            dedup_table: dedup_table.encode(),
             cells: genesis.cells.iter().map(CellState::inline).collect(),
-            deduplicators: deduplicators.into_iter().map(|table| CellState::inline(&table.into())).collect(),
+            deduplicators: deduplicators.iter().map(CellState::inline).collect(),
             carry: None,
         };
         let chunk = Some(Chunk { checkpoint: wave, is_last: true, is_change: false, bytes: checkpoint.encode() });

@@ -6,6 +6,7 @@ use crate::protocol::message::Answer;
 use crate::protocol::sharding::Shard;
 use crate::types::{Receipt, Wave};
 use bytes::Bytes;
+use wavefront_graph::{SavedState, WaveTime};
 
 pub struct Deduplicator {
     shard: Shard,
@@ -23,22 +24,23 @@ pub fn wrap<'a>(questions: impl Iterator<Item = (u64, &'a Bytes)>) -> Bytes {
 }
 
 impl Deduplicator {
-    pub fn restore(shard: Shard, state: &[u8]) -> Result<Self, String> {
-        Ok(Self { shard, dedup_table: DedupTable::decode(state)? })
+    pub fn restore(shard: Shard, state: &SavedState) -> Result<Self, String> {
+        Ok(Self { shard, dedup_table: DedupTable::restore(state)? })
     }
 
-    pub fn save(&self) -> Bytes {
-        crate::types::encode(&self.dedup_table).into()
+    pub fn save(&self) -> SavedState {
+        self.dedup_table.save()
     }
 
     /// Takes this shard's blobs of one wave, and hands each new batch to `admitted`.
     pub fn step<'a>(
         &mut self,
-        (wave, time_ms, epoch): (Wave, u64, u64),
+        (wave, time, epoch): (Wave, WaveTime, u64),
         blobs: &'a [Bytes],
         mut admitted: impl FnMut(u32, batch::Entry<'a>),
     ) -> Vec<Answers> {
-        let mut next = Receipt { wave, time_ms, index: self.shard << 24 };
+        self.dedup_table.begin(time);
+        let mut next = Receipt { wave, time_ms: time.time_ms, index: self.shard << 24 };
         let mut answer = |packed_for: u64, entry: batch::Entry<'a>| {
             if packed_for != epoch {
                 return self.dedup_table.recall(&entry, batch::stranger_refusal(packed_for, epoch));

@@ -68,7 +68,7 @@ impl Task for Run {
                     drop(found);
                     Body::Reactors(Box::new(Cell::restore(&program, id, opened, progress)?))
                 }
-                Some(shard) => Body::Deduplicator(Box::new(Deduplicator::restore(shard, &basis.saved.root)?)),
+                Some(shard) => Body::Deduplicator(Box::new(Deduplicator::restore(shard, &basis.saved)?)),
             };
             restored = Some(basis);
         }
@@ -86,13 +86,13 @@ impl Task for Run {
                 }
                 Body::Deduplicator(deduplicator) => {
                     let mut admitted = vec![];
-                    let answers = deduplicator
-                        .step((wave, share.time.time_ms, program.epoch()), frames, |_, entry| admitted.push(entry));
+                    let answers =
+                        deduplicator.step((wave, share.time, program.epoch()), frames, |_, entry| admitted.push(entry));
                     *work_ns += frames.iter().map(|blob| blob.len() as u64).sum::<u64>();
                     ran.records.push(shares::deal_batches(&program, share.time, admitted));
                     let blob_refs = shares::blob_refs(&share.bytes);
                     ran.answers.extend(blob_refs.zip(answers).map(|(blob_ref, answers)| (wave, blob_ref.key, answers)));
-                    ran.states.extend(share.checkpoint.then(|| (wave, deduplicator.save().into())));
+                    ran.states.extend(share.checkpoint.then(|| (wave, deduplicator.save())));
                 }
                 Body::Saved(_) => unreachable!("it was restored above"),
             }

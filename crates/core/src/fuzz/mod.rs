@@ -87,7 +87,7 @@ fn batches(bytes: &[u8]) -> Option<()> {
 
 fn checkpoint(bytes: &[u8]) -> Option<()> {
     let checkpoint = Checkpoint::decode(bytes)?;
-    postcard::from_bytes::<DedupTable>(&checkpoint.dedup_table).ok()?;
+    DedupTable::decode(&checkpoint.dedup_table).ok()?;
     let program = checkpoint.program.unpack(&KINDS).ok()?;
     checkpoint.cells.iter().try_for_each(|cell| state(program.graph(), &cell.open(&Default::default()).ok()?.root))
 }

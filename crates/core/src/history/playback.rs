@@ -67,7 +67,7 @@ impl Scene {
         for blob_refs in block.blobs.batches.chunk_by(|one, next| one.0 == next.0) {
             let blobs = contents.split_off(..blob_refs.len()).unwrap_or_default();
             self.deduplicators[blob_refs[0].0 as usize].step(
-                (block.wave, block.time_ms, self.program.epoch()),
+                (block.wave, block.time(), self.program.epoch()),
                 blobs,
                 |index, entry| {
                     self.indexes.push(index);

@@ -12,7 +12,7 @@ impl<R: Read> Archive<R> {
         let (end, (checkpoint, found)) = (self.last(), self.last_checkpoint()?);
         let program = checkpoint.program.unpack_for_any_code(kinds)?;
         let states = States::of(&checkpoint, &program, &Vec::from_iter(0..program.cells.len() as u32), &found)?;
-        let dedup_table = crate::types::encode(&checkpoint.whole_dedup_table(&found)?).into();
+        let dedup_table = checkpoint.whole_dedup_table(&found)?.encode();
         drop(found);
         let genesis = Graph::decode(&program.graph().encode(), kinds).and_then(|graph| {
             Genesis::with_states(graph, nodes, |signal| states.get(program.graph(), signal).cloned())

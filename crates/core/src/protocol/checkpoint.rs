@@ -10,6 +10,7 @@ use crate::program::plan::CellId;
 use crate::types::{Moment, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use wavefront_graph::SavedState;
 
 /// Format 1 begins with the checkpoint's wave, and format 2 with this, which no wave reaches.
 const FORMAT_2: Wave = Wave::MAX;
@@ -159,8 +160,8 @@ impl Checkpoint {
         dedup_table.absorb(&self.shards_tables(found)?).map(|()| dedup_table)
     }
 
-    pub fn shards_tables(&self, found: &Found) -> Result<Vec<Bytes>, String> {
-        self.deduplicators.iter().map(|state| Ok(state.open(found)?.root)).collect()
+    pub fn shards_tables(&self, found: &Found) -> Result<Vec<SavedState>, String> {
+        self.deduplicators.iter().map(|state| state.open(found)).collect()
     }
 }
 

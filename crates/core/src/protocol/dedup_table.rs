@@ -3,45 +3,29 @@
 
 use super::block::{Block, LogCommand, Quarantine};
 use super::message::Answer;
-use super::sharding;
+use super::writers::{Busy, Kept, Writers, has_ended};
 use crate::program::batch::{self, Entry};
 use crate::program::change::Bridge;
 use crate::types::{Receipt, Refusal, Wave};
 use bytes::Bytes;
-use indexmap::IndexMap;
-use rustc_hash::FxBuildHasher;
-use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use std::collections::BTreeMap;
+use wavefront_graph::{SavedState, WaveTime, scoped};
 
-const RECEIPTS_MAX: usize = 64;
+/// In waves of format 1.
 const WRITERS_MAX: usize = 1_000_000;
-const WRITERS_CROWDED: usize = WRITERS_MAX / 2;
-/// Each new writer looks at this many others, so about one in this many is kept past its end.
-const SWEEP_DRAWS: u64 = 8;
+/// The leader's table is whole in every checkpoint, so it takes only this many times the busy writers.
+const LEADER_TIMES: usize = 16;
+/// No writer takes less in a saved table.
+const WRITER_BYTES_MIN: usize = 16;
 pub const SINKS_MAX: usize = 10_000;
 
-/// A clone shares the writers' receipts, so a checkpoint takes one without holding up the wave.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct DedupTable {
-    writers: IndexMap<Bytes, Arc<Writer>, FxBuildHasher>,
+    writers: Writers,
     pub sinks: BTreeMap<String, Wave>,
     pub quarantines: Vec<Quarantine>,
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Writer {
-    seq: u64,
-    /// Of the latest batches, ending with `seq`.
-    receipts: VecDeque<Kept>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Kept {
-    receipt: Receipt,
-    #[serde(with = "postcard::fixint::le")]
-    digest: u64,
+    /// Whether the wave in hand is of format 1, and must let in what it did then.
+    has_old_rules: bool,
 }
 
 pub enum Verdict {
@@ -51,9 +35,18 @@ pub enum Verdict {
 }
 
 impl DedupTable {
+    pub fn new(busy_writers: usize) -> Self {
+        Self { writers: Writers::new(busy_writers), ..Self::default() }
+    }
+
+    /// Comes before the batches of a wave that may be old.
+    pub fn begin(&mut self, time: WaveTime) {
+        self.has_old_rules = time.clocks.is_none();
+    }
+
     /// Gives the batch this receipt if it is its writer's next and there is room.
     pub fn admit(&mut self, entry: &Entry, receipt: Receipt, has_room: bool) -> Verdict {
-        let known = self.writers.get_index_of(entry.writer);
+        let known = self.writers.get(entry.writer);
         if known.is_none() && has_ended(entry.writer, receipt.time_ms) {
             return Verdict::Refused(Refusal::Invalid(format!(
                 "this writer's name has ended, as the cluster's time is {} ms: nothing is saved under it any more, \
@@ -61,7 +54,7 @@ impl DedupTable {
                 receipt.time_ms
             )));
         }
-        let seq = known.map_or(0, |position| self.writers[position].seq);
+        let seq = known.as_ref().map_or(0, |(_, writer)| writer.seq);
         if entry.seq == 0 || entry.seq > seq + 1 {
             // Behind a batch that was turned away, a gap is no fault of the writer's.
             let is_gap = has_room || entry.seq == 0;
@@ -71,8 +64,8 @@ impl DedupTable {
                 Refusal::Overloaded
             });
         }
-        if let Some(position) = known.filter(|_| entry.seq <= seq) {
-            return match self.writers[position].receipts.iter().rev().nth((seq - entry.seq) as usize) {
+        if let Some((_, writer)) = known.as_ref().filter(|_| entry.seq <= seq) {
+            return match writer.receipts.iter().rev().nth((seq - entry.seq) as usize) {
                 Some(kept) if kept.digest == entry.digest => Verdict::Repeat(kept.receipt),
                 Some(_) => Verdict::Refused(Refusal::SequenceReused),
                 None => Verdict::Refused(Refusal::AlreadySaved),
@@ -81,40 +74,25 @@ impl DedupTable {
         if !has_room {
             return Verdict::Refused(Refusal::Overloaded);
         }
-        if known.is_none() && !self.make_room(entry.writer, receipt.time_ms) {
-            let cause = format!("the cluster knows {WRITERS_MAX} writers, which is the limit: reuse a writer's name");
-            return Verdict::Refused(Refusal::Invalid(cause));
+        let place = known.map(|(place, _)| place);
+        if place.is_none() {
+            // If it forgets one there is room, so only a batch that goes into the log changes the table.
+            let before = self.writers.len();
+            self.writers.sweep_busy(entry.writer, receipt.time_ms);
+            if self.has_old_rules && self.writers.len() >= WRITERS_MAX.max(before) {
+                return Verdict::Refused(Refusal::Overloaded);
+            }
         }
-        let position =
-            known.unwrap_or_else(|| self.writers.insert_full(Bytes::copy_from_slice(entry.writer), Arc::default()).0);
-        let writer = Arc::make_mut(&mut self.writers[position]);
-        if writer.receipts.len() == RECEIPTS_MAX {
-            writer.receipts.pop_front();
+        self.writers.push(entry.writer, place.flatten(), Kept { receipt, digest: entry.digest });
+        if !self.has_old_rules {
+            self.writers.thin_out(entry.writer, receipt.time_ms);
         }
-        writer.seq = entry.seq;
-        writer.receipts.push_back(Kept { receipt, digest: entry.digest });
         Verdict::New
     }
 
-    /// Forgets some writers that have ended, and tells whether there is room. If it forgets one there is, so only a
-    /// batch that goes into the log changes the deduplication table.
-    fn make_room(&mut self, newcomer: &[u8], time_ms: u64) -> bool {
-        let before = self.writers.len();
-        for draw in 0..SWEEP_DRAWS {
-            let place = xxh3_64_with_seed(newcomer, draw).checked_rem(self.writers.len() as u64).unwrap_or(0) as usize;
-            let is_over = |(name, _): (&Bytes, _)| has_ended(name, time_ms);
-            if self.writers.get_index(place).is_some_and(is_over) {
-                self.writers.swap_remove_index(place);
-            }
-        }
-        self.writers.len() < WRITERS_MAX.max(before)
-    }
-
-    /// A warning, once few names are left.
-    pub fn crowding(&self) -> Option<String> {
-        let known = self.writers.len();
-        (known >= WRITERS_CROWDED)
-            .then(|| format!("{known} writers' names are taken, of {WRITERS_MAX}: reuse names, or give them an end"))
+    /// Whether the writers are too many for the leader, given the bytes of those that shards have.
+    pub fn needs_a_shard(&self, shards_bytes: usize) -> bool {
+        self.writers.len() + shards_bytes / WRITER_BYTES_MIN > LEADER_TIMES * self.writers.busy_max()
     }
 
     /// Answers a batch that cannot be let in. It may have been saved when it could.
@@ -126,26 +104,39 @@ impl DedupTable {
         }
     }
 
+    /// Format 1 ends before the resting writers.
+    pub fn encode(&self) -> Bytes {
+        crate::types::encode(&(&self.writers.busy, &self.sinks, &self.quarantines, &self.writers.resting)).into()
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
-        postcard::from_bytes(bytes).map_err(|error| format!("the writers' saved receipts are unreadable: {error}"))
+        let unreadable = |error| format!("the writers' saved receipts are unreadable: {error}");
+        let ((busy, sinks, quarantines), rest): ((Busy, _, _), _) =
+            postcard::take_from_bytes(bytes).map_err(unreadable)?;
+        let resting = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose().map_err(unreadable)?;
+        let writers = Writers { busy, resting: resting.unwrap_or_default() };
+        Ok(Self { writers, sinks, quarantines, has_old_rules: false })
+    }
+
+    /// As a deduplicator's state, with the resting writers in chunks.
+    pub fn save(&self) -> SavedState {
+        let (root, chunks) = scoped(&[], || self.encode());
+        SavedState { root, chunks }
+    }
+
+    pub fn restore(saved: &SavedState) -> Result<Self, String> {
+        scoped(&saved.chunks, || Self::decode(&saved.root)).0
     }
 
     /// Takes the writers over from the deduplicators with these states.
-    pub fn absorb(&mut self, deduplicators: &[Bytes]) -> Result<(), String> {
-        deduplicators
-            .iter()
-            .try_for_each(|state| Self::decode(state).map(|deduplicator| self.writers.extend(deduplicator.writers)))
+    pub fn absorb(&mut self, deduplicators: &[SavedState]) -> Result<(), String> {
+        deduplicators.iter().try_for_each(|state| Self::restore(state).map(|shard| self.writers.absorb(shard.writers)))
     }
 
     /// Hands the writers to this many deduplicators, if any, and gives their states.
-    pub fn share_out(&mut self, shards: usize) -> Vec<Bytes> {
-        let mut deduplicators = vec![Self::default(); shards];
-        if shards > 0 {
-            for (name, writer) in self.writers.drain(..) {
-                deduplicators[sharding::shard_of(&name, shards)].writers.insert(name, writer);
-            }
-        }
-        deduplicators.iter().map(|deduplicator| crate::types::encode(deduplicator).into()).collect()
+    pub fn share_out(&mut self, shards: usize) -> Vec<SavedState> {
+        let shares = if shards > 0 { self.writers.share_out(shards) } else { vec![] };
+        shares.into_iter().map(|writers| Self { writers, ..Self::default() }.save()).collect()
     }
 
     pub fn enact(&mut self, log_command: &LogCommand) {
@@ -163,9 +154,11 @@ impl DedupTable {
 
     /// Catches up with a block that an earlier leader made.
     pub fn replay(&mut self, block: &Block) {
+        self.begin(block.time());
         for (index, entry) in (0..).zip(batch::entries(&block.batches)) {
             self.admit(&entry, Receipt { wave: block.wave, time_ms: block.time_ms, index }, true);
         }
+        self.has_old_rules = false;
         block.log_commands.iter().for_each(|log_command| self.enact(log_command));
     }
 
@@ -185,15 +178,8 @@ impl DedupTable {
     }
 
     pub fn without_writers(self) -> Self {
-        Self { writers: IndexMap::default(), ..self }
+        Self { writers: Writers::new(self.writers.busy_max()), ..self }
     }
-}
-
-/// Whether the name ends in `@until-` and a Unix time in milliseconds that has passed. Wave time never falls, so such a
-/// writer can be forgotten: a late copy of one of its batches is refused, not applied again.
-fn has_ended(writer: &[u8], time_ms: u64) -> bool {
-    let end_ms = || str::from_utf8(writer).ok()?.rsplit_once("@until-")?.1.parse::<u64>().ok();
-    end_ms().is_some_and(|end_ms| end_ms < time_ms)
 }
 
 #[cfg(test)]
@@ -211,9 +197,14 @@ mod tests {
 
     #[test]
     fn each_row_of_the_write_table_survives_a_checkpoint() {
-        let mut dedup_table = DedupTable::default();
+        for busy_writers in [0, 1] {
+            check_each_row(DedupTable::new(busy_writers));
+        }
+    }
+
+    fn check_each_row(mut dedup_table: DedupTable) {
         (1..=70).for_each(|seq| assert_eq!(admit(&mut dedup_table, seq, seq), Ok(0)));
-        let mut dedup_table: DedupTable = postcard::from_bytes(&crate::types::encode(&dedup_table)).unwrap();
+        let mut dedup_table = DedupTable::decode(&dedup_table.encode()).unwrap();
         assert_eq!(admit(&mut dedup_table, 7, 7), Ok(1007));
         assert_eq!(admit(&mut dedup_table, 6, 6), Err(Refusal::AlreadySaved));
         assert_eq!(admit(&mut dedup_table, 70, 1), Err(Refusal::SequenceReused));
@@ -226,35 +217,55 @@ mod tests {
         dedup_table.admit(&entry, Receipt { wave: time_ms, time_ms, index: 0 }, true)
     }
 
-    fn knowing(names: impl Iterator<Item = String>) -> DedupTable {
-        let writer = Arc::<Writer>::default();
-        DedupTable { writers: names.map(|name| (name.into(), writer.clone())).collect(), ..DedupTable::default() }
+    #[test]
+    fn more_than_a_million_names_are_taken_and_each_applies_once() {
+        let (mut dedup_table, name) = (DedupTable::default(), |number: u64| format!("job-{number}"));
+        let is_new = |table: &mut DedupTable, n| matches!(first_batch(table, &name(n), n), Verdict::New);
+        assert!((0..1_050_000).all(|number| is_new(&mut dedup_table, number)));
+        assert!(dedup_table.needs_a_shard(0));
+
+        let shards = dedup_table.share_out(3);
+        dedup_table.absorb(&shards).unwrap();
+        for number in (0..1_050_000).step_by(997) {
+            let verdict = first_batch(&mut dedup_table, &name(number), 2_000_000);
+            assert!(matches!(verdict, Verdict::Repeat(receipt) if receipt.time_ms == number));
+        }
     }
 
-    /// Shards that were merged can bring more names than the limit.
     #[test]
-    fn a_refused_batch_leaves_an_overfull_dedup_table_as_it_was() {
-        let mut dedup_table = knowing((0..WRITERS_MAX + 100).map(|n| format!("{n}@until-{}", n % 16)));
-        assert!(dedup_table.crowding().is_some_and(|warning| warning.contains("1000100")));
-        let mut refused = 0;
-        for newcomer in 0..50 {
-            let before = dedup_table.writers.len();
-            if let Verdict::Refused(_) = first_batch(&mut dedup_table, &format!("new-{newcomer}"), 1) {
-                assert_eq!(dedup_table.writers.len(), before);
-                refused += 1;
-            }
-        }
-        assert!((1..50).contains(&refused), "{refused}");
+    fn a_shards_checkpoint_has_few_new_bytes() {
+        let mut dedup_table = DedupTable::new(100);
+        (0..100_000).for_each(|number| _ = first_batch(&mut dedup_table, &format!("job-{number}"), number));
+        let before = dedup_table.save();
+        (0..100).for_each(|number| _ = first_batch(&mut dedup_table, &format!("late-{number}"), 100_000));
+        let after = dedup_table.save();
+        let shared: usize = after.chunks.iter().filter(|it| before.chunks.contains(it)).map(|it| it.len()).sum();
+        assert!(after.bytes() < 50 * 100_000 && shared > after.bytes() / 10 * 8, "{shared} of {}", after.bytes());
+    }
+
+    #[test]
+    fn a_writer_that_is_long_unused_keeps_its_last_receipt_and_its_place() {
+        let (mut dedup_table, later_ms) = (DedupTable::new(0), 36 * 86_400_000);
+        (1..=9).for_each(|seq| assert_eq!(admit(&mut dedup_table, seq, seq), Ok(0)));
+        first_batch(&mut dedup_table, "another", later_ms);
+        assert_eq!(admit(&mut dedup_table, 1, 1), Err(Refusal::AlreadySaved));
+        assert_eq!(admit(&mut dedup_table, 9, 9), Ok(1009));
+        assert_eq!(admit(&mut dedup_table, 10, 10), Ok(0));
     }
 
     #[test]
     fn writers_that_have_ended_are_forgotten_and_never_apply_again() {
-        let (mut dedup_table, name) = (DedupTable::default(), |born_ms: u64| format!("cron@until-{}", born_ms + 1000));
+        for (busy_writers, kept_max) in [(8192, 1300), (100, 1500)] {
+            check_ending_names(DedupTable::new(busy_writers), kept_max);
+        }
+    }
+
+    fn check_ending_names(mut dedup_table: DedupTable, kept_max: usize) {
+        let name = |born_ms: u64| format!("cron@until-{}", born_ms + 1000);
         assert!(matches!(first_batch(&mut dedup_table, "gateway", 0), Verdict::New));
         (0..20_000)
             .for_each(|now_ms| assert!(matches!(first_batch(&mut dedup_table, &name(now_ms), now_ms), Verdict::New)));
-        assert!(dedup_table.writers.len() < 1300, "{}", dedup_table.writers.len());
-        assert_eq!(dedup_table.crowding(), None);
+        assert!(dedup_table.writers.len() < kept_max, "{}", dedup_table.writers.len());
 
         assert!(matches!(first_batch(&mut dedup_table, "gateway", 20_000), Verdict::Repeat(_)));
         for born_ms in 0..20_000 {

@@ -17,6 +17,7 @@ mod selection;
 pub mod sharding;
 pub mod state;
 pub mod view;
+mod writers;
 
 pub use requests::*;
 pub use selection::*;

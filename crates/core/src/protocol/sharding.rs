@@ -36,5 +36,9 @@ pub fn shard_count(settings: &Settings, graph: &Graph, nodes: usize) -> usize {
 }
 
 pub fn shard_of(writer: &[u8], shards: usize) -> usize {
-    (xxhash_rust::xxh3::xxh3_64(writer) % shards as u64) as usize
+    shard_of_hash(xxhash_rust::xxh3::xxh3_64(writer), shards)
+}
+
+pub fn shard_of_hash(writer: u64, shards: usize) -> usize {
+    (writer % shards as u64) as usize
 }

@@ -52,6 +52,9 @@ pub struct Settings {
     /// How many shards take in the writes, from the founding or the next change of the graph. With 0 the leader does.
     /// By default it follows the size of the graph and of the cluster.
     pub ingest_shards: Option<usize>,
+    /// How many writers the leader, or a shard, keeps at hand. Others take a few microseconds longer for a batch. With
+    /// 16 times as many writers, a cluster without shards gets one. It is fixed at the founding.
+    pub busy_writers: usize,
     /// A block with this many bytes of batches is cut into pieces for the keepers too. That halves what five nodes
     /// write, and makes the next leader collect the pieces.
     pub bulky_block_bytes: usize,
@@ -101,6 +104,7 @@ impl Default for Settings {
             patient_from_nodes: 200,
             queue_bytes: 1 << 20,
             ingest_shards: None,
+            busy_writers: 8192,
             bulky_block_bytes: 256 << 10,
             huge_pages: false,
             large_state_bytes: 512 << 10,

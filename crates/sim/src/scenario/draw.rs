@@ -60,6 +60,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("small disks", 8, disks::small),
     ("states in many blobs", 40, disks::with_states_in_many_blobs),
     ("heavy cells", 15, changes::with_heavy_cells),
+    ("many writers", 15, changes::with_many_writers),
     ("wrong clocks at the founding", 6, clocks::at_the_founding),
     ("wrong clocks across a restart", 5, clocks::across_a_restart),
     ("reactors that differ", 10, reactors::that_differ),

@@ -7,3 +7,8 @@ use crate::scenario::Scenario;
 pub(super) fn with_heavy_cells(draw: &mut Draw, scenario: &mut Scenario) {
     scenario.settings.cell_state_bytes = draw.pick(&[100, 400, 2000]);
 }
+
+/// Writers are put to rest between their batches, and with none at hand a shard soon takes them from the leader.
+pub(super) fn with_many_writers(draw: &mut Draw, scenario: &mut Scenario) {
+    scenario.settings.busy_writers = draw.pick(&[0, 0, 1, 2]);
+}
