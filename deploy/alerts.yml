@@ -46,6 +46,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Disks that are full, failing or frozen: {{ $value }}."}
+      - alert: WavefrontMemoryShort
+        expr: max by (job) (wavefront_nodes_short_of_memory) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Nodes that are low on memory, or out of it: {{ $value }}."}
       - alert: WavefrontClocksWrong
         expr: max by (job) (wavefront_wrong_clocks + abs(wavefront_time_ahead_seconds)) > 0
         for: 1m

@@ -798,6 +798,7 @@ components:
         keeper: {type: boolean, description: Whether it stores whole blocks of the log.}
         draining: {type: boolean}
         disk_failing: {type: boolean, description: "Whether its disk is full, failing or frozen."}
+        memory: {enum: [ample, low, exhausted], description: How much memory it has left.}
         clock_wrong: {type: boolean, description: Whether its clock is more than two seconds from the median.}
         reactors: {$ref: "#/components/schemas/Count"}
         cells: {type: array, items: {$ref: "#/components/schemas/Count"}}

@@ -39,7 +39,7 @@ pub use serve::hub::{Hub, HubInput, HubOutput, Snapshot};
 pub use types::Bug;
 pub use types::chain::{Chain, Era};
 pub use types::{
-    Class, ClusterId, Config, EvictedStatus, Health, Micros, NodeId, NodeStatus, Now, Profile, Progress,
+    Class, ClusterId, Config, EvictedStatus, Health, Memory, Micros, NodeId, NodeStatus, Now, Profile, Progress,
     QuarantineStatus, Receipt, Refusal, Remedy, Settings, SinkStatus, Stall, StartError, StateStatus, Status, Usage,
     Wave, rules,
 };

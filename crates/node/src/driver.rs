@@ -60,6 +60,7 @@ impl Driver {
         let reactor_timeout_us = config.settings.reactor_timeout_ms.saturating_mul(1_000);
         let identity = Identity::new(&config.profile.address, &config.join);
         let readers = Readers::start(mailbox.clone())?;
+        crate::memory::watch(&mailbox, config.settings.memory_bytes)?;
         Ok(Self {
             node,
             #[cfg(feature = "mimalloc")]

@@ -19,6 +19,7 @@ mod handle;
 mod hoard;
 mod http;
 mod mailbox;
+mod memory;
 mod metrics;
 mod naming;
 mod past;

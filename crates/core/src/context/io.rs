@@ -30,6 +30,8 @@ pub enum Input {
     },
     /// The end of a [`DiskOp::Measure`], if it can be told.
     Measured(Option<u64>),
+    /// The node has come to have this much memory left.
+    Memory(crate::types::Memory),
     Done(Done),
     /// A reactor passed `reactor_timeout_ms` or tried to abort the process. Its job must never be reported done.
     Stuck {

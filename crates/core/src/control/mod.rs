@@ -16,6 +16,7 @@ mod heartbeats;
 mod hold;
 pub mod jobs;
 mod membership;
+mod memory;
 mod offers;
 mod pace;
 mod peers;

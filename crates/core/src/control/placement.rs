@@ -1,5 +1,6 @@
 //! Decides who runs each cell and who keeps whole blocks.
 
+use super::memory;
 use super::pace::{Pace, is_held};
 use super::peers::Peers;
 use crate::context::Context;
@@ -8,6 +9,7 @@ use crate::net::{Groups, LINKS_MAX};
 use crate::program::Program;
 use crate::program::change::Bridge;
 use crate::program::plan::{self, Assignment, CellShape, Host};
+use crate::protocol::checkpoint::Checkpoint;
 use crate::types::roster::{Member, Role, Roster, Standing};
 use crate::types::timeout::{LAG, REVIEW_US};
 use crate::types::{Micros, NodeId};
@@ -43,6 +45,7 @@ enum Reluctance {
     /// Its links may stay so for good, and a drain must end all the same.
     Flaky,
     Leaving,
+    OutOfMemory,
     New,
     Suspect,
     Crawling,
@@ -86,7 +89,7 @@ impl Placement {
             upstream: part.upstream.clone(),
             reactors: part.reactors,
             cost_ns: part.estimate_ns,
-            is_deduplicator: false,
+            ..CellShape::default()
         };
         // A deduplicator counts as the costliest of cells, which keeps it apart from other deduplicators.
         let cost_ns = program.cells.iter().map(|part| part.estimate_ns).max().unwrap_or(1);
@@ -101,6 +104,13 @@ impl Placement {
         let are_kept = !bridge.origins.is_empty() && deduplicators.len() == shards;
         let kept = bridge.origins.iter().map(|&origin| &cells[origin as usize]);
         kept.chain(deduplicators.iter().filter(|_| are_kept)).cloned().collect()
+    }
+
+    /// A new program's first checkpoint does not tell what each cell keeps of what it inherits.
+    pub fn weigh(&mut self, latest: &Checkpoint) {
+        for (shape, state) in self.shapes.iter_mut().zip(latest.states()).filter(|_| latest.carry.is_none()) {
+            shape.state_bytes = state.bytes as u64;
+        }
     }
 
     pub fn is_assigned(&self, node: NodeId) -> bool {
@@ -152,11 +162,13 @@ impl Placement {
             assignments.retain(|&node| !is_new(node) || peers.runner(node, cell).is_some());
         }
         let crawls = |node| peers.get(node).is_some_and(|peer| peer.health.is_slow() && peer.symptoms.is_sluggish());
+        let relieved = if memory::can_relieve(peers) { memory::shortages(peers) } else { BTreeMap::new() };
         let reluctance = |member: &Member| match member.id {
             node if replay.overran.contains_key(&node) => Reluctance::Overran(replay.overran[&node]),
             node if crawls(node) => Reluctance::Crawling,
             node if shuns_suspects && is_suspect(node) => Reluctance::Suspect,
             node if is_new(node) => Reluctance::New,
+            node if relieved.contains_key(&node) => Reluctance::OutOfMemory,
             _ if member.draining || member.role == Role::Leaving => Reluctance::Leaving,
             node if peers.is_slow(node) => Reluctance::Flaky,
             _ => Reluctance::None,

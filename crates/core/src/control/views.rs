@@ -49,6 +49,7 @@ impl Leader {
                 span_us: self.sequencer.time_ms.saturating_sub(self.checkpoints.latest.time_ms).saturating_mul(1000),
                 overran: self.seeding.overran(&self.peers),
             };
+            self.placement.weigh(&self.checkpoints.latest);
             self.placement.review(cx, roster, &self.peers, &self.pace, &replay);
             self.seeding.is_stale = true;
             self.told.assigned_us = Some(cx.mono_us());
@@ -83,6 +84,8 @@ impl Leader {
             warnings: Warnings {
                 wrong_clocks: self.clock.wrong.clone(),
                 failing_disks: self.retention.failing_disks.clone(),
+                short_of_memory: super::memory::shortages(&self.peers),
+                refuses_writes: super::memory::refuses_writes(&self.peers, &self.placement.assignments),
                 sinks_at_risk: self.retention.sinks_at_risk.clone(),
                 sinks_without_history: self.retention.sinks_without_history.clone(),
             },

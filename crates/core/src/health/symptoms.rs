@@ -1,6 +1,6 @@
-//! What a node can tell by itself about its links and its share of a processor.
+//! What a node can tell by itself about its links, its memory and its share of a processor.
 
-use crate::types::Micros;
+use crate::types::{Memory, Micros};
 use serde::{Deserialize, Serialize};
 
 const SLUGGISH_US: Micros = 25_000;
@@ -11,6 +11,7 @@ pub struct Symptoms {
     /// A running mean of how late its timers run.
     lateness_us: Micros,
     pub has_flaky_links: bool,
+    pub memory: Memory,
 }
 
 impl Symptoms {
@@ -40,7 +41,8 @@ mod tests {
 
     #[test]
     fn a_node_that_crawls_is_far_worse_off_than_one_whose_links_it_makes_flaky() {
-        let (mut crawling, other) = (Symptoms::default(), Symptoms { lateness_us: 100, has_flaky_links: true });
+        let (mut crawling, other) =
+            (Symptoms::default(), Symptoms { lateness_us: 100, has_flaky_links: true, ..Symptoms::default() });
         (0..3).for_each(|_| crawling.on_tick(200_000));
         assert!(crawling.are_far_worse_than(&other) && !other.are_far_worse_than(&crawling));
     }

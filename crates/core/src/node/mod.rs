@@ -28,7 +28,7 @@ use crate::protocol::{Command, Reply, Request, RequestId};
 use crate::serve::inquiries::Inquiries;
 use crate::serve::{Feeds, Surroundings};
 use crate::types::timeout::TICK_US;
-use crate::types::{Config, Micros, NodeId, Now, Refusal, StartError};
+use crate::types::{Config, Memory, Micros, NodeId, Now, Refusal, StartError};
 use wavefront_graph::Kinds;
 
 /// One member of a cluster.
@@ -112,6 +112,16 @@ impl Node {
                 self.store.blob_index().on_read(&mut self.cx, token, &chunks);
             }
             Input::Measured(room) => self.store.on_measured(&self.cx, room),
+            Input::Memory(memory) => {
+                self.follower.symptoms.memory = memory;
+                match memory {
+                    Memory::Ample => self.cx.info("memory_ample", "this node has enough memory again".to_owned()),
+                    Memory::Low => self.cx.warn("memory_low", "add nodes or memory, or drop state".to_owned()),
+                    Memory::Exhausted => {
+                        self.cx.warn("memory_exhausted", "cells move off, or writes are refused".to_owned())
+                    }
+                }
+            }
             Input::Done(done) => self.on_done(done),
             Input::Stuck { job, reactor, wave, cause } => {
                 // The job may be of an earlier program.
@@ -254,6 +264,11 @@ impl Node {
             return self.cx.reply(id, Reply::Refused(refusal));
         }
         match request {
+            Request::Write(_) | Request::WriteMany(_)
+                if self.follower.current().is_some_and(|it| it.view.warnings.refuses_writes) =>
+            {
+                self.cx.reply(id, Reply::Refused(Refusal::OutOfMemory))
+            }
             Request::Write(batch) => self.gateway.write(&mut self.cx, (id, None), batch.epoch, batch.entry),
             Request::WriteMany(many) => {
                 self.gateway.write(&mut self.cx, (id, Some(many.count)), many.epoch, many.entries)

@@ -1,6 +1,6 @@
 //! One verdict on the cluster, so that the status, the probes, the metrics and the page agree.
 
-use crate::types::{Health, NodeStatus, Status};
+use crate::types::{Health, Memory, NodeStatus, Status};
 
 /// Of the nodes or sinks that have one problem.
 const NAMED_MAX: usize = 8;
@@ -34,6 +34,8 @@ fn flaws(status: &Status) -> impl Iterator<Item = String> {
         nodes("Down", |node| !node.up),
         listed("Evicted, and not yet dismissed", status.evicted.iter().map(|node| &node.name)),
         nodes("Failing disks", |node| node.disk_failing),
+        nodes("Out of memory", |node| node.memory == Memory::Exhausted),
+        nodes("Low on memory", |node| node.memory == Memory::Low),
         nodes("Catching up", |node| node.up && !node.replica && !node.disk_failing),
         listed("Quarantined", status.quarantined.iter().map(|it| &it.reactor)),
         nodes("Wrong clocks", |node| node.clock_wrong),

@@ -55,6 +55,7 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
             keeper: cluster_state.is_some_and(|cluster_state| cluster_state.view.keepers.contains(&member.id)),
             draining: member.draining,
             disk_failing: is_failing(member.id),
+            memory: warnings.short_of_memory.get(&member.id).copied().unwrap_or_default(),
             clock_wrong: warnings.wrong_clocks.contains(&member.id),
             reactors,
             cells,

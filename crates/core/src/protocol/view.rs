@@ -7,9 +7,9 @@ use crate::net::Groups;
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::types::roster::Roster;
-use crate::types::{Invariant, NodeId, Term, Wave, holds};
+use crate::types::{Invariant, Memory, NodeId, Term, Wave, holds};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// None of this is in the log: any runner computes the same, so only speed depends on who runs what.
@@ -48,6 +48,9 @@ pub struct View {
 pub struct Warnings {
     pub wrong_clocks: BTreeSet<NodeId>,
     pub failing_disks: BTreeSet<NodeId>,
+    pub short_of_memory: BTreeMap<NodeId, Memory>,
+    /// For lack of memory.
+    pub refuses_writes: bool,
     pub sinks_at_risk: Vec<String>,
     /// With their positions, since this may reach a node before the heartbeat that raises [`Marks::history`].
     pub sinks_without_history: Vec<(String, Wave)>,

@@ -77,6 +77,8 @@ pub struct Settings {
     pub bookmarks_max: usize,
     /// Recent outputs that a node keeps in memory. Older ones are computed again from the log.
     pub history_memory_bytes: usize,
+    /// The most memory that a node may take. It also heeds its machine's and its container's.
+    pub memory_bytes: Option<u64>,
     /// The size at which a node starts a new log file.
     pub segment_bytes: u64,
     /// How long a silent node stays a member.
@@ -115,6 +117,7 @@ impl Default for Settings {
             bookmarks_max: 256,
             history_disk_bytes: 8 << 30,
             history_memory_bytes: 16 << 20,
+            memory_bytes: None,
             segment_bytes: 16 << 20,
             evict_after_s: 120,
             old_images_max: None,

@@ -14,6 +14,8 @@ pub struct Receipt {
 pub enum Refusal {
     #[error("the cluster is behind and saved nothing of this request: slow down and send it again")]
     Overloaded,
+    #[error("the cluster is out of memory and saved nothing of this request: add nodes or memory, or drop state")]
+    OutOfMemory,
     #[error("this batch was saved too long ago to tell its place, and was not applied again")]
     AlreadySaved,
     #[error("this seq was saved with other updates: number each new batch with the next seq")]

@@ -153,8 +153,21 @@ pub struct NodeStatus {
     /// Whether its disk has lately refused a write, or is frozen. It is then no replica.
     #[serde(default)]
     pub disk_failing: bool,
+    #[serde(default)]
+    pub memory: Memory,
     pub reactors: usize,
     pub cells: Vec<u32>,
+}
+
+/// How much memory a node has left.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Memory {
+    #[default]
+    Ample,
+    Low,
+    /// Its cells move to other nodes, or else writes are refused.
+    Exhausted,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

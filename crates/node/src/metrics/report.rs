@@ -42,6 +42,11 @@ fn gauges(status: &Status) -> prometheus::Result<Registry> {
         ("nodes_evicted", "Nodes that were evicted and not yet dismissed.", status.evicted.len() as u64),
         ("nodes_spare", "How many more nodes can be lost, disks and all.", status.can_lose as u64),
         ("failing_disks", "Members whose disks refuse writes or are frozen.", count(|node| node.disk_failing)),
+        (
+            "nodes_short_of_memory",
+            "Members that are low on memory, or out of it.",
+            count(|node| node.memory > wavefront_core::Memory::Ample),
+        ),
         ("sinks_at_risk", "Named sinks whose history is the next to go.", status.sinks_at_risk.len() as u64),
         (
             "sinks_without_history",

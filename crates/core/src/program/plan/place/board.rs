@@ -26,6 +26,8 @@ const FAR_US: u64 = 5_000;
 const NEAR_LOAD_NS_MAX: u64 = 2_000_000;
 /// Keeps sums of measured costs in range.
 const COST_NS_MAX: u64 = 1 << 40;
+/// State weighs like work, so that it spreads too: a cell that is about to be split counts as half a millisecond.
+const STATE_BYTES_PER_NS: u64 = 256;
 
 /// An assignment, with its node as an index.
 #[derive(Clone, Copy)]
@@ -84,7 +86,9 @@ impl<'a> Board<'a> {
         }
         let row = |(cell, shape): (usize, &CellShape)| {
             let links_ns = (links[cell] * lanes).min(2 * slots.len()) as u64 * LINK_NS;
-            let weight = shape.cost_ns.min(COST_NS_MAX) + HAND_OFF_NS + links_ns;
+            let weight = shape.cost_ns.saturating_add(shape.state_bytes / STATE_BYTES_PER_NS).min(COST_NS_MAX)
+                + HAND_OFF_NS
+                + links_ns;
             let mut row = Row::new(current.get(cell).map_or(&[], Vec::as_slice), &slots, lanes, weight);
             // A lost primary's twin succeeds it. A new runner could answer no writer until it had caught up.
             if shape.is_deduplicator {

@@ -29,6 +29,7 @@ pub struct CellShape {
     pub reactors: u32,
     /// Work per wave: an estimate at first, and measured later.
     pub cost_ns: u64,
+    pub state_bytes: u64,
     /// An ingest shard's, whose runners send far more bytes than any other.
     pub is_deduplicator: bool,
 }
