@@ -46,8 +46,8 @@ impl<S: Serialize + DeserializeOwned, T> Folded<S, T> {
         self.open.get_or_init(|| unfold(self.read()))
     }
 
-    pub fn is_open(&self) -> bool {
-        self.open.get().is_some()
+    pub fn opened(&self) -> Option<&T> {
+        self.open.get()
     }
 }
 

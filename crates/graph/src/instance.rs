@@ -43,7 +43,8 @@ impl Graph {
             let formula = port.reads_past.then(|| Formula::of(self, input)).flatten();
             (self.name(input).to_owned(), Role::of(self, input), formula)
         });
-        let mut instance = Instance::new(self.name(reactor), setup.clone(), self.wiring(reactor), inputs);
+        let mut instance =
+            Instance::new(self.name(reactor), setup.clone(), self.wiring(reactor, &mut Default::default()), inputs);
         (instance.passing, instance.board.room) = (self.passing(reactor), self.room());
         (instance.board.tuner, instance.chunk_bytes) = (Some(self.tuner()), self.kinds().chunk_bytes());
         instance

@@ -57,7 +57,10 @@ fn nodes_without_memory_say_so_and_refuse_writes_but_serve_reads() {
     let node = cluster.node(0);
     let problems = || node.get("/v1/status")["problems"].to_string();
     eventually("the status to say so", || problems().contains("Out of memory: n0, n1, n2").then_some(()));
-    let (status, body) = node.try_write(1, json!([{"source": "in/a", "value": 1}]));
-    assert!(status == 429 && body["message"].as_str().unwrap().contains("out of memory"), "{body}");
+    let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build());
+    let batch = json!({"writer": "w", "seq": 1, "updates": [{"source": "in/a", "value": 1}]});
+    let mut answer = agent.post(format!("http://{}/v1/write", node.0)).send(batch.to_string()).unwrap();
+    assert_eq!(answer.status(), 429);
+    assert!(answer.body_mut().read_to_string().unwrap().contains("out of memory"));
     assert_eq!(node.values("in/a"), json!({"in/a": 0}));
 }

@@ -36,11 +36,15 @@ use wavefront_graph::SignalId;
 /// Waves go on under the old program if a hold gets no further in this time, besides what its work is known to take.
 const HOLD_US: Micros = 700_000;
 const HOLDS_MAX: u32 = 3;
+/// Every cell costs its messages in every wave, so past this many they get larger instead.
+const PARTS_PER_NODE_MAX: usize = 4;
 
 pub struct Changes {
     stage: Stage,
     /// When the stage began.
     since_us: Micros,
+    /// The last wave before the program was begun, or else made.
+    stage_wave: Wave,
     /// What was asked for, and by whom. `None` for a new cut of the same graph.
     apply: Option<Apply>,
     askers: Vec<(NodeId, u64)>,
@@ -60,8 +64,7 @@ enum Stage {
     Idle,
     /// Fetches the heads of the cells that are to be split, for their signals' sizes.
     Weighing(BTreeMap<CellId, CellState>, Box<StateFetch>),
-    /// With the last wave before it began.
-    Preparing(JobId, Wave),
+    Preparing(JobId),
     Offering(Next),
     Holding(Next, Box<Hold>),
     Announcing,
@@ -81,16 +84,17 @@ struct Next {
 impl Changes {
     pub fn new(program: &Program) -> Self {
         let (stage, apply, askers, bridge, unsplit) = Default::default();
-        Self { stage, since_us: 0, apply, askers, bridge, cut_for: program.nodes, size: (0, 0), unsplit }
+        Self { stage, since_us: 0, stage_wave: 0, apply, askers, bridge, cut_for: program.nodes, size: (0, 0), unsplit }
     }
 
     pub fn is_holding(&self) -> bool {
         matches!(self.stage, Stage::Holding(..))
     }
 
-    /// A checkpoint just before the hold leaves little to write in it.
+    /// Checkpoints just before the hold leave little to write in it. One begins with each of the stages before.
     pub fn wants_checkpoint(&self, checkpoints: &Checkpoints) -> bool {
-        matches!(self.stage, Stage::Preparing(_, after) if checkpoints.started() <= after && checkpoints.writing_us() > 0)
+        let is_near = matches!(self.stage, Stage::Preparing(_) | Stage::Offering(Next { holds: 0, .. }));
+        is_near && checkpoints.writing_us() > 0 && checkpoints.started() <= self.stage_wave
     }
 
     pub fn on_transfer(&mut self, cx: &Context, wave: Wave, number: usize, news: TransferNews) {
@@ -140,7 +144,8 @@ impl Leader {
         let may_cut_anew = self.checkpoints.latest.bytes() <= cx.settings.cell_state_bytes / 2;
         let entropy = cx.rng.random();
         let job = cx.work(Prepare { old, goal, nodes, may_cut_anew, entropy, leader });
-        self.changes.enter(cx, Stage::Preparing(job, self.sequencer.last));
+        self.changes.enter(cx, Stage::Preparing(job));
+        self.changes.stage_wave = self.sequencer.last;
     }
 
     /// With many writers it is one at least. A shard's table is saved like a cell, and no new leader has to read it.
@@ -151,7 +156,7 @@ impl Leader {
     }
 
     pub fn on_prepared(&mut self, cx: &mut Context, job: JobId, bridge: Result<Arc<Bridge>, String>, took_us: Micros) {
-        if !matches!(self.changes.stage, Stage::Preparing(preparing, _) if preparing == job) {
+        if !matches!(self.changes.stage, Stage::Preparing(preparing) if preparing == job) {
             return;
         }
         match bridge {
@@ -166,6 +171,7 @@ impl Leader {
             Ok(bridge) => {
                 self.changes.stage =
                     Stage::Offering(Next { bridge, work_us: took_us, offers: [].into(), holds: 0, late_job: None });
+                self.changes.stage_wave = self.sequencer.last;
                 self.review_change(cx);
             }
         }
@@ -250,7 +256,7 @@ impl Leader {
                 Ok(Some(found)) => {
                     let sizes = |state: &CellState| Some(cell_state::sizes(&state.head(&found).ok()?.root));
                     let cells = cells.iter().filter_map(|(&cell, state)| Some((cell, sizes(state)?))).collect();
-                    self.prepare(cx, Goal::Split(cells, (cx.settings.cell_state_bytes as u64 / 2).max(1)));
+                    self.prepare(cx, Goal::Split(cells, self.part_bytes(cx) as u64));
                 }
                 Ok(None) => {}
                 Err(_) => self.changes.stage = Stage::Idle,
@@ -333,7 +339,7 @@ impl Leader {
                 self.prepare(cx, Goal::Resize);
             }
             Stage::Idle if cx.mono_us() >= self.changes.size.1 => self.weigh_heavy_cells(cx),
-            Stage::Weighing(..) | Stage::Preparing(..) | Stage::Offering(_) if waited_us > OPERATION_US => {
+            Stage::Weighing(..) | Stage::Preparing(_) | Stage::Offering(_) if waited_us > OPERATION_US => {
                 self.refuse_change(cx, Refusal::Unavailable("the nodes did not get ready for the change".into()));
             }
             Stage::Offering(Next { bridge, offers, work_us, .. }) => {
@@ -360,11 +366,18 @@ impl Leader {
         }
     }
 
+    /// The state that each part of a split cell is to have.
+    fn part_bytes(&self, cx: &Context) -> usize {
+        let parts_max = PARTS_PER_NODE_MAX * self.membership.cluster_size();
+        (cx.settings.cell_state_bytes / 2).max(self.checkpoints.latest.bytes() / parts_max).max(1)
+    }
+
     /// Begins to split the cells with too much state. One that cannot be split is tried again once it has grown.
     fn weigh_heavy_cells(&mut self, cx: &Context) {
+        let bytes_max = 2 * self.part_bytes(cx);
         let (latest, unsplit) = (&self.checkpoints.latest, &mut self.changes.unsplit);
         let is_heavy = |(cell, state): &(CellId, &CellState)| {
-            state.bytes > cx.settings.cell_state_bytes.max(unsplit.get(cell).map_or(0, |bytes| bytes + bytes / 4))
+            state.bytes > bytes_max.max(unsplit.get(cell).map_or(0, |bytes| bytes + bytes / 4))
         };
         let heavy = (0..).zip(&latest.cells).filter(is_heavy).filter(|_| latest.wave > latest.since);
         let cells: BTreeMap<CellId, CellState> = heavy.map(|(cell, state)| (cell, state.clone())).collect();

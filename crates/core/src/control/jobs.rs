@@ -87,6 +87,6 @@ impl Task for Prepare {
 
     fn run(self, _: &Progress, work_ns: &mut u64) -> Self::Outcome {
         *work_ns += PREPARE_NS_PER_SIGNAL * self.old.graph().len() as u64;
-        self.bridge().map(Arc::new)
+        self.bridge().inspect(|bridge| bridge.new.open_like(&bridge.old)).map(Arc::new)
     }
 }

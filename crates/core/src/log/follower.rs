@@ -110,7 +110,10 @@ impl Follower {
         if self.program(packed.epoch).is_some() {
             self.tell_leader(cx, FollowerMessage::Fit(packed.epoch, Ok(())));
         } else if self.unpacking.replace(packed.epoch) != Some(packed.epoch) {
-            cx.work(Unpack(packed, cx.kinds.clone()));
+            // A program that is in force already is waited for.
+            let is_next = self.view.as_ref().is_some_and(|view| view.epoch != packed.epoch);
+            let present = self.cluster_state.as_ref().filter(|_| is_next).map(|it| it.program.clone());
+            cx.work(Unpack(packed, cx.kinds.clone(), present));
         }
     }
 
@@ -203,14 +206,14 @@ impl Follower {
     }
 }
 
-pub struct Unpack(PackedProgram, Kinds);
+pub struct Unpack(PackedProgram, Kinds, Option<Arc<Program>>);
 
 impl Task for Unpack {
     /// With the program's epoch.
     type Outcome = (u64, Result<Arc<Program>, String>);
 
     fn run(self, _: &Progress, _: &mut u64) -> Self::Outcome {
-        let Self(packed, kinds) = self;
-        (packed.epoch, packed.unpack(&kinds))
+        let Self(packed, kinds, present) = self;
+        (packed.epoch, packed.unpack(&kinds).inspect(|next| present.iter().for_each(|present| next.open_like(present))))
     }
 }

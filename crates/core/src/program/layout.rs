@@ -102,6 +102,12 @@ pub(super) fn lay_out(graph: &Graph, cut: &Cut) -> (Vec<Part>, Vec<Route>, Index
 }
 
 impl Index {
+    /// See [`Graph::open_like`].
+    pub fn open_like(&self, graph: &Graph, old: &Self) {
+        let opened = old.routings.iter().take(self.routings.len()).enumerate().filter(|(_, it)| it.opened().is_some());
+        opened.for_each(|(page, _)| _ = self.routing(graph, SignalId((page * PAGE_LEN) as u32)));
+    }
+
     pub fn home(&self, signal: SignalId) -> CellId {
         self.homes[signal.index() / PAGE_LEN].open(|homes| homes)[signal.index() % PAGE_LEN]
     }

@@ -69,6 +69,12 @@ impl Program {
         self.index.home(signal)
     }
 
+    /// Opens about what this node uses of the program in force, so that neither writers nor runners wait for that.
+    pub(crate) fn open_like(&self, old: &Self) {
+        self.graph.open_like(&old.graph);
+        self.index.open_like(&self.graph, &old.index);
+    }
+
     fn hops(&self) -> u32 {
         plan::hops(self.cells.iter().map(|part| &part.upstream[..]))
     }

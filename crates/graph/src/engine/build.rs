@@ -118,7 +118,7 @@ impl Engine {
         }
 
         let (mut edge_slots, mut edge_reactors, mut reactors) = (Vec::new(), Vec::new(), Vec::new());
-        let mut formulas = BTreeMap::new();
+        let (mut formulas, mut formula_hashes) = (BTreeMap::new(), BTreeMap::new());
         for (place, &id) in owned_reactors.iter().enumerate() {
             let (wake_edge, passing) = (edge_slots.len() as u32, graph.passing(id));
             let mut tallies = tallies_of.get(place).iter().map(|tally| ids.len() as u32 + tally);
@@ -142,7 +142,7 @@ impl Engine {
                 }
             }
             edge_reactors.resize(edge_slots.len(), place as u32);
-            let runner = Runner::new(graph.setup(id), graph.wiring(id));
+            let runner = Runner::new(graph.setup(id), graph.wiring(id, &mut formula_hashes));
             let (slot, end_edge) = (slot_of(id) as u32, edge_slots.len() as u32);
             let alarm = match (graph.inputs(id).len(), graph.ported(id).next()) {
                 _ if graph.value_type(id) != <bool as crate::Data>::TYPE => Alarm::None,

@@ -3,20 +3,31 @@
 use crate::{Graph, GraphError, SignalId, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// `unset` holds the sources that leave out `initial`, rising.
-pub(super) fn check(graph: &Graph, unset: &[SignalId]) -> Result<(), GraphError> {
+/// `unset` holds the sources that leave out `initial`, rising. An alarm that rests on over `reactors_max` is left out.
+pub(super) fn check(graph: &Graph, unset: &[SignalId], reactors_max: usize) -> Result<(), GraphError> {
     let is_alarm: Vec<_> = graph.setups.iter().map(|setup| setup.kind.name == "threshold").collect();
     if unset.is_empty() || !is_alarm.contains(&true) {
         return Ok(());
     }
-    let (mut alarms, mut ids) = (Vec::new(), graph.ids().skip(graph.source_count()));
-    graph.each_reactor(|setup, _| alarms.extend(ids.next().filter(|_| is_alarm[setup])));
-    let (mut upstream, mut stack) = (BTreeSet::new(), alarms.clone());
-    while let Some(id) = stack.pop() {
-        if !graph.is_source(id) && upstream.insert(id) {
-            stack.extend(graph.inputs(id));
+    let (mut alarms, mut rests_on_unset) = (Vec::new(), vec![false; graph.source_count()]);
+    unset.iter().for_each(|source| rests_on_unset[source.index()] = true);
+    graph.each_reactor(|setup, inputs| {
+        let rests = inputs.iter().any(|input| rests_on_unset[input.index()]);
+        alarms.extend((rests && is_alarm[setup]).then_some(SignalId(rests_on_unset.len() as u32)));
+        rests_on_unset.push(rests);
+    });
+    let mut upstream = BTreeSet::new();
+    alarms.retain(|&alarm| {
+        let (mut own, mut stack) = (BTreeSet::new(), vec![alarm]);
+        while let Some(id) = stack.pop().filter(|_| own.len() <= reactors_max) {
+            if !graph.is_source(id) && !upstream.contains(&id) && own.insert(id) {
+                stack.extend(graph.inputs(id));
+            }
         }
-    }
+        let is_checked = own.len() <= reactors_max;
+        upstream.extend(own.into_iter().filter(|_| is_checked));
+        is_checked
+    });
     // The start is run twice: as it is, and with an error in place of each default, to see which alarms rest on one.
     let start = |source_value: &dyn Fn(SignalId) -> Value| {
         let mut values = BTreeMap::<SignalId, (Value, bool)>::new();

@@ -50,6 +50,12 @@ impl Directory {
         Self { bounds, ranges: ranges.iter().map(|ids| Folded::new(&IdRuns::new(ids))).collect() }
     }
 
+    /// The lowest name of each range that has its table.
+    pub fn opened(&self) -> impl Iterator<Item = &str> {
+        let lowest = [""].into_iter().chain(self.bounds.iter().map(|bound| &*bound.name));
+        lowest.zip(&self.ranges).filter(|(_, range)| range.opened().is_some()).map(|(name, _)| name)
+    }
+
     #[inline]
     pub fn find<'a>(&self, name: &str, name_of: impl Fn(SignalId) -> &'a str) -> Option<SignalId> {
         let unfold = |ids: IdRuns| {

@@ -13,6 +13,9 @@ use crate::{ChangePlan, Edit, GraphError, Retune, Rewire, SignalId, SourceSpec};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// To check an alarm, all that it rests on is started. An edit is to cost little, so it leaves the larger ones out.
+const ALARM_REACTORS_MAX: usize = 4096;
+
 /// The outcome of an [`Edit`].
 pub struct Edited {
     pub graph: Graph,
@@ -228,7 +231,7 @@ impl<'a> Draft<'a> {
         })?;
         let unset = std::mem::take(&mut assembly.unset);
         let graph = assembly.finish()?;
-        alarms::check(&graph, &unset)?;
+        alarms::check(&graph, &unset, ALARM_REACTORS_MAX)?;
         let namesake = |number: u32| Some(SignalId(number)).filter(|id| id.index() < old.len());
         let namesakes: Vec<_> = numbers.into_iter().map(namesake).collect();
         let plan = old.plan_by(&graph, &namesakes);

@@ -195,9 +195,26 @@ impl Graph {
         self.all_readers().by_class.get(self.class(id))
     }
 
+    /// Opens about what has been opened of the graph that this one is to replace, so that no wave waits for that.
+    #[doc(hidden)]
+    pub fn open_like(&self, old: &Graph) {
+        for (section, first) in old.signals.sections.iter().zip((0..).step_by(SECTION_LEN)) {
+            let Some(section) = section.opened() else { continue };
+            let id = |place: usize| Some(SignalId((first + place) as u32)).filter(|id| id.index() < self.len());
+            let first_reactor = section.setup_of.len() - section.inputs.len();
+            section.names.opened().filter_map(id).for_each(|id| _ = self.name(id));
+            section.inputs.opened().filter_map(|place| id(first_reactor + place)).for_each(|id| _ = self.inputs(id));
+        }
+        old.signals.directory.opened().for_each(|name| _ = self.find(name));
+        if old.passing.get().is_some() && self.len() > self.source_count() {
+            self.passing(SignalId(self.source_count() as u32));
+        }
+    }
+
     /// How many signals are in the sections that have been opened.
     pub fn open_len(&self) -> usize {
-        (SECTION_LEN * self.signals.sections.iter().filter(|section| section.is_open()).count()).min(self.len())
+        (SECTION_LEN * self.signals.sections.iter().filter(|section| section.opened().is_some()).count())
+            .min(self.len())
     }
 
     /// A reactor's kind, or `source`.
@@ -364,13 +381,15 @@ impl Graph {
     }
 
     /// A hash of a reactor's kind, params and inputs, which means the same in another graph.
-    pub(crate) fn wiring(&self, reactor: SignalId) -> u32 {
+    /// `formulas` keeps the hash of each input's formula, since thousands of bills may read one price.
+    pub(crate) fn wiring(&self, reactor: SignalId, formulas: &mut BTreeMap<SignalId, Option<u64>>) -> u32 {
         let Setup { params, zone_updates, .. } = self.setup(reactor);
         let params = xxh3_64_with_seed(params.as_bytes(), self.shape(reactor) ^ u64::from(*zone_updates) << 32);
         let add = |hash, &input| xxh3_64_with_seed(self.name(input).as_bytes(), hash ^ self.shape(input));
         // It must learn of a new formula in that formula's first wave, even if the value stays.
-        let add_formula = |hash: u64, formula: Formula| hash.rotate_left(1) ^ formula.definition().hash();
-        self.formulas(reactor).fold(self.inputs(reactor).iter().fold(params, add), add_formula) as u32
+        let hash_of = |input| Formula::of(self, input).map(|formula| formula.definition().hash());
+        let hashes = self.read_over_time(reactor).filter_map(|id| *formulas.entry(id).or_insert_with(|| hash_of(id)));
+        hashes.fold(self.inputs(reactor).iter().fold(params, add), |hash, formula| hash.rotate_left(1) ^ formula) as u32
     }
 
     /// A reactor's inputs, each with its port.

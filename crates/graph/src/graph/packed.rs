@@ -44,6 +44,11 @@ impl<P> Paged<P> {
         &self.packed[self.pages[numbers.start / PAGE_LEN].0..end]
     }
 
+    /// The first entry of each page that has been unpacked.
+    fn opened(&self) -> impl Iterator<Item = usize> {
+        (0..).step_by(PAGE_LEN).zip(&self.pages).filter(|(_, (_, page))| page.get().is_some()).map(|(first, _)| first)
+    }
+
     #[inline]
     fn page(&self, number: usize, unpack: impl FnOnce(&[u8]) -> P) -> &P {
         self.pages[number / PAGE_LEN].1.get_or_init(|| Box::new(unpack(self.bytes(number..number + 1))))
@@ -118,6 +123,10 @@ impl Names {
         &text[starts[number % PAGE_LEN].into()..starts[number % PAGE_LEN + 1].into()]
     }
 
+    pub fn opened(&self) -> impl Iterator<Item = usize> {
+        self.paged.opened()
+    }
+
     pub fn packed(&self) -> &[u8] {
         &self.paged.packed
     }
@@ -182,6 +191,10 @@ impl InputLists {
             lists
         };
         self.paged.page(number, unpack).get(number % PAGE_LEN)
+    }
+
+    pub fn opened(&self) -> impl Iterator<Item = usize> {
+        self.paged.opened()
     }
 
     #[inline]
