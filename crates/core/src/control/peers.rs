@@ -142,7 +142,7 @@ impl Peers {
 
     /// One on flaky links syncs some recent block, but hardly the one that is waited for.
     pub fn is_prompt(&self, cx: &Context, member: &Member) -> bool {
-        self.keeps_up(cx, member) && self.get(member.id).is_some_and(|peer| !peer.symptoms.has_flaky_links)
+        self.keeps_up(cx, member) && self.get(member.id).is_some_and(|peer| !peer.symptoms.has_flaky_links())
     }
 
     pub fn runner(&self, id: NodeId, cell: CellId) -> Option<&RunnerReport> {

@@ -5,12 +5,16 @@ use serde::{Deserialize, Serialize};
 
 const SLUGGISH_US: Micros = 25_000;
 const CRAWLING_RATIO: Micros = 25;
+/// A node talks to few others, and more than half of those may well be lossy ones. Past this, the fault is at its own end.
+const FLAKY_PERCENT: u8 = 60;
+const FAR_WORSE_PERCENT: u8 = 20;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Symptoms {
     /// A running mean of how late its timers run.
     lateness_us: Micros,
-    pub has_flaky_links: bool,
+    /// Of its links in use.
+    pub poor_links_percent: u8,
     pub memory: Memory,
 }
 
@@ -24,14 +28,20 @@ impl Symptoms {
         self.lateness_us > SLUGGISH_US
     }
 
+    pub fn has_flaky_links(&self) -> bool {
+        self.poor_links_percent > FLAKY_PERCENT
+    }
+
     pub fn is_any(&self) -> bool {
-        self.is_sluggish() || self.has_flaky_links
+        self.is_sluggish() || self.has_flaky_links()
     }
 
     /// On a starved machine all nodes are late, and the one with the most to do is the latest. That is not far worse.
     pub fn are_far_worse_than(&self, other: &Self) -> bool {
+        let has_better_links = !other.has_flaky_links()
+            || other.poor_links_percent <= self.poor_links_percent.saturating_sub(FAR_WORSE_PERCENT);
         self.lateness_us > SLUGGISH_US.max(CRAWLING_RATIO * other.lateness_us)
-            || (self.has_flaky_links && !other.is_any())
+            || (self.has_flaky_links() && has_better_links && !other.is_sluggish())
     }
 }
 
@@ -42,7 +52,7 @@ mod tests {
     #[test]
     fn a_node_that_crawls_is_far_worse_off_than_one_whose_links_it_makes_flaky() {
         let (mut crawling, other) =
-            (Symptoms::default(), Symptoms { lateness_us: 100, has_flaky_links: true, ..Symptoms::default() });
+            (Symptoms::default(), Symptoms { lateness_us: 100, poor_links_percent: 100, ..Symptoms::default() });
         (0..3).for_each(|_| crawling.on_tick(200_000));
         assert!(crawling.are_far_worse_than(&other) && !other.are_far_worse_than(&crawling));
     }

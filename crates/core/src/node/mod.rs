@@ -221,7 +221,7 @@ impl Node {
             self.cx.debug("detour", String::new());
         }
         self.follower.symptoms.on_tick(overslept_us);
-        self.follower.symptoms.has_flaky_links = self.cx.bus.net.are_most_poor(self.cx.now.mono_us);
+        self.follower.symptoms.poor_links_percent = self.cx.bus.net.poor_links_percent(self.cx.now.mono_us);
         if let Some(leader) = &mut self.leader {
             leader.tick(&mut self.cx, overslept_us, self.follower.symptoms);
         }

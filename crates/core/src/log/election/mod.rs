@@ -226,6 +226,9 @@ impl Election {
         let was_ready = campaign.ready_us().is_some();
         let mandate = campaign.on_probed(voter.cx, voter.store, from, probed);
         if let Some(ready_us) = campaign.ready_us().filter(|_| !was_ready) {
+            if let Some(bid_us) = self.rounds.make_way(voter, campaign) {
+                return self.state = State::Waiting { bid_us };
+            }
             self.rounds.hold(voter, campaign, ready_us, mandate == Mandate::Voters);
             campaign.deadline_us = campaign.deadline_us.max(self.rounds.held_until_us + 1);
         }

@@ -38,6 +38,7 @@ pub(super) struct Rounds {
     pub bids: u32,
     late_bids: u32,
     pub was_promised_late: bool,
+    has_made_way: bool,
     /// The promises that it gave.
     pub promises: u32,
 }
@@ -58,10 +59,14 @@ impl Rounds {
         if voter.follower.cluster_state.is_none() && !voter.was_keeper() {
             self.held_until_us = self.held_until_us.max(ready_us + voter.fetching_us() / 4);
         }
-        // A node on bad links gives up on its leader first, and would make no better one.
-        if voter.store.roster().is_some_and(|roster| campaign.knows_fitter(roster, voter.follower.symptoms)) {
-            self.held_until_us = self.held_until_us.max(ready_us + voter.cx.allow(OVERDUE));
-        }
+    }
+
+    /// A node on bad links gives up on its leader first, and would make no better one. So it lets a fitter voter go first,
+    /// once. Gives the time of its next bid, which needs new answers: it may not hear of that voter's victory.
+    pub fn make_way(&mut self, voter: &Voter, campaign: &Campaign) -> Option<Micros> {
+        let roster = voter.store.roster().filter(|_| !self.has_made_way)?;
+        self.has_made_way = campaign.knows_fitter(roster, voter.follower.symptoms);
+        self.has_made_way.then(|| voter.cx.mono_us() + voter.cx.allow(OVERDUE))
     }
 
     /// The time that the bid gets for its promises.

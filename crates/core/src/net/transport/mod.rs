@@ -365,16 +365,15 @@ impl Transport {
         self.sessions.get(&peer).is_some_and(|session| session.path.is_flaky(now_us))
     }
 
-    /// Whether so many of the links in use are poor that the fault must be at this end. A node talks to few others, and
-    /// more than half of those may well be lossy ones.
-    pub fn are_most_poor(&self, now_us: Micros) -> bool {
+    /// The share of the links in use that are poor. One alone says nothing about this end.
+    pub fn poor_links_percent(&self, now_us: Micros) -> u8 {
         let is_in_use = |session: &&Session| {
             session.heard_us.is_some_and(|heard_us| now_us < heard_us + BEHIND.base_us)
                 && (session.path.round_trip_us.is_some() || session.path.is_flaky(now_us))
         };
         let in_use = self.sessions.values().filter(is_in_use);
         let poor = in_use.clone().filter(|session| session.path.is_poor(now_us)).count();
-        poor >= 2 && 5 * poor > 3 * in_use.count()
+        if poor < 2 { 0 } else { (100 * poor / in_use.count()) as u8 }
     }
 
     /// Whether it has lately carried enough to explain that the node is late.
