@@ -27,6 +27,18 @@ fn history_makes_room_for_writes_and_spares_a_named_sink_that_keeps_up() {
 }
 
 #[test]
+fn history_ends_before_its_small_waves_would_make_a_start_slow() {
+    let scenario = r#"
+        nodes = 1
+        seconds = 32
+        traffic = { updates_per_s = 1, batch = 1 }
+        settings = { history_disk_bytes = 2_097_152, fixed_tick_us = 5000 }"#;
+    let Status { saved_wave, history_wave, usage, .. } = run(scenario, 0, Some(31.0)).statuses.swap_remove(0);
+    assert!(saved_wave > 5000 && usage.disk_bytes < 1 << 20, "{saved_wave} waves, {usage:?}");
+    assert!((2048..=4096 + 10).contains(&(saved_wave - history_wave)), "{history_wave} to {saved_wave}");
+}
+
+#[test]
 fn a_full_or_frozen_disk_is_no_replica_and_is_not_counted_on() {
     let scenario = r#"
         seconds = 30

@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const NAMED_MAX: usize = 100;
 /// A checkpoint frees the log before it. After fewer waves than this, it would take more room than it frees.
 const WAVES_MIN: Wave = 64;
+/// A node that starts reads its whole log, and takes as long for a small wave as for this many bytes.
+const WAVE_BYTES_CHARGED: u64 = 512;
 
 #[derive(Default)]
 pub struct Retention {
@@ -75,7 +77,8 @@ impl Retention {
         let held = sinks.values().copied().filter(|&wave| wave >= checkpoints.history()).min();
         checkpoints.pin(held, last, saved);
         let oldest_ms = time_ms.saturating_sub(cx.settings.history_s * 1000);
-        checkpoints.expire(oldest_ms, crowded, dropped.max(self.lost_through), self.expired_through);
+        let too_many = last.saturating_sub(cx.settings.history_disk_bytes / WAVE_BYTES_CHARGED);
+        checkpoints.expire(oldest_ms, crowded.max(too_many), dropped.max(self.lost_through), self.expired_through);
         checkpoints.renewer.is_crowded = crowded > checkpoints.floor();
 
         let history = checkpoints.history();

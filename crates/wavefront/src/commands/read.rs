@@ -2,9 +2,9 @@
 
 use super::print::{self, FrameFormat};
 use super::target::Target;
-use anyhow::Result;
+use anyhow::{Result, bail};
 use std::process::ExitCode;
-use wavefront_client::Client;
+use wavefront_client::{Client, Error};
 use wavefront_node::Time;
 
 #[derive(clap::Args)]
@@ -28,7 +28,12 @@ pub fn run(Args { patterns, wave, at, format, target }: Args) -> Result<ExitCode
     target.with_client(async |client: Client| {
         let frame = match (wave, at) {
             (Some(wave), _) => client.read_at(patterns, wave).await?,
-            (_, Some(Time(time_ms))) => client.read_at_time(patterns, time_ms).await?,
+            (_, Some(Time(time_ms))) => match client.read_at_time(patterns, time_ms).await {
+                Err(Error::HistoryGone { oldest }) => {
+                    bail!("that time is before the history, which begins at wave {oldest}")
+                }
+                frame => frame?,
+            },
             (None, None) => client.read(patterns).await?,
         };
         print::finish(format.print(&frame))
