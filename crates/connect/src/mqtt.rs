@@ -27,6 +27,8 @@ const UNSAVED_MESSAGES_MAX: u16 = 16_384;
 const UNSAVED_BYTES_MAX: usize = 64 << 20;
 /// Of a message's bookkeeping in memory, or of a packet's header.
 const OVERHEAD_BYTES: usize = 256;
+/// The library walks tables of this size at each write.
+const PUBLISHED_IN_FLIGHT_MAX: u16 = 256;
 const KEEP_ALIVE_S: u16 = 15;
 const SESSION_NEVER_EXPIRES: u32 = u32::MAX;
 
@@ -143,6 +145,7 @@ async fn publish(
 fn options(config: &Config, direction: &str) -> Result<MqttOptions> {
     let mut options = MqttOptions::new(format!("wavefront-{}-{direction}", config.name), config.servers()?[0]);
     options.set_keep_alive(KEEP_ALIVE_S).set_max_request_batch(UNSAVED_MESSAGES_MAX.into());
+    options.set_outgoing_inflight_upper_limit(PUBLISHED_IN_FLIGHT_MAX);
     let mut network = options.network_options();
     network.set_tcp_nodelay(true);
     options.set_network_options(network);
@@ -163,6 +166,8 @@ impl Connection {
         loop {
             if let Event::Incoming(packet) = events.poll().await? {
                 let Packet::ConnAck(accepted) = packet else { bail!("the broker began with {packet:?}") };
+                // It has done its job, and the library would copy the session for it at each acknowledgement.
+                events.options.clear_session_store();
                 return Ok(Self { client, events, accepted });
             }
         }
@@ -183,7 +188,7 @@ impl SessionStore for NothingToResend {
             client_id: key.client_id().into(),
             clean_start: false,
             session_expiry_interval: Some(SESSION_NEVER_EXPIRES),
-            outgoing_inflight_upper_limit: None,
+            outgoing_inflight_upper_limit: Some(PUBLISHED_IN_FLIGHT_MAX),
             ack_mode: PersistedAckMode::Manual,
             last_pkid: 0,
             last_puback: 0,
