@@ -78,9 +78,8 @@ pub fn run(options: Options, kinds: Kinds, genesis: Option<Genesis>) -> Result<(
     let anchor_path = anchor.clone().map_or_else(|| default_anchor(&dir), Ok).map_err(folder_error)?;
     let (anchors, mut stored) =
         Anchors::open(&dir, anchor.as_deref()).map_err(|cause| Error::Anchor { path: anchor_path, cause })?;
-    for segment in folder.segments().map_err(folder_error)? {
-        stored.load(segment, folder.read_segment(segment).map_err(folder_error)?)?;
-    }
+    let files = folder.files().map_err(folder_error)?;
+    stored.load_all(&files, |range| folder.read_synced(range).map_err(folder_error))?;
     let seed = getrandom::u64().map_err(|cause| Error::System(io::Error::other(cause.to_string())))?;
     let config = Config { cluster, profile, join, seed, settings };
     let clock = Clock::start();

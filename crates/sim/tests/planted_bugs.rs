@@ -14,6 +14,10 @@ fn betrays(bug: Bug, violation: &Violation) -> bool {
         Bug::NoRepair => violation.promise == Promise::Timely,
         // The log then names a parcel that no disk has, which stops the intake or leaves a hole in the history.
         Bug::BlobOfferedUnsaved if loses_history || violation.message.contains("no write was acknowledged") => true,
+        // A state is then on no disk. Nothing wrong is said, but its cell never starts again, or the past is gone.
+        Bug::FloorIgnored | Bug::OldBlobsNotRenewed => {
+            loses_history || matches!(violation.promise, Promise::Timely | Promise::Recovers)
+        }
         _ if loses_history => false,
         _ => matches!(violation.promise, Promise::ExactlyOnce | Promise::GlitchFree | Promise::InOrder),
     }

@@ -100,6 +100,34 @@ fn a_restored_cluster_has_the_state_and_the_writers_and_later_waves() {
 }
 
 #[test]
+fn a_state_that_lies_in_the_blobs_of_many_checkpoints_is_backed_up_restored_and_replayed() {
+    const KEYS: u64 = 5_000;
+    let old = Cluster::of(WAVEFRONT.into(), 3, Some(&graph()), &[]);
+    let (shell, file) = (Shell::of(&old), old.dir.path().join("grid.wfa"));
+    // The keys are far apart, so that they take megabytes.
+    let update =
+        |key: u64, value| json!({"source": "meter", "key": key * 1_000_003 + key * key % 999_983, "value": value});
+    let batch = |seq: u64| Value::from_iter((0..KEYS).map(|key| update(seq * KEYS + key, 1 + (key << 20))));
+    for seq in 1..=80 {
+        assert_eq!(old.node(0).try_write(seq, batch(seq)).0, 200);
+        if seq % 20 == 0 {
+            shell.ok(&format!("backup grid{seq}.wfa"));
+        }
+    }
+    assert_eq!(old.node(0).try_write(81, json!([update(KEYS, 8)])).0, 200);
+    shell.ok("backup grid.wfa");
+    let state = old.node(0).values("*");
+
+    let new = restore(&file, 4);
+    assert_eq!(new.nodes[3].values("*"), state);
+    // Only a cluster that has this key's old value can take it back.
+    assert_eq!(new.nodes[1].try_write(82, json!([update(40 * KEYS, 3)])).0, 200);
+    assert_eq!(new.nodes[2].values("meter")["meter"], state["meter"].as_u64().unwrap() + 2);
+    assert!(Shell(new.dir.path().into()).ok("replay").contains("equal to the cluster"));
+    assert_eq!(new.nodes[0].get("/v1/explain?signal=bill")["signal"], "bill");
+}
+
+#[test]
 fn a_backup_under_load_and_a_dying_leader_is_one_moment_with_all_that_was_acknowledged() {
     let mut old = Cluster::of(WAVEFRONT.into(), 3, Some(&graph()), &[]);
     let (leader, file) = (old.leader(), old.dir.path().join("grid.wfa"));

@@ -109,7 +109,7 @@ pub struct AnchorWrite {
     pub is_durable: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub struct DiskRange {
     pub segment: u64,
     pub offset: u64,

@@ -90,6 +90,16 @@ enum Stage {
     Switched,
 }
 
+/// As many as one block names.
+pub fn take_names(unnamed: &mut VecDeque<BlobRef>) -> Vec<BlobRef> {
+    let (mut names, mut bytes) = (vec![], 0);
+    while let Some(blob_ref) = unnamed.pop_front_if(|_| bytes < NAMED_BYTES_MAX) {
+        bytes += blob_ref.len;
+        names.push(blob_ref);
+    }
+    names
+}
+
 impl Checkpoints {
     /// `known` is the wave of the latest checkpoint that is known to be saved.
     pub fn new(cx: &Context, latest: Checkpoint, bookmark: Bookmark, known: Wave, blocks: &[Block]) -> Self {
@@ -269,17 +279,11 @@ impl Checkpoints {
 
     /// The blobs that the next block names. Call it before [`Self::next_chunk`].
     pub fn next_names(&mut self) -> Vec<BlobRef> {
-        let mut room = match self.stage {
-            Stage::Writing { .. } => NAMED_BYTES_MAX,
-            Stage::Switching(_) => usize::MAX,
-            _ => 0,
-        };
-        let mut names = vec![];
-        while let Some(blob_ref) = self.unnamed.pop_front_if(|_| room > 0) {
-            room = room.saturating_sub(blob_ref.len);
-            names.push(blob_ref);
+        match self.stage {
+            Stage::Writing { .. } => take_names(&mut self.unnamed),
+            Stage::Switching(_) => self.unnamed.drain(..).collect(),
+            _ => vec![],
         }
-        names
     }
 
     /// The chunk for this wave. The further apart waves are, and the more is in them, the more each takes.

@@ -112,6 +112,10 @@ impl Leader {
                 .quarantines
                 .partition_point(|quarantine| quarantine.logged <= self.saver.saved),
         };
+        let marks = match crate::types::planted!(cx, FloorIgnored) {
+            true => Marks { kept: marks.history, floor: marks.checkpoint, ..marks },
+            false => marks,
+        };
         let (sent_us, next_us) =
             (cx.mono_us(), self.heartbeats.due_us.saturating_sub(cx.mono_us()) + self.start_up_us(cx));
         let (clock, round_trip_us) = (self.clock.read(cx), self.peers.round_trip_max_us());

@@ -11,6 +11,7 @@ mod collection;
 mod desk;
 mod enrolment;
 mod fitness;
+pub mod foundation;
 mod gauges;
 mod heartbeats;
 mod hold;

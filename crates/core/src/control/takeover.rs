@@ -4,6 +4,7 @@ use super::Leader;
 use super::changes::Changes;
 use super::checkpoints::Checkpoints;
 use super::clock::Clock;
+use super::foundation::Foundation;
 use super::heartbeats::Heartbeats;
 use super::membership::Membership;
 use super::peers::Peers;
@@ -17,20 +18,16 @@ use crate::log::election::campaign::{Campaign, Clocks};
 use crate::log::follower::Follower;
 use crate::log::recovery::{Recovered, recover};
 use crate::log::store::Store;
-use crate::program::{Genesis, Program};
-use crate::protocol::block::{Block, Chunk, Lineage, LogCommand};
+use crate::program::Program;
+use crate::protocol::block::Block;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
-use crate::protocol::sharding;
-use crate::protocol::state::CellState;
 use crate::protocol::view::View;
 use crate::types::roster::Roster;
 use crate::types::rules::Mandate;
 use crate::types::timeout::{ANSWER, LAG, Timeout};
-use crate::types::{Moment, NodeId, Term, Wave};
-use bytes::Bytes;
+use crate::types::{NodeId, Wave};
 use std::sync::Arc;
-use wavefront_graph::WaveTime;
 
 /// It is suspect once it has taken twice as long as the quorum, and this.
 const STRAGGLING: Timeout = Timeout::one_way(30_000);
@@ -50,63 +47,12 @@ struct Estate {
 }
 
 impl Leader {
-    /// The first block holds the whole first checkpoint, so whatever is saved can be recovered.
-    pub fn found(cx: &mut Context, genesis: Genesis, roster: Roster, clocks: Clocks) -> Self {
-        let clock_ms = Clock::first_ms(cx, &clocks, &roster);
-        let (origin, mut lineage) = (roster.version.0, Lineage::default());
-        let (Moment { wave, time_ms }, mut dedup_table) = match genesis.past {
-            Some(past) => {
-                let start = past.restart(clock_ms);
-                cx.info("restored", format!("wave {} of the backup is now wave {}", past.end.wave, start.wave));
-                lineage.extend(start.wave, origin);
-                (start, DedupTable::decode(&past.dedup_table).expect("the restore has encoded it"))
-            }
-            None => (Moment { wave: 0, time_ms: clock_ms }, DedupTable::new(cx.settings.busy_writers)),
-        };
-        let deduplicators =
-            dedup_table.share_out(sharding::shard_count(&cx.settings, genesis.program.graph(), genesis.nodes));
-        let checkpoint = Checkpoint {
-            wave,
-            floor: wave,
-            time_ms,
-            lineage,
-            earlier: vec![],
-            program: genesis.program.pack(),
-            since: 0,
-            dedup_table: dedup_table.encode(),
-            cells: genesis.cells.iter().map(CellState::inline).collect(),
-            deduplicators: deduplicators.iter().map(CellState::inline).collect(),
-            carry: None,
-        };
-        let chunk = Some(Chunk { checkpoint: wave, is_last: true, is_change: false, bytes: checkpoint.encode() });
-        let (parent, batches) = (Term::default(), Bytes::new());
-        let block = Block {
-            wave: wave + 1,
-            origin,
-            parent,
-            saved: wave,
-            time_ms,
-            checkpoint: false,
-            batches,
-            log_commands: Vec::from_iter(
-                WaveTime::from(time_ms).then(time_ms, clock_ms).clocks.map(LogCommand::Clocks),
-            ),
-            chunk,
-            blobs: Default::default(),
-        };
-        let mut peers = Peers::default();
+    pub fn found(cx: &mut Context, mut foundation: Foundation) -> Self {
+        let blocks = foundation.blocks(cx);
+        let Foundation { program, roster, clocks, .. } = foundation;
+        let (roster, wave, programs, mut peers) =
+            (Roster::clone(&roster), blocks[0].saved, vec![program], Peers::default());
         roster.members.iter().for_each(|member| peers.insert(member.id, member.incarnation, true, cx.mono_us()));
-        cx.info(
-            "founded",
-            format!(
-                "{} nodes, {} cells, {} ingest shards, a graph of {} bytes",
-                roster.members.len(),
-                checkpoint.cells.len(),
-                checkpoint.deduplicators.len(),
-                checkpoint.program.bytes()
-            ),
-        );
-        let (blocks, programs) = (vec![block], vec![genesis.program]);
         let estate = Estate { roster, peers, checkpoint: wave, blocks, saved: wave, clocks, programs, view: None };
         Self::new(cx, estate).expect("the checkpoint was made just now")
     }

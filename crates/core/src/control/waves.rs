@@ -132,7 +132,9 @@ impl Leader {
             blobs: Blobs { batches: offered, states, contents: vec![] },
         };
         if block.checkpoint {
-            self.checkpoints.renewer.wanted = self.membership.wanted_floor().max(self.retention.lost_through());
+            let wanted =
+                if crate::types::planted!(cx, OldBlobsNotRenewed) { 0 } else { self.membership.wanted_floor() };
+            self.checkpoints.renewer.wanted = wanted.max(self.retention.lost_through());
             self.checkpoints.start(
                 cx,
                 &block,
@@ -293,7 +295,8 @@ impl Leader {
         self.desk.release(cx, self.term, saved);
         if self.checkpoints.on_saved(cx, saved) {
             let checkpoint = self.checkpoints.latest.wave;
-            self.membership.settled = self.checkpoints.floor();
+            let is_planted = crate::types::planted!(cx, OldBlobsNotRenewed);
+            self.membership.settled = if is_planted { checkpoint } else { self.checkpoints.floor() };
             self.seeding.forget_before(checkpoint);
             self.review_membership(cx);
             self.sequencer.tail.forget_through(checkpoint);

@@ -29,14 +29,24 @@ struct Anchor {
 
 /// Stands for a segment's records up to some point.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-struct Seal {
-    end: u64,
+pub struct Seal {
+    pub end: u64,
     hash: u32,
     /// Once a checkpoint with this floor is saved, the segment may be deleted.
-    last_wave: Wave,
+    pub last_wave: Wave,
 }
 
 impl Seal {
+    /// Whether these are the records that it stands for, all intact.
+    pub fn is_of(self, mut bytes: &[u8]) -> bool {
+        let mut hash = 0;
+        while let Some((_, body)) = record::unframe(bytes) {
+            hash = crc32c::crc32c_append(hash, &bytes[..record::HEADER_BYTES]);
+            bytes = &bytes[record::HEADER_BYTES + body.len()..];
+        }
+        bytes.is_empty() && hash == self.hash
+    }
+
     fn extended(self, at: DiskRange, record: &Record, bytes: &[u8]) -> Self {
         let waves = record
             .fragments
@@ -105,13 +115,27 @@ impl Anchors {
     }
 
     pub fn on_loaded(&mut self, at: DiskRange, record: &Record, bytes: &[u8]) {
-        let seal = self.seals.entry(at.segment).or_default();
-        *seal = seal.extended(at, record, bytes);
+        self.on_sealed(at.segment, self.seal(at.segment).unwrap_or_default().extended(at, record, bytes));
+    }
+
+    /// Takes a segment's seal, as far as it is loaded.
+    pub fn on_sealed(&mut self, segment: u64, seal: Seal) {
+        self.seals.insert(segment, seal);
         for claim in self.in_memory.iter_mut().chain(&mut self.on_disk) {
-            if claim.open.get(&at.segment) == Some(seal) {
-                claim.open.remove(&at.segment);
+            if claim.open.get(&segment) == Some(&seal) {
+                claim.open.remove(&segment);
             }
         }
+    }
+
+    /// The seal of a segment's synced records, unless the segment is old.
+    pub fn seal(&self, segment: u64) -> Option<Seal> {
+        self.seals.get(&segment).copied()
+    }
+
+    /// The last segment that the anchors name, and which they may name only a part of.
+    pub fn newest_claimed(&self) -> [Option<u64>; 2] {
+        [&self.in_memory, &self.on_disk].map(|claim| claim.as_ref().map(Claim::newest))
     }
 
     /// Call this once the folder is loaded. It raises `segment` past all that the anchors name, so that no older copy

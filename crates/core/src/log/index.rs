@@ -6,7 +6,9 @@ use crate::protocol::fragment::Fragment;
 use crate::store::Inventory;
 use crate::types::roster::widest_k;
 use crate::types::{Term, Wave};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 /// Neighbouring records share an entry up to this size, which keeps the index small.
 const EXTENT_BYTES: u64 = 128 << 10;
@@ -58,8 +60,9 @@ impl Entry {
     }
 }
 
-#[derive(Default)]
-struct Segment {
+/// It is stored, in a summary.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Segment {
     /// What it takes on the disk, readable or not.
     bytes: u64,
     has_record: bool,
@@ -67,6 +70,7 @@ struct Segment {
     extents: Vec<Extent>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 struct Extent {
     first: Wave,
     last: Wave,
@@ -82,6 +86,17 @@ impl Index {
     /// Notes a segment that was found on the disk, before its records.
     pub fn add_file(&mut self, segment: u64, bytes: u64) {
         self.segments.entry(segment).or_default().bytes = bytes;
+    }
+
+    pub fn segment(&self, id: u64) -> Option<&Segment> {
+        self.segments.get(&id)
+    }
+
+    /// Notes a segment whose file has so many bytes, in place of its records.
+    pub fn add_segment(&mut self, id: u64, bytes: u64, segment: Segment) {
+        let useful = segment.extents.iter().filter_map(|extent| self.standard.useful_part(extent));
+        useful.for_each(|(first, last)| hold(&mut self.held, first, last));
+        self.segments.insert(id, Segment { bytes, ..segment });
     }
 
     /// Notes a record with these fragments.
@@ -132,6 +147,11 @@ impl Index {
             self.recount();
         }
         is_news
+    }
+
+    pub fn mark_segments_damaged(&mut self, ids: RangeInclusive<u64>) {
+        self.segments.range_mut(ids).flat_map(|(_, segment)| &mut segment.extents).for_each(|it| it.is_damaged = true);
+        self.recount();
     }
 
     fn recount(&mut self) {

@@ -4,8 +4,10 @@ mod budget;
 mod opening;
 mod reads;
 mod stored;
+mod summary;
 
 pub use stored::Stored;
+pub use summary::CheckSegments;
 
 use crate::context::{Context, DiskOp, DiskRange, Output};
 use crate::protocol::blob::BlobFragment;
@@ -228,8 +230,18 @@ impl Store {
         let Stored { promised, checkpoint, damaged, segment, expired_through, floor, .. } = self.state;
         let identity = self.state.identity.clone().filter(|_| self.offset == 0 || self.synced.roster != roster);
         let (fragments, blob_fragments) = (take(&mut self.queue), self.state.blob_index.start_append());
-        let record =
-            Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, expired_through, floor };
+        let summary = if self.offset == 0 { self.state.summary() } else { Bytes::new() };
+        let record = Record {
+            promised,
+            checkpoint,
+            damaged,
+            identity,
+            fragments,
+            blob_fragments,
+            expired_through,
+            floor,
+            summary,
+        };
         let bytes = Bytes::from(record.encode());
         self.queue_bytes = 0;
         let at = DiskRange { segment, offset: self.offset, len: bytes.len() as u64 };

@@ -10,6 +10,7 @@ use crate::dataflow::run::Run;
 use crate::dataflow::transfers::FillTransfer;
 use crate::history::replay::ReplayStep;
 use crate::log::follower::Unpack;
+use crate::log::store::CheckSegments;
 use crate::program::prepare::Prepare;
 use crate::store::packing::PackState;
 
@@ -21,6 +22,8 @@ impl Node {
             for (wave, key, answers) in self.cells.on_ran(cx, cluster_state, job, ran, took_us) {
                 self.primaries.on_answered(wave, key, answers);
             }
+        } else if let Some(verdicts) = done.take::<CheckSegments>() {
+            self.store.on_scrubbed(cx, job, verdicts);
         } else if let Some(packed) = done.take::<PackState>() {
             self.cells.on_packed(cx, job, packed);
         } else if let Some(filled) = done.take::<FillTransfer>() {

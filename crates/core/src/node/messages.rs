@@ -90,7 +90,7 @@ impl Node {
             Message::Outgrown { roster, checkpoint } => self.on_outgrown(from, roster, checkpoint),
 
             Message::Probe { token, rank, roster, resigned } => {
-                self.founding = None;
+                (self.founding, self.foundation) = (None, None);
                 resigned.into_iter().for_each(|term| self.vote(|election, voter| election.on_resigned(voter, term)));
                 self.vote(|election, voter| election.on_probe(voter, from, token, rank, roster));
             }
@@ -185,6 +185,7 @@ impl Node {
             }
             BlobMessage::Kept(kept) if kept.key.is_of_state() => {
                 self.leader.iter_mut().for_each(|leader| leader.on_kept(cx, from, kept));
+                self.foundation.iter_mut().for_each(|foundation| foundation.on_kept(cx, from, kept));
                 self.follower.current().into_iter().for_each(|it| self.cells.on_kept(cx, it, from, kept))
             }
             BlobMessage::Kept(kept) => self.primaries.on_kept(cx, from, kept),
@@ -208,7 +209,7 @@ impl Node {
             return false;
         }
         self.store.promise(term);
-        self.founding = None;
+        (self.founding, self.foundation) = (None, None);
         if self.leader.as_ref().is_some_and(|leader| leader.term < term) {
             self.step_down("a later term has begun");
             self.vote(Election::release);

@@ -13,6 +13,7 @@ mod status;
 use crate::context::job::JobId;
 use crate::context::{Context, Input, Output};
 use crate::control::Leader;
+use crate::control::foundation::Foundation;
 use crate::dataflow::Cells;
 use crate::history::replay::Replayed;
 use crate::ingest::gateway::{Asker, Gateway};
@@ -42,6 +43,7 @@ pub struct Node {
     follower: Follower,
     election: Election,
     founding: Option<Founding>,
+    foundation: Option<Box<Foundation>>,
     leader: Option<Box<Leader>>,
     gateway: Gateway,
     cells: Cells,
@@ -76,6 +78,7 @@ impl Node {
             follower,
             election,
             founding,
+            foundation: None,
             leader,
             gateway,
             cells,
@@ -172,8 +175,11 @@ impl Node {
 
     fn advance(&mut self) {
         if let Some(founding) = self.founding.take_if(|founding| founding.is_ready(&self.cx)) {
-            let (genesis, roster, clocks) = founding.finish(&mut self.cx);
-            let leader = Leader::found(&mut self.cx, genesis, roster, clocks);
+            let founders = founding.finish(&mut self.cx);
+            self.foundation = Some(Foundation::new(&mut self.cx, founders).into());
+        }
+        if let Some(foundation) = self.foundation.take_if(|foundation| foundation.flush(&mut self.cx)) {
+            let leader = Leader::found(&mut self.cx, *foundation);
             self.lead(leader);
         }
         if let Some(Err(reason)) = self.leader.as_mut().map(|leader| leader.flush(&mut self.cx)) {
@@ -230,6 +236,7 @@ impl Node {
             self.follower.on_heartbeat_missed(&self.cx);
         }
         self.store.trim(&mut self.cx, self.follower.marks);
+        self.store.scrub(&mut self.cx);
         self.gateway.tick(&mut self.cx);
         self.cx.blob_cache.tick(self.cx.now.mono_us);
         self.store.roster().into_iter().for_each(|roster| self.primaries.tick(&self.cx, roster));

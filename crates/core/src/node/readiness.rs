@@ -22,6 +22,8 @@ impl Node {
     fn waiting_for(&self, now: Now) -> Option<String> {
         Some(if let Some(founding) = &self.founding {
             format!("{} more nodes to join before the cluster is founded", founding.missing())
+        } else if self.foundation.is_some() {
+            "the restored state to be saved".into()
         } else if self.store.roster().is_none() {
             "an answer from a leader, through the addresses to join".into()
         } else if !self.election.has_leader() {
@@ -57,7 +59,7 @@ impl Node {
         let cluster_state = self.follower.current().filter(|_| self.election.has_leader());
         let missing_history = self.store.gap(self.follower.marks.kept);
         let disk = status::Disk {
-            has_vote: self.store.has_synced_vote(),
+            has_vote: self.store.has_synced_vote() && self.store.is_scrubbed(),
             is_failing: self.store.disk_report(&self.cx).is_failing,
             first_gap: missing_history.map(|gap| gap.0),
         };

@@ -8,6 +8,7 @@ use crate::protocol::fragment::Code;
 use crate::protocol::message::Message;
 use crate::types::{Invariant, NodeId, Wave, holds};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
@@ -28,8 +29,14 @@ pub struct BlobIndex {
     /// A checkpoint may have gigabytes under one wave, so the blobs of states are listed one by one.
     states: BTreeSet<(Key, DiskRange)>,
     reads: BTreeMap<u64, (NodeId, Vec<Key>)>,
+    was_read: bool,
 }
 
+/// One segment's part of the index. It is stored.
+#[derive(Serialize, Deserialize)]
+pub struct BlobsOfSegment(Vec<Extent>, Vec<(Key, DiskRange)>);
+
+#[derive(Clone, Serialize, Deserialize)]
 struct Extent {
     at: DiskRange,
     /// They cover each fragment's `until`. New batches and refills lie side by side but are far apart in
@@ -115,6 +122,22 @@ impl BlobIndex {
         self.extents.last_mut().expect("it was found or pushed")
     }
 
+    pub fn segment(&self, id: u64) -> BlobsOfSegment {
+        let extents = self.extents.iter().filter(|extent| extent.at.segment == id).cloned().collect();
+        BlobsOfSegment(extents, self.states.iter().filter(|(_, at)| at.segment == id).copied().collect())
+    }
+
+    /// For one that is newer than all that it has.
+    pub fn add_segment(&mut self, BlobsOfSegment(extents, states): BlobsOfSegment) {
+        self.extents.extend(extents);
+        self.states.extend(states);
+    }
+
+    /// Whether anyone has fetched a blob since the last call.
+    pub fn take_was_read(&mut self) -> bool {
+        take(&mut self.was_read)
+    }
+
     pub fn forget(&mut self, segment: u64) {
         self.extents.retain(|extent| extent.at.segment != segment);
         self.states.retain(|(_, at)| at.segment != segment);
@@ -135,6 +158,7 @@ impl BlobIndex {
             cx.send(asker, Message::Blob(BlobMessage::Fetched { keys, blob_fragments: vec![] }));
         } else if self.reads.len() < READS_MAX {
             self.reads.insert(token, (asker, keys));
+            self.was_read = true;
             cx.output(Output::Disk(DiskOp::Read { token, ranges }));
         }
     }

@@ -15,7 +15,7 @@ pub struct Inventory {
     recent: [BTreeMap<Key, usize>; 2],
     /// Those of old history in the last record. They come with their blocks, and would crowd out the recent ones.
     old: BTreeMap<Key, usize>,
-    missing: BTreeMap<Wave, Vec<Key>>,
+    pub missing: BTreeMap<Wave, Vec<Key>>,
 }
 
 impl Inventory {

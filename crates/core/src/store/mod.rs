@@ -5,7 +5,7 @@
 //! [`BlobFetch`](crate::context::blob_cache::BlobFetch) brings blobs back. A cell's state goes in through [`packing`]
 //! and [`Deposits`], and comes out through a [`StateFetch`].
 
-mod blob_index;
+pub mod blob_index;
 mod deposit;
 mod deposits;
 mod inventory;

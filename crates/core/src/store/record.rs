@@ -7,6 +7,7 @@ use crate::types::chain::Chain;
 use crate::types::evicted::Evicted;
 use crate::types::roster::{Member, Roster, RosterVersion};
 use crate::types::{StartError, Term, Wave};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ const VERSION: u8 = 2;
 pub const HEADER_BYTES: usize = 12;
 
 #[derive(Serialize, Deserialize)]
-pub struct Record<R = Arc<Roster>, H = Wave> {
+pub struct Record<R = Arc<Roster>, H = Wave, S = Bytes> {
     pub promised: Term,
     /// The latest checkpoint known to be saved.
     pub checkpoint: Wave,
@@ -29,6 +30,8 @@ pub struct Record<R = Arc<Roster>, H = Wave> {
     pub expired_through: H,
     /// The floor of some saved checkpoint. Format 1 lacks it too.
     pub floor: H,
+    /// In a segment's first record: of the segment before. Format 1 has none.
+    pub summary: S,
 }
 
 /// A roster of format 1.
@@ -42,9 +45,9 @@ struct Unchained {
     evicted: Vec<Arc<str>>,
 }
 
-impl From<Record<Unchained, ()>> for Record {
+impl From<Record<Unchained, (), ()>> for Record {
     fn from(
-        Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, .. }: Record<Unchained, ()>,
+        Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, .. }: Record<Unchained, (), ()>,
     ) -> Self {
         let identity =
             identity.map(|(name, Unchained { cluster, version, era, positions_since, members, evicted })| {
@@ -69,6 +72,7 @@ impl From<Record<Unchained, ()>> for Record {
             blob_fragments,
             expired_through: 0,
             floor: checkpoint,
+            summary: Bytes::new(),
         }
     }
 }
@@ -114,12 +118,16 @@ fn checksum(header: &[u8], body: &[u8]) -> u32 {
     crc32c::crc32c_append(crc32c::crc32c(header), body)
 }
 
+/// The size that the record claims which starts with this header.
+pub fn framed_len(header: &[u8]) -> Option<usize> {
+    let header = header.first_chunk::<HEADER_BYTES>().filter(|header| header[..3] == MAGIC)?;
+    Some(HEADER_BYTES + u32::from_le_bytes([header[4], header[5], header[6], header[7]]) as usize)
+}
+
 /// The version and the body of the intact record at the start of these bytes.
 pub fn unframe(bytes: &[u8]) -> Option<(u8, &[u8])> {
-    let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>().filter(|(header, _)| header[..3] == MAGIC)?;
-    let word = |at: usize| u32::from_le_bytes([header[at], header[at + 1], header[at + 2], header[at + 3]]);
-    let body = rest.get(..word(4) as usize)?;
-    (checksum(&header[..8], body) == word(8)).then_some((header[3], body))
+    let (header, body) = bytes.get(..framed_len(bytes)?)?.split_at(HEADER_BYTES);
+    (checksum(&header[..8], body).to_le_bytes() == header[8..]).then_some((header[3], body))
 }
 
 pub fn scan(bytes: &[u8]) -> impl Iterator<Item = Result<Found, StartError>> {
@@ -131,7 +139,7 @@ pub fn scan(bytes: &[u8]) -> impl Iterator<Item = Result<Found, StartError>> {
         }
         offset += HEADER_BYTES + body.len();
         let record = match version {
-            1 => postcard::from_bytes::<Record<Unchained, ()>>(body).map(Record::from),
+            1 => postcard::from_bytes::<Record<Unchained, (), ()>>(body).map(Record::from),
             VERSION => postcard::from_bytes(body),
             _ => return Some(Err(StartError::UnknownFormat(version))),
         };
@@ -155,6 +163,7 @@ mod tests {
             blob_fragments: vec![],
             expired_through: 0,
             floor: 0,
+            summary: Bytes::new(),
         })
     }
 

@@ -45,6 +45,10 @@ pub enum Bug {
     TwinNotAwaited,
     /// A leader takes the runners that it knows for all that ever ran a wave.
     EarlierRunnersForgotten,
+    /// Any later checkpoint completes a change of roster, though it rests on blobs from before.
+    OldBlobsNotRenewed,
+    /// A node deletes the log before the history, and with it blobs that are still in use.
+    FloorIgnored,
 }
 
 #[cfg(feature = "planted-bugs")]

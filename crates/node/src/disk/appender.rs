@@ -91,7 +91,7 @@ mod tests {
                 appender.append(3, expected.len() as u64, &bytes).unwrap();
                 expected.extend(bytes);
             }
-            let stored = folder.read_segment(3).unwrap();
+            let stored = std::fs::read(folder.path_of(3)).unwrap();
             let (data, rest) = stored.split_at(expected.len());
             prop_assert!(data == expected && rest.len() <= ZEROS_BYTES_MAX && rest.iter().all(|&byte| byte == 0));
         }

@@ -53,6 +53,11 @@ impl Folder {
         Ok(segments)
     }
 
+    /// Each segment with its size, in rising order.
+    pub fn files(&self) -> io::Result<Vec<(u64, u64)>> {
+        self.segments()?.into_iter().map(|segment| Ok((segment, fs::metadata(self.path_of(segment))?.len()))).collect()
+    }
+
     /// The bytes that the segments take, and those that this user may still write beside them.
     pub fn room(&self) -> io::Result<u64> {
         let sizes = self.segments()?.into_iter().filter_map(|segment| fs::metadata(self.path_of(segment)).ok());
@@ -62,10 +67,9 @@ impl Folder {
     }
 
     /// Syncs first: a process that was killed may have written bytes that the node is about to rely on.
-    pub fn read_segment(&self, segment: u64) -> io::Result<Bytes> {
-        let path = self.path_of(segment);
-        File::open(&path)?.sync_data()?;
-        Ok(fs::read(path)?.into())
+    pub fn read_synced(&self, range: DiskRange) -> io::Result<Bytes> {
+        File::open(self.path_of(range.segment))?.sync_data()?;
+        self.read(range)
     }
 
     pub fn read(&self, range: DiskRange) -> io::Result<Bytes> {

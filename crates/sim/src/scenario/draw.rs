@@ -61,6 +61,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("states in many blobs", 40, disks::with_states_in_many_blobs),
     ("heavy cells", 15, changes::with_heavy_cells),
     ("many writers", 15, changes::with_many_writers),
+    ("disks lost in turn under old blobs", 4, disks::lost_in_turn_under_old_blobs),
     ("wrong clocks at the founding", 6, clocks::at_the_founding),
     ("wrong clocks across a restart", 5, clocks::across_a_restart),
     ("reactors that differ", 10, reactors::that_differ),

@@ -164,7 +164,13 @@ impl Disk {
         self.unsynced_deletions.extend(self.segments.remove_entry(&segment));
     }
 
-    pub fn segments(&self) -> impl Iterator<Item = (u64, Bytes)> {
+    /// Each segment with its size.
+    pub fn files(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.segments.iter().map(|(&segment, content)| (segment, content.len() as u64))
+    }
+
+    #[cfg(test)]
+    fn segments(&self) -> impl Iterator<Item = (u64, Bytes)> {
         self.segments.iter().map(|(&segment, content)| (segment, Bytes::copy_from_slice(content)))
     }
 

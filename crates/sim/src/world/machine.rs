@@ -153,12 +153,13 @@ impl World<'_> {
         let settings = self.scenario.settings.clone();
         let config = Config { cluster: "sim".into(), profile, join, seed: self.random.random(), settings };
         let mut stored = machine.disk.anchors.open();
-        for (segment, bytes) in machine.disk.segments() {
-            // The real driver writes its files ahead with zeros, as many at each start.
+        // The real driver writes its files ahead with zeros, as many at each start.
+        let padded = |(segment, len): (u64, u64)| {
             let mut random = crate::random::stream(self.seed, "zeros", segment << 16 | node as u64);
-            let padding = vec![0; random.random_range(0..2) * random.random_range(0..64)];
-            stored.load(segment, [bytes, padding.into()].concat().into())?;
-        }
+            (segment, len + random.random_range(0..2) * random.random_range(0..64))
+        };
+        let files: Vec<_> = machine.disk.files().map(padded).collect();
+        stored.load_all(&files, |range| Ok::<_, StartError>(machine.disk.read(&range)))?;
         let genesis = (node == 0 && machine.run == 0).then(|| {
             let graph = self.setup.fresh_graph();
             Genesis::new(graph, self.scenario.nodes).expect("the oracle has evaluated this graph's initial values")

@@ -34,6 +34,7 @@ impl Store {
     }
 
     pub fn on_read(&mut self, cx: &mut Context, read: u64, chunks: &[Bytes]) {
+        self.on_scrub_read(cx, read, chunks);
         let Some(Reading { asker, token, first, last, ranges }) = self.reads.remove(&read) else { return };
         let mut fragments = vec![];
         for (at, chunk) in ranges.into_iter().zip(chunks) {

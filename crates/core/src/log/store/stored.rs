@@ -1,5 +1,6 @@
 //! What is on a node's disk, as far as it is kept in memory. It is rebuilt from the segments at each start.
 
+use super::summary::Scrub;
 use crate::context::DiskRange;
 use crate::log::anchor::Anchors;
 use crate::log::index::{Entry, Index};
@@ -36,6 +37,7 @@ pub struct Stored {
     /// The segment that the next record goes to.
     pub(super) segment: u64,
     pub(super) anchors: Anchors,
+    pub(super) scrub: Scrub,
     /// The roster in the folder, if the anchors show it to be outgrown.
     pub(super) acquaintances: Option<Arc<Roster>>,
 }
@@ -46,8 +48,8 @@ impl Stored {
         Self { anchors: Anchors::read(in_memory, on_disk), ..Self::default() }
     }
 
-    /// Call this for each segment, in rising order.
-    pub fn load(&mut self, segment: u64, bytes: Bytes) -> Result<(), StartError> {
+    /// Reads all of a segment. They come in rising order.
+    pub(crate) fn load(&mut self, segment: u64, bytes: Bytes) -> Result<(), StartError> {
         self.segment = segment + 1;
         self.index.add_file(segment, bytes.len() as u64);
         for found in record::scan(&bytes) {
@@ -55,11 +57,9 @@ impl Stored {
                 (self.damage_through, self.returns) = (Wave::MAX, BTreeMap::new());
                 continue;
             };
-            (self.promised, self.damaged) = (self.promised.max(record.promised), record.damaged);
             if let Some((_, roster)) = record.identity.as_ref().filter(|_| self.damage_through > 0) {
                 self.note_returns(roster);
             }
-            self.identity = record.identity.clone().or(self.identity.take());
             if let Some(fragment) = record.fragments.last().filter(|fragment| fragment.wave > record.checkpoint)
                 && self.damage_through == Wave::MAX
             {
@@ -68,9 +68,7 @@ impl Stored {
             let at = DiskRange { segment, offset: range.start as u64, len: range.len() as u64 };
             self.anchors.on_loaded(at, &record, &bytes[range]);
             self.take_stock(at, &record);
-            self.advance_checkpoint(record.checkpoint);
-            self.floor = self.floor.max(record.floor.min(record.checkpoint));
-            self.expired_through = self.expired_through.max(record.expired_through);
+            self.take_standing(&record);
             record.fragments.into_iter().for_each(|fragment| self.remember(fragment));
         }
         Ok(())
@@ -84,6 +82,15 @@ impl Stored {
                 Standing::Voter => _ = self.returns.entry(member.id).and_modify(|has_voted| *has_voted = true),
             }
         }
+    }
+
+    /// Takes all of a record but its fragments.
+    pub(super) fn take_standing(&mut self, record: &Record) {
+        (self.promised, self.damaged) = (self.promised.max(record.promised), record.damaged);
+        self.identity = record.identity.clone().or(self.identity.take());
+        self.advance_checkpoint(record.checkpoint);
+        self.floor = self.floor.max(record.floor.min(record.checkpoint));
+        self.expired_through = self.expired_through.max(record.expired_through);
     }
 
     pub(super) fn take_stock(&mut self, at: DiskRange, record: &Record) {

@@ -1,0 +1,125 @@
+//! A cluster's first checkpoint. A restored one may be of any size, so its states go into blobs before anyone leads.
+
+use super::clock::Clock;
+use crate::context::Context;
+use crate::context::job::Task;
+use crate::log::election::campaign::Clocks;
+use crate::program::{Genesis, Past, Program};
+use crate::protocol::blob::{BlobRef, Kept, Key};
+use crate::protocol::block::{Blobs, Block, Chunk, Lineage, LogCommand};
+use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::dedup_table::DedupTable;
+use crate::protocol::sharding;
+use crate::protocol::state::CellState;
+use crate::protocol::view::View;
+use crate::store::Deposits;
+use crate::store::packing::{Limits, PackState};
+use crate::store::quorum::COPIED_BYTES_MAX;
+use crate::types::roster::Roster;
+use crate::types::{NodeId, Term};
+use bytes::Bytes;
+use rand::Rng;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use wavefront_graph::{SavedState, WaveTime};
+
+pub struct Foundation {
+    pub(super) program: Arc<Program>,
+    pub(super) roster: Arc<Roster>,
+    pub(super) clocks: Clocks,
+    past: Option<Past>,
+    checkpoint: Checkpoint,
+    deposits: Deposits,
+    unnamed: VecDeque<BlobRef>,
+    /// With every member up.
+    view: View,
+}
+
+impl Foundation {
+    pub fn new(cx: &mut Context, (genesis, roster, clocks): (Genesis, Roster, Clocks)) -> Self {
+        let Genesis { nodes, program, cells, past } = genesis;
+        let (term, mut lineage, mut dedup_table, mut wave) =
+            (roster.version.0, Lineage::default(), DedupTable::new(cx.settings.busy_writers), 0);
+        if let Some(past) = &past {
+            wave = past.restart(Clock::first_ms(cx, &clocks, &roster)).wave;
+            lineage.extend(wave, term);
+            dedup_table = DedupTable::decode(&past.dedup_table).expect("the restore has encoded it");
+        }
+        let deduplicators = dedup_table.share_out(sharding::shard_count(&cx.settings, program.graph(), nodes));
+        let (limits, mut blobs) = (Limits::new(&cx.settings, roster.members.len(), cells.len()), vec![]);
+        let mut store = |saved: SavedState| {
+            // A new cluster's states leave out all that starts afresh.
+            if past.is_none() || saved.bytes() <= limits.inline_bytes {
+                return CellState::inline(&saved);
+            }
+            let (key, (stored, renewal)) = (Key::for_state(wave, cx.rng.random()), Default::default());
+            let packed = PackState { saved, stored, renewal, limits, key }.run(&Default::default(), &mut 0);
+            blobs.extend(packed.blobs);
+            packed.state
+        };
+        let checkpoint = Checkpoint {
+            wave,
+            floor: wave,
+            time_ms: 0,
+            lineage,
+            earlier: vec![],
+            program: program.pack(),
+            since: 0,
+            carry: None,
+            dedup_table: dedup_table.encode(),
+            cells: cells.into_iter().map(&mut store).collect(),
+            deduplicators: deduplicators.into_iter().map(store).collect(),
+        };
+        let unnamed = blobs.iter().map(|(blob_ref, _)| blob_ref.clone()).collect();
+        let view = View { term, leader: cx.me, up: roster.members.iter().map(|it| it.id).collect(), ..View::default() };
+        Self { program, roster: roster.into(), clocks, past, checkpoint, deposits: Deposits::new(blobs), unnamed, view }
+    }
+
+    pub fn on_kept(&mut self, cx: &Context, from: NodeId, kept: Kept) {
+        self.deposits.on_kept(cx, from, kept);
+    }
+
+    /// Returns whether all blobs are saved.
+    pub fn flush(&mut self, cx: &mut Context) -> bool {
+        let mut room = COPIED_BYTES_MAX.saturating_sub(self.deposits.bytes_under_way());
+        self.deposits.flush(cx, &self.view, &self.roster, &mut room);
+        self.deposits.is_done()
+    }
+
+    /// The log's first blocks. The last holds the whole checkpoint, so whatever is saved after it can be recovered.
+    pub(super) fn blocks(&mut self, cx: &mut Context) -> Vec<Block> {
+        let (clock_ms, checkpoint) = (Clock::first_ms(cx, &self.clocks, &self.roster), &mut self.checkpoint);
+        let (first, origin) = (checkpoint.wave, self.roster.version.0);
+        checkpoint.time_ms = self.past.as_ref().map_or(clock_ms, |past| past.restart(clock_ms).time_ms);
+        if let Some(past) = &self.past {
+            cx.info("restored", format!("wave {} of the backup is now wave {first}", past.end.wave));
+        }
+        let (nodes, cells, shards) =
+            (self.roster.members.len(), checkpoint.cells.len(), checkpoint.deduplicators.len());
+        let (graph_bytes, time_ms) = (checkpoint.program.bytes(), checkpoint.time_ms);
+        cx.info(
+            "founded",
+            format!("{nodes} nodes, {cells} cells, {shards} ingest shards, a graph of {graph_bytes} bytes"),
+        );
+        let mut blocks: Vec<Block> = vec![];
+        while blocks.last().is_none_or(|last| last.chunk.is_none()) {
+            let states = super::checkpoints::take_names(&mut self.unnamed);
+            let chunk = || Chunk { checkpoint: first, is_last: true, is_change: false, bytes: checkpoint.encode() };
+            blocks.push(Block {
+                wave: first + 1 + blocks.len() as u64,
+                origin,
+                parent: if blocks.is_empty() { Term::default() } else { origin },
+                saved: first,
+                time_ms,
+                checkpoint: false,
+                batches: Bytes::new(),
+                log_commands: Vec::from_iter(
+                    WaveTime::from(time_ms).then(time_ms, clock_ms).clocks.map(LogCommand::Clocks),
+                ),
+                chunk: self.unnamed.is_empty().then(chunk),
+                blobs: Blobs { states, ..Blobs::default() },
+            });
+        }
+        blocks
+    }
+}
