@@ -1,13 +1,14 @@
 //! The blobs that a node has at hand, and those that it is looking for.
 
 use super::bus::MessageBus;
+use super::job::Task;
 use crate::protocol::blob::{BlobFragment, BlobMessage, BlobRef, Key};
 use crate::protocol::erasure::{self, Shards};
 use crate::protocol::fragment::Code;
 use crate::protocol::message::Message;
 use crate::protocol::view::View;
 use crate::types::timeout::{ANSWER, BEHIND, GIVE_UP_US, RETRY, Timeout};
-use crate::types::{Micros, NodeId};
+use crate::types::{Micros, NodeId, Progress};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +17,11 @@ const OWN_COPY: Timeout = Timeout::with_slack_percent(0, 50);
 /// How much one fetch looks for at a time.
 const SOUGHT_MAX: usize = 4096;
 const SOUGHT_BYTES_MAX: usize = 2 << 20;
+/// Of a state, so many blobs are looked for ahead of the next, if they are no larger together than this.
+const AHEAD_MAX: usize = 64;
+const AHEAD_BYTES_MAX: usize = 4 << 20;
+/// A larger blob is put together in a job.
+const JOINED_BYTES_MAX: usize = 64 << 10;
 /// Answers are waited for as long as they take on a busy link. Each repeated request brings several more copies.
 const BYTES_PER_US_MIN: usize = 4;
 
@@ -25,6 +31,8 @@ pub struct BlobCache {
     searches: BTreeMap<Key, Search>,
     /// Whether a search may have a step to take. There can be too many to look at in each flush.
     has_news: bool,
+    /// When each node last answered.
+    heard_us: BTreeMap<NodeId, Micros>,
 }
 
 struct Blob {
@@ -52,6 +60,21 @@ enum Step {
     New,
     Keepers,
     Everyone,
+    Joining,
+}
+
+/// A job: puts a blob together.
+pub struct Join(Key, usize, Shards);
+
+impl Task for Join {
+    type Outcome = (Key, Option<(Bytes, Code)>);
+
+    fn run(self, _: &Progress, work_ns: &mut u64) -> Self::Outcome {
+        let Self(key, len, shards) = self;
+        *work_ns += len as u64;
+        let padded = erasure::join(&[&shards]).pop().flatten().filter(|padded| padded.len() >= len);
+        (key, padded.map(|padded| padded.slice(..len)).zip(shards.code()))
+    }
 }
 
 /// Too little of a blob was found. The search goes on for as long as it is asked for.
@@ -90,6 +113,7 @@ impl BlobFetch {
         blob_cache: &mut BlobCache,
         now_us: Micros,
     ) -> Result<Option<Vec<(Bytes, Code)>>, Lost> {
+        let before = self.contents.len();
         while let Some(blob) = self.blob_refs.get(self.contents.len()).and_then(|it| blob_cache.blobs.remove(&it.key)) {
             self.contents.push((blob.content, blob.code));
         }
@@ -97,12 +121,15 @@ impl BlobFetch {
         let Some(next) = missing.first() else { return Ok(Some(std::mem::take(self).contents)) };
         // Another fetch may have taken it.
         let search = blob_cache.searches.get(&next.key).filter(|search| now_us - search.wanted_us < GIVE_UP_US / 8);
-        if search.is_none() {
+        let is_state = next.key.is_of_state();
+        if search.is_none() || (is_state && self.contents.len() > before) {
+            let (count_max, bytes_max) =
+                if is_state { (AHEAD_MAX, AHEAD_BYTES_MAX) } else { (SOUGHT_MAX, SOUGHT_BYTES_MAX) };
             let mut bytes = 0;
-            for blob_ref in missing.iter().take(SOUGHT_MAX) {
+            for blob_ref in missing.iter().take(count_max) {
                 blob_cache.seek(blob_ref, now_us);
                 bytes += blob_ref.len;
-                if bytes > SOUGHT_BYTES_MAX {
+                if bytes > bytes_max {
                     break;
                 }
             }
@@ -139,18 +166,30 @@ impl BlobCache {
         self.searches.entry(blob_ref.key).or_insert_with(new).wanted_us = now_us;
     }
 
-    pub fn on_fetched(&mut self, from: NodeId, keys: &[Key], blob_fragments: Vec<BlobFragment>, now_us: Micros) {
+    /// Gives the jobs whose outcomes go to [`Self::on_joined`].
+    pub fn on_fetched(
+        &mut self,
+        from: NodeId,
+        keys: &[Key],
+        blob_fragments: Vec<BlobFragment>,
+        now_us: Micros,
+    ) -> Vec<Join> {
         self.has_news = true;
+        self.heard_us.insert(from, now_us);
         for key in keys {
             if let Some(search) = self.searches.get_mut(key) {
                 search.awaited.remove(&from);
                 search.answered.insert(from);
             }
         }
-        let mut found = BTreeMap::new();
+        let (mut found, mut joins) = (BTreeMap::new(), vec![]);
         for BlobFragment { key, code, index, bytes } in blob_fragments {
-            if let Some(search) = self.searches.get_mut(&key) {
+            if let Some(search) = self.searches.get_mut(&key).filter(|search| search.step != Step::Joining) {
                 search.shards.add(code, index, bytes);
+                if key.is_of_state() && search.blob_ref.len > JOINED_BYTES_MAX && search.shards.code().is_some() {
+                    (search.step, search.failure) = (Step::Joining, None);
+                    joins.push(Join(key, search.blob_ref.len, std::mem::take(&mut search.shards)));
+                }
                 found.extend(search.shards.code().map(|code| (key, (code, search.blob_ref.len))));
             }
         }
@@ -159,6 +198,14 @@ impl BlobCache {
             if let Some(padded) = padded.filter(|padded| padded.len() >= len) {
                 self.put(key, padded.slice(..len), code, now_us);
             }
+        }
+        joins
+    }
+
+    pub fn on_joined(&mut self, (key, joined): (Key, Option<(Bytes, Code)>), now_us: Micros) {
+        match joined {
+            Some((content, code)) => self.put(key, content, code, now_us),
+            None => _ = self.searches.remove(&key),
         }
     }
 
@@ -172,9 +219,13 @@ impl BlobCache {
         let sending_us = (sought_bytes.min(SOUGHT_BYTES_MAX) / BYTES_PER_US_MIN) as Micros;
         // Where there are no keepers, half of the nodes mostly have enough. Each asker begins with itself.
         let from_me = view.up.iter().cycle().skip(view.up.partition_point(|&node| node < bus.me));
-        let half: Vec<NodeId> = from_me.take(view.up.len().div_ceil(2)).copied().collect();
+        let half: Vec<NodeId> = from_me.take(view.up.len() / 2 + 1).copied().collect();
         for (&key, search) in &mut self.searches {
-            let (waited_us, all_answered) = (now_us - search.asked_us, search.awaited.is_empty());
+            // Nodes that keep answering for other blobs of a state have yet to come to this one.
+            let heard_us = search.awaited.iter().map(|node| self.heard_us.get(node).copied().unwrap_or(0));
+            let busy_us =
+                if key.is_of_state() && search.step == Step::Keepers { heard_us.min().unwrap_or(0) } else { 0 };
+            let (waited_us, all_answered) = (now_us - search.asked_us.max(busy_us), search.awaited.is_empty());
             let nodes = match search.step {
                 Step::New if waited_us < bus.net.slack.allow(OWN_COPY) && search.blob_ref.keepers.contains(&bus.me) => {
                     continue;
@@ -211,6 +262,7 @@ impl BlobCache {
     pub fn tick(&mut self, now_us: Micros) {
         self.has_news = true;
         self.blobs.retain(|_, blob| now_us - blob.wanted_us < GIVE_UP_US);
+        self.heard_us.retain(|_, heard_us| now_us - *heard_us < GIVE_UP_US);
         self.searches.retain(|_, search| now_us - search.wanted_us < GIVE_UP_US);
     }
 

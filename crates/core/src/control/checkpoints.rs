@@ -57,6 +57,8 @@ pub struct Checkpoints {
     work_since_us: Micros,
     abandoned: u32,
     pub renewer: Renewer,
+    /// How many waves a quorum's disks hold.
+    pub disk_waves: Wave,
     /// The runner that last wrote each cell's state into blobs.
     writers: BTreeMap<CellId, NodeId>,
     /// The new blobs of the checkpoint that is being saved, until blocks name them.
@@ -115,6 +117,7 @@ impl Checkpoints {
             work_since_us: 0,
             abandoned: 0,
             renewer: Renewer::new(Checkpoint::highest_floor(blocks)),
+            disk_waves: cx.disk_waves,
             writers: BTreeMap::new(),
             unnamed: VecDeque::new(),
             written: (0, 0),
@@ -184,7 +187,7 @@ impl Checkpoints {
             || waves > WAVES_MAX
             || self.bytes_since > (LOG_TO_SIZE_MAX * size).clamp(BYTES_MIN, size.max(8 * BYTES_MIN))
             // History goes a checkpoint at a time, so a small disk needs several.
-            || (waves > cx.disk_waves / 8 && self.bytes_since + waves as usize * RECORD_BYTES > size)
+            || (waves > self.disk_waves / 8 && self.bytes_since + waves as usize * RECORD_BYTES > size)
             || since_us
                 > (if self.bytes_since > 0 { BUSY_US_MAX } else { IDLE_US_MAX }).min(cx.settings.history_s * 250_000);
         is_affordable && (is_long || self.wanted > self.started.0)

@@ -6,9 +6,9 @@ use super::scene::scene;
 use crate::context::Context;
 use crate::protocol::message::{Heartbeat, IDLE_WAVE_US, LeaderMessage, Message, Tempo};
 use crate::protocol::view::Marks;
-use crate::types::Micros;
 use crate::types::roster::bolder_k;
 use crate::types::timeout::{OVERDUE, TICK_US, Timeout};
+use crate::types::{Micros, Wave};
 
 const START_UP: Timeout = Timeout::with_slack_percent(0, 1600);
 
@@ -88,15 +88,14 @@ impl Leader {
         }
         let k = usize::from(audience!(self).code(cx, usize::MAX).k);
         let k = if cx.bus.net.slack.is_large_cluster() { bolder_k(k).min(self.membership.roster.k_max()) } else { k };
+        Tempo { gap_us: self.pace.gap_us, has_room: self.pace.has_room, k, disk_waves: self.checkpoints.disk_waves }
+    }
+
+    /// How many waves the smallest disk holds that a quorum needs.
+    pub(super) fn disk_waves(&self, cx: &Context) -> Wave {
         let mut disks: Vec<_> = self.peers.up().filter_map(|(_, peer)| peer.disk_waves).collect();
         disks.sort_unstable();
-        let disk_waves = disks.into_iter().rev().take(self.membership.roster.holders_needed(1)).min();
-        Tempo {
-            gap_us: self.pace.gap_us,
-            has_room: self.pace.has_room,
-            k,
-            disk_waves: disk_waves.unwrap_or(cx.disk_waves),
-        }
+        disks.into_iter().rev().take(self.membership.roster.holders_needed(1)).min().unwrap_or(cx.disk_waves)
     }
 
     pub(super) fn next_heartbeat(&self, cx: &Context) -> Heartbeat {

@@ -220,6 +220,7 @@ impl Leader {
         scene!(self).slow_nodes(cx).into_iter().for_each(|(node, event)| self.peers.mark_slow(cx, node, event));
         self.seeding.relieve_slow_runners(cx, scene!(self));
         self.mark_overrunning(cx);
+        self.checkpoints.disk_waves = self.disk_waves(cx);
         self.checkpoints.tick(cx);
         self.order_writes(cx);
         self.review_change(cx);

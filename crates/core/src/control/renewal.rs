@@ -15,6 +15,8 @@ const URGENT_BLOBS: usize = 16;
 const URGENT_PART: usize = 4;
 /// In place of `garbage_percent`, on disks that are filling up.
 const CROWDED_PERCENT: usize = 25;
+/// There, so much is renewed in any case. It costs little, and a small disk cannot afford to wait.
+const CROWDED_BYTES_MIN: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Renewer {
@@ -27,6 +29,8 @@ pub struct Renewer {
     /// A roster or the history waits for this floor.
     pub wanted: Wave,
     pub is_crowded: bool,
+    /// Before its first checkpoint, a leader knows neither what is owed nor how full the disks are.
+    has_begun: bool,
 }
 
 /// For one checkpoint.
@@ -53,14 +57,17 @@ impl Renewer {
         self.count(bytes.saturating_sub(self.renewed_bytes));
     }
 
-    /// A checkpoint that waves wait for renews only what it must.
+    /// A checkpoint that waves wait for renews only what it must, or a small state on crowded disks.
     pub fn quota(&mut self, cx: &Context, latest: &Checkpoint, holds_waves: bool) -> Quota {
         let in_blobs = || latest.states().filter(|state| state.has_blobs());
         let (bytes, blob_bytes) = (in_blobs().map(|state| state.bytes).sum::<usize>(), cx.settings.blob_bytes);
-        let percent = cx.settings.garbage_percent.min(if self.is_crowded { CROWDED_PERCENT } else { usize::MAX });
-        let due = self.owed_bytes.saturating_mul(100) / percent.max(1);
+        let due_at = |percent: usize| self.owed_bytes.saturating_mul(100) / percent.max(1);
+        let is_crowded = !std::mem::replace(&mut self.has_begun, true) || self.is_crowded;
+        let least = if is_crowded { due_at(CROWDED_PERCENT).max(CROWDED_BYTES_MIN) } else { 0 };
+        let due = due_at(cx.settings.garbage_percent).max(least);
+        let may_renew = !holds_waves || (is_crowded && bytes <= CROWDED_BYTES_MIN);
         // Each cell rounds its share up to whole blobs.
-        let is_worthwhile = !holds_waves && due >= bytes.min(in_blobs().count().saturating_mul(blob_bytes));
+        let is_worthwhile = may_renew && due >= bytes.min(in_blobs().count().saturating_mul(blob_bytes));
         self.owed_bytes = if is_worthwhile { 0 } else { self.owed_bytes };
         let due = if is_worthwhile { due.min(bytes) } else { 0 };
         let (wanted, urgent_bytes) =

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 const NAMED_MAX: usize = 100;
 /// A checkpoint frees the log before it. After fewer waves than this, it would take more room than it frees.
 const WAVES_MIN: Wave = 64;
-/// A node that starts reads its whole log, and takes as long for a small wave as for this many bytes.
+/// A scrub or a refill of the whole log takes as long for a small wave as for this many bytes.
 const WAVE_BYTES_CHARGED: u64 = 512;
 
 #[derive(Default)]
@@ -27,6 +27,8 @@ pub struct Retention {
     expired_through: Wave,
     /// The latest that any node's refill waits for.
     wanted_checkpoint: Wave,
+    /// Whether any disk does. Renewal only keeps pace with other writes, so one disk cannot burden the cluster.
+    wants_renewal: bool,
     pub failing_disks: BTreeSet<NodeId>,
     pub sinks_at_risk: Vec<String>,
     pub sinks_without_history: Vec<(String, Wave)>,
@@ -61,6 +63,7 @@ impl Retention {
             waves.into_iter().nth_back(minority(roster.members.len())).unwrap_or(0)
         };
         self.most = (most(|disk| disk.crowded_through), most(|disk| disk.dropped_through));
+        self.wants_renewal = self.disks.values().any(|disk| disk.wants_renewal);
         self.failing_disks = self.disks.iter().filter(|(_, disk)| disk.is_failing).map(|(&id, _)| id).collect();
     }
 
@@ -79,7 +82,7 @@ impl Retention {
         let oldest_ms = time_ms.saturating_sub(cx.settings.history_s * 1000);
         let too_many = last.saturating_sub(cx.settings.history_disk_bytes / WAVE_BYTES_CHARGED);
         checkpoints.expire(oldest_ms, crowded.max(too_many), dropped.max(self.lost_through), self.expired_through);
-        checkpoints.renewer.is_crowded = crowded > checkpoints.floor();
+        checkpoints.renewer.is_crowded = self.wants_renewal || crowded.max(too_many) > checkpoints.floor();
 
         let history = checkpoints.history();
         let latest = checkpoints.latest.wave;

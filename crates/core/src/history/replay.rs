@@ -136,7 +136,7 @@ fn refusal(cx: &mut Context, cluster_state: &ClusterState, after: Wave, fetch: &
     }
     // Only the leader gives history up.
     cx.lost_wave = cx.lost_wave.max(fetch.awaited().filter(|_| lost.for_good).map_or(0, |key| key.until));
-    Refusal::Unavailable(format!("too few nodes that hold the state after wave {after} answered"))
+    Refusal::Unavailable(format!("too few nodes that hold wave {after} answered"))
 }
 
 impl Subject {

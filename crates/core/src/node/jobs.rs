@@ -2,6 +2,7 @@
 
 use super::Node;
 use crate::context::Output;
+use crate::context::blob_cache::Join;
 use crate::context::job::Done;
 use crate::control::assembly::Assemble;
 use crate::control::jobs::{CarryOver, Pack};
@@ -22,6 +23,8 @@ impl Node {
             for (wave, key, answers) in self.cells.on_ran(cx, cluster_state, job, ran, took_us) {
                 self.primaries.on_answered(wave, key, answers);
             }
+        } else if let Some(joined) = done.take::<Join>() {
+            cx.blob_cache.on_joined(joined, cx.now.mono_us);
         } else if let Some(verdicts) = done.take::<CheckSegments>() {
             self.store.on_scrubbed(cx, job, verdicts);
         } else if let Some(packed) = done.take::<PackState>() {

@@ -191,7 +191,8 @@ impl Node {
             BlobMessage::Kept(kept) => self.primaries.on_kept(cx, from, kept),
             BlobMessage::Fetch(keys) => self.store.blob_index().on_fetch(cx, from, keys),
             BlobMessage::Fetched { keys, blob_fragments } => {
-                cx.blob_cache.on_fetched(from, &keys, blob_fragments, cx.now.mono_us)
+                let joins = cx.blob_cache.on_fetched(from, &keys, blob_fragments, cx.now.mono_us);
+                joins.into_iter().for_each(|join| _ = cx.work(join));
             }
         }
     }

@@ -1,6 +1,6 @@
 //! The fragments on a node's disk. They share the records, and so the syncs, of its fragments of the log.
 
-use super::record::{self, Found};
+use super::record::{self, Found, Record};
 use crate::context::bus::Route;
 use crate::context::{Context, DiskOp, DiskRange, Output};
 use crate::protocol::blob::{BlobFragment, BlobMessage, Kept, Key};
@@ -27,14 +27,29 @@ pub struct BlobIndex {
     /// Blobs of batches are too many to list.
     extents: Vec<Extent>,
     /// A checkpoint may have gigabytes under one wave, so the blobs of states are listed one by one.
-    states: BTreeSet<(Key, DiskRange)>,
-    reads: BTreeMap<u64, (NodeId, Vec<Key>)>,
+    states: BTreeMap<(Key, DiskRange), Label>,
+    reads: BTreeMap<u64, Reading>,
     was_read: bool,
+}
+
+/// What it takes to serve a fragment without reading its record.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Label {
+    code: Code,
+    index: Option<u16>,
+    checksum: u32,
+}
+
+/// The ranges are those of the listed fragments, and then some extents.
+struct Reading {
+    asker: NodeId,
+    keys: Vec<Key>,
+    listed: Vec<(Key, Label)>,
 }
 
 /// One segment's part of the index. It is stored.
 #[derive(Serialize, Deserialize)]
-pub struct BlobsOfSegment(Vec<Extent>, Vec<(Key, DiskRange)>);
+pub struct BlobsOfSegment(Vec<Extent>, Vec<((Key, DiskRange), Label)>);
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Extent {
@@ -96,16 +111,19 @@ impl BlobIndex {
     }
 
     /// Indexes a record, and returns the last wave that may rest on it.
-    pub fn note(&mut self, at: DiskRange, keys: impl Iterator<Item = Key>) -> Wave {
-        let mut most = 0;
-        for key in keys {
-            match key.is_of_state() {
-                true => _ = self.states.insert((key, at)),
-                false => self.extent_for(at).cover(key.until),
+    pub fn note(&mut self, at: DiskRange, record: &Record) -> Wave {
+        for (&BlobFragment { key, code, index, ref bytes }, before_end) in record.blob_fragments_from_end() {
+            if key.is_of_state() {
+                let at = DiskRange { offset: at.offset + at.len - before_end, len: bytes.len() as u64, ..at };
+                self.states.insert((key, at), Label { code, index, checksum: crc32c::crc32c(bytes) });
             }
-            most = most.max(key.until);
         }
-        most
+        self.note_batches(at, record.blob_fragments.iter().map(|it| it.key).filter(|key| !key.is_of_state()));
+        record.blob_fragments.iter().map(|it| it.key.until).max().unwrap_or(0)
+    }
+
+    fn note_batches(&mut self, at: DiskRange, keys: impl Iterator<Item = Key>) {
+        keys.for_each(|key| self.extent_for(at).cover(key.until));
     }
 
     /// For the newest record.
@@ -124,7 +142,10 @@ impl BlobIndex {
 
     pub fn segment(&self, id: u64) -> BlobsOfSegment {
         let extents = self.extents.iter().filter(|extent| extent.at.segment == id).cloned().collect();
-        BlobsOfSegment(extents, self.states.iter().filter(|(_, at)| at.segment == id).copied().collect())
+        BlobsOfSegment(
+            extents,
+            self.states.iter().filter(|((_, at), _)| at.segment == id).map(|(&at, &label)| (at, label)).collect(),
+        )
     }
 
     /// For one that is newer than all that it has.
@@ -140,37 +161,47 @@ impl BlobIndex {
 
     pub fn forget(&mut self, segment: u64) {
         self.extents.retain(|extent| extent.at.segment != segment);
-        self.states.retain(|(_, at)| at.segment != segment);
+        self.states.retain(|(_, at), _| at.segment != segment);
     }
 
     fn ranges_for(&self, keys: &[Key]) -> Vec<DiskRange> {
         let waves: BTreeSet<Wave> = keys.iter().filter(|key| !key.is_of_state()).map(|key| key.until).collect();
         let is_wanted = |&(first, last): &(Wave, Wave)| waves.range(first..=last).next().is_some();
         let extents = self.extents.iter().filter(|extent| !waves.is_empty() && extent.spans.iter().any(is_wanted));
-        let records = |&key: &Key| self.states.range((key, DiskRange::default())..).take_while(move |it| it.0 == key);
-        let records: BTreeSet<DiskRange> = keys.iter().flat_map(records).map(|&(_, at)| at).collect();
-        extents.map(|extent| extent.at).chain(records).collect()
+        extents.map(|extent| extent.at).collect()
     }
 
     pub fn on_fetch(&mut self, cx: &mut Context, asker: NodeId, keys: Vec<Key>) {
-        let (ranges, token) = (self.ranges_for(&keys), cx.token());
+        let of = |&key: &Key| self.states.range((key, DiskRange::default())..).take_while(move |it| it.0.0 == key);
+        let (mut ranges, listed): (Vec<_>, _) =
+            keys.iter().flat_map(of).map(|(&(key, at), &it)| (at, (key, it))).unzip();
+        ranges.extend(self.ranges_for(&keys));
+        let token = cx.token();
         if ranges.is_empty() {
             cx.send(asker, Message::Blob(BlobMessage::Fetched { keys, blob_fragments: vec![] }));
         } else if self.reads.len() < READS_MAX {
-            self.reads.insert(token, (asker, keys));
+            self.reads.insert(token, Reading { asker, keys, listed });
             self.was_read = true;
             cx.output(Output::Disk(DiskOp::Read { token, ranges }));
         }
     }
 
     pub fn on_read(&mut self, cx: &mut Context, token: u64, chunks: &[Bytes]) {
-        let Some((asker, mut keys)) = self.reads.remove(&token) else { return };
+        let Some(Reading { asker, mut keys, listed }) = self.reads.remove(&token) else { return };
         keys.sort_unstable();
-        let records = chunks.iter().flat_map(|chunk| record::scan(chunk));
-        let blob_fragments = records
-            .flat_map(|found| if let Ok(Found::Record(_, record)) = found { record.blob_fragments } else { vec![] });
-        let blob_fragments =
-            blob_fragments.filter(|blob_fragment| keys.binary_search(&blob_fragment.key).is_ok()).collect();
+        let records = chunks.iter().skip(listed.len()).flat_map(|chunk| record::scan(chunk));
+        let scanned = records
+            .flat_map(|found| if let Ok(Found::Record(_, record)) = found { record.blob_fragments } else { vec![] })
+            .filter(|it| !it.key.is_of_state() && keys.binary_search(&it.key).is_ok());
+        let intact =
+            listed.into_iter().zip(chunks).filter(|((_, label), bytes)| crc32c::crc32c(bytes) == label.checksum);
+        let listed = intact.map(|((key, Label { code, index, .. }), bytes)| BlobFragment {
+            key,
+            code,
+            index,
+            bytes: bytes.clone(),
+        });
+        let blob_fragments = listed.chain(scanned).collect();
         cx.send(asker, Message::Blob(BlobMessage::Fetched { keys, blob_fragments }));
     }
 
@@ -194,7 +225,7 @@ mod tests {
                 (BlobIndex::default(), |number| DiskRange { segment: 0, offset: number * len, len });
             for number in 0..100 {
                 let untils = [5000 + 3 * number, 3 * number, 5001 + 3 * number];
-                assert_eq!(blob_index.note(record(number), untils.map(key).into_iter()), untils[2]);
+                blob_index.note_batches(record(number), untils.map(key).into_iter());
             }
             for until in [120, 5120, 5121] {
                 let ranges: Vec<_> =

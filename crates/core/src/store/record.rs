@@ -93,6 +93,16 @@ impl Record {
             .all(|wave| wave < Wave::MAX / 2)
     }
 
+    /// The last first, each with how far before the end of a record of this format its bytes begin.
+    pub fn blob_fragments_from_end(&self) -> impl Iterator<Item = (&BlobFragment, u64)> {
+        let after = encoded_len(&(self.expired_through, self.floor, &self.summary));
+        self.blob_fragments.iter().rev().scan(after, |after, blob_fragment| {
+            let before_end = *after + blob_fragment.bytes.len() as u64;
+            *after += encoded_len(blob_fragment);
+            Some((blob_fragment, before_end))
+        })
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let payloads = self
             .fragments
@@ -101,6 +111,10 @@ impl Record {
             .chain(self.blob_fragments.iter().map(|blob_fragment| &blob_fragment.bytes));
         frame(self, payloads.map(|bytes| bytes.len() + 48).sum())
     }
+}
+
+fn encoded_len(value: &impl Serialize) -> u64 {
+    postcard::experimental::serialized_size(value).expect("a record encodes") as u64
 }
 
 pub fn frame(body: &impl Serialize, payload_bytes: usize) -> Vec<u8> {

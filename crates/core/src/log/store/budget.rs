@@ -12,6 +12,8 @@ use crate::types::{Micros, Wave};
 
 /// History goes a segment at a time, so a small disk needs small ones.
 const SEGMENTS_MIN: u64 = 32;
+/// Renewal itself takes room, so it is asked for once this part of the disk cannot be deleted.
+const PINNED_PART: u64 = 4;
 const SEGMENT_BYTES_MIN: u64 = 4 << 10;
 /// The size of a wave on disk is a mean over about this many, and is guessed until the first is written.
 const RECENT_WAVES: u64 = 64;
@@ -25,6 +27,9 @@ pub(super) struct Budget {
     measure_due_us: Micros,
     /// What the recent waves took together.
     recent_bytes: Option<u64>,
+    /// What is older than the latest checkpoint and kept for its blobs. That is state, and not history.
+    state_bytes: u64,
+    wants_renewal: bool,
     crowded_through: Wave,
     doomed_through: Wave,
     /// The last wave that was deleted, and the room at that time.
@@ -46,7 +51,7 @@ impl Budget {
     fn limit(&self, cx: &Context) -> u64 {
         self.room
             .map_or(u64::MAX, |room| (room / 8 * 7).saturating_sub(self.refused_bytes.max(self.headroom.min(room / 4))))
-            .min(cx.settings.history_disk_bytes)
+            .min(cx.settings.history_disk_bytes.saturating_add(self.state_bytes))
     }
 
     pub fn segment_bytes(&self, cx: &Context) -> u64 {
@@ -89,6 +94,9 @@ impl Store {
             self.budget.measure_due_us = Micros::MAX;
             cx.output(Output::Disk(DiskOp::Measure));
         }
+        let pinned = self.state.index.bytes_after(self.state.floor);
+        self.budget.state_bytes = pinned - self.state.index.bytes_after(self.checkpoint());
+        self.budget.wants_renewal = self.budget.room.is_some_and(|room| pinned > room / PINNED_PART);
         let limit = self.budget.limit(cx);
         // With much more room than it had, the node takes its share back.
         if self.has_room(cx) && limit / 2 > self.budget.dropped.1 {
@@ -130,7 +138,7 @@ impl Store {
     /// Old history shares its segments with new waves, and so cannot be deleted before the next checkpoint.
     pub(super) fn admits_refill(&mut self, cx: &Context) -> bool {
         let pinned = self.state.index.bytes_after(self.synced.checkpoint) + self.queue_bytes as u64;
-        let has_room = pinned < self.budget.limit(cx) / 2;
+        let has_room = pinned < self.budget.limit(cx).saturating_sub(self.budget.state_bytes) / 2;
         if !has_room {
             self.budget.wanted_checkpoint = self.synced.checkpoint + 1;
         }
@@ -168,6 +176,7 @@ impl Store {
             dropped_through: self.budget.dropped_through(),
             expired_through: self.state.expired_through,
             wanted_checkpoint: self.budget.wanted_checkpoint,
+            wants_renewal: self.budget.wants_renewal,
             is_failing: is_frozen || !self.has_room(cx),
         }
     }

@@ -99,10 +99,7 @@ impl Stored {
             self.inventory.on_fragment(fragment.wave, fragment.blobs.as_deref().unwrap_or_default());
         }
         self.index.add(at, record.fragments.iter().map(|fragment| Entry::of(fragment, &self.inventory)).collect());
-        self.index.keep(
-            at.segment,
-            self.blob_index.note(at, record.blob_fragments.iter().map(|blob_fragment| blob_fragment.key)),
-        );
+        self.index.keep(at.segment, self.blob_index.note(at, record));
     }
 
     pub(super) fn remember(&mut self, fragment: Fragment) {
