@@ -66,7 +66,7 @@ impl Renewer {
         let least = if is_crowded { due_at(CROWDED_PERCENT).max(CROWDED_BYTES_MIN) } else { 0 };
         let due = due_at(cx.settings.garbage_percent).max(least);
         let may_renew = !holds_waves || (is_crowded && bytes <= CROWDED_BYTES_MIN);
-        // Each cell rounds its share up to whole blobs.
+        // Each cell renews one blob at least.
         let is_worthwhile = may_renew && due >= bytes.min(in_blobs().count().saturating_mul(blob_bytes));
         self.owed_bytes = if is_worthwhile { 0 } else { self.owed_bytes };
         let due = if is_worthwhile { due.min(bytes) } else { 0 };

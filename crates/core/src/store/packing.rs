@@ -87,8 +87,9 @@ fn reusable(stored: &[Entry], renewal: Renewal, limits: Limits) -> FxHashMap<Has
     }
     blobs.retain(|key, &mut (live, len)| key.checkpoint() >= renewal.floor && live * LIVE_PART_MIN >= len);
     let mut renewed = 0;
-    while let Some(oldest) =
-        blobs.first_entry().filter(|it| renewed < renewal.bytes && it.key().until <= renewal.before)
+    // Rounding up would count as new writes, and so call for more renewal.
+    while let Some(oldest) = blobs.first_entry().filter(|oldest| oldest.key().until <= renewal.before)
+        && renewed + if renewed > 0 { oldest.get().0 / 2 } else { 0 } < renewal.bytes
     {
         renewed += oldest.remove().0;
     }
