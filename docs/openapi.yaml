@@ -49,6 +49,7 @@ paths:
       x-role: ReadSome
       parameters:
         - $ref: "#/components/parameters/signals"
+        - $ref: "#/components/parameters/keys"
         - name: wave
           in: query
           description: A past wave. By default, one no older than any that was acknowledged or emitted before.
@@ -70,6 +71,7 @@ paths:
       x-role: ReadSome
       parameters:
         - $ref: "#/components/parameters/signals"
+        - $ref: "#/components/parameters/keys"
         - name: after
           in: query
           description: Go on after this wave, in place of a first snapshot.
@@ -522,6 +524,12 @@ components:
       description: Patterns, separated by commas. `*` stands for any run of characters, and each must match a signal.
       schema: {type: string}
       example: grid/*,tx/17
+    keys:
+      name: keys
+      in: query
+      description: Of keyed signals, only these keys. They are separated by commas, and at most 1,000.
+      schema: {type: string}
+      example: 7,9
     at:
       name: at
       in: query
@@ -574,7 +582,8 @@ components:
     Value:
       description: >-
         An integer (exact to 64 bits), a float, a bool, or the JSON form of a program's own type. A signal that has no
-        value shows `{"error": "<cause>"}`, which cannot be written.
+        value shows `{"error": "<cause>"}`, which cannot be written. A keyed signal shows `{"keys": {"7": 120}}` in a
+        snapshot, and `{"changed": {"7": 125, "9": null}}` in other frames.
     NamedValue:
       type: object
       required: [name, value]

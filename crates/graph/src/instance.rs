@@ -155,6 +155,11 @@ impl Instance {
         &self.value
     }
 
+    /// As [`Engine::snapshot`](crate::Engine::snapshot).
+    pub fn snapshot(&self, keys: Option<&[u64]>) -> Value {
+        self.runner.snapshot(&self.value, keys).unwrap_or_else(|| self.value.clone())
+    }
+
     /// The dated changes that it passed on in the last step.
     pub fn passed_on(&self) -> &[Change<Value>] {
         &self.passed

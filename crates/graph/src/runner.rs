@@ -1,6 +1,7 @@
 //! One reactor with its type erased: running it, catching its panics, and saving it.
 
 use crate::append::append;
+use crate::author::keyed::Keys;
 use crate::author::reactor::{Moment, Passed};
 use crate::chunk::{scoped, staggered};
 use crate::error::excerpt;
@@ -33,6 +34,7 @@ pub(crate) trait Body: Send {
     fn save(&self, out: &mut Vec<u8>) -> Result<()>;
     fn set_aside(&self) -> Option<&SetAside>;
     fn history(&mut self) -> Option<&mut History>;
+    fn keys(&self) -> Option<&Keys>;
 }
 
 /// One run of a reactor.
@@ -70,6 +72,8 @@ pub(crate) struct Tuned<R: Reactor>(Arc<R::Params>, Codec);
 
 struct Typed<R: Reactor> {
     state: R,
+    /// If the output is keyed.
+    keys: Option<Box<Keys>>,
     params: Arc<R::Params>,
     codec: Codec,
 }
@@ -87,6 +91,11 @@ impl<R: Reactor> Tuned<R> {
             .map_err(|error| Error::new(format!("its state cannot be saved: {error}")))?;
         Ok(Self(Arc::new(params), codec))
     }
+
+    fn body(&self, state: R, keys: Option<Keys>) -> Box<dyn Body> {
+        let keys = R::Output::TYPE.is_keyed().then(|| Box::new(keys.unwrap_or_default()));
+        Box::new(Typed { state, keys, params: self.0.clone(), codec: self.1 })
+    }
 }
 
 impl<R: Reactor> Recipe for Tuned<R> {
@@ -103,11 +112,11 @@ impl<R: Reactor> Recipe for Tuned<R> {
     }
 
     fn create(&self) -> Box<dyn Body> {
-        Box::new(Typed { state: R::default(), params: self.0.clone(), codec: self.1 })
+        self.body(R::default(), None)
     }
 
     fn restore(&self, stored: &Stored) -> Result<Box<dyn Body>> {
-        Ok(Box::new(Typed::<R> { state: stored.load(self.1)?, params: self.0.clone(), codec: self.1 }))
+        Ok(self.body(stored.load(self.1)?, stored.keys.clone()))
     }
 
     fn is_lost(&self, stored: &Stored) -> bool {
@@ -118,6 +127,7 @@ impl<R: Reactor> Recipe for Tuned<R> {
 /// A reactor's own part of its saved state.
 pub(crate) struct Stored<'a> {
     version: u32,
+    keys: Option<Keys>,
     form: Form,
     bytes: &'a [u8],
 }
@@ -125,7 +135,9 @@ pub(crate) struct Stored<'a> {
 impl<'a> Stored<'a> {
     fn new(version: u32, saved: &'a [u8]) -> Result<Self> {
         let (form, bytes) = postcard::take_from_bytes(saved)?;
-        Ok(Self { version, form, bytes })
+        let Form::Keyed = form else { return Ok(Self { version, keys: None, form, bytes }) };
+        let ((keys, form), bytes) = postcard::take_from_bytes(bytes)?;
+        Ok(Self { version, keys: Some(keys), form, bytes })
     }
 
     fn load<R: Reactor>(&self, codec: Codec) -> Result<R> {
@@ -144,6 +156,7 @@ pub(crate) fn migration<Old: Reactor, New: Reactor>(convert: fn(Old) -> Result<N
     let old = Codec::of::<Old>();
     Arc::new(move |stored, new| {
         let mut saved = Vec::new();
+        stored.keys.iter().try_for_each(|keys| append(&mut saved, &(Form::Keyed, keys)))?;
         new.save(&convert(stored.load(old)?)?, &mut saved).map(|()| saved)
     })
 }
@@ -154,6 +167,10 @@ impl<R: Reactor> Body for Typed<R> {
             let (passed, room) = (call.passed.take(), call.wires.board.room);
             let wave = &mut Wave { moment: call.moment, params: &*self.params, wake_ms, passed, room };
             let output = self.state.react(R::Inputs::view(call.wires), wave)?;
+            if let Some(keys) = self.keys.as_mut().filter(|_| R::Output::TYPE.is_keyed()) {
+                let value = keys.take(output.into_changes(), Some(call.shown).filter(|_| !wave.is_start()));
+                return Ok(value.map_or(Outcome::Same, |value| call.give(Ok(value))));
+            }
             Ok(match if wave.has_old_rules() { output.into_old_value() } else { output.into_value() }? {
                 value if value == *call.shown => Outcome::Same,
                 Value::Int(int) => Outcome::Int(int),
@@ -171,7 +188,12 @@ impl<R: Reactor> Body for Typed<R> {
         self.state.history()
     }
 
+    fn keys(&self) -> Option<&Keys> {
+        self.keys.as_deref()
+    }
+
     fn save(&self, out: &mut Vec<u8>) -> Result<()> {
+        self.keys.iter().try_for_each(|keys| append(out, &(Form::Keyed, keys)))?;
         self.codec.save(&self.state, out)
     }
 }
@@ -251,6 +273,11 @@ impl Runner {
 
     pub fn set_aside(&self) -> Option<&SetAside> {
         guarded(|| Ok(self.body.as_ref().ok().and_then(|body| body.set_aside()))).ok()?
+    }
+
+    /// What a new reader gets in place of the value that it shows, if its output is keyed.
+    pub fn snapshot(&self, shown: &Value, keys: Option<&[u64]>) -> Option<Value> {
+        Some(self.body.as_ref().ok()?.keys()?.snapshot(shown, keys))
     }
 
     /// If its inputs or params are not those of its last run.

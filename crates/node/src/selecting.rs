@@ -104,23 +104,16 @@ pub async fn for_sink(handle: &Handle, patterns: Vec<String>, start: &Start) -> 
     handle.stand_by(&selection.program, strict(&selection, &selection.program).await).await
 }
 
-/// The snapshot, and the selection in the graph of its wave.
+/// The snapshot, and the selection in the graph of its wave. With `numbers`, only the signals that have those in the
+/// graph in force, and no other.
 pub async fn read(
     handle: &Handle,
     patterns: Vec<String>,
-    at: Option<Wave>,
-) -> Result<(Selection, Arc<SharedFrame>), Refusal> {
-    read_some(handle, patterns, at, None).await
-}
-
-/// Like [`read`], but only the signals with these numbers. Numbers are of the graph in force, and no other.
-pub async fn read_some(
-    handle: &Handle,
-    patterns: Vec<String>,
+    keys: Vec<u64>,
     at: Option<Wave>,
     numbers: Option<Range<SignalId>>,
 ) -> Result<(Selection, Arc<SharedFrame>), Refusal> {
-    let mut selection = select(handle, patterns, at.is_some()).await?;
+    let mut selection = select(handle, patterns, at.is_some()).await?.with_keys(keys);
     if let Some(numbers) = numbers {
         let [start, end] = [numbers.start, numbers.end].map(|id| selection.signals.partition_point(|&it| it < id));
         selection.signals = selection.signals[start..end].into();

@@ -8,7 +8,7 @@ use crate::{Error, Simulation, hostile};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::sync::Arc;
-use wavefront_graph::{Graph, GraphSpec, Kinds, SignalId, Update, Value};
+use wavefront_graph::{Graph, GraphSpec, Kinds, ReactorSpec, SignalId, Update, Value};
 use wavefront_workload::{Dater, Draw, Schedule, Size, Traffic, Workload};
 
 /// The first sink of generated traffic follows at most this many signals.
@@ -75,6 +75,7 @@ impl<'a> Setup<'a> {
             (None, None, Some((Weather::Day, [.., traffic]))) => Some(traffic),
             (None, None, None) => None,
         };
+        add_keyed(scenario.graph.keyed, &mut spec, &mut stream(seed, "keyed", 0));
         let kinds = hostile::add(&scenario.graph, &mut spec, simulation.kinds.clone(), &mut random);
         let kinds = scenario.graph.chunk_bytes.into_iter().fold(kinds, Kinds::with_chunk_bytes);
         let graph = Arc::new(Graph::new(&spec, &kinds)?);
@@ -150,6 +151,18 @@ impl<'a> Setup<'a> {
             let updates = (0..plan.batch).map(update).collect();
             Some(Batch { at: from_seconds(at_s.min(1e9)), writer: random.random_range(0..plan.writers), updates })
         })
+    }
+}
+
+/// Each reads two sources, and a sum of the two, which may overflow and so be an error.
+fn add_keyed(count: usize, spec: &mut GraphSpec, random: &mut Random) {
+    let sources: Vec<_> = spec.sources.iter().filter(|source| source.value_type == "int").collect();
+    for name in (0..count).filter(|_| !sources.is_empty()).map(|number| format!("sim/keyed/{number}")) {
+        let mut inputs: Vec<_> = sources.choose_multiple(random, 2).map(|source| source.name.clone()).collect();
+        let reactor = |name, kind: &str, inputs| ReactorSpec { name, kind: kind.into(), inputs, params: ().into() };
+        spec.reactors.push(reactor(format!("{name}/sum"), "sum", inputs.clone()));
+        inputs.push(format!("{name}/sum"));
+        spec.reactors.push(reactor(name, "total_by_key", inputs));
     }
 }
 

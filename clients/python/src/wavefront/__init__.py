@@ -14,7 +14,7 @@ from ._errors import (
     Unsettled,
 )
 from ._sink import Sink
-from ._values import Frame, Json, Receipt, SignalError, Update
+from ._values import Frame, Json, Keyed, Receipt, SignalError, Update
 from ._writer import Writer
 
 __all__ = [
@@ -26,6 +26,7 @@ __all__ = [
     "HistoryGone",
     "Invalid",
     "Json",
+    "Keyed",
     "NoValue",
     "OtherCluster",
     "Receipt",

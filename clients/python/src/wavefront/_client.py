@@ -71,20 +71,32 @@ class Client:
         """
         return self.writer(f"{secrets.token_hex(8)}@until-{int((time.time() + seconds) * 1000)}")
 
-    def sink(self, *patterns: str, after: int | None = None, name: str | None = None, every_wave: bool = False) -> Sink:
+    def sink(
+        self,
+        *patterns: str,
+        after: int | None = None,
+        name: str | None = None,
+        every_wave: bool = False,
+        keys: Iterable[int] = (),
+    ) -> Sink:
         """A sink for the signals that match. It subscribes when its first frame is asked for.
 
         It starts with a snapshot, unless it goes on `after` a wave, or has a `name` under which a position was
-        committed. With `every_wave`, it also delivers the waves in which none of the signals changed.
+        committed. With `every_wave`, it also delivers the waves in which none of the signals changed. With `keys`,
+        it follows only those of keyed signals.
         """
-        return Sink(self._cluster, _joined(patterns), after, name, every_wave)
+        return Sink(self._cluster, _joined(patterns), after, name, every_wave, _listed(keys))
 
-    def read(self, *patterns: str, wave: int | None = None, at_ms: int | None = None) -> Frame:
+    def read(
+        self, *patterns: str, wave: int | None = None, at_ms: int | None = None, keys: Iterable[int] = ()
+    ) -> Frame:
         """A snapshot that is no older than any wave acknowledged or emitted before this call.
 
         With `wave` it is of that past wave, and with `at_ms` of the last wave that is not after that Unix time.
+        With `keys`, it has only those of keyed signals.
         """
-        return Frame.from_json(self._cluster.call(get("/v1/read", signals=_joined(patterns), wave=wave, at=at_ms)))
+        request = get("/v1/read", signals=_joined(patterns), wave=wave, at=at_ms, keys=_listed(keys))
+        return Frame.from_json(self._cluster.call(request))
 
     def drop_sink(self, name: str) -> None:
         """Forgets a named sink's position, and lets go of the history that was kept for it."""
@@ -109,3 +121,7 @@ def _joined(patterns: tuple[str, ...]) -> str:
     if not patterns:
         raise Invalid("name at least one signal or pattern")
     return ",".join(patterns)
+
+
+def _listed(keys: Iterable[int]) -> str | None:
+    return ",".join(map(str, keys)) or None

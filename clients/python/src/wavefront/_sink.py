@@ -23,9 +23,12 @@ def sink_path(name: str) -> str:
 class Sink:
     """Frames whose waves rise strictly, with none left out, whatever nodes fail meanwhile. One thread may read it."""
 
-    def __init__(self, cluster: Cluster, signals: str, after: int | None, name: str | None, every_wave: bool) -> None:
+    def __init__(
+        self, cluster: Cluster, signals: str, after: int | None, name: str | None, every_wave: bool, keys: str | None
+    ) -> None:
         self._cluster = cluster
         self._signals = signals
+        self._keys = keys
         self._position = after
         self._name = name
         self._every_wave = every_wave
@@ -84,7 +87,9 @@ class Sink:
 
     def _subscribe(self, node: str, patience_s: float) -> Frame:
         # Empty frames are signs of life, and keep the position from ageing out of the history.
-        request = get("/v1/subscribe", signals=self._signals, after=self._position, sink=self._name, empty="true")
+        request = get(
+            "/v1/subscribe", signals=self._signals, keys=self._keys, after=self._position, sink=self._name, empty="true"
+        )
         self._streams.add(node, partial(self._cluster.transport.open, node, request, PATIENCE_S_MAX))
         self._node, frame = self._streams.read(patience_s)
         self._cluster.routes.served(self._node)

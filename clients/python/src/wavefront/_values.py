@@ -1,7 +1,7 @@
 """What is written and what is read."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Self, TypeAlias, TypeVar
 
 from ._errors import NoValue
@@ -71,6 +71,32 @@ class Frame:
         return cls(
             frame["wave"], frame["time_ms"], frame.get("snapshot", False), values, tuple(frame.get("removed", ()))
         )
+
+
+@dataclass(slots=True)
+class Keyed:
+    """A copy of a keyed signal, which the frames keep up to date."""
+
+    values: "dict[int, Json | SignalError]" = field(default_factory=dict)
+    error: SignalError | None = None
+    """Why the reactor's last run failed, if it did. The values are then as they were before."""
+
+    def apply(self, value: "Json | SignalError") -> Self:
+        """Takes the signal's value in the next frame."""
+        if isinstance(value, SignalError):
+            self.error = value
+            return self
+        if not isinstance(value, Mapping) or not isinstance(keys := value.get("keys", value.get("changed")), Mapping):
+            raise NoValue(f"{value!r} is not the value of a keyed signal")
+        if "keys" in value:
+            self.values.clear()
+        self.error = SignalError(cause) if isinstance(cause := value.get("error"), str) else None
+        for key, new in keys.items():
+            if new is None:
+                self.values.pop(int(key), None)
+            else:
+                self.values[int(key)] = _value(new)
+        return self
 
 
 def _value(value: Json) -> "Json | SignalError":

@@ -35,6 +35,7 @@ pub struct Client {
     pub(super) cluster: Arc<Cluster>,
     pump: Pump,
     sinks_made: Arc<AtomicU64>,
+    keys: Vec<u64>,
 }
 
 impl Client {
@@ -61,7 +62,7 @@ impl Client {
     }
 
     fn of(cluster: Arc<Cluster>) -> Self {
-        Self { pump: Pump::start(cluster.clone()), cluster, sinks_made: Arc::default() }
+        Self { pump: Pump::start(cluster.clone()), cluster, sinks_made: Arc::default(), keys: vec![] }
     }
 
     /// Drawn when the cluster was founded or restored. Keep it with a sink's position or a writer's `seq`.
@@ -108,9 +109,15 @@ impl Client {
         self.pump.writer(name, next_seq)
     }
 
+    /// A clone whose reads and sinks get only these keys of [`Keyed`](wavefront_graph::Keyed) signals, or all with none.
+    #[must_use]
+    pub fn with_keys(&self, keys: impl IntoIterator<Item = u64>) -> Self {
+        Self { keys: keys.into_iter().collect(), ..self.clone() }
+    }
+
     /// A sink for the signals that match. It subscribes when its first frame is asked for.
     pub fn sink(&self, patterns: impl IntoIterator<Item: Into<String>>) -> Sink {
-        Sink::new(self.cluster.clone(), self.sinks_made.fetch_add(1, Relaxed), strings(patterns))
+        Sink::new(self.cluster.clone(), self.sinks_made.fetch_add(1, Relaxed), strings(patterns), self.keys.clone())
     }
 
     /// Forgets a named sink's position, and lets go of the history that was kept for it.
@@ -153,7 +160,7 @@ impl Client {
     }
 
     async fn snapshot(&self, request: ReadRequest) -> Result<Frame, Error> {
-        let request = &request;
+        let request = &ReadRequest { keys: self.keys.clone(), ..request };
         let response = self.cluster.call(|mut stub: Stub| async move { stub.read(request.clone()).await }).await?;
         Ok(Frame::new(&response.frame.unwrap_or_default(), Names::new(response.signals.unwrap_or_default())))
     }

@@ -64,8 +64,8 @@ async fn next_event(open: Option<&mut Open>) -> Event {
 }
 
 impl Sink {
-    pub(super) fn new(cluster: Arc<Cluster>, key: u64, patterns: Vec<String>) -> Self {
-        let request = SubscribeRequest { patterns, ..SubscribeRequest::default() };
+    pub(super) fn new(cluster: Arc<Cluster>, key: u64, patterns: Vec<String>, keys: Vec<u64>) -> Self {
+        let request = SubscribeRequest { patterns, keys, ..SubscribeRequest::default() };
         let (names, stream, former, packed) = Default::default();
         Self { cluster, key, logic: SinkLogic::new(key, None), request, names, stream, former, packed }
     }

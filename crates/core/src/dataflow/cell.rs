@@ -77,8 +77,12 @@ impl Cell {
         })
     }
 
-    pub fn value(&self, signal: SignalId) -> Option<&Value> {
-        self.engine.value(signal)
+    pub fn snapshot(&self, signal: SignalId, keys: Option<&[u64]>) -> Option<Value> {
+        self.engine.snapshot(signal, keys)
+    }
+
+    pub fn is_keyed(&self, signal: SignalId) -> bool {
+        self.engine.slot(signal).is_some() && self.program.graph().value_type(signal).is_keyed()
     }
 
     pub fn save(&mut self, progress: &Progress) -> Result<SavedState, Unsaved> {
@@ -136,7 +140,7 @@ impl Cell {
             }
         }
         while let Some(signal) = self.fresh.pop() {
-            let value = self.engine.value(signal).expect("a cell's fresh signals are its own");
+            let value = &self.engine.snapshot(signal, None).expect("a cell's fresh signals are its own");
             codec::put_change(if graph.is_source(signal) { sources } else { reactors }, signal, value);
         }
         if share.checkpoint {
@@ -215,6 +219,6 @@ mod tests {
         let cell =
             Cell::restore(&program, 0, crate::program::cell_state::open(&made.cells[0]).unwrap(), &Default::default())
                 .unwrap();
-        assert_eq!(cell.value(program.graph().find("twice").unwrap()), Some(&Value::Int(0)));
+        assert_eq!(cell.snapshot(program.graph().find("twice").unwrap(), None), Some(Value::Int(0)));
     }
 }

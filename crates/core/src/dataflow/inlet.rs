@@ -18,6 +18,7 @@ pub struct Inlet {
     /// Whether the producer has so many consumers that it is reached through relays.
     pub is_from_hub: bool,
     signals: Option<Arc<[SignalId]>>,
+    pub keys: Option<Arc<[u64]>>,
     /// The latest wave here. `None` until the values come that a snapshot starts from.
     received: Option<Wave>,
     queue: VecDeque<Slice>,
@@ -59,6 +60,7 @@ impl Inlet {
             stream,
             is_from_hub: false,
             signals,
+            keys: None,
             received: after,
             queue: VecDeque::new(),
             bytes: 0,
@@ -245,7 +247,9 @@ impl Inlet {
                 _ => continue,
             }
             (feed.state, feed.since_us) = (FeedState::Pulled, cx.mono_us());
-            let pull = Pull { number: feed.pull, after: self.received, signals: self.signals.clone(), is_crowded };
+            let keys = self.keys.clone().filter(|_| self.received.is_none());
+            let pull =
+                Pull { number: feed.pull, after: self.received, signals: self.signals.clone(), keys, is_crowded };
             cx.bus.send_by(route, feed.node, Message::Pull(self.stream, pull));
         }
     }

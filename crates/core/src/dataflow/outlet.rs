@@ -210,7 +210,7 @@ mod tests {
     /// How many frames these consumers get together.
     fn pull(cx: &mut Context, outlet: &mut Outlet, consumers: u32, number: u16, after: Wave) -> usize {
         let course = Course { term: Default::default(), generation: 0, rewinds: 0 };
-        let pull = Pull { number, after: Some(after), signals: None, is_crowded: false };
+        let pull = Pull { number, after: Some(after), signals: None, keys: None, is_crowded: false };
         for consumer in (0..consumers).map(Consumer::Cell) {
             let stream = Stream { course, producer: Producer::Log, consumer };
             outlet.on_pull(cx, cx.me, stream, Want::Part(0), after, &pull);

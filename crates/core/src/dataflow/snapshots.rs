@@ -11,10 +11,11 @@ use std::sync::Arc;
 use wavefront_graph::{SignalId, WaveTime};
 
 const WAITING_MAX: usize = 4096;
-/// More values than this are left to the cell's next job.
+/// Keyed values, and more values than this, are left to the cell's next job.
 const FEW_SIGNALS_MAX: usize = 512;
 
-pub type Signals = Arc<[SignalId]>;
+/// With the keys that are wanted of those that are keyed.
+pub type Signals = (Arc<[SignalId]>, Option<Arc<[u64]>>);
 
 /// Each waits for the cell to come back from a job, and then for the wave of its values to be released.
 #[derive(Default)]
@@ -29,11 +30,11 @@ struct Snapshot {
 }
 
 pub fn pack(cell: &Cell, wanted: Vec<Signals>) -> Vec<(Signals, Bytes)> {
-    let pack_one = |signals: Signals| {
+    let pack_one = |(signals, keys): Signals| {
         let mut bytes = vec![];
-        let values = signals.iter().filter_map(|&signal| Some((signal, cell.value(signal)?)));
-        values.for_each(|(signal, value)| codec::put_change(&mut bytes, signal, value));
-        (signals, bytes.into())
+        let values = signals.iter().filter_map(|&signal| Some((signal, cell.snapshot(signal, keys.as_deref())?)));
+        values.for_each(|(signal, value)| codec::put_change(&mut bytes, signal, &value));
+        ((signals, keys), bytes.into())
     };
     wanted.into_iter().map(pack_one).collect()
 }
@@ -47,20 +48,26 @@ impl Snapshots {
 
     /// The signals of those that have no values yet.
     pub fn wanted(&self) -> Vec<Signals> {
-        self.0.iter().filter(|snapshot| snapshot.values.is_none()).map(|snapshot| snapshot.signals.clone()).collect()
+        self.0
+            .iter()
+            .filter(|snapshot| snapshot.values.is_none())
+            .map(|snapshot| (snapshot.signals.clone(), snapshot.pull.keys.clone()))
+            .collect()
     }
 
     /// The cell has just run this wave.
     pub fn take_if_few(&mut self, cell: &Cell, wave: Wave, time: WaveTime) {
         let wanted = self.wanted();
-        if wanted.iter().map(|signals| signals.len()).sum::<usize>() <= FEW_SIGNALS_MAX {
+        let has_keyed = || wanted.iter().flat_map(|(signals, _)| signals.iter()).any(|&signal| cell.is_keyed(signal));
+        if wanted.iter().map(|(signals, _)| signals.len()).sum::<usize>() <= FEW_SIGNALS_MAX && !has_keyed() {
             self.put(pack(cell, wanted), wave, time);
         }
     }
 
     pub fn put(&mut self, packed: Vec<(Signals, Bytes)>, wave: Wave, time: WaveTime) {
-        for (signals, bytes) in packed {
-            let is_owed = |it: &&mut Snapshot| it.values.is_none() && Arc::ptr_eq(&it.signals, &signals);
+        for ((signals, keys), bytes) in packed {
+            let is_owed =
+                |it: &&mut Snapshot| it.values.is_none() && Arc::ptr_eq(&it.signals, &signals) && it.pull.keys == keys;
             if let Some(snapshot) = self.0.iter_mut().find(is_owed) {
                 snapshot.values = Some((wave, Slice { time, checkpoint: false, bytes }));
             }

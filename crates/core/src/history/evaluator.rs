@@ -126,6 +126,10 @@ impl Evaluator {
         self.engine.outputs(signal)
     }
 
+    pub fn snapshot(&self, signal: SignalId, keys: Option<&[u64]>) -> Option<Value> {
+        self.engine.snapshot(signal, keys)
+    }
+
     pub fn set_aside(&self, signal: SignalId) -> Option<&SetAside> {
         self.engine.set_aside(signal)
     }

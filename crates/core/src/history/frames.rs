@@ -141,6 +141,14 @@ impl Wanted {
 }
 
 fn frame(selection: &Selection, scene: &Scene, snapshot: bool, signals: &[SignalId]) -> Frame {
-    let value = |&signal| (signal, scene.evaluator.value(signal).expect("the scope holds the selection").clone());
+    let is_fresh = |signal| scene.wave == scene.since + 1 && scene.fresh.binary_search(&signal).is_ok();
+    let value = |&signal| {
+        let value = match snapshot || is_fresh(signal) {
+            // Readers of other keys may join a replay.
+            true => scene.evaluator.snapshot(signal, selection.keys.as_deref().filter(|_| snapshot)),
+            false => scene.evaluator.value(signal).cloned(),
+        };
+        (signal, value.expect("the scope holds the selection"))
+    };
     selection.frame(scene.wave, scene.time, snapshot, signals.iter().map(value).collect(), scene.since)
 }

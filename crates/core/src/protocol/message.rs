@@ -496,6 +496,8 @@ pub struct Pull {
     pub after: Option<Wave>,
     /// What a watch wants, in rising order.
     pub signals: Option<Arc<[SignalId]>>,
+    /// Of keyed signals, the present values need have only these keys.
+    pub keys: Option<Arc<[u64]>>,
     /// Whether the consumer has so many producers that their frames should come through relays.
     pub is_crowded: bool,
 }

@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
-use wavefront_graph::{GraphError, SignalId, Value, WaveTime, pattern_matches};
+use wavefront_graph::{GraphError, KeyedParts, SignalId, Value, WaveTime, pattern_matches};
 
 /// Some signals in each of their cells, in order of cell. Never empty.
 pub type ByCell = Vec<(CellId, Arc<[SignalId]>)>;
@@ -20,6 +20,8 @@ pub struct Selection {
     pub patterns: Arc<[String]>,
     /// In rising order.
     pub signals: Arc<[SignalId]>,
+    /// Of those that are keyed, it wants only these keys. In rising order.
+    pub keys: Option<Arc<[u64]>>,
 }
 
 impl fmt::Debug for Selection {
@@ -32,7 +34,12 @@ impl Selection {
     /// Every pattern must match a signal.
     pub fn new(program: Arc<Program>, patterns: &[&str]) -> Result<Self, GraphError> {
         let signals = program.graph().select(patterns)?.into();
-        Ok(Self { program, patterns: patterns.iter().map(|&pattern| pattern.to_owned()).collect(), signals })
+        Ok(Self {
+            program,
+            patterns: patterns.iter().map(|&pattern| pattern.to_owned()).collect(),
+            signals,
+            keys: None,
+        })
     }
 
     /// A pattern may match nothing here, since it may in the graph before or after.
@@ -46,14 +53,21 @@ impl Selection {
         }
         signals.sort_unstable();
         signals.dedup();
-        Self { program, patterns, signals: signals.into() }
+        Self { program, patterns, signals: signals.into(), keys: None }
+    }
+
+    /// With no keys, it wants all.
+    pub fn with_keys(self, mut keys: Vec<u64>) -> Self {
+        keys.sort_unstable();
+        keys.dedup();
+        Self { keys: (!keys.is_empty()).then(|| keys.into()), ..self }
     }
 
     /// The same patterns in another program.
     pub fn on(&self, program: &Arc<Program>) -> Self {
         match program.graph_id() == self.program.graph_id() {
             true => Self { program: program.clone(), ..self.clone() },
-            false => Self::lenient(program.clone(), self.patterns.clone()),
+            false => Self { keys: self.keys.clone(), ..Self::lenient(program.clone(), self.patterns.clone()) },
         }
     }
 
@@ -76,7 +90,21 @@ impl Selection {
             }
             rest.first().filter(|(next, _)| next == signal).cloned().inspect(|_| rest = &rest[1..])
         });
-        snapshot.with(values.collect(), vec![])
+        let parts = &mut BTreeMap::new();
+        snapshot.with(values.filter_map(|value| self.own_keys(snapshot, &value, parts)).collect(), vec![])
+    }
+
+    /// Its own part of one of the frame's values, if it has one. `parts` is shared by all who cut this frame.
+    pub(crate) fn own_keys(
+        &self,
+        frame: &Frame,
+        (signal, value): &(SignalId, Value),
+        parts: &mut BTreeMap<SignalId, KeyedParts>,
+    ) -> Option<(SignalId, Value)> {
+        match self.keys.as_ref().filter(|_| frame.program.graph().value_type(*signal).is_keyed()) {
+            Some(keys) => Some((*signal, parts.entry(*signal).or_insert_with(|| KeyedParts::of(value)).select(keys)?)),
+            None => Some((*signal, value.clone())),
+        }
     }
 
     /// Those of these names that it matches.

@@ -79,6 +79,7 @@ impl Watch {
         let inlet = |(cell, signals): &(CellId, Arc<[SignalId]>)| {
             let stream = Stream { course: view.course(), producer: Producer::Cell(*cell), consumer };
             let mut inlet = Inlet::new(stream, self.position, Some(signals.clone()));
+            inlet.keys = self.selection.keys.clone();
             inlet.aim(view.producers(&stream.producer), None);
             inlet
         };

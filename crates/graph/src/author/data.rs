@@ -4,8 +4,9 @@ use crate::state::{Shape, has_non_finite};
 use crate::{Error, Result, Value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::collections::BTreeMap;
 
-/// A type that a signal can carry: `i64`, `f64`, `bool` or any [`Custom`] type.
+/// A type that a signal can carry: `i64`, `f64`, `bool` or any [`Custom`] type, or as an output [`Keyed`](crate::Keyed).
 pub trait Data: Sized + Default + 'static {
     const TYPE: ValueType;
 
@@ -19,6 +20,12 @@ pub trait Data: Sized + Default + 'static {
     #[doc(hidden)]
     fn into_old_value(self) -> Result<Value> {
         self.into_value()
+    }
+
+    /// What a keyed output sets and removes.
+    #[doc(hidden)]
+    fn into_changes(self) -> BTreeMap<u64, Option<Value>> {
+        BTreeMap::new()
     }
 }
 
@@ -42,19 +49,38 @@ pub trait Custom: Serialize + DeserializeOwned + Default + 'static {
 #[derive(Clone, Copy, Debug)]
 pub struct ValueType {
     name: &'static str,
+    is_keyed: bool,
     admit: fn(Value) -> Result<Value>,
     default: fn() -> Result<Value>,
     shape: fn() -> u64,
 }
 
 impl ValueType {
-    /// `int`, `float`, `bool` or a [`Custom::NAME`].
+    pub(super) const KEYED: Self = Self {
+        name: "keyed",
+        is_keyed: true,
+        admit: |_| Err(not_an_output()),
+        default: || Err(not_an_output()),
+        shape: || 0,
+    };
+
+    pub const fn is_keyed(self) -> bool {
+        self.is_keyed
+    }
+
+    /// `int`, `float`, `bool`, `keyed` or a [`Custom::NAME`].
     pub fn name(self) -> &'static str {
         self.name
     }
 
     const fn new<T: Data + DeserializeOwned>(name: &'static str, admit: fn(Value) -> Result<Value>) -> Self {
-        Self { name, admit, default: || T::default().into_value(), shape: || Shape::of::<T>(true).hash() }
+        Self {
+            name,
+            is_keyed: false,
+            admit,
+            default: || T::default().into_value(),
+            shape: || Shape::of::<T>(true).hash(),
+        }
     }
 
     /// A hash of its fields and their types.
@@ -73,7 +99,8 @@ impl ValueType {
 
     /// Whether a signal of this type may be wired to an input of that type.
     pub(crate) fn feeds(self, input: Self) -> bool {
-        self == input || matches!((self.name, input.name), ("bool", "int") | ("bool" | "int", "float"))
+        (self == input && !self.is_keyed)
+            || matches!((self.name, input.name), ("bool", "int") | ("bool" | "int", "float"))
     }
 }
 
@@ -83,8 +110,12 @@ impl PartialEq for ValueType {
     }
 }
 
+fn not_an_output() -> Error {
+    Error::new("only a reactor's output can be keyed")
+}
+
 #[cold]
-fn mismatch(value: &Value, wanted: &str) -> Error {
+pub(super) fn mismatch(value: &Value, wanted: &str) -> Error {
     match value {
         Value::Error(cause) => Error::passed_on(cause.clone()),
         _ => Error::new(format!("expected {wanted}")),

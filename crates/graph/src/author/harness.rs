@@ -11,6 +11,9 @@ use crate::{Change, Data, Instance, Merge, Reactor, Reading, Result, Seen, Value
 use std::marker::PhantomData;
 use std::sync::Arc;
 
+/// So small that a few rows make a table of several chunks.
+const CHUNK_BYTES: usize = 256;
+
 /// Feeds one reactor wave by wave. Inputs are numbered through all of `R::Inputs`. Each is a `last` source that
 /// starts from its type's default, so a reading that is written again is a resend or a revision.
 ///
@@ -101,6 +104,7 @@ impl<R: Reactor> Harness<R> {
                 (name.clone(), Role::Readings, Some(fed.formula(&name)))
             });
             let mut instance = Instance::new("reactor", setup.clone(), 0, names);
+            instance.chunk_bytes = CHUNK_BYTES;
             instance.start(inputs.iter().map(|input| &input.value));
             instance
         };
@@ -164,8 +168,10 @@ impl<R: Reactor> Harness<R> {
         self.output()
     }
 
+    /// A [`Keyed`](crate::Keyed) output has all its keys.
     pub fn output(&self) -> Result<R::Output> {
-        R::Output::from_value(self.steady.value())
+        let value = self.steady.value();
+        R::Output::from_value(&if value.is_error() { value.clone() } else { self.steady.snapshot(None) })
     }
 
     /// What the reactor [passed on](crate::Wave::pass_on) in the last wave.

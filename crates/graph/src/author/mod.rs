@@ -7,6 +7,7 @@ mod eras;
 pub mod growth;
 pub mod harness;
 pub mod history;
+pub mod keyed;
 pub mod per_input;
 pub mod ports;
 pub mod reactor;

@@ -335,6 +335,15 @@ impl Engine {
         self.sources.get(slot).is_none_or(Source::is_read).then(|| &self.board.signals[slot].value)
     }
 
+    /// What a new reader gets. That is the [`value`](Self::value), but of an owned keyed output it is these keys, or
+    /// all, where the value is only their last change.
+    pub fn snapshot(&self, id: SignalId, keys: Option<&[u64]>) -> Option<Value> {
+        let value = self.value(id)?;
+        let place =
+            self.slot(id).filter(|_| self.graph.value_type(id).is_keyed()).and_then(|Slot(slot)| self.place(slot));
+        Some(place.and_then(|place| self.reactors[place].runner.snapshot(value, keys)).unwrap_or_else(|| value.clone()))
+    }
+
     /// From the next wave on, the reactor's value is this error and its code is never called again.
     /// Does nothing if it is not owned here, or is in quarantine already.
     pub fn quarantine(&mut self, reactor: SignalId, cause: &str) {

@@ -5,6 +5,7 @@
 
 mod accumulate;
 mod bill;
+mod by_key;
 mod calendar;
 mod combine;
 mod energy;
@@ -22,6 +23,7 @@ mod window;
 use crate::{Kinds, Result};
 pub use accumulate::{Count, Digest, DigestParams, Total};
 pub use bill::{Bill, Fallback, FallbackPrice};
+pub use by_key::TotalByKey;
 pub use calendar::{Day, DayOfMonth, Period, TimeOfDay, Zone};
 pub use combine::{Extreme, Linear, LinearParams, Max, Min, Sum};
 pub use energy::{Energy, EnergyParams};
@@ -46,7 +48,7 @@ pub(crate) fn register(kinds: Kinds) -> Kinds {
         "sum" => Sum, "min" => Min, "max" => Max, "linear" => Linear, "threshold" => Threshold,
         "total" => Total, "count" => Count, "window" => Window, "bill" => Bill, "peak" => Peak,
         "tariff" => Tariff, "close" => Close, "so_far" => SoFar, "register" => Register, "sum_known" => SumKnown,
-        "fresh_sum" => FreshSum
+        "fresh_sum" => FreshSum, "total_by_key" => TotalByKey
     )
     .kind::<Digest>("digest")
     .overload::<Threshold<i64, LowerLimit<i64>>>("threshold")

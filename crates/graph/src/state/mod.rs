@@ -34,6 +34,8 @@ pub(crate) enum Form {
     /// These two have a hash of the shape.
     Postcard([u8; 4]),
     Described([u8; 4]),
+    /// The keys of a keyed output follow, and then the state's own form.
+    Keyed,
 }
 
 /// Saves and loads one Rust type.
@@ -79,6 +81,7 @@ impl Codec {
             Form::Postcard(shape) | Form::Described(shape) if Some(*shape) != self.shape => {
                 Err(Error::new(format!("the kind's fields or their types have changed: {NEW_KIND}")))
             }
+            Form::Keyed => Err(Error::new("it has two sets of keys")),
             Form::Plain | Form::Postcard(_) => load_postcard(bytes),
             Form::Described(_) => load_described(bytes),
         })

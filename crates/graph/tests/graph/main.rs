@@ -8,6 +8,7 @@ mod contract;
 mod edits;
 mod exact;
 mod files;
+mod keyed;
 mod parts;
 mod prices;
 mod readings;

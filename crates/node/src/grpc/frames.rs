@@ -40,10 +40,10 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
 }
 
 pub async fn read(handle: &Handle, request: proto::ReadRequest) -> Result<proto::ReadResponse, Refusal> {
-    let proto::ReadRequest { patterns, wave, numbers, known_graph, at_ms } = request;
+    let proto::ReadRequest { patterns, wave, numbers, known_graph, at_ms, keys } = request;
     let wave = past::wave(handle, WaveOrTime::either(wave, at_ms.map(Time))?).await?;
     let numbers = numbers.map(|numbers| SignalId(numbers.first)..SignalId(numbers.first.saturating_add(numbers.count)));
-    let (selection, frame) = selecting::read_some(handle, patterns, wave, numbers).await?;
+    let (selection, frame) = selecting::read(handle, patterns, keys, wave, numbers).await?;
     let is_known = known_graph == Some(selection.program.graph_id());
     let signals = if is_known { None } else { Some(describe(&selection).await) };
     Ok(proto::ReadResponse { signals, frame: Some(pack(&frame)) })
@@ -77,9 +77,9 @@ pub fn subscribe(
 async fn open(
     handle: Handle,
     start: Start,
-    SubscribeRequest { patterns, every_wave, known_graph, .. }: SubscribeRequest,
+    SubscribeRequest { patterns, every_wave, known_graph, keys, .. }: SubscribeRequest,
 ) -> Result<impl Stream<Item = Result<SubscribeResponse, Refusal>>, Refusal> {
-    let selection = selecting::for_sink(&handle, patterns, &start).await?;
+    let selection = selecting::for_sink(&handle, patterns, &start).await?.with_keys(keys);
     let quiet_ms = if handle.sinks.load(Relaxed) < CROWD { QUIET_MS_MAX.0 } else { QUIET_MS_MAX.1 };
     let subscription = handle.subscribe(selection.clone(), start, if every_wave { 0 } else { quiet_ms });
     let is_known = known_graph == Some(selection.program.graph_id());

@@ -15,7 +15,7 @@ pub async fn select_usable(handle: &Handle, caller: &Grant, patterns: Vec<String
         return select(handle, patterns, false).await.map_err(status);
     }
     let hidden = || Denial::Forbidden(format!("a pattern matches no signal that {} may use", caller.holder)).into();
-    let Selection { program, patterns, signals } =
+    let Selection { program, patterns, signals, keys } =
         select(handle, patterns, false).await.map_err(|refusal| match refusal {
             Refusal::Invalid(_) => hidden(),
             refusal => status(refusal),
@@ -34,6 +34,7 @@ pub async fn select_usable(handle: &Handle, caller: &Grant, patterns: Vec<String
             program: program.clone(),
             patterns,
             signals: signals.into(),
+            keys,
         })
     };
     aside_if(true, narrow).await.ok_or_else(hidden)

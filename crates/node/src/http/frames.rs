@@ -29,6 +29,7 @@ const KEEP_ALIVE: Bytes = Bytes::from_static(b":\n\n");
 #[serde(deny_unknown_fields)]
 pub struct ReadQuery {
     signals: String,
+    keys: Option<String>,
     wave: Option<Wave>,
     at: Option<Time>,
 }
@@ -37,6 +38,7 @@ pub struct ReadQuery {
 #[serde(deny_unknown_fields)]
 pub struct SubscribeQuery {
     signals: String,
+    keys: Option<String>,
     after: Option<Wave>,
     #[serde(default)]
     empty: bool,
@@ -48,10 +50,10 @@ pub async fn read(
     Extension(caller): Extension<Caller>,
     query: Result<Query<ReadQuery>, QueryRejection>,
 ) -> ApiResult {
-    let Query(ReadQuery { signals, wave, at }) = query?;
+    let Query(ReadQuery { signals, keys, wave, at }) = query?;
     caller.check_read(signals.split(','))?;
     let wave = past::wave(&handle, WaveOrTime::either(wave, at)?).await?;
-    let (_, frame) = crate::selecting::read(&handle, split(&signals), wave).await?;
+    let (_, frame) = crate::selecting::read(&handle, split(&signals), parse_keys(keys)?, wave, None).await?;
     let is_long = frame.json.get().is_none() && frame.values.len() > FEW_SIGNALS_MAX;
     Ok(shared_json_response(
         aside_if(is_long, move || frame.json.get_or_init(|| frame_json(&frame).into()).clone()).await,
@@ -64,10 +66,10 @@ pub async fn subscribe(
     headers: HeaderMap,
     query: Result<Query<SubscribeQuery>, QueryRejection>,
 ) -> ApiResult {
-    let Query(SubscribeQuery { signals, after, empty, sink }) = query?;
+    let Query(SubscribeQuery { signals, keys, after, empty, sink }) = query?;
     let start = crate::subscription::start(&caller, sink, last_event_id(&headers)?.or(after))?;
     caller.check_read(signals.split(','))?;
-    let selection = crate::selecting::for_sink(&handle, split(&signals), &start).await?;
+    let selection = crate::selecting::for_sink(&handle, split(&signals), &start).await?.with_keys(parse_keys(keys)?);
     let mut subscription = handle.subscribe(selection, start, if empty { 0 } else { QUIET_MS_MAX });
     let first = tokio::time::timeout(FIRST_FRAME_PATIENCE, subscription.next()).await.ok().transpose()?;
 
@@ -91,6 +93,11 @@ fn last_event_id(headers: &HeaderMap) -> Result<Option<Wave>, ApiError> {
     let Some(header) = headers.get("last-event-id").filter(|header| !header.is_empty()) else { return Ok(None) };
     let wave = header.to_str().ok().and_then(|text| text.parse().ok());
     wave.map(Some).ok_or_else(|| ApiError::malformed(format!("Last-Event-ID must be a wave's number, not {header:?}")))
+}
+
+fn parse_keys(keys: Option<String>) -> Result<Vec<u64>, ApiError> {
+    let malformed = |_| ApiError::malformed("keys must be whole numbers from 0 on, separated by commas");
+    keys.iter().flat_map(|keys| keys.split(',')).map(|key| key.parse().map_err(malformed)).collect()
 }
 
 fn split(patterns: &str) -> Vec<String> {

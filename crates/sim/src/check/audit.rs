@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use wavefront_core::Wave;
 use wavefront_core::history::Written;
-use wavefront_graph::{Data, Graph, SignalId, Update, Value, WaveTime};
+use wavefront_graph::{Data, Graph, KeyedParts, SignalId, Update, Value, WaveTime};
 use wavefront_workload::Oracle;
 
 /// Long enough for a reactor that reads the clock in whole seconds to give itself away.
@@ -67,6 +67,8 @@ struct Auditor<'a> {
     graph: &'a Arc<Graph>,
     edition: usize,
     changed_in: Wave,
+    /// The signals that it started afresh, rising.
+    fresh: Vec<SignalId>,
     invariants: &'a [Invariant],
     audit: Audit,
     /// The outputs of the user's own reactors, whenever they changed.
@@ -82,6 +84,7 @@ pub(crate) fn audit(ledger: &Ledger, editions: &Editions, invariants: &[Invarian
             graph,
             edition: 0,
             changed_in: 0,
+            fresh: vec![],
             invariants,
             audit: Audit::default(),
             trail: Vec::new(),
@@ -148,6 +151,7 @@ impl Auditor<'_> {
                 let carried = carried.map_err(|message| violation(Promise::Running, at, message))?;
                 shadows.change(self.graph, &carried.untouched);
                 fresh = carried.fresh;
+                self.fresh.clone_from(&fresh);
             }
             for (reactor, (_, cause)) in ledger.quarantines.iter().filter(|(_, (from, _))| *from == wave) {
                 let Some(reactor) = self.graph.find(reactor) else { continue };
@@ -275,6 +279,15 @@ impl Auditor<'_> {
         withheld: &Withheld,
     ) -> Result<(), Violation> {
         let Sighting { at, client, node, signals, frame } = sighting;
+        let (keys, graph) = (self.editions.keys_of_reader(signals), self.graph);
+        let fresh = if self.changed_in == frame.wave { self.fresh.clone() } else { vec![] };
+        // `None` if only other readers' keys have changed.
+        let right = |signal: SignalId| match Some(&keys[..]).filter(|keys| !keys.is_empty()) {
+            _ if !graph.value_type(signal).is_keyed() => Some(oracle.value(signal).clone()),
+            keys if frame.snapshot || fresh.binary_search(&signal).is_ok() => Some(oracle.snapshot(signal, keys)),
+            Some(keys) => KeyedParts::of(oracle.value(signal)).select(keys),
+            None => Some(oracle.value(signal).clone()),
+        };
         let later = self.editions.later_names.iter().filter_map(|name| self.graph.find(name));
         let mut signals: Vec<SignalId> = signals.iter().filter_map(|&id| self.renumber(id)).chain(later).collect();
         signals.retain(|&signal| !withheld.has(signal));
@@ -283,7 +296,8 @@ impl Auditor<'_> {
             true => signals.clone(),
             false => changed.iter().copied().filter(|signal| signals.binary_search(signal).is_ok()).collect(),
         }
-        .into_iter();
+        .into_iter()
+        .filter(|&signal| right(signal).is_some());
         let wrong = |what: String| {
             let kind = if frame.snapshot { "snapshot" } else { "frame" };
             Err(violation(
@@ -297,10 +311,10 @@ impl Auditor<'_> {
         }
         let lacks = |signal| format!("lacks a value; {:?} is {:?}", self.graph.name(signal), oracle.value(signal));
         for (signal, value) in frame.values.iter().filter(|(signal, _)| !withheld.has(*signal)) {
-            let (name, right) = (self.graph.name(*signal), oracle.value(*signal));
+            let (name, right) = (self.graph.name(*signal), right(*signal).unwrap_or_else(|| value.clone()));
             match owed.next() {
                 Some(next) if next < *signal => return wrong(lacks(next)),
-                _ if value != right => {
+                _ if *value != right => {
                     return wrong(format!("has a wrong value; {name:?} is {right:?}, not {value:?}"));
                 }
                 Some(next) if next == *signal => self.audit.values += 1,

@@ -33,7 +33,8 @@ impl Call {
         let for_hub = |reading| Some((None, Some(HubInput::Request { id, reading })));
         let select = |signals: Arc<[SignalId]>| {
             let names = signals.iter().map(|&signal| editions.name(signal).to_string());
-            Some(Selection::lenient(program?.clone(), names.chain(editions.later_names.iter().cloned()).collect()))
+            let patterns = names.chain(editions.later_names.iter().cloned()).collect();
+            Some(Selection::lenient(program?.clone(), patterns).with_keys(editions.keys_of_reader(&signals)))
         };
         let request = match self {
             Self::Write { writer, seq, updates } => Request::Write(pack(program?, editions, &writer, seq, &updates)),

@@ -73,6 +73,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("readings", 25, readings::in_any_order),
     ("tiny chunks", 35, tables::in_tiny_chunks),
     ("crowd", 15, readers::in_a_crowd),
+    ("keyed outputs", 25, tables::with_keyed_outputs),
 ];
 
 struct Draw(Random);

@@ -49,6 +49,7 @@ impl Scenario {
             ("zones", self.zones as f64, 1.0, ZONES_MAX as f64),
             ("seconds", self.seconds, 0.0, SECONDS_MAX),
             ("graph.reactors", graph.reactors as f64, 1.0, 1e6),
+            ("graph.keyed", graph.keyed as f64, 0.0, 1e3),
             ("graph.panicking", graph.panicking as f64, 0.0, 1e3),
             ("traffic.updates_per_s", traffic.updates_per_s, 0.0, 1e8),
             ("traffic.batch", traffic.batch as f64, 1.0, wavefront_core::BATCH_UPDATES_MAX as f64 - 1.0),

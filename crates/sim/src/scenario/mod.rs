@@ -52,6 +52,8 @@ pub struct GraphPlan {
     pub unsavable_at: Vec<f64>,
     /// Adds reactors that take these multiples of `reactor_timeout_ms` over waves from before their process began.
     pub slow_replays: Vec<u64>,
+    /// Adds this many reactors with keyed outputs.
+    pub keyed: usize,
     /// The size at which tables cut their chunks, in place of the real one.
     pub chunk_bytes: Option<usize>,
     /// An operator applies these in turn, with leave to drop whatever state they drop.
@@ -216,6 +218,7 @@ impl Default for GraphPlan {
             differing_at: Vec::new(),
             unsavable_at: Vec::new(),
             slow_replays: Vec::new(),
+            keyed: 0,
             chunk_bytes: None,
             changes: Vec::new(),
         }

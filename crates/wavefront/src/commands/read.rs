@@ -18,14 +18,18 @@ pub struct Args {
     /// Read the values at this time: 2027-01-05T13:02:11Z, "90m ago" or Unix milliseconds
     #[arg(long, value_name = "TIME", conflicts_with = "wave")]
     at: Option<Time>,
+    /// Of keyed outputs, read only these keys
+    #[arg(long, value_delimiter = ',')]
+    keys: Vec<u64>,
     #[command(flatten)]
     format: FrameFormat,
     #[command(flatten)]
     target: Target,
 }
 
-pub fn run(Args { patterns, wave, at, format, target }: Args) -> Result<ExitCode> {
+pub fn run(Args { patterns, wave, at, keys, format, target }: Args) -> Result<ExitCode> {
     target.with_client(async |client: Client| {
+        let client = client.with_keys(keys);
         let frame = match (wave, at) {
             (Some(wave), _) => client.read_at(patterns, wave).await?,
             (_, Some(Time(time_ms))) => match client.read_at_time(patterns, time_ms).await {

@@ -17,6 +17,9 @@ pub struct Args {
     /// Have the cluster keep the position under this name, so that the next run goes on from there
     #[arg(long, value_name = "NAME")]
     sink: Option<String>,
+    /// Of keyed outputs, follow only these keys
+    #[arg(long, value_delimiter = ',')]
+    keys: Vec<u64>,
     /// End after this many frames
     #[arg(long, value_name = "N")]
     frames: Option<u64>,
@@ -29,9 +32,9 @@ pub struct Args {
 /// Often enough for the cluster to let go of old history, and seldom enough not to slow the output.
 const COMMIT_EVERY_MS: u64 = 1000;
 
-pub fn run(Args { patterns, after, sink: name, frames, format, target }: Args) -> Result<ExitCode> {
+pub fn run(Args { patterns, after, sink: name, keys, frames, format, target }: Args) -> Result<ExitCode> {
     target.with_client(async |client: Client| {
-        let mut sink = client.sink(patterns);
+        let mut sink = client.with_keys(keys).sink(patterns);
         if let Some(wave) = after {
             sink = sink.after(wave);
         }

@@ -1,6 +1,7 @@
 //! The standard kinds on ints, in the plainest form that is exact.
 
 use super::bill::Bill;
+use super::by_key::TotalByKey;
 use super::periods::{Calendar, Periods};
 use super::price::Price;
 use super::register::Register;
@@ -13,6 +14,7 @@ pub enum Model {
     Stateless(Stateless),
     Threshold { on_above: i64, off_below: i64, is_on: bool },
     Total(i128),
+    TotalByKey(Box<TotalByKey>),
     Count(i64),
     Window { ms: u64, window: Box<Window> },
     Peak { ms: u64, empty: i64, peak: Box<Peak> },
@@ -76,7 +78,11 @@ impl Stateless {
 
 impl Model {
     pub fn is_whole(graph: &Graph, id: SignalId) -> bool {
-        graph.inputs(id).iter().chain([&id]).all(|&signal| matches!(graph.value_type(signal).name(), "int" | "bool"))
+        graph
+            .inputs(id)
+            .iter()
+            .chain([&id])
+            .all(|&signal| matches!(graph.value_type(signal).name(), "int" | "bool" | "keyed"))
     }
 
     /// `None` for floats, for a threshold with delays or a lower limit, and for the kinds that are not written here.
@@ -91,6 +97,7 @@ impl Model {
                 is_on: false,
             },
             "total" => Self::Total(0),
+            "total_by_key" => Self::TotalByKey(Box::default()),
             "count" => Self::Count(0),
             "window" if params.get("step_ms").is_none() => {
                 Self::Window { ms: params["ms"].as_u64()?, window: Box::default() }
@@ -136,7 +143,7 @@ impl Model {
         let inputs = graph.inputs(id).iter().copied();
         match self {
             Self::Bill(bill) => bill.price.present.sources(),
-            Self::Peak { .. } | Self::Register { .. } | Self::SoFar(..) => inputs.collect(),
+            Self::Peak { .. } | Self::Register { .. } | Self::SoFar(..) | Self::TotalByKey(_) => inputs.collect(),
             Self::Stateless(Stateless::Sum) if passes_on => inputs.filter(|&input| !graph.is_source(input)).collect(),
             _ => vec![],
         }
@@ -145,7 +152,7 @@ impl Model {
     /// A source's overflow does not spoil its updates, so it does not reach a reactor that needs only those.
     fn first_error<'a>(&self, graph: &Graph, inputs: &[SignalId], signals: &'a Signals) -> Option<&'a Value> {
         let values_needed = match self {
-            Self::Total(_) | Self::Window { .. } | Self::Peak { .. } | Self::Register { .. } => 0,
+            Self::Total(_) | Self::TotalByKey(_) | Self::Window { .. } | Self::Peak { .. } | Self::Register { .. } => 0,
             Self::Bill(_) => 1,
             _ => inputs.len(),
         };
@@ -199,6 +206,7 @@ impl Model {
                 }
                 Some(*total)
             }
+            Self::TotalByKey(totals) => return totals.step(graph, inputs, signals, error),
             Self::Count(count) => {
                 let meters = inputs.iter().filter(|&&input| signals.has_dates && has_increments(graph, input));
                 let taken_back =

@@ -1,6 +1,7 @@
 //! A sequential evaluator, written apart from the engine so that the two can check each other.
 
 mod bill;
+mod by_key;
 mod change;
 mod identity;
 mod kinds;
@@ -157,6 +158,15 @@ impl Oracle {
 
     pub fn value(&self, id: SignalId) -> &Value {
         &self.signals.values[id.index()]
+    }
+
+    /// What a new reader gets: the value, or these keys or all of a keyed output.
+    pub fn snapshot(&self, id: SignalId, keys: Option<&[u64]>) -> Value {
+        match id.index().checked_sub(self.graph.source_count()).map(|place| &self.reactors[place]) {
+            Some(Reactor::Modelled(Model::TotalByKey(totals))) => totals.snapshot(keys),
+            Some(Reactor::Foreign(instance)) if self.graph.value_type(id).is_keyed() => instance.snapshot(keys),
+            _ => self.value(id).clone(),
+        }
     }
 
     /// What an [`Instance`] that reads the signal saw of it in the last wave.

@@ -24,6 +24,11 @@ pub struct Group {
 }
 
 impl Group {
+    /// Whether it is owed all that a feed brings. That has the changes of all keys.
+    pub fn takes_all(&self, whole: Option<InterestId>) -> bool {
+        Some(self.interest) == whole && self.selection.keys.is_none()
+    }
+
     pub fn with(&self, readers: Vec<Reader>) -> Self {
         Self { selection: self.selection.clone(), readers, ..*self }
     }
@@ -129,6 +134,8 @@ pub fn union<'a>(groups: impl Iterator<Item = &'a Group> + Clone) -> Option<(Sel
     patterns.dedup();
     let mut union = Selection { patterns: patterns.into_iter().cloned().collect(), ..first.selection.clone() };
     if whole.is_none() {
+        let keys: Option<Vec<_>> = groups.clone().map(|group| group.selection.keys.as_deref()).collect();
+        union = union.with_keys(keys.unwrap_or_default().concat());
         let mut signals: Vec<_> = groups.flat_map(|group| group.selection.signals.iter().copied()).collect();
         signals.sort();
         signals.dedup();

@@ -50,7 +50,7 @@ impl Index {
         let mut renumbering = Renumbering::default();
         for (place, group) in (0..).zip(audience.groups()) {
             index.by_time.push(Reverse((group.wakes_at_ms(), place)));
-            match Some(group.interest) == whole {
+            match group.takes_all(whole) {
                 true => index.whole.push(place),
                 false => index
                     .by_signal
@@ -137,8 +137,7 @@ impl Feed {
     pub fn share(&mut self, snapshot: Snapshot, outputs: &mut Vec<HubOutput>) {
         (self.position, self.has_begun) = (Some(snapshot.wave), true);
         for group in self.audience.groups_mut() {
-            let own =
-                if Some(group.interest) == self.whole { snapshot.clone() } else { snapshot.cut(&group.selection) };
+            let own = if group.takes_all(self.whole) { snapshot.clone() } else { snapshot.cut(&group.selection) };
             let readers = group.offer_wave(snapshot.wave, snapshot.time_ms, true);
             outputs.push(HubOutput::Snapshot { readers, snapshot: own });
         }
@@ -162,9 +161,12 @@ impl Feed {
                 send(outputs, group.offer(&part), &Arc::new(part));
             }
         };
+        let keyed_parts = &mut Default::default();
         for pairs in index.concerned(&frame).chunk_by(|one, next| one.0 == next.0) {
-            let values = pairs.iter().map(|&(_, value)| frame.values[value as usize].clone());
-            offer_part(&mut groups[pairs[0].0 as usize], values.collect());
+            let (group, values) =
+                (&mut groups[pairs[0].0 as usize], pairs.iter().map(|pair| &frame.values[pair.1 as usize]));
+            let values = values.filter_map(|value| group.selection.own_keys(&frame, value, keyed_parts)).collect();
+            offer_part(group, values);
         }
         // A reader that has had this wave takes no second frame of it.
         if !frame.removed.is_empty() {

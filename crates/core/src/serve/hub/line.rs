@@ -46,6 +46,8 @@ pub enum Purpose {
     Snapshot {
         is_read: bool,
         is_wide: bool,
+        /// A snapshot of all keys may be too large, and must not fail those who name some.
+        has_keys: bool,
     },
     Follow(Span),
     ReadAt(Wave),

@@ -236,7 +236,11 @@ impl Hub {
         }
         let purpose = match group.readers[0].after {
             Some(_) => Purpose::Follow(self.span(&group)),
-            None => Purpose::Snapshot { is_read: group.quiet_ms.is_none(), is_wide: line::is_wide(&group.selection) },
+            None => Purpose::Snapshot {
+                is_read: group.quiet_ms.is_none(),
+                is_wide: line::is_wide(&group.selection),
+                has_keys: group.selection.keys.is_some(),
+            },
         };
         let late = self.late_cell(&group).filter(|_| !matches!(purpose, Purpose::Follow(Some(_))));
         self.lines.join(Plan { purpose, alone: is_alone.then_some(group.interest), late }, group);

@@ -14,6 +14,7 @@ const READERS_MAX: usize = 65_536;
 const SIGNALS_MAX: usize = 1 << 20;
 /// A large graph may be selected whole this many times over.
 const GRAPHS_MAX: usize = 4;
+const KEYS_MAX: usize = 1000;
 
 pub type InterestId = u64;
 
@@ -40,6 +41,7 @@ struct Load {
 struct Key {
     is_read: bool,
     patterns: Arc<[String]>,
+    keys: Option<Arc<[u64]>>,
     graph_id: u64,
     first: Option<SignalId>,
     signals: usize,
@@ -60,12 +62,16 @@ impl Readers {
         is_read: bool,
         sink: Option<String>,
     ) -> Result<InterestId, Refusal> {
-        let Selection { program, patterns, signals, .. } = selection;
+        let Selection { program, patterns, signals, keys } = selection;
         if patterns.is_empty() {
             return Err(Refusal::Invalid("no signal was asked for: name at least one".into()));
         }
+        if keys.as_ref().is_some_and(|keys| keys.len() > KEYS_MAX) {
+            return Err(Refusal::Invalid(format!("a reader can name {KEYS_MAX} keys: ask for fewer, or for all")));
+        }
         let (patterns, first) = (patterns.clone(), signals.first().copied());
-        let key = Key { is_read, patterns, graph_id: program.graph_id(), first, signals: signals.len() };
+        let key =
+            Key { is_read, patterns, keys: keys.clone(), graph_id: program.graph_id(), first, signals: signals.len() };
         let (load, known) = (&mut self.loads[usize::from(is_read)], self.ids.get(&key).copied());
         let has_room =
             known.is_some() || load.signals + key.signals <= SIGNALS_MAX + GRAPHS_MAX * program.graph().len();

@@ -5,7 +5,7 @@ use crate::protocol::message::Slice;
 use crate::protocol::{Frame, Selection};
 use crate::types::Wave;
 use std::sync::{Arc, LazyLock};
-use wavefront_graph::WaveTime;
+use wavefront_graph::{KeyedParts, WaveTime};
 
 type Unpacked = LazyLock<Arc<Frame>, Box<dyn FnOnce() -> Arc<Frame> + Send>>;
 
@@ -32,7 +32,9 @@ pub fn unpack(selection: &Selection, wave: Wave, since: Wave, is_snapshot: bool,
     values.sort_by_key(|&(signal, _)| signal);
     values.dedup_by(|later, kept| {
         let is_repeat = later.0 == kept.0;
-        if is_repeat {
+        if is_repeat && is_snapshot && selection.program.graph().value_type(kept.0).is_keyed() {
+            kept.1 = KeyedParts::advance(&kept.1, &later.1);
+        } else if is_repeat {
             std::mem::swap(later, kept);
         }
         is_repeat
@@ -61,13 +63,13 @@ impl Snapshot {
         }
     }
 
-    /// The selection is of the snapshot's program.
     pub(super) fn cut(&self, part: &Selection) -> Self {
         Self { weight_bytes: Frame::VALUE_BYTES * part.signals.len(), part: Some(part.clone()), ..self.clone() }
     }
 
     pub fn frame(&self) -> Arc<Frame> {
         let whole: &Arc<Frame> = &self.whole;
-        self.part.as_ref().map_or_else(|| whole.clone(), |part| part.part_of(whole).into())
+        // A snapshot of the past may be of another graph.
+        self.part.as_ref().map_or_else(|| whole.clone(), |part| part.on(&whole.program).part_of(whole).into())
     }
 }

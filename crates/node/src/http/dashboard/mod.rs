@@ -28,7 +28,7 @@ async fn read(
     signals.sort_unstable();
     signals.dedup();
     let patterns = signals.iter().map(|&signal| program.graph().name(signal).to_owned()).collect();
-    let selection = Selection { program: program.clone(), patterns, signals: signals.into() };
+    let selection = Selection { program: program.clone(), patterns, signals: signals.into(), keys: None };
     let frame = in_time(handle.read(selection, None)).await?;
     match frame.program.graph_id() == program.graph_id() {
         true => Ok(frame),

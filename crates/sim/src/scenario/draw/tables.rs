@@ -13,3 +13,7 @@ pub(super) fn in_tiny_chunks(draw: &mut Draw, scenario: &mut Scenario) {
     scenario.traffic.keys = draw.pick(if has_dates { &[3, 3, 10] } else { &[3, 12, 300] });
     scenario.machines.disk_kb = scenario.machines.disk_kb.map(|sizes| sizes.map(|kb| kb + STATE_KB));
 }
+
+pub(super) fn with_keyed_outputs(draw: &mut Draw, scenario: &mut Scenario) {
+    scenario.graph.keyed = draw.pick(&[1, 1, 3]);
+}
