@@ -34,8 +34,8 @@ The hub is a state machine in the core, so the simulator runs the same code. 15%
 - **Connections move between threads.** Looking at a connection's first bytes does not work under TLS or HTTP/2, nor for a pool that reads and later writes.
 - **Sinks no longer rest for 25 µs times their number.** That was half a second at 20,000, however idle they were. A thread now has a budget of writes, and only those that
   use it up rest.
-- **Only crowds have a low priority.** A node's first sinks are the end of the path that we measure. But with 100,000 subscribers at the usual priority and four cores in all,
-  receipts took 30 ms at the median, against 4.
+- **Only crowds have a low priority.** A node's first sinks are the end of the path that we measure. With 100,000 subscribers and about four cores in all,
+  receipts took 50 and 48 ms at the median with the crowd at the usual priority, and 28 and 32 with it lower (alternate runs; 14 without a crowd). Their p99 hardly changed.
 
 ## Sinks that were away
 Ten minutes of storm took 66 s in the release, though it ran four stretches side by side. By its constants, a stretch of `feeder/*/bill` makes about 100 MB of frames and a lane

@@ -58,8 +58,10 @@ impl Session {
     }
 
     /// The answer's body, or nothing if the request is worth trying again.
-    pub async fn get(&self, node: NodeIndex, route: &str) -> Result<Option<Incoming>> {
-        match self.request(node, route, None).await {
+    pub async fn get(&self, node: NodeIndex, route: &str, accept: &str) -> Result<Option<Incoming>> {
+        let mut request = self.prepare(node, route, None)?;
+        request.headers_mut().insert("accept", accept.parse()?);
+        match self.client.request(request).await {
             Ok(response) if response.status().is_success() => Ok(Some(response.into_body())),
             Ok(response) if response.status().is_client_error() && response.status() != 429 => {
                 bail!(json::<ErrorBody>(response).await?.message)
@@ -70,6 +72,10 @@ impl Session {
 
     /// A POST if there is a body, and otherwise a GET.
     async fn request(&self, node: NodeIndex, route: &str, body: Option<Bytes>) -> Result<Response<Incoming>> {
+        Ok(self.client.request(self.prepare(node, route, body)?).await?)
+    }
+
+    fn prepare(&self, node: NodeIndex, route: &str, body: Option<Bytes>) -> Result<Request<Full<Bytes>>> {
         let entry = &self.plan.load.entry;
         let url = format!("{}://{}/v1/{route}", entry.scheme(), self.plan.load.addresses[node]);
         let head = match body {
@@ -77,7 +83,7 @@ impl Session {
             None => Request::get(url),
         };
         let head = entry.headers().fold(head, |head, (name, value)| head.header(name, value));
-        Ok(self.client.request(head.body(Full::new(body.unwrap_or_default()))?).await?)
+        Ok(head.body(Full::new(body.unwrap_or_default()))?)
     }
 }
 
