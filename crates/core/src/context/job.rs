@@ -29,6 +29,17 @@ pub(crate) trait Task: Send + 'static {
     fn run(self, progress: &Progress, work_ns: &mut u64) -> Self::Outcome;
 }
 
+/// A job that only frees memory.
+pub(crate) struct Discard(pub Box<dyn Send>);
+
+impl Task for Discard {
+    type Outcome = ();
+
+    fn run(self, _: &Progress, _: &mut u64) {
+        drop(self.0);
+    }
+}
+
 /// Tells apart the outcomes of tasks that have the same type of outcome.
 struct Finished<T: Task>(T::Outcome);
 

@@ -358,7 +358,7 @@ impl Leader {
             Stage::Holding(..) if is_hung => self.give_up_hold(cx),
             Stage::Holding(next, hold) => {
                 let work_us = next.work_us + self.checkpoints.writing_us() + 2 * self.peers.round_trip_max_us();
-                if cx.since(hold.advanced_us) > HOLD_US + work_us {
+                if cx.since(hold.stalled_us()) > HOLD_US + work_us {
                     self.give_up_hold(cx);
                 }
             }

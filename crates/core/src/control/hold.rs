@@ -28,8 +28,9 @@ pub struct Hold {
     /// Those of the transfers and the patches.
     blob_refs: Vec<BlobRef>,
     step: Step,
-    /// When it began, or last saved or fetched a blob.
-    pub advanced_us: Micros,
+    /// When it began, and when it last saved or fetched a blob.
+    began_us: Micros,
+    advanced_us: Micros,
 }
 
 enum Step {
@@ -44,7 +45,21 @@ impl Hold {
     /// `shards` is how many the new program has.
     pub fn new(cx: &Context, wave: Wave, bridge: Arc<Bridge>, shards: usize) -> Self {
         let (transfers, advanced_us) = (vec![None; bridge.moves.transfers.len()], cx.mono_us());
-        Self { wave, bridge, shards, transfers, blob_refs: vec![], step: Step::Collecting, advanced_us }
+        Self {
+            wave,
+            bridge,
+            shards,
+            transfers,
+            blob_refs: vec![],
+            step: Step::Collecting,
+            began_us: advanced_us,
+            advanced_us,
+        }
+    }
+
+    /// Since when it has got no further. Transfers do not count while a cell is behind.
+    pub fn stalled_us(&self) -> Micros {
+        if matches!(self.step, Step::Collecting) { self.began_us } else { self.advanced_us }
     }
 
     pub fn on_collected(&mut self, mut pack: Pack) {

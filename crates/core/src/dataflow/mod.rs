@@ -16,7 +16,7 @@ pub mod transfers;
 mod twins;
 
 use crate::context::Context;
-use crate::context::job::JobId;
+use crate::context::job::{Discard, JobId};
 use crate::program::cell_state::Sizes;
 use crate::program::plan::CellId;
 use crate::program::{Program, generation};
@@ -71,6 +71,11 @@ fn rewound(program: &Program, quarantine: &Quarantine) -> BTreeSet<CellId> {
     cells
 }
 
+/// Freeing a large cell takes tens of milliseconds, for which the node must not fall silent.
+fn discard(cx: &mut Context, cell: impl Send + 'static) {
+    cx.work(Discard(Box::new(cell)));
+}
+
 impl Cells {
     pub fn on_cluster_state(&mut self, cx: &mut Context, old: Option<&ClusterState>, new: &ClusterState) {
         let assigned: Vec<CellId> = new.view.cells_on(cx.me).collect();
@@ -78,9 +83,10 @@ impl Cells {
         self.remember_progress();
         // A new program may be lost with its leader, and the last one then runs again.
         self.computed.retain(|&(epoch, _), _| generation(epoch) + 1 >= new.program.generation());
-        self.runners.retain(|_, _| old.is_some_and(|old| old.view.epoch == new.view.epoch));
+        let is_new_program = old.is_none_or(|old| old.view.epoch != new.view.epoch);
+        let mut dropped: Vec<_> = self.runners.extract_if(.., |_, _| is_new_program).collect();
         self.seeding.retain(|cell, _| is_same_course && assigned.contains(cell));
-        self.runners.retain(|cell, runner| {
+        dropped.extend(self.runners.extract_if(.., |cell, runner| {
             let is_on_course = old.is_some_and(|old| old.view.lineage.agrees(&new.view.lineage, runner.taken));
             if !is_on_course {
                 cx.debug("runner_rolled_back", format!("cell {cell} from wave {}", runner.taken));
@@ -91,8 +97,9 @@ impl Cells {
             // It could not give a runner that starts from the new leader's checkpoint the frames since.
             let is_ahead =
                 old.is_none_or(|old| old.view.term != new.view.term) && runner.base > new.view.first_checkpoint;
-            assigned.contains(cell) && !is_ahead && (is_on_course || crate::types::planted!(cx, NoRollback))
-        });
+            !assigned.contains(cell) || is_ahead || !(is_on_course || crate::types::planted!(cx, NoRollback))
+        }));
+        dropped.into_iter().for_each(|(_, runner)| discard(cx, runner));
         self.emitted
             .retain(|cell, _| old.is_some_and(|old| old.view.epoch == new.view.epoch) && assigned.contains(cell));
         let rewinds = new.view.quarantines.iter().filter(|quarantine| quarantine.rewinds());
@@ -220,8 +227,11 @@ impl Cells {
         ran: Result<Ran, String>,
         took_us: Micros,
     ) -> Vec<(Wave, Key, Answers)> {
-        let runner = self.runners.values_mut().find(|runner| runner.has_job(job));
-        runner.map_or(vec![], |runner| runner.on_ran(cx, cluster_state, ran, took_us))
+        let Some(runner) = self.runners.values_mut().find(|runner| runner.has_job(job)) else {
+            discard(cx, ran);
+            return vec![];
+        };
+        runner.on_ran(cx, cluster_state, ran, took_us)
     }
 
     pub fn on_order(&mut self, cx: &mut Context, cluster_state: &ClusterState, order: &WriteOrder) {
@@ -247,11 +257,11 @@ impl Cells {
     pub fn write_states(&mut self, cx: &mut Context, cluster_state: &ClusterState, roster: &Arc<Roster>) {
         let under_way = self.runners.values().map(|runner| runner.handover.bytes_under_way()).sum::<usize>();
         let mut room = COPIED_BYTES_MAX.saturating_sub(under_way + self.transfers.bytes_under_way());
+        self.runners.values_mut().for_each(|runner| runner.handover.flush(cx, cluster_state, roster, &mut room));
         let held = |cell, wave| {
             self.runners.get(&cell).filter(|it| it.handover.holds(wave)).map(|it| it.handover.saved.clone())
         };
         self.transfers.flush(cx, (cluster_state, roster), held, &mut room);
-        self.runners.values_mut().for_each(|runner| runner.handover.flush(cx, cluster_state, roster, &mut room));
     }
 
     pub fn has_job(&self, job: JobId) -> bool {
@@ -287,7 +297,7 @@ impl Cells {
         }
         if !dropped.is_empty() {
             self.remember_progress();
-            self.runners.retain(|cell, _| !dropped.contains(cell));
+            dropped.iter().filter_map(|cell| self.runners.remove(cell)).for_each(|runner| discard(cx, runner));
         }
         unseeded.into_iter().for_each(|cell| self.ask_for_seed(cx, cluster_state, cell));
     }

@@ -3,7 +3,7 @@
 use super::Node;
 use crate::context::Output;
 use crate::context::blob_cache::Join;
-use crate::context::job::Done;
+use crate::context::job::{Discard, Done};
 use crate::control::assembly::Assemble;
 use crate::control::jobs::{CarryOver, Pack};
 use crate::control::recode::Recode;
@@ -18,6 +18,9 @@ use crate::store::packing::PackState;
 impl Node {
     pub(super) fn on_done(&mut self, mut done: Done) {
         let (cx, job, took_us) = (&mut self.cx, done.id(), done.took_us);
+        if done.take::<Discard>().is_some() {
+            return;
+        }
         if let Some(ran) = done.take::<Run>() {
             let Some(cluster_state) = &self.follower.cluster_state else { return };
             for (wave, key, answers) in self.cells.on_ran(cx, cluster_state, job, ran, took_us) {
