@@ -3,6 +3,7 @@
 use super::peers::Peer;
 use super::scene::Scene;
 use crate::context::Context;
+use crate::health::CRAWLING_RATIO;
 use crate::program::plan::CellId;
 use crate::types::NodeId;
 use crate::types::timeout::LAG;
@@ -28,6 +29,16 @@ impl Scene<'_> {
         (is_behind && twins.iter().any(is_current)).then_some(primary)
     }
 
+    /// Whether one of its runners lags, and takes far longer than a twin over the same waves. Its timers may yet be prompt.
+    fn is_outrun(&self, cx: &Context, peer: &Peer) -> bool {
+        peer.runners.iter().any(|own| {
+            let nodes = self.assignments.get(own.cell as usize).into_iter().flatten();
+            let mut twins = nodes.filter_map(|&node| self.peers.runner(node, own.cell));
+            self.pace.own_lag_us(cx, own.cell, own.wave) > cx.allow(LAG)
+                && twins.any(|twin| twin.wave > own.wave && twin.work_us.max(1) * CRAWLING_RATIO < own.work_us)
+        })
+    }
+
     /// Each with the event to log.
     pub fn slow_nodes(&self, cx: &Context) -> Vec<(NodeId, &'static str)> {
         if self.peers.are_loading(cx) {
@@ -40,6 +51,7 @@ impl Scene<'_> {
         let primaries = deduplicators.filter_map(|(deduplicator, assignments)| {
             Some((self.outrun_primary(cx, deduplicator, assignments)?, "head_outrun"))
         });
-        unwell.map(|(node, _)| (node, "node_slow")).chain(primaries).collect()
+        let outrun = self.peers.up().filter(|(_, peer)| self.is_outrun(cx, peer));
+        unwell.chain(outrun).map(|(node, _)| (node, "node_slow")).chain(primaries).collect()
     }
 }

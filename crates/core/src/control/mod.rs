@@ -214,7 +214,7 @@ impl Leader {
     }
 
     pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros, symptoms: Symptoms) {
-        self.peers.tick(cx, overslept_us + self.start_up_us(cx));
+        self.peers.tick(cx, overslept_us, self.start_up_us(cx), self.saver.saved == 0);
         self.clock.adjust(cx, &self.membership.roster, &self.peers, self.sequencer.last);
         self.office.review_own_health(cx, scene!(self), symptoms);
         scene!(self).slow_nodes(cx).into_iter().for_each(|(node, event)| self.peers.mark_slow(cx, node, event));

@@ -225,7 +225,7 @@ impl Peers {
     }
 
     /// Time in which the leader itself did not run is not held against anyone.
-    pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros) {
+    pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros, start_up_us: Micros, is_founding: bool) {
         self.watch_loading(cx);
         let mut round_trips: Vec<_> = self.up().map(|(_, peer)| peer.health.path_us()).collect();
         let enough = (self.by_id.len() * NEAR_PERCENT / 100).min(round_trips.len().saturating_sub(1));
@@ -234,7 +234,9 @@ impl Peers {
         let mut silent = vec![];
         for (&id, peer) in &mut self.by_id {
             let before = peer.health.verdict();
-            silent.extend(peer.health.tick(cx.mono_us(), overslept_us, cx.bus.net.slack).then_some(id));
+            // A node reports before it is sent the program, so unpacking that does not explain a silence from the start.
+            let excused_us = overslept_us + if is_founding || peer.uptime_us.is_some() { start_up_us } else { 0 };
+            silent.extend(peer.health.tick(cx.mono_us(), excused_us, cx.bus.net.slack).then_some(id));
             self.has_changed |= peer.health.verdict() != before;
         }
         silent.into_iter().for_each(|id| self.mark_down(cx, id));

@@ -4,4 +4,4 @@ mod detector;
 mod symptoms;
 
 pub use detector::{Detector, Verdict};
-pub use symptoms::Symptoms;
+pub use symptoms::{CRAWLING_RATIO, Symptoms};

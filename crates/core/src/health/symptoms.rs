@@ -4,7 +4,8 @@ use crate::types::{Memory, Micros};
 use serde::{Deserialize, Serialize};
 
 const SLUGGISH_US: Micros = 25_000;
-const CRAWLING_RATIO: Micros = 25;
+/// A node crawls if it is this many times slower than another.
+pub const CRAWLING_RATIO: Micros = 25;
 /// A node talks to few others, and more than half of those may well be lossy ones. Past this, the fault is at its own end.
 const FLAKY_PERCENT: u8 = 60;
 const FAR_WORSE_PERCENT: u8 = 20;
