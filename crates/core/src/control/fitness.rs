@@ -1,6 +1,7 @@
 //! Finds the nodes that are up but slow: their links stall, or they get little time on a processor.
 
 use super::peers::Peer;
+use super::placement::MEASURABLE_US;
 use super::scene::Scene;
 use crate::context::Context;
 use crate::health::CRAWLING_RATIO;
@@ -30,11 +31,12 @@ impl Scene<'_> {
     }
 
     /// Whether one of its runners lags, and takes far longer than a twin over the same waves. Its timers may yet be prompt.
-    fn is_outrun(&self, cx: &Context, peer: &Peer) -> bool {
+    pub fn is_outrun(&self, cx: &Context, peer: &Peer) -> bool {
         peer.runners.iter().any(|own| {
             let nodes = self.assignments.get(own.cell as usize).into_iter().flatten();
             let mut twins = nodes.filter_map(|&node| self.peers.runner(node, own.cell));
             self.pace.own_lag_us(cx, own.cell, own.wave) > cx.allow(LAG)
+                && own.work_us > MEASURABLE_US
                 && twins.any(|twin| twin.wave > own.wave && twin.work_us.max(1) * CRAWLING_RATIO < own.work_us)
         })
     }

@@ -19,7 +19,7 @@ const KEEPERS_MAX: usize = 5;
 /// A new runner takes over from an old one once it is this close to the present, or as close as the old one.
 const CAUGHT_UP_US: Micros = 100_000;
 /// A cell's cost is taken from measurement once it stands out from the noise of handing a job to a thread.
-const MEASURABLE_US: Micros = 1_000;
+pub const MEASURABLE_US: Micros = 1_000;
 
 /// What a new runner faces, which starts from the latest checkpoint.
 pub struct FrameReplay {

@@ -30,15 +30,21 @@ impl Office {
 
     /// It hands over once waves have been late for a while, though it had little to do, and a majority is far better off.
     pub fn review_own_health(&mut self, cx: &Context, scene: &Scene, own: Symptoms) {
+        let is_outrun = scene.peers.get(cx.me).is_some_and(|me| scene.is_outrun(cx, me));
         let is_heir = |_, member: &Member| {
             let Some(peer) = scene.peers.get(member.id).filter(|peer| member.votes(peer.incarnation)) else {
                 return false;
             };
             // A node that this one can still reach may be down only by this one's fault.
             let is_there = peer.is_up() || !cx.bus.net.is_stalled(member.id);
-            member.id != cx.me && is_there && own.are_far_worse_than(&peer.symptoms)
+            member.id != cx.me
+                && is_there
+                && (own.are_far_worse_than(&peer.symptoms) || (is_outrun && !peer.symptoms.is_any()))
         };
-        if !own.is_any() || cx.bus.net.is_busy(cx.mono_us()) || scene.membership.roster.spare(is_heir).is_none() {
+        if !(own.is_any() || is_outrun)
+            || cx.bus.net.is_busy(cx.mono_us())
+            || scene.membership.roster.spare(is_heir).is_none()
+        {
             return self.ailing_us = None;
         }
         let ailing_us = *self.ailing_us.get_or_insert(cx.mono_us());
