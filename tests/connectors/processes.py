@@ -103,7 +103,7 @@ class Cluster:
         return [json.loads(line) for line in self.run("connect", protocol, "set-up.toml", "--set-aside").splitlines()]
 
     def apply(self, graph: Json) -> None:
-        self.run("apply", self.lab.file("next.json", json.dumps(graph)), "--drop-state", "m/*")
+        self.run("apply", self.lab.file("next.json", json.dumps(graph)), "--drop-state", "*")
 
     def read(self, patterns: str) -> Json:
         return json.loads(self.run("read", "--json", patterns))["values"]
@@ -202,6 +202,9 @@ def torment(cluster: Cluster, connector: Process, restart_server: Callable[[], N
         assert connector.child.poll() is None, connector.log()
         connector.stop()
         connector.start()
+
+
+KEYED = {"sources": [{"name": "m/1"}], "reactors": [{"name": "all/used", "kind": "total_by_key", "inputs": ["m/1"]}]}
 
 
 def meters(merge: str, *more_sources: Json) -> Json:

@@ -8,7 +8,20 @@ from pathlib import Path
 from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
 
-from processes import WAVEFRONT, Cluster, Json, Lab, Witness, load, meters, succeeds, torment, until, without_repeats
+from processes import (
+    KEYED,
+    WAVEFRONT,
+    Cluster,
+    Json,
+    Lab,
+    Witness,
+    load,
+    meters,
+    succeeds,
+    torment,
+    until,
+    without_repeats,
+)
 from servers import HOST, LOGIN, PASSWORD, PORTS, TLS, USER, Mosquitto, make_keys, program
 
 AN_HOUR_AGO_MS = int(time.time() - 3600) * 1000
@@ -132,6 +145,17 @@ def test_a_resumed_session_takes_new_topics_and_any_signal_can_go_out(lab: Lab) 
     device.publish(1, reading(1, 5))
     connector.while_running(lambda: any(record["value"] == 5 for record in device.heard))
     assert "out/all/a%2Bb %231" in device.topics
+
+
+def test_each_key_of_a_keyed_signal_has_a_topic(lab: Lab) -> None:
+    broker, cluster = Mosquitto(lab), Cluster(lab, KEYED)
+    cluster.run("write", "m/1", 5, "--key", 7)
+    device, connector = Device(lab, broker), cluster.connect("mqtt", head(broker) + OUT)
+    connector.while_running(lambda: device.heard)
+    cluster.run("write", "m/1", 6, "--key", 8)
+    connector.while_running(lambda: len(device.heard) == 3)
+    assert [(record.get("key"), record["value"]) for record in device.heard] == [(None, {"keys": {}}), (7, 5), (8, 6)]
+    assert device.topics == {"out/all/used", "out/all/used/7", "out/all/used/8"}
 
 
 def test_tls_and_credentials_on_both_sides(lab: Lab) -> None:

@@ -1,7 +1,7 @@
 import time
 from decimal import Decimal
 
-from processes import WAVEFRONT, Cluster, Json, Lab, Witness, load, meters, succeeds, torment
+from processes import KEYED, WAVEFRONT, Cluster, Json, Lab, Witness, load, meters, succeeds, torment
 from servers import LOGIN, PASSWORD, TLS, USER, Postgres, make_keys
 
 OUT = '[out]\nsignals = ["m/*", "all/*"]\nhistory = true\n'
@@ -90,6 +90,30 @@ def test_values_of_each_type_removed_signals_and_tables_of_another_cluster(lab: 
     other.connect("postgres", head(server) + OUT).fails("another cluster")
     connector = other.connect("postgres", head(server) + OUT, "--from-snapshot")
     connector.while_running(lambda: latest(server) == other.read("m/*,all/*"))
+
+
+def test_each_key_of_a_keyed_signal_has_a_row(lab: Lab) -> None:
+    server, cluster = Postgres(lab), Cluster(lab, KEYED)
+    cluster.run("write", "m/1", 5, "--key", 2**64 - 1)
+    connector = cluster.connect("postgres", head(server) + OUT)
+    connector.while_running(lambda: latest(server))
+
+    def keys() -> Json:
+        return server.query("SELECT key, value FROM grid.latest WHERE key IS NOT NULL ORDER BY key")
+
+    for value in (1, 2):
+        cluster.run("write", "m/1", value, "--key", 7)
+    connector.while_running(lambda: keys() == [(7, 3), (2**64 - 1, 5)])
+    # The connector meets a change of a key, the signal's removal and its return in one run of waves.
+    connector.stop()
+    cluster.run("write", "m/1", 1, "--key", 8)
+    cluster.apply({"sources": KEYED["sources"]})
+    cluster.apply(KEYED)
+    cluster.run("write", "m/1", 4, "--key", 9)
+    connector.start()
+    connector.while_running(lambda: keys() == [(9, 4)])
+    history = server.query("SELECT key, value FROM grid.history WHERE key < 10 ORDER BY wave")
+    assert history == [(7, 1), (7, 3), (8, 1), (9, 4)]
 
 
 def test_tls_and_credentials_of_a_user_who_owns_only_its_schema(lab: Lab) -> None:

@@ -1,9 +1,7 @@
 //! Hands out a cluster's waves in order, as fast as a server takes them.
 
 use crate::Connector;
-use crate::aside::Entry;
 use crate::config::Out;
-use crate::message::Message;
 use crate::retry::patiently;
 use anyhow::{Result, anyhow};
 use futures_util::FutureExt;
@@ -11,8 +9,9 @@ use std::time::{Duration, Instant};
 use wavefront_client::{Error, Frame, Sink};
 use wavefront_graph::Value;
 
-/// Frames that wait are handed out together, up to about this many values and frames.
-const RUN_ITEMS: usize = 20_000;
+/// Frames that wait are handed out together, up to about this size.
+const RUN_BYTES: usize = 512 << 10;
+const ITEM_BYTES: usize = 24;
 const COMMIT_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Feed {
@@ -28,14 +27,6 @@ pub enum Start {
     Committed,
     After(u64),
     Snapshot,
-}
-
-/// What became of one signal in one wave.
-pub struct Change<'a> {
-    pub frame: &'a Frame,
-    pub signal: &'a str,
-    /// None if a change of the graph removed the signal.
-    pub value: Option<&'a Value>,
 }
 
 impl Feed {
@@ -70,34 +61,17 @@ impl Feed {
     /// A snapshot comes alone, so that it is committed before anything that builds on it is delivered.
     async fn next(&mut self) -> Result<Vec<Frame>, Error> {
         let mut frames = vec![self.frames.next().await?];
-        let mut items = frames[0].iter().len();
-        while items < RUN_ITEMS && !frames[0].snapshot {
+        let mut bytes = size(&frames[0]);
+        while bytes < RUN_BYTES && !frames[0].snapshot {
             let Some(frame) = tokio::task::unconstrained(self.frames.next()).now_or_never().transpose()? else { break };
-            items += 1 + frame.iter().len();
+            bytes += size(&frame);
             frames.push(frame);
         }
         Ok(frames)
     }
 }
 
-pub fn changes(frames: &[Frame]) -> impl Iterator<Item = Change<'_>> {
-    frames.iter().flat_map(|frame| {
-        let removed = frame.removed.iter().map(move |signal| Change { frame, signal, value: None });
-        removed.chain(frame.iter().map(move |(signal, value)| Change { frame, signal, value: Some(value) }))
-    })
-}
-
-impl Change<'_> {
-    /// What a broker gets.
-    pub fn json(&self) -> String {
-        let (signal, Frame { wave, time_ms, .. }) = (serde_json::Value::from(self.signal), self.frame);
-        let rest = self.value.map_or(r#""removed":true"#.into(), |value| format!(r#""value":{value}"#));
-        format!(r#"{{"signal":{signal},"wave":{wave},"time_ms":{time_ms},{rest}}}"#)
-    }
-
-    /// For a value that the broker can never take.
-    pub fn set_aside(&self, connector: &Connector, topic: &str, cause: impl ToString) -> Result<()> {
-        let message = Message { topic: topic.into(), payload: self.json().into(), ..Message::default() };
-        connector.config.aside_file().append(&[Entry::new(&message, vec![cause.to_string()])])
-    }
+fn size(frame: &Frame) -> usize {
+    let size = |(_, value): &(_, Value)| ITEM_BYTES + if let Value::Json(text) = value { text.len() } else { 0 };
+    ITEM_BYTES + frame.by_number().iter().map(size).sum::<usize>()
 }

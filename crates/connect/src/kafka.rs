@@ -3,8 +3,9 @@
 //! Each partition's next offset is the value of a source, and is written in the same batch as the partition's updates.
 
 use crate::Connector;
+use crate::change::changes;
 use crate::config::{Config, Out};
-use crate::feed::{Feed, Start, changes};
+use crate::feed::{Feed, Start};
 use crate::ingest::Ingest;
 use crate::message::{Message, Place};
 use crate::retry::patiently;
@@ -151,9 +152,9 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
 
 async fn produce(connector: &Connector, producer: &FutureProducer, topic: &str, frames: &[Frame]) -> Result<()> {
     let mut deliveries = vec![];
-    for change in changes(frames) {
-        let payload = change.json();
-        match producer.send_result(FutureRecord::to(topic).key(change.signal).payload(&payload)) {
+    for change in changes(frames)? {
+        let (key, payload) = (change.name(','), change.json());
+        match producer.send_result(FutureRecord::to(topic).key(&key).payload(&payload)) {
             Ok(delivery) => deliveries.push(delivery),
             Err((error @ KafkaError::MessageProduction(Code::MessageSizeTooLarge), _)) => {
                 change.set_aside(connector, topic, error)?;

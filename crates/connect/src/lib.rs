@@ -7,6 +7,7 @@
 
 mod aside;
 mod catalog;
+mod change;
 mod config;
 mod feed;
 mod ingest;

@@ -4,8 +4,9 @@
 //! connection could settle a message that is not saved.
 
 use crate::Connector;
+use crate::change::changes;
 use crate::config::{Config, Out};
-use crate::feed::{Feed, Start, changes};
+use crate::feed::{Feed, Start};
 use crate::ingest::Ingest;
 use crate::message::Message;
 use crate::retry::{Lost, reconnecting};
@@ -126,8 +127,8 @@ async fn publish(
     frames: &[Frame],
 ) -> Result<()> {
     let (template, mut notices) = (out.topic.as_ref().context("[out] has no topic")?, vec![]);
-    for change in changes(frames) {
-        let topic = template.with(&change.signal.replace('%', "%25").replace('+', "%2B").replace('#', "%23"));
+    for change in changes(frames)? {
+        let topic = template.with(&change.name('/').replace('%', "%25").replace('+', "%2B").replace('#', "%23"));
         let payload = change.json();
         if OVERHEAD_BYTES + topic.len() + payload.len() > bytes_max {
             change.set_aside(connector, &topic, format!("the broker takes packets of up to {bytes_max} bytes"))?;

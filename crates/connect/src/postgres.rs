@@ -1,8 +1,9 @@
 //! PostgreSQL. Rows are committed together with their wave, so the tables always show one whole wave.
 
 use crate::Connector;
+use crate::change::{Change, changes};
 use crate::config::{Config, Out};
-use crate::feed::{Change, Feed, Start, changes};
+use crate::feed::{Feed, Start};
 use crate::retry::{Lost, reconnecting};
 use anyhow::{Result, anyhow, ensure};
 use std::collections::BTreeMap;
@@ -19,19 +20,22 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 // `jsonb` would refuse a value with \u0000 in it.
 const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS latest (
-        signal text PRIMARY KEY, value numeric, json json, wave bigint NOT NULL, time timestamptz NOT NULL
+        signal text NOT NULL, key numeric, value numeric, json json, wave bigint NOT NULL, time timestamptz NOT NULL
     ) WITH (fillfactor = 50);
+    CREATE UNIQUE INDEX IF NOT EXISTS latest_by_signal ON latest (signal, coalesce(key, -1));
     CREATE TABLE IF NOT EXISTS history (LIKE latest);
     CREATE INDEX IF NOT EXISTS history_by_signal ON history (signal, time);
     CREATE TABLE IF NOT EXISTS progress (
         one boolean PRIMARY KEY DEFAULT true CHECK (one), wave bigint, time timestamptz, cluster text, signals text[]
     );
     INSERT INTO progress DEFAULT VALUES ON CONFLICT DO NOTHING";
-const ROWS: &str = "
-    SELECT signal, value::numeric, json::json, wave, to_timestamp(0) + time_ms * interval '1 ms'
-    FROM unnest($1::text[], $2::text[], $3::text[], $4::bigint[], $5::bigint[]) AS r (signal, value, json, wave, time_ms)";
-const OR_UPDATE: &str = "
-    ON CONFLICT (signal) DO UPDATE
+const WITH_ROWS: &str = "WITH r (signal, key, value, json, wave, time) AS (
+    SELECT s, k::numeric, v::numeric, j::json, w, to_timestamp(0) + ms * interval '1 ms'
+    FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::bigint[], $6::bigint[]) AS u (s, k, v, j, w, ms))";
+const CLEAR: &str = "DELETE FROM latest USING r WHERE latest.signal = r.signal";
+const REMOVE: &str = "DELETE FROM latest USING r WHERE latest.signal = r.signal AND coalesce(latest.key, -1) = r.key";
+const UPSERT: &str = "
+    INSERT INTO latest SELECT * FROM r ON CONFLICT (signal, coalesce(key, -1)) DO UPDATE
     SET (value, json, wave, time) = (excluded.value, excluded.json, excluded.wave, excluded.time)";
 const ADVANCE: &str = "
     UPDATE progress SET (wave, time, cluster, signals) = ($2, to_timestamp(0) + $3::bigint * interval '1 ms', $4, $5)
@@ -57,7 +61,7 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
                 if moved.map_err(judge)? == 0 {
                     return Err(anyhow!("another connector with this `name` has written meanwhile").context(Lost));
                 }
-                write(&transaction, out, frames).await.map_err(judge)?;
+                write(&transaction, out, frames).await?;
                 transaction.commit().await.map_err(judge)?;
                 stored = Some(wave);
                 Ok(())
@@ -78,34 +82,42 @@ async fn progress(connector: &Connector, out: &Out, database: &Client) -> Result
     Ok(Some(wave))
 }
 
-async fn write(transaction: &Transaction<'_>, out: &Out, frames: &[Frame]) -> Result<(), tokio_postgres::Error> {
+async fn write(transaction: &Transaction<'_>, out: &Out, frames: &[Frame]) -> Result<()> {
+    let changes = changes(frames)?;
     if frames[0].snapshot {
-        transaction.batch_execute("DELETE FROM latest").await?;
+        transaction.batch_execute("DELETE FROM latest").await.map_err(judge)?;
     }
     if out.history {
-        insert(transaction, &format!("INSERT INTO history {ROWS}"), changes(frames)).await?;
+        execute(transaction, "INSERT INTO history SELECT * FROM r", changes.iter()).await?;
     }
-    let newest: BTreeMap<_, _> = changes(frames).map(|change| (change.signal, change)).collect();
+    let mut newest = BTreeMap::new();
+    for change in &changes {
+        if change.clears_keys {
+            newest.extract_if((change.signal, None)..=(change.signal, Some(u64::MAX)), |_, _| true).for_each(drop);
+        }
+        newest.insert((change.signal, change.key), change);
+    }
     let (present, removed): (Vec<_>, Vec<_>) = newest.into_values().partition(|change| change.value.is_some());
-    if !removed.is_empty() {
-        let names: Vec<_> = removed.iter().map(|change| change.signal).collect();
-        transaction.execute("DELETE FROM latest WHERE signal = ANY($1)", &[&names]).await?;
-    }
-    insert(transaction, &format!("INSERT INTO latest {ROWS} {OR_UPDATE}"), present.into_iter()).await
+    execute(transaction, CLEAR, changes.iter().filter(|change| change.clears_keys)).await?;
+    execute(transaction, REMOVE, removed.into_iter()).await?;
+    execute(transaction, UPSERT, present.into_iter()).await
 }
 
-async fn insert(
+/// Runs a statement in which `r` is a table of these changes, unless there are none.
+async fn execute<'a>(
     transaction: &Transaction<'_>,
     statement: &str,
-    changes: impl Iterator<Item = Change<'_>>,
-) -> Result<(), tokio_postgres::Error> {
-    let (signals, numbers, texts, waves, times): (Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>) = changes
-        .map(|Change { frame, signal, value }| {
-            (signal, value.and_then(number), value.map(Value::to_string), frame.wave as i64, frame.time_ms as i64)
+    changes: impl Iterator<Item = &'a Change<'a>>,
+) -> Result<()> {
+    let (signals, keys, numbers, texts, waves, times): (Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>) = changes
+        .map(|Change { frame, signal, key, value, .. }| {
+            let (key, value) = (key.map(|key| key.to_string()), value.as_ref());
+            (*signal, key, value.and_then(number), value.map(Value::to_string), frame.wave as i64, frame.time_ms as i64)
         })
         .collect();
     if !signals.is_empty() {
-        transaction.execute(statement, &[&signals, &numbers, &texts, &waves, &times]).await?;
+        let statement = format!("{WITH_ROWS} {statement}");
+        transaction.execute(&statement, &[&signals, &keys, &numbers, &texts, &waves, &times]).await.map_err(judge)?;
     }
     Ok(())
 }

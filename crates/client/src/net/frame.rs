@@ -32,8 +32,12 @@ impl Names {
         Arc::new(Self { graph, signals, by_name: OnceLock::new() })
     }
 
+    fn signal(&self, id: SignalId) -> Option<&Signal> {
+        self.signals.get(self.signals.binary_search_by_key(&id.0, |signal| signal.number).ok()?)
+    }
+
     fn name(&self, id: SignalId) -> &str {
-        self.signals.binary_search_by_key(&id.0, |signal| signal.number).map_or("", |at| &self.signals[at].name)
+        self.signal(id).map_or("", |signal| &signal.name)
     }
 
     fn find(&self, name: &str) -> Option<SignalId> {
@@ -62,6 +66,11 @@ impl Frame {
     pub fn value(&self, name: &str) -> Option<&Value> {
         let at = self.values.binary_search_by_key(&self.names.find(name)?, |(id, _)| *id).ok()?;
         Some(&self.values[at].1)
+    }
+
+    /// `int`, `float`, `bool`, `keyed` or the name of a user's type, in this wave's graph.
+    pub fn value_type(&self, name: &str) -> Option<&str> {
+        Some(&self.names.signal(self.names.find(name)?)?.r#type)
     }
 
     /// Each signal's name and value.
