@@ -327,7 +327,14 @@ impl Leader {
             let runners = nodes.iter().filter_map(|&node| self.peers.runner(node, cell));
             runners.map(|runner| runner.stuck.is_some()).min() == Some(true)
         };
-        let is_hung = self.changes.is_holding() && (0..).zip(&self.placement.assignments).any(hangs);
+        // Nor is one started before a wave names it.
+        let lacks_runner = |(cell, nodes): (_, &Vec<NodeId>)| {
+            let mut runners = nodes.iter().filter_map(|&node| self.peers.runner(node, cell));
+            runners.next().is_none_or(|first| first.is_paired && runners.next().is_none())
+        };
+        let cells = || (0..).zip(&self.placement.assignments);
+        let is_unnamed = || self.checkpoints.is_collecting() && self.seeding.wants_wave() && cells().any(lacks_runner);
+        let needs_wave = self.changes.is_holding() && (cells().any(hangs) || is_unnamed());
         let lacks_a_shard =
             self.shards() == 0 && cx.settings.ingest_shards.is_none() && self.dedup_table.needs_a_shard(0);
         match &mut self.changes.stage {
@@ -354,8 +361,8 @@ impl Leader {
                     );
                 }
             }
-            // Only a new wave can quarantine the reactor.
-            Stage::Holding(..) if is_hung => self.give_up_hold(cx),
+            // Only a new wave can quarantine the reactor, or enrol the runner.
+            Stage::Holding(..) if needs_wave => self.give_up_hold(cx),
             Stage::Holding(next, hold) => {
                 let work_us = next.work_us + self.checkpoints.writing_us() + 2 * self.peers.round_trip_max_us();
                 if cx.since(hold.stalled_us()) > HOLD_US + work_us {
