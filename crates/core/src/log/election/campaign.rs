@@ -11,7 +11,7 @@ use crate::protocol::holdings::Holdings;
 use crate::protocol::message::{ClockReading, Message, Probed, Promise};
 use crate::types::roster::{Incarnation, Role, Roster, RosterVersion, Standing, Testimony};
 use crate::types::rules::{Mandate, continues};
-use crate::types::timeout::{BEHIND, LASTING_US, Timeout};
+use crate::types::timeout::{BEHIND, LASTING_US, RETRY, Timeout};
 use crate::types::{Micros, NodeId, Term, Wave};
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +32,7 @@ pub struct Campaign {
     /// Its probes pass this on, since a leader often resigns because few hear it.
     pub resigned: Option<Term>,
     pub probed: Survey,
+    pub is_renewed: bool,
     highest: Term,
     /// When the others were last asked, or a promise last came.
     moved_us: Micros,
@@ -53,6 +54,9 @@ enum Phase {
     Probing {
         token: u64,
         enough_us: Option<Micros>,
+        began_us: Micros,
+        /// When each answer came. `None` once the old ones have been asked for again.
+        came_us: Option<BTreeMap<NodeId, Micros>>,
     },
     /// It syncs its own promise. A candidate that could forget its term might go on to help a lower one win.
     Pledging(Term),
@@ -119,12 +123,18 @@ impl Campaign {
         resigned: Option<Term>,
     ) -> Self {
         let mut campaign = Self {
-            phase: Phase::Probing { token: cx.rng.random(), enough_us: None },
+            phase: Phase::Probing {
+                token: cx.rng.random(),
+                enough_us: None,
+                began_us: cx.mono_us(),
+                came_us: Some(BTreeMap::new()),
+            },
             rank,
             awaits_stragglers,
             earliest_us,
             resigned,
             probed: Survey::default(),
+            is_renewed: false,
             highest: Term::default(),
             moved_us: 0,
             deadline_us: cx.mono_us() + BEHIND.base_us,
@@ -198,7 +208,7 @@ impl Campaign {
     }
 
     pub fn on_probed(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, probed: Probed) -> Mandate {
-        let Phase::Probing { token, enough_us } = &mut self.phase else { return Mandate::None };
+        let Phase::Probing { token, enough_us, began_us, came_us } = &mut self.phase else { return Mandate::None };
         if probed.token != *token {
             return Mandate::None;
         }
@@ -207,12 +217,15 @@ impl Campaign {
         }
         self.highest = self.highest.max(probed.promised);
         self.probed.insert(from, probed.testimony);
+        came_us.iter_mut().for_each(|came_us| _ = came_us.insert(from, cx.mono_us()));
         self.tally.symptoms.insert(from, probed.symptoms);
         let roster = store.roster().filter(|roster| may_lead(roster, cx.me));
         let mandate = roster.map_or(Mandate::None, |roster| self.probed.mandate(cx, roster));
         *enough_us = match mandate {
             Mandate::None => None,
             Mandate::Most if self.awaits_stragglers => enough_us.or(Some(cx.mono_us() + cx.allow(STRAGGLERS))),
+            // A restarted node that misses the probe does not count until a checkpoint, so those on their way are awaited.
+            Mandate::Most => enough_us.or(Some(cx.mono_us() + cx.since(*began_us).min(cx.allow(STRAGGLERS) / 2))),
             _ => Some(cx.mono_us()),
         }
         .map(|us| us.max(self.earliest_us));
@@ -228,6 +241,25 @@ impl Campaign {
             .symptoms
             .iter()
             .any(|(&id, other)| own.are_far_worse_than(other) && votes(id) && may_lead(roster, id))
+    }
+
+    /// Asks again, once, if it rests on voters that answered long ago. They may have a leader by now, whom a pledge would depose.
+    pub fn renews_probe(&mut self, cx: &mut Context, store: &Store) -> bool {
+        let (Phase::Probing { enough_us, came_us, .. }, Some(roster)) = (&mut self.phase, store.roster()) else {
+            return false;
+        };
+        let Some(came_us) = came_us.take() else { return false };
+        let mut fresh = Survey::default();
+        for (node, _) in came_us.into_iter().filter(|&(node, us)| node == cx.me || !cx.is_past(us, RETRY)) {
+            self.probed.get(node).into_iter().for_each(|said| fresh.insert(node, said));
+        }
+        if self.probed.mandate(cx, roster) != Mandate::Voters || fresh.mandate(cx, roster) != Mandate::None {
+            return false;
+        }
+        (*enough_us, self.probed, self.is_renewed) = (None, fresh, true);
+        self.deadline_us = self.deadline_us.max(cx.mono_us() + cx.allow(RETRY));
+        self.ask(cx, store);
+        true
     }
 
     /// If this bid needs promises from nearly everyone, how many rounds have had no winner. The slowest disk then sets the

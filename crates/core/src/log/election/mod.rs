@@ -225,7 +225,7 @@ impl Election {
         }
         let was_ready = campaign.ready_us().is_some();
         let mandate = campaign.on_probed(voter.cx, voter.store, from, probed);
-        if let Some(ready_us) = campaign.ready_us().filter(|_| !was_ready) {
+        if let Some(ready_us) = campaign.ready_us().filter(|_| !was_ready && !campaign.is_renewed) {
             if let Some(bid_us) = self.rounds.make_way(voter, campaign) {
                 return self.state = State::Waiting { bid_us };
             }
@@ -336,8 +336,10 @@ impl Election {
             }
             State::Waiting { .. } => self.bid(voter),
             State::Bidding(campaign) if prepare_us.is_some_and(|us| us <= now_us) => {
-                let (own, within_us) = (voter.saved_blocks(), self.rounds.allow(voter, campaign));
-                campaign.prepare(voter.cx, voter.store, own, within_us);
+                if !campaign.renews_probe(voter.cx, voter.store) {
+                    let (own, within_us) = (voter.saved_blocks(), self.rounds.allow(voter, campaign));
+                    campaign.prepare(voter.cx, voter.store, own, within_us);
+                }
             }
             State::Bidding(campaign) if campaign.fence_us().is_some_and(|us| us <= now_us) => {
                 campaign.raise_fence(voter.cx, voter.store)
