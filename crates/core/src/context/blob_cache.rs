@@ -22,6 +22,8 @@ const AHEAD_MAX: usize = 64;
 const AHEAD_BYTES_MAX: usize = 4 << 20;
 /// A larger blob is put together in a job.
 const JOINED_BYTES_MAX: usize = 64 << 10;
+/// What each node's answer takes for a blob however small: the keys, and a padded fragment.
+const ANSWER_BYTES_MIN: usize = 96;
 /// Answers are waited for as long as they take on a busy link. Each repeated request brings several more copies.
 const BYTES_PER_US_MIN: usize = 4;
 
@@ -33,6 +35,8 @@ pub struct BlobCache {
     has_news: bool,
     /// When each node last answered.
     heard_us: BTreeMap<NodeId, Micros>,
+    /// How many nodes may answer a search.
+    nodes: usize,
 }
 
 struct Blob {
@@ -128,7 +132,7 @@ impl BlobFetch {
             let mut bytes = 0;
             for blob_ref in missing.iter().take(count_max) {
                 blob_cache.seek(blob_ref, now_us);
-                bytes += blob_ref.len;
+                bytes += blob_ref.len + blob_cache.nodes * ANSWER_BYTES_MIN;
                 if bytes > bytes_max {
                     break;
                 }
@@ -211,6 +215,7 @@ impl BlobCache {
 
     /// Asks the keepers first: their copies are whole, and the rest are spared the reading.
     pub fn flush(&mut self, bus: &mut MessageBus, view: &View, now_us: Micros) {
+        self.nodes = view.up.len();
         if !std::mem::take(&mut self.has_news) || self.searches.is_empty() {
             return;
         }
