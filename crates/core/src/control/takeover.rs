@@ -25,7 +25,7 @@ use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::view::View;
 use crate::types::roster::Roster;
 use crate::types::rules::Mandate;
-use crate::types::timeout::{ANSWER, LAG, Timeout};
+use crate::types::timeout::{LAG, Timeout};
 use crate::types::{NodeId, Wave};
 use std::sync::Arc;
 
@@ -94,8 +94,10 @@ impl Leader {
             let peer = peers.get_mut(member.id).expect("it was inserted just now");
             peer.symptoms = tally.symptoms.get(&member.id).copied().unwrap_or_default();
             if !has_promised {
-                let is_alive = campaign.probed.get(member.id).is_some();
-                let again_us = if is_alive { election_us } else { election_us.min(cx.allow(ANSWER)) };
+                // One that has not answered the probe either has been silent since that began.
+                let left_us = cx.allow(LAG).saturating_sub(cx.since(campaign.began_us));
+                let is_alive = campaign.probed.get(member.id).is_some() || campaign.is_renewed;
+                let again_us = if is_alive { election_us } else { election_us.min(left_us) };
                 peer.health.await_promise(cx.mono_us(), again_us + cx.allow(STRAGGLING));
             }
         }

@@ -100,6 +100,7 @@ impl Node {
                     self.vote(|election, voter| election.on_prepare(voter, from, term, have, roster, within_us));
                 }
             }
+            Message::Withdrawn(term) => self.vote(|election, voter| election.on_withdrawn(voter, from, term)),
             Message::Promise(promise) => self.on_promise(from, promise),
             Message::Fence { roster, checkpoint, within_us } => {
                 if self.heed(from, roster.version.0) {

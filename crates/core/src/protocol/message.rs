@@ -46,6 +46,8 @@ pub enum Message {
         resigned: Option<Term>,
     },
     Probed(Probed),
+    /// A candidate has given up its bid, so nobody need stand by it.
+    Withdrawn(Term),
     Prepare {
         term: Term,
         have: Holdings,

@@ -25,6 +25,7 @@ const STRAGGLERS: Timeout = Timeout::round_trip(200_000);
 pub struct Campaign {
     phase: Phase,
     pub rank: usize,
+    pub began_us: Micros,
     /// This node has yet to hear a leader, so others may still be starting.
     awaits_stragglers: bool,
     /// It asks for no promises before then.
@@ -54,7 +55,6 @@ enum Phase {
     Probing {
         token: u64,
         enough_us: Option<Micros>,
-        began_us: Micros,
         /// When each answer came. `None` once the old ones have been asked for again.
         came_us: Option<BTreeMap<NodeId, Micros>>,
     },
@@ -123,13 +123,9 @@ impl Campaign {
         resigned: Option<Term>,
     ) -> Self {
         let mut campaign = Self {
-            phase: Phase::Probing {
-                token: cx.rng.random(),
-                enough_us: None,
-                began_us: cx.mono_us(),
-                came_us: Some(BTreeMap::new()),
-            },
+            phase: Phase::Probing { token: cx.rng.random(), enough_us: None, came_us: Some(BTreeMap::new()) },
             rank,
+            began_us: cx.mono_us(),
             awaits_stragglers,
             earliest_us,
             resigned,
@@ -208,7 +204,7 @@ impl Campaign {
     }
 
     pub fn on_probed(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, probed: Probed) -> Mandate {
-        let Phase::Probing { token, enough_us, began_us, came_us } = &mut self.phase else { return Mandate::None };
+        let Phase::Probing { token, enough_us, came_us } = &mut self.phase else { return Mandate::None };
         if probed.token != *token {
             return Mandate::None;
         }
@@ -225,7 +221,7 @@ impl Campaign {
             Mandate::None => None,
             Mandate::Most if self.awaits_stragglers => enough_us.or(Some(cx.mono_us() + cx.allow(STRAGGLERS))),
             // A restarted node that misses the probe does not count until a checkpoint, so those on their way are awaited.
-            Mandate::Most => enough_us.or(Some(cx.mono_us() + cx.since(*began_us).min(cx.allow(STRAGGLERS) / 2))),
+            Mandate::Most => enough_us.or(Some(cx.mono_us() + cx.since(self.began_us).min(cx.allow(STRAGGLERS) / 2))),
             _ => Some(cx.mono_us()),
         }
         .map(|us| us.max(self.earliest_us));
@@ -324,7 +320,11 @@ impl Campaign {
                 *enough_us = None;
                 // Something has changed since the probe, and only a new probe can take that in.
                 if mandate == Mandate::None && are_all_in {
-                    self.deadline_us = self.deadline_us.min(cx.mono_us() + cx.allow(STRAGGLERS));
+                    let may_grow = |roster: &Arc<Roster>| {
+                        roster.version == self.probed_roster && roster.members.len() > self.tally.promised.len()
+                    };
+                    let wait_us = if roster.is_some_and(may_grow) { cx.allow(STRAGGLERS) } else { 0 };
+                    self.deadline_us = self.deadline_us.min(cx.mono_us() + wait_us);
                 }
                 mandate
             }
@@ -391,6 +391,12 @@ impl Campaign {
             }
         }
         roster
+    }
+
+    pub fn withdraw(&self, cx: &mut Context) {
+        if let Some(term) = self.term() {
+            self.tally.promised.keys().for_each(|&node| cx.send(node, Message::Withdrawn(term)));
+        }
     }
 
     /// Says why the bid has failed.

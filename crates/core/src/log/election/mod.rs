@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | any | a heartbeat that is on time | `Following` |
 //! | any | a rival's request for a promise, or its fence | `Promised` |
-//! | `Following`, `Promised` | that node's silence, loss or resignation | `Waiting` |
+//! | `Following`, `Promised` | that node's silence, loss, resignation or withdrawal | `Waiting` |
 //! | `Waiting` | its turn | `Bidding` |
 //! | `Bidding` | a mandate and the whole log | `Promised` to itself, until its own first heartbeat |
 //! | `Bidding` | the end of its time, or a better rival's probe | `Waiting` |
@@ -181,6 +181,14 @@ impl Election {
         }
     }
 
+    pub fn on_withdrawn(&mut self, voter: &mut Voter, from: NodeId, term: Term) {
+        if matches!(self.state, State::Promised { candidate, .. } if candidate == from)
+            && term == voter.store.promised()
+        {
+            self.release(voter);
+        }
+    }
+
     /// Gives up on the leader or the rival that it stands by.
     pub fn release(&mut self, voter: &mut Voter) {
         match self.state {
@@ -281,6 +289,7 @@ impl Election {
         let State::Bidding(campaign) = &mut self.state else { return };
         self.obstacle = voter.store.roster().map(|roster| campaign.obstacle(voter.cx, roster));
         self.survey = campaign.term().is_none().then(|| std::mem::take(&mut campaign.probed));
+        campaign.withdraw(voter.cx);
         let rest_us = self.rounds.rest_us(voter.cx, campaign);
         self.rounds.bids += 1;
         self.wait(voter, rest_us);
