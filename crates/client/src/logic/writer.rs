@@ -186,7 +186,9 @@ impl<B> WriterLogic<B> {
             return None;
         }
         self.patience_us = self.patience_us.max(routes.patience_us(now));
-        self.silent_at.get_or_insert(now + (self.patience_us << self.silences.saturating_sub(2).min(2)));
+        // Only the present patience doubles, or each dead node in the list would cost four times the longest.
+        let doubled_us = routes.patience_us(now) << self.silences.saturating_sub(2).min(2);
+        self.silent_at.get_or_insert(now + self.patience_us.max(doubled_us));
         let ticket = Ticket { node, seq: self.first_seq + self.sent as u64, round: self.round };
         let slot = &mut self.slots[self.sent];
         self.sent += 1;
