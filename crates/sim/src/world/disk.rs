@@ -72,9 +72,9 @@ impl Disk {
     }
 
     /// Whether the node may be short of room. It keeps up to three eighths free, and asks for more at three quarters of the rest.
-    pub fn is_crowded(&self) -> bool {
+    pub fn is_crowded_with(&self, more: usize) -> bool {
         let bytes = || self.segments.values().map(|content| content.len() as u64).sum::<u64>();
-        self.room.is_some_and(|room| bytes() > room * 2 / 5)
+        self.room.is_some_and(|room| bytes() + more as u64 > room * 2 / 5)
     }
 
     /// The promises assume room for the log since the last checkpoint, which no node may delete. So where faults hold

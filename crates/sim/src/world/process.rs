@@ -330,11 +330,11 @@ impl World<'_> {
                 self.stage.record(actor, Kind::Disk, [segment << 40 ^ offset, xxh3_64(&bytes)], || {
                     format!("append: {} bytes to segment {segment} at {offset}", bytes.len())
                 });
+                if machine.disk.is_crowded_with(bytes.len()) {
+                    self.health.history.crowded.insert(node);
+                }
                 if machine.disk.grow_for(bytes.len()) {
                     self.stage.note("disk_enlarged", || node_name(node));
-                }
-                if machine.disk.is_crowded() {
-                    self.health.history.crowded.insert(node);
                 }
                 let transfer = bytes.len() as u64 / self.scenario.machines.disk_mb_s;
                 match machine.disk.begin_append(segment, offset, bytes) {
