@@ -121,6 +121,11 @@ impl Inlet {
         !self.feeds.is_empty() && self.feeds.iter().all(|feed| feed.state == FeedState::Gone)
     }
 
+    /// Whether some runner began after the frames that are needed next.
+    pub fn is_gone_somewhere(&self) -> bool {
+        self.feeds.iter().any(|feed| feed.state == FeedState::Gone)
+    }
+
     fn is_full(&self) -> bool {
         self.bytes > QUEUE_BYTES_MAX || self.queue.len() > QUEUE_WAVES_MAX
     }

@@ -9,7 +9,7 @@ use crate::protocol::feeds::{End, FeedId, FeedReply, HANDFUL_BYTES, Wish, weight
 use crate::protocol::message::{Consumer, Flow, Message, Producer, Question, Slice, Stream};
 use crate::protocol::view::{ClusterState, Course};
 use crate::protocol::{ByCell, Selection};
-use crate::types::timeout::{ANSWER, RETRY};
+use crate::types::timeout::{ANSWER, OVERDUE, RETRY};
 use crate::types::{Micros, NodeId, Wave, planted};
 use std::sync::Arc;
 use wavefront_graph::SignalId;
@@ -169,7 +169,10 @@ impl Watch {
         if self.until.is_some_and(|until| self.position >= Some(until) || around.cx.is_past(self.moved_us, RETRY)) {
             self.reconnect(cluster_state)?;
         }
-        let is_stranded = |inlet: &Inlet| inlet.is_gone() && (inlet.len() == 0 || self.position.is_none());
+        // A runner that has yet to get there may never, while its twin has gone on from a later checkpoint.
+        let is_stuck = self.position.is_some() && around.cx.is_past(self.moved_us, OVERDUE);
+        let is_gone = |inlet: &Inlet| inlet.is_gone() || (is_stuck && inlet.is_gone_somewhere());
+        let is_stranded = |inlet: &Inlet| is_gone(inlet) && (inlet.len() == 0 || self.position.is_none());
         // No runner has the frames of an earlier program, so asking would only cost a round trip.
         let is_too_old = self.position.is_some_and(|position| position < self.since);
         let is_overrun = is_held && self.queued_bytes() > QUEUED_BYTES_MAX;
