@@ -15,4 +15,5 @@ mod readings;
 mod rig;
 mod sections;
 mod shuffled;
+mod tables;
 mod values;
