@@ -21,6 +21,10 @@ Blocks of format 1 have no signposts, and are served that way. A time is found b
 One node took 4.8 million updates a second for 5 minutes, and 527 checkpoints. Its log levelled off at 6.0 GiB. Reads by time of 30, 100 and 200 s before
 took 0.13, 0.10 and 0.07 s. After a restart on that log it held 129 MiB.
 
+A sweep of 100,000 seeds found a fault in the thinning. A new leader thinned its list before it had expired anything, and removed the very bookmark
+at which its predecessor had made the history begin. When the nodes reported that wave, history jumped to the next bookmark. Thinning now follows
+expiry, and spares the bookmark of the oldest named sink.
+
 ## What a long history costs
 
 A node reads all of its log when it starts: **10.8 s** for those 6 GiB. I had taken that for the worst case, and it is not. 438,000 empty
@@ -39,6 +43,8 @@ The better cure is a summary at each segment's end, so that a start reads only t
 It goes into the bits above the output hash, so states of format 1 read as "no change on record". A signal that has changed takes 3 bytes more in a
 checkpoint if it is a reactor, and 7 if it is a source. The crossing is noted by the engine and not by `threshold`: it is the wave in which a reactor
 with one input and a bool value set the timer that then raised it. So users' alarms get it too, and no kind's state changed its shape.
+At first it saved only the input's value, and took the name from the graph. The same sweep showed an alarm that was rewired while on, and
+whose explanation gave the new input the old one's value. It now saves the name and the limits too.
 
 | `explain` on Halvard's graph, three runs | the release | now |
 |---|---|---|

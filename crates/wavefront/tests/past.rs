@@ -95,14 +95,20 @@ fn a_delayed_alarm_is_explained_with_its_limit_and_the_write_that_crossed_it() {
 }
 
 #[test]
-fn an_alarm_is_explained_after_its_history_is_gone_and_its_node_has_restarted() {
+fn an_alarm_is_explained_as_it_rose_after_a_rewiring_a_restart_and_the_end_of_that_history() {
     let mut cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&graph()), &["history_s=2"]);
     let node = cluster.node(0);
     let (wave, time_ms) = raise(&node, 1);
     let (later, _) = write(&node, 2, "load", 170);
+    let mut changed = graph();
+    changed["sources"][1]["initial"] = 999.into();
+    changed["reactors"][0]["inputs"] = json!(["chatter"]);
+    changed["reactors"][0]["params"]["on_above"] = 500.into();
+    common::write_graph(cluster.dir.path(), &changed);
+    Shell::of(&cluster).ok("apply graph.json");
     cluster.kill(0);
     cluster.restart(0).unwrap();
-    let restarted = node.write(3, "chatter", 1);
+    let restarted = node.write(3, "chatter", 998);
     eventually("history to expire", || {
         (node.get("/v1/status")["history_wave"].as_u64() > Some(restarted)).then_some(())
     });

@@ -13,12 +13,12 @@ pub struct Bookmarks<'a> {
     pub max: usize,
 }
 
-/// The first stays, since history begins there.
-pub fn thin(list: &mut VecDeque<Bookmark>, max: usize) {
-    let gap_without = |list: &VecDeque<Bookmark>, place: usize| list[place + 1].wave - list[place - 1].wave;
-    while list.len() > max
-        && let Some(place) = (1..list.len() - newest(max)).min_by_key(|&place| gap_without(list, place))
-    {
+/// The first stays, since history begins there, and so does the one that a named sink at `pinned` starts from.
+pub fn thin(list: &mut VecDeque<Bookmark>, max: usize, pinned: Wave) {
+    while list.len() > max {
+        let is_spare = |&place: &usize| !(list[place].wave..list[place + 1].wave).contains(&pinned);
+        let gap_without = |&place: &usize| list[place + 1].wave - list[place - 1].wave;
+        let Some(place) = (1..list.len() - newest(max)).filter(is_spare).min_by_key(gap_without) else { return };
         list.remove(place);
     }
 }
@@ -94,19 +94,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_long_history_keeps_its_start_its_recent_past_and_even_gaps() {
+    fn a_long_history_keeps_its_start_its_pin_its_recent_past_and_even_gaps() {
         let (mut list, max) = (VecDeque::new(), 64);
         for wave in (0..100_000).map(|count| count * 100) {
             list.push_back(Bookmark { wave, time_ms: wave, end: wave + 1, ..Bookmark::default() });
-            thin(&mut list, max);
+            thin(&mut list, max, 1_234_567);
         }
         let gaps: Vec<Wave> = list.iter().zip(list.range(1..)).map(|(one, next)| next.wave - one.wave).collect();
         assert_eq!((list.len(), list[0].wave), (max, 0));
+        assert!(list.iter().any(|bookmark| bookmark.wave == 1_234_500));
         assert!(gaps[max / 2..].iter().all(|&gap| gap == 100), "{gaps:?}");
         assert!(gaps.iter().all(|&gap| gap < 3 * 10_000_000 / (max as Wave / 2)), "{gaps:?}");
 
         let bookmarks = Bookmarks { list: &list, max };
         assert!(matches!(bookmarks.before(list[max / 2].wave + 99, list[max / 2]), Answer::Located(_)));
-        assert!(matches!(bookmarks.before(list[2].wave - 1, list[1]), Answer::Near(_)));
+        assert!(matches!(bookmarks.before(list[1].wave - 1, list[0]), Answer::Near(_)));
     }
 }

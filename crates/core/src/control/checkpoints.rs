@@ -340,7 +340,6 @@ impl Checkpoints {
         let (Checkpoint { wave, floor, .. }, written) = (&*self.latest, self.latest.log_bytes() + self.written.0);
         cx.debug("checkpoint_saved", format!("wave {wave}, {written} of {} bytes, floor {floor}", self.latest.bytes()));
         self.bookmarks.push_back(self.latest.bookmark(end));
-        bookmarks::thin(&mut self.bookmarks, cx.settings.bookmarks_max);
         true
     }
 
@@ -372,12 +371,14 @@ impl Checkpoints {
     }
 
     /// Takes the named sinks' oldest position as of wave `last`. A commit releases nothing while it may yet be lost.
-    pub fn pin(&mut self, named: Option<Wave>, last: Wave, saved: Wave) {
+    /// Returns whether it has just taken one that is saved.
+    pub fn pin(&mut self, named: Option<Wave>, last: Wave, saved: Wave) -> bool {
         let named = named.unwrap_or(Wave::MAX);
         let settled = self.next_pinned.take_if(|(_, wave)| *wave <= saved);
         self.pinned = settled.map_or(self.pinned, |(position, _)| position).min(named);
         let (next, _) = self.next_pinned.get_or_insert((named, last));
         *next = named.min(*next);
+        settled.is_some()
     }
 
     /// Lets go of history that is dropped, and of what no named sink needs if it is older than `time_ms` or crowds the disks.
@@ -389,6 +390,12 @@ impl Checkpoints {
             }
             self.bookmarks.pop_front();
         }
+    }
+
+    /// Call it only after [`Self::expire`] with a saved pin. An earlier leader may have let go of all before a bookmark
+    /// that this one has yet to reach, and without that bookmark the history would end at the next.
+    pub fn thin(&mut self, max: usize) {
+        bookmarks::thin(&mut self.bookmarks, max, self.pinned);
     }
 
     /// The first checkpoint that is neither before this wave nor carried. If there is none, one is taken soon.

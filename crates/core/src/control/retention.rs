@@ -78,10 +78,13 @@ impl Retention {
         let (crowded, dropped) = self.most;
         // A sink that has lost its history holds on to none.
         let held = sinks.values().copied().filter(|&wave| wave >= checkpoints.history()).min();
-        checkpoints.pin(held, last, saved);
+        let is_pin_saved = checkpoints.pin(held, last, saved);
         let oldest_ms = time_ms.saturating_sub(cx.settings.history_s * 1000);
         let too_many = last.saturating_sub(cx.settings.history_disk_bytes / WAVE_BYTES_CHARGED);
         checkpoints.expire(oldest_ms, crowded.max(too_many), dropped.max(self.lost_through), self.expired_through);
+        if is_pin_saved {
+            checkpoints.thin(cx.settings.bookmarks_max);
+        }
         checkpoints.renewer.is_crowded = self.wants_renewal || crowded.max(too_many) > checkpoints.floor();
 
         let history = checkpoints.history();

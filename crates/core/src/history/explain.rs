@@ -114,11 +114,12 @@ fn alarm(graph: &Graph, signal: SignalId, rise: Option<Box<Rise>>) -> Option<Box
         return None;
     }
     let rose = rise.as_ref().and_then(|rise| rise.rose).map(|(wave, time_ms)| Moment { wave, time_ms });
-    let crossed = rise.and_then(|rise| {
-        let ((wave, time_ms), input) = (rise.began, graph.name(*graph.inputs(signal).first()?).into());
-        Some(Crossing { wave, time_ms, input, value: rise.input?, why: None })
-    });
-    Some(Box::new(Alarm { params: serde_json::from_str(graph.params(signal)).unwrap_or_default(), rose, crossed }))
+    let crossing = rise.and_then(|rise| Some((rise.began, rise.crossing?)));
+    let params = crossing.as_ref().and_then(|(_, crossing)| crossing.params.as_deref());
+    let params = serde_json::from_str(params.unwrap_or(graph.params(signal))).unwrap_or_default();
+    let crossed =
+        crossing.map(|((wave, time_ms), it)| Crossing { wave, time_ms, input: it.input, value: it.value, why: None });
+    Some(Box::new(Alarm { params, rose, crossed }))
 }
 
 /// Each update with its source, and its batch's writer, seq and index.

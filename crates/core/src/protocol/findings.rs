@@ -72,7 +72,7 @@ pub struct Explanation {
 /// Of a reactor whose value is a bool. It is part of the reactor's state, so it outlasts the history.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Alarm {
-    /// They hold its limits.
+    /// They hold its limits, and are those of the crossing if there is one.
     pub params: serde_json::Value,
     /// If it is on.
     pub rose: Option<Moment>,

@@ -25,7 +25,7 @@ use dates::DateTable;
 use indexmap::IndexSet;
 use marks::Marks;
 use outputs::Alarm;
-pub use outputs::{Outputs, Rise};
+pub use outputs::{Crossing, Outputs, Rise};
 use rustc_hash::FxBuildHasher;
 pub use save::{SignalState, Unsaved};
 use source::Source;

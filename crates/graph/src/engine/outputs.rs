@@ -22,10 +22,21 @@ pub struct Outputs {
 pub struct Rise {
     /// The wave and time at which its delay began, or else at which it rose.
     pub began: (u64, u64),
-    /// Its input's value then, if it has only one and that is a number or a bool.
-    pub input: Option<Value>,
+    /// If it has only one input, and that is a number or a bool.
+    pub crossing: Option<Crossing>,
     pub rose: Option<(u64, u64)>,
 }
+
+/// How things were when a rise began. The alarm may have been rewired or retuned since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Crossing {
+    pub input: String,
+    pub value: Value,
+    /// As JSON, unless they are long.
+    pub params: Option<String>,
+}
+
+const PARAMS_BYTES_MAX: usize = 1024;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Alarm {
@@ -52,7 +63,13 @@ impl Engine {
         let level = (reactor.alarm == Alarm::OnALevel)
             .then(|| &self.board.signals[self.edge_slots[reactor.wake_edge as usize + 1] as usize].value);
         let input = level.filter(|value| !matches!(value, Value::Json(_) | Value::Error(_)));
-        let begin = || Box::new(Rise { began: now, input: input.cloned(), rose: None });
+        let (graph, id) = (&self.graph, reactor.id);
+        let cross = |value: &Value| Crossing {
+            input: graph.name(graph.inputs(id)[0]).into(),
+            value: value.clone(),
+            params: Some(graph.params(id)).filter(|params| params.len() <= PARAMS_BYTES_MAX).map(String::from),
+        };
+        let begin = || Box::new(Rise { began: now, crossing: input.map(cross), rose: None });
         let (old, is_delaying) = (reactor.outputs.rise.take(), level.is_some() && reactor.runner.wake_ms().is_some());
         reactor.outputs.rise = match self.board.signals[reactor.slot as usize].value {
             Value::Bool(false) => is_delaying.then(begin),
@@ -154,8 +171,10 @@ mod tests {
     #[test]
     fn an_alarm_remembers_the_crossing_that_raised_it_until_it_clears() {
         let mut loads = vec![Some(9), Some(1), Some(6), Some(7), None, Some(7), None];
-        let rise = Rise { began: (3, 300), input: Some(Value::Int(12)), rose: Some((5, 500)) };
         let [load, alarm] = after(&loads);
+        let params = alarm.rise.clone().and_then(|rise| rise.crossing?.params).filter(|it| it.contains("on_above"));
+        let crossing = Some(Crossing { input: "twice".into(), value: Value::Int(12), params: Some(params.unwrap()) });
+        let rise = Rise { began: (3, 300), crossing, rose: Some((5, 500)) };
         assert_eq!((load.last_change, alarm.last_change, alarm.rise.as_deref()), (4, 5, Some(&rise)));
 
         loads.extend([Some(i64::MAX), Some(3)]);

@@ -41,10 +41,7 @@ impl Explained {
     ) -> Result<(), Violation> {
         let Explanation { signal, signals, last_change, alarm, .. } = &*self.found;
         if let Some(crossed) = alarm.as_ref().and_then(|alarm| alarm.crossed.as_ref()).filter(|it| it.wave == wave) {
-            // Since then the alarm may have been wired to another input.
-            if crossed.why.is_some() || wave == self.found.wave {
-                self.check_value(oracle, &crossed.input, &crossed.value)?;
-            }
+            self.check_value(oracle, &crossed.input, &crossed.value)?;
         }
         if !(last_change.unwrap_or(self.found.wave)..=self.steady_through.max(self.found.wave)).contains(&wave) {
             return Ok(());
