@@ -41,10 +41,12 @@ The hub is a state machine in the core, so the simulator runs the same code. 15%
 Ten minutes of storm took 66 s in the release, though it ran four stretches side by side. By its constants, a stretch of `feeder/*/bill` makes about 100 MB of frames and a lane
 rests at 12 MB, so the lanes mostly ran one after another. Stretches are now cut to fit, and there are lanes for half of the cores. In samples during a
 replay, 13 to 16 of 16 were ready to run nearly all the time. 130 s of storm cost them 23.6 s of processor time, so ten minutes should cost about 110 s, or 7 s on 16 idle cores.
-That was before replays got the cells' prefetching pass.
+With the cells' prefetching pass a second of storm cost 0.13 s in place of 0.18, though in another run: there 20 sinks on five nodes returned after one minute, and
+their replays took 52 s of processor time in all. They caught up in 15 to 19 s at a load of 124. A full ten minutes has not been timed.
 
 A replay used to outrun its sink, be dropped at 32 MB, and start again. It now waits for the hub, and the hub for the fastest reader.
 
 ## Wrong guesses
+- I had bounded each sink's buffer and thought that was all. The hub's own queue of waves had no bound, nor had the places that a shared frame takes in 65,000 queues.
 - I took a late sink in the simulator for a fault of the node. The real gRPC server tells a sink every 100 ms that it is working, and the simulator did so only for sinks that replay by choice.
 - Low priority means that a replay crawls on a full machine: 18 s for one minute of storm at a load of 70. Live waves had a p99 of 85 ms before and 89 meanwhile.
