@@ -36,7 +36,7 @@ fn drawn_scenarios() {
     assert_reached(&sweep, &["wave_explained", "last_change_explained", "archive_exported"]);
     assert_reached(&sweep, &["time_dated", "log_searched"]);
     assert_reached(&sweep, &["struck_on_graph_changed", "feed_probed", "refused_at_head", "refusal_in_doubt"]);
-    assert_reached(&sweep, &["spare_released"]);
+    assert_reached(&sweep, &["spare_released", "chunks_reused"]);
 }
 
 /// A later change to the node shifts the timing, so the neighbours of the seed that found the bug are played too.

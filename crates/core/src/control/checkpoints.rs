@@ -43,8 +43,10 @@ const GENTLE_CHUNK_BYTES: usize = 128 << 10;
 const GENTLE_BYTES_PER_US: usize = 32;
 /// States may get lost on their way. The wait doubles each time, as a cell may also just be slow.
 const COLLECTING: Timeout = Timeout::with_slack_percent(1_500_000, 800);
-/// A block names blobs up to this size, since a repair or an export handles them together.
-const NAMED_BYTES_MAX: usize = 2 << 20;
+/// A repair or an export handles together the blobs that one block names. Within this range of sizes it names as many as
+/// keep the checkpoint from waiting long for waves.
+const NAMED_BYTES: (usize, usize) = (2 << 20, 16 << 20);
+const NAMED_BYTES_PER_US: usize = 256;
 
 pub struct Checkpoints {
     /// From which runners start. It is saved, unless it is the first of a new program.
@@ -92,10 +94,11 @@ enum Stage {
     Switched,
 }
 
-/// As many as one block names.
-pub fn take_names(unnamed: &mut VecDeque<BlobRef>) -> Vec<BlobRef> {
+/// As many as one block names, with waves this far apart.
+pub fn take_names(unnamed: &mut VecDeque<BlobRef>, gap_us: Micros) -> Vec<BlobRef> {
+    let bytes_max = (gap_us as usize * NAMED_BYTES_PER_US).clamp(NAMED_BYTES.0, NAMED_BYTES.1);
     let (mut names, mut bytes) = (vec![], 0);
-    while let Some(blob_ref) = unnamed.pop_front_if(|_| bytes < NAMED_BYTES_MAX) {
+    while let Some(blob_ref) = unnamed.pop_front_if(|_| bytes < bytes_max) {
         bytes += blob_ref.len;
         names.push(blob_ref);
     }
@@ -281,9 +284,9 @@ impl Checkpoints {
     }
 
     /// The blobs that the next block names. Call it before [`Self::next_chunk`].
-    pub fn next_names(&mut self) -> Vec<BlobRef> {
+    pub fn next_names(&mut self, gap_us: Micros) -> Vec<BlobRef> {
         match self.stage {
-            Stage::Writing { .. } => take_names(&mut self.unnamed),
+            Stage::Writing { .. } => take_names(&mut self.unnamed, gap_us),
             Stage::Switching(_) => self.unnamed.drain(..).collect(),
             _ => vec![],
         }

@@ -103,7 +103,7 @@ impl Foundation {
         );
         let mut blocks: Vec<Block> = vec![];
         while blocks.last().is_none_or(|last| last.chunk.is_none()) {
-            let states = super::checkpoints::take_names(&mut self.unnamed);
+            let states = super::checkpoints::take_names(&mut self.unnamed, 0);
             let chunk = || Chunk { checkpoint: first, is_last: true, is_change: false, bytes: checkpoint.encode() };
             blocks.push(Block {
                 wave: first + 1 + blocks.len() as u64,

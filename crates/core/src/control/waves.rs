@@ -118,7 +118,7 @@ impl Leader {
             || self.changes.wants_checkpoint(&self.checkpoints)
             || self.checkpoints.is_due(cx, wave);
         let copies = if self.checkpoints.has_chunks() { audience!(self).copies(cx) } else { 1 };
-        let states = self.checkpoints.next_names();
+        let states = self.checkpoints.next_names(self.pace.gap_us);
         let block = Block {
             wave,
             origin: self.term,
