@@ -13,10 +13,12 @@ use crate::types::Wave;
 /// While something waits for the floor, each checkpoint renews so many blobs of each cell, or else this part of it.
 const URGENT_BLOBS: usize = 16;
 const URGENT_PART: usize = 4;
+/// Otherwise it renews this many at most, on average, and the rest stays owed. A checkpoint that takes long makes the next larger.
+const ROUTINE_BLOBS: usize = 2;
 /// In place of `garbage_percent`, on disks that are filling up.
 const CROWDED_PERCENT: usize = 25;
-/// There, so much is renewed in any case. It costs little, and a small disk cannot afford to wait.
-const CROWDED_BYTES_MIN: usize = 4 << 20;
+/// So much costs little to renew at once. On such disks that is done in any case, as a small one cannot afford to wait.
+const SMALL_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Renewer {
@@ -63,13 +65,17 @@ impl Renewer {
         let (bytes, blob_bytes) = (in_blobs().map(|state| state.bytes).sum::<usize>(), cx.settings.blob_bytes);
         let due_at = |percent: usize| self.owed_bytes.saturating_mul(100) / percent.max(1);
         let is_crowded = !std::mem::replace(&mut self.has_begun, true) || self.is_crowded;
-        let least = if is_crowded { due_at(CROWDED_PERCENT).max(CROWDED_BYTES_MIN) } else { 0 };
-        let due = due_at(cx.settings.garbage_percent).max(least);
-        let may_renew = !holds_waves || (is_crowded && bytes <= CROWDED_BYTES_MIN);
+        let least = if is_crowded { due_at(CROWDED_PERCENT).max(SMALL_BYTES) } else { 0 };
+        let (one_each, routine) = (in_blobs().count().saturating_mul(blob_bytes), due_at(cx.settings.garbage_percent));
+        let due = routine.min(one_each.saturating_mul(ROUTINE_BLOBS).max(SMALL_BYTES)).max(least).min(bytes);
+        let may_renew = !holds_waves || (is_crowded && bytes <= SMALL_BYTES);
         // Each cell renews one blob at least.
-        let is_worthwhile = may_renew && due >= bytes.min(in_blobs().count().saturating_mul(blob_bytes));
-        self.owed_bytes = if is_worthwhile { 0 } else { self.owed_bytes };
-        let due = if is_worthwhile { due.min(bytes) } else { 0 };
+        let due = if may_renew && due >= bytes.min(one_each) { due } else { 0 };
+        let unpaid = routine.min(bytes).saturating_sub(due);
+        if due > 0 {
+            self.owed_bytes = if is_crowded { 0 } else { unpaid.saturating_mul(cx.settings.garbage_percent) / 100 };
+        }
+        self.owed_bytes = if bytes == 0 { 0 } else { self.owed_bytes };
         let (wanted, urgent_bytes) =
             (if holds_waves { 0 } else { self.wanted }, blob_bytes.saturating_mul(URGENT_BLOBS));
         let quota =
