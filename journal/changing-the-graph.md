@@ -1,5 +1,7 @@
 # Changing the graph between two waves
 
+[A later entry](edits-and-state-in-place.md) replaces how state is carried, and lifts the limit.
+
 ## The problem
 
 Operators move a transformer between feeders, add meters and retune alarms every day. A restart for each would lose state or

@@ -134,6 +134,18 @@ tests:
           - exp_labels: {job: wavefront, severity: warning}
             exp_annotations: {summary: "Disks that are full, failing or frozen: 1."}
 
+  - name: memory runs short
+    interval: 15s
+    input_series:
+      - {series: 'wavefront_nodes_short_of_memory{job="wavefront", instance="a"}', values: 0x8 1x12}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: WavefrontMemoryShort}
+      - eval_time: 4m
+        alertname: WavefrontMemoryShort
+        exp_alerts:
+          - exp_labels: {job: wavefront, severity: warning}
+            exp_annotations: {summary: "Nodes that are low on memory, or out of it: 1."}
+
   - name: most clocks jump
     interval: 15s
     input_series:
