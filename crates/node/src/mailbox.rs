@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use std::io;
 use std::net::SocketAddr;
 use tokio::sync::oneshot;
-use wavefront_core::{Input, Request, RequestId, Status};
+use wavefront_core::{Input, NodeId, Request, RequestId, Status};
 
 /// Past this many unread messages, clients' requests are refused. All others answer something that the node asked for.
 const UNREAD_MAX: usize = 1 << 18;
@@ -18,7 +18,7 @@ pub enum Message {
     Cancel(RequestId),
     Status(oneshot::Sender<Status>),
     Written(Box<Loan>),
-    Resolved { peer: crate::peers::Lane, addresses: io::Result<Vec<SocketAddr>> },
+    Resolved { peer: NodeId, addresses: io::Result<Vec<SocketAddr>> },
 }
 
 pub struct Mailbox {

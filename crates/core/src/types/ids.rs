@@ -47,7 +47,7 @@ impl std::fmt::Display for ClusterId {
 }
 
 /// A packet goes before all that wait in later classes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Class {
     /// Heartbeats, votes and acknowledgements.
     Control,

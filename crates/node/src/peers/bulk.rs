@@ -6,6 +6,7 @@ use crate::mailbox::{Mailbox, Message};
 use mio::Token;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::sync::Arc;
+use wavefront_core::NodeId;
 
 /// Less than this is written sooner than a thread wakes.
 pub const BYTES_MIN: usize = 128 << 10;
@@ -14,7 +15,7 @@ const THREADS_MAX: usize = 4;
 
 /// A connection and its queue. No socket blocks, so they are back once it has taken what it has room for.
 pub struct Loan {
-    pub peer: super::Lane,
+    pub peer: NodeId,
     pub token: Token,
     pub connection: Connection,
     pub outbox: Outbox,

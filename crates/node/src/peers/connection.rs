@@ -31,7 +31,7 @@ pub struct Connection {
     inbox: Inbox,
     pub remote: SocketAddr,
     /// Whom packets sent here are meant for: the dialled address, or else the hello's.
-    pub peer: Option<super::Lane>,
+    pub peer: Option<NodeId>,
     /// The other side's hello, and when that came.
     pub greeted: Option<(Hello, Micros)>,
     pub is_dialled: bool,
@@ -46,7 +46,7 @@ impl Connection {
         mut stream: TcpStream,
         session: Option<Session>,
         remote: SocketAddr,
-        dialled: Option<super::Lane>,
+        dialled: Option<NodeId>,
         registry: &Registry,
         token: Token,
     ) -> io::Result<Self> {
@@ -63,7 +63,7 @@ impl Connection {
     }
 
     pub fn dialled(&self) -> Option<NodeId> {
-        self.peer.filter(|_| self.is_dialled).map(|(node, _)| node)
+        self.peer.filter(|_| self.is_dialled)
     }
 
     /// Whether TCP waits ever longer to send a packet again, be it the first of a dial. A peer that only reads slowly

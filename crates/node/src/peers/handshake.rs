@@ -6,7 +6,7 @@ use super::wire::{frame, invalid, not_a_peer};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use std::io;
-use wavefront_core::{Class, ClusterId, NodeId};
+use wavefront_core::{ClusterId, NodeId};
 
 const MAGIC: &[u8] = b"wavefront";
 const VERSION: u8 = 2;
@@ -14,8 +14,6 @@ const VERSION: u8 = 2;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Hello {
     pub from: NodeId,
-    /// What the connection carries.
-    pub class: Class,
     /// `None` from a node that has yet to join.
     cluster: Option<ClusterId>,
     /// Whom the sender has dialled. Its packets follow at once, so it is the other end that must refuse them.
@@ -56,10 +54,9 @@ impl Identity {
     }
 
     /// With its length in front.
-    pub fn hello(&self, lane: Option<super::Lane>) -> Vec<u8> {
-        let (to, class) = (lane.map(|lane| lane.0), lane.map_or(Class::Control, |lane| lane.1));
+    pub fn hello(&self, to: Option<NodeId>) -> Vec<u8> {
         let is_to_seed = to.is_some_and(|to| self.seeds.contains(&to));
-        let hello = Hello { from: self.node, class, cluster: self.cluster, to, is_to_seed };
+        let hello = Hello { from: self.node, cluster: self.cluster, to, is_to_seed };
         frame(&postcard::to_extend(&hello, [MAGIC, &[VERSION]].concat()).expect("numbers can be encoded"))
     }
 

@@ -58,9 +58,6 @@ const ACCEPT_RETRY_US: Micros = 100_000;
 /// Accepted connections that have not said hello yet. One more ends the oldest.
 const STRANGERS_MAX: usize = 1024;
 
-/// Each class has a connection of its own with a peer.
-pub type Lane = (NodeId, Class);
-
 pub struct Peers {
     identity: Identity,
     listener: TcpListener,
@@ -69,12 +66,12 @@ pub struct Peers {
     tls: Option<LatestTls>,
     /// How often they have changed.
     certificates: u64,
-    peers: FxHashMap<Lane, Peer>,
+    peers: FxHashMap<NodeId, Peer>,
     connections: FxHashMap<Token, Connection>,
     strangers: BTreeSet<Token>,
     last_token: Token,
     readable: Vec<Token>,
-    writable: Vec<Lane>,
+    writable: Vec<NodeId>,
     timers: BTreeSet<(Micros, Timer)>,
     arrivals: Arrivals,
     scratch: Box<[u8]>,
@@ -98,7 +95,7 @@ struct Peer {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Timer {
     Accept,
-    Backoff(Lane),
+    Backoff(NodeId),
     Dial(Token),
     Hello(Token),
 }
@@ -155,7 +152,7 @@ impl Peers {
         }
         let Some(connection) = self.connections.get_mut(&token) else { return };
         if !connection.is_open
-            && let Err(error) = connection.open(&self.identity.hello(connection.peer.filter(|_| connection.is_dialled)))
+            && let Err(error) = connection.open(&self.identity.hello(connection.dialled()))
         {
             return self.close(token, &error, now);
         }
@@ -164,7 +161,7 @@ impl Peers {
         if (event.is_readable() || connection.is_closing) && !self.readable.contains(&token) {
             self.readable.push(token);
         }
-        let has_queue = |id: &Lane| self.peers.get(id).is_some_and(|peer| !peer.outbox.is_empty());
+        let has_queue = |id: &NodeId| self.peers.get(id).is_some_and(|peer| !peer.outbox.is_empty());
         self.writable.extend(connection.peer.filter(has_queue));
     }
 
@@ -211,7 +208,6 @@ impl Peers {
     }
 
     pub fn queue(&mut self, to: NodeId, address: Arc<str>, class: Class, packet: Vec<Bytes>) {
-        let to = (to, class);
         let peer = self.peers.entry(to).or_default();
         // A peer with a queue is already listed, or waits for an event or a timer that will list it.
         if peer.outbox.is_empty() {
@@ -280,10 +276,6 @@ impl Peers {
 
     /// A dial that is still under way is given up for this one.
     pub fn redial(&mut self, id: NodeId, now: Micros) {
-        Class::ALL.into_iter().for_each(|class| self.redial_lane((id, class), now));
-    }
-
-    fn redial_lane(&mut self, id: Lane, now: Micros) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         if peer.connections.is_empty() || !is_stuck(peer, &self.connections) {
             return;
@@ -294,7 +286,7 @@ impl Peers {
         }
     }
 
-    fn resolve(&mut self, id: Lane, now: Micros) {
+    fn resolve(&mut self, id: NodeId, now: Micros) {
         let peer = self.peers.entry(id).or_default();
         let Some(address) = peer.address.clone() else { return };
         peer.is_waiting = true;
@@ -310,7 +302,7 @@ impl Peers {
         }
     }
 
-    pub fn on_resolved(&mut self, id: Lane, addresses: io::Result<Vec<SocketAddr>>, now: Micros) {
+    pub fn on_resolved(&mut self, id: NodeId, addresses: io::Result<Vec<SocketAddr>>, now: Micros) {
         let peer = self.peers.entry(id).or_default();
         peer.is_waiting = false;
         if !is_stuck(peer, &self.connections) {
@@ -351,7 +343,7 @@ impl Peers {
         }
     }
 
-    fn add(&mut self, stream: TcpStream, remote: SocketAddr, dialled: Option<Lane>) -> io::Result<Token> {
+    fn add(&mut self, stream: TcpStream, remote: SocketAddr, dialled: Option<NodeId>) -> io::Result<Token> {
         self.last_token.0 += 1;
         let session = self.tls.as_ref().map(|tls| Session::new(tls.borrow().clone(), dialled.is_some())).transpose()?;
         let connection = Connection::new(stream, session, remote, dialled, &self.registry, self.last_token)?;
@@ -372,7 +364,7 @@ impl Peers {
         self.identity.check(&hello, connection.dialled())?;
         connection.greeted = Some((hello, now));
         self.strangers.remove(&token);
-        connection.peer = connection.peer.or(self.identity.is_meant_by(&hello).then_some((hello.from, hello.class)));
+        connection.peer = connection.peer.or(self.identity.is_meant_by(&hello).then_some(hello.from));
         let Some(id) = connection.peer else { return Ok(()) };
         self.adopt(id, token, now);
         self.peers.entry(id).or_default().failures = 0;
@@ -380,7 +372,7 @@ impl Peers {
     }
 
     /// A node dials only when its connections are stuck or gone. So, unless the dials crossed, the earlier ones are dead.
-    fn adopt(&mut self, id: Lane, token: Token, now: Micros) {
+    fn adopt(&mut self, id: NodeId, token: Token, now: Micros) {
         let peer = self.peers.entry(id).or_default();
         let writing_to = peer.connections.first().copied();
         let place = peer.connections.iter().position(|&own| own == token);
@@ -398,7 +390,7 @@ impl Peers {
             self.writable.push(id);
         }
         if !dead.is_empty() {
-            self.arrivals.push(id.0, Input::Reconnected(id.0), now);
+            self.arrivals.push(id, Input::Reconnected(id), now);
         }
     }
 
@@ -442,11 +434,11 @@ impl Peers {
         if peer.connections.is_empty() {
             self.lose(id, cause, now);
         } else if was_first {
-            self.arrivals.push(id.0, Input::Reconnected(id.0), now);
+            self.arrivals.push(id, Input::Reconnected(id), now);
         }
     }
 
-    fn lose(&mut self, id: Lane, cause: &io::Error, now: Micros) {
+    fn lose(&mut self, id: NodeId, cause: &io::Error, now: Micros) {
         let peer = self.peers.entry(id).or_default();
         if let (0, Some(address)) = (peer.failures, &peer.address) {
             tracing::info!(%address, "no connection with a peer: {cause}");
@@ -454,6 +446,6 @@ impl Peers {
         let backoff_us = BACKOFF_US_MAX.min(BACKOFF_US_MIN << peer.failures.min(16));
         (peer.outbox, peer.is_waiting, peer.failures) = (Outbox::default(), true, peer.failures.wrapping_add(1));
         self.timers.insert((now + backoff_us, Timer::Backoff(id)));
-        self.arrivals.push(id.0, Input::PeerLost(id.0), now);
+        self.arrivals.push(id, Input::PeerLost(id), now);
     }
 }

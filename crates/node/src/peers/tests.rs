@@ -161,7 +161,7 @@ fn a_trusted_certificate_of_another_name_makes_no_peer() {
     let config = config.with_client_auth_cert(chain, PrivateKeyDer::from_pem_slice(&other_identity).unwrap());
     let session = rustls::ClientConnection::new(config.unwrap().into(), NODE_NAME.try_into().unwrap()).unwrap();
     let mut stream = rustls::StreamOwned::new(session, std::net::TcpStream::connect(&*node.address).unwrap());
-    let hello = Identity::new("printer:1", &[]).hello(Some((node.id(), Class::Live)));
+    let hello = Identity::new("printer:1", &[]).hello(Some(node.id()));
     let visitor = std::thread::spawn(move || {
         stream.write_all(&[hello, wire::frame(b"a packet")].concat()).unwrap();
         io::Read::read(&mut stream, &mut [0]).unwrap_or(0)
@@ -218,7 +218,7 @@ fn a_peer_that_dies_is_lost_after_its_last_packet_and_on_each_refusal() {
 fn a_new_connection_replaces_one_that_died_in_silence() {
     let (mut a, mut b) = (End::new(), End::new());
     let mut silent = std::net::TcpStream::connect(&*b.address).unwrap();
-    silent.write_all(&a.peers.identity.hello(Some((b.id(), Class::Live)))).unwrap();
+    silent.write_all(&a.peers.identity.hello(Some(b.id()))).unwrap();
     until([&mut b], |[b]| !b.peers.peers.is_empty());
     a.send(&b.address, "back again");
     until([&mut a, &mut b], |[_, b]| !b.packets.is_empty());
