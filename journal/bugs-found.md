@@ -137,37 +137,32 @@ Wrong guesses:
   take turns at the lock of its record, and that sink wrote one frame a turn, where those that came parsed from a pipe wrote three. On a busy machine, beside 25 threads that share
   such a lock, a sink read 30,000 to 80,000 frames a second. A loop that took the lock for each frame did 150 to 1,000, before the reader thread too, and mostly as few with no client at all.
   A hand-over without locks changed nothing. Reads of 1 MB gave 2 to 3 times the rate only beside eight spinning threads, for small frames without TLS. We kept neither.
+- Partitions that leave one link or one node between the sides, TCP's back-off after a lossy spell, lossy successors, and crawling twins are in [Routes and bad links](routes-and-bad-links.md).
+- Nodes that died as a large cluster restarted were excused along with those that were unpacking the program (11562216). Only a node that has reported is excused now.
 
 ## Still open
-A leader that crawls and then goes deaf excuses the silence as its own delay, while its heartbeats keep the others from electing another (7058724; 2 of 100 seeds of its shrunk scenario).
-An election among 28 nodes that needs many detours took over 1.7 s (6000711). After all processes restarted, the winner lost a fifth of its packets and had to resign (7004922).
+A leader that crawls and then goes deaf excuses the silence as its own delay, while its heartbeats keep the others from electing another (`leader-crawls-and-goes-deaf`, 1 seed of 300).
 
 Each loss of a leader, or of a cell's only runner, costs 0.5 to 1.3 s on links of 1 to 50 ms. Three within 2 s can miss the promise.
 With `runners = 1` on such links, a minority that includes the leader and crawls or loses packets comes to 1.9 s in about one run of a hundred.
 So does a leader that begins to crawl within half a second of its election, since it cannot tell that from overload.
 
-A fifth of the packets lost on four of nine nodes, the leader among them, with relays, shards and links of 1 to 50 ms, came to 2.0 or 2.1 s in 2 of 2,000 runs,
-and in 83 with `runners = 1` (21042286). A leader that resigned sooner, once most nodes had lately been lossy, made that 233.
+A fifth of the packets lost on four of nine nodes, the leader among them, with relays, shards, links of 1 to 50 ms and `runners = 1`, misses the 2 s in 4 of 1,000 runs (`lossy-successors`).
+The next leader is then lossy too, and [does not know it](routes-and-bad-links.md#what-is-left). With two runners, none of 1,000 came to 1.5 s.
 
-A partition that leaves one link between its sides delayed outputs past 2 s in 4 of 10 cuts on 24 real nodes, by up to 3.7 s, and once for the whole cut of 6 s
-(`checks/run --case zones --faults cut-but-one`). Nodes that only a detour reaches stay up and keep their cells, while not every pair finds a way. Trying the third nodes
-of other detours first changed nothing in 120 seeds, and was dropped.
-
-With a bare majority, a short lossy spell can cost over 2 s (8059262, 8027293, 8073963). TCP's back-off seems to outlast the fault; dialling again on a stall was not tried.
 After a power cut, a new leader that is at once slowed or lost costs a second election (8098686, 8020903). In 8059161, 8033203 and 8097034 the checker seems to count
 joining or evicted nodes as members; it has not been changed. 8046244 is not diagnosed.
-The last sweep's failures are not diagnosed. No write for 5 s: 10087831, 10051343, 10035783, 10031960. A drain did not end: 10066435. Late: 10075568, 10038464, 10064278,
-10006016, 10070553, 10053981, 10090947, 10030553, 10040563, 10036126, 10092697, 10043899.
+The last sweep's failures are not diagnosed. No write for 5 s: 10087831, 10035783, 10031960. A drain did not end: 10066435. Late: 10038464, 10064278,
+10006016, 10053981, 10090947, 10036126.
 An outage and a hanging reactor add up (7019051), and so do two elections around a drain (8061265). A hung runner's mark as slow seems to expire while it still hangs (8054343 of 8054340's scenario).
 
-With a bare majority of 57 nodes on links of 100 Mbit/s, whole copies of a change's block can take longer than a leader waits (`copies-for-stalled-disks`, 1 seed in 100).
+With a bare majority of 57 nodes on links of 100 Mbit/s, whole copies of a change's block could take longer than a leader waits (`copies-for-stalled-disks`, 1 seed in 100). None of 200 seeds fails now, though nothing was aimed at it.
 
 A sink that needed a replay was once just over 2 s late, with a bare majority of 26 nodes and ingest shards (11128301 on `b53a509`). That seed passes now, but was not diagnosed.
 
 A restart of all nodes, a change of the graph and the loss of the new leader within a second, on links of 1 to 50 ms, miss the 2 s in 1 seed of 300 (`resumed-before-a-change`).
 
-A leader that a bare majority needed ran at a tenth of its speed, with 40 µs for each packet (7048149). The other 26 nodes searched for ways round it with some 400 pings
-a second, which it answered, and it fell too far behind to give a promise in time.
+With 14 of 27 small machines slowed, a change of the graph and two elections within a second came to 2.04 s (7048157 of 7048149's scenario, 1 seed of 12).
 
 With `queue_bytes = 0`, a bare majority of 25 nodes and two changes of the graph, a shard's line was late for 4 s on end, and one writer was refused as overload each time (7000133).
 That seed passes now, but only because its timing has changed.

@@ -15,8 +15,36 @@ A session for each peer, with three channels in strict priority (`net/`).
 | how much bulk | what arrived in two round trips and 25 ms | a fixed rate, as before: wrong by 100 times between loopback and a small machine |
 | acknowledgements | ride with the next segment, or go alone after 40 ms | alone at every tick: on real machines each costs as much as a wave's packet |
 
-**A connection for each class, or one?** Only one connection was built: segments of at most 256 KB, queued by class in the driver, and `TCP_NOTSENT_LOWAT` so that the
-kernel holds little. The argument against three is that a packet is the cost that matters, and one write carries all classes. It was not measured, so this choice is still open.
+[Routes and bad links](routes-and-bad-links.md) has how detours are found now.
+
+**A connection for each class, or one?** One has segments of at most 256 KB, queued by class in the driver, and `TCP_NOTSENT_LOWAT` at 128 KB. The other is the commit
+"Give each class of packets a connection of its own". Two more forms were a line or two away: bulk alone on a second connection, and one connection with 16 KB for both the limit and bulk's segments.
+
+Five real nodes, each in a network namespace behind `tc tbf`, took a twentieth of Halvard's graph under live load while one was wiped and refilled. A temporary stamp on each packet gave its time from the
+sender's queue to the refilled node. Each figure is the middle run's, or the mean of two, over 5 s. The machine was shared and overloaded, so medians are sound, but a p99 varied threefold between runs.
+
+| link | connections | runs | control p50 / p99, ms | live p50 / p99 | write to sink p50 / p99 | processor, ms a second |
+|---|---|---|---|---|---|---|
+| each sends 50 Mbit/s | one | 3 | 29 / 56 | 26 / 64 | 58 / 143 | 1,176 |
+| | three | 3 | 2 / 18 | 3 / 52 | 42 / 194 | 1,212 |
+| and loses 1% | one | 2 | 31 / 62 | 31 / 58 | 36 / 276 | 1,577 |
+| | three | 2 | 1 / 19 | 1 / 167 | 30 / 475 | 1,966 |
+| *later, on a busier machine* | | | | | | |
+| each sends 50 Mbit/s | one | 3 | 29 / 106 | 5 / 106 | 94 / 318 | 960 |
+| | two | 3 | 3 / 31 | 4 / 27 | 75 / 210 | 924 |
+| | one, with 16 KB | 3 | 8 / 32 | 8 / 34 | 32 / 486 | 1,892 |
+| each receives 50 Mbit/s | one | 3 | 32 / 112 | 39 / 124 | 126 / 337 | 596 |
+| | two | 3 | 1 / 40 | 1 / 65 | 76 / 219 | 726 |
+| each sends 1 Gbit/s | one | 3 | 13 / 80 | 14 / 73 | 79 / 238 | 698 |
+| | two | 3 | 2 / 26 | 2 / 26 | 80 / 216 | 764 |
+
+Without bulk, one and three connections both had medians of 0.1 to 0.4 ms.
+
+So our guess was wrong in part. Behind bulk, a packet on one connection waits for what the socket holds, about 25 ms at 50 Mbit/s, and a connection of its own spares it that. Processor time could not tell one, two and three apart.
+The small buffer had elections in 7 of its 12 runs, against 1 of 12 for one connection and for two; some of that was the machine.
+
+**We kept one, narrowly.** The wait is a twelfth of a leader's time-out, and only while bulk fills a slow link. Three connections gave sinks a worse p99, most with losses, probably since a thin stream waits for TCP's timer where bulk behind it would have shown the gap.
+Two look best here, but would double the sockets and handshakes of a large cluster, which five nodes cannot show, and the simulator would need another model of order. On links of 100 Mbit/s or less, two are worth measuring at scale.
 
 **What failed.**
 - When a hub was late, all 149 of its peers searched for detours at once, through the leader too, and that made the leader late. A first search in a large cluster now tries one
