@@ -45,3 +45,7 @@ class Backup:
             expect("identity", "a write that names the first cluster is refused", is_refused, True)
             _, frame = session.insist(f"/v1/read?signals={session.load.modelled}", nodes=nodes)
             session.record.add("restored", backup_asked=self._asked, **frame)
+            if session.load.books:
+                session.record.add(
+                    "keyed-restored", **session.insist("/v1/read?signals=book/out/*,book/count", nodes=nodes)[1]
+                )

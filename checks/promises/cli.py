@@ -28,6 +28,10 @@ class Case:
     load: Load = Load()  # noqa: RUF009 (it is frozen)
 
 
+_SMALL_BLOBS = (
+    *("--set", "blob_bytes=30000", "--set", "cell_state_bytes=2000000", "--set", "segment_bytes=1000000"),
+    *("--set", "busy_writers=8", "--set", "bookmarks_max=8", "--set", "history_memory_bytes=500000"),
+)
 CASES = {
     "plain": Case(5),
     "tls": Case(3, tls=True),
@@ -52,6 +56,8 @@ CASES = {
         faults=("kill-leader", "pause-leader", "wipe-minority", "kill-everyone", "strand-majority", "flurry"),
         load=Load(flood=True),
     ),
+    "tables": Case(5, _SMALL_BLOBS, load=Load(books=True)),
+    "tables-large": Case(9, (*_SMALL_BLOBS, "--link-delay-ms", "1..50"), load=Load(books=True)),
     "evicting": Case(
         5, ("--set", "evict_after_s=2", "--set", "segment_bytes=200000", "--set", "history_memory_bytes=50000")
     ),

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from . import ending, imports, sinks, visitors, workload, writers
+from . import books, ending, imports, sinks, visitors, workload, writers
 from .backup import Backup
 from .record import Dated
 from .session import PATIENCE_S, Session
@@ -64,6 +64,9 @@ def drive(session: Session, faults: Callable[[], None], expected_s: float) -> No
         start("lag", _measure_own_lag),
         *([start("unauthorised", visitors.unauthorised)] if session.keys else []),
     ]
+    if session.load.books:
+        clients += [start("bookkeeper", books.writer), start("auditor", books.reader)]
+        clients.append(start("crowd", books.listen_to_crowd))
     ebb = threading.Event()
     flood = [start(f"flood-{number}", writers.flooding, ebb) for number in range(FLOODERS if session.load.flood else 0)]
     try:
@@ -87,6 +90,8 @@ def drive(session: Session, faults: Callable[[], None], expected_s: float) -> No
     idle_from = time.time()
     time.sleep(2)
     session.record.add("idle", began=idle_from, loaded_until=loaded_until)
+    if session.load.books:
+        books.read(session, "book/out/*")
     asked, last = time.time(), session.insist(f"/v1/read?signals={everything}")[1]
     visitors.record_read(session, asked, everything, None, last)
     session.record.add("set-aside", **session.insist("/v1/set-aside?signals=metered/*")[1])

@@ -21,6 +21,8 @@ def judge(title: str, path: Path, forge: bool) -> Verdict:
     broken = list(safety.violations(record))
     counts = {kind: len(record[kind]) for kind in ("fault", "sent", "frame", "read", "explanation", "committed")}
     counts |= {kind: len(record[kind]) for kind in ("applied", "rows", "restored", "forgotten")}
+    if record["keyed-open"]:
+        counts |= {kind: len(record[kind]) for kind in ("keyed-frame", "keyed-read", "keyed-restored")}
     if record["ebbed"]:
         counts["shed"] = len(record["shed"])
     broken += [

@@ -1,10 +1,11 @@
 """Judges a record by the promises that hold however slow the machines are."""
 
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
-from . import workload
+from . import books, workload
 from .record import Json, Record
 from .truth import Truth, Values, imported_rows, parse, select, values_of
 
@@ -22,6 +23,7 @@ def violations(record: Record) -> Violations:
     truth = Truth(record)
     for check in (_receipts, _times, _streams, _reads, _explanations, _changes, _imports, _set_aside, _restores):
         yield from check(record, truth)
+    yield from books.violations(record, truth)
 
 
 def _compare(rule: str, what: str, got: Values, due: Values) -> Violations:
@@ -114,6 +116,10 @@ def _reads(record: Record, truth: Truth) -> Violations:
     for read in record["read"]:
         if read["wanted"] not in (None, read["wave"]):
             yield "history", f"a read of wave {read['wanted']} gave wave {read['wave']}"
+        if "at_ms" in read:
+            due = truth.waves[bisect_right(truth.waves, read["at_ms"], key=truth.times.__getitem__) - 1]
+            if read["wave"] != due:
+                yield "history", f"a read at {read['at_ms']} gave wave {read['wave']}, not {due}"
         oldest = truth.newest_heard(read["asked"]) if read["wanted"] is None else 0
         yield from _snapshot(f"a read of {read['patterns']}", read, read["patterns"], oldest, truth)
 

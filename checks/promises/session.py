@@ -30,6 +30,8 @@ class Session:
         self.stopping = threading.Event()
         self.waves: list[int] = []
         """Those of the receipts so far."""
+        self.times: list[int] = []
+        """Likewise."""
         self.last_wave: int | None = None
         """Sinks end once they hold it."""
         self._children: WeakSet[subprocess.Popen[str]] = WeakSet()

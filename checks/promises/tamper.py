@@ -82,6 +82,32 @@ def _backup_too_old(record: Record) -> None:
     record["restored"][0]["backup_asked"] = record["read"][-1]["t"]
 
 
+def _read_by_time_too_early(record: Record) -> None:
+    next(read for read in record["read"] if "at_ms" in read)["at_ms"] += 1000
+
+
+def _keyed_frames(record: Record) -> list[Json]:
+    return [frame for frame in record["keyed-frame"] if not frame["snapshot"] and frame["values"]]
+
+
+def _key_unchanged(record: Record) -> None:
+    next(iter(_keyed_frames(record)[0]["values"].values()))["changed"].popitem()
+
+
+def _keyed_frame_left_out(record: Record) -> None:
+    for frame in _keyed_frames(record)[:100:10]:
+        record["keyed-frame"].remove(frame)
+
+
+def _key_lost(record: Record) -> None:
+    record["keyed-read"][-1]["values"]["book/out/0"]["keys"].popitem()
+
+
+_KEYED_FORGERIES: dict[Callable[[Record], None], str] = {
+    _key_unchanged: "glitch-free",
+    _keyed_frame_left_out: "in-order",
+    _key_lost: "glitch-free",
+}
 _FORGERIES: dict[Callable[[Record], None], str] = {
     _value_off_by_one: "glitch-free",
     _glitch: "glitch-free",
@@ -100,12 +126,13 @@ _FORGERIES: dict[Callable[[Record], None], str] = {
     _event_lost: "glitch-free",
     _reading_dropped_unseen: "set-aside",
     _backup_too_old: "backup",
+    _read_by_time_too_early: "history",
 }
 
 
 def forgeries(path: Path) -> Iterator[tuple[str, bool]]:
     """Each forgery's name, and whether it was found."""
-    for forge, rule in _FORGERIES.items():
+    for forge, rule in (_FORGERIES | (_KEYED_FORGERIES if load(path)["keyed-read"] else {})).items():
         record = load(path)
         forge(record)
         yield forge.__name__.strip("_"), any(broken == rule for broken, _ in safety.violations(record))

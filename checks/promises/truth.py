@@ -75,6 +75,7 @@ class Truth:
         self._keep(0, model.wave(0, [], workload.graph(0)))
         for wave in self.waves:
             updates = [update for _, _, batch in self.batches[wave] for update in batch]
+            updates = [update for update in updates if update[0] not in workload.BOOK_SOURCES]
             for series, counts in row_counts.items():
                 updates += rows[series][imported[series] : counts.get(wave, 0)]
                 imported[series] = max(imported[series], counts.get(wave, 0))

@@ -26,6 +26,16 @@ def reader(session: Session, name: str) -> None:
             session.record.expect("api", f"a read: {frame}", status, 429, 503, 599)
 
 
+def _read_by_time(session: Session, time_ms: int) -> None:
+    time_ms, everything = max(time_ms, session.times[0]), session.load.modelled
+    path = f"/v1/read?signals={everything}&at={time_ms}"
+    status, frame = session.insist(path, holder="reader", longest_wait_s=30 if session.load.flood else 5)
+    if status == 200:
+        record_read(session, 0, everything, frame["wave"], frame | {"at_ms": time_ms})
+    else:
+        session.record.expect("history", f"{path}: {frame}", status, 200)
+
+
 def historian(session: Session, name: str) -> None:
     rng, everything = session.rng(name), session.load.modelled
     while not session.stopping.wait(rng.uniform(0, 0.5)):
@@ -33,6 +43,9 @@ def historian(session: Session, name: str) -> None:
             continue
         wave = rng.choice(rng.choice([session.waves, session.waves[-20:]]))
         signal = rng.choice(["grid/digest", "grid/imbalance", "own/chain", "feeder/3/alarm", "feeder/1/bill"])
+        if session.times and rng.random() < 0.3:
+            _read_by_time(session, rng.choice(session.times) - rng.choice([0, 1, rng.randrange(2000)]))
+            continue
         is_read = rng.random() < 0.5
         path = f"/v1/read?signals={everything}&wave={wave}" if is_read else f"/v1/explain?signal={signal}&wave={wave}"
         # The past is computed again, slow reactors too. The nodes themselves give a read 30 s.
@@ -48,14 +61,15 @@ def historian(session: Session, name: str) -> None:
 def changer(session: Session, name: str) -> None:
     rng, path = session.rng(name), session.folder / "next-graph.json"
     for version in itertools.count(1):
-        path.write_text(json.dumps(session.load.graph(version)))
-        session.command("apply", path, "--dry-run", "--drop-state", "extra/*,a-spare/*")
+        verb, change = rng.choice([("apply", session.load.graph), ("edit", session.load.edit)])
+        path.write_text(json.dumps(change(version)))
+        session.command(verb, path, "--dry-run", "--drop-state", "extra/*,a-spare/*")
         if version > 1:
-            is_refused = session.is_refused("--drop-state", "apply", path)
+            is_refused = session.is_refused("--drop-state", verb, path)
             session.record.expect("live-change", f"version {version}, which drops state, is refused", is_refused, True)
         _, frame = session.insist("/v1/read?signals=version")
         session.record.expect("live-change", "the version after a dry run", frame["values"], {"version": version - 1})
-        said = session.command("apply", path, "--drop-state", "extra/*,a-spare/*")
+        said = session.command(verb, path, "--drop-state", "extra/*,a-spare/*")
         # A repeat of a change whose answer was lost finds nothing to do.
         wave = re.search(r"in force from wave (\d+)", said) if "rewire" in said else None
         session.record.add("applied", version=version, wave=wave and int(wave[1]))

@@ -13,6 +13,8 @@ ON_THE_CLOCK = ("grid/window", "own/silent", "metered/window", "metered/peak", "
 IMPORTED = ("file", "dated")
 """Each has a source `NAME/meter` that only imports write, with `NAME/count` and `NAME/chain`."""
 PAD_GROUP = 10
+BOOK_SOURCES = [f"book/in/{number}" for number in range(4)]
+BOOKS = [f"book/out/{number}" for number in range(6)]
 
 
 @dataclass(frozen=True)
@@ -23,6 +25,8 @@ class Load:
     """Further sources. Only `writers.to_padding` uses them, so most of the graph lies untouched on most nodes."""
     flood: bool = False
     """Spells of more work than the cluster can do, and batches of over `bulky_block_bytes`."""
+    books: bool = False
+    """Large tables with keyed outputs, many writers' names, and a crowd of sinks."""
 
     def graph(self, version: int) -> Json:
         spec = graph(version)
@@ -32,14 +36,32 @@ class Load:
         for group in range(self.padding // PAD_GROUP):
             inputs = [f"pad/in/{group * PAD_GROUP + at}" for at in range(PAD_GROUP)]
             spec["reactors"].append({"name": f"pad/total/{group}", "kind": "total", "inputs": inputs})
+        if self.books:
+            spec["sources"] += [{"name": name} for name in BOOK_SOURCES]
+            spec["reactors"] += [*books(version), {"name": "book/count", "kind": "count", "inputs": BOOK_SOURCES}]
         return spec
+
+    def edit(self, version: int) -> Json:
+        """What leads to this version from the one before."""
+        old, new = self.graph(version - 1), self.graph(version)
+        before = {spec["name"]: spec for spec in old["sources"] + old["reactors"]}
+        edit: Json = {"sources": [], "reactors": [], "retune": []}
+        for part in ("sources", "reactors"):
+            for spec in new[part]:
+                if (was := before.pop(spec["name"], {})) == spec:
+                    continue
+                if was | {"params": spec.get("params")} == spec:
+                    edit["retune"].append({"name": spec["name"], "params": spec["params"]})
+                else:
+                    edit[part].append(spec)
+        return edit | {"remove": list(before)}
 
     @property
     def modelled(self) -> str:
-        """The patterns of all signals but the padding."""
+        """The patterns of all signals but the padding and the books."""
         spec = graph(0)
         tops = {signal["name"].partition("/")[0] + "*" for signal in spec["sources"] + spec["reactors"]}
-        return ",".join(sorted(tops)) if self.padding else "*"
+        return ",".join(sorted(tops)) if self.padding or self.books else "*"
 
 
 def graph(version: int) -> Json:
@@ -93,6 +115,18 @@ def graph(version: int) -> Json:
         add(f"extra/{recent}/total", "total", METERS[recent % 7 :: 7])
         add(f"extra/{recent}/max", "max", loads[:3])
     return {"sources": sources + readings.SOURCES, "reactors": reactors + readings.REACTORS}
+
+
+def books(version: int) -> list[Json]:
+    """Every other one reads other sources in each version, so that states move between cells."""
+    return [
+        {
+            "name": name,
+            "kind": "book" if at < 4 else "total_by_key",
+            "inputs": [BOOK_SOURCES[(at + step + at % 2 * version) % 4] for step in range(1 + at % 2)],
+        }
+        for at, name in enumerate(BOOKS)
+    ]
 
 
 def batch(rng: random.Random, size: int) -> list[Update]:

@@ -29,9 +29,10 @@ def request(writer: str, seq: int, updates: Sequence[Update | Dated]) -> Json:
 def settled(session: Session, writer: str, seq: int, receipt: Json) -> None:
     session.record.add("receipt", writer=writer, seq=seq, **receipt)
     session.waves.append(receipt["wave"])
+    session.times.append(receipt["time_ms"])
 
 
-def _send(session: Session, batch: Json, nodes: list[str] | None = None) -> Json:
+def send(session: Session, batch: Json, nodes: list[str] | None = None) -> Json:
     status, receipt = session.insist("/v1/write", batch, "writer", nodes)
     if status != 200:
         raise RuntimeError(f"batch {batch['seq']} got {status} {receipt}")
@@ -43,7 +44,7 @@ def write(
     session: Session, writer: str, seq: int, updates: Sequence[Update | Dated], nodes: list[str] | None = None
 ) -> Json:
     session.record.add("sent", writer=writer, seq=seq, updates=updates)
-    return _send(session, request(writer, seq, updates), nodes)
+    return send(session, request(writer, seq, updates), nodes)
 
 
 def _repeat_old(session: Session, batch: Json) -> None:
@@ -65,7 +66,7 @@ def over_http(session: Session, name: str) -> None:
         sent.append(request(name, seq, updates))
         if rng.random() < 0.1:
             recent = sent[-RECEIPTS_KEPT:]
-            _send(session, rng.choice([recent[0], rng.choice(recent)]))
+            send(session, rng.choice([recent[0], rng.choice(recent)]))
             _repeat_old(session, rng.choice(sent))
             spoilt = [*updates, (rng.choice(["in/nowhere", "grid/load"]), 0, 1)]
             status, _ = session.insist("/v1/write", request(name, seq + 1, spoilt), "writer")
@@ -141,7 +142,7 @@ def flooding(session: Session, name: str, ebb: threading.Event) -> None:
             settled(session, name, seq, answer)
         else:
             session.record.expect("exactly-once", f"{name}, seq {seq}: {answer}", status, 503, 599)
-            _send(session, batch)
+            send(session, batch)
         seq += 1
 
 

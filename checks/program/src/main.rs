@@ -5,8 +5,11 @@ mod reactors;
 
 use std::process::ExitCode;
 
-use reactors::{Chain, ChainV2, Fickle, Fragile, Silent, Slow, Stuck};
-use wavefront::App;
+use reactors::{Book, Chain, ChainV2, Fickle, Fragile, Silent, Slow, Stuck};
+use wavefront::{App, Kinds};
+
+/// So that tables of a few thousand rows have many chunks, on several levels.
+const CHUNK_BYTES: usize = 2048;
 
 fn main() -> anyhow::Result<ExitCode> {
     if let [_, command, job] = std::env::args().collect::<Vec<_>>().as_slice()
@@ -14,7 +17,8 @@ fn main() -> anyhow::Result<ExitCode> {
     {
         return client::run(serde_json::from_str(job)?).map(|()| ExitCode::SUCCESS);
     }
-    Ok(App::new()
+    Ok(App::with_kinds(Kinds::standard().with_chunk_bytes(CHUNK_BYTES))
+        .kind::<Book>("book")
         .kind::<Chain>("chain")
         .kind::<ChainV2>("chain_v2")
         .kind::<Fickle>("fickle")

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use wavefront::{Input, Level, Reactor, Reading, Result, Updates, View, Wave};
+use wavefront::{Input, Keyed, Level, Reactor, Reading, Result, Table, Updates, View, Wave};
 
 fn mix(hash: i64, factor: i64, readings: impl Iterator<Item = Reading<i64>>, time_ms: u64) -> i64 {
     readings.fold(hash, |hash, reading| {
@@ -42,6 +42,40 @@ impl Reactor for ChainV2 {
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
         self.hash = mix(self.hash, 37, inputs.readings(), wave.time_ms());
         Ok(self.hash)
+    }
+}
+
+/// A hash for each key, of its updates and of the next key's hash at those times. A multiple of 7 removes the key.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Book {
+    /// Each hash is also written out eight times, which makes the state large.
+    rows: Table<u64, (i64, String)>,
+}
+
+impl Reactor for Book {
+    type Inputs = Updates<i64>;
+    type Output = Keyed<i64>;
+    type Params = ();
+
+    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<Keyed<i64>> {
+        let mut output = Keyed::default();
+        for Reading { key, value, .. } in inputs.readings() {
+            if value % 7 == 0 {
+                self.rows.remove(key);
+                output.remove(key);
+                continue;
+            }
+            let hash_of = |key| {
+                self.rows.get(key).map_or(0, |(hash, text)| {
+                    assert_eq!(text, hash.to_string().repeat(8));
+                    hash
+                })
+            };
+            let hash = (hash_of(key) * 31 + hash_of(key + 1) + value) % 1_000_000_007;
+            self.rows.insert(key, (hash, hash.to_string().repeat(8)));
+            output.set(key, hash);
+        }
+        Ok(output)
     }
 }
 
