@@ -34,6 +34,7 @@ use std::sync::Arc;
 use wavefront_graph::SignalId;
 
 /// Waves go on under the old program if a hold gets no further in this time, besides what its work is known to take.
+/// Later holds get twice as long, in which a writer can find out which members it reaches.
 const HOLD_US: Micros = 700_000;
 const HOLDS_MAX: u32 = 3;
 /// Every cell costs its messages in every wave, so past this many they get larger instead.
@@ -365,7 +366,7 @@ impl Leader {
             Stage::Holding(..) if needs_wave => self.give_up_hold(cx),
             Stage::Holding(next, hold) => {
                 let work_us = next.work_us + self.checkpoints.writing_us() + 2 * self.peers.round_trip_max_us();
-                if cx.since(hold.stalled_us()) > HOLD_US + work_us {
+                if cx.since(hold.stalled_us()) > (HOLD_US << next.holds.min(1)) + work_us {
                     self.give_up_hold(cx);
                 }
             }

@@ -60,8 +60,8 @@ impl Deposits {
 
 /// No wave waits for these blobs, so they are halved at least, even if that takes every member that is up.
 fn k_for(view: &View, roster: &Roster) -> usize {
-    let counts =
-        |_, it: &Member| view.is_up(it.id) && !view.slow.contains(&it.id) && it.standing != Standing::Returning;
+    let is_well = |id| view.is_up(id) && !view.slow.contains(&id) && !view.warnings.failing_disks.contains(&id);
+    let counts = |_, it: &Member| is_well(it.id) && it.standing != Standing::Returning;
     let can_halve = roster.k_max() > 1 && roster.spare(counts) >= Some(1);
     roster.code_k(counts).max(1 + usize::from(can_halve))
 }
