@@ -99,7 +99,15 @@ impl Memory {
                 return Taken::Nothing;
             }
         }
-        Taken::Changed(Change { key, at_ms: Some(at_ms), old, new: Some(reading.value), final_ms, origin: None })
+        Taken::Changed(Change {
+            key,
+            at_ms: Some(at_ms),
+            old,
+            new: Some(reading.value),
+            final_ms,
+            origin: None,
+            via: 0,
+        })
     }
 
     /// Fetches what a new reading of this key will touch.
@@ -158,7 +166,7 @@ impl Memory {
     pub fn recall(&self) -> impl Iterator<Item = Change<Value>> {
         self.readings.iter().map(|((key, at_ms), value)| {
             let final_ms = self.readings.first_ms(key);
-            Change { key, at_ms: Some(at_ms), old: None, new: Some(value), final_ms, origin: None }
+            Change { key, at_ms: Some(at_ms), old: None, new: Some(value), final_ms, origin: None, via: 0 }
         })
     }
 }

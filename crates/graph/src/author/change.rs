@@ -21,12 +21,15 @@ pub struct Change<T> {
     /// A hash of the name of a source further upstream, if the change is that source's and only passes through.
     #[doc(hidden)]
     pub origin: Option<u64>,
+    /// A hash of the inputs by which a register has passed it on, or 0.
+    #[doc(hidden)]
+    pub via: u64,
 }
 
 /// An update without identity.
 impl<T> From<Reading<T>> for Change<T> {
     fn from(Reading { value, key, at_ms }: Reading<T>) -> Self {
-        Self { key, at_ms, old: None, new: Some(value), final_ms: u64::MAX, origin: None }
+        Self { key, at_ms, old: None, new: Some(value), final_ms: u64::MAX, origin: None, via: 0 }
     }
 }
 
@@ -37,6 +40,11 @@ impl<T> Change<T> {
         Some(Reading { value, key, at_ms })
     }
 
+    /// Like the key, but it tells apart the meters that have the same key on different inputs of a `register` or `energy`.
+    pub fn meter(&self) -> u64 {
+        self.key ^ self.via
+    }
+
     pub(crate) fn is_new(&self) -> bool {
         self.old.is_none() && self.origin.is_none()
     }
@@ -44,7 +52,15 @@ impl<T> Change<T> {
     #[inline]
     pub(crate) fn try_map<'a, U>(&'a self, convert: impl Fn(&'a T) -> Result<U>) -> Result<Change<U>> {
         let (old, new) = (self.old.as_ref().map(&convert).transpose()?, self.new.as_ref().map(&convert).transpose()?);
-        Ok(Change { key: self.key, at_ms: self.at_ms, old, new, final_ms: self.final_ms, origin: self.origin })
+        Ok(Change {
+            key: self.key,
+            at_ms: self.at_ms,
+            old,
+            new,
+            final_ms: self.final_ms,
+            origin: self.origin,
+            via: self.via,
+        })
     }
 
     /// What it does to a sum.
@@ -84,6 +100,6 @@ impl<N: Number> Amount<N> {
 impl<N> From<Amount<N>> for Change<N> {
     fn from(Amount { at_ms, value, is_taken_back }: Amount<N>) -> Self {
         let (old, new) = if is_taken_back { (Some(value), None) } else { (None, Some(value)) };
-        Self { key: 0, at_ms, old, new, final_ms: u64::MAX, origin: None }
+        Self { key: 0, at_ms, old, new, final_ms: u64::MAX, origin: None, via: 0 }
     }
 }

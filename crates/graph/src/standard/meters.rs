@@ -71,25 +71,27 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         for input in inputs.changed() {
             let (meters, mut visits) = (&mut meters[input.index()], BTreeMap::new());
             for change in input.changes() {
-                let meter = meters.entry(change.key).or_default();
+                let meter = meters.entry(change.meter()).or_default();
                 match (change.at_ms, change.new.or(change.old)) {
                     (Some(at_ms), Some(value)) if stamp(change.at_ms, 0) < meter.base_stamp => {
                         wave.set_aside(&mut self.aside, change.key, at_ms, value);
                     }
-                    _ => meter.take(visits.entry(change.key).or_insert_with(Visit::new), change, params, now_ms),
+                    _ => {
+                        let visit = visits.entry((change.meter(), change.key)).or_insert_with(Visit::new);
+                        meter.take(visit, change, params, now_ms)
+                    }
                 }
             }
-            for (key, mut visit) in visits {
-                let meter = meters.get_mut(&key).expect("it was visited");
+            for ((id, key), mut visit) in visits {
+                let meter = meters.get_mut(&id).expect("it was visited");
                 if visit.is_replayed {
                     (meter.head, visit.new) = meter.replay(params);
                 }
                 let (final_ms, has_dates) = (meter.forget(visit.final_ms, now_ms, params), visit.has_dates);
-                // Readers tell meters apart by key alone.
-                let key = key ^ name_hash(input.name());
+                let via = id ^ key ^ name_hash(input.name());
                 visit.each_difference(|at_ms, old, new| {
                     let at_ms = (has_dates || at_ms != now_ms).then_some(at_ms);
-                    let change = Change { key, at_ms, old, new, final_ms, origin: None };
+                    let change = Change { key, at_ms, old, new, final_ms, origin: None, via };
                     change.clone().amounts().for_each(|amount| amount.add_to(&mut self.total));
                     wave.pass_on(change);
                 });

@@ -47,7 +47,7 @@ impl<N: Number> Reactor for Peak<N> {
             for change in input.changes() {
                 match change {
                     Change { at_ms, final_ms, .. } if final_ms < u64::MAX => {
-                        let series = (name_hash(input.name()), change.key);
+                        let series = (name_hash(input.name()), change.meter());
                         finals.insert(series, final_ms);
                         self.revise(series, at_ms.unwrap_or(now_ms), change);
                     }

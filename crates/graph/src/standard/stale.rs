@@ -66,14 +66,14 @@ impl<N: Number> Keys<N> {
         self.uptime.advance(wave, sorted.fresh.is_empty());
         for input in inputs.changed() {
             for change in input.changes() {
-                let (keys, meter) = (&mut newest[input.index()], (input.index(), change.key));
-                let (old, stamp) = (keys.get(change.key), stamp(change.at_ms, wave.time_ms()));
+                let (keys, meter) = (&mut newest[input.index()], (input.index(), change.meter()));
+                let (old, stamp) = (keys.get(change.meter()), stamp(change.at_ms, wave.time_ms()));
                 let Some(value) = change.new.filter(|_| old.is_none_or(|old| old.stamp <= stamp)) else { continue };
                 // A revision is no sign of life.
                 let revised = old.filter(|_| change.old.is_some());
                 let heard_ms = revised.map_or_else(|| self.uptime.at(change.at_ms, wave), |old| old.heard_ms);
                 old.into_iter().for_each(|old| sorted.remove(meter, old));
-                keys.insert(change.key, Newest { stamp, value, heard_ms });
+                keys.insert(change.meter(), Newest { stamp, value, heard_ms });
                 sorted.insert(meter, Newest { stamp, value, heard_ms });
             }
         }

@@ -1,6 +1,6 @@
 //! Keyed outputs.
 
-use crate::rig::{reactor, source};
+use crate::rig::{Rig, reactor, source};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde::{Deserialize, Serialize};
@@ -92,4 +92,12 @@ fn only_clients_read_a_keyed_output() {
     assert!(refusal.contains("is of type keyed"), "{refusal}");
     let refusal = graph(json!({"sources": [{"name": "in", "type": "keyed"}]})).err().unwrap();
     assert!(refusal.contains("only a reactor's output can be keyed"), "{refusal}");
+}
+
+#[test]
+fn the_totals_of_a_register_are_under_the_meters_own_keys() {
+    let used = reactor("used", "register", &["m"], json!({}));
+    let mut rig = Rig::new(&[source("m", "sum_by_key"), used, reactor("each", "total_by_key", &["used"], json!({}))]);
+    rig.reading("m", 7, 100, None).wave(1000).reading("m", 7, 130, None).wave(2000);
+    assert_eq!(rig.get("each"), json!({"changed": {"7": 30}}));
 }

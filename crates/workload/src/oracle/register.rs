@@ -64,7 +64,8 @@ impl Register {
             let times_listed = inputs.iter().filter(|&&other| other == input).count();
             let meter = |key| (graph.name(input).to_owned(), key);
             let mut stirred = BTreeMap::new();
-            for Change { key, at_ms, old, new, final_ms, .. } in signals.changes_of(graph, input) {
+            for change in signals.changes_of(graph, input) {
+                let (key, Change { key: own_key, at_ms, old, new, final_ms, .. }) = (change.meter(), change);
                 let series = self.meters.entry(meter(key)).or_default();
                 let has_identity = final_ms != u64::MAX && at_ms.is_some();
                 self.serial += 1;
@@ -78,20 +79,20 @@ impl Register {
                 (step.value, step.has_identity) = (number(&new), has_identity);
                 series.loose.extend((!has_identity).then_some(place));
                 series.has_identities |= has_identity;
-                let (from, has_dates, first_ms) = stirred.entry(key).or_insert((place, false, 0));
+                let (from, has_dates, first_ms) = stirred.entry((key, own_key)).or_insert((place, false, 0));
                 (*from, *has_dates) = (place.min(*from), *has_dates || at_ms.is_some());
                 *first_ms = if has_identity { final_ms } else { *first_ms };
             }
-            for (key, (from, has_dates, first_ms)) in stirred {
+            for ((key, own_key), (from, has_dates, first_ms)) in stirred {
                 let series = self.meters.get_mut(&meter(key)).expect("it has a reading");
                 // Its readers must tell apart the meters that have the same key on different inputs.
-                let key = BuildHasherDefault::<DefaultHasher>::new().hash_one(meter(key));
+                let via = BuildHasherDefault::<DefaultHasher>::new().hash_one(meter(key));
                 for (at_ms, [old, new]) in series.redo(from, dial) {
                     self.total += (new.iter().sum::<i128>() - old.iter().sum::<i128>()) * times_listed as i128;
                     let at_ms = (has_dates || at_ms != now_ms).then_some(at_ms);
                     for place in (0..old.len().max(new.len())).filter(|&place| old.get(place) != new.get(place)) {
                         let [old, new] = [&old, &new].map(|list| Some(Value::Int(*list.get(place)? as i64)));
-                        let change = Change { key, at_ms, old, new, final_ms: u64::MAX, origin: None };
+                        let change = Change { key: own_key, at_ms, old, new, final_ms: u64::MAX, origin: None, via };
                         passed.extend(std::iter::repeat_n(change, times_listed));
                     }
                 }

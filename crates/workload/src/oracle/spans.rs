@@ -49,7 +49,7 @@ impl Peak {
     pub fn step(&mut self, ms: u64, graph: &Graph, inputs: &[SignalId], signals: &Signals) -> Option<i64> {
         let now_ms = signals.time.time_ms;
         for (id, change) in inputs.iter().flat_map(|&id| signals.changes_of(graph, id).map(move |it| (id, it))) {
-            let key = change.key;
+            let key = change.meter();
             for Amount { at_ms, value, is_taken_back } in amounts(change) {
                 let update = (value, at_ms.unwrap_or(now_ms), graph.name(id).into(), key);
                 let count = self.updates.entry(update).or_default();
