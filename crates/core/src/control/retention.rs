@@ -27,6 +27,8 @@ pub struct Retention {
     expired_through: Wave,
     /// The latest that any node's refill waits for.
     wanted_checkpoint: Wave,
+    /// The highest that any node with a rotten disk waits for.
+    wanted_floor: Wave,
     /// Whether any disk does. Renewal only keeps pace with other writes, so one disk cannot burden the cluster.
     wants_renewal: bool,
     pub failing_disks: BTreeSet<NodeId>,
@@ -38,6 +40,7 @@ impl Retention {
     pub fn on_report(&mut self, from: NodeId, disk: DiskReport) {
         self.expired_through = self.expired_through.max(disk.expired_through);
         self.wanted_checkpoint = self.wanted_checkpoint.max(disk.wanted_checkpoint);
+        self.wanted_floor = self.wanted_floor.max(disk.wanted_floor);
         if self.disks.insert(from, disk) != Some(disk) {
             self.counted = None;
         }
@@ -47,8 +50,9 @@ impl Retention {
         self.lost_through = self.lost_through.max(wave);
     }
 
-    pub fn lost_through(&self) -> Wave {
-        self.lost_through
+    /// The floor from which no checkpoint needs what is lost or rotten.
+    pub fn wanted_floor(&self) -> Wave {
+        self.lost_through.max(self.wanted_floor)
     }
 
     /// History outlasts any minority of the disks, so the smallest few decide nothing.
@@ -90,7 +94,9 @@ impl Retention {
         let history = checkpoints.history();
         let latest = checkpoints.latest.wave;
         let is_floor_in_the_way = crowded.max(self.lost_through) > checkpoints.floor();
-        if (is_floor_in_the_way || self.wanted_checkpoint > latest) && last > latest + WAVES_MIN {
+        if self.wanted_floor > checkpoints.floor()
+            || (is_floor_in_the_way || self.wanted_checkpoint > latest) && last > latest + WAVES_MIN
+        {
             checkpoints.seal(last);
         }
         let safe =

@@ -134,7 +134,7 @@ impl Leader {
         if block.checkpoint {
             let wanted =
                 if crate::types::planted!(cx, OldBlobsNotRenewed) { 0 } else { self.membership.wanted_floor() };
-            self.checkpoints.renewer.wanted = wanted.max(self.retention.lost_through());
+            self.checkpoints.renewer.wanted = wanted.max(self.retention.wanted_floor());
             self.checkpoints.start(
                 cx,
                 &block,

@@ -76,10 +76,11 @@ impl Claim {
     }
 
     fn convicts(&self, folder: &BTreeMap<u64, Seal>, floor: Wave) -> bool {
-        let was_deleted = |(segment, seal): (&u64, &Seal)| {
-            seal.last_wave <= floor && folder.range(segment..).next().is_some_and(|(next, _)| next != segment)
+        // It may have been deleted, or have rotted unread.
+        let is_outlived = |(&segment, seal): (&u64, &Seal)| {
+            seal.last_wave <= floor && folder.last_key_value().is_some_and(|(&newest, _)| newest > segment)
         };
-        !self.open.iter().all(was_deleted)
+        !self.open.iter().all(is_outlived)
     }
 }
 

@@ -369,6 +369,8 @@ pub struct DiskReport {
     pub expired_through: Wave,
     /// It has no room for old history before a checkpoint of this wave or a later one.
     pub wanted_checkpoint: Wave,
+    /// Blobs from before this wave have rotted on it.
+    pub wanted_floor: Wave,
     /// So much of it is kept for the latest checkpoint's blobs that those should be renewed sooner.
     pub wants_renewal: bool,
     /// It has lately refused a write, or is frozen.

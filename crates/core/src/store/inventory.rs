@@ -37,7 +37,10 @@ impl Inventory {
 
     fn on_new(&mut self, key: Key, k: usize) {
         self.recent[0].insert(key, k);
-        // It may have been overtaken by its block.
+        // It may have been overtaken by its block. That was then indexed without this `k`, and so is better refilled.
+        if key.is_of_state() && k > 1 {
+            return;
+        }
         for (_, keys) in self.missing.iter_mut().rev().take(OVERTAKING_MAX) {
             keys.retain(|missing| *missing != key);
         }

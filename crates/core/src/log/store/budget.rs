@@ -176,6 +176,7 @@ impl Store {
             dropped_through: self.budget.dropped_through(),
             expired_through: self.state.expired_through,
             wanted_checkpoint: self.budget.wanted_checkpoint,
+            wanted_floor: self.state.scrub.wanted_floor,
             wants_renewal: self.budget.wants_renewal,
             is_failing: is_frozen || !self.has_room(cx),
         }

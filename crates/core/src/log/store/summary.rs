@@ -35,8 +35,8 @@ pub struct Scrub {
     /// The checkpoint that was known as each of the segments at the start began.
     checkpoints: BTreeMap<u64, Wave>,
     step: Step,
-    /// The last wave that any rotten segment was kept for.
-    rotted_through: Wave,
+    /// A checkpoint with this floor needs nothing that has rotted.
+    pub wanted_floor: Wave,
 }
 
 #[derive(Default)]
@@ -156,7 +156,7 @@ impl Store {
 
     /// What has rotted becomes a gap, which the leader fills.
     pub fn on_scrubbed(&mut self, cx: &mut Context, job: JobId, verdicts: Vec<(u64, bool)>) {
-        let Stored { scrub, index, .. } = &mut self.state;
+        let Stored { scrub, index, checkpoint, floor, .. } = &mut self.state;
         if !matches!(scrub.step, Step::Checking(own) if own == job) {
             return;
         }
@@ -169,13 +169,14 @@ impl Store {
             // until a later checkpoint.
             let past = scrub.checkpoints.range(id + 1..).find(|(_, checkpoint)| **checkpoint >= seal.last_wave);
             index.mark_segments_damaged(id.saturating_sub(1)..=past.map_or(id, |(&past, _)| past));
-            scrub.rotted_through = scrub.rotted_through.max(seal.last_wave);
+            if seal.last_wave >= *floor {
+                scrub.wanted_floor = *checkpoint + 1;
+            }
         }
     }
 
     /// Whether it is known to have all that it has synced of the latest checkpoint's blobs, and to know its gaps.
     pub fn is_scrubbed(&self) -> bool {
-        let Stored { scrub, floor, .. } = &self.state;
-        scrub.unchecked.is_empty() && (scrub.rotted_through <= *floor || self.gap(*floor).is_none())
+        self.state.scrub.unchecked.is_empty() && self.state.scrub.wanted_floor <= self.synced.floor
     }
 }
