@@ -125,6 +125,16 @@ impl Index {
         }
     }
 
+    /// Notes that a blob of this recent wave takes `k` nodes to rebuild.
+    pub fn raise_k(&mut self, wave: Wave, k: usize) {
+        let recent = self.segments.values_mut().filter(|segment| segment.last_wave >= wave);
+        let extents = recent.flat_map(|segment| &mut segment.extents);
+        let raised = extents.filter(|it| it.k < k && (it.first..=it.last).contains(&wave)).map(|it| it.k = k).count();
+        if raised > 0 && self.standard.k_max.is_some_and(|k_max| k > k_max) {
+            self.recount();
+        }
+    }
+
     pub fn limit_k(&mut self, k_max: usize) {
         if self.standard.k_max.replace(k_max) != Some(k_max) {
             self.recount();

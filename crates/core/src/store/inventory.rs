@@ -19,8 +19,10 @@ pub struct Inventory {
 }
 
 impl Inventory {
-    /// Takes those of one record, with the checkpoint that it knew of.
-    pub fn on_blob_fragments(&mut self, blob_fragments: &[BlobFragment], checkpoint: Wave) {
+    /// Takes those of one record, with the checkpoint that it knew of. For each that came after its block, it gives
+    /// the block's wave and its own `k`.
+    pub fn on_blob_fragments(&mut self, blob_fragments: &[BlobFragment], checkpoint: Wave) -> Vec<(Wave, usize)> {
+        let mut late = vec![];
         if self.recent[0].len() >= RECENT_MIN {
             self.recent = [BTreeMap::new(), std::mem::take(&mut self.recent[0])];
         }
@@ -30,19 +32,19 @@ impl Inventory {
             let k = self.k(&key).map_or(k, |held| held.min(k));
             match key.until <= checkpoint {
                 true => _ = self.old.insert(key, k),
-                false => self.on_new(key, k),
+                false => self.on_new(key, k, &mut late),
             }
         }
+        late
     }
 
-    fn on_new(&mut self, key: Key, k: usize) {
+    fn on_new(&mut self, key: Key, k: usize, late: &mut Vec<(Wave, usize)>) {
         self.recent[0].insert(key, k);
-        // It may have been overtaken by its block. That was then indexed without this `k`, and so is better refilled.
-        if key.is_of_state() && k > 1 {
-            return;
-        }
-        for (_, keys) in self.missing.iter_mut().rev().take(OVERTAKING_MAX) {
+        // It may have been overtaken by its block.
+        let named = self.missing.iter_mut().rev().take(OVERTAKING_MAX).filter(|(_, keys)| keys.contains(&key));
+        for (&wave, keys) in named {
             keys.retain(|missing| *missing != key);
+            late.push((wave, k));
         }
         while self.missing.last_entry().filter(|last| last.get().is_empty()).map(|last| last.remove()).is_some() {}
     }

@@ -94,7 +94,9 @@ impl Stored {
     }
 
     pub(super) fn take_stock(&mut self, at: DiskRange, record: &Record) {
-        self.inventory.on_blob_fragments(&record.blob_fragments, record.checkpoint);
+        for (wave, k) in self.inventory.on_blob_fragments(&record.blob_fragments, record.checkpoint) {
+            self.index.raise_k(wave, k);
+        }
         for fragment in &record.fragments {
             self.inventory.on_fragment(fragment.wave, fragment.blobs.as_deref().unwrap_or_default());
         }
