@@ -144,30 +144,28 @@ Wrong guesses:
 A leader that crawls and then goes deaf excuses the silence as its own delay, while its heartbeats keep the others from electing another (`leader-crawls-and-goes-deaf`, 1 seed of 300).
 
 Each loss of a leader, or of a cell's only runner, costs 0.5 to 1.3 s on links of 1 to 50 ms. Three within 2 s can miss the promise.
+Four leaders of nine that lose power in turn miss it in 8 seeds of 300: each costs its 320 ms of silence, and only a leader tells a sink's node that a wave is saved.
 With `runners = 1` on such links, a minority that includes the leader and crawls or loses packets comes to 1.9 s in about one run of a hundred.
 So does a leader that begins to crawl within half a second of its election, since it cannot tell that from overload.
 
 A fifth of the packets lost on four of nine nodes, the leader among them, with relays, shards, links of 1 to 50 ms and `runners = 1`, misses the 2 s in 4 of 1,000 runs (`lossy-successors`).
 The next leader is then lossy too, and [does not know it](routes-and-bad-links.md#what-is-left). With two runners, none of 1,000 came to 1.5 s.
 
-After a power cut, a new leader that is at once slowed or lost costs a second election (8098686, 8020903). In 8059161, 8033203 and 8097034 the checker seems to count
-joining or evicted nodes as members; it has not been changed. 8046244 is not diagnosed.
-The last sweep's failures are not diagnosed. No write for 5 s: 10087831, 10035783, 10031960. A drain did not end: 10066435. Late: 10038464, 10064278,
-10006016, 10053981, 10090947, 10036126.
-An outage and a hanging reactor add up (7019051), and so do two elections around a drain (8061265). A hung runner's mark as slow seems to expire while it still hangs (8054343 of 8054340's scenario).
+After a power cut, a new leader that is at once slowed or lost costs a second election. 8098686 and 8020903 pass since [elections were shortened](shorter-elections.md), but a third fault can still use up the 2 s.
+An outage and a hanging reactor add up (7019051), and so do two elections around a drain (8061265).
+Both seeds pass now, but nothing rules those sums out. In 11561165 a node that the new leader's detour went through was lost as the election ended.
+10090947 and 10036126 are not diagnosed.
 
 With a bare majority of 57 nodes on links of 100 Mbit/s, whole copies of a change's block could take longer than a leader waits (`copies-for-stalled-disks`, 1 seed in 100). None of 200 seeds fails now, though nothing was aimed at it.
 
 A sink that needed a replay was once just over 2 s late, with a bare majority of 26 nodes and ingest shards (11128301 on `b53a509`). That seed passes now, but was not diagnosed.
 
-A restart of all nodes, a change of the graph and the loss of the new leader within a second, on links of 1 to 50 ms, miss the 2 s in 1 seed of 300 (`resumed-before-a-change`).
+A restart of all nodes, a change of the graph and the loss of the new leader within a second, on links of 1 to 50 ms, come within 30 ms of the 2 s in 300 seeds (`resumed-before-a-change`).
 
 With 14 of 27 small machines slowed, a change of the graph and two elections within a second came to 2.04 s (7048157 of 7048149's scenario, 1 seed of 12).
 
 With `queue_bytes = 0`, a bare majority of 25 nodes and two changes of the graph, a shard's line was late for 4 s on end, and one writer was refused as overload each time (7000133).
 That seed passes now, but only because its timing has changed.
-
-A newcomer cannot join if every address that it was given is gone. The simulator reports that as a failure to recover (23064028).
 
 ## Where the simulator was wrong
 - It measured the log since a checkpoint from the moment at which that was saved. What was written meanwhile cannot be deleted either, so disks stayed smaller than it assumes.
@@ -188,6 +186,10 @@ A newcomer cannot join if every address that it was given is gone. The simulator
 - It ended a run once every node voted, so a refill that never ended passed.
 - It took a returned node for intact after 5 s of waves, though a reactor that was given longer held up the checkpoint that the node needs (`catching-up-beside-a-hanging-reactor`).
 - It wanted no operator after a power cut in which three of seven lost their disks, though only those had synced the start of a drain (`change-lost-with-the-disks`). Their anchors tell of a roster that nobody has, and the model shows that a cluster which had grown would look the same.
+- It took the worst roster for the one with all doubtful members or with none. But a tenth member lets one stay dead, so one with nine is worse (`newcomer-is-not-the-tenth`; 10035783, 10038464, 10064278 and 10087831).
+- It wanted a node to get history back that one disk was too small for and that otherwise only a dead member had (11147844).
+- It wanted a newcomer to join though every address that it was given was gone (`join-addresses-gone`). An operator now gives it others.
+- It judged no loss of history where disks had a size, and took any disk that was lost beside a joining node for silent. Both excuses are narrower now.
 
 ## Wrong guesses
 - The runs in which a node stayed "not a replica" beside stalled disks looked like unfair scenarios. They were the probe bug.

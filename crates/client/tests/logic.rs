@@ -163,6 +163,19 @@ fn a_writer_that_starts_past_its_next_seq_is_told_so() {
 }
 
 #[test]
+fn one_slow_receipt_does_not_make_a_writer_wait_over_3_s_on_each_dead_node() {
+    let (mut writer, mut routes, mut now) = (writer_with(2), Routes::new(9, 0), 2000 * MS);
+    let first = sent(&mut writer, 0, &mut routes)[0];
+    writer.handle_answer(now, &mut routes, first, Answer::Saved(receipt(1)));
+    for _ in 0..8 {
+        sent(&mut writer, now, &mut routes);
+        let deadline = writer.deadline().unwrap();
+        assert!(deadline <= now + 3000 * MS, "{} ms", (deadline - now) / MS);
+        now = deadline;
+    }
+}
+
+#[test]
 fn a_sink_resumes_elsewhere_after_silence_and_never_goes_back() {
     let (mut sink, mut routes) = (SinkLogic::new(0, None), Routes::new(3, 1));
     let first = sink.poll_subscribe(0, &mut routes).unwrap();

@@ -62,6 +62,20 @@ fn a_node_with_no_link_to_the_leader_joins_by_a_detour_and_stays() {
     assert_eq!(sweep.reached["node_joined"].times, 3);
 }
 
+#[test]
+fn a_small_cluster_that_restarts_whole_elects_without_waiting_for_a_leader() {
+    for (fault, until) in [("kill", 2.3), ("power-loss", 2.6)] {
+        let scenario =
+            Scenario::from_toml(&format!("fault = [{{ at = 2, do = '{fault}', nodes = 'all', for = 0.1 }}]"));
+        let watch = Watch { until: Some(until), ..Watch::default() };
+        assert_eq!(
+            simulation().scenario(scenario.unwrap()).run(0, watch).unwrap().counters.get("elected"),
+            1,
+            "{fault}"
+        );
+    }
+}
+
 /// The last node is back at 6.6 s, and a sync takes up to 450 ms.
 #[test]
 fn a_restart_on_slow_disks_takes_few_rounds() {
@@ -146,6 +160,7 @@ cases! {
     destroyed_in_checkpoint: ["disk_lost_on_checkpoint_started"],
     destroyed_in_election: ["disk_lost_on_campaign", "disk_lost_on_elected"],
     destroyed_in_roster_change: ["disk_lost_on_roster_changed"],
+    join_addresses_gone: ["operator_gave_addresses"],
     drain_and_join: ["fault_join", "node_drained"],
     drained_far_down_with_shards: ["node_drained", "history_backfilled", "replay"],
     eviction_meets_a_damaged_minority: ["folder_is_old", "elected_by_restarted_nodes"],

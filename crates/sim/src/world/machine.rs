@@ -27,6 +27,8 @@ pub(super) struct Machine {
     pub process: Option<Process>,
     /// How often the node was started.
     pub run: u32,
+    /// The machines whose addresses it was last started with.
+    pub contacts: Vec<usize>,
     pub condition: Condition,
     /// Destroyed or drained: it never starts again.
     pub retired: bool,
@@ -110,6 +112,7 @@ impl World<'_> {
             load: Load::default(),
             process: None,
             run: 0,
+            contacts: vec![],
             condition: Condition::default(),
             retired: false,
             dark: false,
@@ -176,8 +179,9 @@ impl World<'_> {
             others.shuffle(&mut self.random);
             others.sort_by_key(|&other| (Reverse(self.health.duty.fitness(other)), self.machines[other].retired));
         }
-        let others = others.into_iter().filter(|&other| other != node).take(JOIN_ADDRESSES_MAX);
-        others.map(|other| self.machines[other].address.to_string()).collect()
+        self.machines[node].contacts =
+            others.into_iter().filter(|&other| other != node).take(JOIN_ADDRESSES_MAX).collect();
+        self.machines[node].contacts.iter().map(|&other| self.machines[other].address.to_string()).collect()
     }
 
     pub(super) fn kill(&mut self, node: usize) {

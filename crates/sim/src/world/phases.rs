@@ -61,6 +61,7 @@ impl World<'_> {
         }
         if now.is_multiple_of(OPERATOR_INTERVAL) {
             self.repeat_drains();
+            self.readdress_newcomers();
         }
         self.keep_rot_fair(false);
         self.vouch_if_needed();
@@ -143,6 +144,23 @@ impl World<'_> {
         for node in 0..self.machines.len() {
             if self.health.is_draining(node) && !self.machines[node].retired {
                 self.with_clients(|clients, desk| clients.drain(desk, node));
+            }
+        }
+    }
+
+    /// A node that has never been a member cannot find the cluster once every address that it was given is gone.
+    fn readdress_newcomers(&mut self) {
+        for node in 0..self.machines.len() {
+            let contacts = &self.machines[node].contacts;
+            let are_gone = !contacts.is_empty() && contacts.iter().all(|&other| self.machines[other].retired);
+            if are_gone
+                && self.health.is_outside(node)
+                && !self.health.doomed
+                && self.status(node).is_some_and(|status| status.nodes.is_empty())
+            {
+                self.stage.note("operator_gave_addresses", || format!("n{node}"));
+                self.kill(node);
+                self.apply_faults();
             }
         }
     }
