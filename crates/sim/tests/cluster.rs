@@ -76,6 +76,14 @@ fn a_small_cluster_that_restarts_whole_elects_without_waiting_for_a_leader() {
     }
 }
 
+#[test]
+fn a_node_that_is_wiped_again_before_it_counts_changes_the_roster_about_once_a_second() {
+    let scenario = "seconds = 7\nlinks.delay_ms = [10, 12]\nfault = [{ at = 2, do = 'wipe', nodes = 'n4', for = 0.01, every = 0.08 }]";
+    let counters =
+        simulation().scenario(Scenario::from_toml(scenario).unwrap()).run(0, Watch::default()).unwrap().counters;
+    assert!(counters.get("fault_wipe") > 50 && counters.get("roster_changed") < 20, "{counters:?}");
+}
+
 /// The last node is back at 6.6 s, and a sync takes up to 450 ms.
 #[test]
 fn a_restart_on_slow_disks_takes_few_rounds() {

@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::protocol::message::{Hello, Message};
 use crate::types::evicted::{CALLED_MAX, Evicted};
 use crate::types::roster::{Incarnation, MEMBERS_MAX, Member, Role, Roster, Standing, minority};
-use crate::types::timeout::LASTING_US;
+use crate::types::timeout::{BEHIND, LASTING_US};
 use crate::types::{Micros, NodeId, Wave};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -26,12 +26,23 @@ pub struct Membership {
     hellos: BTreeMap<NodeId, Hello>,
     pub wants_checkpoint: bool,
     call_us: Micros,
+    /// When the roster last took note that a returning node had restarted again.
+    restarted_us: Micros,
 }
 
 impl Membership {
     pub fn new(roster: Roster, first_wave: Wave) -> Self {
         let (roster, applicants, hellos) = (Arc::new(roster), BTreeMap::new(), BTreeMap::new());
-        Self { roster, settled: 0, sides_since: first_wave, applicants, hellos, wants_checkpoint: false, call_us: 0 }
+        Self {
+            roster,
+            settled: 0,
+            sides_since: first_wave,
+            applicants,
+            hellos,
+            wants_checkpoint: false,
+            call_us: 0,
+            restarted_us: 0,
+        }
     }
 
     /// Returns whether the node is to be sent a heartbeat.
@@ -142,7 +153,7 @@ impl Membership {
         let mut changes_sides = false;
         let mut draft = Draft { members: Cow::Borrowed(&self.roster.members), next_wave, is_waiting: false };
         draft.greet(cx, std::mem::take(&mut self.hellos));
-        draft.follow_incarnations(cx, peers, self.settled);
+        draft.follow_incarnations(cx, peers, self.settled, &mut self.restarted_us);
 
         let is_gone = |member: &Member| peers.get(member.id).is_some_and(|peer| peer.is_gone(cx));
         let is_drained = |member: &Member| member.draining && !is_needed(member) && member.id != cx.me;
@@ -200,11 +211,18 @@ impl Draft<'_> {
         }
     }
 
-    fn follow_incarnations(&mut self, cx: &mut Context, peers: &Peers, settled: Wave) {
+    fn follow_incarnations(&mut self, cx: &mut Context, peers: &Peers, settled: Wave, restarted_us: &mut Micros) {
+        // Each roster goes to all, so nodes that restart over and over must not fill the leader's links with them.
+        let is_recent = cx.since(*restarted_us) < cx.allow(BEHIND);
         for position in 0..self.members.len() {
             let member = &self.members[position];
             let Some(peer) = peers.get(member.id).filter(|peer| peer.is_up()) else { continue };
             if peer.incarnation != member.incarnation {
+                match member.standing {
+                    Standing::Returning if is_recent => continue,
+                    Standing::Returning => *restarted_us = cx.mono_us(),
+                    Standing::Witness | Standing::Voter => {}
+                }
                 cx.info("node_returned", member.profile.name.clone());
                 self.members.to_mut()[position].restart(peer.incarnation, self.next_wave);
                 self.is_waiting |= self.members[position].standing != Standing::Voter;
