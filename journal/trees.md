@@ -15,7 +15,10 @@ The storm on 150 small machines in five sites, in the simulator, at 40 µs a pac
 
 The second row is the commit "Replace the post with one transport, and one verdict on health", and is still what happens with more than 12 groups, where whole blocks
 would come to more than the fragments do. The third is "Let roots cut the waves, and keep first frames near the leader". It also has the near quorum and the rarer checkpoints below,
-which were not measured apart. Ingest shards at this size were not measured.
+which were not measured apart.
+
+Ingest shards lose at this size. On 150 real machines, one run each, `ingest_shards=5` gave p50 333 ms and p99 598 ms on 10.1 cores in all, against 64 and 123 ms on 6.8.
+Each write is saved twice in a row, and every node syncs five more fragments a wave.
 
 Relays alone saved packets but no bytes: fragments at k = 38 are four times the block, keepers get it whole, shares go to two twins, and checkpoints took the same ways.
 
@@ -44,6 +47,14 @@ A typical wave then stayed open for 21 ms, was saved 39 ms after it closed, and 
 - That placement would follow once round trips were known. The founder placed cells before it had measured any, and a move takes a checkpoint, so the first 10 s were slow. It now pings first.
 - That nearness should always win. A test with costly reactors then piled 6 cells on each near node. A near node now takes work only up to 2 ms a wave.
 
-## What is left
-The busiest machine is at 78 to 80% measured from outside, against an aim of 50. The node's own process takes 18% on the leader and 10% on a root. The rest is the kernel, the tunnel and the host, all by
-the packet. Two levels of roots would halve a root's packets for one more hop; that was not tried. Cells' states still pass through the leader.
+## The busiest machine
+The aim is half of its core, measured from outside. One run of 50 s each, on one set of machines:
+
+| waves a second | p50, ms | p99, ms | the leader | the next busiest | all nodes' cores |
+|---|---|---|---|---|---|
+| 42 | 64 | 123 | 72% | 77% | 6.8 |
+| 22 | 86 | 126 | 61% | 48% | 4.6 |
+
+So waves may now be twice as long where the quorum is far away. The simulator, which has no noisy neighbours, charges more for that: p99 120 ms against 86.
+Relays pay by the packet, 2,400 a second at the slower pace. The leader pays by the byte: 8.3 MB/s in 1,650 packets, of which five copies of each block are most.
+Its own process takes 18%, and the kernel and the tunnel 24%. Having one root pass the block on to the next would spare it three copies; that was not tried.
