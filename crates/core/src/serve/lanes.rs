@@ -13,6 +13,10 @@ use std::collections::VecDeque;
 
 /// Each stretch pays for restoring a checkpoint, so there are more only if their frames would not fit in a lane.
 const STRETCHES: Wave = 48;
+/// A new lane takes several round trips to start. A running one fetches this many waves in less, so a stretch is
+/// shorter only if it takes this many jobs, or makes many frames.
+const CHEAP_STRETCH_WAVES: Wave = 1024;
+const STRETCH_JOBS: Wave = 128;
 const STRETCH_WAVES_MIN: Wave = 128;
 /// A lane rests while this much of its frames waits.
 const WAITING_BYTES_MAX: usize = 16 << 20;
@@ -26,6 +30,7 @@ pub struct Lanes {
     stretch: Wave,
     /// How many waves have been made, and the bytes of their frames.
     made: (Wave, usize),
+    jobs: Wave,
     /// How often in a row the stretch has held no further checkpoint.
     misses: u32,
     /// The wave at whose checkpoint the last lane was to begin.
@@ -55,7 +60,7 @@ impl Lanes {
             Goal::SnapshotAt(_) => (0, Wave::MAX),
         };
         let (lanes, stretch) = (VecDeque::new(), stretch.max(STRETCH_WAVES_MIN));
-        let mut lanes = Self { selection, lanes, stretch, made: (0, 0), misses: 0, sought, is_seeking: false };
+        let mut lanes = Self { selection, lanes, stretch, made: (0, 0), jobs: 0, misses: 0, sought, is_seeking: false };
         lanes.add(cx, cluster_state, goal, bookmark, sought);
         lanes
     }
@@ -82,7 +87,8 @@ impl Lanes {
         let (waves, bytes) = self.made;
         let room = (WAITING_BYTES_MAX / 2).max(RESTORE_BYTES_PER_SIGNAL * self.selection.program.graph().len());
         let fitting = waves.saturating_mul(room as Wave).checked_div(bytes as Wave).unwrap_or(Wave::MAX);
-        self.stretch.min(fitting.max(STRETCH_WAVES_MIN)).saturating_mul(1 << self.misses.min(8))
+        let worthwhile = (waves * STRETCH_JOBS / self.jobs.max(1)).min(CHEAP_STRETCH_WAVES);
+        self.stretch.max(worthwhile).min(fitting.max(STRETCH_WAVES_MIN)).saturating_mul(1 << self.misses.min(8))
     }
 
     pub fn on_located(&mut self, cx: &mut Context, cluster_state: &ClusterState, bookmark: Bookmark) {
@@ -111,6 +117,7 @@ impl Lanes {
         let Some(place) = self.replays().position(|replay| replay.job() == Some(job)) else { return };
         let (end, lane) = (self.end(place), &mut self.lanes[place]);
         lane.replay.resume(subject);
+        self.jobs += Wave::from(!frames.is_empty());
         for frame in frames.into_iter().take_while(|frame| frame.wave <= end) {
             let bytes = frame.weight_bytes();
             self.made = (self.made.0 + 1, self.made.1 + bytes);
@@ -158,5 +165,25 @@ impl Lanes {
             lane.replay.invariant()?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::program::Genesis;
+    use wavefront_graph::{Graph, GraphSpec, Kinds};
+
+    /// For a short replay whose first 512 waves took so many jobs and made so many bytes.
+    fn stretch(jobs: Wave, bytes: usize) -> Wave {
+        let graph = Graph::new(&GraphSpec::default(), &Kinds::standard()).unwrap();
+        let selection = Selection::lenient(Genesis::new(graph, 1).unwrap().program().clone(), [].into());
+        let (lanes, stretch, made) = (VecDeque::new(), STRETCH_WAVES_MIN, (512, bytes));
+        Lanes { selection, lanes, stretch, made, jobs, misses: 0, sought: 0, is_seeking: false }.next_stretch()
+    }
+
+    #[test]
+    fn only_costly_or_wide_waves_are_split_finely() {
+        assert_eq!([stretch(3, 50_000), stretch(512, 50_000), stretch(3, WAITING_BYTES_MAX)], [1024, 128, 256]);
     }
 }
