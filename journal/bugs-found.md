@@ -162,6 +162,9 @@ A sink that needed a replay was once just over 2 s late, with a bare majority of
 
 A restart of all nodes, a change of the graph and the loss of the new leader within a second, on links of 1 to 50 ms, come within 30 ms of the 2 s in 300 seeds (`resumed-before-a-change`).
 
+Within 1.1 s, 13 of 28 nodes lose power with the leader, a quarantine starts the runners again, and a partition leaves one link. That misses the 2 s in 8 of 24 seeds (11720920's scenario).
+With ingest shards, a blob must be saved under the present roster, so rosters that follow each other faster than a round trip let no write through (11700252). Those for nodes that are still returning are now spaced out, but not those for voters that restart over and over.
+
 With 14 of 27 small machines slowed, a change of the graph and two elections within a second came to 2.04 s (7048157 of 7048149's scenario, 1 seed of 12).
 
 With `queue_bytes = 0`, a bare majority of 25 nodes and two changes of the graph, a shard's line was late for 4 s on end, and one writer was refused as overload each time (7000133).

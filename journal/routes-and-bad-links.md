@@ -12,7 +12,7 @@ broke the 2 s in 3 cuts of 10. Seeds shift with every change, so each kind got a
 | `lossy-successors` | 600, and now 1,000 | 23 | 4 |
 | `leader-crawls-and-goes-deaf` | 300 | 2 | 1 |
 
-On the real nodes, 40 cuts then held, one after another, with 1.64 s at worst. The storm on 150 simulated small machines stayed at a p99 of 86 ms and 30.6 packets a wave.
+On the real nodes, 40 cuts then held, one after another, with 1.64 s at worst. These changes left the storm on 150 simulated small machines at a p99 of 86 ms.
 
 ## Finding a route
 A stalled node used to ping its peer through four random others. With one useful node among 22, a round succeeded one time in five. Two hops worked only if the
@@ -64,6 +64,7 @@ A node 300 times slower can still run its timers within 25 ms. Halving that limi
 - Preferring offers whose legs are not poor, or making poor ones wait a round.
 - Holding back a candidate that needs detours for its majority. It did as well as not blaming a leader for its detours, which is simpler.
 - Resigning after 100 ms of symptoms in place of 300: a better mean and no better tail.
+- Keeping a node up while a detour to it has just been found: 6 of 24 seeds of 11720920's scenario late in place of 8.
 - Not counting the stall that leads to a first detour: 8 of 500 late in place of 3.
 
 ## What is left
