@@ -40,4 +40,5 @@ The last column is noisy. Only its 90th percentile moved with passing on a resig
 | Small disks filled for good (10031960, 11119724) | A primary with a large disk chose how long all keep its blobs. This is inferred from the sizes: the seeds have since shifted |
 | 161 small machines elected a leader every second (11549279) | Each new leader sought some 1,400 tiny blobs from all nodes at once, and the answers kept it from its heartbeats |
 | 150 small machines saved nothing while a minority was wiped every 78 ms (31500010 with `--nodes 150`) | Each restart made a roster, and sending those filled the leader's link. Repeated returns are now noted once a second |
+| A node that had caught up was convicted by its anchor (11700174; 8 of 60 seeds of its scenario, then none) | One start read a corrupt segment, and the next took its summary's word, so the seals differed |
 | A writer waited 12 s on each dead node (31400264) | Its longest patience was doubled twice |

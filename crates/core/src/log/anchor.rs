@@ -134,6 +134,12 @@ impl Anchors {
         self.seals.get(&segment).copied()
     }
 
+    /// Whether an anchor has another seal for the segment, as when the last start found a part of it unreadable.
+    pub fn dispute(&self, segment: u64, seal: Seal) -> bool {
+        let mut claims = self.in_memory.iter().chain(&self.on_disk);
+        claims.any(|claim| claim.open.get(&segment).is_some_and(|claimed| *claimed != seal))
+    }
+
     /// The last segment that the anchors name, and which they may name only a part of.
     pub fn newest_claimed(&self) -> [Option<u64>; 2] {
         [&self.in_memory, &self.on_disk].map(|claim| claim.as_ref().map(Claim::newest))

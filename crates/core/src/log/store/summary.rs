@@ -88,7 +88,9 @@ impl Stored {
         let mut is_intact = true;
         for &(segment, len) in files {
             let summary = summaries.remove(&segment);
-            let is_old = |it: &Summary| it.seal.last_wave <= checkpoint && it.seal.end <= len;
+            let is_old = |it: &Summary| {
+                it.seal.last_wave <= checkpoint && it.seal.end <= len && !self.anchors.dispute(segment, it.seal)
+            };
             let may_skip = is_intact && !self.anchors.newest_claimed().contains(&Some(segment));
             match (firsts.remove(&segment).filter(|_| may_skip && summary.as_ref().is_some_and(is_old)), summary) {
                 (Some(first), Some(Summary { seal, blocks, blobs, missing, .. })) => {
