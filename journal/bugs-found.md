@@ -154,7 +154,8 @@ The next leader is then lossy too, and [does not know it](routes-and-bad-links.m
 After a power cut, a new leader that is at once slowed or lost costs a second election. 8098686 and 8020903 pass since [elections were shortened](shorter-elections.md), but a third fault can still use up the 2 s.
 An outage and a hanging reactor add up (7019051), and so do two elections around a drain (8061265).
 Both seeds pass now, but nothing rules those sums out. In 11561165 a node that the new leader's detour went through was lost as the election ended.
-10090947 and 10036126 are not diagnosed.
+10090947, 10036126 and 11705959 are not diagnosed. In the last, the nodes want an operator where the checker does not.
+After many failed rounds a candidate gets up to 10 s for its promises, and its voters seem to stand by it that long though the promises cannot suffice (11714273). Releasing only those that an operator vouches for did not help.
 
 With a bare majority of 57 nodes on links of 100 Mbit/s, whole copies of a change's block could take longer than a leader waits (`copies-for-stalled-disks`, 1 seed in 100). None of 200 seeds fails now, though nothing was aimed at it.
 
