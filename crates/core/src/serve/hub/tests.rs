@@ -203,6 +203,14 @@ fn past_the_limit_on_signals_only_known_selections_are_let_in() {
     assert_eq!(rig.heard.len() + rig.refused.len(), 301);
 }
 
+#[test]
+fn one_subscription_too_many_is_refused() {
+    let mut rig = Rig::new();
+    (0..=65_536).for_each(|id| rig.subscribe(id, &[0], Start::Snapshot));
+    rig.run(1);
+    assert_eq!(rig.refused, [Refusal::Overloaded]);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 32, ..crate::types::seeded_cases() })]
 
