@@ -141,6 +141,14 @@ Wrong guesses:
 - Nodes that died as a large cluster restarted were excused along with those that were unpacking the program (11562216). Only a node that has reported is excused now.
 
 ## Still open
+In an hour on 150 small machines (`bfd241f`), the loss of a leader in a far site took three elections, and one more came with no fault. Some write waited 4.2 s; which of the two caused that is not known.
+Leaders that took over, outside the client's site, used all of their core in storms. Four machines vanished, and we could not tell whether their hosts took them back or their memory ran out.
+No node that stayed held over 400 MB.
+
+The last sweep, on `a83d7f6`, had no wrong value. After a restart of four of six nodes, one with a slow clock, a wave's time was 3 s behind (11907845). A lone node never got its history back (11978858).
+Not diagnosed, with no write for 5 s: 11952980, 11907761, 11927672, 11908935, 11929702, 11967413. Late: 11986529, 11912622, 11952983, 11934684, 11949299, 11902919, 11932263.
+From the sweep before, history was lost after a drain and two wipes (11779875) and on a small disk with shards (11728793), two elections were stuck (11705959, 11714273), and a replay paused until its sink gave up (11770283).
+
 A leader that crawls and then goes deaf excuses the silence as its own delay, while its heartbeats keep the others from electing another (`leader-crawls-and-goes-deaf`, 1 seed of 300).
 
 Each loss of a leader, or of a cell's only runner, costs 0.5 to 1.3 s on links of 1 to 50 ms. Three within 2 s can miss the promise.
@@ -217,7 +225,11 @@ That seed passes now, but only because its timing has changed.
 | `fc82087`, with the [stricter checks](an-honest-simulator.md); 45,000 seeds | 2000000 | 56 |
 | `9359854`; 60,000 seeds | 7000000 | 21 |
 | `2d5192a` | 8000000 | 34: 12 wrong values, 10 of them from a `register` whose rise did not fit 64 bits and 2 from the oracle; 2 about a named sink; 20 late |
-| `0300d96` | 10000000 | 18: no wrong value; 1 panic, since mended; 1 drain that did not end; 4 with no write for 5 s; 12 late. See [Still open](#still-open) |
+| `0300d96` | 10000000 | 18: no wrong value; 1 panic, since mended; 1 drain that did not end; 4 with no write for 5 s; 12 late. |
+| `995d1a0` | 11100000 | 10 |
+| `730a8cf`, with tables, blobs, edits and the hub | 11500000 | 38: a wrong explanation, and mostly small disks and too many split cells |
+| `e1dadfa` | 11700000 | 105: 6 wrong values, from a `register`'s keys and an explanation; about 80 under a new pattern of disks lost in turn |
+| `a83d7f6` | 11900000 | 15, and 6 runs of 25 seeds did not end in 100 s. See [Still open](#still-open) |
 
 - **A search gave up as its holder came back** (5072618). Everyone whom it had asked had answered, and nobody was absent any more, so the history counted as lost. It now needs an answer from every member.
 - **Both relays of a group crawled** (5016355), and stayed relays because they were up. A bare majority needs every group. Our first two guesses were to have late answers, and then later parcels, go
