@@ -5,13 +5,13 @@ use crate::graph::{Setup, SourceSetup};
 use crate::live::{Board, Live, Role, SlotNames, Wires};
 use crate::runner::{Call, Outcome, Runner};
 use crate::zones::{Atlas, Zones};
-use crate::{Graph, Kinds, Merge, SignalId, Value};
+use crate::{Graph, Kinds, Merge, RuleSet, SignalId, Value};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A signal and all upstream of it, each after its inputs.
 #[derive(Clone, Default)]
-pub(crate) struct Formula(Vec<(String, Term)>);
+pub(crate) struct Formula(Vec<(String, Term)>, RuleSet);
 
 #[derive(Clone)]
 enum Term {
@@ -43,6 +43,7 @@ enum SavedTerm {
 pub(crate) struct Tuner {
     pub kinds: Kinds,
     pub zones: Zones,
+    pub rule_set: RuleSet,
 }
 
 pub(crate) fn name_hash(name: &str) -> u64 {
@@ -52,13 +53,13 @@ pub(crate) fn name_hash(name: &str) -> u64 {
 impl Formula {
     /// `None` unless the signal is a source with readings, or stateless over such sources.
     pub fn of(graph: &Graph, signal: SignalId) -> Option<Self> {
-        let mut formula = Self::default();
+        let mut formula = Self(Vec::new(), graph.rule_set());
         (graph.is_source(signal) || graph.passing(signal).sources).then(|| formula.add(graph, signal))??;
         Some(formula)
     }
 
     pub fn of_source(name: &str, setup: &SourceSetup) -> Self {
-        Self(vec![(name.to_owned(), Term::Source(SignalId(0), Leaf::new(name, setup)))])
+        Self(vec![(name.to_owned(), Term::Source(SignalId(0), Leaf::new(name, setup)))], RuleSet::NEWEST)
     }
 
     fn add(&mut self, graph: &Graph, id: SignalId) -> Option<u32> {
@@ -105,7 +106,7 @@ impl Formula {
 
     /// Runs each reactor afresh, at that time and with no updates.
     pub fn at(&self, at_ms: u64, value_of: impl Fn(&Leaf) -> Option<Value>) -> Option<Value> {
-        let (mut board, unset) = (Board::default(), Value::Int(0));
+        let (mut board, unset) = (Board { rule_set: self.1, ..Board::default() }, Value::Int(0));
         for (name, term) in &self.0 {
             board.signals.push(match term {
                 Term::Source(_, leaf) => Live::new(value_of(leaf)?, Role::Readings),
@@ -141,7 +142,7 @@ impl Definition {
     }
 
     /// Its sources have no ids, as they may have left the graph.
-    pub fn formula(&self, Tuner { kinds, zones }: &Tuner) -> Option<Formula> {
+    pub fn formula(&self, Tuner { kinds, zones, rule_set }: &Tuner) -> Option<Formula> {
         let mut atlas = Atlas::pinned(kinds.zones(), zones.clone());
         let term = |saved: &SavedTerm| match saved {
             SavedTerm::Source(leaf) => Some((String::new(), Term::Source(SignalId(u32::MAX), leaf.clone()))),
@@ -150,7 +151,7 @@ impl Definition {
                 Some((kind.clone(), Term::Reactor(setup, inputs.clone())))
             }
         };
-        self.0.iter().map(term).collect::<Option<_>>().map(Formula)
+        self.0.iter().map(term).collect::<Option<_>>().map(|terms| Formula(terms, *rule_set))
     }
 }
 

@@ -46,6 +46,7 @@ impl Graph {
         let mut instance =
             Instance::new(self.name(reactor), setup.clone(), self.wiring(reactor, &mut Default::default()), inputs);
         (instance.passing, instance.board.room) = (self.passing(reactor), self.room());
+        instance.board.rule_set = self.rule_set();
         (instance.board.tuner, instance.chunk_bytes) = (Some(self.tuner()), self.kinds().chunk_bytes());
         instance
     }

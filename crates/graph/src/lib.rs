@@ -84,6 +84,8 @@ pub use graph::change::ChangePlan;
 #[doc(hidden)]
 pub use graph::codec::{Extras, FoldedGraph};
 pub use graph::edited::Edited;
+#[doc(hidden)]
+pub use graph::lineage::RuleSet;
 pub use graph::pattern::pattern_matches;
 #[doc(hidden)]
 pub use graph::tables::Lists;

@@ -24,6 +24,7 @@ pub struct Board {
     pub(crate) tuner: Option<Tuner>,
     /// See [`Wave::room`](crate::Wave::room).
     pub room: usize,
+    pub rule_set: crate::RuleSet,
 }
 
 pub struct Logged {

@@ -164,8 +164,8 @@ pub(crate) fn migration<Old: Reactor, New: Reactor>(convert: fn(Old) -> Result<N
 impl<R: Reactor> Body for Typed<R> {
     fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome {
         let outcome = guarded(|| {
-            let (passed, room) = (call.passed.take(), call.wires.board.room);
-            let wave = &mut Wave { moment: call.moment, params: &*self.params, wake_ms, passed, room };
+            let (passed, room, rule_set) = (call.passed.take(), call.wires.board.room, call.wires.board.rule_set);
+            let wave = &mut Wave { moment: call.moment, params: &*self.params, wake_ms, passed, room, rule_set };
             let output = self.state.react(R::Inputs::view(call.wires), wave)?;
             if let Some(keys) = self.keys.as_mut().filter(|_| R::Output::TYPE.is_keyed()) {
                 let value = keys.take(output.into_changes(), Some(call.shown).filter(|_| !wave.is_start()));

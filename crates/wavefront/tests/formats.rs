@@ -18,29 +18,6 @@ fn fixture(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/format-1").join(name)
 }
 
-/// Every merge, type and standard kind.
-fn graph(rating: i64) -> Value {
-    let on_meter = |kind, params: Value| json!({"name": kind, "kind": kind, "inputs": ["meter"], "params": params});
-    let (long, zone) = (CENTURY_S * 1000, "Europe/Oslo");
-    let mut reactors = ["sum", "min", "max", "total", "count", "peak", "digest", "register"]
-        .map(|kind| on_meter(kind, json!({})))
-        .to_vec();
-    reactors.extend([
-        on_meter("linear", json!({"weights": [-1], "offset": rating})),
-        on_meter("threshold", json!({"on_above": 8, "off_below": 2})),
-        on_meter("window", json!({"ms": long})),
-        on_meter("fresh", json!({"ms": long})),
-        on_meter("so_far", json!({"zone": zone, "period": "day"})),
-        on_meter("close", json!({"zone": zone, "period": "day"})),
-        json!({"name": "tariff", "kind": "tariff", "inputs": [], "params": {"zone": zone, "price": 3}}),
-        json!({"name": "bill", "kind": "bill", "inputs": ["tariff", "meter"]}),
-        json!({"name": "float_total", "kind": "total", "inputs": ["ratio"]}),
-    ]);
-    let sources = json!([{"name": "meter", "merge": "sum_by_key"}, {"name": "ratio", "type": "float", "merge": "sum"},
-                         {"name": "open", "type": "bool"}]);
-    json!({"sources": sources, "reactors": reactors})
-}
-
 fn batch(seq: u64) -> Value {
     let mut updates: Vec<_> = (0..8).map(|key| json!({"source": "meter", "key": key, "value": seq})).collect();
     // The fixture's three batches have times that only a repeat may still have. Later ones are dated after the upgrade.
@@ -123,37 +100,6 @@ fn a_backup_and_an_export_open_whole() {
         replay.status.success() && String::from_utf8_lossy(&replay.stdout).contains("from 30 updates"),
         "{replay:?}"
     );
-}
-
-#[test]
-#[ignore = "writes the fixture anew, which is right only while its format is not released"]
-fn write_the_fixture() {
-    let (scratch, dir) = (tempfile::tempdir().unwrap(), fixture("node"));
-    let _ = fs::remove_dir_all(fixture(""));
-    let (mut command, node, _) = node(&dir);
-    let running =
-        Running::start(command.args(["--found", "--graph"]).arg(common::write_graph(scratch.path(), &graph(100))));
-    let (mut receipts, mut reads) = (vec![], vec![]);
-    for seq in 1..=3 {
-        let (_, receipt) = node.try_write(seq, batch(seq));
-        reads.push(node.get(&format!("/v1/read?signals=*&wave={}", receipt["wave"])));
-        if seq == 1 {
-            let position = json!({"wave": receipt["wave"]}).to_string();
-            assert_eq!(node.call("POST", "/v1/sinks/billing/commit", &position).0, 200);
-            assert_eq!(node.call("POST", "/v1/graph", &json!({"graph": graph(200)}).to_string()).0, 200);
-        }
-        receipts.push(receipt);
-    }
-    fs::write(fixture("backup.wfa"), node.download("/v1/backup")).unwrap();
-    fs::write(fixture("export.wfa"), node.download("/v1/export")).unwrap();
-    fs::write(fixture("expected.json"), json!({"receipts": receipts, "reads": reads}).to_string()).unwrap();
-    drop(running);
-    // Most of a young segment is the zeros that are written ahead.
-    for path in fs::read_dir(dir).unwrap().map(|file| file.unwrap().path()) {
-        let mut bytes = fs::read(&path).unwrap();
-        bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0) + 1024);
-        fs::write(path, bytes).unwrap();
-    }
 }
 
 #[test]

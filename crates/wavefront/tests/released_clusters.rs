@@ -1,6 +1,8 @@
-//! What a released cluster of seven nodes stored opens whole. `data/format-1/make_clusters.py` made the fixtures.
+//! What a released cluster of seven nodes stored opens whole. `data/make_clusters.py` makes such fixtures.
 
 mod common;
+#[path = "data/format-2/program.rs"]
+mod program;
 
 use common::shell::Running;
 use common::{Http, WAVEFRONT, eventually};
@@ -8,10 +10,11 @@ use serde_json::{Map, Value, json};
 use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, ExitCode};
 
 struct Fixture {
     dir: PathBuf,
+    program: PathBuf,
     expected: Value,
 }
 
@@ -25,15 +28,16 @@ fn timeless(values: &Value) -> Map<String, Value> {
 }
 
 impl Fixture {
-    fn named(name: &str) -> Self {
-        let dir = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/format-1").join(name);
-        Self { expected: serde_json::from_slice(&fs::read(dir.join("expected.json")).unwrap()).unwrap(), dir }
+    fn named(format: u8, name: &str) -> Self {
+        let dir = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/data/format-{format}/{name}"));
+        let program = if format == 1 { WAVEFRONT.into() } else { std::env::current_exe().unwrap() };
+        Self { expected: serde_json::from_slice(&fs::read(dir.join("expected.json")).unwrap()).unwrap(), dir, program }
     }
 
     fn node(&self, name: &str, dir: &Path, peers: &str) -> (Command, Http) {
-        let ([_, http], mut node) = (common::free_addresses(), Command::new(WAVEFRONT));
+        let ([_, http], mut node) = (common::free_addresses(), Command::new(&self.program));
         node.args(["node", "--name", name, "--zone", &name.replace('n', "z"), "--listen", peers, "--http", &http]);
-        node.args(["--log", "warn", "--dir"]).arg(dir);
+        node.arg("--dir").arg(dir).stderr(fs::File::create(dir.with_extension("log")).unwrap());
         node.args(list(&self.expected["settings"]).iter().flat_map(|setting| ["--set", setting.as_str().unwrap()]));
         (node, Http(http))
     }
@@ -52,6 +56,10 @@ impl Fixture {
             for file in fs::read_dir(self.dir.join(&name)).unwrap().flatten().filter(|_| !lost.contains(&index)) {
                 fs::copy(file.path(), dir.join(file.file_name())).unwrap();
             }
+            let anchor = self.dir.join(&name).with_extension("anchor");
+            if anchor.exists() && !lost.contains(&index) {
+                fs::copy(anchor, dir.with_extension("anchor")).unwrap();
+            }
             let (mut command, http) = self.node(&name, &dir, &peers[index]);
             (Running::start(command.args(["--join", &peers.join(",")])), http)
         };
@@ -60,10 +68,15 @@ impl Fixture {
         assert_eq!(timeless(&node.values("*")), timeless(&self.expected["last"]["values"]));
         self.assert_has_the_past(node);
         self.assert_knows(node, list(&self.expected["writes"]));
+        let logs = || (0..peers.len()).map(|index| fs::read_to_string(scratch.path().join(format!("n{index}.log"))));
+        eventually("the newest rules", || logs().flatten().find(|log| log.contains("rules_raised")));
         let then = &self.expected["then"];
         assert_eq!(node.call("POST", "/v1/write", &then["batch"].to_string()).0, 200);
         assert_eq!(timeless(&node.values("*")), timeless(&then["values"]));
         self.assert_has_the_past(&nodes[6].1);
+        let export = scratch.path().join("export.wfa");
+        fs::write(&export, node.download("/v1/export")).unwrap();
+        self.assert_replays(&export, list(&self.expected["writes"]).iter().chain([then]));
     }
 
     fn assert_has_the_past(&self, node: &Http) {
@@ -87,40 +100,37 @@ impl Fixture {
     fn assert_archives_open(&self) {
         let (backup, dir) = (&self.expected["backup"], tempfile::tempdir().unwrap());
         let (saved, lost) = list(&self.expected["writes"]).split_at(backup["writes"].as_u64().unwrap() as usize);
-        let (mut command, node) = self.node("n0", dir.path(), &common::free_addresses()[0]);
+        let (mut command, node) = self.node("n0", &dir.path().join("n0"), &common::free_addresses()[0]);
         let _running = Running::start(command.args(["--found", "--restore"]).arg(self.dir.join("backup.wfa")));
         assert_eq!(timeless(&node.values("*")), timeless(&backup["values"]));
         self.assert_knows(&node, saved);
         assert_eq!(node.call("POST", "/v1/write", &lost[0]["batch"].to_string()).0, 200);
+        self.assert_replays(&self.dir.join("export.wfa"), saved.iter());
+    }
 
-        let replay = Command::new(WAVEFRONT).args(["replay", "--json"]).arg(self.dir.join("export.wfa")).output();
-        let replay = replay.unwrap();
+    fn assert_replays<'a>(&self, export: &Path, writes: impl Iterator<Item = &'a Value>) {
+        let replay = Command::new(&self.program).args(["replay", "--json"]).arg(export).output().unwrap();
         assert!(replay.status.success(), "{replay:?}");
         let verdict: Value = serde_json::from_slice(&replay.stdout).unwrap();
-        let updates: usize = saved.iter().map(|write| list(&write["batch"]["updates"]).len()).sum();
+        let updates: usize = writes.map(|write| list(&write["batch"]["updates"]).len()).sum();
         assert_eq!((&verdict["updates"], &verdict["mismatches"]), (&json!(updates), &json!([])));
     }
 }
 
-/// Two nodes hold the data fragments, so one of these minorities leaves only recovery fragments in place of some.
-fn assert_folders_open(name: &str) {
-    for lost in [&[][..], &[0, 1, 2], &[3, 4, 5]] {
-        Fixture::named(name).assert_opens_without(lost);
+fn main() -> ExitCode {
+    if matches!(std::env::args().nth(1).as_deref(), Some("node" | "replay")) {
+        return program::main();
     }
-}
-
-#[test]
-fn erasure_coded_folders_open_whole_without_any_minority() {
-    assert_folders_open("coded");
-}
-
-#[test]
-fn folders_with_ingest_shards_open_whole_without_any_minority() {
-    assert_folders_open("sharded");
-}
-
-#[test]
-fn their_backups_and_exports_open_whole() {
-    Fixture::named("coded").assert_archives_open();
-    Fixture::named("sharded").assert_archives_open();
+    std::thread::scope(|scope| {
+        for (format, name) in [(1, "coded"), (1, "sharded"), (2, "coded"), (2, "sharded")] {
+            let test = move || {
+                let fixture = Fixture::named(format, name);
+                // Two nodes hold the data fragments, so one of these minorities leaves only recovery fragments.
+                [&[][..], &[0, 1, 2], &[3, 4, 5]].into_iter().for_each(|lost| fixture.assert_opens_without(lost));
+                fixture.assert_archives_open();
+            };
+            std::thread::Builder::new().name(format!("format-{format}/{name}")).spawn_scoped(scope, test).unwrap();
+        }
+    });
+    ExitCode::SUCCESS
 }

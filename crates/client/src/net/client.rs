@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
-use wavefront_graph::{Data, Graph, Kinds};
+use wavefront_graph::{Data, Graph, Kinds, RuleSet};
 use wavefront_proto::{DropSinkRequest, GetGraphRequest, Numbers, ReadRequest, ResolveRequest};
 
 #[derive(Clone, Debug)]
@@ -171,7 +171,7 @@ impl Client {
             self.cluster.call_large(|mut stub: Stub| async move { stub.get_graph(GetGraphRequest {}).await }).await?;
         let graph = Graph::decode(&found.encoded, kinds).map_err(|error| Error::Invalid(error.to_string()))?;
         DIRECTORY.lock().add_graph(found.graph, found.encoded, kinds);
-        Ok((graph, found.graph))
+        Ok((graph.under(RuleSet::NEWEST), found.graph))
     }
 }
 

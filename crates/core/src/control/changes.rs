@@ -31,7 +31,7 @@ use rand::Rng;
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
-use wavefront_graph::SignalId;
+use wavefront_graph::{RuleSet, SignalId};
 
 /// Waves go on under the old program if a hold gets no further in this time, besides what its work is known to take.
 /// Later holds get twice as long, in which a writer can find out which members it reaches.
@@ -55,6 +55,8 @@ pub struct Changes {
     cut_for: usize,
     /// The cluster's size, and when the cut may next be changed unasked.
     size: (usize, Micros),
+    /// When a graph of an earlier release may next be put under the newest rules.
+    rules_due_us: Micros,
     /// The size of each cell's state when it was last found to be of one piece.
     unsplit: BTreeMap<CellId, usize>,
 }
@@ -85,7 +87,8 @@ struct Next {
 impl Changes {
     pub fn new(program: &Program) -> Self {
         let (stage, apply, askers, bridge, unsplit) = Default::default();
-        Self { stage, since_us: 0, stage_wave: 0, apply, askers, bridge, cut_for: program.nodes, size: (0, 0), unsplit }
+        let (since_us, stage_wave, size, rules_due_us) = Default::default();
+        Self { stage, since_us, stage_wave, apply, askers, bridge, cut_for: program.nodes, size, rules_due_us, unsplit }
     }
 
     pub fn is_holding(&self) -> bool {
@@ -164,6 +167,7 @@ impl Leader {
             Err(cause) => self.refuse_change(cx, Refusal::Invalid(cause)),
             Ok(bridge)
                 if self.changes.apply.is_none()
+                    && !bridge.raises_rules()
                     && bridge.new.has_the_cut_of(&bridge.old)
                     && self.shards_for(cx, &bridge.new) == self.shards() =>
             {
@@ -291,7 +295,11 @@ impl Leader {
         }
         let (program, held_ms) = (bridge.new.clone(), cx.since(self.changes.since_us) / 1000);
         let (wave, cells) = (self.sequencer.last + 1, program.cells.len());
-        let name = if self.changes.apply.is_some() { "graph_changed" } else { "graph_recut" };
+        let name = match self.changes.apply {
+            Some(_) => "graph_changed",
+            None if bridge.raises_rules() => "rules_raised",
+            None => "graph_recut",
+        };
         cx.info(name, format!("from wave {wave}, in {cells} cells, after a hold of {held_ms} ms"));
         let shards = checkpoint.deduplicators.len();
         if shards != self.shards() {
@@ -338,7 +346,11 @@ impl Leader {
         let needs_wave = self.changes.is_holding() && (cells().any(hangs) || is_unnamed());
         let lacks_a_shard =
             self.shards() == 0 && cx.settings.ingest_shards.is_none() && self.dedup_table.needs_a_shard(0);
+        let has_earlier_rules = self.program.graph().rule_set() < RuleSet::NEWEST;
         match &mut self.changes.stage {
+            Stage::Idle if has_earlier_rules && cx.mono_us() >= self.changes.rules_due_us => {
+                self.prepare(cx, Goal::NewestRules)
+            }
             Stage::Idle if lacks_a_shard && cx.mono_us() >= self.changes.size.1 => {
                 self.prepare(cx, Goal::Split([].into(), 1))
             }
@@ -414,6 +426,7 @@ impl Leader {
         }
         if self.changes.apply.is_none() {
             self.changes.size.1 = cx.mono_us() + OPERATION_US / 2;
+            self.changes.rules_due_us = cx.mono_us() + PROMISE.base_us;
             self.changes.unsplit.clear();
         }
         self.end_change(Answer::Refused(refusal));

@@ -4,7 +4,7 @@ use super::archive::{Archive, ArchiveError};
 use super::evaluator::States;
 use crate::program::{Genesis, Past};
 use std::io::Read;
-use wavefront_graph::{Graph, Kinds};
+use wavefront_graph::{Graph, Kinds, RuleSet};
 
 impl<R: Read> Archive<R> {
     /// States are migrated to this program's code, or refused.
@@ -15,7 +15,9 @@ impl<R: Read> Archive<R> {
         let dedup_table = checkpoint.whole_dedup_table(&found)?.encode();
         drop(found);
         let genesis = Graph::decode(&program.graph().encode(), kinds).and_then(|graph| {
-            Genesis::with_states(graph, nodes, |signal| states.get(program.graph(), signal).cloned())
+            Genesis::with_states(graph.under(RuleSet::NEWEST), nodes, |signal| {
+                states.get(program.graph(), signal).cloned()
+            })
         });
         let past = Some(Past { end, dedup_table });
         Ok(Genesis { past, ..genesis.map_err(|error| error.to_string())? })

@@ -84,6 +84,10 @@ impl Bridge {
         Self { moves: Moves::of(&bridge), ..bridge }
     }
 
+    pub fn raises_rules(&self) -> bool {
+        self.new.graph.rule_set() > self.old.graph.rule_set()
+    }
+
     pub fn keeps_state(&self, name: &str) -> bool {
         self.old.graph.find(name).is_some_and(|signal| self.heirs[signal.index()].is_some())
     }

@@ -6,7 +6,7 @@ use super::plan::{self, CellId, Kept};
 use super::{Apply, Program};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use wavefront_graph::{Edited, SignalId, pattern_matches};
+use wavefront_graph::{Edited, RuleSet, SignalId, pattern_matches};
 
 /// An edit that adds and removes more than this part of the signals would leave the cells uneven.
 const LARGE_EDIT_PART: usize = 4;
@@ -28,6 +28,8 @@ pub struct Prepare {
 
 pub enum Goal {
     Edit(Apply),
+    /// The same graph and cells, under this program's rules.
+    NewestRules,
     /// Cells that suit the cluster's size.
     Resize,
     /// These cells in parts of about so many bytes.
@@ -36,14 +38,20 @@ pub enum Goal {
 
 impl Prepare {
     pub fn bridge(&self) -> Result<Bridge, String> {
-        let (old, graph) = (&self.old, &self.old.graph);
-        let namesakes = || Vec::from_iter(graph.ids().map(Some));
+        let (old, mut graph) = (&self.old, self.old.graph.clone());
+        let namesakes = || Vec::from_iter(old.graph.ids().map(Some));
         let (cut, origins, nodes) = match &self.goal {
             Goal::Edit(apply) => return self.edit(apply),
-            Goal::Resize if self.may_cut_anew => (plan::cut(graph, self.nodes), vec![], self.nodes),
+            Goal::NewestRules => {
+                let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
+                graph = Arc::new(copy.under(RuleSet::NEWEST));
+                let kept = self.present_cut();
+                (kept.cut, kept.origins, old.nodes)
+            }
+            Goal::Resize if self.may_cut_anew => (plan::cut(&graph, self.nodes), vec![], self.nodes),
             Goal::Resize => {
                 let mut kept = self.present_cut();
-                kept.split_by_cost(graph, self.nodes, 0..kept.cut.cells);
+                kept.split_by_cost(&graph, self.nodes, 0..kept.cut.cells);
                 (kept.cut, kept.origins, self.nodes)
             }
             Goal::Split(cells, part_bytes) => {
@@ -53,13 +61,13 @@ impl Prepare {
                 });
                 let even: BTreeMap<CellId, u64> = cells.iter().map(|(&cell, it)| (cell, even(cell, it))).collect();
                 let counts = cells.iter().map(|(&cell, it)| (cell, (it.total / part_bytes).max(2))).collect();
-                kept.split(graph, counts, |cell, signal| {
+                kept.split(&graph, counts, |cell, signal| {
                     cells[&cell].largest.iter().find(|(id, _)| *id == signal).map_or(even[&cell], |&(_, bytes)| bytes)
                 });
                 (kept.cut, kept.origins, old.nodes)
             }
         };
-        let new = Program::new(self.epoch(), graph.clone(), &cut, nodes, vec![]);
+        let new = Program::new(self.epoch(), graph, &cut, nodes, vec![]);
         Ok(Bridge::new(old.clone(), new, origins, &namesakes(), &[]))
     }
 

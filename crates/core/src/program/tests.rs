@@ -3,7 +3,7 @@ use super::change::Bridge;
 use super::prepare::{Goal, Prepare};
 use super::{Apply, Genesis, PackedProgram, Program, batch, plan};
 use std::sync::Arc;
-use wavefront_graph::{Graph, GraphSpec, Kinds, SignalId, Update, Value};
+use wavefront_graph::{Graph, GraphSpec, Kinds, RuleSet, SignalId, Update, Value};
 use wavefront_workload::{Shape, Size};
 
 fn generated(shape: Shape, scale: f64) -> Graph {
@@ -67,7 +67,7 @@ fn a_stored_program_opens() {
 #[test]
 fn a_program_from_another_time_zone_database_opens_and_gets_rules() {
     let spec = r#"{"reactors": [{"name": "price", "kind": "tariff", "params": {"zone": "Europe/Oslo", "price": 1}}]}"#;
-    let graph = Graph::new(&GraphSpec::from_json(spec).unwrap(), &Kinds::standard()).unwrap();
+    let graph = Graph::new(&GraphSpec::from_json(spec).unwrap(), &Kinds::standard()).unwrap().under(RuleSet::Two);
     let plain = crate::types::encode(&(graph.encode_as_written(), plan::cut(&graph, 1), 1_usize, Vec::<String>::new()));
     let code = vec![("kind tariff", 2025_u64), ("type int", 0)];
     let stored = crate::types::encode(&(0_u64, code, zstd::bulk::compress(&plain, 0).unwrap()));
@@ -85,6 +85,19 @@ fn prepare(old: &Arc<Program>, goal: Goal) -> Bridge {
     Prepare { old: old.clone(), goal, nodes: 30, may_cut_anew: true, entropy: 0, leader: String::new() }
         .bridge()
         .unwrap()
+}
+
+#[test]
+fn a_stored_program_keeps_its_rules_until_a_change_raises_them() {
+    let (kinds, stored) = (Kinds::standard(), include_bytes!("../../tests/data/folded-program"));
+    let old = postcard::from_bytes::<PackedProgram>(stored).unwrap().unpack(&kinds).unwrap();
+    let edit = serde_json::from_str(r#"{"sources": [{"name": "added"}]}"#).unwrap();
+    let edited =
+        prepare(&old, Goal::Edit(Apply::new(old.graph_id(), &edit, &old.graph.edited(&edit).unwrap(), vec![])));
+    let raised = prepare(&edited.new, Goal::NewestRules);
+    let lineage = |bridge: &Bridge| bridge.packed.unpack(&kinds).map(|it| (it.graph.rule_set(), it.graph.edits()));
+    assert_eq!((lineage(&edited), lineage(&raised)), (Ok((RuleSet::Two, 1)), Ok((RuleSet::NEWEST, 1))));
+    assert!(raised.new.graph_id() == edited.new.graph_id() && raised.new.has_the_cut_of(&edited.new));
 }
 
 #[test]

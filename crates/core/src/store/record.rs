@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 const MAGIC: [u8; 3] = *b"\xF7WF";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 pub const HEADER_BYTES: usize = 12;
 
 #[derive(Serialize, Deserialize)]
@@ -154,7 +154,7 @@ pub fn scan(bytes: &[u8]) -> impl Iterator<Item = Result<Found, StartError>> {
         offset += HEADER_BYTES + body.len();
         let record = match version {
             1 => postcard::from_bytes::<Record<Unchained, (), ()>>(body).map(Record::from),
-            VERSION => postcard::from_bytes(body),
+            2 | VERSION => postcard::from_bytes(body),
             _ => return Some(Err(StartError::UnknownFormat(version))),
         };
         let record = record.ok().filter(Record::is_possible);

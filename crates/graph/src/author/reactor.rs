@@ -1,7 +1,7 @@
 //! The trait that every reactor implements.
 
 use crate::time::BY_CLOCKS;
-use crate::{Aside, Cause, Change, Data, History, Ports, SetAside, Value, View, WaveTime};
+use crate::{Aside, Cause, Change, Data, History, Ports, RuleSet, SetAside, Value, View, WaveTime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fmt;
@@ -65,6 +65,7 @@ pub struct Wave<'a, P = ()> {
     /// `None` if no reader needs it.
     pub(crate) passed: Option<&'a mut Passed>,
     pub(crate) room: usize,
+    pub(crate) rule_set: RuleSet,
 }
 
 pub(crate) type Passed = Vec<Change<Value>>;
@@ -156,6 +157,13 @@ impl<'a, P> Wave<'a, P> {
         const SHARE: usize = 128;
         let value = value.into_value().unwrap_or_else(|error| Value::Error(error.cause));
         list.push(Aside { wave: self.number(), key, at_ms, value, cause: Cause::Forgotten }, self.room / SHARE);
+    }
+
+    /// Under an earlier set, a kind must give what it gave then, since history is replayed.
+    #[doc(hidden)]
+    #[inline]
+    pub fn rule_set(&self) -> RuleSet {
+        self.rule_set
     }
 
     /// True in a wave that was logged in format 1, whose values must stay as that version computed them.

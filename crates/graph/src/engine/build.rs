@@ -166,6 +166,7 @@ impl Engine {
                 formulas,
                 tuner: Some(graph.tuner()),
                 room: graph.room(),
+                rule_set: graph.rule_set(),
                 ..Board::default()
             },
             written: Marks::new(sources.len()),

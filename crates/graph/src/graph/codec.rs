@@ -1,14 +1,13 @@
 //! The two forms in which a graph travels: encoded, which anyone may send, and folded, which nodes trust.
 
 use super::assemble::Assembly;
+use super::lineage::{Lineage, RuleSet};
 use super::packed::{NameReader, read_inputs};
 use super::section::{FoldedSection, add_run, each_setup};
 use super::{Merging, Setup, Signals, SourceSetup};
 use crate::zones::{Atlas, Zones};
 use crate::{Graph, GraphError, Kinds, Value};
 use serde::{Deserialize, Serialize};
-
-const FORMAT: u8 = 1;
 
 #[derive(Serialize, Deserialize)]
 struct Encoded<'a> {
@@ -39,20 +38,39 @@ pub struct FoldedGraph {
 }
 
 /// What format 1 did not have. With nothing in it, it takes no bytes.
-#[derive(Default)]
 pub struct Extras {
     pub(super) zones: Zones,
+    lineage: Lineage,
 }
 
 /// Stored, so variants may only be appended.
 #[derive(Serialize, Deserialize)]
 enum Extra {
     Zones(Zones),
+    Lineage(RuleSet, u64),
+}
+
+impl Default for Extras {
+    fn default() -> Self {
+        Self::of_zones(Zones::new())
+    }
 }
 
 impl Extras {
+    pub(super) fn of_zones(zones: Zones) -> Self {
+        Self { zones, lineage: Lineage::UNSTATED }
+    }
+
+    /// Of the encoding that they end. It tells of a lineage, so that one which was cut off is missed.
+    fn format(&self) -> u8 {
+        1 + u8::from(self.lineage != Lineage::UNSTATED)
+    }
+
     pub fn append_to(&self, out: &mut Vec<u8>) {
-        for extra in [(!self.zones.is_empty()).then(|| Extra::Zones(self.zones.clone()))].iter().flatten() {
+        let zones = (!self.zones.is_empty()).then(|| Extra::Zones(self.zones.clone()));
+        let Lineage { rule_set, edits } = self.lineage;
+        let lineage = (self.lineage != Lineage::UNSTATED).then_some(Extra::Lineage(rule_set, edits));
+        for extra in [zones, lineage].iter().flatten() {
             crate::append::append(out, extra).expect("text and numbers encode");
         }
     }
@@ -64,6 +82,7 @@ impl Extras {
             (extra, bytes) = postcard::take_from_bytes(bytes).map_err(|_| damaged())?;
             match extra {
                 Extra::Zones(zones) => extras.zones = zones,
+                Extra::Lineage(rule_set, edits) => extras.lineage = Lineage { rule_set, edits },
             }
         }
         Ok(extras)
@@ -81,7 +100,8 @@ impl FoldedGraph {
         let refusal = |problem| GraphError::new(format!("the graph does not suit this program: {problem}"));
         let source_setups = self.source_setups.into_iter().map(source_setup).collect::<Result<_, _>>();
         let setups = self.setups.into_iter().map(setup).collect::<Result<_, _>>();
-        Ok(Graph::of(kinds, atlas.into_used(), source_setups.map_err(refusal)?, setups.map_err(refusal)?, self.signals))
+        let (source_setups, setups) = (source_setups.map_err(refusal)?, setups.map_err(refusal)?);
+        Ok(Graph::of(kinds, atlas.into_used(), source_setups, setups, self.signals).with_lineage(self.extras.lineage))
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -92,7 +112,7 @@ impl FoldedGraph {
             inputs.extend_from_slice(&sheet.inputs);
         }
         let encoded = Encoded {
-            format: FORMAT,
+            format: self.extras.format(),
             sources: self.signals.sources,
             source_setups: self
                 .source_setups
@@ -118,7 +138,7 @@ impl Graph {
             source_setups: self.source_setups.iter().map(source_setup).collect(),
             setups: self.setups.iter().map(|it| (it.kind.name.clone(), it.kind_hash, it.params.to_string())).collect(),
             signals: self.signals.clone(),
-            extras: Extras { zones: self.zones.clone() },
+            extras: Extras { zones: self.zones.clone(), lineage: self.lineage },
         }
     }
 
@@ -126,28 +146,36 @@ impl Graph {
         self.fold().encode()
     }
 
+    /// Without its lineage, which clients of earlier releases cannot read.
+    #[doc(hidden)]
+    pub fn encode_for_clients(&self) -> Vec<u8> {
+        self.encode_with_only(self.zones.clone())
+    }
+
     /// Without the rules of its time zones, so that every program makes the same of one graph file.
     pub fn encode_as_written(&self) -> Vec<u8> {
-        let mut folded = self.fold();
-        folded.extras.zones.clear();
-        folded.encode()
+        self.encode_with_only(Zones::new())
+    }
+
+    fn encode_with_only(&self, zones: Zones) -> Vec<u8> {
+        FoldedGraph { extras: Extras::of_zones(zones), ..self.fold() }.encode()
     }
 
     /// A hash of the graph file, and of the updates of time zones' rules since the cluster first had those zones.
     pub fn digest(&self) -> u64 {
-        let mut folded = self.fold();
-        folded.extras.zones.retain(|_, rules| rules.is_updated());
-        xxhash_rust::xxh3::xxh3_64(&folded.encode())
+        let mut zones = self.zones.clone();
+        zones.retain(|_, rules| rules.is_updated());
+        xxhash_rust::xxh3::xxh3_64(&self.encode_with_only(zones))
     }
 
     /// Checks the graph again, against this program's kinds. Signals keep their ids.
     pub fn decode(bytes: &[u8], kinds: &Kinds) -> Result<Self, GraphError> {
         let (mut encoded, rest): (Encoded, _) = postcard::take_from_bytes(bytes).map_err(|_| damaged())?;
         let signals = encoded.runs.iter().map(|&(_, len)| len as usize).sum();
-        if encoded.format != FORMAT || encoded.sources > signals || signals > encoded.names.len() {
+        let extras = Extras::read(rest)?;
+        if encoded.format != extras.format() || encoded.sources > signals || signals > encoded.names.len() {
             return Err(damaged());
         }
-        let extras = Extras::read(rest)?;
         let mut assembly = Assembly::new(kinds, Atlas::pinned(kinds.zones(), extras.zones), signals)?;
         let source_setups = encoded.source_setups.len() as u32;
         for (type_name, merge, initial) in encoded.source_setups {
@@ -166,7 +194,7 @@ impl Graph {
             let (kind, params) = encoded.setups.get(setup as usize).ok_or_else(damaged)?;
             assembly.reactor(name, kind, params, &inputs)?;
         }
-        if encoded.inputs.is_empty() { assembly.finish() } else { Err(damaged()) }
+        if encoded.inputs.is_empty() { Ok(assembly.finish()?.with_lineage(extras.lineage)) } else { Err(damaged()) }
     }
 }
 

@@ -58,7 +58,7 @@ impl Graph {
     pub fn pack_edit(&self, edit: &Edit) -> Vec<u8> {
         let text = serde_json::to_string(edit).expect("an edit is JSON");
         let mut bytes = postcard::to_stdvec(&text).expect("text encodes");
-        Extras { zones: self.zones.clone() }.append_to(&mut bytes);
+        Extras::of_zones(self.zones.clone()).append_to(&mut bytes);
         bytes
     }
 
@@ -230,11 +230,12 @@ impl<'a> Draft<'a> {
             }
         })?;
         let unset = std::mem::take(&mut assembly.unset);
-        let graph = assembly.finish()?;
+        let mut graph = assembly.finish()?.with_lineage(old.lineage);
         alarms::check(&graph, &unset, ALARM_REACTORS_MAX)?;
         let namesake = |number: u32| Some(SignalId(number)).filter(|id| id.index() < old.len());
         let namesakes: Vec<_> = numbers.into_iter().map(namesake).collect();
         let plan = old.plan_by(&graph, &namesakes);
+        graph.lineage.edits += u64::from(!plan.is_empty());
         match self.idle {
             Some(mistake) if !plan.is_empty() => Err(mistake),
             _ => Ok(Edited { graph, plan, namesakes }),

@@ -8,6 +8,7 @@ mod diff;
 mod directory;
 pub mod edited;
 pub mod limits;
+pub mod lineage;
 mod order;
 mod packed;
 pub(crate) mod partition;
@@ -28,6 +29,7 @@ use crate::memory::Rules;
 use crate::zones::{Atlas, Zones};
 use crate::{GraphError, GraphSpec, Kinds, Merge, ReactorSpec, SignalId, SourceOptions, SourceSpec, Value, ValueType};
 use directory::Directory;
+use lineage::Lineage;
 use packed::NameReader;
 use partition::{Classes, Partition};
 use section::{FoldedSection, SECTION_LEN, Section};
@@ -46,6 +48,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub struct Graph {
     kinds: Kinds,
     zones: Zones,
+    lineage: Lineage,
     source_setups: Vec<SourceSetup>,
     has_only_int_sources: bool,
     setups: Vec<Setup>,
@@ -78,7 +81,7 @@ impl Graph {
     /// As [`Graph::new`], for a graph that is to replace this one. Time zones keep their rules, unless this program
     /// has newer ones.
     pub fn successor(&self, spec: &GraphSpec) -> Result<Self, GraphError> {
-        Self::with_zones(spec, &self.kinds, self.zones.clone())
+        Ok(Self::with_zones(spec, &self.kinds, self.zones.clone())?.with_lineage(self.lineage))
     }
 
     fn with_zones(spec: &GraphSpec, kinds: &Kinds, zones: Zones) -> Result<Self, GraphError> {
@@ -96,6 +99,7 @@ impl Graph {
         Self {
             kinds: kinds.clone(),
             zones,
+            lineage: Lineage::default(),
             source_setups,
             has_only_int_sources,
             setups,
@@ -410,7 +414,7 @@ impl Graph {
     }
 
     pub(crate) fn tuner(&self) -> Tuner {
-        Tuner { kinds: self.kinds.clone(), zones: self.zones.clone() }
+        Tuner { kinds: self.kinds.clone(), zones: self.zones.clone(), rule_set: self.rule_set() }
     }
 
     /// A hash of a source's type and merge, or of a reactor's kind. State carries over only to the same shape.

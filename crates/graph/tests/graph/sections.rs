@@ -3,7 +3,7 @@
 use crate::rig::{Rig, graph, reactor, source};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use wavefront_graph::{FoldedGraph, Graph, GraphSpec, Kinds, Merge, ReactorSpec, SignalId, SourceSpec};
+use wavefront_graph::{Extras, FoldedGraph, Graph, GraphSpec, Kinds, Merge, ReactorSpec, SignalId, SourceSpec};
 use wavefront_graph::{Input, Reactor, Result, View, Wave};
 
 const SECTION_LEN: usize = 1 << 14;
@@ -38,8 +38,12 @@ fn spec(sources: usize, signals: usize) -> GraphSpec {
 }
 
 fn sent(graph: &Graph) -> Graph {
-    let bytes = postcard::to_stdvec(&graph.fold()).unwrap();
-    postcard::from_bytes::<FoldedGraph>(&bytes).unwrap().open(graph.kinds()).unwrap()
+    let folded = graph.fold();
+    let mut bytes = postcard::to_stdvec(&folded).unwrap();
+    folded.extras.append_to(&mut bytes);
+    let (mut folded, rest) = postcard::take_from_bytes::<FoldedGraph>(&bytes).unwrap();
+    folded.extras = Extras::read(rest).unwrap();
+    folded.open(graph.kinds()).unwrap()
 }
 
 #[test]

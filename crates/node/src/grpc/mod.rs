@@ -115,7 +115,8 @@ impl Wavefront for Service {
 
     async fn get_graph(&self, _: Request<proto::GetGraphRequest>) -> Reply<proto::EncodedGraph> {
         let program = self.handle.fresh_program().await.map_err(status)?;
-        let encode = move || proto::EncodedGraph { graph: program.graph_id(), encoded: program.graph().encode() };
+        let encode =
+            move || proto::EncodedGraph { graph: program.graph_id(), encoded: program.graph().encode_for_clients() };
         Ok(Response::new(aside_if(true, encode).await))
     }
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Writes the fixtures `coded` and `sharded` beside this file: make_clusters.py PATH_OF_WAVEFRONT
+"""Writes the fixtures `coded` and `sharded` of one format: make_clusters.py PROGRAM FOLDER
 
-Run it only with the release whose format they are to show. It needs `faketime`, with which the
+PROGRAM is `format-2/program.rs`, built on the release whose format they are to show. It needs `faketime`, with which the
 cluster lives through the midnight before a day of 25 hours.
 """
 
@@ -29,12 +29,92 @@ MIDNIGHT_MS = 1_761_429_600_000  # 2025-10-26 in that zone
 MINUTE_MS = 60_000
 
 
+SPOTS = [f"spot/{number}" for number in range(15)]
+
+
+def reactor(name: str, kind: str, inputs: list[str], **params: object) -> Json:
+    return {"name": name, "kind": kind, "inputs": inputs, "params": params}
+
+
+def corner_cases(edition: int) -> tuple[list[Json], list[Json]]:
+    """Sources and reactors whose results depend on the release's rules, so that a replay by other rules shows."""
+
+    def edited(first: Any, second: Any) -> Any:
+        return first if edition == 1 else second
+
+    day, long_ms = {"zone": ZONE, "period": "day"}, CENTURY_S * 1000
+    moved, stayed = edited(["tx", "moved"], ["tx"]), edited(["stayed"], ["stayed", "moved"])
+    reactors = [reactor(f"clock/{kind}", kind, ["tx"], ms=3000) for kind in ("fresh_sum", "fresh_keys", "stale_keys")]
+    reactors += [reactor(kind, kind, ["late", "tx"]) for kind in ("sum_known", "count_known")]
+    for side, inputs in (("from", moved), ("to", stayed)):
+        reactors += [reactor(f"{side}/{kind}", kind, inputs) for kind in ("total", "register", "total_by_key")]
+        reactors += [reactor(f"{side}/bill", "bill", ["fee", *inputs])]
+        reactors += [reactor(f"clock/{side}/fresh_sum", "fresh_sum", inputs, ms=long_ms)]
+    for layer in range(4):
+        below = [f"diamond/{layer - 1}/{side}" for side in "ab"] if layer else ["from/total", "to/bill"]
+        reactors += [reactor(f"diamond/{layer}/{side}", "sum", below) for side in "ab"]
+    reactors += [
+        reactor("clock/diamond/so_far", "so_far", ["diamond/3/a"], **day),
+        reactor("clock/diamond/close", "close", ["diamond/3/b"], zone=ZONE, period=edited("hour", "year")),
+        reactor("spot/high", "max", SPOTS),
+        reactor("spot/low", "min", SPOTS),
+        reactor("spot/mid", "linear", ["spot/high", "spot/low"], weights=[1, 1], divisor=2),
+        reactor("spot/bill", "bill", ["spot/mid", "tx"]),
+        reactor("float/early", "bill", ["fee", "kw"]),
+        reactor("float/late", "bill", ["late", "kw"]),
+        reactor("float/sum", "sum", ["float/early", "float/late"]),
+        reactor("clock/float/so_far", "so_far", ["float/sum"], **day),
+        reactor("clock/float/close", "close", ["float/sum"], **day),
+        reactor("energy/means", "energy", ["kw"], interval_ms=edited(60, 15) * MINUTE_MS),
+        reactor("energy/events", "energy", ["samples"], interval_ms=15 * MINUTE_MS),
+        reactor("energy/held", "energy", ["kw"]),
+        reactor("odd/register", "register", ["odd"]),
+        reactor("odd/energy", "energy", ["odd/register"]),
+        reactor("clock/odd/stale_keys", "stale_keys", ["odd/register"], ms=1000),
+        reactor("clock/retuned_peak", "peak", ["tx"], **edited({}, {"ms": 500 * MINUTE_MS})),
+        reactor("rewired", "sum", [edited("tx/3/kw", "tx/5/kw")]),
+        reactor("crowd/total", "total", ["crowd"]),
+        reactor("crowd/register", "register", ["crowd"]),
+        reactor("crowd/peak", "peak", ["crowd/total"]),
+        reactor("crowd/runs", "runs", ["crowd/total"]),
+        reactor("own/priced", "priced", [edited("fee", "spot/0"), "tx"]),
+        reactor("own/curves", "curves", moved),
+        reactor("own/ratchet", "ratchet", ["spot/1"]),
+        reactor("own/ratchet/bill", "bill", ["own/ratchet", "tx"]),
+        reactor("own/smoothed", "smoothed", ["spot/1"]),
+        reactor("own/smoothed/bill", "bill", ["own/smoothed", "tx"]),
+    ]
+    sources: list[Json] = [{"name": name} for name in [*SPOTS, "moved", "stayed", "odd", "tx/3/kw"]]
+    sources += [{"name": name, "merge": "sum_by_key"} for name in ("tx", "crowd", "tx/5/kw")]
+    sources += [
+        {"name": "fee", "initial": 2},
+        {"name": "late", "type": "float", "starts_empty": True},
+        {"name": "kw", "type": "float"},
+        {"name": "samples", "merge": "sum"},
+    ]
+    return sources, reactors
+
+
+def corner_updates(step: int) -> list[Json]:
+    def update(source: str, value: float, minutes_ago: float | None = None, key: int = 0) -> Json:
+        date = {} if minutes_ago is None else {"at_ms": MIDNIGHT_MS - round(minutes_ago * MINUTE_MS)}
+        return {"source": source, "value": value, "key": key, **date}
+
+    dial = [1_000_000, 1_000_010, 0, 65_535, 1_000_020, 1_000_030]
+    updates = [update(spot, 10 + (7 * step + place) % 40, 400 - 30 * step) for place, spot in enumerate(SPOTS)]
+    updates += [update("spot/0", 5, 900 + step), update("tx/3/kw", 300 + step), update("tx/5/kw", 500)]
+    updates += [update("tx", 500 - step, 410 - 25 * step, 1), update("tx", 40 + step, -0.6 if step == 2 else 1, 2)]
+    updates += [update("moved", 1000 + 100 * step, 200 - step), update("moved", 900 + step, 200)]
+    updates += [update("stayed", 10 * step, 200 - step), update("odd", dial[step % 6] + 100 * (step // 6), 90 - step)]
+    updates += [update("kw", 0.1 * step + 8, 300 - 15 * step), update("kw", 0.3 * step, 300)]
+    updates += [update("samples", 4, 15 * number + 400 * (step % 3)) for number in range(1, 12)]
+    updates += [update("late", 2.5)] * (step == 3) + [update("kw", 1.5)] * (step < 3)
+    # Meters that are numbered in a row and have equal values, and then a late reading for each.
+    return updates + [update("crowd", 0, 100 + step, key) for key in range(600 if step in (1, 9) else 1)]
+
+
 def graph(edition: int) -> Json:
     """Every merge, type and standard kind. What is under `clock/` depends on the present time."""
-
-    def reactor(name: str, kind: str, inputs: list[str], **params: object) -> Json:
-        return {"name": name, "kind": kind, "inputs": inputs, "params": params}
-
     both, long_ms = ["meter", "events"], CENTURY_S * 1000
     night = [{"from": "00:00", "to": "06:00", "price": 4}]
     reactors = [reactor(kind, kind, both) for kind in ("sum", "min", "max", "total", "count", "peak", "digest")]
@@ -63,7 +143,8 @@ def graph(edition: int) -> Json:
         {"name": "ratio", "type": "float", "merge": "sum"},
         {"name": "open", "type": "bool"},
     ]
-    return {"sources": sources, "reactors": reactors}
+    more_sources, more_reactors = corner_cases(edition)
+    return {"sources": sources + more_sources, "reactors": reactors + more_reactors}
 
 
 def undated(step: int) -> list[Json]:
@@ -143,8 +224,8 @@ class Cluster:
                     return
 
 
-def make(program: str, name: str, network: str, settings: list[str], scratch: Path) -> None:
-    out, cluster = Path(__file__).parent / name, Cluster(program, network, settings, scratch)
+def make(program: str, out: Path, network: str, settings: list[str], scratch: Path) -> None:
+    cluster = Cluster(program, network, settings, scratch)
     shutil.rmtree(out, ignore_errors=True)
     out.mkdir()
     (scratch / "graph.json").write_text(json.dumps(graph(1)))
@@ -157,7 +238,7 @@ def make(program: str, name: str, network: str, settings: list[str], scratch: Pa
     def write(count: int) -> None:
         for _ in range(count):
             body = batch()
-            body["updates"] += dated(len(writes))
+            body["updates"] += dated(len(writes)) + corner_updates(len(writes))
             writes.append({"batch": body, "receipt": cluster.call("write", body)})
 
     with cluster.running("--found", f"--nodes={NODES}", f"--graph={scratch / 'graph.json'}"):
@@ -182,6 +263,8 @@ def make(program: str, name: str, network: str, settings: list[str], scratch: Pa
         (out / segment.parent.name).mkdir(exist_ok=True)
         # Most of a young segment is the zeros that are written ahead.
         (out / segment.relative_to(scratch)).write_bytes(stored[: len(stored.rstrip(b"\0")) + 256])
+    for anchor in scratch.glob("n*.anchor"):
+        shutil.copy(anchor, out)
     with cluster.running():
         cluster.call("write", batch())
         then = {"batch": batch(), "values": cluster.call("read?signals=*")["values"]}
@@ -193,6 +276,7 @@ def make(program: str, name: str, network: str, settings: list[str], scratch: Pa
 if __name__ == "__main__":
     # No node keeps a block whole, so those with batches can only be had from their fragments.
     common = [f"history_s={CENTURY_S}", "bulky_block_bytes=0"]
-    for fixture in [("coded", "127.74.1", common), ("sharded", "127.74.2", [*common, "ingest_shards=2"])]:
+    fixtures = [("coded", "127.74.3", "large_state_bytes=2048"), ("sharded", "127.74.4", "ingest_shards=2")]
+    for name, network, setting in fixtures:
         with tempfile.TemporaryDirectory() as folder:
-            make(sys.argv[1], *fixture, Path(folder))
+            make(sys.argv[1], Path(sys.argv[2], name), network, [*common, setting], Path(folder))

@@ -1,0 +1,56 @@
+//! What a graph takes over from the one that it replaces, beside its signals.
+
+use crate::Graph;
+use serde::{Deserialize, Serialize};
+use std::sync::OnceLock;
+
+/// The rules by which a graph's waves are computed. History is replayed, so a wave keeps the rules that it had.
+///
+/// Stored, so variants may only be appended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RuleSet {
+    /// Of graphs that were stored in format 1 or 2.
+    Two,
+    #[default]
+    Three,
+}
+
+impl RuleSet {
+    pub const NEWEST: Self = Self::Three;
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Lineage {
+    pub rule_set: RuleSet,
+    pub edits: u64,
+}
+
+impl Lineage {
+    /// Of a graph that is stored without one.
+    pub const UNSTATED: Self = Self { rule_set: RuleSet::Two, edits: 0 };
+}
+
+impl Graph {
+    #[doc(hidden)]
+    #[inline]
+    pub fn rule_set(&self) -> RuleSet {
+        self.lineage.rule_set
+    }
+
+    /// The same signals, computed by these rules.
+    #[doc(hidden)]
+    pub fn under(self, rule_set: RuleSet) -> Self {
+        let lineage = Lineage { rule_set, ..self.lineage };
+        self.with_lineage(lineage)
+    }
+
+    /// How many edits have led to it. Unlike its [digest](Self::digest), that never comes back when an edit is undone.
+    #[doc(hidden)]
+    pub fn edits(&self) -> u64 {
+        self.lineage.edits
+    }
+
+    pub(super) fn with_lineage(self, lineage: Lineage) -> Self {
+        Self { lineage, passing: OnceLock::new(), ..self }
+    }
+}
