@@ -43,7 +43,7 @@ pub struct Retune {
 }
 
 impl Edit {
-    /// Reads TOML if the file's name ends in `.toml`, and JSON otherwise.
+    /// Reads JSON or TOML, as [`GraphSpec::load`](crate::GraphSpec::load) does.
     pub fn load(path: &Path) -> Result<Self, GraphError> {
         Text::load(path)?.deserialize()
     }

@@ -101,7 +101,7 @@ pub enum Merge {
 }
 
 impl GraphSpec {
-    /// Reads TOML if the file's name ends in `.toml`, and JSON otherwise.
+    /// Reads TOML if the file's name ends in `.toml`, and JSON if it has another extension. Without one, the text tells.
     pub fn load(path: &Path) -> Result<Self, GraphError> {
         Text::load(path)?.parse()
     }
@@ -155,6 +155,10 @@ fn read(path: &Path) -> std::io::Result<String> {
 pub struct Origin(Option<Arc<Text>>);
 
 impl Origin {
+    pub fn text(&self) -> Option<&str> {
+        self.0.as_ref().map(|text| text.body())
+    }
+
     /// Adds the file, and the line that defines the signal at fault.
     pub(crate) fn locate(&self, error: GraphError) -> GraphError {
         let Some(text) = &self.0 else { return error };
@@ -204,7 +208,9 @@ impl<N> Outline<N> {
 impl Text {
     pub fn load(path: &Path) -> Result<Self, GraphError> {
         let text = read(path).map_err(|error| GraphError::new(format!("cannot read {}: {error}", path.display())))?;
-        let is_toml = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("toml"));
+        // A pipe has no extension. Empty text is good TOML, but is what a program that failed leaves there.
+        let looks_like_toml = text.trim_start_matches('\u{feff}').trim_start().starts_with(|first| first != '{');
+        let is_toml = path.extension().map_or(looks_like_toml, |extension| extension.eq_ignore_ascii_case("toml"));
         Ok(Self { file: Some(path.display().to_string()), text, is_toml })
     }
 

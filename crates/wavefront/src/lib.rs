@@ -12,6 +12,7 @@ pub mod keys;
 pub mod local;
 mod log;
 mod operator;
+mod rereadable;
 mod runtime;
 mod whole_file;
 

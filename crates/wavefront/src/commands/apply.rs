@@ -40,7 +40,7 @@ pub struct Change {
 pub fn run(Args { file, change }: Args, app: &App) -> Result<ExitCode> {
     // The nodes check the graph, since this program need not have their kinds. With the text they can name a line.
     let graph: Value = match &file {
-        Some(file) => GraphSpec::load(file).map(|_| std::fs::read_to_string(file))??.into(),
+        Some(file) => GraphSpec::load(file)?.origin.text().into(),
         None => serde_json::to_value(app.own_graph().context("this program has no graph of its own: name a file")?)?,
     };
     let nodes = change.nodes()?;

@@ -3,6 +3,7 @@
 use super::archive;
 use super::target::Target;
 use crate::App;
+use crate::rereadable::Rereadable;
 use anyhow::Result;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write as _;
@@ -42,7 +43,7 @@ pub struct Args {
 
 pub fn run(Args { signal, wave, at, archive, all, json, target }: Args, app: &App) -> Result<ExitCode> {
     let explanation: Explanation = match archive {
-        Some(file) => from_archive(&file, app, &signal, wave, at)?,
+        Some(file) => from_archive(&Rereadable::new(&file)?.path, app, &signal, wave, at)?,
         None => {
             let (node, _) = target.find()?;
             let moment = wave.map(|wave| ("wave", wave)).or(at.map(|Time(time_ms)| ("at", time_ms)));

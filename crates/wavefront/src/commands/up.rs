@@ -2,6 +2,7 @@
 
 use crate::App;
 use crate::local::{ClusterFile, Launch, LocalCluster, Machine, Protection};
+use crate::rereadable::Rereadable;
 use anyhow::{Context, Result, ensure};
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -92,9 +93,12 @@ fn host(text: &str) -> Result<String, &'static str> {
     is_host.then(|| text.into()).ok_or("expected a name or an IP address that others can dial, without a port")
 }
 
-pub fn run(args: Args, app: &App) -> Result<ExitCode> {
+pub fn run(mut args: Args, app: &App) -> Result<ExitCode> {
     super::settings::parse(&args.set)?;
     let machine = args.machine.machine(args.tls.clone(), args.nodes)?;
+    // The file is checked here, and read again by the founder.
+    let file = args.graph.as_mut().or(args.restore.as_mut());
+    let kept = file.map(|file| Rereadable::new(file).inspect(|kept| file.clone_from(&kept.path))).transpose()?;
     // Nodes that only join get the graph from their cluster, and a cluster that is restarted has it in its data.
     let is_founder = machine.as_ref().is_none_or(|machine| machine.found.is_some());
     let mut graph_digest = None;
@@ -130,6 +134,7 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
         machine,
         ..Launch::new(program, &args.dir, args.nodes.into())
     })?;
+    drop(kept);
 
     // Until here a signal ends this process, and the nodes with it.
     let mut signals = Signals::new([SIGINT, SIGTERM, SIGCHLD])?;
