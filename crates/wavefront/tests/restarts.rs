@@ -145,6 +145,32 @@ fn a_wiped_majority_stalls_until_its_loss_is_accepted() {
 }
 
 #[test]
+fn the_word_for_one_disk_is_refused_by_a_node_that_knows_it_to_be_empty_or_old() {
+    let mut cluster = Cluster::start(3);
+    cluster.kill(1);
+    cluster.back_up(1);
+    cluster.restart(1).unwrap();
+    cluster.node(1).write(1, "in/a", 7);
+    eventually("n1 to outgrow its copy", || {
+        let files = |extension| fs::read_dir(cluster.path(1, extension)).unwrap().count();
+        (cluster.node(1).get("/v1/status")["nodes"][1]["replica"] == true && files("") > files("old")).then_some(())
+    });
+    (0..2).for_each(|node| cluster.kill(node));
+    fs::remove_dir_all(&cluster.nodes()[0].dir).unwrap();
+    cluster.roll_back(1);
+    cluster.restart_all(0..2);
+    eventually("both to answer", || (stall_of(&cluster.node(2))["damaged"] == json!(["n0", "n1"])).then_some(()));
+    for node in 0..2 {
+        let (code, refusal) = cluster.node(node).call("POST", "/v1/recover", "{}");
+        assert!(code == 400 && refusal.to_string().contains("--accept-loss"), "{code} {refusal}");
+        assert!(!cluster.log(node).contains("vouched"));
+    }
+    (0..2)
+        .for_each(|node| assert_eq!(cluster.node(node).call("POST", "/v1/recover", r#"{"accept_loss": true}"#).0, 200));
+    assert_eq!(cluster.node(2).values("total"), json!({"total": 7}));
+}
+
+#[test]
 fn one_command_settles_a_power_cut_that_left_one_of_three_dead() {
     let mut cluster = Cluster::start(3);
     let shell = Shell::of(&cluster);

@@ -279,7 +279,7 @@ impl Leader {
             Command::DropSink { sink } => self.decree(draft, LogCommand::DropSink { sink }),
             Command::Drain { node } => self.membership.drain(&self.peers, &node, draft.receipt.wave)?,
             Command::Dismiss { node } => self.membership.dismiss(&node, draft.receipt.wave)?,
-            Command::ConfirmGraph { .. } | Command::Vouch | Command::Recover { .. } => {}
+            Command::ConfirmGraph { .. } | Command::Vouch { .. } | Command::Recover { .. } => {}
         }
         Ok(())
     }

@@ -32,6 +32,9 @@ use crate::types::timeout::TICK_US;
 use crate::types::{Config, Memory, Micros, NodeId, Now, Refusal, StartError};
 use wavefront_graph::Kinds;
 
+const NOT_INTACT: &str = "this node knows that its data folder is empty, old or damaged: start it on the right one, \
+                          bring the silent nodes back, or risk acknowledged writes with `recover --vouch --accept-loss`";
+
 /// One member of a cluster.
 ///
 /// A driver calls [`Node::handle`] for all inputs that are ready, then [`Node::flush`], and carries out the outputs.
@@ -255,10 +258,13 @@ impl Node {
     }
 
     fn on_request(&mut self, id: RequestId, request: Request) {
-        if let Request::Command(command @ (Command::Vouch | Command::Recover { .. })) = &request {
+        if let Request::Command(command @ (Command::Vouch { .. } | Command::Recover { .. })) = &request {
             match command {
                 Command::Recover { nodes, accepts_loss } => {
                     self.vote(|it, voter| it.recover(voter, nodes, *accepts_loss))
+                }
+                Command::Vouch { accepts_loss: false } if self.store.testimony(&self.cx).damaged => {
+                    return self.cx.reply(id, Reply::Refused(Refusal::Invalid(NOT_INTACT.into())));
                 }
                 _ => {
                     self.cx.send(self.cx.me, Message::Vouch(self.cx.incarnation));

@@ -68,7 +68,10 @@ pub enum Command {
         id: u64,
     },
     /// The operator's word that this node's disk holds all that the node ever synced. Acts on this node alone.
-    Vouch,
+    Vouch {
+        /// Without it, a node that knows better refuses.
+        accepts_loss: bool,
+    },
     /// The same word for these nodes, as this node last heard from them. It then bids to lead, and so renews
     /// [`Status::stall`](crate::types::Status::stall). Those that know of damage are left out unless the loss is accepted.
     Recover {

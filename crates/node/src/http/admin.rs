@@ -83,7 +83,8 @@ pub async fn dismiss(State(handle): State<Handle>, body: Body) -> ApiResult {
 pub async fn recover(State(handle): State<Handle>, body: Body) -> ApiResult {
     let body = read_body(body).await?;
     let RecoverJson { nodes, accept_loss } = if body.is_empty() { RecoverJson::default() } else { parse_body(&body)? };
-    let command = nodes.map_or(Command::Vouch, |nodes| Command::Recover { nodes, accepts_loss: accept_loss });
+    let accepts_loss = accept_loss;
+    let command = nodes.map_or(Command::Vouch { accepts_loss }, |nodes| Command::Recover { nodes, accepts_loss });
     done(in_time(handle.command(command)).await)
 }
 

@@ -149,6 +149,8 @@ impl Clients<'_> {
             }
             (Visit::Commit { .. }, Reply::Refused(Refusal::HistoryGone { .. })) => {}
             (Visit::Vouch, Reply::Done) => desk.health.duty.on_vouched(node),
+            // A newcomer's folder is empty too.
+            (Visit::Vouch, Reply::Refused(Refusal::Invalid(_))) => desk.stage.counters.add("vouch_refused"),
             (visit, _) => self.on_wrong_answer(desk, &visit, node, &response),
         }
     }
@@ -174,7 +176,8 @@ impl Clients<'_> {
     }
 
     pub fn vouch(&mut self, desk: &mut Desk, node: usize) {
-        self.call(desk, VISITOR, node, Call::Command(Command::Vouch), Purpose::Visit(Visit::Vouch));
+        let call = Call::Command(Command::Vouch { accepts_loss: false });
+        self.call(desk, VISITOR, node, call, Purpose::Visit(Visit::Vouch));
     }
 
     pub fn drain(&mut self, desk: &mut Desk, node: usize) {
