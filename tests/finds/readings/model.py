@@ -1,0 +1,327 @@
+"""The standard kinds as docs/graphs.md and docs/readings.md give them. Each wave's values are worked out afresh from
+all readings that stand, so the order of arrival cannot matter. Floats are Fractions, and callers keep them dyadic."""
+
+import bisect
+import calendar
+import functools
+import itertools
+import operator
+from collections import defaultdict
+from datetime import date, datetime, timedelta
+from fractions import Fraction
+from zoneinfo import ZoneInfo
+
+ERROR = "error"
+DAYS = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"]
+SHORT = {"quarter_hour": 15, "half_hour": 30, "hour": 60}
+STATELESS = {"sum", "min", "max", "linear", "sum_known", "count_known", "tariff"}
+
+
+def local(zone, at):
+    return datetime.fromtimestamp(at // 1000, ZoneInfo(zone))
+
+
+def period(params, at):
+    zone, kind = params["zone"], params["period"]
+    now = local(zone, at)
+    if isinstance(kind, str) and kind in SHORT:
+        start = at - at % 60_000 - now.minute % SHORT[kind] * 60_000
+        return start, start + SHORT[kind] * 60_000
+    today = now.date()
+    if kind == "day":
+        days = today, today + timedelta(1)
+    elif kind == "week":
+        days = today - timedelta(today.weekday()), today + timedelta(7 - today.weekday())
+    elif kind == "year":
+        days = date(today.year, 1, 1), date(today.year + 1, 1, 1)
+    else:
+        first = 1 if kind == "month" else kind["month_from"]
+        months = [divmod(today.year * 12 + today.month - 1 + n, 12) for n in (-1, 0, 1)]
+        starts = [date(y, m + 1, min(first, calendar.monthrange(y, m + 1)[1])) for y, m in months]
+        days = starts[1:] if today >= starts[1] else starts[:2]
+    return tuple(int(datetime(d.year, d.month, d.day, tzinfo=ZoneInfo(zone)).timestamp()) * 1000 for d in days)
+
+
+def tariff(params, at):
+    now = local(params["zone"], at)
+    clock = now.strftime("%H:%M")
+    for rate in params.get("rates", []):
+        start, end = rate.get("from", "00:00"), rate.get("to", "00:00")
+        holds = start <= clock < end if start < end else clock >= start or clock < end
+        if holds and DAYS[now.weekday()] in rate.get("days", DAYS) and now.month in rate.get("months", range(13)):
+            return Fraction(rate["price"])
+    return Fraction(params["price"])
+
+
+def register(samples, rollover):
+    """Rises, dips, repeats, rollovers and jumps. It knows no change of meter, which the generators never make."""
+    high, largest, doubted = None, 0, None
+    for at, value in samples:
+        if (rollover and not 0 <= value < rollover) or (doubted and doubted[1] == value):
+            continue
+        high = value if high is None else high
+        rise = (value - high) % rollover if rollover else value - high
+        reach = 100 * largest if largest else max(10_000, high / 2)
+        doubt, doubted = doubted, None
+        if rise > min(reach, rollover / 2 if rollover else reach) and value > high:
+            if not (doubt and 0 < value - doubt[1] <= 100 * (doubt[1] - high)):
+                doubted = at, value
+                continue
+            yield doubt[0], doubt[1] - high
+            rise = value - doubt[1]
+        elif not 0 < rise <= min(reach, rollover / 2 if rollover else reach):
+            continue
+        high, largest = value, max(largest, rise)
+        yield at, rise
+
+
+class Model:
+    def __init__(self, graph):
+        self.sources = {it["name"]: it for it in graph["sources"]}
+        self.reactors = {it["name"]: it for it in graph["reactors"]}
+        self.remember = 40_000 if len(self.sources) <= 32 else 4000
+        self.readings = {name: defaultdict(dict) for name in self.sources}  # key -> at -> (value, revision)
+        self.events = defaultdict(list)  # without identity: (order, key, at, value)
+        self.held, self.kept, self.floor, self.aside = (
+            defaultdict(list),
+            defaultdict(list),
+            defaultdict(int),
+            defaultdict(int),
+        )
+        self.tape, self.state, self.value, self.now, self.serial = defaultdict(list), defaultdict(dict), {}, 0, 0
+        self.is_float = {name: it.get("type") == "float" for name, it in self.sources.items()}
+        for name, it in self.reactors.items():
+            params = repr([v for k, v in it.get("params", {}).items() if k != "zone"])
+            self.is_float[name] = it["kind"] not in ("count", "count_known", "threshold", "fresh", "fresh_keys") and (
+                it["kind"] == "energy" or "." in params or any(self.is_float[i] for i in it["inputs"])
+            )
+        self.step(0, [])
+
+    def take(self, u, is_release=False):
+        name, key, at, value = u["source"], u.get("key", 0), u.get("at_ms"), u["value"]
+        value = int(value) if value == int(value) else Fraction(value)
+        source, revision = self.sources[name], u.get("revision", 0)
+        self.serial += 1
+        if at is None:
+            return self.events[name].append(((self.now, 1, self.serial), key, self.now, value))
+        if at > self.now + max(60_000, source.get("ahead_ms", 0)):
+            self.aside[name] += 1
+        elif at > self.now + 60_000:
+            self.held[name].append(u)
+        elif source.get("merge") == "sum":
+            self.events[name].append(((at, 0, self.serial), key, at, value))
+        else:
+            waiting = [it for it in self.held[name] if (it.get("key", 0), it["at_ms"]) == (key, at)]
+            self.held[name] = [it for it in self.held[name] if it not in waiting]
+            for it in waiting:
+                self.take(it)
+            own = self.readings[name][key]
+            if at < self.floor[name, key]:
+                self.aside[name] += 1
+            elif at not in own or own[at][1] <= revision:
+                kept = self.kept[name, key]
+                if at not in own:
+                    bisect.insort(kept, at)
+                own[at] = value, revision
+                if len(kept) > source.get("remember", self.remember):
+                    self.floor[name, key] = kept.pop(0) + 1
+
+    def updates(self, name):
+        """All that stand, oldest first, each as (order, meter, at, value)."""
+        if name not in self.cache:
+            if name in self.sources:
+                rows = [
+                    ((at, 0, key), key, at, v) for key, own in self.readings[name].items() for at, (v, _) in own.items()
+                ]
+                rows = sorted(rows + self.events[name])
+            elif self.reactors[name]["kind"] in ("register", "energy"):
+                rows = sorted(((at, 0, 0), key, at, v) for key, at, v in self.increments(self.reactors[name]) if v)
+            else:
+                rows = [((at, 1, n), 0, at, v) for n, (at, v) in enumerate(self.tape[name]) if n and v != ERROR]
+            self.cache[name] = rows
+        return self.cache[name]
+
+    def increments(self, it):
+        params = it.get("params", {})
+        for name in it["inputs"]:
+            meters = defaultdict(list)
+            for _, key, at, value in self.updates(name):
+                meters[key].append((at, value))
+            for key, samples in meters.items():
+                if it["kind"] == "register":
+                    yield from ((key, at, v) for at, v in register(samples, params.get("rollover")))
+                elif "interval_ms" in params:
+                    yield from ((key, at, v * Fraction(params["interval_ms"], 3_600_000)) for at, v in samples)
+                else:
+                    for (at, v), (then, _) in itertools.pairwise(samples):
+                        yield key, at, v * Fraction(min(then - at, params.get("gap_ms", 3_600_000)), 3_600_000)
+
+    def source_value(self, name, at=None):
+        source = self.sources[name]
+        rows = self.updates(name)
+        rows = rows if at is None else rows[: bisect.bisect_left(rows, ((at + 1,),))]
+        initial, merge = Fraction(source.get("initial", 0)), source.get("merge", "last")
+        if not rows:
+            return ERROR if source.get("starts_empty") else initial
+        if merge == "last":
+            return rows[-1][3]
+        return initial + sum([row[3] for row in rows] if merge == "sum" else {row[1]: row[3] for row in rows}.values())
+
+    def stateless(self, it, values, at):
+        kind, params = it["kind"], it.get("params", {})
+        known = [v for v in values if v != ERROR]
+        if kind == "tariff":
+            return tariff(params, at) if at else Fraction(params["price"])
+        if kind in ("sum_known", "count_known"):
+            return sum(known) if kind == "sum_known" else len(known)
+        if len(known) < len(values):
+            return ERROR
+        if kind != "linear":
+            return {"sum": sum, "min": min, "max": max}[kind](values)
+        exact = Fraction(params.get("offset", 0)) + sum(Fraction(w) * v for w, v in zip(params["weights"], values))
+        exact /= Fraction(params.get("divisor", 1))
+        return exact if self.is_float[it["name"]] else int(exact)
+
+    def leaves(self, name):
+        """The sources of a price that is worked out as of a time, or None."""
+        if name in self.sources:
+            return None if self.sources[name].get("merge") == "sum" else [name]
+        parts = [self.leaves(it) for it in self.reactors[name]["inputs"]]
+        return (
+            functools.reduce(operator.iadd, parts, [])
+            if self.reactors[name]["kind"] in STATELESS and None not in parts
+            else None
+        )
+
+    def as_of(self, name, at):
+        if (name, at) not in self.cache:
+            if self.leaves(name) is None:
+                value = [v for then, v in self.tape[name] if then <= at][-1]
+            elif name in self.sources:
+                value = self.source_value(name, at)
+            else:
+                value = self.stateless(
+                    self.reactors[name], [self.as_of(it, at) for it in self.reactors[name]["inputs"]], at
+                )
+            self.cache[name, at] = value
+        return self.cache[name, at]
+
+    def price(self, name, at):
+        if self.as_of(name, at) != ERROR:
+            return self.as_of(name, at)
+        leaves = self.leaves(name)
+        times = (
+            [t for t, _ in self.tape[name]] if leaves is None else [row[2] for it in leaves for row in self.updates(it)]
+        )
+        return next((self.as_of(name, t) for t in sorted(times) if t > at and self.as_of(name, t) != ERROR), ERROR)
+
+    def growth(self, name):
+        """A running total's terms, each as (at, amount)."""
+        if ("growth", name) not in self.cache:
+            it = self.reactors.get(name, {"kind": "source"})
+            if it["kind"] in ("source", "register", "energy"):
+                terms = [row[2:] for row in self.updates(name)]
+            elif it["kind"] == "total":
+                terms = [row[2:] for i in it["inputs"] for row in self.updates(i)]
+            elif it["kind"] == "sum":
+                terms = [term for i in it["inputs"] for term in self.growth(i)]
+            else:
+                priced = [
+                    (at, v, self.price(it["inputs"][0], at))
+                    for i in it["inputs"][1:]
+                    for _, _, at, v in self.updates(i)
+                ]
+                terms = [(at, v * price) for at, v, price in priced if price != ERROR]
+            self.cache["growth", name] = terms
+        return self.cache["growth", name]
+
+    def periods(self, name):
+        it, amounts, by_time = self.reactors[name], defaultdict(int), defaultdict(int)
+        for at, amount in self.growth(it["inputs"][0]):
+            by_time[at] += amount
+        for at, amount in by_time.items():
+            amounts[period(it["params"], at)[1]] += amount
+        return amounts
+
+    def react(self, name, it):
+        kind, params, inputs, now = it["kind"], it.get("params", {}), it["inputs"], self.now
+        values = [self.value[i] for i in inputs]
+        if kind in STATELESS:
+            return self.stateless(it, values, now)
+        if kind == "close":
+            return None
+        if kind == "threshold":
+            state, v = self.state[name], values[0]
+            is_on, since = state.get("on", False), state.pop("since", now)
+            if v == ERROR:
+                return ERROR
+            on = v > params.get("on_above", 1e99) or v < params.get("on_below", -1e99)
+            off = v < params.get("off_below", 1e99) and v > params.get("off_above", -1e99)
+            if off if is_on else on:
+                if now - since >= params.get("off_delay_ms" if is_on else "on_delay_ms", 0):
+                    state["on"] = not is_on
+                elif now:
+                    state["since"] = since
+            return state.get("on", False)
+        rows = [(n, *row) for n, i in enumerate(inputs) for row in self.updates(i)] if kind != "so_far" else []
+        if kind == "count":
+            return len(rows)
+        if kind in ("fresh", "fresh_sum", "fresh_keys", "stale_keys"):
+            newest = {(i, key): (at, v) for i, _, key, at, v in rows}
+            fresh = {meter: v for meter, (at, v) in newest.items() if now - at < params["ms"]}
+            return {
+                "fresh": len({i for i, _ in fresh}),
+                "fresh_keys": len(fresh),
+                "fresh_sum": sum(fresh.values()) if fresh else ERROR,
+                "stale_keys": len(newest) - len(fresh),
+            }[kind]
+        shown = [
+            v
+            for n, (i, v) in enumerate(zip(inputs, values))
+            if i in self.reactors or kind == "so_far" or (kind, n) == ("bill", 0)
+        ]
+        if ERROR in shown:
+            return ERROR
+        if kind in ("total", "bill", "register", "energy"):
+            return sum(amount for _, amount in self.growth(name))
+        if kind == "total_by_key":
+            totals = defaultdict(int)
+            for _, _, key, _, v in rows:
+                totals[key] += v
+            return totals
+        if kind == "window":
+            step = params.get("step_ms", 1)
+            return sum(v for *_, at, v in rows if at - at % step + step - 1 > now - params["ms"])
+        if kind == "peak":
+            return max(
+                (v for *_, at, v in rows if at > now - params.get("ms", now + 1)), default=params.get("empty", 0)
+            )
+        start, end = period(it["params"], now)
+        return sum(amount for at, amount in self.growth(inputs[0]) if start <= at < end)
+
+    def step(self, now, updates):
+        self.now, self.cache = now, {}
+        for name in list(self.held):
+            for u in sorted(
+                (it for it in self.held[name] if it["at_ms"] <= now), key=lambda it: (it["at_ms"], it.get("key", 0))
+            ):
+                if u in self.held[name]:
+                    if self.sources[name].get("merge") == "sum":
+                        self.held[name].remove(u)
+                        self.take(u)
+                    else:
+                        same = [
+                            it
+                            for it in self.held[name]
+                            if (it.get("key", 0), it["at_ms"]) == (u.get("key", 0), u["at_ms"])
+                        ]
+                        self.held[name] = [it for it in self.held[name] if it not in same]
+                        self.take(max(reversed(same), key=lambda it: it.get("revision", 0)))
+        for u in updates:
+            self.take(u)
+        for name in [*self.sources, *self.reactors]:
+            value = self.source_value(name) if name in self.sources else self.react(name, self.reactors[name])
+            if not self.tape[name] or self.tape[name][-1][1] != value:
+                self.tape[name].append((now, value))
+            self.value[name] = value
+        return self.value
