@@ -69,6 +69,11 @@ fn id(cluster: &Cluster) -> String {
     cluster.node(0).get("/v1/status")["cluster_id"].as_str().unwrap().into()
 }
 
+fn peer_address(cluster: &Cluster, node: usize) -> String {
+    let command = &cluster.nodes()[node].command;
+    command[command.iter().position(|word| word == "--listen").unwrap() + 1].clone()
+}
+
 fn total(node: &Http) -> Value {
     node.values("total")["total"].take()
 }
@@ -143,13 +148,9 @@ fn a_client_whose_cluster_is_replaced_at_the_same_addresses_stops_and_says_so() 
 #[test]
 fn a_dead_nodes_address_that_leads_to_a_live_one_costs_that_no_connection() {
     let mut cluster = Cluster::start(3);
-    let peer_address = |node: usize| {
-        let command = &cluster.nodes()[node].command;
-        command[command.iter().position(|word| word == "--listen").unwrap() + 1].clone()
-    };
     let leader = cluster.leader();
     let (dead, live) = ((leader + 1) % 3, (leader + 2) % 3);
-    let (stale, reached) = (peer_address(dead), peer_address(live));
+    let (stale, reached) = (peer_address(&cluster, dead), peer_address(&cluster, live));
     let log = cluster.dir.path().join(format!("logs/n{leader}.log"));
     let losses = || std::fs::read_to_string(&log).unwrap().lines().filter(|line| line.contains(&reached)).count();
     let before = losses();
@@ -158,4 +159,43 @@ fn a_dead_nodes_address_that_leads_to_a_live_one_costs_that_no_connection() {
     eventually("some dials", || (forward.connections.load(SeqCst) >= 5).then_some(()));
     cluster.node(live).write(1, "in/a", 1);
     assert_eq!(losses(), before);
+}
+
+#[test]
+fn a_stranger_at_an_address_to_join_ends_only_a_node_that_has_no_other_way() {
+    let (mut own, stranger) = (Cluster::start(3), Cluster::start(1));
+    own.node(0).write(1, "in/a", 7);
+    let (member, foreign) = (peer_address(&own, 1), peer_address(&stranger, 0));
+    let first = own.nodes()[0].command.clone();
+    let with = |changes: &[(&str, &str)]| {
+        let mut words = first.clone();
+        for (flag, value) in changes {
+            let place = words.iter().position(|word| word == flag).unwrap() + 1;
+            words[place] = value.to_string();
+        }
+        let log = tempfile::NamedTempFile::new().unwrap();
+        (Running::start(Command::new(WAVEFRONT).args(&words[1..]).stderr(log.reopen().unwrap())), log)
+    };
+    let await_warning = |(process, log): &mut (Running, tempfile::NamedTempFile)| {
+        eventually("the warning", || {
+            assert!(process.try_wait().unwrap().is_none(), "it has halted");
+            std::fs::read_to_string(&*log).unwrap().contains("event=other_cluster").then_some(())
+        })
+    };
+    let newcomer = |name: &str, join: &str| {
+        let ([listen, http], dir) = (common::free_addresses(), stranger.dir.path().join(name));
+        let dir = dir.to_str().unwrap();
+        (with(&[("--name", name), ("--listen", &listen), ("--http", &http), ("--dir", dir), ("--join", join)]), http)
+    };
+    (0..3).for_each(|node| own.kill(node));
+
+    let ((mut lost, log), _) = newcomer("lost", &foreign);
+    assert!(!eventually("its end", || lost.try_wait().unwrap()).success());
+    assert!(std::fs::read_to_string(log).unwrap().contains("of another cluster"));
+
+    let mut returned = with(&[("--join", &foreign)]);
+    let (mut joiner, http) = newcomer("joiner", &format!("{foreign},{member}"));
+    [&mut returned, &mut joiner].into_iter().for_each(await_warning);
+    (1..3).for_each(|node| own.restart(node).unwrap());
+    assert_eq!([total(&own.node(0)), total(&Http(http))], [7, 7]);
 }

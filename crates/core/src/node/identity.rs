@@ -1,13 +1,11 @@
 //! Which cluster this node is of, so that its driver can keep other clusters' nodes and clients away.
 
 use super::Node;
-use crate::protocol::message::Message;
+use crate::context::Output;
 use crate::types::{ClusterId, NodeId};
 
-pub(super) fn other_cluster(node: &str) -> Message {
-    Message::Reject(format!(
-        "{node} is of another cluster: check the cluster's name, the data folder and the address to join"
-    ))
+pub(super) fn other_cluster(node: &str) -> String {
+    format!("{node} is of another cluster: check the cluster's name, the data folder and the address to join")
 }
 
 impl Node {
@@ -20,7 +18,15 @@ impl Node {
         self.store.roster().is_some_and(|roster| roster.member(node).is_some())
     }
 
-    pub(super) fn on_other_cluster(&mut self, node: NodeId) {
-        self.on_message(node, other_cluster("a node that this one was told to join"));
+    /// An address may pass to a stranger at any time. That ends only a node that is left with no way to its cluster.
+    pub(super) fn on_other_cluster(&mut self, node: NodeId, cause: String) {
+        if !self.join.contains(&node) || !self.strangers.insert(node) {
+            return;
+        }
+        let is_called = self.store.roster().is_some() || self.store.lost_tie().is_some_and(|tie| !tie.is_alone);
+        match is_called || self.follower.leader.is_some() || self.join.iter().any(|it| !self.strangers.contains(it)) {
+            true => self.cx.warn("other_cluster", cause),
+            false => self.cx.output(Output::Halt(Err(cause))),
+        }
     }
 }

@@ -25,8 +25,9 @@ impl Node {
             match message {
                 Message::Hello(_) if is_foreign => {
                     let node = format!("the node at {}", self.cx.profile.address);
-                    self.cx.send(from, super::identity::other_cluster(&node));
+                    self.cx.send(from, Message::Reject(super::identity::other_cluster(&node)));
                 }
+                Message::Reject(cause) if is_foreign => self.on_other_cluster(from, cause),
                 Message::Reject(_) => self.on_message(from, message),
                 _ if is_foreign => {}
                 // It learns of the members first, or that it is of a fork.

@@ -30,6 +30,7 @@ use crate::serve::inquiries::Inquiries;
 use crate::serve::{Feeds, Surroundings};
 use crate::types::timeout::TICK_US;
 use crate::types::{Config, Memory, Micros, NodeId, Now, Refusal, StartError};
+use std::collections::BTreeSet;
 use wavefront_graph::Kinds;
 
 const NOT_INTACT: &str = "this node knows that its data folder is empty, old or damaged: start it on the right one, \
@@ -42,6 +43,8 @@ const NOT_INTACT: &str = "this node knows that its data folder is empty, old or 
 pub struct Node {
     cx: Context,
     join: Vec<NodeId>,
+    /// Those of them that are of another cluster.
+    strangers: BTreeSet<NodeId>,
     store: Store,
     follower: Follower,
     election: Election,
@@ -77,6 +80,7 @@ impl Node {
         let mut node = Self {
             cx,
             join,
+            strangers: BTreeSet::new(),
             store,
             follower,
             election,
@@ -107,7 +111,9 @@ impl Node {
             }
             Input::PeerLost(node) => self.on_peer_lost(node),
             Input::Reconnected(node) => self.cx.bus.net.on_reconnected(node),
-            Input::OtherCluster(node) => self.on_other_cluster(node),
+            Input::OtherCluster(node) => {
+                self.on_other_cluster(node, identity::other_cluster("a node that this one was told to join"))
+            }
             Input::Appended(outcome) => {
                 let attempts = self.store.on_appended(&mut self.cx, outcome);
                 self.follower.on_synced(&self.cx, attempts);
