@@ -34,7 +34,7 @@ pub use program::cell_state;
 pub use program::{Apply, Genesis, Program, plan};
 pub use protocol::feeds::{FromHub, ToHub};
 pub use protocol::{Command, Frame, Reading, Reply, Request, RequestId, Selection, Start};
-pub use serve::hub::{Hub, HubInput, HubOutput, Snapshot};
+pub use serve::hub::{Hub, HubInput, HubOutput, Renumbering, Snapshot};
 #[cfg(feature = "planted-bugs")]
 pub use types::Bug;
 pub use types::chain::{Chain, Era};

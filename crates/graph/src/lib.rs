@@ -86,7 +86,7 @@ pub use graph::codec::{Extras, FoldedGraph};
 pub use graph::edited::Edited;
 #[doc(hidden)]
 pub use graph::lineage::RuleSet;
-pub use graph::pattern::pattern_matches;
+pub use graph::pattern::{PatternSet, pattern_matches};
 #[doc(hidden)]
 pub use graph::tables::Lists;
 #[doc(hidden)]

@@ -2,18 +2,17 @@
 
 use crate::Handle;
 use crate::access::Grant;
-use crate::selecting::select;
-use crate::serving::{aside_if, in_time};
+use crate::selecting::{Patterns, select};
+use crate::serving::in_time;
+use wavefront_core::Refusal;
 use wavefront_core::history::{Finding, Inquiry, SetAsideReport};
-use wavefront_core::{Refusal, Selection};
 
 /// Of the matching signals that the caller may read or write. Only one that may read all learns that a pattern matches nothing.
-pub async fn list(handle: &Handle, caller: &Grant, patterns: Vec<String>) -> Result<SetAsideReport, Refusal> {
+pub async fn list(handle: &Handle, caller: &Grant, patterns: Patterns) -> Result<SetAsideReport, Refusal> {
     let selection = if caller.may_read("*") {
         select(handle, patterns, false).await?
     } else {
-        let program = handle.program()?;
-        aside_if(true, move || Selection::lenient(program, patterns.into())).await
+        patterns.among(handle.program()?, |_, _| true).await.0
     };
     let Finding::SetAside(mut report) = in_time(handle.inquire(Inquiry::SetAside(selection.clone()))).await? else {
         unreachable!("the node answers each inquiry in kind")

@@ -13,10 +13,8 @@ use tokio::sync::oneshot;
 use wavefront_core::history::{Finding, Inquiry};
 use wavefront_core::{
     Apply, BATCH_UPDATES_MAX, Batch, Batches, ClusterId, Command, Program, Receipt, Refusal, Reply, Request, RequestId,
-    Selection, Status, WRITER_NAME_BYTES_MAX, Wave,
+    Status, WRITER_NAME_BYTES_MAX, Wave,
 };
-
-const PATTERNS_MAX: usize = 4096;
 
 /// Sends requests to the node. Each is sent when its method is called, so one thread's requests keep their order.
 #[derive(Clone)]
@@ -94,20 +92,6 @@ impl Handle {
         } else {
             return Ok(());
         }))
-    }
-
-    /// Resolves patterns. This may go through every name of the graph.
-    ///
-    /// A request that reaches into the past may also name signals that a change of the graph has removed.
-    pub fn select(&self, patterns: &[&str], is_past: bool) -> Result<Selection, Refusal> {
-        if patterns.len() > PATTERNS_MAX {
-            return Err(Refusal::Invalid(format!("at most {PATTERNS_MAX} patterns are allowed: use `*` in them")));
-        }
-        let program = self.program()?;
-        self.selector.resolve(&program, patterns).or_else(|error| match is_past && program.generation() > 0 {
-            true => Ok(Selection::lenient(program, patterns.iter().map(ToString::to_string).collect())),
-            false => Err(Refusal::Invalid(error.to_string())),
-        })
     }
 
     pub fn write(&self, batch: Batch) -> Answer<Receipt> {

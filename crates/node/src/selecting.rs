@@ -13,9 +13,10 @@ use std::sync::Arc;
 use std::sync::LazyLock;
 use std::time::Duration;
 use tokio::time::Instant;
-use wavefront_core::{Program, Reading, Refusal, Selection, Start, Wave};
-use wavefront_graph::{GraphError, SignalId};
+use wavefront_core::{Program, Reading, Refusal, Renumbering, Selection, Start, Wave};
+use wavefront_graph::{Graph, GraphError, PatternSet, SignalId};
 
+const PATTERNS_MAX: usize = 4096;
 /// What the remembered selections may hold together, beside the latest.
 const REMEMBERED_SIGNALS_MAX: usize = 4 << 20;
 const SIGNALS_PER_PATTERN: usize = 64;
@@ -26,15 +27,57 @@ const TURN_MAX: Duration = Duration::from_secs(5);
 
 type ByPatterns = FxHashMap<Arc<[String]>, Selection>;
 
+/// A request's patterns, within their limit. Nothing here takes any others.
+pub struct Patterns(Arc<[String]>);
+
+impl Patterns {
+    pub fn new(patterns: Vec<String>) -> Result<Self, Refusal> {
+        if patterns.is_empty() {
+            return Err(Refusal::Invalid("give at least one pattern".into()));
+        }
+        Self::check_count(patterns.len()).map(|()| Self(patterns.into()))
+    }
+
+    /// They are separated by commas.
+    pub fn split(text: &str) -> Result<Self, Refusal> {
+        Self::new(text.split(',').map(String::from).collect())
+    }
+
+    pub fn check_count(count: usize) -> Result<(), Refusal> {
+        let excess = || Refusal::Invalid(format!("at most {PATTERNS_MAX} patterns are allowed: use `*` in them"));
+        (count <= PATTERNS_MAX).then_some(()).ok_or_else(excess)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(String::as_str)
+    }
+
+    /// Selects only among the signals that pass the test, and tells whether each pattern matches one.
+    pub async fn among(
+        self,
+        program: Arc<Program>,
+        is_visible: impl Fn(&Graph, (SignalId, &str)) -> bool + Send + 'static,
+    ) -> (Selection, bool) {
+        aside_if(is_long(&program, &self.0), move || {
+            let graph = program.graph();
+            let (signals, unmatched) = graph.search(&PatternSet::new(&self.0), |signal| is_visible(graph, signal));
+            let is_complete = unmatched.is_none();
+            (Selection { program, patterns: self.0, signals: signals.into(), keys: None }, is_complete)
+        })
+        .await
+    }
+}
+
 #[derive(Default)]
 pub struct Selector {
     /// Selections that took a search through all names, and their size. A crowd asks for the same again and again.
     remembered: Mutex<(ByPatterns, usize)>,
+    renumbering: Mutex<Renumbering>,
     wide_reads: Mutex<Budget>,
 }
 
 impl Selector {
-    pub fn resolve(&self, program: &Arc<Program>, patterns: &[&str]) -> Result<Selection, GraphError> {
+    fn resolve(&self, program: &Arc<Program>, patterns: &[&str]) -> Result<Selection, GraphError> {
         let selection = Selection::new(program.clone(), patterns)?;
         if is_long(program, &selection.patterns) {
             let (selections, size) = &mut *self.remembered.lock();
@@ -82,21 +125,23 @@ impl Handle {
     }
 }
 
-pub async fn select(handle: &Handle, patterns: Vec<String>, is_past: bool) -> Result<Selection, Refusal> {
-    if patterns.is_empty() {
-        return Err(Refusal::Invalid("give at least one pattern".into()));
-    }
-    let (program, selector) = (handle.program()?, handle.clone());
+/// A request that reaches into the past may also name signals that a change of the graph has removed.
+pub async fn select(handle: &Handle, Patterns(patterns): Patterns, is_past: bool) -> Result<Selection, Refusal> {
+    let program = handle.program()?;
     let is_long = is_long(&program, &patterns);
     if is_long && let Some(known) = handle.selector.recall(&program, &patterns) {
         return Ok(known);
     }
-    let found = aside_if(is_long, move || selector.select(&borrow(&patterns), is_past)).await;
-    handle.stand_by(&program, found).await
+    let (selector, searched) = (handle.selector.clone(), program.clone());
+    let search = move || match selector.resolve(&searched, &borrow(&patterns)) {
+        Err(_) if is_past && searched.generation() > 0 => Ok(Selection::lenient(searched, patterns)),
+        found => found.map_err(|error| Refusal::Invalid(error.to_string())),
+    };
+    handle.stand_by(&program, aside_if(is_long, search).await).await
 }
 
 /// A sink that resumes is not held up by signals that were removed meanwhile, unless all were.
-pub async fn for_sink(handle: &Handle, patterns: Vec<String>, start: &Start) -> Result<Selection, Refusal> {
+pub async fn for_sink(handle: &Handle, patterns: Patterns, start: &Start) -> Result<Selection, Refusal> {
     let selection = select(handle, patterns, *start != Start::Snapshot).await?;
     if !selection.signals.is_empty() {
         return Ok(selection);
@@ -108,7 +153,7 @@ pub async fn for_sink(handle: &Handle, patterns: Vec<String>, start: &Start) -> 
 /// graph in force, and no other.
 pub async fn read(
     handle: &Handle,
-    patterns: Vec<String>,
+    patterns: Patterns,
     keys: Vec<u64>,
     at: Option<Wave>,
     numbers: Option<Range<SignalId>>,
@@ -128,10 +173,14 @@ pub async fn read(
     }
 }
 
-/// The same patterns in another program.
-pub async fn moved(selection: &Selection, program: &Arc<Program>) -> Selection {
-    let (selection, program) = (selection.clone(), program.clone());
-    aside_if(is_long(&program, &selection.patterns), move || selection.on(&program)).await
+/// The same patterns in another program, for a selection that has all their signals.
+pub async fn moved(handle: &Handle, selection: &Selection, program: &Arc<Program>) -> Selection {
+    let (selector, selection, program) = (handle.selector.clone(), selection.clone(), program.clone());
+    aside_if(is_long(&program, &selection.patterns), move || {
+        let finish = selector.renumbering.lock().prepare(&selection, &program);
+        finish()
+    })
+    .await
 }
 
 async fn strict(selection: &Selection, program: &Arc<Program>) -> Result<Selection, Refusal> {

@@ -122,3 +122,37 @@ fn a_sink_that_stops_reading_misses_nothing() {
         assert_eq!(frame["values"].as_object().unwrap().len(), fan_out);
     }
 }
+
+#[test]
+fn every_route_refuses_an_unknown_query_parameter_and_changes_nothing() {
+    let cluster = Cluster::start(1);
+    let (node, mut path, mut routes) = (cluster.node(0), String::new(), 0);
+    let before = node.get("/v1/graph");
+    for line in include_str!("../../../docs/openapi.yaml").lines().map(|line| line.trim_end_matches(':')) {
+        if line.starts_with("  /") {
+            path = line.trim().replace("{name}", "sink").replace("{file}", "style.css");
+        } else if let Some(method @ ("get" | "post" | "delete")) = line.strip_prefix("    ") {
+            let body = match &*path {
+                "/v1/graph" if method == "post" => r#"{"edit": {"remove": ["zero"]}}"#,
+                "/v1/write" => r#"{"writer": "w", "seq": 1, "updates": [{"source": "in/a", "value": 1}]}"#,
+                _ => "",
+            };
+            let answer = node.call(&method.to_uppercase(), &format!("{path}?dry_run=true"), body);
+            assert_refused(answer, (400, "malformed"), "dry_run");
+            routes += 1;
+        }
+    }
+    assert!(routes >= 24, "{routes}");
+    assert_eq!((node.get("/v1/graph?"), node.values("total")), (before, json!({"total": 0})));
+}
+
+#[test]
+fn empty_text_is_no_graph() {
+    let cluster = Cluster::start(1);
+    let (node, before) = (cluster.node(0), cluster.node(0).get("/v1/graph"));
+    for text in ["", " \r\n\t", "\u{feff}", "# made by a script that then failed\n"] {
+        let body = json!({"graph": text, "drop_state": ["*"]}).to_string();
+        assert_refused(node.call("POST", "/v1/graph", &body), (400, "invalid"), "empty");
+    }
+    assert_eq!(node.get("/v1/graph"), before);
+}

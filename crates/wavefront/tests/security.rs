@@ -218,6 +218,34 @@ fn over_http_each_route_needs_its_role() {
 }
 
 #[test]
+fn patterns_are_limited_on_every_route_for_every_token() {
+    let closed = Closed::start(1);
+    let (admin, narrow) = (closed.first_token("admin"), closed.token("narrow --write in/a --read in/*"));
+    let patterns = vec!["in/*"; 4097];
+    let assert_limited = |(status, body): (u16, Value)| {
+        assert!(status == 400 && body["message"].as_str().unwrap().contains("4096 patterns"), "{status}: {body}")
+    };
+    for token in [&admin, &narrow] {
+        for route in ["set-aside", "read", "subscribe"] {
+            assert_limited(closed.call(token, &format!("GET /v1/{route}?signals={}", patterns.join(",")), ""));
+        }
+        assert_eq!(closed.call(token, &format!("GET /v1/set-aside?signals={}", patterns[1..].join(",")), "").0, 200);
+        run(async {
+            let client = closed.client(Some(token)).await.unwrap();
+            let refusals = [
+                client.set_aside(&patterns).await.err(),
+                client.read(patterns.clone()).await.err(),
+                client.sink(patterns.clone()).next().await.err(),
+            ];
+            for refusal in refusals {
+                assert!(matches!(&refusal, Some(Error::Invalid(it)) if it.contains("4096 patterns")), "{refusal:?}");
+            }
+        });
+    }
+    assert_limited(closed.call(&admin, "POST /v1/graph", &json!({"edit": {}, "drop_state": patterns}).to_string()));
+}
+
+#[test]
 fn connections_that_show_no_token_or_certificate_are_closed() {
     let closed = Closed::start(1);
     let node = &closed.cluster.nodes()[0];

@@ -4,11 +4,10 @@ use super::Frame;
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::types::Wave;
-use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
-use wavefront_graph::{GraphError, KeyedParts, SignalId, Value, WaveTime, pattern_matches};
+use wavefront_graph::{GraphError, KeyedParts, PatternSet, SignalId, Value, WaveTime};
 
 /// Some signals in each of their cells, in order of cell. Never empty.
 pub type ByCell = Vec<(CellId, Arc<[SignalId]>)>;
@@ -44,15 +43,7 @@ impl Selection {
 
     /// A pattern may match nothing here, since it may in the graph before or after.
     pub fn lenient(program: Arc<Program>, patterns: Arc<[String]>) -> Self {
-        let (graph, mut signals) = (program.graph(), vec![]);
-        for pattern in patterns.iter() {
-            match pattern.contains('*') {
-                true => signals.extend(graph.select(&[pattern]).unwrap_or_default()),
-                false => signals.extend(graph.find(pattern)),
-            }
-        }
-        signals.sort_unstable();
-        signals.dedup();
+        let (signals, _) = program.graph().search(&PatternSet::new(&patterns), |_| true);
         Self { program, patterns, signals: signals.into(), keys: None }
     }
 
@@ -112,11 +103,8 @@ impl Selection {
         if names.is_empty() {
             return vec![];
         }
-        let (globs, plain): (Vec<&str>, FxHashSet<&str>) =
-            (self.globs().collect(), self.patterns.iter().map(String::as_str).collect());
-        let is_wanted =
-            |name: &&String| plain.contains(name.as_str()) || globs.iter().any(|glob| pattern_matches(glob, name));
-        names.iter().filter(is_wanted).cloned().collect()
+        let patterns = PatternSet::new(&self.patterns);
+        names.iter().filter(|name| patterns.matches(name)).cloned().collect()
     }
 
     pub(crate) fn globs(&self) -> impl Iterator<Item = &str> {

@@ -1,39 +1,85 @@
 //! Finds the signals that patterns match.
 
-use super::pattern::Glob;
+use super::pattern::PatternSet;
 use crate::error::excerpt;
 use crate::{Graph, GraphError, SignalId};
 
 impl Graph {
     /// The signals that match any pattern, rising. A pattern that matches none is an error.
     pub fn select(&self, patterns: &[&str]) -> Result<Vec<SignalId>, GraphError> {
-        let mut patterns = patterns.to_vec();
-        patterns.sort_unstable();
-        patterns.dedup();
-        let (mut selected, mut globs) = (Vec::new(), Vec::new());
-        for pattern in patterns {
-            match Glob::new(pattern) {
-                Some(glob) => globs.push((pattern, glob, false)),
-                None => selected.push(self.find(pattern).ok_or_else(|| no_match(pattern))?),
+        match self.search(&PatternSet::new(patterns), |_| true) {
+            (signals, None) => Ok(signals),
+            (_, Some(pattern)) => {
+                Err(GraphError::new(format!("the pattern {:?} matches no signal of the graph", excerpt(pattern))))
             }
         }
-        if !globs.is_empty() {
-            self.each_name(|id, name| {
-                for (_, _, has_matched) in globs.iter_mut().filter(|(_, glob, _)| glob.matches(name)) {
-                    *has_matched = true;
-                    selected.extend((selected.last() != Some(&id)).then_some(id));
-                }
-            });
+    }
+
+    /// The visible signals that match any pattern, rising, and a pattern that matches none of them.
+    pub fn search<'a>(
+        &self,
+        patterns: &PatternSet<'a>,
+        is_visible: impl Fn((SignalId, &str)) -> bool,
+    ) -> (Vec<SignalId>, Option<&'a str>) {
+        let (mut selected, mut unmatched) = (Vec::new(), None);
+        for &name in &patterns.names {
+            match self.find(name).filter(|&id| is_visible((id, name))) {
+                Some(id) => selected.push(id),
+                None => unmatched = unmatched.or(Some(name)),
+            }
         }
-        if let Some((pattern, ..)) = globs.iter().find(|(_, _, has_matched)| !has_matched) {
-            return Err(no_match(pattern));
+        let mut has_matched = vec![false; patterns.globs.len()];
+        if !has_matched.is_empty() {
+            self.each_name(|id, name| {
+                let mut is_selected = false;
+                for place in patterns.candidates(name) {
+                    if !(is_selected && has_matched[place]) && patterns.globs[place].1.matches(name) {
+                        if !is_selected && !is_visible((id, name)) {
+                            return;
+                        }
+                        (is_selected, has_matched[place]) = (true, true);
+                    }
+                }
+                selected.extend(is_selected.then_some(id));
+            });
         }
         selected.sort();
         selected.dedup();
-        Ok(selected)
+        let globs = patterns.globs.iter().zip(has_matched);
+        (selected, unmatched.or_else(|| globs.filter(|(_, has_matched)| !has_matched).map(|(it, _)| it.0).next()))
     }
 }
 
-fn no_match(pattern: &str) -> GraphError {
-    GraphError::new(format!("the pattern {:?} matches no signal of the graph", excerpt(pattern)))
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{GraphSpec, Kinds, Merge, SourceSpec, pattern_matches};
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+    use rand_xoshiro::Xoshiro256PlusPlus;
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn a_search_finds_what_trying_every_pattern_on_every_name_finds() {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
+        let mut words = |letters: &[char], most| -> BTreeSet<String> {
+            let count = rng.random_range(1..=most);
+            let mut word = || (0..rng.random_range(1..6)).map(|_| *letters.choose(&mut rng).unwrap()).collect();
+            (0..count).map(|_| word()).collect()
+        };
+        for _ in 0..500 {
+            let source = |name| SourceSpec::new(name, "int", Merge::Last, serde_json::Value::Null);
+            let sources = words(&['a', 'b', 'é'], 60).into_iter().map(source).collect();
+            let graph = Graph::new(&GraphSpec { sources, ..GraphSpec::default() }, &Kinds::standard()).unwrap();
+            let patterns = Vec::from_iter(words(&['a', 'b', 'é', '*', '*'], 6));
+            let (set, visible) = (PatternSet::new(&patterns), || graph.ids().filter(|id| id.0 % 4 > 0));
+            let is_wanted = |id: &SignalId| patterns.iter().any(|pattern| pattern_matches(pattern, graph.name(*id)));
+            let is_unmatched = |pattern: &str| !visible().any(|id| pattern_matches(pattern, graph.name(id)));
+
+            let (found, unmatched) = graph.search(&set, |(id, _)| id.0 % 4 > 0);
+            assert_eq!(found, Vec::from_iter(visible().filter(is_wanted)), "{patterns:?}");
+            assert_eq!(unmatched.map(is_unmatched), patterns.iter().any(|it| is_unmatched(it)).then_some(true));
+            assert!(graph.ids().all(|id| set.matches(graph.name(id)) == is_wanted(&id)), "{patterns:?}");
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 use super::status;
 use crate::past::{self, Time, WaveOrTime};
+use crate::selecting::Patterns;
 use crate::serving::{FEW_SIGNALS_MAX, aside_if};
 use crate::{Handle, Subscription, selecting};
 use bytes::Bytes;
@@ -39,8 +40,12 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
     .await
 }
 
-pub async fn read(handle: &Handle, request: proto::ReadRequest) -> Result<proto::ReadResponse, Refusal> {
-    let proto::ReadRequest { patterns, wave, numbers, known_graph, at_ms, keys } = request;
+pub async fn read(
+    handle: &Handle,
+    patterns: Patterns,
+    request: proto::ReadRequest,
+) -> Result<proto::ReadResponse, Refusal> {
+    let proto::ReadRequest { wave, numbers, known_graph, at_ms, keys, .. } = request;
     let wave = past::wave(handle, WaveOrTime::either(wave, at_ms.map(Time))?).await?;
     let numbers = numbers.map(|numbers| SignalId(numbers.first)..SignalId(numbers.first.saturating_add(numbers.count)));
     let (selection, frame) = selecting::read(handle, patterns, keys, wave, numbers).await?;
@@ -51,11 +56,12 @@ pub async fn read(handle: &Handle, request: proto::ReadRequest) -> Result<proto:
 
 pub fn subscribe(
     handle: Handle,
+    patterns: Patterns,
     start: Start,
     request: SubscribeRequest,
 ) -> BoxStream<'static, Result<SubscribeResponse, Status>> {
     let has_leader = handle.has_leader.clone();
-    let responses = open(handle, start, request).try_flatten_stream().map_err(status).boxed();
+    let responses = open(handle, patterns, start, request).try_flatten_stream().map_err(status).boxed();
     stream::unfold((responses, has_leader, false), async |(mut responses, has_leader, has_frame)| {
         let response = loop {
             if has_frame {
@@ -76,15 +82,16 @@ pub fn subscribe(
 
 async fn open(
     handle: Handle,
+    patterns: Patterns,
     start: Start,
-    SubscribeRequest { patterns, every_wave, known_graph, keys, .. }: SubscribeRequest,
+    SubscribeRequest { every_wave, known_graph, keys, .. }: SubscribeRequest,
 ) -> Result<impl Stream<Item = Result<SubscribeResponse, Refusal>>, Refusal> {
     let selection = selecting::for_sink(&handle, patterns, &start).await?.with_keys(keys);
     let quiet_ms = if handle.sinks.load(Relaxed) < CROWD { QUIET_MS_MAX.0 } else { QUIET_MS_MAX.1 };
     let subscription = handle.subscribe(selection.clone(), start, if every_wave { 0 } else { quiet_ms });
     let is_known = known_graph == Some(selection.program.graph_id());
     let signals = if is_known { None } else { Some(describe(&selection).await) };
-    let frames = stream::try_unfold(Feed { subscription, selection }, move |mut feed| async move {
+    let frames = stream::try_unfold(Feed { handle, subscription, selection }, move |mut feed| async move {
         feed.next().await.map(|response| Some((response, feed)))
     });
     Ok(stream::iter(signals.map(|signals| Ok(SubscribeResponse { signals: Some(signals), frame: Bytes::new() })))
@@ -92,6 +99,7 @@ async fn open(
 }
 
 struct Feed {
+    handle: Handle,
     subscription: Subscription,
     /// In the graph whose numbers the client knows.
     selection: Selection,
@@ -102,7 +110,7 @@ impl Feed {
         let frame = self.subscription.next().await?;
         let mut signals = None;
         if frame.program.graph_id() != self.selection.program.graph_id() {
-            self.selection = selecting::moved(&self.selection, &frame.program).await;
+            self.selection = selecting::moved(&self.handle, &self.selection, &frame.program).await;
             signals = Some(describe(&self.selection).await);
         }
         Ok(SubscribeResponse {

@@ -9,12 +9,14 @@ mod write;
 use crate::Handle;
 use crate::access::{Caller, Denial, Role};
 use crate::http::Routes;
+use crate::selecting::Patterns;
 use crate::serving::{abridged, aside_if, in_time};
 use crate::subscription::{self, sink_name};
 use axum::middleware::map_response;
 use axum::routing::post_service;
 use futures_util::stream::BoxStream;
 use intake::Intake;
+use std::mem::take;
 use std::sync::Arc;
 use tonic::metadata::MetadataValue;
 use tonic::server::NamedService;
@@ -63,8 +65,9 @@ impl Wavefront for Service {
 
     async fn resolve(&self, request: Request<proto::ResolveRequest>) -> Reply<proto::Signals> {
         let (caller, request) = open(request);
+        let patterns = Patterns::new(request.patterns).map_err(status)?;
         self.handle.fresh_program().await.map_err(status)?;
-        let selection = usable::select_usable(&self.handle, &caller, request.patterns).await?;
+        let selection = usable::select_usable(&self.handle, &caller, patterns).await?;
         Ok(Response::new(frames::describe(&selection).await))
     }
 
@@ -75,15 +78,17 @@ impl Wavefront for Service {
 
     async fn subscribe(&self, request: Request<proto::SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let (caller, mut request) = open(request);
-        caller.check_read(request.patterns.iter().map(String::as_str))?;
+        let patterns = Patterns::new(take(&mut request.patterns)).map_err(status)?;
+        caller.check_read(patterns.iter())?;
         let start = subscription::start(&caller, request.sink.take(), request.after).map_err(status)?;
-        Ok(Response::new(frames::subscribe(self.handle.clone(), start, request)))
+        Ok(Response::new(frames::subscribe(self.handle.clone(), patterns, start, request)))
     }
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::ReadResponse> {
-        let (caller, request) = open(request);
-        caller.check_read(request.patterns.iter().map(String::as_str))?;
-        frames::read(&self.handle, request).await.map(Response::new).map_err(status)
+        let (caller, mut request) = open(request);
+        let patterns = Patterns::new(take(&mut request.patterns)).map_err(status)?;
+        caller.check_read(patterns.iter())?;
+        frames::read(&self.handle, patterns, request).await.map(Response::new).map_err(status)
     }
 
     async fn commit_sink(&self, request: Request<proto::CommitSinkRequest>) -> Reply<proto::Done> {
@@ -122,7 +127,8 @@ impl Wavefront for Service {
 
     async fn list_set_aside(&self, request: Request<proto::ListSetAsideRequest>) -> Reply<proto::SetAsideReport> {
         let (caller, request) = open(request);
-        let report = crate::aside::list(&self.handle, &caller, request.patterns).await.map_err(status)?;
+        let patterns = Patterns::new(request.patterns).map_err(status)?;
+        let report = crate::aside::list(&self.handle, &caller, patterns).await.map_err(status)?;
         let reading = |SetAsideReading { wave, key, at_ms, value, cause }| {
             let (value, cause) = (Some((&value).into()), proto::Cause::from(cause).into());
             proto::SetAsideReading { wave, key, at_ms, value, cause }

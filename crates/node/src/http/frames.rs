@@ -3,6 +3,7 @@
 use super::{ApiError, ApiResult, event_source, shared_json_response, to_json};
 use crate::access::Caller;
 use crate::past::{self, Time, WaveOrTime};
+use crate::selecting::Patterns;
 use crate::serving::{FEW_SIGNALS_MAX, aside_if};
 use crate::{Handle, SharedFrame};
 use axum::Extension;
@@ -51,9 +52,10 @@ pub async fn read(
     query: Result<Query<ReadQuery>, QueryRejection>,
 ) -> ApiResult {
     let Query(ReadQuery { signals, keys, wave, at }) = query?;
-    caller.check_read(signals.split(','))?;
+    let patterns = Patterns::split(&signals)?;
+    caller.check_read(patterns.iter())?;
     let wave = past::wave(&handle, WaveOrTime::either(wave, at)?).await?;
-    let (_, frame) = crate::selecting::read(&handle, split(&signals), parse_keys(keys)?, wave, None).await?;
+    let (_, frame) = crate::selecting::read(&handle, patterns, parse_keys(keys)?, wave, None).await?;
     let is_long = frame.json.get().is_none() && frame.values.len() > FEW_SIGNALS_MAX;
     Ok(shared_json_response(
         aside_if(is_long, move || frame.json.get_or_init(|| frame_json(&frame).into()).clone()).await,
@@ -68,8 +70,9 @@ pub async fn subscribe(
 ) -> ApiResult {
     let Query(SubscribeQuery { signals, keys, after, empty, sink }) = query?;
     let start = crate::subscription::start(&caller, sink, last_event_id(&headers)?.or(after))?;
-    caller.check_read(signals.split(','))?;
-    let selection = crate::selecting::for_sink(&handle, split(&signals), &start).await?.with_keys(parse_keys(keys)?);
+    let patterns = Patterns::split(&signals)?;
+    caller.check_read(patterns.iter())?;
+    let selection = crate::selecting::for_sink(&handle, patterns, &start).await?.with_keys(parse_keys(keys)?);
     let mut subscription = handle.subscribe(selection, start, if empty { 0 } else { QUIET_MS_MAX });
     let first = tokio::time::timeout(FIRST_FRAME_PATIENCE, subscription.next()).await.ok().transpose()?;
 
@@ -98,10 +101,6 @@ fn last_event_id(headers: &HeaderMap) -> Result<Option<Wave>, ApiError> {
 fn parse_keys(keys: Option<String>) -> Result<Vec<u64>, ApiError> {
     let malformed = |_| ApiError::malformed("keys must be whole numbers from 0 on, separated by commas");
     keys.iter().flat_map(|keys| keys.split(',')).map(|key| key.parse().map_err(malformed)).collect()
-}
-
-fn split(patterns: &str) -> Vec<String> {
-    patterns.split(',').map(String::from).collect()
 }
 
 async fn event(frame: Arc<SharedFrame>) -> Bytes {

@@ -2,13 +2,14 @@
 
 use super::{ApiError, ApiResult, json_response, parse_body, read_admins_body, to_json};
 use crate::Handle;
+use crate::selecting::Patterns;
 use crate::serving::aside_if;
 use axum::body::Body;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use wavefront_core::{Apply, Program, Refusal, Wave};
-use wavefront_graph::{ChangePlan, Edit, Graph, GraphError, GraphSpec};
+use wavefront_graph::{ChangePlan, Edit, GraphError, GraphSpec};
 
 const GRAPH_BYTES_MAX: usize = 256 << 20;
 
@@ -66,9 +67,12 @@ pub async fn change(State(handle): State<Handle>, body: Body) -> ApiResult {
 
 fn plan(program: &Program, body: &[u8]) -> Result<(ChangeReport, Option<Apply>), ApiError> {
     let ChangeJson { graph, edit, dry_run, base, drop_state } = parse_body(body)?;
-    let invalid = |error: GraphError| Refusal::Invalid(error.to_string());
+    Patterns::check_count(drop_state.iter().filter(|pattern| pattern.contains('*')).count())?;
     let edit = match (graph, edit) {
-        (Some(whole), None) => edit_to(program.graph(), whole).map_err(invalid)?,
+        (Some(whole), None) => {
+            let in_force = program.graph();
+            in_force.edit_to(&in_force.successor(&parse_graph(whole)?).map_err(invalid)?)
+        }
         (None, Some(edit)) => edit,
         _ => return Err(Refusal::Invalid("give either `graph` or `edit`".into()).into()),
     };
@@ -81,11 +85,19 @@ fn plan(program: &Program, body: &[u8]) -> Result<(ChangeReport, Option<Apply>),
     Ok((report, (!dry_run).then_some(apply)))
 }
 
-fn edit_to(in_force: &Graph, whole: &RawValue) -> Result<Edit, GraphError> {
-    let spec = match serde_json::from_str::<String>(whole.get()) {
-        Ok(text) if text.trim_start_matches('\u{feff}').trim_start().starts_with('{') => GraphSpec::from_json(&text),
-        Ok(text) => GraphSpec::from_toml(&text),
-        Err(_) => GraphSpec::from_json(whole.get()),
+fn parse_graph(whole: &RawValue) -> Result<GraphSpec, Refusal> {
+    let Ok(text) = serde_json::from_str::<String>(whole.get()) else {
+        return GraphSpec::from_json(whole.get()).map_err(invalid);
     };
-    Ok(in_force.edit_to(&in_force.successor(&spec?)?))
+    let mut lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+    match lines.find(|line| !line.is_empty() && !line.starts_with('#')) {
+        // As TOML it would be a graph without signals, and so remove them all.
+        None => Err(Refusal::Invalid("the graph's text is empty: check the file, or what writes it".into())),
+        Some(line) if line.starts_with('{') => GraphSpec::from_json(&text).map_err(invalid),
+        Some(_) => GraphSpec::from_toml(&text).map_err(invalid),
+    }
+}
+
+fn invalid(error: GraphError) -> Refusal {
+    Refusal::Invalid(error.to_string())
 }

@@ -4,6 +4,7 @@ use super::{ApiResult, json_response, to_json};
 use crate::Handle;
 use crate::access::Caller;
 use crate::past::{self, Time, WaveOrTime};
+use crate::selecting::Patterns;
 use crate::serving::{aside_if, in_time};
 use axum::Extension;
 use axum::body::Body;
@@ -36,10 +37,6 @@ pub struct ExportQuery {
     at: Option<Time>,
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct BackupQuery {}
-
 pub async fn explain(State(handle): State<Handle>, query: Result<Query<ExplainQuery>, QueryRejection>) -> ApiResult {
     let Query(ExplainQuery { signal, wave, through, at }) = query?;
     let program = handle.program()?;
@@ -66,7 +63,7 @@ pub async fn set_aside(
     Extension(caller): Extension<Caller>,
     query: Result<Query<SetAsideQuery>, QueryRejection>,
 ) -> ApiResult {
-    let patterns = query?.signals.as_deref().unwrap_or("*").split(',').map(str::to_owned).collect();
+    let patterns = Patterns::split(query?.signals.as_deref().unwrap_or("*"))?;
     let report = crate::aside::list(&handle, &caller, patterns).await?;
     Ok(json_response(aside_if(true, move || to_json(&report)).await))
 }
@@ -83,8 +80,7 @@ pub async fn export(State(handle): State<Handle>, query: Result<Query<ExportQuer
     archive(handle, Inquiry::Export { after, to }).await
 }
 
-pub async fn backup(State(handle): State<Handle>, query: Result<Query<BackupQuery>, QueryRejection>) -> ApiResult {
-    query?;
+pub async fn backup(State(handle): State<Handle>) -> ApiResult {
     archive(handle, Inquiry::Backup).await
 }
 

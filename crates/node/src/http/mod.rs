@@ -40,16 +40,20 @@ type ApiResult = Result<Response, ApiError>;
 fn router(handle: Handle) -> Router {
     let routes = Routes::default()
         .route("/v1/write", Role::WriteSome, post(write::write))
-        .route("/v1/read", Role::ReadSome, get(frames::read))
-        .route("/v1/subscribe", Role::ReadSome, get(frames::subscribe).layer(from_fn(event_source::keep_trying)))
+        .route_with_query("/v1/read", Role::ReadSome, get(frames::read))
+        .route_with_query(
+            "/v1/subscribe",
+            Role::ReadSome,
+            get(frames::subscribe).layer(from_fn(event_source::keep_trying)),
+        )
         .route("/v1/status", Role::AnyToken, get(admin::status))
         .route("/v1/sinks/{name}", Role::ReadSome, delete(admin::drop_sink))
         .route("/v1/sinks/{name}/commit", Role::ReadSome, post(admin::commit_sink))
         .route("/v1/graph", Role::ReadAll, get(graph::show))
         .route("/v1/graph", Role::Admin, post(graph::change))
-        .route("/v1/explain", Role::ReadAll, get(history::explain))
-        .route("/v1/set-aside", Role::AnyToken, get(history::set_aside))
-        .route("/v1/export", Role::Admin, get(history::export))
+        .route_with_query("/v1/explain", Role::ReadAll, get(history::explain))
+        .route_with_query("/v1/set-aside", Role::AnyToken, get(history::set_aside))
+        .route_with_query("/v1/export", Role::Admin, get(history::export))
         .route("/v1/backup", Role::Admin, get(history::backup))
         .route("/v1/drain", Role::Admin, post(admin::drain))
         .route("/v1/dismiss", Role::Admin, post(admin::dismiss))
@@ -60,9 +64,9 @@ fn router(handle: Handle) -> Router {
         .route("/readyz", Role::Public, get(monitor::readiness))
         .route("/metrics", Role::AnyToken, get(monitor::metrics))
         .route("/v1/pulse", Role::ReadAll, get(dashboard::overview::pulse))
-        .route("/v1/alarms", Role::ReadAll, get(dashboard::overview::alarms))
-        .route("/v1/signals", Role::ReadAll, get(dashboard::signals::list))
-        .route("/v1/signal", Role::ReadAll, get(dashboard::signals::around));
+        .route_with_query("/v1/alarms", Role::ReadAll, get(dashboard::overview::alarms))
+        .route_with_query("/v1/signals", Role::ReadAll, get(dashboard::signals::list))
+        .route_with_query("/v1/signal", Role::ReadAll, get(dashboard::signals::around));
     crate::grpc::add_routes(routes, handle.clone()).serve(handle)
 }
 

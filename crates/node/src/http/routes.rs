@@ -4,7 +4,7 @@ use super::ApiError;
 use crate::Handle;
 use crate::access::{Caller, Denial, Role};
 use axum::Router;
-use axum::extract::Request;
+use axum::extract::{Query, Request};
 use axum::http::Method;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::map_request;
@@ -16,7 +16,14 @@ use wavefront_core::Refusal;
 pub struct Routes(Router<Handle>);
 
 impl Routes {
+    /// It refuses every query parameter.
     pub fn route(self, path: &str, role: Role, handlers: MethodRouter<Handle>) -> Self {
+        let guard = map_request(|request: Request| std::future::ready(refuse_query(request)));
+        self.route_with_query(path, role, handlers.route_layer(guard))
+    }
+
+    /// Its handlers parse the query, and refuse the parameters that they do not know.
+    pub fn route_with_query(self, path: &str, role: Role, handlers: MethodRouter<Handle>) -> Self {
         let guard = map_request(move |request: Request| std::future::ready(authorize(request, role)));
         Self(self.0.route(path, handlers.route_layer(guard)))
     }
@@ -24,6 +31,18 @@ impl Routes {
     pub fn serve(self, handle: Handle) -> Router {
         let not_found = async |uri: axum::http::Uri| ApiError::not_found(uri.path());
         self.0.fallback(not_found).method_not_allowed_fallback(async || ApiError::wrong_method()).with_state(handle)
+    }
+}
+
+#[allow(clippy::result_large_err, reason = "a request is as large")]
+fn refuse_query(request: Request) -> Result<Request, Response> {
+    #[derive(serde::Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct NoParameters {}
+
+    match Query::<NoParameters>::try_from_uri(request.uri()) {
+        Ok(_) => Ok(request),
+        Err(rejection) => Err(ApiError::from(rejection).into_response()),
     }
 }
 

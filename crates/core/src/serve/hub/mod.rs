@@ -15,6 +15,7 @@ mod snapshot;
 mod tests;
 mod tidy;
 
+pub use renumbering::Renumbering;
 pub use snapshot::Snapshot;
 
 use crate::program::Program;

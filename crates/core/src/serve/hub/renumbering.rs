@@ -3,7 +3,7 @@
 use crate::program::Program;
 use crate::protocol::Selection;
 use std::sync::Arc;
-use wavefront_graph::{SignalId, pattern_matches};
+use wavefront_graph::{PatternSet, SignalId};
 
 /// Finding the names that are new costs about as much as this many searches.
 const SEARCHES_MAX: usize = 8;
@@ -14,31 +14,47 @@ pub struct Renumbering {
     graph_ids: (u64, u64),
     searches: usize,
     /// The signals of the second graph whose names the first lacks.
-    added: Option<Vec<SignalId>>,
+    added: Option<Arc<[SignalId]>>,
 }
 
 impl Renumbering {
     /// The same as [`Selection::on`], for a selection that has all signals of its patterns.
     pub fn on(&mut self, selection: &Selection, program: &Arc<Program>) -> Selection {
-        let graph_ids = (selection.program.graph_id(), program.graph_id());
-        if graph_ids.0 == graph_ids.1 || selection.globs().next().is_none() {
-            return selection.on(program);
+        self.prepare(selection, program)()
+    }
+
+    /// Does the part of [`Self::on`] that selections share, and gives the rest.
+    pub fn prepare<'a>(
+        &mut self,
+        selection: &'a Selection,
+        program: &'a Arc<Program>,
+    ) -> impl FnOnce() -> Selection + use<'a> {
+        let added = self.added(selection, program);
+        move || {
+            let Some(added) = added else { return selection.on(program) };
+            let (old, new, patterns) =
+                (selection.program.graph(), program.graph(), PatternSet::new(&selection.patterns));
+            let kept = selection.signals.iter().filter_map(|&id| new.find(old.name(id)));
+            let wanted = added.iter().copied().filter(|&id| patterns.matches(new.name(id)));
+            let mut signals: Vec<_> = kept.chain(wanted).collect();
+            signals.sort();
+            Selection { program: program.clone(), signals: signals.into(), ..selection.clone() }
+        }
+    }
+
+    /// `None` while searching costs less. At worst, each glob costs a search.
+    fn added(&mut self, selection: &Selection, program: &Program) -> Option<Arc<[SignalId]>> {
+        let (graph_ids, globs) = ((selection.program.graph_id(), program.graph_id()), selection.globs().count());
+        if graph_ids.0 == graph_ids.1 || globs == 0 {
+            return None;
         }
         if self.graph_ids != graph_ids {
             *self = Self { graph_ids, ..Self::default() };
         }
-        self.searches += 1;
-        if self.searches <= SEARCHES_MAX {
-            return selection.on(program);
-        }
+        self.searches += globs;
         let (old, new) = (selection.program.graph(), program.graph());
-        let added =
-            self.added.get_or_insert_with(|| new.ids().filter(|&id| old.find(new.name(id)).is_none()).collect());
-        let is_wanted = |id: &SignalId| selection.patterns.iter().any(|it| pattern_matches(it, new.name(*id)));
-        let kept = selection.signals.iter().filter_map(|&id| new.find(old.name(id)));
-        let mut signals: Vec<_> = kept.chain(added.iter().copied().filter(is_wanted)).collect();
-        signals.sort();
-        Selection { program: program.clone(), signals: signals.into(), ..selection.clone() }
+        let find = || new.ids().filter(|&id| old.find(new.name(id)).is_none()).collect();
+        (self.searches > SEARCHES_MAX).then(|| self.added.get_or_insert_with(find).clone())
     }
 }
 
