@@ -8,8 +8,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 import pytest
 from conftest import PATIENCE_S, eventually
 
-from wavefront import AlreadySaved, Invalid, Unsettled
-from wavefront._transport import Failure
+from wavefront import Invalid, NotSent, Unsettled
 
 
 def in_thread(work, *arguments):
@@ -125,7 +124,7 @@ def test_a_write_waits_out_the_loss_of_a_majority(start):
         cluster.signal(node, SIGSTOP)
     with pytest.raises(Unsettled, match="may or may not be saved"):
         writer.write({"in/a": 5}, timeout=1)
-    with pytest.raises(Unsettled, match="was not sent"):
+    with pytest.raises(NotSent, match="was not sent"):
         writer.write({"in/a": 5})
     assert sink.next(timeout=1) is None
 
@@ -147,25 +146,6 @@ def test_a_bad_batch_that_met_a_paused_node_does_not_stop_its_writer(start):
         writer.write({"in/c": 1})
     writer.write({"in/a": 1})
     assert client.read("total").values == {"total": 1}
-
-
-def test_a_batch_that_is_saved_and_then_refused_is_reported_as_saved(client, monkeypatch):
-    """As when its answer is lost, and its source is removed from the graph before it is sent again."""
-    transport = client._cluster.transport
-    call, mishaps = transport.call, [Invalid("the graph has no such source"), Failure("the answer is lost")]
-
-    def unlucky(node, request, patience_s):
-        answer = call(node, request, patience_s)
-        if request.target == "/v1/write" and mishaps:
-            raise mishaps.pop()
-        return answer
-
-    monkeypatch.setattr(transport, "call", unlucky)
-    writer = client.writer()
-    with pytest.raises(AlreadySaved):
-        writer.write({"in/a": 1})
-    writer.write({"in/a": 2})
-    assert client.read("total").values == {"total": 3}
 
 
 def test_a_client_outlives_the_only_node_that_it_was_given(start):

@@ -24,7 +24,11 @@ class OtherCluster(Error):
 
 
 class Unsettled(Error):
-    """The writer's last batch may or may not be saved. `Writer.settle` finds out, and saves it at most once."""
+    """The writer holds the batch, which may or may not be saved. `Writer.settle` saves it at most once."""
+
+
+class NotSent(Error):
+    """The writer has not taken the batch. Write it again, once `Writer.settle` has ended the thread's last."""
 
 
 class AlreadySaved(Error):

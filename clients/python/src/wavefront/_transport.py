@@ -50,8 +50,12 @@ def get(path: str, **query: str | int | None) -> Request:
 
 
 def post(path: str, body: object) -> Request:
+    return Request("POST", path, to_json(body))
+
+
+def to_json(value: object) -> bytes:
     try:
-        return Request("POST", path, json.dumps(body, allow_nan=False, separators=(",", ":")).encode())
+        return json.dumps(value, allow_nan=False, separators=(",", ":")).encode()
     except (TypeError, ValueError) as error:
         raise Invalid(f"a value cannot be written: {error}") from error
 

@@ -1,0 +1,192 @@
+"""A writer loses no batch and counts none twice, under threads, Ctrl-C, repeats and changes of the graph."""
+
+import itertools
+import random
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+
+import pytest
+from conftest import PATIENCE_S
+from test_tls import keys, once_denial_is
+
+import wavefront
+from wavefront import AlreadySaved, Client, Denied, Invalid, Receipt, Unsettled, Update
+from wavefront._transport import Failure
+
+
+def total(client):
+    return client.read("total").get("total", int)
+
+
+def edit(cluster, *arguments):
+    subprocess.run([cluster.program, "edit", *arguments, "--dir", "."], cwd=cluster.folder, check=True)
+
+
+@contextmanager
+def losing_answers(client, is_lost):
+    """Each write gets to the node, and `is_lost` decides about its answer."""
+    transport = client._cluster.transport
+    call = transport.call
+
+    def unlucky(node, request, patience_s):
+        try:
+            return call(node, request, patience_s)
+        finally:
+            if request.target == "/v1/write" and is_lost():
+                raise Failure("the answer is lost")
+
+    transport.call = unlucky
+    try:
+        yield
+    finally:
+        del transport.call
+
+
+def outcome(work, *arguments, **options):
+    try:
+        return work(*arguments, **options)
+    except wavefront.Error as error:
+        return type(error)
+
+
+def test_each_thread_learns_of_its_own_batch(client):
+    writer, threads = client.writer(), [ThreadPoolExecutor(1) for _ in range(3)]
+    with losing_answers(client, lambda: True):
+        for thread, batch in zip(threads, [{"in/a": 1}, {"in/c": 10}, {"in/a": 100}], strict=True):
+            assert thread.submit(outcome, writer.write, batch, timeout=0).result() is Unsettled
+    last, refused, first = (thread.submit(outcome, writer.settle).result() for thread in reversed(threads))
+    assert total(client) == 101
+    assert refused is Invalid
+    assert [client.read("total", wave=receipt.wave).values["total"] for receipt in (first, last)] == [1, 101]
+    assert [thread.submit(writer.settle).result() for thread in threads] == [None] * 3
+
+
+def test_a_batch_may_be_settled_in_another_thread(client):
+    writer, threads, receipts = client.writer(), [ThreadPoolExecutor(1) for _ in range(2)], set()
+    for one, other in [threads, threads[::-1], threads]:
+        with losing_answers(client, lambda: True):
+            assert one.submit(outcome, writer.write, {"in/a": 1}, timeout=0).result() is Unsettled
+        receipts.add(other.submit(writer.settle).result())
+    assert threads[0].submit(writer.settle).result() == max(receipts)
+    assert (len(receipts), total(client)) == (3, 3)
+
+
+def test_threads_that_time_out_count_what_they_were_told(client):
+    writer, draws = client.writer(), random.Random(1)
+
+    def work(number):
+        for _ in range(15):
+            told = outcome(writer.write, {"in/a": 100**number}, timeout=0)
+            while told is Unsettled:
+                told = outcome(writer.settle, timeout=0.01)
+            assert isinstance(told, Receipt)
+            yield told
+
+    with losing_answers(client, lambda: draws.random() < 0.3), ThreadPoolExecutor(4) as threads:
+        receipts = {receipt for own in threads.map(list, map(work, range(4))) for receipt in own}
+    assert (len(receipts), total(client)) == (60, 15_15_15_15)
+
+
+def is_interrupted(step, work, *arguments):
+    """Python takes a signal as a function begins, and as one in C returns. This is the `step`th such moment."""
+    moments = itertools.count()
+
+    def interrupt(frame, event, _):
+        is_own = frame.f_code.co_filename == wavefront._writer.__file__
+        # As `work` itself begins, it has not been called.
+        is_moment = event == "c_return" or (event == "call" and frame.f_code is not work.__code__)
+        if is_own and is_moment and next(moments) == step:
+            raise KeyboardInterrupt
+
+    sys.setprofile(interrupt)
+    try:
+        work(*arguments)
+    except KeyboardInterrupt:
+        return True
+    finally:
+        sys.setprofile(None)
+    return False
+
+
+@pytest.mark.parametrize("form", [list, iter, lambda updates: {update.source: update.value for update in updates}])
+def test_ctrl_c_at_any_moment_of_a_write_leaves_the_whole_batch_to_settle(client, form):
+    writer, updates, other_thread = client.writer(), [Update("in/a", 1)], ThreadPoolExecutor(1)
+    for step in itertools.count():
+        if not is_interrupted(step, writer.write, form([*updates, Update("in/b", step + 1)])):
+            break
+        told = outcome(writer.settle)
+        if form is iter and not isinstance(told, Receipt | None):
+            assert told is wavefront.NotSent
+            told = writer.write([*updates, Update("in/b", step + 1)])
+        assert isinstance(told, Receipt), step
+        assert total(client) == 2 * (step + 1)
+        other_thread.submit(writer.write, {"ratio": 1}).result(PATIENCE_S)
+    assert step > 10
+
+
+@pytest.mark.parametrize(("seed", "length"), [(1, 12), (2, 12), (3, 12), (4, 100)])
+def test_a_repeat_counts_nothing_twice_whatever_answers_each_run_loses(client, seed, length):
+    draws = random.Random(seed)
+    batches = [{"in/a": 1}, {"in/c": 1}, *({draws.choice(["in/a", "in/a", "in/c"]): 1} for _ in range(length))]
+    runs = []
+    for share_lost in [0, 0.4, 0] if seed % 2 else [0.4, 0]:
+        writer = client.writer("gateway")
+        with losing_answers(client, lambda share=share_lost: draws.random() < share):
+            runs.append([outcome(writer.write, batch) for batch in batches])
+        assert total(client) == batches.count({"in/a": 1})
+        assert [told is Invalid for told in runs[0]] == ["in/c" in batch for batch in batches]
+        assert runs[-1][-64:] == runs[0][-64:]
+
+
+def test_a_repeat_has_the_first_outcomes_though_the_graph_has_changed(start):
+    cluster = start(1)
+    client = cluster.connect()
+    batches = [{"in/a": 1, "ratio": 2**53 + 1}, {"in/a": 10, "new": 1}, {"in/a": 100}]
+
+    def run():
+        writer = client.writer("gateway")
+        return [outcome(writer.write, batch) for batch in batches]
+
+    first = run()
+    edit(cluster, "--source", "new", "--remove", "ratio", "--drop-state", "ratio")
+    assert run() == first
+    assert total(client) == 101
+
+
+def test_a_batch_that_is_saved_before_its_source_is_removed_gets_its_receipt(start):
+    cluster = start(1)
+    client = cluster.connect()
+    writer = client.writer()
+    with losing_answers(client, lambda: True), pytest.raises(Unsettled):
+        writer.write({"in/a": 1, "ratio": 0.5}, timeout=0)
+    edit(cluster, "--remove", "ratio", "--drop-state", "ratio")
+    assert isinstance(writer.settle(), Receipt)
+    writer.write({"in/a": 2})
+    assert total(client) == 3
+
+
+def test_a_first_run_that_gave_a_refused_batch_no_number_can_be_repeated(client):
+    first = client.writer("gateway")
+    receipts = [first.write({"in/a": value}) for value in (1, 100)]
+    again, losses = client.writer("gateway"), itertools.cycle([True, False])
+    with losing_answers(client, lambda: next(losses)):
+        told = [outcome(again.write, batch) for batch in [{"in/a": 1}, {"in/c": 1}, {"in/a": 100}]]
+    assert (told, total(client)) == ([receipts[0], Invalid, receipts[1]], 101)
+
+
+def test_a_token_that_is_narrowed_neither_hides_a_saved_batch_nor_shifts_the_numbers(start):
+    cluster = start(1, "--tls")
+    tokens = [keys(cluster, "token", "keys", "gateway", "--write", pattern) for pattern in ("in/b", "in/*")]
+    client = once_denial_is(False, cluster, lambda: tokens[-1])
+    writer = client.writer()
+    with losing_answers(client, lambda: True), pytest.raises(Unsettled):
+        writer.write({"in/a": 1}, timeout=0)
+    tokens.pop()
+    with pytest.raises(AlreadySaved):
+        writer.settle()
+    with suppress(Denied):
+        writer.write({"in/a": 10})
+    writer.write({"in/b": 100})
+    assert (writer.next_seq, total(Client.local(cluster.folder, timeout=PATIENCE_S))) == (4, 101)
