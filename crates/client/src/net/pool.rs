@@ -123,6 +123,7 @@ impl<T> WriterPool<T> {
 
     /// Adds a writer whose next batch is `next_seq`, which is 1 for a new name.
     pub fn add(&mut self, name: &str, next_seq: u64) -> Result<WriterId, Error> {
+        check_name(name)?;
         let number = self.free.pop().unwrap_or(self.writers.len() as u32);
         if number >= WRITERS_PER_STREAM_MAX {
             return Err(Error::Invalid(format!("a client may have {WRITERS_PER_STREAM_MAX} writers at a time")));
@@ -353,6 +354,11 @@ impl<T> WriterPool<T> {
             self.stirred.push(number);
         }
     }
+}
+
+/// On a stream, an empty name stands for the last one that the writer's number had, which may be another writer's.
+pub(super) fn check_name(name: &str) -> Result<(), Error> {
+    if name.is_empty() { Err(Error::Invalid("a writer's name must not be empty".into())) } else { Ok(()) }
 }
 
 impl From<Outcome> for Result<Receipt, Error> {

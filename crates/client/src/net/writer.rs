@@ -1,6 +1,7 @@
 //! Writers as handles on a pool that runs in a task of its own.
 
 use super::cluster::Cluster;
+use super::pool::check_name;
 use super::{Batch, Error, WriterId, WriterPool};
 use crate::logic::{BATCHES_IN_FLIGHT_MAX, Receipt};
 use prost::bytes::Bytes;
@@ -50,6 +51,7 @@ impl Writer {
 
     /// Starts a batch on its way, and waits only while 64 others are. An error here leaves the writer as it was.
     pub async fn send(&mut self, batch: Batch) -> Result<Pending, Error> {
+        check_name(self.name())?;
         let batch = batch.encode()?;
         let permit = self.room.clone().acquire_owned().await.expect("the semaphore is never closed");
         let (outcome, pending) = oneshot::channel();
