@@ -6,6 +6,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::LazyLock;
 use wavefront_graph::{Graph, Kinds, SignalId};
 use wavefront_proto::{Alias, Signals, Updates};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// One for all clients, since a source may be resolved through one and written through another. A graph's id is a
 /// hash of its content, so clusters cannot be confused.
@@ -31,6 +32,13 @@ impl Directory {
 
     pub fn add_graph(&mut self, id: u64, encoded: Vec<u8>, kinds: &Kinds) {
         self.0.entry(id).or_default().encoded = Some((encoded, kinds.clone()));
+    }
+
+    /// Makes up a graph of these sources, whose numbers are their places. No node has it, so each is told the names.
+    pub fn add_names(&mut self, names: &[&str]) -> u64 {
+        let id = xxh3_64(format!("{names:?}").as_bytes());
+        self.0.entry(id).or_default().names.extend((0..).zip(names.iter().map(|&name| name.into())));
+        id
     }
 
     /// Those that this batch needs on a stream to a node with the graph `current`, less the ones `told` already.

@@ -1,6 +1,7 @@
 //! Sources, and the batches that are written to them.
 
 use super::Error;
+use super::aliases::DIRECTORY;
 use prost::Message;
 use prost::bytes::Bytes;
 use std::marker::PhantomData;
@@ -53,6 +54,16 @@ impl Batch {
         let mut batch = Self::new();
         batch.refill(graph, updates);
         batch
+    }
+
+    /// From updates that each come with their source's name, in place of their `source`. Only the cluster looks the
+    /// names up, so a batch that was saved can be repeated after one of its sources has left the graph.
+    ///
+    /// The process remembers each list of names, so resolve the sources for batches that are new.
+    pub fn of_names(updates: Vec<(&str, Update)>) -> Self {
+        let (names, updates): (Vec<_>, Vec<_>) = updates.into_iter().unzip();
+        let graph = DIRECTORY.lock().add_names(&names);
+        Self::of_updates(graph, (0..).zip(updates).map(|(place, update)| Update { source: SignalId(place), ..update }))
     }
 
     /// Like [`of_updates`](Self::of_updates), in this batch's memory.

@@ -5,6 +5,7 @@
 //! run    = varint(route) bytes(updates)
 //! ```
 
+mod digest;
 mod run;
 
 pub use run::{PackedUpdate, Updates, updates};
@@ -12,13 +13,14 @@ pub use run::{PackedUpdate, Updates, updates};
 use super::Program;
 use super::codec::{Reader, put_bytes, put_varint};
 use super::layout::Routing;
-use wavefront_graph::{Update, Value};
-use xxhash_rust::xxh3::xxh3_64;
+use wavefront_graph::Update;
 
 pub const WRITER_NAME_BYTES_MAX: usize = 256;
 pub const BATCH_UPDATES_MAX: usize = 100_000;
 /// Added to the epoch of a program that a batch does not fit.
 const MISFIT: u64 = 1 << 63;
+/// Stands in a misfit's entry in place of a route, before further digests that the batch may have been saved with.
+const OTHER_DIGESTS: u64 = u64::MAX;
 
 /// One write, ready for the log.
 #[derive(Clone, Debug)]
@@ -63,6 +65,14 @@ pub struct Entry<'a> {
     pub whole: &'a [u8],
 }
 
+impl Entry<'_> {
+    /// Whether this is the batch that was saved with that digest.
+    pub fn repeats(&self, saved: u64) -> bool {
+        let others = || runs(self.runs).next().filter(|run| run.route == OTHER_DIGESTS);
+        self.digest == saved || others().is_some_and(|run| run.updates.as_chunks().0.contains(&saved.to_le_bytes()))
+    }
+}
+
 /// Updates of sources that the same cells read.
 pub struct Run<'a> {
     pub route: u64,
@@ -80,7 +90,8 @@ impl Program {
     pub(super) fn batch_with_digest(&self, writer: &[u8], seq: u64, kept: Option<u64>, updates: &[Update]) -> Batch {
         let mut routed: Vec<(&Routing, &Update)> =
             updates.iter().map(|update| (self.index.routing(&self.graph, update.source), update)).collect();
-        let digest = kept.unwrap_or_else(|| digest(routed.iter().map(|&(source, update)| (source.name_hash, update))));
+        let digest =
+            kept.unwrap_or_else(|| digest::of(routed.iter().map(|&(source, update)| (source.name_hash, update))));
         // A stable sort keeps each source's updates in order, which is all that a reactor can see.
         routed.sort_by_key(|(source, _)| source.route);
         let (mut runs, mut run) =
@@ -97,8 +108,11 @@ impl Program {
     /// Stands for a batch that does not fit this graph. It gets its receipt if it was saved under an earlier one, and is
     /// refused as invalid only if this one is still in force. Each update comes with its source's name.
     pub fn misfit(&self, writer: &str, seq: u64, updates: &[(&str, Update)]) -> Batch {
-        let digest = digest(updates.iter().map(|(name, update)| (xxh3_64(name.as_bytes()), update)));
-        Batch::new(self.epoch | MISFIT, writer.as_bytes(), seq, digest, &[])
+        let (as_sent, others) = digest::of_misfit(&self.graph, updates);
+        let mut runs = Vec::new();
+        put_varint(&mut runs, OTHER_DIGESTS);
+        put_bytes(&mut runs, &others.into_iter().flat_map(u64::to_le_bytes).collect::<Vec<_>>());
+        Batch::new(self.epoch | MISFIT, writer.as_bytes(), seq, as_sent, &runs)
     }
 }
 
@@ -111,28 +125,6 @@ impl Batch {
         put_bytes(&mut entry, runs);
         Self { epoch, entry }
     }
-}
-
-/// Of updates, each with the hash of its source's name.
-fn digest<'a>(updates: impl ExactSizeIterator<Item = (u64, &'a Update)>) -> u64 {
-    let mix = |digest: u64, word: u64| {
-        let mixed = (digest ^ word).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        mixed ^ (mixed >> 32)
-    };
-    let count = updates.len() as u64;
-    updates.fold(count, |digest, (name_hash, update)| {
-        let value = match &update.value {
-            Value::Int(int) => *int as u64,
-            // Whether a whole number was taken as a float depends on the graph.
-            Value::Float(float) if (*float as i64 as f64).to_bits() == float.to_bits() => *float as i64 as u64,
-            Value::Float(float) => float.to_bits(),
-            Value::Bool(bool) => u64::from(*bool),
-            Value::Json(text) | Value::Error(text) => xxh3_64(text.as_bytes()),
-        };
-        let own = mix(mix(name_hash, update.key), value);
-        let own = if update.revision > 0 { mix(own, update.revision) } else { own };
-        mix(digest, update.at_ms.map_or(own, |at_ms| mix(own, !at_ms)))
-    })
 }
 
 /// Why a batch is refused that was packed for another program than the one in force.

@@ -66,7 +66,7 @@ impl DedupTable {
         }
         if let Some((_, writer)) = known.as_ref().filter(|_| entry.seq <= seq) {
             return match writer.receipts.iter().rev().nth((seq - entry.seq) as usize) {
-                Some(kept) if kept.digest == entry.digest => Verdict::Repeat(kept.receipt),
+                Some(kept) if entry.repeats(kept.digest) => Verdict::Repeat(kept.receipt),
                 Some(_) => Verdict::Refused(Refusal::SequenceReused),
                 None => Verdict::Refused(Refusal::AlreadySaved),
             };

@@ -28,9 +28,13 @@ impl Target {
 
     /// Does the work with a client that moves between the nodes.
     pub fn with_client<T>(self, work: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
+        self.with_client_of(Options::default(), work)
+    }
+
+    pub fn with_client_of<T>(self, options: Options, work: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
         let nodes = self.nodes()?;
         let addresses: Vec<_> = nodes.iter().map(|node| node.http.clone()).collect();
-        let connecting = nodes.first().context("the cluster has no nodes")?.connect(&addresses, Options::default());
+        let connecting = nodes.first().context("the cluster has no nodes")?.connect(&addresses, options);
         crate::runtime::runtime()?.block_on(async { work(connecting.await?).await })
     }
 

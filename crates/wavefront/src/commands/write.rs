@@ -2,13 +2,15 @@
 
 use super::print;
 use super::target::Target;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::time::Duration;
-use wavefront_client::{Batch, Client, Receipt};
-use wavefront_graph::{Update, Value};
+use std::time::{Duration, Instant};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::sleep;
+use wavefront_client::{Batch, Client, Error, Options, Receipt};
+use wavefront_graph::{SignalId, Update, Value};
 
 /// How long after it has given up a write can be repeated under the name that it made up.
 const REPEATABLE_FOR: Duration = Duration::from_secs(24 * 3600);
@@ -35,7 +37,7 @@ pub struct Args {
     seq: Option<u64>,
     /// How long to keep trying
     #[arg(long, default_value_t = 30, value_name = "SECONDS")]
-    timeout_s: u64,
+    timeout_s: u32,
     /// Print the receipt as JSON
     #[arg(long)]
     json: bool,
@@ -47,35 +49,41 @@ pub fn run(Args { updates, key, at, revision, writer, seq, timeout_s, json, targ
     let (pairs, rest) = updates.as_chunks::<2>();
     ensure!(rest.is_empty(), "{:?} has no value: follow each source with one", rest[0]);
     let at_ms = at.map(|at| u64::try_from(at.as_millisecond())).transpose().context("--at is before 2000")?;
-    target.with_client(async |client: Client| {
-        let names: Vec<_> = pairs.iter().map(|[name, _]| name.as_str()).collect();
-        let (signals, graph) = client.signals(&names).await?;
-        let update = |[name, text]: &[String; 2]| {
-            let signal = signals.iter().find(|signal| signal.name == *name);
-            let signal = signal.with_context(|| format!("{name:?} is a pattern: name one source"))?;
-            let json = serde_json::from_str(text).ok();
-            let json =
-                json.with_context(|| format!("{text:?} is not a value: write one like 812, 0.5, true, or JSON"))?;
-            Ok(Update { source: signal.id, key, value: Value::from_json(&json), at_ms, revision })
-        };
-        let batch = Batch::of_updates(graph, pairs.iter().map(update).collect::<Result<Vec<_>>>()?.into_iter());
-
-        let timeout = Duration::from_secs(timeout_s);
+    let batch = Batch::of_names(pairs.iter().map(|pair| named(pair, key, at_ms, revision)).collect::<Result<_>>()?);
+    let (timeout, started) = (Duration::from_secs(timeout_s.into()), Instant::now());
+    target.with_client_of(Options { call_timeout: timeout, ..Options::default() }, async |client: Client| {
         let mut writer = match writer.zip(seq) {
             Some((name, seq)) => client.named_writer(&name, seq),
             None => client.writer_for(timeout.saturating_add(REPEATABLE_FOR)),
         };
         let undecided = format!(
-            "no answer in {timeout_s} s, so the write may or may not be saved: \
-             repeat it with --writer {} --seq {}, and it counts once",
+            "so the write may or may not be saved: repeat it with --writer {} --seq {}, and it counts once",
             shlex::try_quote(writer.name())?,
             writer.next_seq()
         );
-        let saved = tokio::time::timeout(timeout, writer.write(batch)).await;
-        let Receipt { wave, time_ms, index } = saved.ok().context(undecided)??;
+        let [mut interrupt, mut terminate] = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
+        let outcome = tokio::select! {
+            biased;
+            outcome = writer.write(batch) => outcome,
+            () = sleep(timeout.saturating_sub(started.elapsed())) => bail!("no answer in {timeout_s} s, {undecided}"),
+            _ = interrupt.recv() => bail!("interrupted, {undecided}"),
+            _ = terminate.recv() => bail!("terminated, {undecided}"),
+        };
+        let Receipt { wave, time_ms, index } = match outcome {
+            Err(Error::Stopped(cause)) => bail!("{cause}, {undecided}"),
+            outcome => outcome?,
+        };
         print::finish(match json {
             true => writeln!(io::stdout(), r#"{{"wave":{wave},"time_ms":{time_ms},"index":{index}}}"#),
             false => writeln!(io::stdout(), "saved in wave {wave}"),
         })
     })
+}
+
+/// The name is not looked up, since a repeat is owed its receipt even if the source is gone.
+fn named([name, text]: &[String; 2], key: u64, at_ms: Option<u64>, revision: u64) -> Result<(&str, Update)> {
+    ensure!(!name.contains('*'), "{name:?} is a pattern: name one source");
+    let json = serde_json::from_str(text).ok();
+    let json = json.with_context(|| format!("{text:?} is not a value: write one like 812, 0.5, true, or JSON"))?;
+    Ok((name, Update { source: SignalId(0), key, value: Value::from_json(&json), at_ms, revision }))
 }

@@ -1,0 +1,121 @@
+//! What tells a resent batch from a reused `seq`. Digests are saved, so that of a given batch must never change.
+
+use wavefront_graph::{Graph, Update, Value};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Of updates that their sources have admitted, each with the hash of its source's name.
+pub fn of<'a>(updates: impl ExactSizeIterator<Item = (u64, &'a Update)>) -> u64 {
+    fold(updates.map(|(name_hash, update)| (name_hash, update, word(&update.value))))
+}
+
+/// That of a batch which does not fit the graph, as it was sent, and others that it may have had under an earlier graph.
+///
+/// A source's type gives a value its one form, and a source that is gone may have had any of the program's types.
+pub fn of_misfit(graph: &Graph, updates: &[(&str, Update)]) -> (u64, Vec<u64>) {
+    let name_hashes: Vec<_> = updates.iter().map(|(name, _)| xxh3_64(name.as_bytes())).collect();
+    let digest = |word_at: &dyn Fn(usize) -> Option<u64>| {
+        let updates = updates.iter().enumerate();
+        fold(updates.map(|(at, (_, it))| (name_hashes[at], it, word_at(at).unwrap_or_else(|| word(&it.value)))))
+    };
+    let admit = |(name, update): &(&str, Update)| graph.admit(graph.find(name)?, update.value.clone()).ok();
+    let fitting: Vec<_> = updates.iter().map(|named| admit(named).map(|value| word(&value))).collect();
+    let of_type = |type_name: &str| -> Vec<_> {
+        let admit = |update: &Update| graph.kinds().admit(type_name, update.value.clone()).ok().map(|it| word(&it));
+        updates.iter().zip(&fitting).map(|((_, update), fitting)| fitting.or_else(|| admit(update))).collect()
+    };
+    // Ints and bools stay as they are sent.
+    let changing = graph.kinds().type_names().filter(|name| !matches!(*name, "int" | "bool"));
+    let forms: Vec<_> = changing.map(of_type).collect();
+    // JSON cannot have been saved as it was sent, so one that the type in question does not take had another.
+    let of_any_type =
+        |at: usize| forms.iter().filter(|_| matches!(updates[at].1.value, Value::Json(_))).find_map(|form| form[at]);
+    let others = forms.iter().chain([&fitting]).map(|form| digest(&|at| form[at].or_else(|| of_any_type(at))));
+    (digest(&|_| None), others.collect())
+}
+
+#[inline]
+fn word(value: &Value) -> u64 {
+    match value {
+        Value::Int(int) => *int as u64,
+        // Whether a whole number was taken as a float depends on the graph.
+        Value::Float(float) if (*float as i64 as f64).to_bits() == float.to_bits() => *float as i64 as u64,
+        Value::Float(float) => float.to_bits(),
+        Value::Bool(bool) => u64::from(*bool),
+        Value::Json(text) | Value::Error(text) => xxh3_64(text.as_bytes()),
+    }
+}
+
+/// Each update comes between the hash of its source's name and the [`word`] of its value.
+fn fold<'a>(updates: impl ExactSizeIterator<Item = (u64, &'a Update, u64)>) -> u64 {
+    let mix = |digest: u64, word: u64| {
+        let mixed = (digest ^ word).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        mixed ^ (mixed >> 32)
+    };
+    let count = updates.len() as u64;
+    updates.fold(count, |digest, (name_hash, update, value)| {
+        let own = mix(mix(name_hash, update.key), value);
+        let own = if update.revision > 0 { mix(own, update.revision) } else { own };
+        mix(digest, update.at_ms.map_or(own, |at_ms| mix(own, !at_ms)))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::program::batch::entries;
+    use crate::{Batch, Genesis};
+    use serde::{Deserialize, Serialize};
+    use serde_json::json;
+    use wavefront_graph::{Custom, Graph, Kinds, SignalId, Update, Value};
+
+    #[derive(Default, Serialize, Deserialize)]
+    struct Price {
+        per_wh: f64,
+        #[serde(default)]
+        band: u8,
+    }
+
+    #[derive(Default, Serialize, Deserialize)]
+    struct Place {
+        y: i64,
+        x: i64,
+    }
+
+    impl Custom for Price {
+        const NAME: &str = "price";
+    }
+
+    impl Custom for Place {
+        const NAME: &str = "place";
+    }
+
+    #[test]
+    fn a_saved_batch_is_known_whichever_of_its_sources_are_removed() {
+        let sent = [
+            ("int", json!(3)),
+            ("float", json!((1_i64 << 53) + 1)),
+            ("bool", json!(true)),
+            ("price", json!({"per_wh": 3})),
+            ("place", json!({"x": 1, "y": 2})),
+        ];
+        let program = |kept: u32| {
+            let names = (0..).zip(&sent).filter(|(place, _)| kept >> place & 1 == 1).map(|(_, (name, _))| name);
+            let sources = names.map(|name| json!({"name": name, "type": name})).chain([json!({"name": "other"})]);
+            let spec = serde_json::from_value(json!({"sources": sources.collect::<Vec<_>>()})).unwrap();
+            let kinds = Kinds::standard().value_type::<Price>().value_type::<Place>();
+            Genesis::new(Graph::new(&spec, &kinds).unwrap(), 1).unwrap().program
+        };
+        let update =
+            |json| Update { source: SignalId(0), key: 0, value: Value::from_json(json), at_ms: None, revision: 0 };
+        let named: Vec<_> = sent.iter().map(|(name, json)| (*name, update(json))).collect();
+        let saved = program(u32::MAX).batch_by_name("w", 1, &named).unwrap();
+        let saved = entries(&saved.entry).next().unwrap().digest;
+        let repeats = |batch: Batch| entries(&batch.entry).next().unwrap().repeats(saved);
+
+        let mut other = named.clone();
+        other[3].1.value = Value::from_json(&json!({"per_wh": 3, "band": 1}));
+        for (kept, later) in (0..31).map(|kept| (kept, program(kept))) {
+            assert!(repeats(later.misfit("w", 1, &named)), "{kept:05b}");
+            assert!(!repeats(later.misfit("w", 1, &other)), "{kept:05b}");
+        }
+    }
+}
