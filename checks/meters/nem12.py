@@ -81,7 +81,7 @@ def month(site: Site, packages: Path) -> None:
     site.expect("the published sums", [sum(channels[name].values()) for name in ("E1", "B1")], [270_738, 589_172])
     sources, reactors = _billing(["E1", "B1"])
     client = site.start(sources, [*reactors, reactor("statement", "close", ["sum/E1/bill"], zone=ZONE, period="month")])
-    flags = ("--map", "*/E1=E1", "--map", "*/B1=B1", "--unit", "Wh")
+    flags = ("--map", "*/E1=E1", "--map", "*/B1=B1", "--key", "*=0", "--unit", "Wh")
     before = client.read("statement").wave
     site.load(file, *flags)
     for name, readings in channels.items():

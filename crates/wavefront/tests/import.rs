@@ -271,7 +271,9 @@ fn nem12_files_revise_each_other_in_either_order_and_may_be_zipped() {
         let site = Site::start(1);
         site.save("estimate", nem12("1.5,9,E52", "202101060900"));
         site.save("actual.zip", &zipped);
-        order.iter().for_each(|file| _ = site.shell.ok(&format!("import {file} --source tx/17 --unit Wh")));
+        order
+            .iter()
+            .for_each(|file| _ = site.shell.ok(&format!("import {file} --source tx/17 --key N1/E1=0 --unit Wh")));
         assert_eq!((&site.values()["energy"], &site.values()["readings"]), (&json!(1920), &json!(2)));
     }
 }
@@ -402,4 +404,77 @@ fn a_token_that_writes_only_some_sources_can_import_them() {
     assert!(shell.ok("import a.csv --token-file token").contains("3 were imported before"));
     shell.fails("import b.csv --token-file token", "line 5: the graph has no source \"frequency\"");
     assert!(shell.ok("read energy").ends_with("\tenergy\t6\n"));
+}
+
+#[test]
+fn a_second_sites_file_does_not_replace_the_first() {
+    let site = Site::start(1);
+    for (name, value) in [("N1", 10), ("N2", 1)] {
+        let day = format!("200,{name},E1,1,E1,N1,S1,Wh,1440,\n300,20210105,{value},A,,,,\n900\n");
+        for flags in ["--map */E1=tx/17", "--source tx/17", &format!("--map {name}/E1=tx/17")] {
+            site.save(name, &day).fails(&format!("import {name} --unit Wh {flags}"), &format!("--key '{name}/E1=0'"));
+        }
+        site.shell.ok(&format!("import {name} --unit Wh --map */E1=tx/17 --key N1/E1=0 --key N2/E1=1"));
+    }
+    assert_eq!(site.values()["energy"], 11);
+}
+
+#[test]
+fn files_and_parts_that_share_a_name_undo_no_correction() {
+    let site = Site::start(1);
+    let of_meter = |key: u64, quarters| {
+        let is_kept = |line: &&str| line.starts_with("source") || line.starts_with(&format!("tx/17,{key},"));
+        export(quarters).lines().filter(is_kept).collect::<Vec<_>>().join("\n")
+    };
+    ["north", "south", "later"].iter().for_each(|folder| std::fs::create_dir(site.shell.0.join(folder)).unwrap());
+    let night = |quarters: u64| {
+        site.save("north/a.csv", of_meter(3, 0..quarters));
+        site.save("south/a.csv", of_meter(4, 0..quarters));
+        site.save("later/a.csv", of_meter(4, 50..50 + quarters));
+        site.save("a.csv", export(0..quarters));
+        let runs = [
+            "a.csv --only 1",
+            "a.csv --only 2",
+            "a.csv --only 1 --only 5",
+            "north/a.csv",
+            "south/a.csv",
+            "later/a.csv",
+        ];
+        runs.map(|run| site.shell.ok(&format!("import {run}")))
+    };
+    night(3);
+    (1..=5).for_each(|key| _ = site.shell.ok(&format!("write tx/17 1000 --key {key} --at 2021-01-01T00:00:00Z")));
+    let corrected = site.values()["energy"].as_u64().unwrap();
+    assert!(night(3).iter().all(|said| said.starts_with("imported 0 of")));
+    assert_eq!(site.values()["energy"], corrected);
+    night(4);
+    assert_eq!(site.values()["energy"], corrected + (31..=35).sum::<u64>() + 534);
+}
+
+#[test]
+fn a_file_that_goes_back_to_what_it_was_is_sent_again_though_it_began_otherwise() {
+    let site = Site::start(1);
+    let first = "source,time,value\ntx/17,2021-01-05 12:00Z,500\ntx/17,2021-01-05 12:30Z,400";
+    let second = "source,time,value\ntx/17,2021-01-05 12:30Z,420";
+    for (file, energy) in [(first, 900), (second, 920), (first, 900), (second, 920)] {
+        site.save("a.csv", file).ok("import a.csv");
+        assert_eq!(site.values()["energy"], energy);
+    }
+}
+
+#[test]
+fn what_an_earlier_release_imported_is_not_sent_again() {
+    let site = Site::start(1);
+    // As the second edition of its name.
+    let writer = |part: &str| format!("import/{:032x}/{part}", xxhash_rust::xxh3::xxh3_128(b"a"));
+    let ending = json!({"writer": writer("editions"), "seq": 1, "updates": []});
+    assert_eq!(site.cluster.node(0).call("POST", "/v1/write", &ending.to_string()).0, 200);
+    site.shell.ok(&format!("write tx/17 500 --at 2021-01-05T12:00:00Z --writer {} --seq 1", writer("edition-2/0")));
+    site.shell.ok("write tx/17 7 --at 2021-01-05T12:00:00Z");
+
+    std::fs::create_dir(site.shell.0.join("other")).unwrap();
+    site.save("other/a.csv", "source,time,value\ntx/17,2021-01-04 12:00Z,10").ok("import other/a.csv");
+    site.save("a.csv", "source,time,value\ntx/17,2021-01-05 12:00Z,500\ntx/17,2021-01-06 12:00Z,100")
+        .ok("import a.csv");
+    assert_eq!(site.values()["energy"], 117);
 }

@@ -44,8 +44,17 @@ pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -
         }
         let stem = file.file_stem().unwrap_or_default().to_string_lossy();
         let (is_name_given, name) = (name.is_some(), name.as_deref().unwrap_or(&stem));
-        let import =
-            Import { client: &client, graph, sheet: &sheet, name, is_name_given, is_all_new: all_new, is_played: play };
+        let import = Import {
+            client: &client,
+            graph,
+            sheet: &sheet,
+            path: &std::path::absolute(&file)?,
+            only: &options.only(),
+            name,
+            is_name_given,
+            is_all_new: all_new,
+            is_played: play,
+        };
         let tally = import.run(progress(sheet.updates.len())?).await.with_context(|| file.display().to_string())?;
 
         let mut summary = format!("imported {} of {} rows", tally.new, sheet.updates.len());

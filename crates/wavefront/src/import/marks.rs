@@ -5,9 +5,19 @@
 
 use super::Import;
 use anyhow::Result;
-use wavefront_client::Batch;
+use wavefront_client::{Batch, Client, Error, Receipt};
 use wavefront_graph::Update;
 use xxhash_rust::xxh3::xxh3_64;
+
+/// How many batches this writer has.
+pub async fn count(client: &Client, writer: &str) -> Result<u64, Error> {
+    Ok(client.next_seq(writer).await? - 1)
+}
+
+/// Sees to it that a writer of empty batches, which has at least `count`, has more. Gives the receipt of the next.
+pub async fn count_past(client: &Client, writer: &str, count: u64) -> Result<Receipt, Error> {
+    client.named_writer(writer, count + 1).write(Batch::new()).await
+}
 
 pub struct Marks<'a> {
     import: &'a Import<'a>,
@@ -50,13 +60,13 @@ impl<'a> Marks<'a> {
     pub async fn leave(&self) -> Result<()> {
         for (mark, _) in &self.marks {
             for writer in [self.import.writer(mark), format!("import/{mark}")] {
-                self.import.client.named_writer(&writer, 1).write(Batch::new()).await?;
+                count_past(self.import.client, &writer, 0).await?;
             }
         }
         Ok(())
     }
 
     async fn is_left(&self, mark: &str) -> Result<bool> {
-        Ok(self.import.client.next_seq(mark).await? > 1)
+        Ok(count(self.import.client, mark).await? > 0)
     }
 }

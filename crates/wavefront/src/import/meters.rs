@@ -6,7 +6,7 @@ use super::{excerpt, parsed};
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::HashMap;
 use wavefront_client::{SignalInfo, is_key_name, key_of};
-use wavefront_graph::SignalId;
+use wavefront_graph::{Merge, SignalId};
 
 #[derive(Clone, Copy)]
 pub struct Meter<'a> {
@@ -18,14 +18,16 @@ pub struct Meter<'a> {
 pub struct Meters<'a> {
     options: &'a Options,
     signals: HashMap<&'a str, &'a SignalInfo>,
-    /// The name, and the key's cell unless that is a number, of the meter that has each source and key.
+    /// The name, and the key's cell unless that is just the key, of the meter that has each source and key.
     owners: HashMap<(SignalId, u64), (String, String)>,
+    /// The first meter that has key 0 only for want of another, with its source.
+    without_key: Option<(String, &'a str)>,
 }
 
 impl<'a> Meters<'a> {
     pub fn new(options: &'a Options, signals: &'a [SignalInfo]) -> Self {
         let signals = signals.iter().map(|signal| (signal.name.as_str(), signal)).collect();
-        Self { options, signals, owners: HashMap::new() }
+        Self { options, signals, owners: HashMap::new(), without_key: None }
     }
 
     /// `name` is a row's source, a column's name or a NEM12 channel. It is empty if the file names no meters.
@@ -52,7 +54,8 @@ impl<'a> Meters<'a> {
         let name = name.trim();
         let is_named = is_key_name(key_cell);
         let label = if key_cell.is_empty() { name } else { key_cell };
-        let key = match matching(&self.options.key, label) {
+        let told_key = matching(&self.options.key, label);
+        let key = match told_key {
             Some(&key) => Some(key),
             None if key_cell.is_empty() && self.shares_source(name) => self.hashed(name),
             None if is_named => Some(self.hashed(key_cell).with_context(|| {
@@ -60,9 +63,18 @@ impl<'a> Meters<'a> {
             })?),
             None => parsed(key_cell, "key", |text| numbers.whole(text))?,
         };
-        let own = (name, if is_named { key_cell } else { "" });
+        if key.is_none() && self.without_key.is_none() && self.needs_key(name, source) {
+            self.without_key = Some((name.into(), &source.name));
+        }
+        // 007 may be another meter than 7.
+        let is_padded =
+            key_cell.len() > 1 && key_cell.starts_with('0') && key_cell.bytes().all(|it| it.is_ascii_digit());
+        let own = (name, if is_named || is_padded || told_key.is_some() { key_cell } else { "" });
         let owner = self.owners.entry((source.id, key.unwrap_or(0))).or_insert_with(|| (own.0.into(), own.1.into()));
-        let quoted = |(name, key): (&str, &str)| excerpt(format!("{name} {key}").trim());
+        let number = || key.filter(|_| !key_cell.is_empty()).map(|key| key.to_string()).unwrap_or_default();
+        let quoted = |(name, cell): (&str, &str)| {
+            excerpt(format!("{name} {}", if cell.is_empty() { number() } else { cell.into() }).trim())
+        };
         ensure!(
             (owner.0.as_str(), owner.1.as_str()) == own,
             "{} and {} would both be key {} of {:?}: part them with --map METER=SOURCE, --key METER=KEY or \
@@ -73,6 +85,25 @@ impl<'a> Meters<'a> {
             source.name
         );
         Ok(Meter { source, key })
+    }
+
+    /// Refuses a meter whose readings would replace those of another file's meter.
+    pub fn check_keys(&self) -> Result<()> {
+        let Some((name, source)) = &self.without_key else { return Ok(()) };
+        bail!(
+            "the meter {} has no key in {source:?}, so it could replace the readings of another file's meter.\n\
+             If it is that source's only meter, or was imported without a key before, add --key '{name}=0'.\n\
+             Otherwise give it another number, or add --hash-keys.",
+            excerpt(name)
+        )
+    }
+
+    /// A source that holds one value is this meter's own, if a flag pairs just these two. Events replace nothing.
+    fn needs_key(&self, name: &str, source: &SignalInfo) -> bool {
+        let mut sent_there = self.options.map.iter().filter(|(_, told)| *told == source.name);
+        let is_paired = sent_there.clone().count() > 0 && sent_there.all(|(meter, _)| meter == name);
+        let is_own = name == source.name || source.merge == Some(Merge::Last) && is_paired;
+        self.shares_source(name) && !is_own && source.merge != Some(Merge::Sum)
     }
 
     /// Whether the flags send this meter to a source that others may go to as well.

@@ -3,6 +3,7 @@
 //! A `table` or a `nem12` file is read into a `Draft`, which checks the rows against each other and puts them in order.
 
 mod aside;
+mod editions;
 mod folds;
 mod header;
 mod marks;
@@ -38,7 +39,8 @@ pub fn read<'a>(bytes: &[u8], options: &Options, signals: &'a [SignalInfo]) -> R
         Some(separator) => nem12::read(&text, separator, options, &mut meters, &mut draft)?,
         None => table::read(&text, options, &mut meters, &mut draft)?,
     }
-    draft.finish(signals)
+    let sheet = draft.finish(signals)?;
+    meters.check_keys().map(|()| sheet)
 }
 
 /// A cell as a message quotes it.

@@ -7,15 +7,17 @@
 //! A batch holds the rows of one time, or a power of two of rows: as many as there are, up to a limit. Where a file
 //! once ended, a later run therefore finds the shorter batch by halving its own.
 //!
-//! A file that has changed is refused, unless all its rows have an identity. Then it is simply sent again, as the next
-//! *edition* of its name, and the cluster works out what is new.
+//! A file that has changed is refused, unless all its rows have an identity. Then it has [`Editions`].
 
 use super::Sheet;
 use super::aside::Listing;
+use super::editions::Editions;
 use super::marks::Marks;
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream};
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::path::Path;
 use std::pin::pin;
 use wavefront_client::logic::BATCHES_IN_FLIGHT_MAX;
 use wavefront_client::{Batch, Client, Error, Receipt};
@@ -25,13 +27,15 @@ use xxhash_rust::xxh3::xxh3_128;
 /// Lowering this would make unfinished imports look edited.
 const BATCH_ROWS_MAX: usize = 8192;
 const BATCHES_PER_WRITER: u64 = BATCHES_IN_FLIGHT_MAX as u64;
-/// The writer whose next `seq` is the latest edition's number.
-const EDITIONS: &str = "editions";
 
 pub struct Import<'a> {
     pub client: &'a Client,
     pub graph: u64,
     pub sheet: &'a Sheet<'a>,
+    /// Absolute.
+    pub path: &'a Path,
+    /// The patterns of the meters that are wanted, in order.
+    pub only: &'a BTreeSet<&'a str>,
     /// Runs with the same name continue one another.
     pub name: &'a str,
     /// The user chose it, and so has said that this is an import of its own.
@@ -76,18 +80,20 @@ enum Outcome {
 impl Import<'_> {
     /// Calls `progress` with the number of rows that are saved.
     pub async fn run(&self, mut progress: impl FnMut(usize)) -> Result<Tally> {
+        let Some(first) = self.sheet.updates.first() else { return Ok(Tally::default()) };
         let before = Listing::now(self.client, self.sheet).await?;
-        let (tally, edition) = match self.sheet.all_have_identity() {
-            true => self.send_as_edition(&mut progress).await.map(|(tally, edition)| (tally, Some(edition)))?,
-            false => (self.send_unchanged(&mut progress).await?, None),
+        let mut editions = if self.sheet.all_have_identity() { Some(Editions::of(self, first).await?) } else { None };
+        let tally = match &mut editions {
+            Some(editions) => self.send_as_edition(editions, &mut progress).await?,
+            None => self.send_unchanged(&mut progress).await?,
         };
         let after = Listing::now(self.client, self.sheet).await?;
         let Some(complaint) = after.complaint(&before, self.sheet, &tally.batches) else { return Ok(tally) };
-        let Some(edition) = edition else {
+        let Some(mut editions) = editions else {
             bail!("{complaint}\nTo send those rows again, put them in a file of their own.");
         };
         // Otherwise the next run would find every batch saved, and send nothing.
-        self.end_edition(edition).await?;
+        editions.end().await?;
         bail!("{complaint}\nThe next run sends them again.")
     }
 
@@ -104,25 +110,13 @@ impl Import<'_> {
         }
     }
 
-    /// Only the latest edition is compared, since a file that goes back to an earlier one must undo what came between.
-    async fn send_as_edition(&self, progress: &mut impl FnMut(usize)) -> Result<(Tally, u64)> {
-        let counter = self.writer(EDITIONS);
-        let mut is_outdated = self.is_all_new;
-        let mut edition = self.client.next_seq(&counter).await?;
+    async fn send_as_edition(&self, editions: &mut Editions<'_>, progress: &mut impl FnMut(usize)) -> Result<Tally> {
         loop {
-            if is_outdated {
-                self.end_edition(edition).await?;
-                edition = self.client.next_seq(&counter).await?;
-            }
-            match self.send(&format!("edition-{edition}/"), None, progress).await? {
-                Outcome::Saved(tally) => return Ok((tally, edition)),
-                Outcome::Changed(_) => is_outdated = true,
+            match self.send(&editions.series().await?, None, progress).await? {
+                Outcome::Saved(tally) => return Ok(tally),
+                Outcome::Changed(_) => editions.end().await?,
             }
         }
-    }
-
-    async fn end_edition(&self, edition: u64) -> Result<Receipt, Error> {
-        self.client.named_writer(&self.writer(EDITIONS), edition).write(Batch::new()).await
     }
 
     async fn send(

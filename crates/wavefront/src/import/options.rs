@@ -8,6 +8,7 @@ use clap::ValueEnum;
 use encoding_rs::Encoding;
 use jiff::Span;
 use jiff::tz::{TimeZone, TimeZoneDatabase};
+use std::collections::BTreeSet;
 use wavefront_graph::pattern_matches;
 
 #[derive(clap::Args)]
@@ -59,6 +60,10 @@ pub struct Options {
 }
 
 impl Options {
+    pub fn only(&self) -> BTreeSet<&str> {
+        self.only.iter().map(String::as_str).collect()
+    }
+
     pub(super) fn wants(&self, meter: &str) -> bool {
         self.only.is_empty() || self.only.iter().any(|pattern| pattern_matches(pattern, meter))
     }

@@ -119,10 +119,32 @@ fn meters_are_told_apart_or_refused() {
     means(named, "--key A=7 --key B=8", &["tx 7 1 2027-01-05 00:00", "tx 8 2 2027-01-05 00:00"]);
     assert_eq!(understood(named, "--hash-keys").unwrap().len(), 2);
     means("meter,value\nA,1\nB,2", "--source m/{}", &["m/A 0 1", "m/B 0 2"]);
-    means("meter,value\nA,1\nB,2", "--map A=live --map B=tx", &["live 0 1", "tx 0 2"]);
+    means("meter,value\nA,1\nB,2", "--map A=live --map B=tx --key B=0", &["live 0 1", "tx 0 2"]);
     means("meter,value\n4,1\n5,2", "--source tx", &["tx 4 1", "tx 5 2"]);
     is_refused("source,value\nA,1\nB,2", "--source tx", "would both be key 0");
     is_refused("source,site,value\ntx,north,1", "", "--ignore 'site'");
+}
+
+#[test]
+fn a_meter_that_another_files_could_replace_needs_a_key() {
+    for file in ["time,A\n2027-01-05 00:00Z,1", "source,time,value\nA,2027-01-05 00:00Z,1"] {
+        for flags in ["--source live", "--source tx", "--map *=live", "--map A=tx", "--map A=live --map B=live"] {
+            is_refused(file, flags, "--key 'A=0'");
+            assert!(understood(file, &format!("{flags} --key A=0")).is_ok(), "{flags}");
+            assert!(understood(file, &format!("{flags} --hash-keys")).is_ok(), "{flags}");
+        }
+        means(file, "--map A=live", &["live 0 1 2027-01-05 00:00"]);
+        means(file, "--source events", &["events 0 1 2027-01-05 00:00"]);
+    }
+}
+
+#[test]
+fn numbers_that_differ_in_leading_zeros_are_other_meters() {
+    let file = "meter,value\n007,1\n7,2\n007,3";
+    is_refused(file, "--source tx", "\"007\" and \"7\" would both be key 7");
+    is_refused(&file.replace("\n7", "\n8"), "--source tx --key *=1", "would both be key 1");
+    means(file, "--source tx --key 007=1007", &["tx 1007 1", "tx 7 2", "tx 1007 3"]);
+    means("meter,value\n7.00,1\n7,2\n08,3", "--source tx", &["tx 7 1", "tx 7 2", "tx 8 3"]);
 }
 
 #[test]
@@ -261,7 +283,7 @@ const NEM12: &str = "100,NEM12,202701070900,MDP,RETAILER\n\
 
 #[test]
 fn nem12_is_read_with_its_qualities_and_revisions() {
-    let flags = "--map */E1=live --map */B1=tx --unit Wh";
+    let flags = "--map NMI1/E1=live --map */B1=tx --key NMI1/B1=0 --unit Wh";
     let read = [
         "live 0 500 2027-01-04 14:00",
         "tx 0 7 2027-01-04 14:00",
@@ -278,7 +300,7 @@ fn nem12_is_read_with_its_qualities_and_revisions() {
     means(NEM12.split_once('\n').unwrap().1, flags, &read);
     means(
         NEM12,
-        "--source tx --only */B1 --unit Wh --time-zone Australia/Perth",
+        "--source tx --only */B1 --key NMI1/B1=0 --unit Wh --time-zone Australia/Perth",
         &["tx 0 7 2027-01-04 16:00", "9 unwanted"],
     );
     is_refused(NEM12, "--unit Wh", "no source \"NMI1/E1\"");
