@@ -34,7 +34,7 @@ has other sides, it counts as silent. [model-checking.md](model-checking.md) has
 the log it is a process that was paused: it has the standing that it had, be it voter, witness or returning. If the roster
 lists any other run, it is no voter. That is safe because a node tells nobody of a promise or a piece before the anchor names it.
 
-**3. The inequality.** With N members, f = ⌊(N−1)/2⌋ and r = `old_images_max` (by default f − ⌊N/10⌋),
+**3. The inequality.** With N members, f = ⌊(N−1)/2⌋ and r = `old_images_max` (by default f: see [why](bugs/old-images-lose-a-write.md)),
 
     doubt = silent + damaged + min(r, unverified, max(0, f − damaged)) ≤ f
 

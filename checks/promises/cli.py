@@ -64,7 +64,7 @@ CASES = {
     "cut": Case(5, faults=("cut-leader", "cut-minority", "cut-links", "skew-minority", "restart-beside-dead") * 3),
     "zones": Case(
         24,
-        ("--set", "relay_from_nodes=1", "--link-delay-ms", "1..50"),
+        ("--set", "relay_from_nodes=1", "--link-delay-ms", "1..50", "--set", "old_images_max=9"),
         faults=(
             *("kill-leader", "kill-roots", "pause-roots", "cut-roots", "wipe-leader-and-roots", "kill-zone"),
             *("cut-minority", "old-minority", "restart-beside-dead", "reboot-everyone", "twins-differ"),

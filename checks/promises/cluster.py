@@ -76,7 +76,7 @@ class Cluster:
     def __init__(
         self, session: Session, name: str, first_port: int, flags: Sequence[str], can_cut: bool = False
     ) -> None:
-        self.session, self._name, self._first_port, self._flags = session, name, first_port, flags
+        self.session, self._name, self._first_port, self.flags = session, name, first_port, flags
         self.nodes: list[Node] = []
         self._made, self._can_cut = 0, can_cut
 
@@ -90,7 +90,7 @@ class Cluster:
         number, self._made = self._made, self._made + 1
         host, port, folder = own_host(), self._first_port + 2 * number, self.session.folder / f"{self._name}-n{number}"
         join = ",".join(f"{host}:{self._first_port + 2 * other + 1}" for other in range(peers) if other != number)
-        command = [str(self.session.program), "node", "--cluster", self._name, "--name", f"n{number}", *self._flags]
+        command = [str(self.session.program), "node", "--cluster", self._name, "--name", f"n{number}", *self.flags]
         zone, group = f"zone-{number % 3}", GROUPS[number] if self._can_cut else None
         command += ["--zone", zone, "--dir", str(folder), "--join", join]
         command += ["--http", f"{host}:{port}", "--listen", f"{host}:{port + 1}"]

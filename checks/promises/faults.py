@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import re
 import resource
 import shutil
 import signal
@@ -187,10 +188,11 @@ def _reboot_all_but(cluster: Cluster, dead: list[Node]) -> list[Node]:
 
 
 def _reboot(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
-    """A tenth stays dead until the others serve again with no operator."""
-    dead = nodes[: len(nodes) // 10]
+    """As many as `old_images_max` leaves room for stay dead, until the others serve again with no operator."""
+    minority, setting = (len(nodes) - 1) // 2, re.search(r"old_images_max=(\d+)", " ".join(cluster.flags))
+    dead = nodes[int(setting[1]) if setting else minority : minority]
     others = _reboot_all_but(cluster, dead)
-    _time_service(cluster, "nine tenths serve after a reboot of all", 10, time.time(), others)
+    _time_service(cluster, "the others serve after a reboot of all", 10, time.time(), others)
     for node in dead:
         node.start()
 

@@ -134,6 +134,13 @@ fn restarts_beside_a_dead_member_need_no_operator() {
 }
 
 #[test]
+fn by_default_a_power_cut_that_leaves_a_member_dead_waits_for_the_operator() {
+    let mut scenario = Scenario::load(&folder("cases").join("power-cut-with-one-dead.toml")).unwrap();
+    scenario.settings.old_images_max = None;
+    assert_eq!(simulation().scenario(scenario).check(0..2).reached["operator_vouched"].seeds, 2);
+}
+
+#[test]
 fn a_newcomer_beside_a_dead_member_is_never_needed_for_a_majority() {
     let scenario = Scenario::load(&folder("cases").join("joiner-beside-a-dead-member.toml")).unwrap();
     let sweep = simulation().scenario(scenario).check(0..3);

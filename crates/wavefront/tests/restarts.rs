@@ -88,13 +88,27 @@ fn two_of_five_restart_beside_a_dead_one() {
 
 #[test]
 fn ten_come_back_from_a_power_cut_without_one_of_them() {
-    let mut cluster = Cluster::start(10);
+    let mut cluster = Cluster::of(WAVEFRONT.into(), 10, Some(&diamond()), &["old_images_max=3"]);
     let clients = Clients::start(&cluster);
     clients.see_writes();
     (0..10).for_each(|node| cluster.cut_power(node));
     cluster.restart_all(0..9);
     clients.finish(&cluster);
     assert!((0..9).all(|node| !cluster.log(node).contains("restart_verified")));
+}
+
+#[test]
+fn by_default_ten_wait_for_one_vouch_after_a_power_cut_without_one_of_them() {
+    let mut cluster = Cluster::start(10);
+    let clients = Clients::start(&cluster);
+    clients.see_writes();
+    (0..10).for_each(|node| cluster.cut_power(node));
+    cluster.restart_all(0..9);
+    eventually("all nine to answer", || (stall_of(&cluster.node(0))["silent"] == json!(["n9"])).then_some(()));
+    std::thread::sleep(PROMISED);
+    assert!((0..9).all(|node| cluster.node(node).get("/v1/status")["leader"].is_null()));
+    Shell::of(&cluster).ok("recover --vouch");
+    clients.finish(&cluster);
 }
 
 #[test]

@@ -84,7 +84,7 @@ pub struct Settings {
     /// How long a silent node stays a member.
     pub evict_after_s: u64,
     /// How many machines may go back to old images at once, anchors and all. The fewer, the more may stay dead after a
-    /// power cut. By default a tenth of the nodes may.
+    /// power cut. By default it is the largest minority, and none may.
     pub old_images_max: Option<usize>,
     /// How long one reactor may take for one wave before it is quarantined.
     pub reactor_timeout_ms: u64,

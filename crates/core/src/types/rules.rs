@@ -29,10 +29,10 @@ pub fn holders_needed(n: usize, k: usize) -> usize {
     (k + minority(n)).max(n - minority(n))
 }
 
-/// How many of `n` machines are taken to go back to old images at once, anchors and all. By default it leaves room
-/// for a tenth of them to stay dead after a power cut.
+/// How many of `n` machines are taken to go back to old images at once, anchors and all. By default any minority may.
+/// That looks just like a power cut which leaves a machine dead, so then the cluster stalls.
 pub fn old_images_max(n: usize, setting: Option<usize>) -> usize {
-    setting.unwrap_or(minority(n).saturating_sub(n / 10)).min(minority(n))
+    setting.unwrap_or(n).min(minority(n))
 }
 
 /// Whether a damaged node's anchors name a later roster than the candidate's, with other sides. Each comes as its
@@ -113,20 +113,21 @@ mod tests {
     }
 
     #[test]
-    fn under_ten_nodes_restarted_ones_prove_nothing_unless_all_answer() {
+    fn by_default_restarted_ones_prove_nothing_unless_all_answer() {
         assert_eq!(plain("vvv--"), Mandate::Voters);
         assert_eq!(plain("vvr--"), Mandate::None);
         assert_eq!(plain("rrrrrrrr-"), Mandate::None);
+        assert!((2..200).all(|restarted| plain(&("r".repeat(restarted) + "-")) == Mandate::None));
         assert_eq!(plain("rrrdd"), Mandate::Everyone);
         assert_eq!(plain("vvddd"), Mandate::None);
         assert_eq!(plain("ooor-"), Mandate::Most);
     }
 
     #[test]
-    fn a_tenth_may_stay_dead_after_a_power_cut() {
+    fn a_lower_setting_lets_some_stay_dead_after_a_power_cut() {
         let after_cut = |dead: usize| [Census { members: 150, unverified: 150 - dead, ..Census::default() }; 2];
-        assert_eq!(mandate(after_cut(15), None), Mandate::Most);
-        assert_eq!(mandate(after_cut(16), None), Mandate::None);
+        assert_eq!(mandate(after_cut(15), Some(59)), Mandate::Most);
+        assert_eq!(mandate(after_cut(16), Some(59)), Mandate::None);
         assert_eq!(mandate(after_cut(1), Some(74)), Mandate::None);
     }
 

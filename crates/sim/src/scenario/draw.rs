@@ -49,9 +49,10 @@ type Pattern = fn(&mut Draw, &mut Scenario);
 const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("small machines", 25, hardware::small_machines),
     ("sites", 15, hardware::sites),
+    ("room for dead machines", 30, old_copies::with_room_for_dead_machines),
     ("unheard rival", 15, old_copies::behind_an_unheard_rival),
     ("old copies of a small roster", 15, old_copies::into_a_small_roster),
-    ("old copies beside laggards", 8, old_copies::beside_laggards),
+    ("old copies beside laggards", 24, old_copies::beside_laggards),
     ("old images of whole machines", 40, old_copies::of_whole_machines),
     ("cut between two sets", 20, cuts::between_two_sets),
     ("cut of single links", 15, cuts::of_single_links),

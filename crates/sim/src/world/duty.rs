@@ -112,7 +112,7 @@ impl Census {
     /// The restart rule. It is written out again here, so that a mistake in the node's own cannot hide.
     fn needs_no_operator(&self, old_images_max: Option<usize>) -> bool {
         let f = self.minority();
-        let r = old_images_max.unwrap_or(f - (self.members / 10).min(f));
+        let r = old_images_max.unwrap_or(f);
         self.silent + self.lost + r.min(self.unverified).min(f.saturating_sub(self.lost - self.lost_with_change)) <= f
     }
 }
@@ -295,7 +295,7 @@ impl Duty {
 
     fn is_enough(&self, is_there: impl Fn(usize) -> bool) -> bool {
         let [least, most] = self.census(is_there);
-        // An unverified member may help too, as it does when it is the tenth. So the worst roster may have any number.
+        // An unverified member may help too, if it makes the minority larger. So the worst roster may have any number.
         let with_fewer = |out| Census { members: most.members - out, unverified: most.unverified - out, ..most };
         let mut rosters = (0..=most.unverified - least.unverified).map(with_fewer).chain([least]);
         rosters.all(|roster| roster.needs_no_operator(self.old_images_max))

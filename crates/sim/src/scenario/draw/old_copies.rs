@@ -3,6 +3,12 @@
 use super::Draw;
 use crate::scenario::{Action, Count, Fault, Scenario, Target};
 use rand::seq::SliceRandom;
+use wavefront_core::rules::minority;
+
+/// The operator has lowered `old_images_max`, so that a tenth of the machines, or one, may stay dead after a power cut.
+pub(super) fn with_room_for_dead_machines(_: &mut Draw, scenario: &mut Scenario) {
+    scenario.settings.old_images_max = minority(scenario.nodes).checked_sub((scenario.nodes / 10).max(1));
+}
 
 /// A small cluster grows. Then its founders are cut off, and return to copies or to nothing.
 pub(super) fn into_a_small_roster(draw: &mut Draw, scenario: &mut Scenario) {
