@@ -111,6 +111,7 @@ paths:
       x-role: ReadSome
       parameters:
         - $ref: "#/components/parameters/sinkName"
+        - $ref: "#/components/parameters/asOf"
       requestBody:
         required: true
         content:
@@ -133,6 +134,7 @@ paths:
       x-role: ReadSome
       parameters:
         - $ref: "#/components/parameters/sinkName"
+        - $ref: "#/components/parameters/asOf"
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Refused"}
@@ -288,7 +290,10 @@ paths:
     post:
       operationId: drain
       summary: Move all work off a node, and take it out of the cluster
+      description: The answer comes once the node has left.
       x-role: Admin
+      parameters:
+        - $ref: "#/components/parameters/asOf"
       requestBody:
         required: true
         content:
@@ -299,6 +304,9 @@ paths:
               additionalProperties: false
               properties:
                 node: {type: string}
+                id:
+                  type: [string, "null"]
+                  description: Its `id` in the status. No namesake is then meant, and one that has left gets 200.
             example: {node: n3}
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -309,6 +317,8 @@ paths:
       operationId: dismiss
       summary: Take evicted nodes out of the status
       x-role: Admin
+      parameters:
+        - $ref: "#/components/parameters/asOf"
       requestBody:
         required: true
         content:
@@ -535,6 +545,11 @@ components:
       in: query
       description: The last wave that is not after this time, in RFC 3339, in Unix milliseconds, or like `90m ago`.
       schema: {type: string}
+    asOf:
+      name: as_of
+      in: query
+      description: A wave that was saved before this request was sent. It keeps a late copy from taking effect.
+      schema: {$ref: "#/components/schemas/Count"}
     sinkName:
       name: name
       in: path
@@ -704,16 +719,19 @@ components:
       properties:
         error:
           enum: [malformed, invalid, unauthenticated, forbidden, not_found, method_not_allowed, timeout, too_large,
-                 sequence_gap, sequence_reused, already_saved, history_gone, other_cluster, overloaded, unavailable]
+                 sequence_gap, sequence_reused, already_saved, outdated, history_gone, other_cluster, overloaded,
+                 unavailable]
         message: {type: string, description: The cause and the remedy.}
         expected: {$ref: "#/components/schemas/Count", description: "With `sequence_gap`: the writer's next `seq`."}
         oldest: {$ref: "#/components/schemas/Count", description: "With `history_gone`: the oldest wave to resume after."}
+        as_of: {$ref: "#/components/schemas/Count", description: "With `outdated`: the wave to send the command as of."}
 
     Status:
       type: object
       required: [name, ready, health, problems, evicted, leader, saved_wave, checkpoint_wave, history_wave, can_lose, nodes, quarantined, usage]
       properties:
         name: {type: string}
+        id: {type: string, description: That of its own row in `nodes`.}
         ready: {type: boolean, description: Whether this node can take writes and serve frames now.}
         health: {enum: [healthy, degraded, stalled, cut_off]}
         problems: {type: array, items: {type: string}, description: Why it is not healthy.}
@@ -800,10 +818,11 @@ components:
       required: [name, http, zone, up, replica, keeper, draining, reactors, cells]
       properties:
         name: {type: string}
+        id: {type: string, description: Tells it from another node of its name.}
         http: {type: string, description: "host:port"}
         zone: {type: string}
         up: {type: boolean}
-        replica: {type: boolean, description: Whether its vote counts.}
+        replica: {type: boolean, description: "Whether its vote counts, and it has its history."}
         keeper: {type: boolean, description: Whether it stores whole blocks of the log.}
         draining: {type: boolean}
         disk_failing: {type: boolean, description: "Whether its disk is full, failing or frozen."}

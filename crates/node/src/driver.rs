@@ -89,6 +89,7 @@ impl Driver {
 
     pub fn run(mut self) -> Result<(), Error> {
         let outcome = self.turn_until_halt().map_err(Error::System)?;
+        self.handle.has_left.send_replace(outcome.is_ok());
         std::thread::sleep(HALT_GRACE);
         outcome.map_err(Error::Halted)
     }

@@ -9,7 +9,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use wavefront_core::history::{Finding, Inquiry};
 use wavefront_core::{
     Apply, BATCH_UPDATES_MAX, Batch, Batches, ClusterId, Command, Program, Receipt, Refusal, Reply, Request, RequestId,
@@ -27,6 +27,8 @@ pub struct Handle {
     cluster: Arc<AtomicU64>,
     /// Whether the node hears a leader.
     pub(crate) has_leader: Arc<AtomicBool>,
+    /// Whether the node was drained, and is out of the roster.
+    pub(crate) has_left: watch::Sender<bool>,
     /// How many subscriptions are open.
     pub(crate) sinks: Arc<AtomicU32>,
 }
@@ -40,6 +42,7 @@ impl Handle {
             program: Arc::default(),
             cluster: Arc::default(),
             has_leader: Arc::default(),
+            has_left: watch::Sender::default(),
             sinks: Arc::default(),
         }
     }
@@ -78,7 +81,7 @@ impl Handle {
     }
 
     async fn confirm(&self, program: &Program) -> Result<(), Refusal> {
-        in_time(self.command(Command::ConfirmGraph { id: program.graph_id() })).await
+        in_time(self.command(Command::ConfirmGraph { id: program.edition() })).await
     }
 
     /// The limits that a server must check before it calls [`Program::batch`].
@@ -117,7 +120,20 @@ impl Handle {
     }
 
     pub fn command(&self, command: Command) -> Answer<()> {
-        self.ask(Request::Command(command), |reply| matches!(reply, Reply::Done).then_some(()))
+        self.command_as_of(command, None)
+    }
+
+    /// `as_of` is a wave that its client knew to be saved when it sent the command.
+    pub fn command_as_of(&self, command: Command, as_of: Option<Wave>) -> Answer<()> {
+        let request = match as_of {
+            Some(wave) => Request::CommandAsOf(command, wave),
+            None => Request::Command(command),
+        };
+        self.ask(request, |reply| matches!(reply, Reply::Done).then_some(()))
+    }
+
+    pub(crate) async fn left(&self) {
+        let _ = self.has_left.subscribe().wait_for(|&has_left| has_left).await;
     }
 
     pub async fn status(&self) -> Result<Status, Refusal> {

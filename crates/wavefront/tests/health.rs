@@ -2,9 +2,11 @@
 
 mod common;
 
-use common::shell::Shell;
+use common::shell::{Running, Shell};
 use common::{Cluster, Http, WAVEFRONT, diamond, eventually};
 use serde_json::{Value, json};
+use std::process::Command;
+use wavefront_core::NodeId;
 
 fn when(node: &Http, health: &str) -> Value {
     eventually(health, || Some(node.get("/v1/status")).filter(|status| status["health"] == health))
@@ -60,4 +62,51 @@ fn evicted_nodes_stay_in_sight_until_they_return_or_are_dismissed() {
     cluster.restart(4).unwrap();
     evicted(&[]);
     when(&node, "healthy");
+}
+
+#[test]
+fn a_drained_node_can_be_destroyed_as_soon_as_any_node_has_answered() {
+    let mut cluster = Cluster::start(3);
+    let (shell, last) = (Shell::of(&cluster), cluster.node(0));
+    last.write(1, "in/a", 7);
+    shell.ok("drain n2");
+    cluster.kill(2);
+    let request = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+    when(&cluster.node(1), "healthy");
+    request.post(format!("http://{}/v1/drain", cluster.node(1).0)).send(r#"{"node": "n1"}"#).unwrap();
+    cluster.kill(1);
+    assert_eq!(last.get("/v1/status")["nodes"].as_array().unwrap().len(), 1);
+    cluster.restart(0).unwrap();
+    last.write(2, "in/a", 1);
+    assert_eq!(last.values("total")["total"], 8);
+}
+
+#[test]
+fn a_node_is_told_from_its_dead_namesake() {
+    let mut cluster = Cluster::start(5);
+    let (shell, mut words) = (Shell::of(&cluster), cluster.nodes()[4].command.clone());
+    let mut replace = |flag: &str, value: &str| {
+        let place = words.iter().position(|word| word == flag).unwrap() + 1;
+        std::mem::replace(&mut words[place], value.into())
+    };
+    // The dead one is to come first in the list.
+    let dead = NodeId::of(&replace("--listen", ""));
+    let addresses = std::iter::repeat_with(common::free_addresses).take(100);
+    let [listen, http] = addresses.max_by_key(|[listen, _]| NodeId::of(listen) > dead).unwrap();
+    let dir = cluster.dir.path().join("new");
+    for (flag, value) in [("--listen", &*listen), ("--http", &http), ("--dir", dir.to_str().unwrap())] {
+        replace(flag, value);
+    }
+    cluster.kill(4);
+    for node in 0..4 {
+        eventually("its death", || (cluster.node(node).get("/v1/status")["nodes"][4]["up"] == false).then_some(()));
+    }
+    let (_running, heir) = (Running::start(Command::new(WAVEFRONT).args(&words[1..])), Http(http));
+    heir.get("/healthz");
+    eventually("its readiness", || (probe(&heir) == 200).then_some(()));
+
+    shell.ok("drain n4");
+    let again = json!({"node": "n4", "id": dead.to_hex()}).to_string();
+    assert_eq!(cluster.node(0).call("POST", "/v1/drain", &again).0, 200);
+    assert_eq!(when(&heir, "healthy")["nodes"][4]["http"], heir.0);
 }

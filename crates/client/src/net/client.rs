@@ -122,8 +122,8 @@ impl Client {
 
     /// Forgets a named sink's position, and lets go of the history that was kept for it.
     pub async fn drop_sink(&self, name: &str) -> Result<(), Error> {
-        let request = |mut stub: Stub| async move { stub.drop_sink(DropSinkRequest { sink: name.into() }).await };
-        self.cluster.call(request).await.map(drop)
+        let request = |as_of| DropSinkRequest { sink: name.into(), as_of };
+        self.cluster.command(0, |mut stub: Stub, as_of| async move { stub.drop_sink(request(as_of)).await }).await
     }
 
     /// A snapshot that is no older than any wave acknowledged or emitted before this call.

@@ -194,6 +194,18 @@ impl Cluster {
         self.call_with(CALL_PATIENCE_MIN, request).await
     }
 
+    /// Makes a call of which no copy takes effect once it has returned. `saved` is a wave that is known to be so.
+    pub async fn command<F>(&self, saved: u64, request: impl Fn(Stub, Option<u64>) -> F) -> Result<(), Error>
+    where
+        F: Future<Output = Result<Response<wavefront_proto::Done>, Status>>,
+    {
+        let mut as_of = Some(saved);
+        while as_of.is_some() {
+            as_of = self.call(|stub| request(stub, as_of)).await?.again_as_of;
+        }
+        Ok(())
+    }
+
     /// For a call that may cost a node much, so that it is not soon made on a second one too.
     pub async fn call_large<T, F>(&self, request: impl Fn(Stub) -> F) -> Result<T, Error>
     where

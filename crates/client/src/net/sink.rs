@@ -131,8 +131,8 @@ impl Sink {
         let (cluster, name) = (self.cluster.clone(), self.request.sink.clone());
         async move {
             let sink = &name.ok_or_else(|| Error::Invalid("only a named sink can commit".into()))?;
-            let request = || CommitSinkRequest { sink: sink.clone(), wave };
-            cluster.call(|mut stub: Stub| async move { stub.commit_sink(request()).await }).await.map(drop)
+            let request = |as_of| CommitSinkRequest { sink: sink.clone(), wave, as_of };
+            cluster.command(wave, |mut stub: Stub, as_of| async move { stub.commit_sink(request(as_of)).await }).await
         }
     }
 

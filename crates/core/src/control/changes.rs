@@ -135,7 +135,7 @@ impl Leader {
         changes.askers.push((from, ticket));
         if apply.graph_id() == present {
             changes.enter(cx, Stage::Announcing);
-        } else if apply.base != present {
+        } else if apply.base != self.program.edition() {
             self.refuse_change(cx, Refusal::Invalid(STALE_PLAN.into()));
         } else {
             changes.apply = Some(apply.clone());

@@ -8,7 +8,7 @@ use crate::protocol::message::{Heartbeat, IDLE_WAVE_US, LeaderMessage, Message, 
 use crate::protocol::view::Marks;
 use crate::types::roster::bolder_k;
 use crate::types::timeout::{OVERDUE, TICK_US, Timeout};
-use crate::types::{Micros, Wave};
+use crate::types::{Micros, NodeId, Wave};
 
 const START_UP: Timeout = Timeout::with_slack_percent(0, 1600);
 
@@ -43,6 +43,11 @@ impl Heartbeats {
 
     pub fn on_saved(&mut self) {
         self.must_announce = true;
+    }
+
+    /// The next goes to all, and at once.
+    pub fn hasten(&mut self) {
+        self.due_us = 0;
     }
 
     /// Returns whether this one also calls the absent. `wave_gap_us` is given in a cluster with shards.
@@ -98,7 +103,7 @@ impl Leader {
         disks.into_iter().rev().take(self.membership.roster.holders_needed(1)).min().unwrap_or(cx.disk_waves)
     }
 
-    pub(super) fn next_heartbeat(&self, cx: &Context) -> Heartbeat {
+    fn next_heartbeat(&self, cx: &Context) -> Heartbeat {
         let marks = Marks {
             history: self.checkpoints.history(),
             checkpoint: self.checkpoints.saved(),
@@ -120,6 +125,7 @@ impl Leader {
         let (clock, round_trip_us) = (self.clock.read(cx), self.peers.round_trip_max_us());
         Heartbeat {
             is_to_all: false,
+            down_in: None,
             marks,
             output: self.pace.output(cx, self.saver.saved),
             serial: self.heartbeats.serial,
@@ -141,8 +147,17 @@ impl Leader {
         }
         let called =
             self.peers.all().filter(|(_, peer)| calls_the_absent || (peer.is_up() && (to_all || peer.is_watching)));
-        let heartbeat = Heartbeat { is_to_all: to_all, ..self.next_heartbeat(cx) };
-        let heartbeat = Message::FromLeader(self.term, LeaderMessage::Heartbeat(heartbeat));
-        cx.bus.multicast(called.map(|(node, _)| node), &heartbeat);
+        self.send_heartbeat(cx, called.map(|(node, _)| node), to_all);
+    }
+
+    pub(super) fn send_heartbeat(&self, cx: &mut Context, nodes: impl Iterator<Item = NodeId>, is_to_all: bool) {
+        let (heartbeat, view) = (Heartbeat { is_to_all, ..self.next_heartbeat(cx) }, self.told.view.as_ref());
+        let (up, down): (Vec<_>, _) = nodes.partition(|&node| view.is_some_and(|view| view.is_up(node)));
+        for (nodes, down_in) in [(up, None), (down, view.map(|view| view.version))] {
+            if !nodes.is_empty() {
+                let heartbeat = LeaderMessage::Heartbeat(Heartbeat { down_in, ..heartbeat });
+                cx.bus.multicast(nodes, &Message::FromLeader(self.term, heartbeat));
+            }
+        }
     }
 }

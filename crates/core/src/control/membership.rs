@@ -93,14 +93,17 @@ impl Membership {
         }
     }
 
-    /// Of two nodes with one name, the one that is down is meant.
-    pub fn drain(&mut self, peers: &Peers, name: &str, next_wave: Wave) -> Result<(), String> {
+    /// Without an id, of two nodes with one name the one that is down is meant.
+    pub fn drain(&mut self, peers: &Peers, (name, id): (&str, Option<NodeId>), next_wave: Wave) -> Result<(), String> {
+        if id.is_some_and(|id| self.roster.member(id).is_none()) {
+            return Ok(());
+        }
         let mut members = self.roster.members.clone();
-        let stays = |member: &Member| member.role == Role::Full && !member.draining && member.profile.name != name;
-        let is_last = !members.iter().any(stays);
-        let named =
-            members.iter_mut().filter(|member| member.profile.name == name).min_by_key(|member| peers.is_up(member.id));
-        let member = named.ok_or_else(|| format!("no node is called {name:?}: the status lists their names"))?;
+        let is_meant = |member: &Member| member.profile.name == name && id.is_none_or(|id| id == member.id);
+        let member = members.iter_mut().filter(|member| is_meant(member)).min_by_key(|member| peers.is_up(member.id));
+        let member = member.ok_or_else(|| format!("no node is called {name:?}: the status lists their names"))?;
+        let stays = |other: &Member| other.role == Role::Full && !other.draining && other.id != member.id;
+        let is_last = !self.roster.members.iter().any(stays);
         if is_last && !member.draining {
             return Err(format!("{name} is the last node that is staying: add another before you drain it"));
         }
@@ -109,6 +112,10 @@ impl Membership {
             self.replace(members, &[], None, next_wave);
         }
         Ok(())
+    }
+
+    pub fn is_draining(&self, name: &str) -> bool {
+        self.roster.members.iter().any(|member| member.draining && member.profile.name == name)
     }
 
     /// Takes the evicted nodes whose names match out of the status. It can be repeated.

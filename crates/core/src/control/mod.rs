@@ -8,8 +8,10 @@ mod changes;
 mod checkpoints;
 mod clock;
 mod collection;
+mod commands;
 mod desk;
 mod enrolment;
+mod fences;
 mod fitness;
 pub mod foundation;
 mod gauges;
@@ -69,6 +71,7 @@ pub struct Leader {
     program: Arc<Program>,
     sequencer: sequencer::Sequencer,
     desk: desk::Desk,
+    fences: fences::Fences,
     offers: offers::Offers,
     dedup_table: DedupTable,
     saver: Saver,
@@ -176,7 +179,7 @@ impl Leader {
     pub fn on_hello(&mut self, cx: &mut Context, hello: Hello) -> Result<(), String> {
         let id = NodeId::of(&hello.profile.address);
         if self.membership.on_hello(cx, &self.peers, self.saver.saved, hello)? {
-            self.send(cx, id, LeaderMessage::Heartbeat(self.next_heartbeat(cx)));
+            self.send_heartbeat(cx, [id].into_iter(), false);
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ use crate::health::{Detector, Symptoms, Verdict};
 use crate::net::{LINKS_MAX, least_of_late};
 use crate::program::plan::CellId;
 use crate::protocol::message::{Report, RunnerReport};
+use crate::protocol::view::Footing;
 use crate::types::roster::{Incarnation, Member, Roster, RosterVersion};
 use crate::types::timeout::{OVERDUE, ROUND_TRIP_US_MAX, Timeout};
 use crate::types::{Invariant, Micros, NodeId, Wave};
@@ -52,6 +53,7 @@ pub struct Peer {
     pub gap: Option<(Wave, Wave)>,
     /// Whether its disk has yet to lose the mark of being empty or damaged.
     pub is_damaged: bool,
+    pub footing: Footing,
     pub disk_waves: Option<Wave>,
     /// Whether its disk has taken anything in this run.
     pub has_synced: bool,
@@ -104,6 +106,11 @@ impl Peers {
 
     pub fn up(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
         self.all().filter(|(_, peer)| peer.is_up())
+    }
+
+    /// Of those that are up, and not whole.
+    pub fn footings(&self) -> BTreeMap<NodeId, Footing> {
+        self.up().map(|(id, peer)| (id, peer.footing)).filter(|&(_, footing)| footing < Footing::Whole).collect()
     }
 
     pub fn is_up(&self, id: NodeId) -> bool {
@@ -175,7 +182,7 @@ impl Peers {
         let is_new = (is_restarted || !peer.is_up()) && peer.health.revive(cx.since(report.echo_us), cx.bus.net.slack);
         (peer.is_watching, peer.runners, peer.gap) = (report.is_watching, report.runners, report.gap);
         (peer.generation, peer.symptoms) = (report.generation, report.symptoms);
-        (peer.whole_through, peer.is_damaged) = (report.whole_through, report.is_damaged);
+        (peer.whole_through, peer.is_damaged, peer.footing) = (report.whole_through, report.is_damaged, report.footing);
         peer.lacks_program = report.view > 0 && report.generation.is_none();
         peer.disk_waves = Some(report.disk_waves.into());
         peer.has_synced = report.roster != RosterVersion::default();

@@ -75,8 +75,8 @@ impl Leader {
         if next_wave <= saved {
             return Err(format!("the disks that hold wave {next_wave}: it was saved, and too little of it is left"));
         }
-        let Some(roster) = store.roster() else { return Err("a roster".into()) };
-        let roster = campaign.first_roster(roster, term, next_wave, mandate);
+        let Some(last_roster) = store.roster() else { return Err("a roster".into()) };
+        let roster = campaign.first_roster(last_roster, term, next_wave, mandate);
 
         let view = follower.cluster_state.as_ref().map(|cluster_state| cluster_state.view.clone());
         let (mut peers, election_us) = (Peers::default(), cx.since(tally.since_us));
@@ -93,6 +93,9 @@ impl Leader {
             );
             let peer = peers.get_mut(member.id).expect("it was inserted just now");
             peer.symptoms = tally.symptoms.get(&member.id).copied().unwrap_or_default();
+            let is_same_run = last_roster.member(member.id).is_some_and(|last| last.incarnation == member.incarnation);
+            peer.footing =
+                view.as_ref().filter(|_| is_same_run).map(|view| view.footing(member.id)).unwrap_or_default();
             if !has_promised {
                 // One that has not answered the probe either has been silent since that began.
                 let left_us = cx.allow(LAG).saturating_sub(cx.since(campaign.began_us));
@@ -160,6 +163,7 @@ impl Leader {
             term,
             sequencer: Sequencer::new(checkpoint, time.time_ms, lineage),
             desk: Default::default(),
+            fences: super::fences::Fences::new(last),
             offers: Default::default(),
             dedup_table,
             saver: Saver::new(saved),

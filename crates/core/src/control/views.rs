@@ -82,6 +82,7 @@ impl Leader {
             first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
             awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up()),
             warnings: Warnings {
+                footings: self.peers.footings(),
                 wrong_clocks: self.clock.wrong.clone(),
                 failing_disks: self.retention.failing_disks.clone(),
                 short_of_memory: super::memory::shortages(&self.peers),

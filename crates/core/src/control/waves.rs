@@ -10,9 +10,8 @@ use crate::context::job::JobId;
 use crate::dataflow::outlet::Outlet;
 use crate::dataflow::record::Record;
 use crate::program::batch;
-use crate::protocol::Command;
 use crate::protocol::block::{Blobs, Block, LogCommand};
-use crate::protocol::dedup_table::{SINKS_MAX, Verdict};
+use crate::protocol::dedup_table::Verdict;
 use crate::protocol::message::{Answer, IDLE_WAVE_US, Question};
 use crate::types::timeout::BURST_US;
 use crate::types::{Micros, Moment, Receipt, Refusal, Wave};
@@ -189,12 +188,13 @@ impl Leader {
             Question::Writes { epoch, entries } => {
                 return self.admit_all(cx, draft, epoch, &entries);
             }
-            Question::Command(Command::ConfirmGraph { id }) if id != self.program.graph_id() => {
-                Answer::Refused(Refusal::Unavailable("the graph has changed".into()))
-            }
-            Question::Command(command) => self
-                .command(draft, command)
-                .map_or_else(|cause| Answer::Refused(Refusal::Invalid(cause)), |()| Answer::Done),
+            Question::Command(command, as_of) => match self.command(command, as_of, draft.receipt.wave) {
+                Ok(log_command) => {
+                    log_command.into_iter().for_each(|log_command| self.decree(draft, log_command));
+                    Answer::Done
+                }
+                Err(refusal) => Answer::Refused(refusal),
+            },
             Question::Apply(_) => unreachable!("a change does not wait at the desk"),
             Question::Fresh { sink } => Answer::Fresh {
                 wave: draft.receipt.wave,
@@ -265,25 +265,6 @@ impl Leader {
         self.dedup_table.recall(entry, refusal)
     }
 
-    fn command(&mut self, draft: &mut Draft, command: Command) -> Result<(), String> {
-        match command {
-            Command::CommitSink { wave, .. } if wave > self.sequencer.last => {
-                return Err(format!("wave {wave} is yet to come: commit a wave that the sink has received"));
-            }
-            Command::CommitSink { sink, .. }
-                if self.dedup_table.sinks.len() >= SINKS_MAX && !self.dedup_table.sinks.contains_key(&sink) =>
-            {
-                return Err(format!("there are {SINKS_MAX} named sinks, which is the limit: drop one"));
-            }
-            Command::CommitSink { sink, wave } => self.decree(draft, LogCommand::CommitSink { sink, wave }),
-            Command::DropSink { sink } => self.decree(draft, LogCommand::DropSink { sink }),
-            Command::Drain { node } => self.membership.drain(&self.peers, &node, draft.receipt.wave)?,
-            Command::Dismiss { node } => self.membership.dismiss(&node, draft.receipt.wave)?,
-            Command::ConfirmGraph { .. } | Command::Vouch { .. } | Command::Recover { .. } => {}
-        }
-        Ok(())
-    }
-
     fn decree(&mut self, draft: &mut Draft, log_command: LogCommand) {
         self.dedup_table.enact(&log_command);
         draft.log_commands.push(log_command);
@@ -309,5 +290,9 @@ impl Leader {
         self.deal(cx, None);
         self.sequencer.trim_shares(self.checkpoints.latest.wave);
         self.heartbeats.on_saved();
+        // The client's next command may go to any node, and is refused if that has yet to hear of this wave.
+        if (before + 1..=saved).contains(&self.fences.latest()) {
+            self.heartbeats.hasten();
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! A node's tie to the leader: what it has been told, and its reports back. The leader's own node has one too.
 
+use super::footing::own_footing;
 use super::store::Store;
 use super::time::Timekeeper;
 use crate::context::Context;
@@ -25,6 +26,8 @@ pub struct Follower {
     unpacking: Option<u64>,
     /// The newest view, which may still wait for its program.
     view: Option<Arc<View>>,
+    /// The newest view of this term in which the node is known to be down.
+    down_in: u64,
     /// When the program may be asked for again, and how often it has been.
     program_asked: (Micros, u32),
     pub marks: Marks,
@@ -50,7 +53,7 @@ impl Follower {
     pub fn follow(&mut self, cx: &mut Context, leader: NodeId, term: Term) {
         if self.leader.replace((leader, term)) != Some((leader, term)) {
             (self.echo, self.synced_attempts, self.program_asked) = ((0, cx.mono_us()), vec![], (0, 0));
-            (self.serial, cx.bus.root) = (0, None);
+            (self.serial, self.down_in, cx.bus.root) = (0, 0, None);
             self.report_us = Some(cx.mono_us());
         }
     }
@@ -62,11 +65,17 @@ impl Follower {
             .filter(|cluster_state| self.leader.is_some_and(|(_, term)| term == cluster_state.view.term))
     }
 
+    /// Whether the leader hears this node. If not, its heartbeats still come, but its views do not.
+    pub fn is_heard(&self) -> bool {
+        self.current().is_some_and(|cluster_state| cluster_state.view.version > self.down_in)
+    }
+
     pub fn on_heartbeat(&mut self, cx: &mut Context, term: Term, heartbeat: Heartbeat) {
         // One to a few nodes goes straight, which says nothing about the root.
         if heartbeat.is_to_all && (heartbeat.serial, self.relay.is_some()) > (self.serial, cx.bus.root.is_some()) {
             (self.serial, cx.bus.root, self.has_missed_heartbeat) = (heartbeat.serial, self.relay, false);
         }
+        self.down_in = self.down_in.max(heartbeat.down_in.unwrap_or(0));
         cx.bus.wave_gap_us = heartbeat.tempo.gap_us.min(IDLE_WAVE_US);
         if heartbeat.marks.saved > self.marks.saved {
             self.saved_us = cx.mono_us();
@@ -198,6 +207,7 @@ impl Follower {
             runners: if self.current().is_some() { runners } else { vec![] },
             disk_waves: cx.disk_waves.try_into().unwrap_or(u16::MAX),
             is_damaged: !store.synced.is_sound,
+            footing: own_footing(cx, store, self.marks.kept),
             whole_through: gap.map_or(store.checkpoint(), |(first, _)| first - 1),
             gap: gap.filter(|_| store.has_room(cx)),
             disk: store.disk_report(cx),

@@ -4,6 +4,7 @@ pub mod anchor;
 pub mod block_fetch;
 pub mod election;
 pub mod follower;
+pub mod footing;
 pub mod founding;
 mod index;
 pub mod recovery;

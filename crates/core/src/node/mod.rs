@@ -24,7 +24,7 @@ use crate::log::founding::Founding;
 use crate::log::store::{Store, Stored};
 use crate::program::Genesis;
 use crate::protocol::feeds::FromHub;
-use crate::protocol::message::{Message, Question};
+use crate::protocol::message::{AsOf, Message, Question};
 use crate::protocol::{Command, Reply, Request, RequestId};
 use crate::serve::inquiries::Inquiries;
 use crate::serve::{Feeds, Surroundings};
@@ -293,13 +293,16 @@ impl Node {
                 self.gateway.write(&mut self.cx, (id, Some(many.count)), many.epoch, many.entries)
             }
             Request::Command(command) => {
-                self.gateway.ask(&self.cx, Asker::Clients(vec![(id, None)]), Question::Command(command))
+                self.ask(id, Question::Command(command, AsOf::Node(self.follower.marks.saved)))
             }
-            Request::Apply(apply) => {
-                self.gateway.ask(&self.cx, Asker::Clients(vec![(id, None)]), Question::Apply(apply))
-            }
+            Request::CommandAsOf(command, wave) => self.ask(id, Question::Command(command, AsOf::Client(wave))),
+            Request::Apply(apply) => self.ask(id, Question::Apply(apply)),
             Request::Inquire(inquiry) => self.serve(|_, inquiries, around| inquiries.open(around, id, inquiry)),
         }
+    }
+
+    fn ask(&mut self, id: RequestId, question: Question) {
+        self.gateway.ask(&self.cx, Asker::Clients(vec![(id, None)]), question);
     }
 
     fn on_feed_request(&mut self, request: FromHub) {

@@ -1,6 +1,7 @@
 //! Whether the node can serve clients, and what it tells of itself.
 
 use super::{Node, problems, status};
+use crate::log::footing::own_footing;
 use crate::types::timeout::PROMISE;
 use crate::types::{Micros, Now, Refusal, Status};
 
@@ -35,6 +36,8 @@ impl Node {
             }
         } else if self.follower.current().is_none() {
             "the graph, from the leader".into()
+        } else if !self.follower.is_heard() {
+            "the leader to hear this node".into()
         } else if !self.is_flowing(now) {
             "enough nodes to save a wave".into()
         } else {
@@ -56,12 +59,11 @@ impl Node {
     }
 
     pub fn status(&self, now: Now) -> Status {
-        let cluster_state = self.follower.current().filter(|_| self.election.has_leader());
+        let cluster_state = self.follower.current().filter(|_| self.election.has_leader() && self.follower.is_heard());
         let missing_history = self.store.gap(self.follower.marks.kept);
         let disk = status::Disk {
-            has_vote: self.store.has_synced_vote() && self.store.is_scrubbed(),
+            footing: own_footing(&self.cx, &self.store, self.follower.marks.kept),
             is_failing: self.store.disk_report(&self.cx).is_failing,
-            first_gap: missing_history.map(|gap| gap.0),
         };
         let cluster = self
             .store
@@ -79,6 +81,7 @@ impl Node {
         usage.log_bytes += self.leader.as_ref().map_or(0, |leader| leader.bytes());
         let mut status = Status {
             name: self.cx.profile.name.clone(),
+            id: self.cx.me.to_hex(),
             ready: waiting_for.is_none(),
             waiting_for,
             stall: self.store.roster().and_then(|roster| self.election.stall(&self.cx, roster)),

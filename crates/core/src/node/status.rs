@@ -2,36 +2,36 @@
 
 use crate::context::Context;
 use crate::protocol::block::{Quarantine, is_quarantined};
-use crate::protocol::view::ClusterState;
+use crate::protocol::view::{ClusterState, Footing};
 use crate::types::roster::{Member, Role, Roster, Standing};
-use crate::types::{EvictedStatus, NodeId, NodeStatus, QuarantineStatus, Status, Wave};
+use crate::types::{EvictedStatus, NodeId, NodeStatus, QuarantineStatus, Status};
 use std::collections::BTreeMap;
 
 /// This node's own.
 #[derive(Clone, Copy)]
 pub struct Disk {
-    pub has_vote: bool,
+    pub footing: Footing,
     pub is_failing: bool,
-    /// The oldest wave of the history of which it lacks its share.
-    pub first_gap: Option<Wave>,
 }
 
-/// `cluster_state` is given only while its leader is heard from.
+/// `cluster_state` is given only while this node and its leader hear each other.
 pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option<&ClusterState>) -> Status {
     let is_up = |id| cluster_state.map_or(id == cx.me, |cluster_state| cluster_state.view.is_up(id));
     let warnings = cluster_state.map(|cluster_state| cluster_state.view.warnings.clone()).unwrap_or_default();
-    let is_failing = |id| if id == cx.me { disk.is_failing } else { warnings.failing_disks.contains(&id) };
-    let is_voter = |member: &Member| {
-        let is_current =
-            cluster_state.is_some() && (member.id != cx.me || (member.incarnation == cx.incarnation && disk.has_vote));
-        let is_saved = cluster_state.is_some_and(|cluster_state| cluster_state.marks.saved >= member.joined);
-        is_current && is_saved && member.has_joined() && member.standing == Standing::Voter
+    // Every row is the leader's word, which this node can only lower for itself, by what it has yet to report.
+    let is_failing = |id| warnings.failing_disks.contains(&id) || (id == cx.me && disk.is_failing);
+    let footing = |id| {
+        let told = cluster_state.map(|cluster_state| cluster_state.view.footing(id)).unwrap_or_default();
+        if id == cx.me { told.min(disk.footing) } else { told }
     };
-    // An eviction is not called off when its node returns, and the roster that follows has no use for that vote.
-    let votes =
-        |member: &Member| is_voter(member) && is_up(member.id) && (member.role == Role::Full || member.draining);
-    // Whoever replaces disks takes the next once this node is a replica, so by then it must have its history back.
-    let is_refilling = |member: &Member| member.id == cx.me && disk.first_gap.is_some_and(|wave| wave < member.since);
+    let votes = |member: &Member| {
+        let is_saved = cluster_state.is_some_and(|cluster_state| cluster_state.marks.saved >= member.joined);
+        // The roster that follows an eviction may have no use for that vote.
+        let is_wanted = member.role == Role::Full || (member.role == Role::Leaving && member.draining);
+        is_saved && is_wanted && member.standing == Standing::Voter && footing(member.id) > Footing::Voteless
+    };
+    // Whoever replaces disks takes the next once this one is a replica, so by then it must have its history back.
+    let is_replica = |member: &Member| votes(member) && footing(member.id) == Footing::Whole && !is_failing(member.id);
     let mut cells = BTreeMap::<NodeId, (Vec<u32>, usize)>::new();
     if let Some(ClusterState { view, program, .. }) = cluster_state {
         for ((cell, assignments), part) in (0..).zip(&view.assignments).zip(&program.cells) {
@@ -46,12 +46,13 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
         let (cells, reactors) = cells.remove(&member.id).unwrap_or_default();
         NodeStatus {
             name: member.profile.name.clone(),
+            id: member.id.to_hex(),
             http: member.profile.http.clone(),
             zone: member.profile.zone.clone(),
             up: is_up(member.id),
             votes: votes(member),
             has_joined: member.has_joined(),
-            replica: votes(member) && !is_refilling(member) && !is_failing(member.id),
+            replica: is_replica(member),
             keeper: cluster_state.is_some_and(|cluster_state| cluster_state.view.keepers.contains(&member.id)),
             draining: member.draining,
             disk_failing: is_failing(member.id),
@@ -88,7 +89,7 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
         leader: cluster_state
             .and_then(|cluster_state| roster.member(cluster_state.view.leader))
             .map(|leader| leader.profile.name.clone()),
-        can_lose: roster.spare(|_, member| is_voter(member) && is_up(member.id) && !is_failing(member.id)).unwrap_or(0),
+        can_lose: roster.spare(|_, member| is_replica(member)).unwrap_or(0),
         nodes,
         evicted: roster.undismissed().map(EvictedStatus::from).collect(),
         sinks_at_risk,

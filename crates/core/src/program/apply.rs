@@ -9,22 +9,30 @@ use wavefront_graph::{Edit, Edited, Graph};
 pub struct Apply {
     pub(crate) edit: Bytes,
     graph_id: u64,
-    /// The [id](super::Program::graph_id) of the graph that the change was planned on. Any other refuses it.
+    edition: u64,
+    /// The [edition](super::Program::edition) that the change was planned on. Any other refuses it.
     pub base: u64,
     /// Patterns of the signals whose state may be lost.
     pub drop_state: Vec<String>,
 }
 
 impl Apply {
-    /// `edited` is what the edit makes of the graph with the id `base`.
-    pub fn new(base: u64, edit: &Edit, Edited { graph, plan, .. }: &Edited, drop_state: Vec<String>) -> Self {
-        let graph_id = if plan.is_empty() { base } else { Self::id_of(graph) };
-        Self { edit: graph.pack_edit(edit).into(), graph_id, base, drop_state }
+    /// `edited` is what the edit makes of the graph with the id `old_id`.
+    pub fn new(old_id: u64, edit: &Edit, Edited { graph, plan, .. }: &Edited, drop_state: Vec<String>) -> Self {
+        let graph_id = if plan.is_empty() { old_id } else { Self::id_of(graph) };
+        let base = super::edition(old_id, graph.edits() - u64::from(!plan.is_empty()));
+        let edition = super::edition(graph_id, graph.edits());
+        Self { edit: graph.pack_edit(edit).into(), graph_id, edition, base, drop_state }
     }
 
     /// The id of the graph that it leads to.
     pub fn graph_id(&self) -> u64 {
         self.graph_id
+    }
+
+    /// The edition that it leads to.
+    pub fn edition(&self) -> u64 {
+        self.edition
     }
 
     pub fn id_of(graph: &Graph) -> u64 {

@@ -65,6 +65,11 @@ impl Program {
         self.index.graph_id
     }
 
+    /// Like the [id](Self::graph_id), but an edit that is undone does not bring it back. Changes are planned on this.
+    pub fn edition(&self) -> u64 {
+        edition(self.graph_id(), self.graph.edits())
+    }
+
     pub fn cell_of(&self, signal: SignalId) -> CellId {
         self.index.home(signal)
     }
@@ -109,6 +114,10 @@ impl fmt::Debug for Program {
 
 pub(crate) fn generation(epoch: u64) -> u32 {
     (epoch >> 32) as u32
+}
+
+fn edition(graph_id: u64, edits: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(&graph_id.to_le_bytes(), edits) >> 11
 }
 
 /// Short enough to be exact in any reader of JSON.

@@ -8,7 +8,7 @@ use super::fragment::{self, Fragment};
 use super::holdings::Holdings;
 use super::sharding::{Shard, Stamp};
 use super::state::CellState;
-use super::view::{Course, Marks, View};
+use super::view::{Course, Footing, Marks, View};
 use crate::health::Symptoms;
 use crate::program::moves::Transfer;
 use crate::program::plan::CellId;
@@ -320,6 +320,8 @@ pub struct Heartbeat {
     /// Counts the heartbeats to all, so that a node can tell how many it misses.
     pub serial: u64,
     pub is_to_all: bool,
+    /// The version of the latest view, if the receiver is not up in it and so is sent none.
+    pub down_in: Option<u64>,
     /// The next heartbeat comes within this time.
     pub next_us: Micros,
     /// The longest round trip to a node, by which candidates take turns.
@@ -347,6 +349,7 @@ pub struct Report {
     pub generation: Option<u32>,
     pub runners: Vec<RunnerReport>,
     pub is_damaged: bool,
+    pub footing: Footing,
     /// How many waves its disk holds, as far as that matters.
     pub disk_waves: u16,
     pub whole_through: Wave,
@@ -438,7 +441,7 @@ pub enum Question {
         epoch: u64,
         entries: Bytes,
     },
-    Command(Command),
+    Command(Command, AsOf),
     Apply(Apply),
     /// Asks for a wave that is later than all that were saved before, and for a named sink's position.
     Fresh {
@@ -451,6 +454,13 @@ pub enum Question {
     /// Asks for an early checkpoint that is not before this wave, or the present one. If there is none yet, one is
     /// taken, and the answer is `Fresh`, with the wave to ask for again.
     Seal(Option<Wave>),
+}
+
+/// A wave that was saved before a command was sent, by the word of its client or else of the node that it came to.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum AsOf {
+    Client(Wave),
+    Node(Wave),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use super::Selection;
 use super::findings::{Finding, Inquiry};
 use crate::program::batch::{Batch, Batches};
 use crate::program::{Apply, Program};
-use crate::types::{Receipt, Refusal, Wave};
+use crate::types::{NodeId, Receipt, Refusal, Wave};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use wavefront_graph::{SignalId, Value};
@@ -19,6 +19,8 @@ pub enum Request {
     WriteMany(Batches),
     /// Gets [`Reply::Done`] once the command has taken effect and is saved.
     Command(Command),
+    /// The same, with the client's word that it was sent once this wave was saved. It may get [`Refusal::Outdated`].
+    CommandAsOf(Command, Wave),
     /// Gets [`Reply::Found`].
     Inquire(Inquiry),
     /// Gets [`Reply::Applied`] once the graph is in force, be it by this request or an earlier one.
@@ -55,15 +57,21 @@ pub enum Command {
     DropSink {
         sink: String,
     },
-    /// Moves all work off the node of this name and takes it out of the roster. It then halts.
+    /// Begins to move all work off the node of this name and to take it out of the roster. It then halts.
     Drain {
+        node: String,
+        /// With this, no other node of that name is meant, and one that has left already is no mistake.
+        id: Option<NodeId>,
+    },
+    /// Changes nothing. It is refused as invalid while a node of this name is drained and has yet to leave.
+    ConfirmLeft {
         node: String,
     },
     /// Takes the evicted nodes whose names match this pattern out of the status.
     Dismiss {
         node: String,
     },
-    /// Changes nothing. It is refused, as one to send again, unless the graph of this id is in force.
+    /// Changes nothing. It is refused, as one to send again, unless this [edition](Program::edition) is in force.
     ConfirmGraph {
         id: u64,
     },

@@ -43,9 +43,22 @@ pub struct View {
     pub warnings: Warnings,
 }
 
+/// How far the cluster may count on a node that is up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Footing {
+    /// Its disk has yet to record a vote for this run, or to be checked.
+    #[default]
+    Voteless,
+    /// It votes, but has yet to get its history back.
+    Refilling,
+    Whole,
+}
+
 /// What only the leader can tell, and each node's status shows. It is rarely anything.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Warnings {
+    /// Of the nodes that are up, and not whole.
+    pub footings: BTreeMap<NodeId, Footing>,
     pub wrong_clocks: BTreeSet<NodeId>,
     pub failing_disks: BTreeSet<NodeId>,
     pub short_of_memory: BTreeMap<NodeId, Memory>,
@@ -93,6 +106,11 @@ impl View {
 
     pub fn is_up(&self, node: NodeId) -> bool {
         self.up.binary_search(&node).is_ok()
+    }
+
+    pub fn footing(&self, node: NodeId) -> Footing {
+        let usual = if self.is_up(node) { Footing::Whole } else { Footing::Voteless };
+        self.warnings.footings.get(&node).copied().unwrap_or(usual)
     }
 
     pub fn producers(&self, producer: &Producer) -> &[NodeId] {

@@ -34,6 +34,15 @@ impl NodeId {
     pub fn of(address: &str) -> Self {
         Self(xxhash_rust::xxh3::xxh3_64(address.as_bytes()))
     }
+
+    /// As the status shows it.
+    pub fn to_hex(self) -> String {
+        format!("{:016x}", self.0)
+    }
+
+    pub fn from_hex(text: &str) -> Option<Self> {
+        u64::from_str_radix(text, 16).ok().map(Self).filter(|id| id.to_hex() == text)
+    }
 }
 
 /// Drawn at the founding, so it tells apart clusters that have the same name, graph and addresses. Never 0.

@@ -30,6 +30,8 @@ pub enum Refusal {
     /// Leaves a write open: it may or may not be saved.
     #[error("{0}: send the same request again, to any node")]
     Unavailable(String),
+    #[error("this may be a late copy of a command, and did nothing: if it is still wanted, send it as of wave {as_of}")]
+    Outdated { as_of: Wave },
 }
 
 impl Refusal {

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     pub name: String,
+    /// Tells this node from another of its name.
+    #[serde(default)]
+    pub id: String,
     /// Whether this node can take writes and serve frames now.
     pub ready: bool,
     #[serde(default)]
@@ -61,6 +64,13 @@ pub struct Status {
     #[serde(default)]
     pub largest_states: Vec<StateStatus>,
     pub usage: Usage,
+}
+
+impl Status {
+    /// The row of the node that answers.
+    pub fn own(&self) -> Option<&NodeStatus> {
+        self.nodes.iter().find(|node| node.id == self.id)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -133,10 +143,12 @@ pub enum Remedy {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub name: String,
+    #[serde(default)]
+    pub id: String,
     pub http: String,
     pub zone: String,
     pub up: bool,
-    /// Whether the node's vote counts.
+    /// Whether the node's vote counts, and it has its share of the history.
     pub replica: bool,
     /// Like `replica`, but true already while the node gets its history back.
     #[serde(skip)]

@@ -22,7 +22,7 @@ use tonic::metadata::MetadataValue;
 use tonic::server::NamedService;
 use tonic::{Code, Request, Response, Status, Streaming};
 use wavefront_core::history::{SetAsideBy, SetAsideReading};
-use wavefront_core::{Command, Refusal};
+use wavefront_core::{Command, Refusal, Wave};
 use wavefront_proto::wavefront_server::{Wavefront, WavefrontServer};
 use wavefront_proto::{self as proto, RefusalCode};
 
@@ -92,19 +92,19 @@ impl Wavefront for Service {
     }
 
     async fn commit_sink(&self, request: Request<proto::CommitSinkRequest>) -> Reply<proto::Done> {
-        let (caller, proto::CommitSinkRequest { sink, wave }) = open(request);
-        self.command(Command::CommitSink { sink: sink_name(&caller, sink).map_err(status)?, wave }).await
+        let (caller, proto::CommitSinkRequest { sink, wave, as_of }) = open(request);
+        self.command(Command::CommitSink { sink: sink_name(&caller, sink).map_err(status)?, wave }, as_of).await
     }
 
     async fn drop_sink(&self, request: Request<proto::DropSinkRequest>) -> Reply<proto::Done> {
-        let (caller, proto::DropSinkRequest { sink }) = open(request);
-        self.command(Command::DropSink { sink: sink_name(&caller, sink).map_err(status)? }).await
+        let (caller, proto::DropSinkRequest { sink, as_of }) = open(request);
+        self.command(Command::DropSink { sink: sink_name(&caller, sink).map_err(status)? }, as_of).await
     }
 
     async fn list_nodes(&self, _: Request<proto::ListNodesRequest>) -> Reply<proto::Nodes> {
         let found = in_time(self.handle.status()).await.map_err(status)?;
         let describe = |node: wavefront_core::NodeStatus| proto::Node {
-            is_leader: found.leader.as_ref() == Some(&node.name),
+            is_leader: node.up && found.leader.as_ref() == Some(&node.name),
             name: node.name,
             address: node.http,
             up: node.up,
@@ -143,8 +143,12 @@ impl Wavefront for Service {
 }
 
 impl Service {
-    async fn command(&self, command: Command) -> Reply<proto::Done> {
-        in_time(self.handle.command(command)).await.map(|()| Response::new(proto::Done {})).map_err(status)
+    async fn command(&self, command: Command, as_of: Option<Wave>) -> Reply<proto::Done> {
+        let again_as_of = match in_time(self.handle.command_as_of(command, as_of)).await {
+            Err(Refusal::Outdated { as_of }) => Some(as_of),
+            outcome => outcome.map(|()| None).map_err(status)?,
+        };
+        Ok(Response::new(proto::Done { again_as_of }))
     }
 }
 
@@ -185,7 +189,7 @@ fn pack_refusal(refusal: &Refusal) -> proto::Refusal {
         Refusal::SequenceGap { expected } => (RefusalCode::SequenceGap, expected),
         Refusal::HistoryGone { .. } => (RefusalCode::HistoryGone, 0),
         Refusal::Invalid(_) => (RefusalCode::Invalid, 0),
-        Refusal::Unavailable(_) => (RefusalCode::Unavailable, 0),
+        Refusal::Unavailable(_) | Refusal::Outdated { .. } => (RefusalCode::Unavailable, 0),
     };
     proto::Refusal { code: code.into(), message: abridged(refusal.to_string()), expected }
 }

@@ -7,8 +7,8 @@ use crate::subscription::sink_name;
 use crate::{Handle, process};
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
 use serde::{Deserialize, Serialize};
 use wavefront_core::{Command, Refusal, Status, Wave};
 
@@ -22,6 +22,12 @@ pub struct NodeReport {
     /// CPU time of this node's process since its start.
     pub cpu_s: f64,
     pub resident_bytes: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AsOfQuery {
+    pub as_of: Option<Wave>,
 }
 
 #[derive(Deserialize)]
@@ -54,30 +60,31 @@ pub async fn commit_sink(
     State(handle): State<Handle>,
     Extension(caller): Extension<Caller>,
     name: Result<Path<String>, PathRejection>,
+    query: Result<Query<AsOfQuery>, QueryRejection>,
     body: Body,
 ) -> ApiResult {
-    let CommitJson { wave } = parse_body(&read_body(body).await?)?;
+    let (as_of, CommitJson { wave }) = (query?.as_of, parse_body(&read_body(body).await?)?);
     let sink = sink_name(&caller, name?.0)?;
-    done(in_time(handle.command(Command::CommitSink { sink, wave })).await)
+    done(in_time(handle.command_as_of(Command::CommitSink { sink, wave }, as_of)).await)
 }
 
 pub async fn drop_sink(
     State(handle): State<Handle>,
     Extension(caller): Extension<Caller>,
     name: Result<Path<String>, PathRejection>,
+    query: Result<Query<AsOfQuery>, QueryRejection>,
 ) -> ApiResult {
-    done(in_time(handle.command(Command::DropSink { sink: sink_name(&caller, name?.0)? })).await)
+    let (as_of, sink) = (query?.as_of, sink_name(&caller, name?.0)?);
+    done(in_time(handle.command_as_of(Command::DropSink { sink }, as_of)).await)
 }
 
-pub async fn drain(State(handle): State<Handle>, body: Body) -> ApiResult {
-    let NodeJson { node } = parse_body(&read_body(body).await?)?;
-    // No time limit: moving a node's cells takes as long as their state is large.
-    done(handle.command(Command::Drain { node }).await)
-}
-
-pub async fn dismiss(State(handle): State<Handle>, body: Body) -> ApiResult {
-    let NodeJson { node } = parse_body(&read_body(body).await?)?;
-    done(in_time(handle.command(Command::Dismiss { node })).await)
+pub async fn dismiss(
+    State(handle): State<Handle>,
+    query: Result<Query<AsOfQuery>, QueryRejection>,
+    body: Body,
+) -> ApiResult {
+    let (as_of, NodeJson { node }) = (query?.as_of, parse_body(&read_body(body).await?)?);
+    done(in_time(handle.command_as_of(Command::Dismiss { node }, as_of)).await)
 }
 
 pub async fn recover(State(handle): State<Handle>, body: Body) -> ApiResult {
@@ -88,7 +95,7 @@ pub async fn recover(State(handle): State<Handle>, body: Body) -> ApiResult {
     done(in_time(handle.command(command)).await)
 }
 
-fn done(outcome: Result<(), Refusal>) -> ApiResult {
+pub fn done(outcome: Result<(), Refusal>) -> ApiResult {
     outcome?;
     Ok(json_response(b"{}".into()))
 }

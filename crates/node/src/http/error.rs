@@ -21,6 +21,9 @@ pub struct ErrorBody {
     /// With `history_gone`: the oldest wave to resume after.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub oldest: Option<Wave>,
+    /// With `outdated`: the wave to send the command as of.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub as_of: Option<Wave>,
 }
 
 #[derive(Debug)]
@@ -32,7 +35,7 @@ pub struct ApiError {
 impl ApiError {
     pub fn new(status: StatusCode, code: &str, message: impl Into<String>) -> Self {
         let message = abridged(message.into());
-        Self { status, body: ErrorBody { error: code.into(), message, expected: None, oldest: None } }
+        Self { status, body: ErrorBody { error: code.into(), message, expected: None, oldest: None, as_of: None } }
     }
 
     pub fn malformed(message: impl Into<String>) -> Self {
@@ -65,6 +68,7 @@ pub fn status_and_code(refusal: &Refusal) -> (StatusCode, &'static str) {
         Refusal::AlreadySaved => (StatusCode::CONFLICT, "already_saved"),
         Refusal::SequenceReused => (StatusCode::CONFLICT, "sequence_reused"),
         Refusal::SequenceGap { .. } => (StatusCode::CONFLICT, "sequence_gap"),
+        Refusal::Outdated { .. } => (StatusCode::CONFLICT, "outdated"),
         Refusal::HistoryGone { .. } => (StatusCode::GONE, "history_gone"),
         Refusal::Invalid(_) => (StatusCode::BAD_REQUEST, "invalid"),
         Refusal::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
@@ -78,6 +82,7 @@ impl From<Refusal> for ApiError {
         match refusal {
             Refusal::SequenceGap { expected } => error.body.expected = Some(expected),
             Refusal::HistoryGone { oldest } => error.body.oldest = Some(oldest),
+            Refusal::Outdated { as_of } => error.body.as_of = Some(as_of),
             _ => {}
         }
         error

@@ -49,7 +49,7 @@ pub async fn show(State(handle): State<Handle>) -> ApiResult {
         graph: GraphSpec,
     }
     let program = handle.program()?;
-    let print = move || to_json(&GraphJson { id: program.graph_id(), graph: program.graph().to_spec() });
+    let print = move || to_json(&GraphJson { id: program.edition(), graph: program.graph().to_spec() });
     Ok(json_response(aside_if(true, print).await))
 }
 
@@ -58,14 +58,17 @@ pub async fn change(State(handle): State<Handle>, body: Body) -> ApiResult {
     let program = handle.fresh_program().await?;
     let base = program.clone();
     let (mut report, apply) = aside_if(true, move || plan(&base, &body)).await?;
-    if let Some(apply) = apply {
+    if let Some((apply, has_base)) = apply {
         // No time limit: the leader has its own.
-        report.wave = Some(handle.stand_by(&program, handle.apply(apply).await).await?);
+        let outcome = handle.apply(apply).await;
+        // Without a base of the client's, the request may suit a graph that has overtaken this node's.
+        report.wave = Some(if has_base { outcome? } else { handle.stand_by(&program, outcome).await? });
     }
     Ok(json_response(to_json(&report)))
 }
 
-fn plan(program: &Program, body: &[u8]) -> Result<(ChangeReport, Option<Apply>), ApiError> {
+/// Unless it is a dry run, also gives what to apply, and whether the client has named its base.
+fn plan(program: &Program, body: &[u8]) -> Result<(ChangeReport, Option<(Apply, bool)>), ApiError> {
     let ChangeJson { graph, edit, dry_run, base, drop_state } = parse_body(body)?;
     Patterns::check_count(drop_state.iter().filter(|pattern| pattern.contains('*')).count())?;
     let edit = match (graph, edit) {
@@ -81,8 +84,8 @@ fn plan(program: &Program, body: &[u8]) -> Result<(ChangeReport, Option<Apply>),
     let mut apply = Apply::new(program.graph_id(), &edit, &edited, drop_state);
     apply.base = base.unwrap_or(apply.base);
     let edit = (dry_run && graph.is_some()).then_some(edit);
-    let report = ChangeReport { base: program.graph_id(), id: apply.graph_id(), plan: edited.plan, edit, wave: None };
-    Ok((report, (!dry_run).then_some(apply)))
+    let report = ChangeReport { base: program.edition(), id: apply.edition(), plan: edited.plan, edit, wave: None };
+    Ok((report, (!dry_run).then_some((apply, base.is_some()))))
 }
 
 fn parse_graph(whole: &RawValue) -> Result<GraphSpec, Refusal> {

@@ -3,6 +3,7 @@
 mod admin;
 mod body;
 mod dashboard;
+mod drain;
 mod error;
 mod event_source;
 mod frames;
@@ -47,16 +48,16 @@ fn router(handle: Handle) -> Router {
             get(frames::subscribe).layer(from_fn(event_source::keep_trying)),
         )
         .route("/v1/status", Role::AnyToken, get(admin::status))
-        .route("/v1/sinks/{name}", Role::ReadSome, delete(admin::drop_sink))
-        .route("/v1/sinks/{name}/commit", Role::ReadSome, post(admin::commit_sink))
+        .route_with_query("/v1/sinks/{name}", Role::ReadSome, delete(admin::drop_sink))
+        .route_with_query("/v1/sinks/{name}/commit", Role::ReadSome, post(admin::commit_sink))
         .route("/v1/graph", Role::ReadAll, get(graph::show))
         .route("/v1/graph", Role::Admin, post(graph::change))
         .route_with_query("/v1/explain", Role::ReadAll, get(history::explain))
         .route_with_query("/v1/set-aside", Role::AnyToken, get(history::set_aside))
         .route_with_query("/v1/export", Role::Admin, get(history::export))
         .route("/v1/backup", Role::Admin, get(history::backup))
-        .route("/v1/drain", Role::Admin, post(admin::drain))
-        .route("/v1/dismiss", Role::Admin, post(admin::dismiss))
+        .route_with_query("/v1/drain", Role::Admin, post(drain::drain))
+        .route_with_query("/v1/dismiss", Role::Admin, post(admin::dismiss))
         .route("/v1/recover", Role::Admin, post(admin::recover))
         .route("/", Role::Public, get(dashboard::assets::page))
         .route("/assets/{file}", Role::Public, get(dashboard::assets::file))

@@ -23,13 +23,13 @@ pub async fn health(State(handle): State<Handle>) -> ApiResult {
 pub async fn readiness(State(handle): State<Handle>) -> ApiResult {
     let status = status(&handle).await?;
     let cluster_id = handle.cluster_id().map(|id| id.to_string());
-    Err(unavailable(match status.nodes.iter().find(|node| node.name == status.name) {
+    Err(unavailable(match status.own() {
         _ if status.health == Health::Stalled => "the cluster's outputs have stalled",
         _ if !status.ready => "this node is not in touch with a leader and a majority",
         Some(me) if me.draining => "this node is leaving the cluster",
         Some(me) if me.disk_failing => "this node's disk is full, failing or frozen",
         Some(me) if me.replica => return Ok(json_response(to_json(&json!({ "cluster_id": cluster_id })))),
-        _ => "this node's vote does not count yet",
+        _ => "this node's vote does not count yet, or it is getting its history back",
     }))
 }
 

@@ -17,7 +17,7 @@ pub fn report(status: &Status) -> String {
 
 fn gauges(status: &Status) -> prometheus::Result<Registry> {
     let Status { usage, nodes, .. } = status;
-    let me = nodes.iter().find(|node| node.name == status.name);
+    let me = status.own();
     let count = |test: fn(&NodeStatus) -> bool| nodes.iter().filter(|node| test(node)).count() as u64;
     let own = [
         ("ready", "1 if this node can take writes and serve frames.", u64::from(status.ready)),

@@ -182,7 +182,7 @@ impl Clients<'_> {
 
     pub fn drain(&mut self, desk: &mut Desk, node: usize) {
         let via = self.serving_node(desk);
-        let call = Call::Command(Command::Drain { node: node_name(node) });
+        let call = Call::Command(Command::Drain { node: node_name(node), id: None });
         self.call(desk, VISITOR, via, call, Purpose::Visit(Visit::Drain(node)));
     }
 

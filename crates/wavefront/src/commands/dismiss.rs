@@ -1,5 +1,6 @@
 //! `wavefront dismiss`.
 
+use super::orders::Courier;
 use super::target::Target;
 use anyhow::{Result, ensure};
 use std::process::ExitCode;
@@ -14,9 +15,9 @@ pub struct Args {
 }
 
 pub fn run(Args { node, target }: Args) -> Result<ExitCode> {
-    let (asked, report) = target.find()?;
-    asked.command("dismiss", &serde_json::json!({ "node": node }))?;
-    let evicted = report.status.evicted.iter().map(|evicted| evicted.name.as_str());
+    let mut courier = Courier::new(&target)?;
+    courier.order("dismiss", &serde_json::json!({ "node": node }))?;
+    let evicted = courier.status.evicted.iter().map(|evicted| evicted.name.as_str());
     let names: Vec<_> = evicted.filter(|name| pattern_matches(&node, name)).collect();
     ensure!(!names.is_empty(), "no evicted node is called {node:?}: `wavefront status` lists them");
     println!("dismissed {}", names.join(", "));

@@ -1,5 +1,6 @@
 //! `wavefront drain`.
 
+use super::orders::Courier;
 use super::target::Target;
 use anyhow::Result;
 use std::process::ExitCode;
@@ -13,14 +14,11 @@ pub struct Args {
 }
 
 pub fn run(Args { node, target }: Args) -> Result<ExitCode> {
-    let (asked, report) = target.find()?;
-    // The node that leaves may stop before it has answered, so ask one that stays, if that is within reach.
-    let other = report.status.nodes.iter().find(|other| other.up && !other.draining && other.name != node);
-    let other = other.filter(|_| report.status.name == node).map(|other| asked.at(&other.http));
-    other
-        .filter(|other| other.status().is_ok())
-        .unwrap_or(asked)
-        .command("drain", &serde_json::json!({ "node": node }))?;
-    println!("{node} is drained: its process ends once it has left the cluster");
+    let mut courier = Courier::new(&target)?;
+    // Of two nodes with one name, the one that is down is meant. Its id spares the other when this is sent again.
+    let named = courier.status.nodes.iter().filter(|member| member.name == node);
+    let id = named.min_by_key(|member| member.up).filter(|_| courier.status.ready).map(|member| member.id.clone());
+    courier.order("drain", &serde_json::json!({ "node": node, "id": id }))?;
+    println!("{node} is drained, and has left the cluster");
     Ok(ExitCode::SUCCESS)
 }

@@ -3,10 +3,11 @@
 use super::apply::{Change, print_wave};
 use anstream::print;
 use anyhow::{Result, ensure};
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use wavefront_graph::{Edit, Merge, ReactorSpec, Retune, Rewire, SourceSpec};
+use wavefront_node::ChangeReport;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -53,8 +54,29 @@ pub fn run(Args { file, source, reactor, remove, connect, disconnect, retune, ch
         edit.retune.push(Retune { name, params: [(param, value)].into_iter().collect() });
     }
     ensure!(edit != Edit::default(), "the edit is empty: name a file, or see --help for the options");
-    let report = change.send(&change.nodes()?, &edit, None)?;
+    let report = make(&edit, &change)?;
     print!("{}", report.plan);
     print_wave(&report);
     Ok(ExitCode::SUCCESS)
+}
+
+/// Plans again if another change came between, unless this one may have taken effect before that.
+fn make(edit: &Edit, change: &Change) -> Result<ChangeReport> {
+    let (mut courier, dry_run) = (change.courier()?, json!({"edit": edit, "dry_run": true}));
+    let mut planned: ChangeReport = courier.ask("graph", &dry_run)?;
+    if change.dry_run {
+        return Ok(planned);
+    }
+    loop {
+        let base = planned.base;
+        courier.is_in_doubt = false;
+        let error = match change.send(&mut courier, edit, base) {
+            Err(error) if !courier.is_in_doubt => error,
+            outcome => return outcome,
+        };
+        planned = courier.ask("graph", &dry_run)?;
+        if planned.base == base {
+            return Err(error);
+        }
+    }
 }

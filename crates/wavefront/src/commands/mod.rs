@@ -15,6 +15,7 @@ mod generate;
 mod import;
 mod keys;
 mod node;
+mod orders;
 mod print;
 mod read;
 mod recover;

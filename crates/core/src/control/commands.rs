@@ -1,0 +1,44 @@
+//! What clients and operators ask of the leader, other than writes and changes of the graph.
+
+use super::Leader;
+use crate::protocol::Command;
+use crate::protocol::block::LogCommand;
+use crate::protocol::dedup_table::SINKS_MAX;
+use crate::protocol::message::AsOf;
+use crate::types::{Refusal, Wave};
+
+impl Leader {
+    /// Gives what `wave` must log. The answer waits until that wave is saved, and with it the present roster.
+    pub(super) fn command(&mut self, command: Command, as_of: AsOf, wave: Wave) -> Result<Option<LogCommand>, Refusal> {
+        let (AsOf::Client(sent) | AsOf::Node(sent)) = as_of;
+        if !self.fences.pass(&command, sent, wave) {
+            return Err(match as_of {
+                AsOf::Client(_) => Refusal::Outdated { as_of: wave },
+                AsOf::Node(_) => Refusal::Unavailable("another command or an election has overtaken this one".into()),
+            });
+        }
+        let outcome = match command {
+            Command::ConfirmGraph { id } if id != self.program.edition() => {
+                return Err(Refusal::Unavailable("the graph has changed".into()));
+            }
+            Command::CommitSink { wave, .. } if wave > self.sequencer.last => {
+                Err(format!("wave {wave} is yet to come: commit a wave that the sink has received"))
+            }
+            Command::CommitSink { sink, .. }
+                if self.dedup_table.sinks.len() >= SINKS_MAX && !self.dedup_table.sinks.contains_key(&sink) =>
+            {
+                Err(format!("there are {SINKS_MAX} named sinks, which is the limit: drop one"))
+            }
+            Command::CommitSink { sink, wave } => Ok(Some(LogCommand::CommitSink { sink, wave })),
+            Command::DropSink { sink } => Ok(Some(LogCommand::DropSink { sink })),
+            Command::Drain { node, id } => self.membership.drain(&self.peers, (&node, id), wave).map(|()| None),
+            Command::ConfirmLeft { node } if self.membership.is_draining(&node) => {
+                Err(format!("{node} has yet to leave"))
+            }
+            Command::Dismiss { node } => self.membership.dismiss(&node, wave).map(|()| None),
+            Command::ConfirmGraph { .. } | Command::ConfirmLeft { .. } => Ok(None),
+            Command::Vouch { .. } | Command::Recover { .. } => Ok(None),
+        };
+        outcome.map_err(Refusal::Invalid)
+    }
+}

@@ -1,0 +1,48 @@
+//! What the nodes' statuses say, against what is so.
+
+use wavefront_core::{Health, Status};
+use wavefront_graph::Kinds;
+use wavefront_sim::{Scenario, Simulation, Watch};
+
+fn statuses(scenario: &str, seed: u64, until: f64) -> Vec<Status> {
+    let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(scenario).unwrap());
+    simulation.run(seed, Watch { until: Some(until), ..Watch::default() }).unwrap().statuses
+}
+
+fn of<'a>(statuses: &'a [Status], name: &str) -> &'a Status {
+    statuses.iter().find(|status| status.name == name).unwrap()
+}
+
+#[test]
+fn no_node_counts_on_an_emptied_one_before_it_has_its_vote_and_its_history() {
+    let scenario = r#"
+        nodes = 3
+        seconds = 10
+        traffic = { updates_per_s = 200, batch = 10 }
+        fault = [{ at = 1, do = "wipe", nodes = "n2", for = 0.52 }]"#;
+    let counts = |status: &Status| {
+        let is_replica = status.nodes.iter().any(|node| node.name == "n2" && node.replica);
+        assert_eq!(status.can_lose > 0, is_replica, "{status:?}");
+        assert_eq!(status.health == Health::Healthy, is_replica, "{status:?}");
+        is_replica
+    };
+    let mut moments = (153..300).map(|step| f64::from(step) / 100.0);
+    let first = moments.find(|&until| statuses(scenario, 0, until).iter().any(counts)).expect("it comes back");
+    // The others may hear of it a moment sooner.
+    let statuses = statuses(scenario, 0, first + 0.02);
+    assert!(statuses.iter().all(counts) && of(&statuses, "n2").missing_history.is_none(), "at {first}: {statuses:?}");
+}
+
+#[test]
+fn a_node_that_hears_the_leader_but_is_not_heard_is_cut_off() {
+    let scenario = r#"
+        nodes = 3
+        seconds = 10
+        traffic = { updates_per_s = 20, batch = 1 }
+        fault = [{ at = 1, do = "mute", nodes = "n2", for = 3 }]"#;
+    let during = statuses(scenario, 0, 3.5);
+    let muted = of(&during, "n2");
+    assert_eq!((muted.health, muted.can_lose, muted.own().unwrap().replica), (Health::CutOff, 0, false));
+    assert_eq!(muted.waiting_for.as_deref(), Some("the leader to hear this node"));
+    assert!(statuses(scenario, 0, 8.0).iter().all(|status| status.health == Health::Healthy));
+}
