@@ -459,9 +459,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [wave, total, active, failed, matching, alarms]
+                required: [wave, graph, total, active, failed, matching, alarms]
                 properties:
                   wave: {type: [integer, "null"], description: Null if the graph has no alarm.}
+                  graph: {type: integer, description: The graph's `id`.}
                   total: {$ref: "#/components/schemas/Count"}
                   active: {$ref: "#/components/schemas/Count"}
                   failed: {$ref: "#/components/schemas/Count"}

@@ -113,7 +113,7 @@ fn counted(count: usize, noun: &str) -> String {
 
 fn state(node: &NodeStatus, status: &Status) -> &'static str {
     match node {
-        _ if status.leader.is_none() && node.name != status.name => "unknown",
+        _ if status.leader.is_none() && node.id != status.id => "unknown",
         NodeStatus { up: false, .. } => "down",
         NodeStatus { disk_failing: true, .. } => "disk failing",
         NodeStatus { draining: true, .. } => "draining",

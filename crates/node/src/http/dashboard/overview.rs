@@ -76,6 +76,7 @@ pub async fn alarms(State(handle): State<Handle>, query: Result<Query<AlarmsQuer
         let listed = matching.iter().take(LISTED_MAX);
         to_json(&json!({
             "wave": frame.as_ref().map(|frame| frame.wave),
+            "graph": program.edition(),
             "total": total,
             "active": active.count(),
             "failed": failed.count(),

@@ -1,6 +1,6 @@
 // The alarms that are active now.
 
-import { causeOf, get, poll } from "./api.js";
+import { causeOf, getAnew, poll } from "./api.js";
 import { byId, count, h, linkTo, number, on, show, value } from "./dom.js";
 import { explain } from "./explain.js";
 
@@ -12,17 +12,18 @@ const ROWS_MAX = 1000;
 const rows = new Map();
 
 /** No row moves while the pointer or the keyboard is in the list. */
-function update({ wave, matching, alarms }) {
+function update({ wave, graph, matching, alarms }) {
   const now = performance.now();
   if (!byId("alarm-list").matches(":hover, :has(:focus-visible)")) {
     const listed = new Set(alarms.map(({ name }) => name));
-    const isOver = (name, row) => !listed.has(name) && (now - row.seenMs > LINGER_MS || rows.size > ROWS_MAX / 2);
-    for (const [name, row] of rows) if (isOver(name, row)) rows.delete(name);
+    const isOver = (row) => now - row.seenMs > LINGER_MS || rows.size > ROWS_MAX / 2 || row.graph !== graph;
+    for (const [name, row] of rows) if (!listed.has(name) && isOver(row)) rows.delete(name);
   }
-  // A row may also have been crowded out of the answer.
-  for (const row of rows.values()) row.absence = alarms.length === matching ? "cleared" : "earlier";
+  // A row may also have been crowded out of the answer, or its alarm removed.
+  const absence = alarms.length === matching ? "cleared" : "earlier";
+  for (const row of rows.values()) row.absence = row.graph === graph ? absence : "graph changed";
   for (const { name, value: json } of alarms) {
-    if (rows.has(name) || rows.size < ROWS_MAX) rows.set(name, { json, wave, seenMs: now });
+    if (rows.has(name) || rows.size < ROWS_MAX) rows.set(name, { json, wave, graph, seenMs: now });
   }
 }
 
@@ -48,7 +49,7 @@ export function watchAlarms() {
   const refresh = poll({
     panel: "#alarms, #active",
     everyMs: 1000,
-    load: () => get("alarms", { search: byId("sift").value }),
+    load: () => getAnew("alarms", { search: byId("sift").value }),
     show: showAlarms,
     fail: (error) => show(byId("alarm-note"), `Out of date: ${causeOf(error)}`),
   });

@@ -19,14 +19,23 @@ const REFUSALS = {
 /** The node's own refusal, as opposed to silence. */
 class Refusal extends Error {}
 
-export async function get(route, query = {}, timeoutMs = TIMEOUT_MS) {
+const askers = new Map();
+
+/** Ends the route's earlier request. A browser has six connections to a node, and the status must not wait for one. */
+export function getAnew(route, query, timeoutMs) {
+  askers.get(route)?.abort();
+  askers.set(route, new AbortController());
+  return get(route, query, timeoutMs, [askers.get(route).signal]);
+}
+
+export async function get(route, query = {}, timeoutMs = TIMEOUT_MS, stops = []) {
   for (;;) {
     await asking;
     const token = sessionStorage.getItem("token");
     const response = await fetch(`v1/${route}?${new URLSearchParams(query)}`, {
       headers: token ? { Authorization: `Bearer ${token}` } : {},
       cache: "no-store",
-      signal: AbortSignal.timeout(timeoutMs),
+      signal: AbortSignal.any([AbortSignal.timeout(timeoutMs), ...stops]),
     });
     const body = JSON.parse(await response.text(), keepLargeIntegers);
     if (response.ok) return body;

@@ -1,6 +1,6 @@
 // Why a signal last changed: a tree from the signal down to the writes of that wave.
 
-import { causeOf, get } from "./api.js";
+import { causeOf, getAnew } from "./api.js";
 import { byId, h, linkTo, number, show, value, when } from "./dom.js";
 
 /** The node gives up sooner. */
@@ -23,7 +23,7 @@ export async function explain(signal, through) {
   // Not once the answer is here, when the pointer may be aiming at another alarm.
   panel.scrollIntoView({ block: "nearest" });
   try {
-    say(...story(await get("explain", { signal, ...(through && { through }) }, TIMEOUT_MS)).filter(Boolean));
+    say(...story(await getAnew("explain", { signal, ...(through && { through }) }, TIMEOUT_MS)).filter(Boolean));
   } catch (error) {
     say(h("p.warn", {}, causeOf(error)));
   }
@@ -87,7 +87,7 @@ function remarks({ kind, before, value: after, causes, steady, updates, left_out
   const written = updates.map(({ writer, seq, key, value: json }) =>
     h("p.written", {}, "Writer ", h("b", {}, writer), " wrote ", value(json), ` to key ${key}, in its batch ${number(seq)}`));
   const others = steady.flatMap(({ name, value: json }, place) => [place ? ", " : "Unchanged: ", link(name), " = ", value(json)]);
-  const isWoken = kind !== "source" && causes.length === 0 && !value(before).isEqualNode(value(after));
+  const isWoken = kind !== "source" && causes.length === 0 && left_out === 0 && !value(before).isEqualNode(value(after));
   return [
     ...written,
     isWoken && h("p.quiet", {}, "No input changed: time passed, or the graph changed."),

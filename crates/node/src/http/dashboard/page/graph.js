@@ -1,6 +1,6 @@
 // One signal between a page of its inputs and a page of its readers.
 
-import { causeOf, get, poll } from "./api.js";
+import { causeOf, get, getAnew, poll } from "./api.js";
 import { byId, count, h, linkTo, linkedSignal, number, on, show, value } from "./dom.js";
 import { explain } from "./explain.js";
 
@@ -48,7 +48,7 @@ export function watchGraph(onCell) {
 
   async function load() {
     const [search, wanted] = [byId("narrow").value, name ?? (await chosenName())];
-    return get("signal", { name: wanted, search, limit: PAGE, inputs_from: from.inputs, readers_from: from.readers });
+    return getAnew("signal", { name: wanted, search, limit: PAGE, inputs_from: from.inputs, readers_from: from.readers });
   }
 
   function draw({ wave, signal, inputs, readers }) {

@@ -28,7 +28,7 @@ function announce([level, verdict], ...trouble) {
 }
 
 function otherPages() {
-  const others = (last?.nodes ?? []).filter((node) => node.name !== last.name).sort((a, b) => b.up - a.up);
+  const others = (last?.nodes ?? []).filter((node) => node.id !== last.id).sort((a, b) => b.up - a.up);
   const links = others.slice(0, OTHER_PAGES_MAX).map((node) => h("a", { href: pageOf(node) }, node.name));
   return links.length > 0 && [" Look from another node:", ...links];
 }
@@ -59,7 +59,7 @@ function showSilence() {
 }
 
 poll({
-  panel: "#figures, #nodes",
+  panel: "#vantage, #figures, #nodes",
   everyMs: 500,
   lateMs: 1000,
   load: () => get("status"),

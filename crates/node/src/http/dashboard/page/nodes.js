@@ -24,12 +24,16 @@ export function markCell(cell) {
 
 function stateOf(node) {
   if (node.isEvicted) return "evicted";
-  if (status.leader === null && node.name !== status.name) return "unknown";
+  if (status.leader === null && node.id !== status.id) return "unknown";
   if (!node.up) return "down";
+  if (node.disk_failing) return "disk failing";
   if (node.draining) return "draining";
   if (node.name === status.leader) return "leader";
   return node.replica || status.leader === null ? "up" : "catching up";
 }
+
+/** Only a leader knows what runs where. */
+const loadOf = (node) => (status.leader === null ? "–" : count(node.reactors, "reactor"));
 
 function draw() {
   const evicted = status.evicted.map((node) => ({ ...node, isEvicted: true, cells: [], reactors: 0 }));
@@ -56,7 +60,7 @@ function tile(node, pointed) {
     { href: !node.isEvicted && pageOf(node), "data-node": node.name, "data-state": state, "aria-label": detail(node) },
     h("b", {}, node.name),
     h("span.state", {}, state),
-    h("span.load.quiet", {}, count(node.reactors, "reactor")),
+    h("span.load.quiet", {}, loadOf(node)),
     h("span.chips", {}, chips, more),
   );
 }
@@ -64,7 +68,7 @@ function tile(node, pointed) {
 function detail(node) {
   if (node.isEvicted) return `${node.name}: evicted${node.time_ms ? ` at ${when(node.time_ms)}` : ""}`;
   const cells = node.cells.length ? ` in cell${node.cells.length > 1 ? "s" : ""} ${node.cells.join(", ")}` : "";
-  return `${node.name} (${node.http}, ${node.zone}): ${stateOf(node)}, ${count(node.reactors, "reactor")}${cells}`;
+  return `${node.name} (${node.http}, ${node.zone}): ${stateOf(node)}, ${loadOf(node)}${cells}`;
 }
 
 for (const [enter, leave] of [["pointerover", "pointerout"], ["focusin", "focusout"]]) {
