@@ -1,6 +1,6 @@
 # A late copy of `drop_sink` erased a later commit
 
-**Found by** a model tester of the clients. A model's review added the like for commit, drain and dismiss.
+**Found by** a model tester of the clients. Another showed that a late commit brought a dropped sink back, and a model's review added drain and dismiss.
 
 **How it showed.** The leader was cut off for a second. A client dropped a sink through another node, and committed. The first node then handed its
 copy of the drop to the new leader, and the sink missed frames.
@@ -18,4 +18,5 @@ attempt lets a slow attempt get its wave after a quick one has taken effect.
 command that waits through an election may get 503, and one that lay unread in a socket is not caught. Clients that send `as_of` need upgraded nodes.
 
 **Tests.** `crates/wavefront/tests/late_copies.rs` records our clients' connections, and plays them to the node again later. Also the test in
-`control/fences.rs`, and `tests/finds/clients/late_drop_erases_a_sinks_commit.py`.
+`control/fences.rs`, `test_late_copies_of_commits_and_drops_do_nothing` of the Python client, and `late_drop_erases_a_sinks_commit.py` and
+`late_commit_brings_a_dropped_sink_back.py` in `tests/finds/clients`.

@@ -6,11 +6,23 @@ import re
 import socket
 import subprocess
 import tomllib
+from contextlib import suppress
 
 import pytest
 from conftest import GRAPH, ROOT, eventually
 
-from wavefront import AlreadySaved, Client, HistoryGone, Invalid, NoValue, Rejected, SignalError, Unreachable, Update
+from wavefront import (
+    AlreadySaved,
+    Client,
+    Error,
+    HistoryGone,
+    Invalid,
+    NoValue,
+    Rejected,
+    SignalError,
+    Unreachable,
+    Update,
+)
 
 NOON = 1_609_502_400_000
 
@@ -104,6 +116,27 @@ def test_a_named_sink_goes_on_from_its_commit(client):
     client.drop_sink(name)
     with client.sink("total", name=name) as sink:
         assert next(sink).snapshot
+
+
+def test_late_copies_of_commits_and_drops_do_nothing(client, monkeypatch):
+    transport, sent = client._cluster.transport, []
+    call = transport.call
+    monkeypatch.setattr(transport, "call", lambda *request: sent.append(request) or call(*request))
+
+    def starts_anew_after(copies):
+        for request in copies:
+            with suppress(Error):
+                call(*request)
+        with client.sink("total", name="bills", every_wave=True) as sink:
+            return next(sink).snapshot
+
+    client.drop_sink("bills")
+    drops = len(sent)
+    client.sink("total", name="bills").commit(client.writer().write({"in/a": 1}).wave)
+    commits = sent[drops:]
+    assert not starts_anew_after(sent[:drops])
+    client.drop_sink("bills")
+    assert starts_anew_after(commits)
 
 
 def test_a_quiet_sink_times_out_and_keeps_its_position_fresh(client):

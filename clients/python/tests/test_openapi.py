@@ -63,7 +63,7 @@ def test_the_description_is_valid():
 
 def test_it_has_exactly_the_routers_routes_and_roles():
     source = "".join(path.read_text() for path in (ROOT / "crates/node/src/http").rglob("*.rs"))
-    routes = re.findall(r'\.route\(\s*"([^"]+)",\s*Role::(\w+),(.*)', source)
+    routes = re.findall(r'\.route(?:_with_query)?\(\s*"([^"]+)",\s*Role::(\w+),\s*(.*)', source)
     methods = re.compile(r"\b(get|post|put|patch|delete)\(")
     served = {(path, method, role) for path, role, handlers in routes for method in methods.findall(handlers)}
     assert {(path, method, operation["x-role"]) for path, method, operation in OPERATIONS} == served

@@ -100,7 +100,7 @@ class Client:
 
     def drop_sink(self, name: str) -> None:
         """Forgets a named sink's position, and lets go of the history that was kept for it."""
-        self._cluster.call(Request("DELETE", sink_path(name)))
+        self._cluster.command(Request("DELETE", sink_path(name)), as_of=0)
 
     def status(self) -> dict[str, Any]:
         """One node's view of the cluster."""

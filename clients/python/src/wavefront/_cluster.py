@@ -6,10 +6,10 @@ import threading
 import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, TypeVar
 
-from ._errors import Denied, Error, Invalid, OtherCluster, Unreachable
+from ._errors import Denied, Error, Invalid, OtherCluster, Outdated, Unreachable
 from ._routes import Routes
 from ._search import STEP_S, Search
 from ._transport import OTHER_CLUSTER, Failure, Request, Transport
@@ -71,6 +71,15 @@ class Cluster:
         """Makes a request that is safe to repeat."""
         deadline = deadline_after(self._timeout_s)
         return self.retry(lambda node, patience_s: self.transport.call(node, request, patience_s), deadline)
+
+    def command(self, request: Request, as_of: int) -> None:
+        """Makes a request of which no copy takes effect once this has returned. `as_of` is a wave that is saved."""
+        while True:
+            try:
+                self.call(replace(request, target=f"{request.target}?as_of={as_of}"))
+                return
+            except Outdated as refusal:
+                as_of = refusal.as_of
 
     def retry(self, attempt: Callable[[str, float], T], deadline: float, failures: Failures | None = None) -> T:
         """Calls `attempt` with a node and the seconds to wait for it, until it raises no `Failure`.

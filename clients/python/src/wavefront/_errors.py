@@ -53,6 +53,14 @@ class HistoryGone(Error):
         """The oldest wave to resume after."""
 
 
+class Outdated(Error):
+    """The command did nothing, since it may be a late copy. The client sends it again, so no caller sees this."""
+
+    def __init__(self, message: str, as_of: int) -> None:
+        super().__init__(message)
+        self.as_of = as_of
+
+
 class NoValue(Error):
     """A signal shows an error, or has another type than was asked for."""
 
@@ -67,6 +75,8 @@ def refusal(body: dict[str, Any]) -> Error:
             return Rejected(message, body.get("expected"))
         case "history_gone":
             return HistoryGone(message, body["oldest"])
+        case "outdated":
+            return Outdated(message, body["as_of"])
         case "unauthenticated" | "forbidden":
             return Denied(message)
         case _:

@@ -67,7 +67,7 @@ class Sink:
         """Tells the cluster that this named sink is done with every wave up to this one."""
         if self._name is None:
             raise Invalid("only a named sink can commit")
-        self._cluster.call(post(sink_path(self._name) + "/commit", {"wave": wave}))
+        self._cluster.command(post(sink_path(self._name) + "/commit", {"wave": wave}), as_of=wave)
 
     def close(self) -> None:
         """Ends the subscription. A later call of `next` goes on from the same position."""
