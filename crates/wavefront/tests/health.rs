@@ -51,9 +51,11 @@ fn evicted_nodes_stay_in_sight_until_they_return_or_are_dismissed() {
     evicted(&["n3", "n4"]);
     (0..3).for_each(|index| cluster.kill(index));
     (0..3).for_each(|index| cluster.restart(index).unwrap());
+    // Two may elect a leader while the third has promised a later term, which then takes one more election.
+    cluster.wait_until_ready().unwrap();
     evicted(&["n3", "n4"]);
     assert_eq!(node.get("/v1/status")["health"], "degraded");
-    eventually("the count", || shell.ok("status").contains("3 of 5 nodes are up").then_some(()));
+    assert!(shell.ok("status").contains("3 of 5 nodes are up"));
 
     shell.fails("dismiss n1", "is a member");
     shell.fails("dismiss n9", "no evicted node");
