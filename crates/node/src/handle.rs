@@ -4,7 +4,6 @@ use crate::mailbox::{Mailbox, Message};
 use crate::readers::Readers;
 use crate::selecting::Selector;
 use crate::serving::in_time;
-use parking_lot::RwLock;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -22,7 +21,7 @@ pub struct Handle {
     mailbox: Arc<Mailbox>,
     pub(crate) readers: Arc<Readers>,
     pub(crate) selector: Arc<Selector>,
-    program: Arc<RwLock<Option<Arc<Program>>>>,
+    program: watch::Sender<Option<Arc<Program>>>,
     /// 0 until the node knows it.
     cluster: Arc<AtomicU64>,
     /// Whether the node hears a leader.
@@ -39,7 +38,7 @@ impl Handle {
             mailbox,
             readers,
             selector: Arc::default(),
-            program: Arc::default(),
+            program: watch::Sender::default(),
             cluster: Arc::default(),
             has_leader: Arc::default(),
             has_left: watch::Sender::default(),
@@ -48,7 +47,7 @@ impl Handle {
     }
 
     pub(crate) fn set_program(&self, program: Arc<Program>) {
-        *self.program.write() = Some(program);
+        self.program.send_replace(Some(program));
     }
 
     pub(crate) fn set_cluster(&self, cluster: Option<ClusterId>) {
@@ -62,26 +61,37 @@ impl Handle {
 
     /// The graph in force, with which to resolve names and encode batches.
     pub fn program(&self) -> Result<Arc<Program>, Refusal> {
-        let program = self.program.read().clone();
+        let program = self.program.borrow().clone();
         program.ok_or_else(|| Refusal::Unavailable("this node has not yet joined its cluster".into()))
     }
 
-    /// Like [`program`](Self::program), but fails on a node that has missed a change of the graph.
+    /// Like [`program`](Self::program), but waits for a change that this node has missed, and fails if it is cut off.
     pub async fn fresh_program(&self) -> Result<Arc<Program>, Refusal> {
-        let program = self.program()?;
-        self.confirm(&program).await.map(|()| program)
+        in_time(async {
+            loop {
+                let (mut later, program) = (self.program.subscribe(), self.program()?);
+                match self.confirm(&program).await {
+                    Err(Refusal::Outdated { .. }) => later.changed().await.map_err(|_| halted())?,
+                    outcome => return outcome.map(|()| program),
+                }
+            }
+        })
+        .await
     }
 
     /// Calls a request invalid only if the graph that it was judged by is in force. Otherwise it may be sent again.
     pub async fn stand_by<T>(&self, judged_by: &Program, outcome: Result<T, Refusal>) -> Result<T, Refusal> {
-        if let Err(Refusal::Invalid(_)) = outcome {
-            self.confirm(judged_by).await?;
+        if !matches!(outcome, Err(Refusal::Invalid(_))) {
+            return outcome;
         }
-        outcome
+        match in_time(self.confirm(judged_by)).await {
+            Err(Refusal::Outdated { .. }) => Err(Refusal::Unavailable("the graph has changed".into())),
+            confirmed => confirmed.and(outcome),
+        }
     }
 
     async fn confirm(&self, program: &Program) -> Result<(), Refusal> {
-        in_time(self.command(Command::ConfirmGraph { id: program.edition() })).await
+        self.command(Command::ConfirmGraph { id: program.edition() }).await
     }
 
     /// The limits that a server must check before it calls [`Program::batch`].

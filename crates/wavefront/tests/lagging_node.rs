@@ -66,3 +66,12 @@ fn requests_for_the_new_graph_succeed_on_a_node_that_missed_it() {
 fn so_they_do_with_ingest_shards() {
     assert_serves_the_new_graph(&["ingest_shards=2"]);
 }
+
+#[test]
+fn a_node_without_a_majority_shows_no_graph() {
+    let mut cluster = Cluster::start(3);
+    [1, 2].into_iter().for_each(|index| cluster.kill(index));
+    let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+    let answer = agent.get(format!("http://{}/v1/graph", cluster.node(0).0)).call();
+    assert!(matches!(answer, Err(ureq::Error::StatusCode(503))), "{answer:?}");
+}

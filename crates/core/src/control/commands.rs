@@ -19,7 +19,7 @@ impl Leader {
         }
         let outcome = match command {
             Command::ConfirmGraph { id } if id != self.program.edition() => {
-                return Err(Refusal::Unavailable("the graph has changed".into()));
+                return Err(Refusal::Outdated { as_of: wave });
             }
             Command::CommitSink { wave, .. } if wave > self.sequencer.last => {
                 Err(format!("wave {wave} is yet to come: commit a wave that the sink has received"))

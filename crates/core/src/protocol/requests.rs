@@ -71,7 +71,7 @@ pub enum Command {
     Dismiss {
         node: String,
     },
-    /// Changes nothing. It is refused, as one to send again, unless this [edition](Program::edition) is in force.
+    /// Changes nothing. It is refused as outdated unless this [edition](Program::edition) is in force.
     ConfirmGraph {
         id: u64,
     },

@@ -48,7 +48,7 @@ pub async fn show(State(handle): State<Handle>) -> ApiResult {
         id: u64,
         graph: GraphSpec,
     }
-    let program = handle.program()?;
+    let program = handle.fresh_program().await?;
     let print = move || to_json(&GraphJson { id: program.edition(), graph: program.graph().to_spec() });
     Ok(json_response(aside_if(true, print).await))
 }
