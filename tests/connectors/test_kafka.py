@@ -1,6 +1,9 @@
 import json
+import re
 import signal
+import time
 
+import pytest
 from confluent_kafka import OFFSET_BEGINNING, Consumer, Producer, TopicPartition
 
 from processes import PATIENCE_S, Cluster, Json, Lab, Witness, load, meters, torment, until, without_repeats
@@ -27,6 +30,10 @@ def publish(broker: Tansu, *payloads: str) -> None:
     for payload in payloads:
         device.produce("meters", payload.encode(), b"1", partition=0)
     assert device.flush(PATIENCE_S) == 0
+
+
+def offsets(cluster: Cluster) -> list[int]:
+    return [position % 10**14 for position in cluster.read("kafka/*").values()]
 
 
 def records(broker: Tansu, topic: str) -> list[bytes]:
@@ -57,7 +64,7 @@ def test_totals_are_exact_through_kills_and_restarts(lab: Lab) -> None:
     stored = records(broker, "meters")
     values = [value for payload in stored if payload.startswith(b"[") for value in json.loads(payload)]
     unusable = sorted(payload.decode() for payload in stored if payload.startswith(b"noise"))
-    connector.while_running(lambda: sum(cluster.read("kafka/*").values()) == len(stored))
+    connector.while_running(lambda: sum(offsets(cluster)) == len(stored))
     sent = {"all/total": sum(values), "all/count": len(values)}
     assert cluster.read("all/*,unusable") == sent | {"unusable": len(unusable)}
     assert sorted(entry["payload"] for entry in cluster.set_aside("kafka")) == unusable
@@ -83,7 +90,7 @@ def test_a_connector_that_wakes_after_another_took_over_counts_nothing(lab: Lab)
     old.child.send_signal(signal.SIGCONT)
     old.fails("taken over")
     publish(broker, "1000")
-    new.while_running(lambda: cluster.read("kafka/*")["kafka/grid/meters/0"] == 4)
+    new.while_running(lambda: offsets(cluster) == [4, 0, 0])
     assert cluster.read("m/1") == {"m/1": 1111}
 
 
@@ -97,6 +104,68 @@ def test_an_offset_without_a_home_or_outside_the_topic_stops_it(lab: Lab) -> Non
     cluster.connect("kafka", set_up).fails("should go on at offset 4")
     cluster.run("write", "kafka/grid/meters/0", 1)
     cluster.connect("kafka", set_up).while_running(lambda: cluster.read("m/1") == {"m/1": 110})
+
+
+@pytest.mark.parametrize("stamps", ["rising", "equal", "a few far ahead"])
+def test_a_backlog_counts_whole_though_the_source_remembers_little(lab: Lab, stamps: str) -> None:
+    sources = [source | {"merge": "last", "remember": 100} for source in GRAPH["sources"][:8]]
+    broker, cluster = Tansu(lab, TOPICS), Cluster(lab, GRAPH | {"sources": sources + GRAPH["sources"][8:]})
+    device, start_ms = producer(broker), int(time.time() - 3600) * 1000
+
+    def send(numbers: range) -> None:
+        for number in numbers:
+            is_ahead = stamps == "a few far ahead" and number % 500 == 7
+            stamp = start_ms + (0 if stamps == "equal" else number) + is_ahead * 10**9
+            payload = json.dumps({"at": start_ms + number, "wh": 1}).encode()
+            device.produce("meters", payload, b"1", partition=number % PARTITIONS, timestamp=stamp)
+        assert device.flush(PATIENCE_S) == 0
+
+    send(range(3000))
+    connector = cluster.connect("kafka", head(broker.address) + IN + 'time = "at"\nvalue = "wh"\n')
+    connector.while_running(lambda: sum(offsets(cluster)) == 3000)
+    connector.child.send_signal(signal.SIGSTOP)
+    send(range(3000, 6000))
+    connector.child.send_signal(signal.SIGCONT)
+    connector.while_running(lambda: sum(offsets(cluster)) == 6000)
+    assert cluster.read("all/total") == {"all/total": 6000}
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP])
+def test_another_log_with_the_same_offsets_stops_it_and_the_remedy_counts_nothing(
+    lab: Lab, how: signal.Signals
+) -> None:
+    broker, cluster = Tansu(lab, TOPICS), Cluster(lab, GRAPH)
+    connector = cluster.connect("kafka", head(broker.address) + IN)
+    publish(broker, "1", "1")
+    connector.while_running(lambda: cluster.read("m/1") == {"m/1": 2})
+    connector.child.send_signal(how)
+    broker.process.stop()
+    for file in lab.folder.glob("tansu.db*"):
+        file.unlink()
+    broker.restart()
+    broker.ask("topic", "create", "meters", "--partitions", str(PARTITIONS))
+    publish(broker, "1", "1", "10")
+    connector.child.send_signal(signal.SIGCONT)
+    if how == signal.SIGKILL:
+        connector.start()
+    connector.fails("made again, restored")
+    (remedy,) = re.findall("`wavefront (.*?)`", connector.log())
+    cluster.run(*remedy.split())
+    connector.start()
+    publish(broker, "100")
+    connector.while_running(lambda: offsets(cluster) == [4, 0, 0])
+    assert cluster.read("m/1") == {"m/1": 102}
+
+
+def test_a_topic_that_is_deleted_stops_it_with_the_cause(lab: Lab) -> None:
+    broker, cluster = Tansu(lab, TOPICS), Cluster(lab, GRAPH)
+    connector = cluster.connect("kafka", head(broker.address) + IN)
+    publish(broker, "1")
+    connector.while_running(lambda: cluster.read("m/1") == {"m/1": 1})
+    connector.stop()
+    broker.ask("topic", "delete", "meters")
+    connector.start()
+    connector.fails('cannot use the topic "meters"')
 
 
 def test_tls_and_credentials(lab: Lab) -> None:

@@ -5,6 +5,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
 use std::fs::{File, OpenOptions};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
@@ -15,6 +16,8 @@ pub struct Entry {
     topic: String,
     #[serde(flatten)]
     place: Option<Place>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    timestamp_ms: Option<i64>,
     /// One for each reading that does not count.
     causes: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -22,7 +25,7 @@ pub struct Entry {
     payload: Content,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Hash, Serialize, Deserialize)]
 #[serde(untagged)]
 enum Content {
     Text(String),
@@ -37,7 +40,7 @@ impl Entry {
         };
         let (time, topic) = (format!("{:.3}", jiff::Timestamp::now()), message.topic.clone());
         let (key, payload) = (message.key.as_deref().map(content), content(&message.payload));
-        Self { time, topic, place: message.place, causes, key, payload }
+        Self { time, topic, place: message.place, timestamp_ms: message.timestamp_ms, causes, key, payload }
     }
 }
 
@@ -77,8 +80,11 @@ impl AsideFile {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             outcome => Some(outcome.with_context(|| format!("cannot read {:?}", self.0))?),
         };
-        let mut seen = HashSet::new();
-        let mut is_new = move |entry: &Entry| entry.place.is_none_or(|place| seen.insert((entry.topic.clone(), place)));
+        // In a topic that was made again, another record has the same place.
+        let (mut seen, hasher) = (HashSet::new(), RandomState::new());
+        let mut is_new = move |Entry { topic, place, timestamp_ms, key, payload, .. }: &Entry| {
+            place.is_none_or(|place| seen.insert((place, hasher.hash_one((topic, timestamp_ms, key, payload)))))
+        };
         let lines = file.into_iter().flat_map(|file| BufReader::new(file).split(b'\n'));
         Ok(lines.filter_map(move |line| match line {
             Ok(line) => serde_json::from_slice(&line).ok().filter(&mut is_new).map(Ok),
@@ -90,6 +96,18 @@ impl AsideFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn records_that_only_share_their_place_are_all_listed() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = AsideFile(dir.path().join("aside"));
+        let entries = [(1, "old"), (1, "new"), (2, "new"), (2, "new")].map(|(ms, payload)| {
+            let (place, timestamp_ms) = (Some(Place { partition: 0, offset: 0 }), Some(ms));
+            Entry::new(&Message { place, timestamp_ms, payload: payload.into(), ..Message::default() }, vec!["".into()])
+        });
+        file.append(&entries).unwrap();
+        assert_eq!(file.entries().unwrap().count(), 3);
+    }
 
     #[test]
     fn a_crash_at_any_byte_costs_no_entry_and_repeats_none() {

@@ -1,8 +1,9 @@
 //! The sources that a connector may write, in one graph.
 
+use crate::retry::patiently;
 use anyhow::{Result, anyhow};
-use std::collections::HashMap;
-use wavefront_client::{Client, SignalInfo};
+use std::collections::{BTreeSet, HashMap};
+use wavefront_client::{Client, Error, SignalInfo};
 use wavefront_graph::{Kinds, Value};
 
 pub struct Catalog {
@@ -19,15 +20,33 @@ impl Catalog {
 
     pub async fn load(client: &Client, patterns: &[String], kinds: &Kinds) -> Result<Self> {
         let patterns: Vec<_> = patterns.iter().map(String::as_str).collect();
-        let (signals, graph) = crate::retry::patiently(async || client.signals(&patterns).await).await?;
-        Ok(Self::of(signals, graph, kinds.clone()))
+        if let Some((signals, graph)) = resolve(client, &patterns).await? {
+            return Ok(Self::of(signals, graph, kinds.clone()));
+        }
+        loop {
+            let (mut signals, mut graphs) = (vec![], BTreeSet::new());
+            for pattern in &patterns {
+                let Some((found, graph)) = resolve(client, &[pattern]).await? else {
+                    tracing::warn!(event = "no_source", pattern, "the graph has no such source");
+                    continue;
+                };
+                signals.extend(found);
+                graphs.insert(graph);
+            }
+            if graphs.len() <= 1 {
+                return Ok(Self::of(signals, graphs.pop_first().unwrap_or_default(), kinds.clone()));
+            }
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.sources.is_empty()
     }
 
     /// Asks for one name only, since a meter that stays unknown brings this about in every batch.
     pub async fn is_current(&self, client: &Client) -> bool {
         let Some(name) = self.sources.keys().next() else { return false };
-        let answer = crate::retry::patiently(async || client.signals(&[name]).await).await;
-        answer.is_ok_and(|(_, graph)| graph == self.graph)
+        matches!(resolve(client, &[name]).await, Ok(Some((_, graph))) if graph == self.graph)
     }
 
     pub fn find(&self, name: &str) -> Result<&SignalInfo> {
@@ -42,6 +61,14 @@ impl Catalog {
     /// The cluster would refuse a whole batch for one bad value.
     pub fn admit(&self, source: &SignalInfo, value: Value) -> Result<Value> {
         self.kinds.admit(&source.value_type, value).map_err(|cause| anyhow!("the source {:?}: {cause}", source.name))
+    }
+}
+
+/// None if one of the patterns matches nothing.
+async fn resolve(client: &Client, patterns: &[&str]) -> Result<Option<(Vec<SignalInfo>, u64)>> {
+    match patiently(async || client.signals(patterns).await).await {
+        Err(Error::Invalid(_)) => Ok(None),
+        outcome => Ok(Some(outcome?)),
     }
 }
 

@@ -163,15 +163,36 @@ impl Config {
         }
     }
 
+    /// `[librdkafka]` may switch TLS on, but neither TLS nor its checks off.
+    fn has_tls(&self) -> Result<bool> {
+        let is_one_of = |key, values: &[&str]| {
+            self.librdkafka.get(key).map(|given| values.iter().any(|value| given.trim().eq_ignore_ascii_case(value)))
+        };
+        let checks: [(_, &[_]); _] = [
+            ("enable.ssl.certificate.verification", &["true", "t", "1"]),
+            ("ssl.endpoint.identification.algorithm", &["https"]),
+        ];
+        for (key, values) in checks {
+            ensure!(is_one_of(key, values) != Some(false), "certificates are always checked: take {key:?} out");
+        }
+        let has_tls = is_one_of("security.protocol", &["ssl", "sasl_ssl"]).unwrap_or(self.tls.is_some());
+        ensure!(has_tls || self.tls.is_none(), "\"security.protocol\" would switch [tls] off: take one of them out");
+        Ok(has_tls)
+    }
+
     fn check_access(&self) -> Result<()> {
         let is_local = |host: &str| host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-        let is_private =
-            self.tls.is_some() || self.trusted_network || self.servers()?.iter().all(|(host, _)| is_local(host));
         let has_password = self.password_file.is_some();
-        ensure!(
-            is_private || !has_password,
-            "the password would cross the network unprotected: add a [tls] table, or `trusted_network = true`"
-        );
+        let is_secret = |key: &String| key == "sasl.password" || key.starts_with("sasl.oauthbearer.");
+        let has_secret = has_password || self.librdkafka.keys().any(is_secret);
+        if !self.has_tls()? && !self.trusted_network && has_secret {
+            let remedy = "add a [tls] table, or `trusted_network = true`";
+            ensure!(
+                self.protocol != Protocol::Kafka,
+                "the password would go unprotected to every broker that `server` names, wherever it is: {remedy}"
+            );
+            ensure!(is_local(self.servers()?[0].0), "the password would cross the network unprotected: {remedy}");
+        }
         ensure!(self.username.is_some() || !has_password && self.protocol != Protocol::Postgres, "add a `username`");
         let is_paired = |tls: &Tls| tls.certificate.is_some() == tls.key.is_some();
         ensure!(self.tls.as_ref().is_none_or(is_paired), "[tls] takes both `certificate` and `key`, or neither");
@@ -182,7 +203,7 @@ impl Config {
 /// What the connector will do, a line for each thing.
 impl fmt::Display for Config {
     fn fmt(&self, text: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let tls = if self.tls.is_some() { "with" } else { "without" };
+        let tls = if self.has_tls().unwrap_or_default() { "with" } else { "without" };
         writeln!(text, "{} at {}, {tls} TLS", self.identity(), self.server)?;
         self.routes.iter().try_for_each(|route| writeln!(text, "in: {route}"))?;
         let Some(out) = &self.out else { return Ok(()) };
@@ -229,6 +250,27 @@ mod tests {
         for (protocol, text, cause) in cases {
             let said = format!("{:#}", load(protocol, &text).unwrap_err());
             assert!(said.contains(cause), "{text}\nexpected {cause:?}, got {said:?}");
+        }
+    }
+
+    #[test]
+    fn kafka_sends_no_secret_without_tls_and_checks_every_certificate() {
+        let file = |rest: &str| format!("{HEAD}{rest}\n[[in]]\ntopic = 'a'\nsource = 'a'");
+        let login = |rest: &str| file(&format!("username = 'u'\npassword_file = 'p'\n{rest}"));
+        let refused = [
+            (login(""), "every broker"),
+            (file("[librdkafka]\n'security.protocol' = 'sasl_plaintext'\n'sasl.password' = 'p'"), "every broker"),
+            (file("[librdkafka]\n'sasl.oauthbearer.client.secret' = 'p'"), "every broker"),
+            (login("[tls]\n[librdkafka]\n'security.protocol' = 'SASL_PLAINTEXT'"), "switch [tls] off"),
+            (login("[tls]\n[librdkafka]\n'enable.ssl.certificate.verification' = 'F'"), "always checked"),
+            (login("[tls]\n[librdkafka]\n'ssl.endpoint.identification.algorithm' = 'none'"), "always checked"),
+        ];
+        for (text, cause) in refused {
+            let said = format!("{:#}", load(Kafka, &text).unwrap_err());
+            assert!(said.contains(cause), "{text}\nexpected {cause:?}, got {said:?}");
+        }
+        for rest in ["trusted_network = true", "[tls]", "[librdkafka]\n'security.protocol' = 'SASL_SSL'"] {
+            load(Kafka, &login(rest)).unwrap();
         }
     }
 

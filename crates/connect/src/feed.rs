@@ -2,7 +2,7 @@
 
 use crate::Connector;
 use crate::config::Out;
-use crate::retry::patiently;
+use crate::retry::{awaiting, patiently};
 use anyhow::{Result, anyhow};
 use futures_util::FutureExt;
 use std::time::{Duration, Instant};
@@ -44,7 +44,7 @@ impl Feed {
     /// Calls `deliver` with each run of frames, which is never empty, until that fails.
     pub async fn run(mut self, mut deliver: impl AsyncFnMut(&[Frame]) -> Result<()>) -> Result<()> {
         loop {
-            let frames = self.next().await.map_err(|error| match error {
+            let frames = awaiting("the next wave", self.next()).await.map_err(|error| match error {
                 Error::HistoryGone { .. } => anyhow!(
                     "the cluster no longer has the waves that come next: to skip them, run once with --from-snapshot"
                 ),

@@ -1,14 +1,11 @@
 //! Saves messages in the cluster, or sets them aside.
-//!
-//! A connector has one writer, with one batch under way. Each `seq` is saved once, so it works as a compare-and-swap: a
-//! batch is saved only if no other process has saved one under that name since this one last did.
 
 use crate::Connector;
 use crate::aside::Entry;
 use crate::catalog::Catalog;
 use crate::message::{Message, Place};
-use crate::retry::patiently;
-use anyhow::{Context, Result, bail, ensure};
+use crate::sole_writer::SoleWriter;
+use anyhow::{Context, Result, ensure};
 use std::collections::BTreeMap;
 use wavefront_client::{Batch, Error};
 use wavefront_graph::{Merge, SignalId, Update, Value};
@@ -23,9 +20,9 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 pub struct Ingest<'a> {
     connector: &'a Connector,
-    seq: u64,
+    writer: SoleWriter<'a>,
     catalog: Catalog,
-    /// The sources that hold Kafka's offsets, by name.
+    /// The sources that hold Kafka's positions, by name.
     positions: BTreeMap<String, SignalId>,
     counter: Option<SignalId>,
 }
@@ -39,24 +36,27 @@ struct Draft {
 
 impl<'a> Ingest<'a> {
     /// Once this returns, no batch that an earlier process left under way can be saved, and a read shows all that were.
-    pub async fn take_over(connector: &'a Connector, positions: impl Iterator<Item = String>) -> Result<Self> {
+    pub async fn take_over(connector: &'a Connector) -> Result<Self> {
         connector.config.aside_file().append(&[])?;
-        let positions = positions.map(|name| (name, SignalId(0))).collect();
-        let catalog = Catalog::of(vec![], 0, connector.kinds.clone());
-        let mut ingest = Self { connector, seq: 0, catalog, positions, counter: None };
+        let catalog = Catalog::load(&connector.client, &source_patterns(connector), &connector.kinds).await?;
+        ensure!(!catalog.is_empty(), "the graph has no source for any [[in]]: {:?}", source_patterns(connector));
+        let writer = SoleWriter::take_over(&connector.client, connector.config.identity()).await?;
+        let mut ingest = Self { connector, writer, catalog, positions: BTreeMap::new(), counter: None };
         ingest.load_catalog().await?;
-        loop {
-            ingest.seq = ingest.next_seq().await?;
-            match ingest.write(Batch::new()).await {
-                Ok(()) => return Ok(ingest),
-                Err(error) => ensure!(ingest.next_seq().await? != ingest.seq, error),
-            }
-        }
+        Ok(ingest)
     }
 
-    /// Returns once every reading is saved or set aside, and for Kafka the offsets with them.
-    pub async fn save(&mut self, mut messages: &[Message]) -> Result<()> {
-        while !messages.is_empty() {
+    /// Names the sources that hold Kafka's positions, and makes sure that they are still this process's to write.
+    pub async fn keep_positions(&mut self, names: impl Iterator<Item = String>) -> Result<()> {
+        self.writer.check().await?;
+        self.positions = names.map(|name| (name, SignalId(0))).collect();
+        self.load_catalog().await
+    }
+
+    /// Saves or sets aside as many of the first messages as fit one batch, and for Kafka their positions with them.
+    /// Tells how many that was.
+    pub async fn save_some(&mut self, messages: &[Message]) -> Result<usize> {
+        loop {
             let draft = self.draft(messages)?;
             if !draft.aside.is_empty() {
                 // A newer graph may have the source, or give it another type.
@@ -65,17 +65,20 @@ impl<'a> Ingest<'a> {
                 }
                 self.connector.config.aside_file().append(&draft.aside)?;
             }
-            let Err(error) = self.write(Batch::of_updates(self.catalog.graph, draft.updates.into_iter())).await else {
-                messages = &messages[draft.messages..];
-                continue;
-            };
-            ensure!(self.next_seq().await? <= self.seq, "another connector with this `name` has taken over");
-            // Any other error leaves open whether the batch is saved, which only the next start can find out.
-            if !matches!(error, Error::Rejected(_)) || !self.follow_graph().await? {
-                bail!("the cluster refused a batch: {error}");
+            if self.write(draft.updates).await? {
+                return Ok(draft.messages);
             }
         }
-        Ok(())
+    }
+
+    /// For positions that have moved without a record.
+    pub async fn save_positions(&mut self, moved: &[(&str, i64)]) -> Result<()> {
+        loop {
+            let updates = moved.iter().map(|&(name, position)| plain(self.positions[name], position)).collect();
+            if moved.is_empty() || self.write(updates).await? {
+                return Ok(());
+            }
+        }
     }
 
     pub fn position_name(connector: &Connector, topic: &str, partition: i32) -> String {
@@ -83,24 +86,23 @@ impl<'a> Ingest<'a> {
     }
 
     fn draft(&self, messages: &[Message]) -> Result<Draft> {
-        let (mut draft, mut bytes, mut offsets) = (Draft::default(), 0, BTreeMap::new());
+        let (mut draft, mut bytes, mut positions) = (Draft::default(), 0, BTreeMap::new());
         for message in messages {
             bytes += self.add(message, &mut draft);
             draft.messages += 1;
-            if let Some(Place { partition, offset }) = message.place {
-                offsets.insert((&message.topic, partition), offset + 1);
+            if let Some(Place { partition, .. }) = message.place {
+                positions.insert((&message.topic, partition), message.position);
             }
             if bytes >= BATCH_BYTES {
                 break;
             }
         }
-        let update = |source, value| Update { source, key: 0, value: Value::Int(value), at_ms: None, revision: 0 };
-        for ((topic, partition), next) in offsets {
+        for ((topic, partition), next) in positions {
             let source = self.positions.get(&Self::position_name(self.connector, topic, partition));
-            draft.updates.push(update(*source.context("a record came from a partition that was not asked for")?, next));
+            draft.updates.push(plain(*source.context("a record came from a partition that was not asked for")?, next));
         }
         let counter = self.counter.filter(|_| !draft.aside.is_empty());
-        draft.updates.extend(counter.map(|counter| update(counter, draft.aside.len() as i64)));
+        draft.updates.extend(counter.map(|counter| plain(counter, draft.aside.len() as i64)));
         Ok(draft)
     }
 
@@ -131,19 +133,22 @@ impl<'a> Ingest<'a> {
         bytes
     }
 
-    async fn write(&mut self, batch: Batch) -> Result<(), Error> {
-        let Connector { client, config, .. } = self.connector;
-        client.named_writer(&config.identity(), self.seq).write(batch).await?;
-        self.seq += 1;
-        Ok(())
-    }
-
-    async fn next_seq(&self) -> Result<u64, Error> {
-        patiently(async || self.connector.client.next_seq(&self.connector.config.identity()).await).await
+    /// False if the updates must be drafted anew, for another graph.
+    async fn write(&mut self, updates: Vec<Update>) -> Result<bool> {
+        let Err(error) = self.writer.write(Batch::of_updates(self.catalog.graph, updates.into_iter())).await else {
+            return Ok(true);
+        };
+        self.writer.check().await?;
+        // Any other error leaves open whether the batch is saved, which only the next start can find out.
+        ensure!(
+            matches!(error, Error::Rejected(_)) && self.follow_graph().await?,
+            "the cluster refused a batch: {error}"
+        );
+        Ok(false)
     }
 
     /// Tells whether the graph had changed.
-    async fn follow_graph(&mut self) -> Result<bool> {
+    pub async fn follow_graph(&mut self) -> Result<bool> {
         let known = self.catalog.graph;
         if !self.catalog.is_current(&self.connector.client).await {
             self.load_catalog().await?;
@@ -153,7 +158,7 @@ impl<'a> Ingest<'a> {
 
     async fn load_catalog(&mut self) -> Result<()> {
         let Connector { client, config, kinds, .. } = self.connector;
-        let mut patterns: Vec<_> = config.routes.iter().map(|route| route.source.with("*")).collect();
+        let mut patterns = source_patterns(self.connector);
         patterns.extend(config.set_aside_counter.clone());
         patterns.extend(self.positions.first_key_value().map(|_| format!("{}/*", config.identity())));
         self.catalog = Catalog::load(client, &patterns, kinds).await?;
@@ -173,4 +178,12 @@ impl<'a> Ingest<'a> {
         self.counter = config.set_aside_counter.as_ref().map(|name| reserve(name, Merge::Sum)).transpose()?;
         Ok(())
     }
+}
+
+fn source_patterns(connector: &Connector) -> Vec<String> {
+    connector.config.routes.iter().map(|route| route.source.with("*")).collect()
+}
+
+fn plain(source: SignalId, value: i64) -> Update {
+    Update { source, key: 0, value: Value::Int(value), at_ms: None, revision: 0 }
 }

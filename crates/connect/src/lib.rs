@@ -20,6 +20,7 @@ mod mqtt;
 mod postgres;
 mod retry;
 mod route;
+mod sole_writer;
 mod template;
 #[cfg(any(feature = "mqtt", feature = "postgres"))]
 mod tls;

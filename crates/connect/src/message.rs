@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 pub struct Message {
     pub topic: String,
     pub payload: Bytes,
-    /// Only Kafka's records have these three.
+    /// Only Kafka's records have these four.
     pub place: Option<Place>,
     pub key: Option<Bytes>,
     pub timestamp_ms: Option<i64>,
+    /// What its partition's source holds once it is saved.
+    pub position: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

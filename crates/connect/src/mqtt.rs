@@ -43,7 +43,7 @@ type Delivery = (Message, (Option<ManualAck>, OwnedSemaphorePermit));
 
 pub async fn input(connector: &Connector) -> Result<()> {
     let config = &connector.config;
-    let mut ingest = Ingest::take_over(connector, std::iter::empty()).await?;
+    let mut ingest = Ingest::take_over(connector).await?;
     let connect = async || {
         let mut options = options(config, "in")?;
         options.set_clean_start(false).set_session_expiry_interval(Some(SESSION_NEVER_EXPIRES));
@@ -68,7 +68,10 @@ pub async fn input(connector: &Connector) -> Result<()> {
             let mut run = vec![];
             while unsaved.recv_many(&mut run, usize::MAX).await > 0 {
                 let (messages, receipts): (Vec<_>, Vec<_>) = run.drain(..).unzip();
-                ingest.save(&messages).await?;
+                let mut saved = 0;
+                while saved < messages.len() {
+                    saved += ingest.save_some(&messages[saved..]).await?;
+                }
                 // On a broken connection this does nothing, and the messages come again.
                 receipts.into_iter().filter_map(|(ack, _)| ack).for_each(|ack| _ = client.try_manual_ack(ack));
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use wavefront_client::Error;
 
 const PAUSE: Duration = Duration::from_millis(250);
+const LOG_WAIT_EVERY: Duration = Duration::from_secs(10);
 
 /// Marks an error after which a new connection may do better.
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +47,17 @@ pub async fn patiently<T>(mut call: impl AsyncFnMut() -> Result<T, Error>) -> Re
         match call().await {
             Err(error @ Error::Unreachable(_)) => tracing::warn!(event = "cluster_unreachable", "{error}"),
             outcome => return outcome,
+        }
+    }
+}
+
+/// Logs for as long as a writer or a sink waits, since those try again in silence.
+pub async fn awaiting<T>(what: &str, outcome: impl Future<Output = T>) -> T {
+    let mut outcome = std::pin::pin!(outcome);
+    loop {
+        match tokio::time::timeout(LOG_WAIT_EVERY, &mut outcome).await {
+            Ok(outcome) => return outcome,
+            Err(_) => tracing::warn!(event = "cluster_unreachable", "the cluster is away or slow: waiting for {what}"),
         }
     }
 }

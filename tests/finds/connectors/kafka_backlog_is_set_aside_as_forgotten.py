@@ -27,7 +27,7 @@ def test(lab):
         connector.stop()
 
     def is_read(count):
-        return sum(cluster.read("kafka/*").values()) >= count
+        return sum(cluster.offsets()) >= count
 
     producer = Producer({"bootstrap.servers": broker.address, "log_level": 0})
     for n in range(READINGS):

@@ -15,7 +15,7 @@ def test(lab):
     cluster.connect("kafka", set_up + f'time = "{path}0"\nvalue = "{path}1"\n')
     pair = [AN_HOUR_AGO_MS, 812]
     broker.publish("meters", [json.dumps({"r": pair} if lab.control else pair)])
-    need(lambda: cluster.value("kafka/grid/meters/0") == 1, "the record")
+    need(lambda: cluster.offsets() == [1], "the record")
     got = cluster.value("wh"), len(cluster.set_aside("kafka"))
     return verdict(
         got in [(812, 0), (0, 1)], "wh = 812, or 0 with the record set aside", "wh = {}, {} set aside".format(*got)

@@ -1,0 +1,316 @@
+//! Reads topics. Each partition's position is the value of a source, and is written in the same batch as its updates.
+//!
+//! A source remembers only so many readings, so partitions must not run ahead of each other. They are read in rounds:
+//! each asks where they end, and takes the records up to there in the order of their timestamps.
+//!
+//! The library reconnects by itself, and would read on in whatever log it finds. So a broken connection or a long
+//! pause ends the session, and the next begins with a look at the records that were counted last.
+
+use super::log::Log;
+use super::partition::Partition;
+use super::{Partitions, settings};
+use crate::Connector;
+use crate::ingest::Ingest;
+use crate::message::{Message, Place};
+use crate::retry::{Lost, patiently, reconnecting};
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::select_all;
+use rdkafka::consumer::stream_consumer::StreamPartitionQueue;
+use rdkafka::consumer::{Consumer, ConsumerContext, StreamConsumer};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
+use rdkafka::message::Message as _;
+use rdkafka::{ClientContext, Offset, TopicPartitionList};
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::task::unconstrained;
+use tokio::time::timeout;
+use wavefront_client::Error;
+
+const LOOK_FOR_PARTITIONS_EVERY: Duration = Duration::from_secs(10);
+/// A marker moves a partition on without waking its reader.
+const LOOK_FOR_MARKERS_EVERY: Duration = Duration::from_millis(20);
+const SETTLE_EVERY: Duration = Duration::from_millis(250);
+/// A topic can be replaced unseen while its reader stands still.
+const STANDSTILL_MAX: Duration = Duration::from_secs(1);
+/// Compaction can leave a log without its last records. A fetch that finds one returns long before this.
+const EMPTY_TAIL_AFTER: Duration = Duration::from_secs(5);
+/// Records that wait are saved together, up to about this many, or this size.
+const RUN_RECORDS: usize = 20_000;
+const RUN_BYTES: usize = 16 << 20;
+/// What is fetched ahead of all partitions together, and at least of each.
+const AHEAD_KIB: usize = 64 << 10;
+const AHEAD_KIB_MIN: usize = 1 << 10;
+
+/// The library would log the end of a partition as an error. Each real error ends a session, and is logged then.
+struct Quiet;
+
+impl ConsumerContext for Quiet {}
+
+impl ClientContext for Quiet {
+    fn error(&self, _: KafkaError, _: &str) {}
+}
+
+struct Reader {
+    queue: StreamPartitionQueue<Quiet>,
+    partition: Partition,
+    /// The library's last word was that there is no more.
+    is_at_end: bool,
+}
+
+struct Session {
+    /// In the order of `all`.
+    readers: Vec<Reader>,
+    all: Partitions,
+    consumer: Arc<StreamConsumer<Quiet>>,
+    log: Log,
+    /// None until there is progress, so that even a very slow cluster gets some from each session.
+    looked_at: Option<Instant>,
+}
+
+pub async fn input(connector: &Connector) -> Result<()> {
+    let mut asking = settings(&connector.config, &[])?;
+    asking.set("isolation.level", "read_committed").remove("group.id");
+    let topics: BTreeSet<_> = connector.config.routes.iter().map(|route| route.topic.clone()).collect();
+    let mut ingest = None;
+    reconnecting(
+        &connector.config.server,
+        async || Log::open(&asking, &topics).await,
+        async |log| {
+            let all = log.partitions().await?;
+            let names: Vec<_> =
+                all.iter().map(|(topic, number)| Ingest::position_name(connector, topic, *number)).collect();
+            saved_positions(connector, &names).await?;
+            let ingest = match &mut ingest {
+                Some(ingest) => ingest,
+                none => none.insert(Ingest::take_over(connector).await?),
+            };
+            ingest.keep_positions(names.iter().cloned()).await?;
+            Session::begin(connector, log, all, names).await?.run(ingest).await
+        },
+    )
+    .await
+}
+
+async fn saved_positions(connector: &Connector, names: &[String]) -> Result<Vec<i64>> {
+    let pattern = format!("{}/*", connector.config.identity());
+    let frame = match patiently(async || connector.client.read([&pattern]).await).await {
+        Err(Error::Invalid(_)) => None,
+        outcome => Some(outcome?),
+    };
+    let get = |name: &String| frame.as_ref()?.get(name);
+    let missing = names.iter().filter(|name| get(name).is_none());
+    let missing: Vec<_> = missing.map(|name| format!("{{ name = {name:?} }},")).collect();
+    ensure!(missing.is_empty(), "add a source for each partition's offset to the graph:\n{}", missing.join("\n"));
+    Ok(names.iter().filter_map(get).collect::<Result<_, _>>()?)
+}
+
+impl Session {
+    async fn begin(connector: &Connector, log: Log, all: Partitions, names: Vec<String>) -> Result<Self> {
+        let saved = saved_positions(connector, &names).await?;
+        let (firsts, ends) = (log.offsets(&all, Offset::Beginning).await?, log.offsets(&all, Offset::End).await?);
+        let (mut partitions, mut causes) = (vec![], vec![]);
+        for (at, name) in names.into_iter().enumerate() {
+            match Partition::resume(name, saved[at], firsts[at]..ends[at]) {
+                Ok(partition) => partitions.push(partition),
+                Err(cause) => causes.push(cause.to_string()),
+            }
+        }
+        ensure!(causes.is_empty(), causes.join("\n"));
+
+        let ahead_kib = (AHEAD_KIB / all.len().max(1)).max(AHEAD_KIB_MIN).to_string();
+        let defaults = [
+            ("fetch.queue.backoff.ms", "10"),
+            ("fetch.wait.max.ms", "100"),
+            ("queued.max.messages.kbytes", &ahead_kib),
+        ];
+        let mut settings = settings(&connector.config, &defaults)?;
+        // The library wants a group's name, but no group is joined and no offset is committed to it.
+        settings.set("group.id", format!("wavefront-{}", connector.config.name)).set("enable.auto.commit", "false");
+        settings.set("isolation.level", "read_committed").set("auto.offset.reset", "error");
+        let consumer =
+            Arc::new(settings.set("enable.partition.eof", "true").create_with_context::<_, StreamConsumer<_>>(Quiet)?);
+        let (mut readers, mut assignment) = (vec![], TopicPartitionList::new());
+        for ((topic, number), partition) in all.iter().zip(partitions) {
+            assignment.add_partition_offset(topic, *number, Offset::Offset(partition.read_to()))?;
+            // Before the assignment, or the first records would go to the consumer's own queue.
+            let queue = consumer.split_partition_queue(topic, *number).context("the library has no queue for it")?;
+            readers.push(Reader { queue, partition, is_at_end: false });
+        }
+        consumer.assign(&assignment)?;
+        Ok(Self { readers, all, consumer, log, looked_at: None })
+    }
+
+    async fn run(mut self, ingest: &mut Ingest<'_>) -> Result<()> {
+        self.settle(ingest).await?;
+        tracing::info!(event = "subscribed", partitions = self.all.len());
+        let (mut listed_at, mut settled_at) = (Instant::now(), Instant::now());
+        loop {
+            self.round(ingest).await?;
+            loop {
+                if settled_at.elapsed() >= SETTLE_EVERY {
+                    self.settle(ingest).await?;
+                    settled_at = Instant::now();
+                }
+                if listed_at.elapsed() >= LOOK_FOR_PARTITIONS_EVERY {
+                    ensure!(self.log.partitions().await? == self.all, doubt("a topic has other partitions now"));
+                    listed_at = Instant::now();
+                }
+                if self.await_records().await? {
+                    break;
+                }
+            }
+            let ends = self.log.offsets(&self.all, Offset::End).await?;
+            self.readers.iter_mut().zip(ends).for_each(|(reader, end)| reader.partition.set_end(end));
+        }
+    }
+
+    async fn round(&mut self, ingest: &mut Ingest<'_>) -> Result<()> {
+        let (mut turns, mut run, mut bytes) = (BinaryHeap::new(), vec![], 0);
+        for at in 0..self.readers.len() {
+            turns.extend(self.turn_ms(at).await?.map(|ms| Reverse((ms, 0, at))));
+        }
+        // Among equal timestamps, the partitions take turns.
+        while let Some(Reverse((_, taken, at))) = turns.pop() {
+            run.push(self.readers[at].partition.take()?);
+            bytes += run[run.len() - 1].payload.len();
+            turns.extend(self.turn_ms(at).await?.map(|ms| Reverse((ms, taken + 1_u64, at))));
+            if run.len() >= RUN_RECORDS || bytes >= RUN_BYTES || turns.is_empty() {
+                let mut saved = 0;
+                while saved < run.len() {
+                    self.look()?;
+                    saved += ingest.save_some(&run[saved..]).await?;
+                    self.looked_at.get_or_insert_with(Instant::now);
+                }
+                (run, bytes) = (vec![], 0);
+            }
+        }
+        self.looked_at.get_or_insert_with(Instant::now);
+        Ok(())
+    }
+
+    /// Waits for as much of this partition as it takes to tell.
+    async fn turn_ms(&mut self, at: usize) -> Result<Option<i64>> {
+        let mut waited = Duration::ZERO;
+        loop {
+            let reader = &mut self.readers[at];
+            reader.fill()?;
+            if !reader.partition.is_behind() {
+                return Ok(reader.partition.turn_ms());
+            }
+            if waited >= EMPTY_TAIL_AFTER {
+                reader.partition.pass_end()?;
+            } else if let Ok(outcome) = timeout(LOOK_FOR_MARKERS_EVERY, reader.receive()).await {
+                outcome?;
+                waited = Duration::ZERO;
+            } else {
+                waited += LOOK_FOR_MARKERS_EVERY * reader.is_at_end.into();
+                self.pass_markers()?;
+                self.look()?;
+            }
+        }
+    }
+
+    async fn await_records(&mut self) -> Result<bool> {
+        if !self.readers.iter().any(|reader| reader.partition.has_records()) {
+            let arrivals = select_all(self.readers.iter_mut().map(|reader| Box::pin(reader.receive())));
+            timeout(SETTLE_EVERY, arrivals).await.map_or(Ok(()), |(outcome, ..)| outcome)?;
+        }
+        self.look()?;
+        Ok(self.readers.iter().any(|reader| reader.partition.has_records()))
+    }
+
+    /// Saves the positions that have moved without a record.
+    async fn settle(&mut self, ingest: &mut Ingest<'_>) -> Result<()> {
+        self.pass_markers()?;
+        self.look()?;
+        let mut moved = vec![];
+        for Reader { partition, .. } in &mut self.readers {
+            if partition.settle()? {
+                moved.push((partition.source.as_str(), partition.saved));
+            }
+        }
+        ingest.save_positions(&moved).await
+    }
+
+    /// The library's position is after the last record or marker that has left its queue.
+    fn pass_markers(&mut self) -> Result<()> {
+        let passed = self.consumer.position()?.to_topic_map();
+        for (place, reader) in self.all.iter().zip(&mut self.readers) {
+            if let Some(&Offset::Offset(offset)) = passed.get(place) {
+                reader.partition.pass(offset)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if what has been fetched may be of another log.
+    fn look(&mut self) -> Result<()> {
+        while let Some(outcome) = unconstrained(self.consumer.recv()).now_or_never() {
+            match outcome {
+                // The library looks for the group's coordinator, which has no part in reading.
+                Err(KafkaError::MessageConsumption(Code::GroupAuthorizationFailed)) => {}
+                Err(error) => return Err(judge(error)),
+                Ok(_) => return Err(doubt("a record came outside of its partition's queue")),
+            }
+        }
+        let stood = self.looked_at.as_mut().map(|at| std::mem::replace(at, Instant::now()).elapsed());
+        ensure!(stood.is_none_or(|stood| stood < STANDSTILL_MAX), doubt("reading stood still"));
+        Ok(())
+    }
+}
+
+impl Reader {
+    fn fill(&mut self) -> Result<()> {
+        while self.partition.has_room() && unconstrained(self.receive()).now_or_never().transpose()?.is_some() {}
+        Ok(())
+    }
+
+    /// Dropping this future loses nothing.
+    async fn receive(&mut self) -> Result<()> {
+        let outcome = self.queue.recv().await;
+        self.is_at_end = matches!(outcome, Err(KafkaError::PartitionEOF(_)));
+        let record = match outcome {
+            Ok(record) => record,
+            Err(_) if self.is_at_end => return Ok(()),
+            Err(error) => return Err(judge(error)),
+        };
+        let message = Message {
+            topic: record.topic().into(),
+            payload: Bytes::copy_from_slice(record.payload().unwrap_or_default()),
+            place: Some(Place { partition: record.partition(), offset: record.offset() }),
+            key: record.key().map(Bytes::copy_from_slice),
+            timestamp_ms: record.timestamp().to_millis(),
+            position: 0,
+        };
+        self.partition.receive(record.offset(), message)
+    }
+}
+
+fn doubt(cause: &str) -> anyhow::Error {
+    anyhow!("{cause}, so the positions are checked again").context(Lost)
+}
+
+/// The next session tells whether the records are still there, and what to do if they are not.
+fn judge(error: KafkaError) -> anyhow::Error {
+    match error {
+        KafkaError::MessageConsumption(
+            Code::BrokerTransportFailure
+            | Code::AllBrokersDown
+            | Code::Resolve
+            | Code::OperationTimedOut
+            | Code::SSL
+            | Code::Authentication
+            | Code::AutoOffsetReset
+            | Code::LogTruncation
+            | Code::UnknownTopic
+            | Code::UnknownPartition
+            | Code::UnknownTopicOrPartition,
+        ) => anyhow::Error::from(error).context(Lost),
+        // After others, such as a batch that cannot be unpacked, the library may skip records.
+        error => anyhow::Error::from(error).context("cannot read on without losing records"),
+    }
+}

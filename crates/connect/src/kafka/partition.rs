@@ -1,0 +1,176 @@
+//! One partition's records on their way to the cluster, once the log has proved to be the one that was read before.
+
+use super::position::{Fingerprint, Position};
+use crate::message::Message;
+use anyhow::{Result, bail, ensure};
+use std::collections::VecDeque;
+use std::ops::Range;
+
+/// A record's turn is judged by this many, so that a few with wrong timestamps do not hold up those behind them.
+const WINDOW: usize = 16;
+
+pub struct Partition {
+    /// The source that holds its position.
+    pub source: String,
+    /// What that source holds.
+    pub saved: i64,
+    /// After the records that have been taken.
+    position: Position,
+    /// Of the log: records before this have come, or never will.
+    read_to: i64,
+    /// A record that was counted, and must come first.
+    awaited: Option<Fingerprint>,
+    /// Records before this offset take their turns now.
+    end: i64,
+    waiting: VecDeque<(i64, Message)>,
+}
+
+impl Partition {
+    pub fn resume(source: String, saved: i64, log: Range<i64>) -> Result<Self> {
+        let position = Position::decode(saved).unwrap_or(Position { next: log.start, last: None });
+        let Position { next, last } = position;
+        let awaited = last.filter(|last| last.offset >= log.start);
+        // A bare offset gets its fingerprint from the record before it.
+        let read_to = awaited.map_or((next - 1).max(log.start), |last| last.offset);
+        let partition = Self { source, saved, position, read_to, awaited, end: log.end, waiting: VecDeque::new() };
+        ensure!(
+            next >= log.start,
+            "{0} should go on at offset {next}, but Kafka has deleted the records before {1} unread. \
+             To accept the loss, run `wavefront write {0} {1}`",
+            partition.source,
+            log.start
+        );
+        if next > log.end {
+            bail!(partition.other_log(&format!("ends at {}", log.end)));
+        }
+        Ok(partition)
+    }
+
+    /// Only the end of the log is sure to have no record that was counted.
+    fn other_log(&self, sign: &str) -> String {
+        let Self { source, end, position: Position { next, .. }, .. } = self;
+        format!(
+            "{source} should go on at offset {next}, but the partition {sign}: it was made again, restored, cut \
+             short or compacted. To skip all that it holds, run `wavefront write {source} {end}`. If you know at which \
+             offset its uncounted records begin, write that instead"
+        )
+    }
+
+    pub fn read_to(&self) -> i64 {
+        self.read_to
+    }
+
+    pub fn set_end(&mut self, end: i64) {
+        self.end = end;
+    }
+
+    /// Whether its turn cannot be told before more of it has come.
+    pub fn is_behind(&self) -> bool {
+        self.has_room() && self.read_to < self.end
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.waiting.len() < WINDOW
+    }
+
+    pub fn receive(&mut self, offset: i64, record: Message) -> Result<()> {
+        if offset < self.read_to {
+            return Ok(());
+        }
+        if offset >= self.position.next {
+            self.waiting.push_back((offset, record));
+        } else if let found = Some(Fingerprint::of(offset, &record))
+            && self.awaited.is_none_or(|awaited| found == Some(awaited))
+        {
+            (self.position.last, self.awaited) = (found, None);
+        }
+        self.pass(offset + 1)
+    }
+
+    /// No further record will come from before this offset.
+    pub fn pass(&mut self, offset: i64) -> Result<()> {
+        self.read_to = self.read_to.max(offset);
+        match self.awaited.filter(|awaited| awaited.offset < self.read_to) {
+            Some(lost) => {
+                bail!(self.other_log(&format!("no longer has the record that was counted at {}", lost.offset)))
+            }
+            None => Ok(()),
+        }
+    }
+
+    pub fn pass_end(&mut self) -> Result<()> {
+        self.pass(self.end)
+    }
+
+    /// When its next record was produced, at the latest. None if it has none before its end.
+    pub fn turn_ms(&self) -> Option<i64> {
+        self.waiting.front().filter(|(offset, _)| *offset < self.end)?;
+        self.waiting.iter().map(|(_, record)| record.timestamp_ms.unwrap_or(0)).min()
+    }
+
+    pub fn take(&mut self) -> Result<Message> {
+        let (offset, record) = self.waiting.pop_front().expect("it is this partition's turn");
+        self.position = Position::after(Fingerprint::of(offset, &record));
+        self.saved = self.position.encode()?;
+        Ok(Message { position: self.saved, ..record })
+    }
+
+    pub fn has_records(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Moves on past what is no record, such as a transaction's marker. Tells whether that is still to be saved.
+    pub fn settle(&mut self) -> Result<bool> {
+        let next = self.waiting.front().map_or(self.read_to, |(offset, _)| *offset);
+        self.position.next = self.position.next.max(next);
+        Ok(std::mem::replace(&mut self.saved, self.position.encode()?) != self.saved)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Reads a log in which an empty payload stands for a marker. Gives what counts, and the position.
+    fn read(saved: i64, first: usize, log: &[&'static str]) -> Result<(String, i64)> {
+        let mut partition = Partition::resume("p".into(), saved, first as i64..log.len() as i64)?;
+        let mut counted = String::new();
+        for (offset, &payload) in (0..).zip(log).skip(partition.read_to() as usize).filter(|(_, it)| !it.is_empty()) {
+            partition.receive(offset, Message { payload: payload.into(), ..Message::default() })?;
+            while partition.turn_ms().is_some() {
+                counted += str::from_utf8(&partition.take()?.payload)?;
+            }
+        }
+        partition.pass(log.len() as i64)?;
+        partition.settle()?;
+        Ok((counted, partition.saved))
+    }
+
+    #[test]
+    fn a_log_that_only_grows_and_expires_counts_once_wherever_it_is_resumed() {
+        let log = ["a", "b", "", "c", "", "", "d", "", "", "", "e"];
+        for stop in 0..=log.len() {
+            let (before, saved) = read(0, 0, &log[..stop]).unwrap();
+            for first in 0..=stop {
+                assert_eq!(before.clone() + &read(saved, first, &log).unwrap().0, "abcde");
+            }
+            if stop < log.len() {
+                assert!(read(saved, stop + 1, &log).unwrap_err().to_string().contains("deleted"));
+            }
+        }
+    }
+
+    #[test]
+    fn another_log_is_refused_at_any_length_and_the_remedy_counts_nothing() {
+        let (_, adopted) = read(2, 0, &["a", "b"]).unwrap();
+        for saved in [read(0, 0, &["a", "b"]).unwrap().1, read(0, 0, &["a", "b", ""]).unwrap().1, adopted] {
+            for other in [["a", "x", "y", "z"], ["a", "", "b", "z"]] {
+                for end in 0..=other.len() {
+                    let said = read(saved, 0, &other[..end]).unwrap_err().to_string();
+                    assert!(said.contains(&format!("`wavefront write p {end}`")), "{said}");
+                    assert_eq!(read(end as i64, 0, &other[..end]).unwrap().0, "");
+                }
+            }
+        }
+    }
+}
