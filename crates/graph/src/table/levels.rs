@@ -6,7 +6,6 @@
 //! one level.
 
 use super::page::{Buffer, Page, Rows, is_tombstone};
-use crate::Chunk;
 use crate::chunk::chunk_bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::VecDeque;
@@ -125,7 +124,7 @@ impl Level {
             let mut pages = self.overlap(newer.keys[new.start], newer.keys[new.end - 1]);
             let has_room = |place: usize| {
                 let is_on_this_side = |page: &&Page| (page.first < self.cursor) == (new.start < behind);
-                self.pages.get(place).filter(is_on_this_side).is_some_and(|page| page.chunk.len() < chunk_bytes() / 4)
+                self.pages.get(place).filter(is_on_this_side).is_some_and(|page| page.weight() < chunk_bytes() / 4)
             };
             if pages.is_empty() && has_room(pages.start.wrapping_sub(1)) {
                 pages.start -= 1;
@@ -141,9 +140,8 @@ impl Level {
         let (mut rows, mut bytes, mut start) = (new.len(), 0, self.pages.len());
         for (place, page) in self.pages.iter().enumerate().rev() {
             let (own, later) = (page.rows().len(), rows);
-            (rows, bytes) = (rows + own, bytes + page.chunk.len());
-            if own > JOINED_ROWS.max(self.rows / 4) / 2 || page.chunk.len() > chunk_bytes() / 4 || bytes > chunk_bytes()
-            {
+            (rows, bytes) = (rows + own, bytes + page.weight());
+            if own > JOINED_ROWS.max(self.rows / 4) / 2 || page.weight() > chunk_bytes() / 4 || bytes > chunk_bytes() {
                 break;
             }
             if 3 * own <= later {
@@ -179,8 +177,8 @@ impl Levels {
         self.0.iter().rev()
     }
 
-    pub fn chunks(&self) -> impl DoubleEndedIterator<Item = &Chunk> {
-        self.0.iter().flat_map(|level| &level.pages).map(|page| &page.chunk)
+    pub fn pages(&self) -> impl DoubleEndedIterator<Item = &Page> {
+        self.0.iter().flat_map(|level| &level.pages)
     }
 
     pub fn get(&self, key: u128) -> Option<Found<'_>> {

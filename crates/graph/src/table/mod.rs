@@ -319,7 +319,7 @@ impl<K: Key, V: Row> Table<K, V> {
             self.stored_last = self.stored.last_key().map(K::from_bits);
         }
         let [least, most] = APPENDED_ROWS;
-        let drawn = self.stored.chunks().next_back().map_or(0, |chunk| chunk.hash() as u32) ^ stagger();
+        let drawn = self.stored.pages().next_back().map_or(0, |page| page.chunk.hash() as u32) ^ stagger();
         self.room = (most - drawn as usize % (most - least + 1)).min(rows_max) as u16;
     }
 }

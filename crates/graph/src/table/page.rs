@@ -280,6 +280,11 @@ impl Page {
         self.start as usize..self.header.rows as usize
     }
 
+    /// About what its rows count for in [`Rows::into_pages`]. Rewriting them costs that, however well they compress.
+    pub fn weight(&self) -> usize {
+        self.chunk.len().max(self.rows().len() * (usize::from(self.header.width) + KEY_BYTES))
+    }
+
     /// Leaves out the rows before this one.
     #[inline]
     pub fn start_at(&mut self, row: usize) {

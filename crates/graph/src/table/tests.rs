@@ -117,3 +117,22 @@ fn writes_to_random_keys_rewrite_little_and_never_much_at_once() {
     assert!(most < 30 * chunk_bytes, "{most}");
     assert!(save(&table).bytes() < 10 * table.len());
 }
+
+/// Such pages take a few bytes each, so their size says nothing of the work of rewriting them.
+#[test]
+fn rows_that_compress_to_nothing_are_rewritten_a_few_times_only() {
+    const ROWS: u64 = 60_000;
+    set_chunk_bytes(4096);
+    let orders: [fn(u64) -> u64; 3] = [|row| row, |row| row * 900_000, |row| ROWS - row];
+    for (order, key) in orders.into_iter().enumerate() {
+        let (mut table, mut known, mut written) = (Table::<u64, i64>::default(), BTreeSet::new(), 0);
+        for row in 0..ROWS {
+            table.insert(key(row), 1);
+            if table.recent.len() == 1 {
+                let new = table.stored.pages().filter(|page| known.insert(page.chunk.hash()));
+                written += new.map(|page| page.rows().len() as u64).sum::<u64>();
+            }
+        }
+        assert!(written < 10 * ROWS, "order {order}: {written}");
+    }
+}
