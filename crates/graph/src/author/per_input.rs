@@ -18,9 +18,15 @@ impl<S: Clone + Default> PerInput<S> {
     /// An input that was added starts from `Default`, and the state of one that was removed is dropped.
     pub fn of<T: Data, R: EachInput, P>(&mut self, inputs: &InputsView<T, R>, wave: &Wave<P>) -> &mut [S] {
         if wave.inputs_are_new() {
-            let old: BTreeMap<_, _> = self.name_hashes.drain(..).zip(self.states.drain(..)).collect();
+            let mut old: BTreeMap<_, _> = self.name_hashes.drain(..).zip(self.states.drain(..)).collect();
             self.name_hashes.extend(inputs.iter().map(|input| name_hash(input.name()).to_le_bytes()));
-            self.states.extend(self.name_hashes.iter().map(|hash| old.get(hash).cloned().unwrap_or_default()));
+            // A state may be large, so it is cloned only for an input that is listed again.
+            let mut places = BTreeMap::new();
+            for (place, hash) in self.name_hashes.iter().enumerate() {
+                let first = *places.entry(hash).or_insert(place);
+                let again = self.states.get(first).cloned();
+                self.states.push(again.or_else(|| old.remove(hash)).unwrap_or_default());
+            }
         }
         &mut self.states
     }

@@ -103,6 +103,11 @@ impl<'a, P> Wave<'a, P> {
         self.moment.time.clock_ms()
     }
 
+    /// How far the clocks are behind wave time.
+    pub(crate) fn behind_ms(&self) -> i64 {
+        self.time_ms().wrapping_sub(self.clock_ms()) as i64
+    }
+
     /// True in the one run before the reactor's first wave, which has no updates, and number and time 0.
     pub fn is_start(&self) -> bool {
         self.moment.is_start
@@ -175,6 +180,7 @@ impl<'a, P> Wave<'a, P> {
 
 const MISSING: &str = "no value, for lack of a reading";
 const UNKNOWN: &str = "give it a fallback_price to go on with an estimate";
+const LEFT_OUT: &str = "give it leave_out_forgotten to go on without that";
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -210,12 +216,23 @@ impl Error {
     /// A bill has forgotten what it needs for this time.
     #[cold]
     pub(crate) fn unknown(at_ms: u64) -> Self {
+        Self::forgotten(at_ms, UNKNOWN)
+    }
+
+    /// The same for a `register` or an `energy`.
+    #[cold]
+    pub(crate) fn left_out(at_ms: u64) -> Self {
+        Self::forgotten(at_ms, LEFT_OUT)
+    }
+
+    #[cold]
+    pub(crate) fn forgotten(at_ms: u64, remedy: &str) -> Self {
         let time = jiff::Timestamp::from_millisecond(at_ms as i64).unwrap_or_default();
-        Self::new(format!("unknown, since something dated {time} came after it had forgotten that time; {UNKNOWN}"))
+        Self::new(format!("unknown, since something dated {time} came after it had forgotten that time; {remedy}"))
     }
 
     pub(crate) fn is_unknown(&self) -> bool {
-        self.cause.ends_with(UNKNOWN)
+        self.cause.ends_with(UNKNOWN) || self.cause.ends_with(LEFT_OUT)
     }
 
     pub(crate) fn passed_on(cause: Arc<str>) -> Self {

@@ -165,7 +165,7 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        super::from_format_1(version, state, |(owed, unpriced)| Self { owed, unpriced, ..Self::default() })
+        super::saved_as(0, version, state, |(owed, unpriced)| Self { owed, unpriced, ..Self::default() })
     }
 }
 

@@ -1,18 +1,20 @@
 //! Energy from samples of power.
 
-use super::meters::{Meters, Rule};
-use crate::{Error, Reactor, Result, SetAside, Updates, View, Wave};
+use super::meters::{Metering, Meters, Rule, Step};
+use crate::{Error, Reactor, Result, RuleSet, SetAside, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
+use std::marker::PhantomData;
 
 const HOUR_MS: u64 = 3_600_000;
 
 /// `energy`: the sum of each sample × the hours for which it holds, so kW give kWh. A meter is one key of one input.
 /// Its updates are its increments, each dated as its sample.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Energy(Meters<f64, Power>);
+#[serde(bound = "")]
+pub struct Energy<P = EnergyParams>(Meters<f64, Power>, PhantomData<fn(P)>);
 
 /// At most one is given.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct EnergyParams {
     /// Each sample is the mean of an interval this long, and counts at once.
@@ -21,39 +23,90 @@ pub struct EnergyParams {
     pub gap_ms: Option<u64>,
 }
 
-/// The sample that waits for the next, with its time.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Power(Option<(u64, f64)>);
+/// Lets an energy go on without a sample that is older than all it remembers. Without it, it then shows an error.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LenientEnergy {
+    pub interval_ms: Option<u64>,
+    pub gap_ms: Option<u64>,
+    pub leave_out_forgotten: bool,
+}
+
+impl Metering<Self> for EnergyParams {
+    fn tuning(&self) -> Self {
+        *self
+    }
+}
+
+impl Metering<EnergyParams> for LenientEnergy {
+    fn tuning(&self) -> EnergyParams {
+        EnergyParams { interval_ms: self.interval_ms, gap_ms: self.gap_ms }
+    }
+
+    fn leaves_out_forgotten(&self) -> bool {
+        self.leave_out_forgotten
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Power {
+    /// The sample that waits for the next, with its time.
+    held: Option<(u64, f64)>,
+    /// For how long at most. By rule set two, the params of the next sample say that.
+    gap_ms: Option<u64>,
+}
+
+fn energy(power: f64, ms: u64) -> f64 {
+    power * (ms as f64 / HOUR_MS as f64)
+}
 
 impl Rule<f64> for Power {
-    type Params = EnergyParams;
+    type Tuning = EnergyParams;
     type Increment = f64;
 
-    fn step(&mut self, params: &EnergyParams, at_ms: u64, power: f64, add: &mut dyn FnMut(u64, f64)) {
-        let energy = |power: f64, ms: u64| power * (ms as f64 / HOUR_MS as f64);
-        if let Some(interval_ms) = params.interval_ms {
-            add(at_ms, energy(power, interval_ms));
-        } else if let Some((since_ms, held)) = self.0.replace((at_ms, power)) {
-            add(since_ms, energy(held, at_ms.saturating_sub(since_ms).min(params.gap_ms.unwrap_or(HOUR_MS))));
+    fn step(&mut self, step: Step<f64, EnergyParams>, add: &mut dyn FnMut(u64, f64)) {
+        let Step { value: power, at_ms, tuning, rule_set } = step;
+        let alone = Self::alone(tuning, power);
+        let gap_ms = alone.is_none().then(|| tuning.gap_ms.unwrap_or(HOUR_MS));
+        if let Some(gap_ms) = self.gap_ms.or(gap_ms)
+            && let Some((since_ms, held)) = self.held.take()
+        {
+            add(since_ms, energy(held, at_ms.saturating_sub(since_ms).min(gap_ms)));
+        }
+        self.gap_ms = gap_ms.filter(|_| rule_set > RuleSet::Two);
+        match alone {
+            Some(increment) => add(at_ms, increment),
+            None => self.held = Some((at_ms, power)),
         }
     }
 
     fn open_ms(&self) -> Option<u64> {
-        self.0.map(|(since_ms, _)| since_ms)
+        self.held.map(|(since_ms, _)| since_ms)
+    }
+
+    fn alone(tuning: EnergyParams, power: f64) -> Option<f64> {
+        Some(energy(power, tuning.interval_ms?))
     }
 }
 
-impl Reactor for Energy {
+impl<P: Metering<EnergyParams>> Reactor for Energy<P> {
     type Inputs = Updates<f64>;
     type Output = f64;
-    type Params = EnergyParams;
+    type Params = P;
+    const VERSION: u32 = 1;
     const HAS_INCREMENTS: bool = true;
 
-    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<EnergyParams>) -> Result<f64> {
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<P>) -> Result<f64> {
         self.0.react(&inputs, wave)
     }
 
-    fn check(params: &EnergyParams, _: usize) -> Result<()> {
+    fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
+        let power = |held| Power { held, gap_ms: None };
+        super::saved_as(0, version, state, |saved| Self(Meters::of_format_2(saved, power), PhantomData))
+    }
+
+    fn check(params: &P, _: usize) -> Result<()> {
+        let params = params.tuning();
         match (params.interval_ms, params.gap_ms) {
             (Some(_), Some(_)) => Err(Error::new("give interval_ms or gap_ms, not both")),
             (Some(0), _) | (_, Some(0)) => Err(Error::new("a sample must hold for at least 1 ms")),

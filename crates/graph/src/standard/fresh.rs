@@ -1,14 +1,16 @@
 //! Tells missing from zero.
 
-use crate::{Data, PerInput, Reactor, Result, Updates, View, Wave};
+use crate::{Data, PerInput, Reactor, Result, RuleSet, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::marker::PhantomData;
 
 /// It looks at the clock this often while any input is fresh.
 const TICK_MS: u64 = 250;
 /// A working cluster makes a wave every 250 ms, so a longer gap between two runs is its own outage.
 const GAP_MS_MAX: u64 = 1000;
+/// Beyond this many, the two oldest count as one.
+const OUTAGES_MAX: usize = 64;
 
 /// `fresh`: how many inputs have a reading under `ms` old. Time in which the cluster made no waves does not count.
 #[derive(Default, Serialize, Deserialize)]
@@ -34,20 +36,43 @@ pub struct FreshParams {
 pub(super) struct Uptime {
     now_ms: u64,
     last_run_ms: u64,
+    /// Those that a fresh reading can be older than, oldest first: when each ended, and how long it was.
+    outages: VecDeque<(u64, u64)>,
 }
 
 impl Uptime {
+    pub fn of_format_2((now_ms, last_run_ms): (u64, u64)) -> Self {
+        Self { now_ms, last_run_ms, outages: VecDeque::new() }
+    }
+
     /// `was_idle` tells that nothing was fresh, so that the reactor asked for no runs.
     pub fn advance(&mut self, wave: &Wave<FreshParams>, was_idle: bool) {
         let gap_ms = wave.time_ms().saturating_sub(std::mem::replace(&mut self.last_run_ms, wave.time_ms()));
         if gap_ms <= GAP_MS_MAX || was_idle {
             self.now_ms += gap_ms;
+        } else if wave.rule_set() > RuleSet::Two {
+            self.outages.push_back((wave.time_ms(), gap_ms));
+        }
+        while let Some(&(end_ms, gap_ms)) = self.outages.front() {
+            let is_past = self.age_ms(wave.time_ms() - end_ms) >= wave.params().ms;
+            if !is_past && self.outages.len() <= OUTAGES_MAX {
+                break;
+            }
+            self.outages.pop_front();
+            self.outages.front_mut().filter(|_| !is_past).into_iter().for_each(|(_, next_ms)| *next_ms += gap_ms);
         }
     }
 
-    /// The uptime at which an update of this wave was taken.
+    /// How much of the time before this wave was no outage.
+    fn age_ms(&self, elapsed_ms: u64) -> u64 {
+        let start_ms = self.last_run_ms.saturating_sub(elapsed_ms);
+        let down = self.outages.iter().map(|&(end_ms, gap_ms)| end_ms.saturating_sub(start_ms).min(gap_ms));
+        elapsed_ms.saturating_sub(down.sum())
+    }
+
+    /// The uptime at which an update of this wave was taken. One that is dated ahead counts from its arrival.
     pub fn at(&self, at_ms: Option<u64>, wave: &Wave<FreshParams>) -> Option<u64> {
-        self.now_ms.checked_sub(at_ms.map_or(0, |at_ms| wave.clock_ms().saturating_sub(at_ms)))
+        self.now_ms.checked_sub(at_ms.map_or(0, |at_ms| self.age_ms(wave.clock_ms().saturating_sub(at_ms))))
     }
 
     /// Tells whether what was heard then is still fresh, and if so asks for a run to look again.
@@ -64,6 +89,7 @@ impl<T: Data> Reactor for Fresh<T> {
     type Inputs = Updates<T>;
     type Output = i64;
     type Params = FreshParams;
+    const VERSION: u32 = 1;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<i64> {
         let heard_ms = self.heard_ms.of(&inputs, wave);
@@ -88,5 +114,14 @@ impl<T: Data> Reactor for Fresh<T> {
             heard_ms[input] = None;
         }
         Ok(fresh.len() as i64)
+    }
+
+    fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
+        super::saved_as(0, version, state, |(uptime, heard_ms)| Self {
+            uptime: Uptime::of_format_2(uptime),
+            heard_ms,
+            cache: None,
+            inputs: PhantomData,
+        })
     }
 }

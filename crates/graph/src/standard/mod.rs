@@ -15,6 +15,7 @@ mod meters;
 mod peak;
 mod periods;
 mod register;
+mod spans;
 mod stale;
 mod tariff;
 mod threshold;
@@ -26,12 +27,13 @@ pub use bill::{Bill, Fallback, FallbackPrice};
 pub use by_key::TotalByKey;
 pub use calendar::{Day, DayOfMonth, Period, TimeOfDay, Zone};
 pub use combine::{Extreme, Linear, LinearParams, Max, Min, Sum};
-pub use energy::{Energy, EnergyParams};
+pub use energy::{Energy, EnergyParams, LenientEnergy};
 pub use fresh::{Fresh, FreshParams};
 pub use known::{CountKnown, SumKnown};
+pub use meters::Metering;
 pub use peak::{Peak, PeakParams};
 pub use periods::{Close, Closing, PeriodParams, SoFar, Statement};
-pub use register::{Register, RegisterParams};
+pub use register::{LenientRegister, Register, RegisterParams};
 use serde::de::DeserializeOwned;
 pub use stale::{FreshKeys, FreshSum, Stale, StaleKeys};
 pub use tariff::{Rate, Tariff, TariffParams};
@@ -62,9 +64,17 @@ pub(crate) fn register(kinds: Kinds) -> Kinds {
     .kind::<StaleKeys>("stale_keys")
     .kind::<CountKnown>("count_known")
     .kind::<Energy>("energy")
+    .overload::<Energy<LenientEnergy>>("energy")
+    .overload::<Register<i64, LenientRegister>>("register")
+    .overload::<Register<f64, LenientRegister>>("register")
 }
 
-/// Reads the fields that a kind had in format 1.
-fn from_format_1<T: DeserializeOwned, R>(version: u32, state: &[u8], new: impl FnOnce(T) -> R) -> Option<Result<R>> {
-    (version == 0).then(|| Ok(new(postcard::from_bytes(state)?)))
+/// Reads the fields that a kind had in the version `then`, if the state is of that.
+fn saved_as<T: DeserializeOwned, R>(
+    then: u32,
+    version: u32,
+    state: &[u8],
+    new: impl FnOnce(T) -> R,
+) -> Option<Result<R>> {
+    (version == then).then(|| Ok(new(postcard::from_bytes(state)?)))
 }

@@ -1,20 +1,38 @@
 //! The highest reading, wherever in its wave it came.
 
+use super::spans::Span;
 use crate::formula::name_hash;
-use crate::{Change, Number, Reactor, Result, Table, Updates, Value, View, Wave};
+use crate::{Change, Error, Number, Reactor, Result, RuleSet, Table, Updates, Value, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+/// A peak for ever keeps this many candidates, in case it is given an `ms`.
+const SPARE_MAX: usize = 1024;
 
 /// `peak`: the greatest update of any input, so far or in the last `ms`.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub struct Peak<N: Number = i64> {
-    /// The final updates that no later one has matched, with their times: oldest and highest first.
-    candidates: VecDeque<(u64, N)>,
+    /// Of the final updates, those that go by wave time and those that go by the clocks.
+    undated: Candidates<N>,
+    dated: Candidates<N>,
     /// The readings that can still be revised, oldest first, by the hash of their input's name and their key.
     open: BTreeMap<(u64, u64), Table<(u64, u32), N>>,
-    /// How many of those there are of each [`rank`], less some that have expired.
+    /// How many of those there are of each [`rank`], less some that are from before `ranked_ms`.
     ranks: Table<(u64, u64), (u32, N)>,
+    /// Format 2 did not save it.
+    ranked_ms: Option<u64>,
+}
+
+/// The updates that no later one has matched.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+struct Candidates<N: Number> {
+    /// With their times: oldest and highest first.
+    list: VecDeque<(u64, N)>,
+    /// The latest time and the greatest value of those that were dropped for lack of room.
+    dropped: Option<(u64, N)>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,18 +48,13 @@ impl<N: Number> Reactor for Peak<N> {
     type Inputs = Updates<N>;
     type Output = N;
     type Params = PeakParams<N>;
-    const VERSION: u32 = 1;
+    const VERSION: u32 = 2;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Self::Params>) -> Result<N> {
-        let (params, now_ms) = (wave.params(), wave.time_ms());
-        let expiry_ms = |at_ms: u64| params.ms.map(|ms| at_ms.saturating_add(ms));
-        let is_expired = |at_ms| expiry_ms(at_ms).is_some_and(|expiry_ms| expiry_ms <= now_ms);
-        if wave.inputs_are_new() {
-            self.ranks = Table::default();
-            for ((at_ms, _), value) in self.open.values().flat_map(Table::iter) {
-                count_in(&mut self.ranks, at_ms, value);
-            }
-        }
+        let (params, is_old) = (wave.params(), wave.rule_set() == RuleSet::Two);
+        let span = Span::new(params.ms.unwrap_or(u64::MAX), wave);
+        let ranked_ms = self.ranked_ms.replace(span.dated_from_ms());
+        self.rank_again(span.dated_from_ms()..ranked_ms.unwrap_or(if wave.inputs_are_new() { u64::MAX } else { 0 }));
         let mut finals = BTreeMap::new();
         for input in inputs.changed() {
             for change in input.changes() {
@@ -49,50 +62,95 @@ impl<N: Number> Reactor for Peak<N> {
                     Change { at_ms, final_ms, .. } if final_ms < u64::MAX => {
                         let series = (name_hash(input.name()), change.meter());
                         finals.insert(series, final_ms);
-                        self.revise(series, at_ms.unwrap_or(now_ms), change);
+                        self.revise(series, at_ms.unwrap_or(span.date_ms), change);
                     }
+                    Change { at_ms: Some(at_ms), new: Some(new), .. } if !is_old => self.dated.settle(at_ms, new),
                     Change { at_ms, new, .. } => {
-                        new.into_iter().for_each(|new| self.settle(at_ms.unwrap_or(now_ms), new))
+                        new.into_iter().for_each(|new| self.undated.settle(at_ms.unwrap_or(wave.time_ms()), new))
                     }
                 }
             }
         }
         // Only now, as a later change of this wave may have taken back what an earlier one calls final.
         for (series, final_ms) in finals {
-            self.close(series, |at_ms| at_ms < final_ms || is_expired(at_ms));
+            self.close(series, final_ms.max(span.dated_from_ms()), is_old);
         }
-        while self.candidates.pop_front_if(|&mut (at_ms, _)| is_expired(at_ms)).is_some() {}
-        if params.ms.is_none() {
-            self.candidates.truncate(1);
+        for (candidates, from_ms) in
+            [(&mut self.undated, span.undated_from_ms()), (&mut self.dated, span.dated_from_ms())]
+        {
+            candidates.expire(from_ms);
+            match params.ms {
+                None if is_old => candidates.list.truncate(1),
+                None => candidates.drop_spares(),
+                Some(_) => {}
+            }
         }
-        while self.ranks.first_key().is_some_and(|(_, age)| is_expired(!age)) {
+        while self.ranks.first_key().is_some_and(|(_, age)| !age < span.dated_from_ms()) {
             self.ranks.pop_first();
         }
         let open = self.ranks.first().map(|((_, age), (_, value))| (!age, value));
-        let peaks = open.into_iter().chain(self.candidates.front().copied());
-        let peak = peaks.reduce(|open, settled| std::cmp::min_by_key(open, settled, |&(at_ms, it)| rank(at_ms, it)));
-        if let Some(expiry_ms) = peak.and_then(|(at_ms, _)| expiry_ms(at_ms)) {
-            wave.wake_at(expiry_ms);
+        let highest =
+            |peaks: &[Option<(u64, N)>]| peaks.iter().flatten().copied().min_by_key(|&(at_ms, it)| rank(at_ms, it));
+        let (undated, dated) = (self.undated.list.front().copied(), highest(&[open, self.dated.list.front().copied()]));
+        let peak = highest(&[undated, dated]);
+        let is_higher = |&(_, dropped): &(u64, N)| peak.is_none_or(|(_, peak)| dropped.compare(peak).is_gt());
+        let dropped = [self.undated.dropped, self.dated.dropped].map(|dropped| dropped.filter(is_higher));
+        if params.ms.is_some() {
+            let times = |peaks: [Option<(u64, N)>; 2]| peaks.into_iter().flatten().map(|(at_ms, _)| at_ms).min();
+            let [undated, dated] = [undated, dated].map(|own| own.filter(|_| own == peak));
+            span.wake(times([undated, dropped[0]]), times([dated, dropped[1]]), wave);
         }
         inputs.check()?;
+        if dropped.iter().any(Option::is_some) {
+            return Err(Error::new("unknown, until the updates that it forgot while it had no ms have expired"));
+        }
         Ok(peak.map_or(params.empty, |(_, peak)| peak))
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        super::from_format_1(version, state, |candidates| Self { candidates, ..Self::default() })
+        let of = |list| Self { undated: Candidates { list, dropped: None }, ..Self::default() };
+        let of_format_2 = |(list, open, ranks)| Self { open, ranks, ..of(list) };
+        super::saved_as(0, version, state, of).or_else(|| super::saved_as(1, version, state, of_format_2))
+    }
+}
+
+impl<N: Number> Candidates<N> {
+    /// Takes an update that will not change.
+    fn settle(&mut self, at_ms: u64, value: N) {
+        let place = self.list.partition_point(|&(time_ms, _)| time_ms <= at_ms);
+        let later = self.list.range(place.saturating_sub(1)..).find(|&&(time_ms, _)| time_ms >= at_ms);
+        if later.is_none_or(|&(_, later)| later.compare(value).is_lt()) {
+            let higher = self.list.partition_point(|&(_, older)| older.compare(value).is_gt());
+            self.list.drain(higher..place);
+            self.list.insert(higher, (at_ms, value));
+        }
+    }
+
+    fn expire(&mut self, from_ms: u64) {
+        while self.list.pop_front_if(|&mut (at_ms, _)| at_ms < from_ms).is_some() {}
+        self.dropped.take_if(|&mut (at_ms, _)| at_ms < from_ms);
+    }
+
+    /// Keeps the highest and the newest.
+    fn drop_spares(&mut self) {
+        while self.list.len() > SPARE_MAX
+            && let Some((at_ms, value)) = self.list.remove(1)
+        {
+            let (latest_ms, greatest) = self.dropped.unwrap_or((at_ms, value));
+            self.dropped = Some((latest_ms.max(at_ms), std::cmp::max_by(greatest, value, |a, b| a.compare(*b))));
+        }
     }
 }
 
 impl<N: Number> Peak<N> {
-    /// Takes an update that will not change.
-    fn settle(&mut self, at_ms: u64, value: N) {
-        let place = self.candidates.partition_point(|&(time_ms, _)| time_ms <= at_ms);
-        let later = self.candidates.range(place.saturating_sub(1)..).find(|&&(time_ms, _)| time_ms >= at_ms);
-        if later.is_none_or(|&(_, later)| later.compare(value).is_lt()) {
-            let higher = self.candidates.partition_point(|&(_, older)| older.compare(value).is_gt());
-            self.candidates.drain(higher..place);
-            self.candidates.insert(higher, (at_ms, value));
+    /// Counts the open readings of these times anew, which had expired by a shorter `ms` or by clocks that were ahead.
+    fn rank_again(&mut self, times: Range<u64>) {
+        if times.is_empty() {
+            return;
         }
+        let readings = || self.open.values().flat_map(|series| series.range((times.start, 0)..(times.end, 0)));
+        readings().for_each(|((at_ms, _), value)| _ = self.ranks.remove(rank(at_ms, value)));
+        readings().for_each(|((at_ms, _), value)| count_in(&mut self.ranks, at_ms, value));
     }
 
     fn revise(&mut self, series: (u64, u64), at_ms: u64, change: Change<N>) {
@@ -108,13 +166,14 @@ impl<N: Number> Peak<N> {
         }
     }
 
-    fn close(&mut self, series: (u64, u64), is_final: impl Fn(u64) -> bool) {
+    fn close(&mut self, series: (u64, u64), final_ms: u64, is_old: bool) {
+        let candidates = if is_old { &mut self.undated } else { &mut self.dated };
         while let Some(readings) = self.open.get_mut(&series)
-            && readings.first_key().is_some_and(|(at_ms, _)| is_final(at_ms))
+            && readings.first_key().is_some_and(|(at_ms, _)| at_ms < final_ms)
             && let Some(((at_ms, _), value)) = readings.pop_first()
         {
             count_out(&mut self.ranks, at_ms, value);
-            self.settle(at_ms, value);
+            candidates.settle(at_ms, value);
         }
     }
 }

@@ -151,7 +151,7 @@ impl<N: Number> Reactor for SoFar<N> {
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        super::from_format_1(version, state, |(last_good, amount, end_ms)| Self {
+        super::saved_as(0, version, state, |(last_good, amount, end_ms)| Self {
             growth: Growth::after(last_good),
             amount,
             end_ms,
@@ -250,7 +250,7 @@ where
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        super::from_format_1(version, state, |(last_good, amounts, next, closed): (_, _, _, Statement<N::Sum>)| {
+        super::saved_as(0, version, state, |(last_good, amounts, next, closed): (_, _, _, Statement<N::Sum>)| {
             let (growth, first_ms) = (Growth::after(last_good), closed.end_ms);
             Self { growth, amounts, next, closed, first_ms, ..Self::default() }
         })

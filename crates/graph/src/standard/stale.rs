@@ -2,7 +2,7 @@
 
 use super::fresh::{FreshParams, Uptime};
 use crate::series::stamp;
-use crate::{Custom, Error, ExactSum, Number, PerInput, Reactor, Result, Table, Updates, View, Wave};
+use crate::{Custom, Error, ExactSum, Number, PerInput, Reactor, Result, RuleSet, Table, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -12,30 +12,62 @@ const LISTED_MAX: usize = 100;
 #[serde(bound = "")]
 struct Keys<N: Number> {
     uptime: Uptime,
-    newest: PerInput<Table<u64, Newest<N>>>,
+    inputs: PerInput<Heard<N>>,
     #[serde(skip)]
     cache: Option<Sorted<N>>,
 }
+
+/// The meters of one input, by [`Change::meter`](crate::Change::meter).
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+struct Heard<N: Number> {
+    newest: Table<u64, Newest<N>>,
+    /// Of those whose key is another number.
+    keys: Table<u64, u64>,
+}
+
+impl<N: Number> Heard<N> {
+    fn meter(&self, input: usize, id: u64) -> Meter {
+        (input, self.keys.get(id).unwrap_or(id), id)
+    }
+}
+
+/// An input's place, a key, and the meter's number in the input.
+type Meter = (usize, u64, u64);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Newest<N> {
     stamp: u64,
     value: N,
-    /// The uptime at which it was taken, until it is stale.
+    /// The uptime of the meter's last sign of life, until it is stale.
     heard_ms: Option<u64>,
 }
 
-/// Meters are an input's place and a key.
-#[derive(Default)]
 struct Sorted<N: Number> {
     /// Each after its `heard_ms`.
-    fresh: BTreeSet<(u64, (usize, u64))>,
+    fresh: BTreeSet<(u64, Meter)>,
     fresh_sum: N::Sum,
-    stale: BTreeSet<(usize, u64)>,
+    stale: BTreeSet<Meter>,
 }
 
 impl<N: Number> Sorted<N> {
-    fn insert(&mut self, meter: (usize, u64), newest: Newest<N>) {
+    /// Sets are built at once, which takes a fraction of the time that inserting each meter would.
+    fn of(inputs: &[Heard<N>]) -> Self {
+        let (mut fresh, mut fresh_sum, mut stale) = (Vec::new(), N::Sum::default(), Vec::new());
+        for (input, heard) in inputs.iter().enumerate() {
+            for (id, newest) in heard.newest.iter() {
+                if let Some(heard_ms) = newest.heard_ms {
+                    fresh.push((heard_ms, heard.meter(input, id)));
+                    fresh_sum.add(newest.value);
+                } else {
+                    stale.push(heard.meter(input, id));
+                }
+            }
+        }
+        Self { fresh: BTreeSet::from_iter(fresh), fresh_sum, stale: BTreeSet::from_iter(stale) }
+    }
+
+    fn insert(&mut self, meter: Meter, newest: Newest<N>) {
         if let Some(heard_ms) = newest.heard_ms {
             self.fresh.insert((heard_ms, meter));
             self.fresh_sum.add(newest.value);
@@ -44,7 +76,7 @@ impl<N: Number> Sorted<N> {
         }
     }
 
-    fn remove(&mut self, meter: (usize, u64), newest: Newest<N>) {
+    fn remove(&mut self, meter: Meter, newest: Newest<N>) {
         if let Some(heard_ms) = newest.heard_ms {
             self.fresh.remove(&(heard_ms, meter));
             self.fresh_sum.remove(newest.value);
@@ -55,39 +87,48 @@ impl<N: Number> Sorted<N> {
 
 impl<N: Number> Keys<N> {
     fn follow(&mut self, inputs: &View<Updates<N>>, wave: &mut Wave<FreshParams>) -> &Sorted<N> {
-        let newest = self.newest.of(inputs, wave);
-        let sorted = self.cache.get_or_insert_with(|| {
-            let mut sorted = Sorted::default();
-            for (input, keys) in newest.iter().enumerate() {
-                keys.iter().for_each(|(key, newest)| sorted.insert((input, key), newest));
-            }
-            sorted
-        });
+        let all = self.inputs.of(inputs, wave);
+        let sorted = self.cache.get_or_insert_with(|| Sorted::of(all));
         self.uptime.advance(wave, sorted.fresh.is_empty());
         for input in inputs.changed() {
             for change in input.changes() {
-                let (keys, meter) = (&mut newest[input.index()], (input.index(), change.meter()));
-                let (old, stamp) = (keys.get(change.meter()), stamp(change.at_ms, wave.time_ms()));
-                let Some(value) = change.new.filter(|_| old.is_none_or(|old| old.stamp <= stamp)) else { continue };
+                let (heard, id) = (&mut all[input.index()], change.meter());
+                let (old, stamp) = (heard.newest.get(id), stamp(change.at_ms, wave.time_ms()));
+                let Some(value) = change.new else { continue };
                 // A revision is no sign of life.
                 let revised = old.filter(|_| change.old.is_some());
                 let heard_ms = revised.map_or_else(|| self.uptime.at(change.at_ms, wave), |old| old.heard_ms);
-                old.into_iter().for_each(|old| sorted.remove(meter, old));
-                keys.insert(change.meter(), Newest { stamp, value, heard_ms });
-                sorted.insert(meter, Newest { stamp, value, heard_ms });
+                let mut new = old.filter(|old| old.stamp > stamp).unwrap_or(Newest { stamp, value, heard_ms });
+                old.into_iter().for_each(|old| sorted.remove(heard.meter(input.index(), id), old));
+                if wave.rule_set() > RuleSet::Two {
+                    // The reading with the latest date need not be the one that was taken last.
+                    new.heard_ms = heard_ms.max(old.and_then(|old| old.heard_ms));
+                    if heard.meter(input.index(), id).1 != change.key {
+                        heard.keys.insert(id, change.key);
+                    }
+                }
+                heard.newest.insert(id, new);
+                sorted.insert(heard.meter(input.index(), id), new);
             }
         }
         wave.cancel_wake();
-        while let Some(&(heard_ms, meter @ (input, key))) = sorted.fresh.first()
+        while let Some(&(heard_ms, meter @ (input, _, id))) = sorted.fresh.first()
             && !self.uptime.wake_while_fresh(heard_ms, wave)
         {
-            let fresh = newest[input].get(key).expect("it was sorted");
+            let fresh = all[input].newest.get(id).expect("it was sorted");
             let stale = Newest { heard_ms: None, ..fresh };
-            newest[input].insert(key, stale);
+            all[input].newest.insert(id, stale);
             sorted.remove(meter, fresh);
             sorted.insert(meter, stale);
         }
         sorted
+    }
+
+    fn upgrade<R>(version: u32, state: &[u8], kind: fn(Self) -> R) -> Option<Result<R>> {
+        super::saved_as(0, version, state, |(uptime, newest): (_, PerInput<_>)| {
+            let inputs = newest.map(|newest| Heard { newest, keys: Table::default() });
+            kind(Self { uptime: Uptime::of_format_2(uptime), inputs, cache: None })
+        })
     }
 }
 
@@ -100,6 +141,11 @@ impl<N: Number> Reactor for FreshSum<N> {
     type Inputs = Updates<N>;
     type Output = N;
     type Params = FreshParams;
+    const VERSION: u32 = 1;
+
+    fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
+        Keys::upgrade(version, state, Self)
+    }
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<N> {
         let sorted = self.0.follow(&inputs, wave);
@@ -115,6 +161,11 @@ impl Reactor for FreshKeys {
     type Inputs = Updates<f64>;
     type Output = i64;
     type Params = FreshParams;
+    const VERSION: u32 = 1;
+
+    fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
+        Keys::upgrade(version, state, Self)
+    }
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<i64> {
         Ok(self.0.follow(&inputs, wave).fresh.len() as i64)
@@ -140,10 +191,15 @@ impl Reactor for StaleKeys {
     type Inputs = Updates<f64>;
     type Output = Stale;
     type Params = FreshParams;
+    const VERSION: u32 = 1;
+
+    fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
+        Keys::upgrade(version, state, Self)
+    }
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<Stale> {
         let stale = &self.0.follow(&inputs, wave).stale;
-        let meters = stale.iter().take(LISTED_MAX).map(|&(input, key)| (inputs.get(input).name().to_owned(), key));
+        let meters = stale.iter().take(LISTED_MAX).map(|&(input, key, _)| (inputs.get(input).name().to_owned(), key));
         Ok(Stale { count: stale.len(), meters: meters.collect() })
     }
 }

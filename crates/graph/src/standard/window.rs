@@ -1,6 +1,7 @@
 //! A sum over a sliding stretch of wave time.
 
-use crate::{Error, ExactSum, Number, Reactor, Result, Tally, TimeSeries, View, Wave};
+use super::spans::Span;
+use crate::{Error, ExactSum, Number, Reactor, Result, RuleSet, Tally, TimeSeries, View, Wave};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -76,6 +77,11 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
         let Self { total, undated, dated, .. } = self;
         let (ms, step_ms) = (wave.params().ms(), wave.params().step_ms());
         let end_of_step = |time_ms: u64| time_ms - time_ms % step_ms + (step_ms - 1);
+        let span = Span::new(ms, wave);
+        if wave.rule_set() > RuleSet::Two && dated.forgotten_before() > span.date_ms + 1 {
+            // The clocks were ahead when those readings left, and the ones to come are new.
+            dated.note_forgotten_only(span.dated_from_ms());
+        }
         let sum = inputs.split_sum(|amount| {
             if let Some(at_ms) = amount.at_ms.map(end_of_step).filter(|&at_ms| at_ms >= dated.forgotten_before()) {
                 dated.update(at_ms, |sum| amount.add_to(sum));
@@ -86,16 +92,14 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
             undated.update(end_of_step(wave.time_ms()), |earlier| earlier.add_sum(&sum));
             total.add_sum(&sum);
         }
-        let start_ms = (wave.time_ms() + 1).saturating_sub(ms);
-        let oldest = [undated, dated].map(|series| {
+        let starts = [(undated, span.undated_from_ms()), (dated, span.dated_from_ms())];
+        let [undated_ms, dated_ms] = starts.map(|(series, start_ms)| {
             while let Some((_, sum)) = series.pop_before(start_ms) {
                 total.remove_sum(&sum);
             }
             series.oldest()
         });
-        if let Some(oldest_ms) = oldest.into_iter().flatten().min() {
-            wave.wake_at(oldest_ms.saturating_add(ms));
-        }
+        span.wake(undated_ms, dated_ms, wave);
         inputs.check()?;
         total.get()
     }
@@ -106,7 +110,7 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        let fields = super::from_format_1(version, state, |fields: (N::Sum, Bytes, u64)| fields)?;
+        let fields = super::saved_as(0, version, state, |fields: (N::Sum, Bytes, u64)| fields)?;
         Some(fields.and_then(|(total, waves, mut time_ms)| {
             // For each wave: the time since the one before, and its sum.
             let (mut window, mut waves) = (Self { total, ..Self::default() }, &waves[..]);

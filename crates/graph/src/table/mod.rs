@@ -328,9 +328,13 @@ impl<V: Row> Table<(u64, u32), V> {
     /// For several values of one key, such as a time: adds this one after those that the key has.
     #[inline]
     pub fn push(&mut self, key: u64, value: V) {
+        self.insert(self.next_place(key), value);
+    }
+
+    #[inline]
+    pub(crate) fn next_place(&self, key: u64) -> (u64, u32) {
         let last = if self.is_beyond((key, 0)) { None } else { self.at_or_before((key, u32::MAX)) };
-        let number = last.filter(|(last, _)| last.0 == key).map_or(0, |((_, number), _)| number + 1);
-        self.insert((key, number), value);
+        (key, last.filter(|(last, _)| last.0 == key).map_or(0, |((_, number), _)| number + 1))
     }
 }
 

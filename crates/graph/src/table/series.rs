@@ -111,4 +111,9 @@ impl<V: Row> TimeSeries<V> {
     pub(crate) fn note_forgotten(&mut self, time: u64) {
         self.1 = self.1.max(time);
     }
+
+    /// The same, in place of a later time.
+    pub(crate) fn note_forgotten_only(&mut self, time: u64) {
+        self.1 = time;
+    }
 }

@@ -107,6 +107,7 @@ impl Model {
                 Self::Peak { ms, empty: int_or("empty", 0)?, peak: Box::default() }
             }
             "bill" => Self::Bill(Box::new(Bill::new(graph, specs, graph.inputs(id)[0])?)),
+            "register" if params.get("leave_out_forgotten").is_some() => return None,
             "register" if graph.inputs(id).iter().any(|&input| has_increments(graph, input)) => return None,
             "register" => Self::Register { dial: params["rollover"].as_i64(), register: Box::default() },
             "so_far" => Self::SoFar(Box::new(Calendar::new(params)?), Box::default()),
@@ -217,14 +218,23 @@ impl Model {
             }
             Self::Window { ms, window } => {
                 let inputs = if signals.has_news(id) { inputs } else { &[] };
-                Some(window.step(*ms, signals.time.time_ms, update_sum(inputs), signals.dated(graph, inputs)))
+                Some(window.step(*ms, signals.time, update_sum(inputs), signals.dated(graph, inputs)))
             }
             Self::Peak { ms, empty, peak } => Some(peak.step(*ms, graph, inputs, signals).unwrap_or(*empty).into()),
             Self::Bill(bill) => {
                 bill.step(signals, update_sum(&inputs[1..]), signals.dated(graph, &inputs[1..]), &mut growth)
             }
             Self::Register { dial, register } => {
-                Some(register.step(dial.map(i128::from), graph, inputs, signals, passed))
+                let total = register.step(dial.map(i128::from), graph, inputs, signals, passed);
+                if let Some(at_ms) = register.left_out_ms {
+                    let (name, time) =
+                        (graph.name(id), jiff::Timestamp::from_millisecond(at_ms as i64).unwrap_or_default());
+                    let cause = format!("unknown, since something dated {time} came after it had forgotten that time");
+                    return Value::Error(
+                        format!("{name}: {cause}; give it leave_out_forgotten to go on without that").into(),
+                    );
+                }
+                Some(total)
             }
             Self::SoFar(calendar, periods) => {
                 let value = (!first().is_error()).then(|| number(first()));

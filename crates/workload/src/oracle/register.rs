@@ -1,4 +1,6 @@
 //! `register`: each meter's readings are kept in order of time, and gone through again from wherever one changes.
+//!
+//! It never runs out of room for updates without identity.
 
 use super::Signals;
 use super::kinds::number;
@@ -6,9 +8,6 @@ use super::signals::parts;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use wavefront_graph::{Change, Graph, SignalId, Value};
-
-/// How many updates without identity a meter remembers, before and after it has had one with.
-const LOOSE_MAX: [usize; 2] = [8, 256];
 
 /// A time, whether it is a wave's, and a serial number.
 type Place = (u64, bool, u64);
@@ -21,21 +20,26 @@ pub struct Register {
     meters: BTreeMap<(String, u64), Series>,
     serial: u64,
     total: i128,
+    /// Each rollover that it has had, with the time by the clocks from which it held.
+    dials: Vec<(u64, Option<i128>)>,
+    /// The time of the first reading that came before one which was final.
+    pub left_out_ms: Option<u64>,
 }
 
 #[derive(Default)]
 struct Series {
     steps: BTreeMap<Place, Step>,
-    /// The places of the remembered updates without identity, and that of the last update that is forgotten.
-    loose: BTreeSet<Place>,
+    /// The place of the last update that is final.
     forgotten: Place,
-    has_identities: bool,
 }
 
 #[derive(Default)]
 struct Step {
     value: i64,
     has_identity: bool,
+    /// By the clocks.
+    date_ms: u64,
+    dial: Option<i128>,
     after: Option<Meter>,
     increments: Vec<Increment>,
 }
@@ -58,9 +62,13 @@ impl Register {
         signals: &Signals,
         passed: &mut Vec<Change<Value>>,
     ) -> i128 {
-        let now_ms = signals.time.time_ms;
+        let (now_ms, clock_ms) = (signals.time.time_ms, signals.time.clock_ms());
+        if self.dials.last().is_none_or(|&(_, last)| last != dial) {
+            self.dials.push((clock_ms, dial));
+        }
+        let mut seen = BTreeSet::new();
         self.meters.retain(|(name, _), _| inputs.iter().any(|&input| graph.name(input) == name));
-        for input in BTreeSet::from_iter(inputs.iter().copied()) {
+        for input in inputs.iter().copied().filter(|&input| seen.insert(input)) {
             let times_listed = inputs.iter().filter(|&&other| other == input).count();
             let meter = |key| (graph.name(input).to_owned(), key);
             let mut stirred = BTreeMap::new();
@@ -74,11 +82,14 @@ impl Register {
                 let revised =
                     last.filter(|&(&place, step)| old.is_some() && step.has_identity && place > series.forgotten);
                 let place = revised.map_or(new_place, |(&place, _)| place);
-                let Some(new) = new.filter(|_| place > series.forgotten) else { continue };
-                let step = series.steps.entry(place).or_default();
+                let Some(new) = new.filter(|_| place > series.forgotten) else {
+                    self.left_out_ms = self.left_out_ms.or(at_ms);
+                    continue;
+                };
+                let then = self.dials.iter().rfind(|&&(from_ms, _)| at_ms.is_none_or(|at_ms| from_ms <= at_ms));
+                let (date_ms, dial) = (at_ms.unwrap_or(clock_ms), then.unwrap_or(&self.dials[0]).1);
+                let step = series.steps.entry(place).or_insert(Step { date_ms, dial, ..Step::default() });
                 (step.value, step.has_identity) = (number(&new), has_identity);
-                series.loose.extend((!has_identity).then_some(place));
-                series.has_identities |= has_identity;
                 let (from, has_dates, first_ms) = stirred.entry((key, own_key)).or_insert((place, false, 0));
                 (*from, *has_dates) = (place.min(*from), *has_dates || at_ms.is_some());
                 *first_ms = if has_identity { final_ms } else { *first_ms };
@@ -87,9 +98,9 @@ impl Register {
                 let series = self.meters.get_mut(&meter(key)).expect("it has a reading");
                 // Its readers must tell apart the meters that have the same key on different inputs.
                 let via = BuildHasherDefault::<DefaultHasher>::new().hash_one(meter(key));
-                for (at_ms, [old, new]) in series.redo(from, dial) {
+                for (at_ms, [old, new]) in series.redo(from) {
                     self.total += (new.iter().sum::<i128>() - old.iter().sum::<i128>()) * times_listed as i128;
-                    let at_ms = (has_dates || at_ms != now_ms).then_some(at_ms);
+                    let at_ms = (has_dates || at_ms != clock_ms).then_some(at_ms);
                     for place in (0..old.len().max(new.len())).filter(|&place| old.get(place) != new.get(place)) {
                         let [old, new] = [&old, &new].map(|list| Some(Value::Int(*list.get(place)? as i64)));
                         let change = Change { key: own_key, at_ms, old, new, final_ms: u64::MAX, origin: None, via };
@@ -105,10 +116,11 @@ impl Register {
 
 impl Series {
     /// Gives the increments of each time, as they were and as they are.
-    fn redo(&mut self, from: Place, dial: Option<i128>) -> BTreeMap<u64, [Vec<i128>; 2]> {
+    fn redo(&mut self, from: Place) -> BTreeMap<u64, [Vec<i128>; 2]> {
         let mut meter = self.steps.range(..from).next_back().and_then(|(_, step)| step.after);
         let mut by_time = BTreeMap::<_, [Vec<_>; 2]>::new();
-        for (&(at_ms, ..), step) in self.steps.range_mut(from..) {
+        for (_, step) in self.steps.range_mut(from..) {
+            let (at_ms, dial) = (step.date_ms, step.dial);
             step.increments.drain(..).for_each(|(at_ms, amount)| by_time.entry(at_ms).or_default()[0].push(amount));
             let value = step.value.into();
             if dial.is_none_or(|dial| (0..dial).contains(&value)) {
@@ -123,18 +135,10 @@ impl Series {
         by_time
     }
 
-    /// A reading that would come before a forgotten update is set aside. Those before `first_ms` are final.
+    /// A reading cannot come before a final one. Those before `first_ms` are final.
     fn forget(&mut self, first_ms: u64, now_ms: u64) {
-        let loose_max = LOOSE_MAX[usize::from(self.has_identities)];
         let last_final = self.steps.range(..(first_ms.min(now_ms + 1), false, 0)).next_back();
         self.forgotten = last_final.map_or(self.forgotten, |(&place, _)| place.max(self.forgotten));
-        while let Some(&place @ (at_ms, ..)) = self.loose.first()
-            && at_ms <= now_ms
-            && (at_ms < first_ms || self.loose.len() > loose_max)
-        {
-            self.forgotten = place.max(self.forgotten);
-            self.loose.pop_first();
-        }
     }
 }
 
@@ -152,14 +156,19 @@ impl Meter {
         let round = |distance: i128| dial.map_or(distance, |dial| distance.rem_euclid(dial));
         let is_ordinary = |rise| (0..=dial.map_or(reach, |dial| reach.min(dial / 2))).contains(&rise);
         let (rise, fall) = (round(value - high), round(high - value));
-        if is_ordinary(rise) && (value >= high || value != 0) {
+        let is_old_meter = self.old.is_some_and(|(old, old_rise, first)| {
+            let off = (value - old).abs();
+            let is_young = high - first <= 3 * self.largest_rise;
+            is_young && off <= self::reach(old, old_rise) && value - high > off.max(10 * old_rise)
+        });
+        if is_ordinary(rise) && (value >= high || value != 0) && !is_old_meter {
             return vec![self.advance(at_ms, value, rise)];
         }
         let is_dip = match dial {
             Some(dial) if value > high => fall <= reach.min(dial / 10),
             _ => value < high && 2 * fall < high.abs() && fall <= reach.max(high.abs() / 10),
         };
-        if is_dip {
+        if is_dip && !(is_old_meter && is_ordinary(rise)) {
             return vec![];
         }
         if let Some((old, largest_rise, first)) = self.old

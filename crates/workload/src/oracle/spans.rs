@@ -1,9 +1,9 @@
 //! `window` and `peak`: the updates whose time is recent enough.
 
 use super::Signals;
-use super::signals::amounts;
+use super::signals::{amounts, has_increments};
 use std::collections::{BTreeMap, VecDeque};
-use wavefront_graph::{Amount, Graph, SignalId};
+use wavefront_graph::{Amount, Graph, SignalId, WaveTime};
 
 #[derive(Default)]
 pub struct Window {
@@ -16,8 +16,11 @@ pub struct Window {
 
 impl Window {
     /// `sum` is that of all updates, the `dated` ones included.
-    pub fn step(&mut self, ms: u64, now_ms: u64, sum: i128, dated: impl Iterator<Item = (u64, i128)>) -> i128 {
-        let mut undated = sum;
+    pub fn step(&mut self, ms: u64, time: WaveTime, sum: i128, dated: impl Iterator<Item = (u64, i128)>) -> i128 {
+        let (mut undated, now_ms, dated_start_ms) = (sum, time.time_ms, (time.clock_ms() + 1).saturating_sub(ms));
+        if self.from_ms > time.clock_ms() + 1 {
+            self.from_ms = dated_start_ms;
+        }
         for (at_ms, amount) in dated {
             undated -= amount;
             if at_ms >= self.from_ms {
@@ -30,7 +33,7 @@ impl Window {
         let start_ms = (now_ms + 1).saturating_sub(ms);
         let expired = self.waves.iter().take_while(|(time_ms, _)| *time_ms < start_ms).count();
         self.total -= self.waves.drain(..expired).map(|(_, sum)| sum).sum::<i128>();
-        while let Some(oldest) = self.readings.first_entry().filter(|oldest| *oldest.key() < start_ms) {
+        while let Some(oldest) = self.readings.first_entry().filter(|oldest| *oldest.key() < dated_start_ms) {
             self.from_ms = oldest.key() + 1;
             self.total -= oldest.remove();
         }
@@ -38,28 +41,33 @@ impl Window {
     }
 }
 
+/// How many updates there are of each value, time, input and key. An input takes back only its own.
+type Updates = BTreeMap<(i64, u64, String, u64), u64>;
+
 #[derive(Default)]
 pub struct Peak {
-    /// How many updates there are of each value, time, input and key. An input takes back only its own.
-    updates: BTreeMap<(i64, u64, String, u64), u64>,
-    from_ms: u64,
+    /// Those that go by wave time, and those that go by the clocks.
+    updates: [Updates; 2],
 }
 
 impl Peak {
     pub fn step(&mut self, ms: u64, graph: &Graph, inputs: &[SignalId], signals: &Signals) -> Option<i64> {
-        let now_ms = signals.time.time_ms;
+        let now_ms = [signals.time.time_ms, signals.time.clock_ms()];
         for (id, change) in inputs.iter().flat_map(|&id| signals.changes_of(graph, id).map(move |it| (id, it))) {
-            let key = change.meter();
+            let (key, time) = (change.meter(), usize::from(change.at_ms.is_some() || has_increments(graph, id)));
             for Amount { at_ms, value, is_taken_back } in amounts(change) {
-                let update = (value, at_ms.unwrap_or(now_ms), graph.name(id).into(), key);
-                let count = self.updates.entry(update).or_default();
+                let update = (value, at_ms.unwrap_or(now_ms[time]), graph.name(id).into(), key);
+                let count = self.updates[time].entry(update).or_default();
                 *count = if is_taken_back { count.saturating_sub(1) } else { *count + 1 };
             }
         }
-        self.from_ms = self.from_ms.max((now_ms + 1).saturating_sub(ms));
-        while let Some(top) = self.updates.last_entry().filter(|top| *top.get() == 0 || top.key().1 < self.from_ms) {
-            top.remove();
-        }
-        self.updates.keys().next_back().map(|&(value, ..)| value)
+        let highest = |(updates, now_ms): (&mut Updates, u64)| {
+            let from_ms = (now_ms + 1).saturating_sub(ms);
+            while let Some(top) = updates.last_entry().filter(|top| *top.get() == 0 || top.key().1 < from_ms) {
+                top.remove();
+            }
+            updates.keys().next_back().map(|&(value, ..)| value)
+        };
+        self.updates.iter_mut().zip(now_ms).filter_map(highest).max()
     }
 }

@@ -1,0 +1,259 @@
+//! One meter's samples, and what a late one does to its increments.
+//!
+//! The rule's state is marked every few dozen samples. A late sample is followed from the mark before it, with the old
+//! and the new state side by side, up to the first mark at which they are equal.
+
+use super::Rule;
+use super::sample::{Origin, Sample, Tunings};
+use crate::series::{stamp, time_of};
+use crate::{Change, Number, Table, Wave};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// Samples between two marks.
+const STRETCH: usize = 48;
+/// A source bounds the readings that a meter must keep. Of updates without identity it keeps at least this many, in
+/// case a reading is dated before them, and more once it has had a date: as many as a source in a large graph.
+const LOOSE_MIN: [usize; 2] = [8, 4000];
+
+/// By meter and stamp: the state after all samples with a lower stamp.
+pub(super) type Marks<R> = Table<(u64, u64), R>;
+/// A stamp, and then the order of arrival.
+type Place = (u64, u32);
+pub(super) type Increments<N, R> = Vec<(u64, <R as Rule<N>>::Increment)>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(in crate::standard) struct Meter<N: Number, R: Rule<N>> {
+    /// After all samples that are forgotten, the last of which has the stamp `base_stamp`.
+    pub(super) base: R,
+    pub(super) base_stamp: u64,
+    pub(super) samples: Table<Place, Sample<N>>,
+    /// After all of them.
+    pub(super) head: R,
+    /// How many have no identity.
+    pub(super) loose: usize,
+    /// By rule set two, only a reading with identity sets it.
+    pub(super) has_had_dates: bool,
+    /// The stamp of the last mark, and how many samples have come after it.
+    pub(super) tail: (u64, usize),
+}
+
+/// What one wave does to one meter.
+#[derive(Default)]
+pub(super) struct Visit<N, R: Rule<N>> {
+    /// The increments that it takes back, and those that it makes. Equal ones cancel.
+    pub old: Increments<N, R>,
+    pub new: Increments<N, R>,
+    /// In order of arrival: each place that it wrote, with what was there and what is.
+    edits: Vec<(Place, [Option<Sample<N>>; 2])>,
+    /// The stamp of the meter's last sample or mark before the wave.
+    end_stamp: Option<u64>,
+    pub is_late: bool,
+    pub final_ms: u64,
+    pub has_dates: bool,
+}
+
+impl<N: Number, R: Rule<N>> Meter<N, R> {
+    /// One that has forgotten all its readings.
+    pub fn at(state: R) -> Self {
+        Self { base: state.clone(), head: state, ..Self::default() }
+    }
+
+    pub fn state(&self) -> &R {
+        &self.head
+    }
+
+    pub(super) fn loose_min(&self) -> usize {
+        LOOSE_MIN[usize::from(self.has_had_dates)]
+    }
+
+    /// Enters a change among the samples. [`follow`](Self::follow) then finds the increments.
+    pub(super) fn take<P>(
+        &mut self,
+        visit: &mut Visit<N, R>,
+        change: Change<N>,
+        tunings: &Tunings<R::Tuning>,
+        wave: &Wave<P>,
+    ) {
+        let stamp = stamp(change.at_ms, wave.time_ms());
+        let end_stamp = self.samples.last_key().map_or(0, |(last, _)| last).max(self.tail.0);
+        let revised = change.old.and_then(|old| self.find(stamp, old));
+        let era = revised.map_or_else(|| tunings.era_at(change.at_ms.unwrap_or(u64::MAX)), |(_, it)| it.origin.era());
+        let origin = match change.at_ms {
+            Some(_) if change.final_ms != u64::MAX => Origin::Reading { era },
+            Some(_) => Origin::Loose { era, behind_ms: 0 },
+            None => Origin::Loose { era, behind_ms: wave.behind_ms() },
+        };
+        if origin.has_identity() {
+            visit.final_ms = change.final_ms;
+        }
+        self.has_had_dates |= change.at_ms.is_some();
+        let (old, new) = (revised.map(|(_, old)| old), change.new.map(|value| Sample { origin, value }));
+        let place = revised.map_or_else(|| self.samples.next_place(stamp), |(place, _)| place);
+        match new {
+            Some(new) => self.samples.insert(place, new),
+            None => self.samples.remove(place),
+        };
+        let is_loose = |sample: Option<Sample<N>>| usize::from(sample.is_some_and(|it| !it.origin.has_identity()));
+        self.loose = self.loose + is_loose(new) - is_loose(old);
+        visit.is_late |= stamp < end_stamp || old.is_some();
+        visit.end_stamp.get_or_insert(end_stamp);
+        visit.edits.push((place, [old, new]));
+    }
+
+    /// The sample that a correction takes back. A `register` may give several one time, and dates the correction of an
+    /// increment that had no date.
+    fn find(&self, stamp: u64, old: N) -> Option<(Place, Sample<N>)> {
+        let alike = self.samples.range((stamp, 0)..=(stamp | 1, u32::MAX));
+        let found = alike.filter(|(place, it)| place.0 != stamp || it.origin.has_identity());
+        let matches = |(_, sample): &(Place, Sample<N>)| sample.value.compare(old).is_eq();
+        // A reading of a source is told by its time alone.
+        found.filter(|it| it.0.0 == stamp || matches(it)).max_by_key(|it| (matches(it), it.0.0 == stamp))
+    }
+
+    /// Finds the increments of the samples that a visit has entered.
+    pub(super) fn follow(&mut self, visit: &mut Visit<N, R>, id: u64, marks: &mut Marks<R>, by: &Tunings<R::Tuning>) {
+        let edits = std::mem::take(&mut visit.edits);
+        if visit.is_late {
+            // For each place, the first edit has what was there before the wave.
+            let mut before = BTreeMap::new();
+            edits.into_iter().for_each(|(place, [old, _])| _ = before.entry(place).or_insert(old));
+            while let Some((&(stamp, _), _)) = before.first_key_value() {
+                self.replay(stamp, &mut before, visit, id, marks, by);
+            }
+            return;
+        }
+        let mut last_stamp = visit.end_stamp.unwrap_or(0);
+        for (stamp, sample) in edits.into_iter().filter_map(|((stamp, _), [_, new])| Some((stamp, new?))) {
+            let is_later = stamp > std::mem::replace(&mut last_stamp, stamp);
+            if is_later && self.tail.1 >= STRETCH && self.samples.len() > STRETCH {
+                self.drop_forgotten_marks(id, marks);
+                mark(marks, (id, stamp), &mut self.head);
+                self.tail = (stamp, 0);
+            }
+            self.head.step(by.step(stamp, sample), &mut |at_ms, increment| visit.new.push((at_ms, increment)));
+            self.tail.1 += 1;
+        }
+    }
+
+    fn drop_forgotten_marks(&self, id: u64, marks: &mut Marks<R>) {
+        let forgotten: Vec<_> = marks.range((id, 0)..=(id, self.base_stamp)).map(|(key, _)| key).collect();
+        forgotten.into_iter().for_each(|key| marks.remove_held(key));
+    }
+
+    /// Goes from the mark before this stamp until the edits make no more difference, and takes those that it passes out
+    /// of `before`.
+    fn replay(
+        &mut self,
+        stamp: u64,
+        before: &mut BTreeMap<Place, Option<Sample<N>>>,
+        visit: &mut Visit<N, R>,
+        id: u64,
+        marks: &mut Marks<R>,
+        by: &Tunings<R::Tuning>,
+    ) {
+        let start = marks.at_or_before((id, stamp)).filter(|&(key, _)| key > (id, self.base_stamp));
+        let ((_, mut from), mut old) = start.unwrap_or_else(|| ((id, self.base_stamp), self.base.clone()));
+        old.begin_stretch();
+        let mut new = old.clone();
+        loop {
+            let next = (from < self.tail.0).then(|| marks.at_or_after((id, from + 1))).flatten();
+            let next = next.filter(|((meter, _), _)| *meter == id).map(|((_, to), end)| (to, end));
+            let to = next.as_ref().map_or(u64::MAX, |(to, _)| *to);
+            let edits: Vec<_> = before.extract_if(..(to, 0), |_, _| true).collect();
+            new = match next.as_ref().filter(|_| edits.is_empty()).and_then(|(_, end)| new.skip(&old, end)) {
+                Some(end) => end,
+                None => self.redo(from..to, edits, [old, new], visit, (id, marks), by),
+            };
+            let Some((to, end)) = next else { return self.head = new };
+            (from, old) = (to, end);
+            if new != old {
+                marks.insert((id, to), new.clone());
+            }
+            [&mut old, &mut new].into_iter().for_each(R::begin_stretch);
+            if new == old {
+                return;
+            }
+        }
+    }
+
+    /// Steps through the samples between two marks as they were and as they are, and gives the state at their end.
+    fn redo(
+        &mut self,
+        stamps: Range<u64>,
+        edits: Vec<(Place, Option<Sample<N>>)>,
+        [mut old, mut new]: [R; 2],
+        visit: &mut Visit<N, R>,
+        (id, marks): (u64, &mut Marks<R>),
+        by: &Tunings<R::Tuning>,
+    ) -> R {
+        let samples: Vec<_> = self.samples.range((stamps.start, 0)..(stamps.end, 0)).collect();
+        let is_kept = |(place, _): &(Place, _)| edits.binary_search_by_key(place, |&(edited, _)| edited).is_err();
+        let mut were: Vec<_> = samples.iter().copied().filter(is_kept).collect();
+        were.extend(edits.iter().filter_map(|&(place, was)| Some((place, was?))));
+        were.sort_by_key(|&(place, _)| place);
+        for ((stamp, _), sample) in were {
+            old.step(by.step(stamp, sample), &mut |at_ms, increment| visit.old.push((at_ms, increment)));
+        }
+        let mut marked = 0;
+        for (count, &((stamp, _), sample)) in samples.iter().enumerate() {
+            if count >= marked + STRETCH && count + STRETCH / 2 <= samples.len() && samples[count - 1].0.0 < stamp {
+                mark(marks, (id, stamp), &mut new);
+                (marked, self.tail.0) = (count, self.tail.0.max(stamp));
+            }
+            new.step(by.step(stamp, sample), &mut |at_ms, increment| visit.new.push((at_ms, increment)));
+        }
+        if marked > 0 {
+            self.drop_forgotten_marks(id, marks);
+        }
+        if stamps.end == u64::MAX {
+            self.tail.1 = samples.len() - marked;
+        }
+        new
+    }
+
+    /// Gives the time before which no increment can change any more.
+    pub(super) fn forget(&mut self, final_ms: u64, now_ms: u64, loose_max: usize, by: &Tunings<R::Tuning>) -> u64 {
+        // An undated update can still come before a reading that is dated ahead.
+        let is_final = |at_ms, loose| at_ms <= now_ms && (at_ms < final_ms || loose > loose_max);
+        while self.samples.first_key().is_some_and(|(stamp, _)| is_final(time_of(stamp), self.loose))
+            && let Some(((stamp, _), sample)) = self.samples.pop_first()
+        {
+            self.base.step(by.step(stamp, sample), &mut |_, _| {});
+            self.base_stamp = stamp;
+            self.loose -= usize::from(!sample.origin.has_identity());
+        }
+        self.base.open_ms().unwrap_or(time_of(self.base_stamp))
+    }
+}
+
+fn mark<N, R: Rule<N>>(marks: &mut Marks<R>, key: (u64, u64), state: &mut R) {
+    marks.insert(key, state.clone());
+    state.begin_stretch();
+}
+
+impl<N: Number, R: Rule<N>> Visit<N, R> {
+    /// Adds the differences to the total, and tells the readers. Those of `now_ms` have no date, unless a change had one.
+    pub fn pass_on<P>(
+        self,
+        total: &mut <R::Increment as Number>::Sum,
+        now_ms: u64,
+        (key, via): (u64, u64),
+        final_ms: u64,
+        wave: &mut Wave<P>,
+    ) {
+        let counted = |list: Increments<N, R>| list.into_iter().filter(|(_, it)| *it != Default::default()).peekable();
+        let (mut old, mut new) = (counted(self.old), counted(self.new));
+        while let Some(at_ms) = old.peek().into_iter().chain(new.peek()).map(|&(at_ms, _)| at_ms).min() {
+            let [old, new] = [&mut old, &mut new].map(|list| list.next_if(|it| it.0 == at_ms).map(|(_, it)| it));
+            if old != new {
+                let at_ms = (self.has_dates || at_ms != now_ms).then_some(at_ms);
+                let change = Change { key, at_ms, old, new, final_ms, origin: None, via };
+                change.clone().amounts().for_each(|amount| amount.add_to(total));
+                wave.pass_on(change);
+            }
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Which of a cumulative meter's readings to believe.
+
+use super::super::meters::{Rule, Step};
+use super::size::Size;
+use crate::{ExactSum, Number, RuleSet};
+use serde::{Deserialize, Serialize};
+
+/// A rise is doubtful if it is more than this many times the meter's largest so far.
+const REACH_FACTOR: u8 = 100;
+/// Before the first rise, it is doubtful if it is more than this, and more than half of the reading.
+const FIRST_REACH: i64 = 10_000;
+/// A fall by no more than one such part of the reading is a dip, even beyond the meter's reach.
+const DIP_PARTS: u8 = 10;
+/// A new meter may be a few bad readings until it has advanced by more than this many times the largest rise.
+const PROVEN_RISES: u8 = 3;
+/// Until then, a rise of over this many times the old meter's largest may be that meter's return.
+const RETURN_FACTOR: u8 = 10;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(super) struct Dial<N: Number> {
+    /// The last reading that was believed.
+    pub high: Option<N>,
+    largest_rise: Size,
+    /// A reading that waits for the next to go on from it, with its time.
+    doubt: Option<(u64, N)>,
+    /// After a change of meter: the old one's `high` and `largest_rise`, and the new one's first reading.
+    former: Option<(N, Size, N)>,
+    /// In waves of format 1, the newest date of any reading.
+    pub newest_ms: Option<u64>,
+    stretch: Stretch,
+}
+
+/// The readings since the last mark.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Stretch {
+    largest_rise: Size,
+    /// Not all were rises within reach.
+    is_uneven: bool,
+}
+
+/// The fields of a [`Dial`] in format 2.
+pub(super) type SavedDial<N> = (Option<N>, f64, Option<(u64, N)>, Option<(N, f64, N)>, Option<u64>);
+
+/// The difference of two readings, which need not fit a value.
+#[derive(Clone, Copy)]
+struct Rise<N> {
+    from: N,
+    to: N,
+}
+
+impl<N: Number> Rise<N> {
+    /// As one increment, or as the fewest that fit.
+    fn count(mut self, at_ms: u64, add: &mut dyn FnMut(u64, N)) {
+        loop {
+            if let Some(rest) = self.to.minus(self.from) {
+                return add(at_ms, rest);
+            }
+            let (part, mut reached) = (if self.to > self.from { N::GREATEST } else { N::LEAST }, N::Sum::default());
+            add(at_ms, part);
+            reached.add(self.from);
+            reached.add(part);
+            self.from = reached.get().expect("it lies between two readings");
+        }
+    }
+}
+
+/// One reading, and the measures that it is held to.
+type Shown<N> = Step<N, Option<i64>>;
+
+impl<N: Number> Shown<N> {
+    fn size(&self, Rise { from, to }: Rise<N>) -> Size {
+        Size::between(from, to, self.rule_set)
+    }
+
+    fn magnitude(&self, to: N) -> Size {
+        self.size(Rise { from: N::default(), to }).abs()
+    }
+
+    fn reach(&self, high: N, largest_rise: Size) -> Size {
+        if largest_rise > Size::default() {
+            return largest_rise.times(REACH_FACTOR);
+        }
+        self.magnitude(N::from_int(FIRST_REACH)).max(self.magnitude(high).part(2))
+    }
+
+    /// The limit, or one such part of the dial if that is less.
+    fn on_dial(&self, limit: Size, parts: u8) -> Size {
+        self.tuning.map_or(limit, |dial| limit.min(self.magnitude(N::from_int(dial)).part(parts)))
+    }
+
+    /// How far the dial turns from one reading to another, through 0 if it has a rollover, if that is within the limit.
+    fn turn(&self, from: N, to: N, limit: Size) -> Option<Rise<N>> {
+        let turn = match to >= from {
+            true => Rise { from, to },
+            false => Rise { from: N::from_int(-self.tuning?), to: to.minus(from)? },
+        };
+        (self.size(turn) <= limit).then_some(turn)
+    }
+}
+
+impl<N: Number> Rule<N> for Dial<N> {
+    type Tuning = Option<i64>;
+    type Increment = N;
+
+    fn step(&mut self, shown: Shown<N>, add: &mut dyn FnMut(u64, N)) {
+        let (zero, Step { value: shows, at_ms, tuning: rollover, .. }) = (N::default(), shown);
+        let is_on_dial = rollover.is_none_or(|dial| (zero..N::from_int(dial)).contains(&shows));
+        // A code for "no value" comes again unchanged, so a repeat confirms nothing.
+        if !is_on_dial || self.doubt.is_some_and(|(_, doubted)| doubted == shows) {
+            return;
+        }
+        let high = *self.high.get_or_insert(shows);
+        let (doubt, reach) = (self.doubt.take(), shown.reach(high, self.largest_rise));
+        let rise_to = |to| shown.turn(high, to, shown.on_dial(reach, 2));
+        let rise = rise_to(shows).filter(|_| shows >= high || shows != zero);
+        if let Some(rise) = rise.filter(|_| !self.is_rather_a_return(shown, high)) {
+            return self.advance(shown, rise, add);
+        }
+        self.stretch.is_uneven = true;
+        let dip_max = match (shows < high, shown.magnitude(high)) {
+            (true, size) => reach.max(size.part(DIP_PARTS)).min(size.under_half()),
+            (false, _) => shown.on_dial(reach, DIP_PARTS),
+        };
+        if rise.is_none() && shown.turn(shows, high, dip_max).is_some() {
+            return;
+        }
+        if let Some((old_high, largest_rise, start)) = self.former.filter(|_| self.is_near_former(shown, high)) {
+            // The old meter is back, so it was a long dip, and what that added is taken back.
+            *self = Self { high: Some(old_high), largest_rise, stretch: self.stretch.clone(), ..Self::default() };
+            Rise { from: high, to: start }.count(at_ms, add);
+            return self.step(shown, add);
+        }
+        let confirmed = doubt.filter(|&(_, doubted)| doubted < shows).and_then(|(doubted_ms, doubted)| {
+            let (jump, rise) = (Rise { from: high, to: doubted }, Rise { from: doubted, to: shows });
+            let goes_on = match doubted > high {
+                true => shown.size(rise) <= shown.size(jump).times(REACH_FACTOR),
+                false => shows < high,
+            };
+            goes_on.then_some((doubted_ms, doubted, (doubted > high).then_some(jump), rise))
+        });
+        let Some((doubted_ms, doubted, jump, rise)) = confirmed else { return self.doubt = Some((at_ms, shows)) };
+        match jump.or_else(|| rise_to(doubted)) {
+            Some(jump) => jump.count(doubted_ms, add),
+            None => self.former = Some((high, self.largest_rise, doubted)),
+        }
+        self.advance(shown, rise, add);
+    }
+
+    fn open_ms(&self) -> Option<u64> {
+        self.doubt.map(|(at_ms, _)| at_ms)
+    }
+
+    fn begin_stretch(&mut self) {
+        self.stretch = Stretch::default();
+    }
+
+    /// A reading that fills a gap lowers the largest rise for good, which makes no difference to rises within reach.
+    fn skip(&self, was: &Self, end: &Self) -> Option<Self> {
+        let is_alike = *self == Self { largest_rise: self.largest_rise, ..was.clone() } && self.former.is_none();
+        let is_even = !end.stretch.is_uneven && end.stretch.largest_rise <= self.largest_rise.times(REACH_FACTOR);
+        let largest_rise = self.largest_rise.max(end.stretch.largest_rise);
+        (is_alike && is_even).then(|| Self { largest_rise, ..end.clone() })
+    }
+}
+
+impl<N: Number> Dial<N> {
+    pub fn of_format_1(shows: N, newest_ms: Option<u64>) -> Self {
+        Self { high: Some(shows), newest_ms, ..Self::default() }
+    }
+
+    pub fn of_format_2((high, largest_rise, doubt, former, newest_ms): SavedDial<N>) -> Self {
+        let former = former.map(|(high, largest_rise, start)| (high, Size::Rounded(largest_rise), start));
+        Self { high, largest_rise: Size::Rounded(largest_rise), doubt, former, newest_ms, stretch: Stretch::default() }
+    }
+
+    fn is_near_former(&self, shown: Shown<N>, high: N) -> bool {
+        self.former.is_some_and(|(from, largest_rise, _)| {
+            shown.value > high && shown.size(Rise { from, to: shown.value }).abs() <= shown.reach(from, largest_rise)
+        })
+    }
+
+    /// Bad readings that pass for a new meter widen the reach, and may so bring the old meter's next reading within it.
+    fn is_rather_a_return(&self, shown: Shown<N>, high: N) -> bool {
+        self.former.is_some_and(|(old_high, old_rise, start)| {
+            let [rise, from_old] = [high, old_high].map(|from| shown.size(Rise { from, to: shown.value }));
+            let is_proven = shown.size(Rise { from: start, to: high }) > self.largest_rise.times(PROVEN_RISES);
+            let is_likelier = from_old.abs() < rise && rise > old_rise.times(RETURN_FACTOR);
+            shown.rule_set > RuleSet::Two && !is_proven && is_likelier && self.is_near_former(shown, high)
+        })
+    }
+
+    fn advance(&mut self, shown: Shown<N>, rise: Rise<N>, add: &mut dyn FnMut(u64, N)) {
+        self.high = Some(shown.value);
+        for largest in [&mut self.largest_rise, &mut self.stretch.largest_rise] {
+            *largest = largest.max(shown.size(rise));
+        }
+        self.former.take_if(|&mut (old_high, ..)| shown.value >= old_high);
+        rise.count(shown.at_ms, add);
+    }
+}

@@ -1,0 +1,78 @@
+use super::super::meters::{Meters, Rule, Step};
+use super::{Dial, RegisterParams};
+use crate::{Harness, Reactor, Reading, Result, Updates, View, Wave};
+use serde::{Deserialize, Serialize};
+use std::cell::Cell;
+
+thread_local! {
+    static STEPS: Cell<u64> = const { Cell::new(0) };
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Counted(Dial<i64>);
+
+impl Rule<i64> for Counted {
+    type Tuning = Option<i64>;
+    type Increment = i64;
+
+    fn step(&mut self, step: Step<i64, Option<i64>>, add: &mut dyn FnMut(u64, i64)) {
+        STEPS.set(STEPS.get() + 1);
+        self.0.step(step, add);
+    }
+
+    fn open_ms(&self) -> Option<u64> {
+        self.0.open_ms()
+    }
+
+    fn begin_stretch(&mut self) {
+        self.0.begin_stretch();
+    }
+
+    fn skip(&self, was: &Self, end: &Self) -> Option<Self> {
+        self.0.skip(&was.0, &end.0).map(Self)
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct CountedRegister(Meters<i64, Counted>);
+
+impl Reactor for CountedRegister {
+    type Inputs = Updates<i64>;
+    type Output = i64;
+    type Params = RegisterParams;
+
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<RegisterParams>) -> Result<i64> {
+        self.0.react(&inputs, wave)
+    }
+}
+
+#[test]
+fn a_late_reading_costs_a_few_dozen_steps_however_many_readings_its_meter_has() {
+    const QUARTERS: u64 = 4000;
+    const NOW_MS: u64 = 1_800_000_000_000;
+    let reading = |quarter: u64, more: i64| Reading {
+        value: 1000 + 10 * quarter as i64 + more,
+        key: 0,
+        at_ms: Some(NOW_MS - (QUARTERS - quarter) * 900_000),
+    };
+    // Each gap is the largest rise so far, so filling it changes the meter's reach for good.
+    let gaps = [5, 2000, 2001, QUARTERS - 2];
+    let orders: [fn(u64) -> u64; 2] = [|quarter| quarter, |quarter| QUARTERS - 1 - quarter];
+    for order in orders {
+        let mut register = Harness::<CountedRegister>::new(RegisterParams::default(), 1);
+        for quarter in (0..QUARTERS).map(order).filter(|quarter| !gaps.contains(quarter)) {
+            register.write_reading(0, reading(quarter, 0));
+            if quarter % 40 == 0 {
+                register.wave_at(NOW_MS).unwrap();
+            }
+        }
+        register.wave_at(NOW_MS).unwrap();
+        let (filled, corrected) =
+            (gaps.map(|quarter| reading(quarter, 0)), [1, 3000].map(|quarter| reading(quarter, 9)));
+        for late in filled.into_iter().rev().chain(corrected) {
+            STEPS.set(0);
+            assert_eq!(register.write_reading(0, late.clone()).wave_at(NOW_MS), Ok(10 * (QUARTERS as i64 - 1)));
+            assert!(STEPS.get() < 400, "{late:?} took {} steps", STEPS.get());
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! `register` and `energy`, and the kinds that tell which meters still report.
+
+use crate::rig::{Rig, graph, reactor, source};
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus as Random;
+use serde_json::{Value as Json, json};
+use wavefront_graph::{Kinds, RuleSet, WaveTime};
+
+const QUARTER: u64 = 900_000;
+const HOUR: u64 = 4 * QUARTER;
+/// A noon in UTC.
+const NOW: u64 = 1_799_236_800_000;
+
+/// Gives what a case ends with by the rules of format 2, which its waves keep, and by the present ones.
+pub fn by_both_rules<T>(signals: &[Json], case: impl Fn(&mut Rig) -> T) -> [T; 2] {
+    let under = |rules| Rig::of(graph(&Kinds::standard(), signals).unwrap().under(rules));
+    [RuleSet::Two, RuleSet::NEWEST].map(|rules| case(&mut under(rules)))
+}
+
+pub fn retune<'a>(rig: &'a mut Rig, name: &str, params: Json) -> &'a mut Rig {
+    let mut spec = rig.engine.graph().to_spec();
+    spec.reactors.iter_mut().find(|reactor| reactor.name == name).unwrap().params = params;
+    let new = rig.engine.graph().successor(&spec).unwrap();
+    rig.switch_to(new.into())
+}
+
+fn used_by(dial: &[i64]) -> [Json; 2] {
+    by_both_rules(&[source("m", "last"), reactor("used", "register", &["m"], json!({}))], |rig| {
+        (NOW..).zip(dial).for_each(|(at_ms, &shows)| _ = rig.reading("m", 0, shows, Some(at_ms)).wave(at_ms));
+        rig.get("used")
+    })
+}
+
+#[test]
+fn long_series_end_alike_in_any_order() {
+    let over = |name, kind, input| reactor(name, kind, &[input], json!({}));
+    let signals = [
+        source("m", "sum_by_key"),
+        over("register", "register", "m"),
+        reactor("dial", "register", &["m"], json!({"rollover": 100_000})),
+        over("energy", "energy", "m"),
+        over("twice", "energy", "register"),
+        over("count", "count", "register"),
+        reactor("peak", "peak", &["register", "dial"], json!({})),
+        reactor("window", "window", &["register", "dial"], json!({"ms": 100 * HOUR})),
+    ];
+    for seed in 0..40 {
+        let random = &mut Random::seed_from_u64(seed);
+        let (mut shows, calm) = ([90_000_i64; 2], [8, 60, 1000][seed as usize % 3]);
+        let mut reading = |quarter: u64| {
+            let key = random.random_range(0..2);
+            shows[key] += random.random_range(0..20) << random.random_range(0..60_i32).saturating_sub(50).max(0);
+            let value = match random.random_range(0..calm) {
+                0 => 0,
+                1 => shows[key] - 15,
+                2 => random.random_range(0..300),
+                3 => std::mem::replace(&mut shows[key], random.random_range(0..99_000)),
+                _ => shows[key],
+            };
+            (key as u64, value, NOW - (800 - quarter) * QUARTER)
+        };
+        let mut readings: Vec<_> = (0..800).map(&mut reading).collect();
+        let end = |readings: &[(u64, i64, u64)], wave_len| {
+            let mut rig = Rig::new(&signals);
+            for (count, wave) in readings.chunks(wave_len).enumerate() {
+                wave.iter().for_each(|&(key, value, at_ms)| _ = rig.reading("m", key, value, Some(at_ms)));
+                _ = if count % 50 == 0 { rig.wave(NOW) } else { rig.wave_without_failover(NOW) };
+            }
+            signals.iter().map(|signal| rig.get(signal["name"].as_str().unwrap())).collect::<Vec<_>>()
+        };
+        let in_order = end(&readings, 800);
+        let mut estimates: Vec<_> = readings.iter().step_by(7).map(|&it| (it.0, it.1 + 5000, it.2)).collect();
+        let late = [800, 30][seed as usize % 2];
+        readings.partial_shuffle(random, late);
+        estimates.extend(readings);
+        assert_eq!(end(&estimates, random.random_range(1..12)), in_order, "seed {seed}");
+    }
+}
+
+#[test]
+fn bad_readings_that_pass_for_a_new_meter_are_taken_back() {
+    assert_eq!(used_by(&[1_000_000, 1_000_010, 0, 65_535, 1_000_020, 1_000_030]), [1_000_040, 30]);
+    assert_eq!(used_by(&[1_000_000, 1_000_010, 0, 255, 600_000, 1_000_020])[1], 20);
+    assert_eq!(used_by(&[500, 510, 0, 5, 520]), [530, 20]);
+    assert_eq!(used_by(&[0, 10, 20, 30, 0, 10, 20, 30]), [60, 60], "a counter that starts anew each day");
+    let busier: Vec<_> = [5000, 5001].into_iter().chain((0..12).map(|step| 501 * step)).collect();
+    assert_eq!(used_by(&busier), [5512, 5512], "a new meter that passes the old one's high");
+}
+
+#[test]
+fn a_registers_limits_are_exact() {
+    assert_eq!(used_by(&[0, 1, 101])[1], 101);
+    let (start, rise) = (1 << 55, 1 << 54);
+    assert_eq!(used_by(&[start, start + rise]), [rise, rise]);
+    assert_eq!(used_by(&[start, start + rise + 1]), [rise + 1, 0], "one more than half the first reading is doubted");
+}
+
+#[test]
+fn late_events_count_as_a_sources_readings_would() {
+    let signals = [
+        source("kw", "sum"),
+        reactor("means", "energy", &["kw"], json!({"interval_ms": QUARTER})),
+        reactor("held", "energy", &["kw"], json!({})),
+    ];
+    let ends = by_both_rules(&signals, |rig| {
+        for quarters in [1..=9, 10..=3000] {
+            quarters.rev().for_each(|ago| _ = rig.reading("kw", 0, 4, Some(NOW - ago * QUARTER)));
+            rig.wave(NOW);
+        }
+        [rig.get("means"), rig.get("held")]
+    });
+    assert_eq!(ends, [[9.0, 8.0], [3000.0, 2999.0]]);
+}
+
+#[test]
+fn a_reading_that_a_register_cannot_count_makes_it_unknown_until_that_is_accepted() {
+    let over = |name, kind, params| reactor(name, kind, &["m"], params);
+    let mut signals = vec![
+        source("m", "sum_by_key"),
+        over("used", "register", json!({})),
+        over("means", "energy", json!({"interval_ms": HOUR})),
+        reactor("close", "close", &["used"], json!({"zone": "UTC", "period": "hour"})),
+    ];
+    // With so many reactors, each has room for 1,024 updates.
+    signals.push(source("other", "last"));
+    signals.extend((0..8000).map(|number| reactor(&format!("r{number}"), "max", &["other"], json!({}))));
+    let mut rig = Rig::new(&signals);
+    (0..1000).for_each(|step| _ = rig.write("m", 100 + step).wave_without_failover(NOW + step));
+    assert_eq!(rig.reading("m", 0, 99, Some(NOW - 1)).wave_without_failover(NOW + 1000).get("used"), 1000);
+    (0..1100).for_each(|step| _ = rig.reading("m", 1, step, None).wave_without_failover(NOW + 1000 + step));
+    let means = rig.get("means").as_f64().unwrap();
+    rig.reading("m", 1, 7, Some(NOW)).wave(NOW + HOUR);
+    assert!(rig.error("used").contains("2027-01-06T12:00:00Z") && rig.error("close").contains("leave_out_forgotten"));
+    assert_eq!(rig.get("means"), means + 7.0, "a mean needs no other sample");
+    assert_eq!(rig.engine.set_aside(rig.id("used")).unwrap().count, 1);
+    retune(&mut rig, "used", json!({"leave_out_forgotten": true})).wave(NOW + HOUR);
+    assert_eq!([rig.get("used"), rig.get("close")["amount"].clone()], [2099, 2099]);
+    assert_eq!(retune(&mut rig, "used", json!({})).wave(NOW + HOUR).get("used"), 2099);
+}
+
+#[test]
+fn a_reading_counts_by_the_params_of_its_time() {
+    let energy = [source("kw", "last"), reactor("kwh", "energy", &["kw"], json!({"interval_ms": HOUR}))];
+    let ends = by_both_rules(&energy, |rig| {
+        rig.reading("kw", 0, 8, Some(NOW - 2 * HOUR)).wave(NOW);
+        retune(rig, "kwh", json!({"interval_ms": QUARTER})).wave(NOW);
+        let corrected = rig.reading("kw", 0, 0, Some(NOW - 2 * HOUR)).wave(NOW).get("kwh");
+        [corrected, rig.reading("kw", 0, 4, Some(NOW - HOUR)).reading("kw", 0, 8, Some(NOW)).wave(NOW).get("kwh")]
+    });
+    assert_eq!(ends, [[6.0, 9.0], [0.0, 6.0]]);
+
+    let held = [source("kw", "last"), reactor("kwh", "energy", &["kw"], json!({"gap_ms": QUARTER}))];
+    let ends = by_both_rules(&held, |rig| {
+        rig.reading("kw", 0, 8, Some(NOW - HOUR)).wave(NOW);
+        retune(rig, "kwh", json!({"interval_ms": HOUR})).reading("kw", 0, 1, Some(NOW)).wave(NOW).get("kwh")
+    });
+    assert_eq!(ends, [1.0, 3.0], "the last sample that was held counts too");
+
+    let dial = [source("m", "last"), reactor("used", "register", &["m"], json!({"rollover": 1000}))];
+    let ends = by_both_rules(&dial, |rig| {
+        (1..).zip([5, 995, 990]).for_each(|(ago, shows)| _ = rig.reading("m", 0, shows, Some(NOW - ago)));
+        retune(rig.wave(NOW), "used", json!({"rollover": 10_000})).wave(NOW);
+        rig.reading("m", 0, 7, Some(NOW - 1)).wave(NOW).get("used")
+    });
+    assert_eq!(ends, [15, 17]);
+}
+
+/// The clocks were six hours ahead, and wave time runs at half speed since they were set back.
+pub fn mended(after_ms: u64) -> WaveTime {
+    WaveTime::default().then(NOW + 6 * HOUR + after_ms / 2, NOW + after_ms)
+}
+
+#[test]
+fn energy_goes_by_the_clocks() {
+    let signals = [
+        source("kw", "last"),
+        reactor("kwh", "energy", &["kw"], json!({})),
+        reactor("this_hour", "so_far", &["kwh"], json!({"zone": "UTC", "period": "hour"})),
+    ];
+    let ends = by_both_rules(&signals, |rig| {
+        (0..4).for_each(|quarter| _ = rig.write("kw", 8).wave(mended(quarter * QUARTER)));
+        [rig.get("kwh"), rig.get("this_hour")]
+    });
+    assert_eq!(ends, [[3.0, 0.0], [6.0, 6.0]]);
+}
+
+fn watching(input: &str) -> Vec<Json> {
+    let kinds = ["fresh", "fresh_sum", "stale_keys"].map(|kind| reactor(kind, kind, &[input], json!({"ms": 3000})));
+    [source("tx", "sum_by_key"), reactor("used", "register", &["tx"], json!({}))].into_iter().chain(kinds).collect()
+}
+
+#[test]
+fn an_outage_is_no_part_of_the_age_of_a_reading_that_waited_for_its_end() {
+    let ends = by_both_rules(&watching("tx"), |rig| {
+        rig.reading("tx", 1, 500, Some(NOW)).reading("tx", 2, 500, Some(NOW)).wave(NOW).wave(NOW + 250);
+        rig.wave(NOW + HOUR).wave(NOW + HOUR + 250).wave(NOW + 2 * HOUR);
+        let resent = rig.reading("tx", 2, 600, Some(NOW + 300)).wave(NOW + 2 * HOUR).get("fresh_sum");
+        (1..=10).for_each(|step| _ = rig.wave(NOW + 2 * HOUR + step * 250));
+        let later = [rig.get("fresh"), rig.get("stale_keys")["count"].clone()];
+        (resent, later, rig.wave(NOW + 2 * HOUR + 2750).get("fresh"))
+    });
+    assert_eq!(ends, [(json!(500), [0, 2].map(Json::from), json!(0)), (json!(1100), [1, 1].map(Json::from), json!(0))]);
+}
+
+#[test]
+fn a_meter_that_reports_is_not_stale_whatever_its_readings_were_dated_before() {
+    for seed in 0..20 {
+        let random = &mut Random::seed_from_u64(seed);
+        let (mut rig, mut heard_ms) = (Rig::new(&watching("tx")), 0);
+        for now_ms in (NOW..).step_by(250).take(200) {
+            if random.random_ratio(1, 6) {
+                let at_ms = now_ms + [40_000, 0, 0][random.random_range(0..3)] - random.random_range(0..5000);
+                heard_ms = heard_ms.max(at_ms.min(now_ms));
+                rig.reading("tx", 1, at_ms, Some(at_ms));
+            }
+            let sum = rig.wave(now_ms).get("fresh_sum");
+            assert_eq!(sum.as_u64(), rig.get("tx").as_u64().filter(|_| now_ms - heard_ms < 3000), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn the_stale_meters_of_a_register_are_listed_by_their_keys() {
+    let mut rig = Rig::new(&watching("used"));
+    for shows in [1, 5] {
+        (0..4).for_each(|key| _ = rig.reading("tx", key, shows, None));
+        rig.wave(NOW);
+    }
+    (1..=12).for_each(|step| _ = rig.wave(NOW + step * 250));
+    assert_eq!(rig.get("stale_keys")["meters"], json!([["used", 0], ["used", 1], ["used", 2], ["used", 3]]));
+}
