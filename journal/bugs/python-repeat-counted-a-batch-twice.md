@@ -6,17 +6,23 @@
 
 **Cause.** Whether an invalid batch used up a number depended on faults and on its age, so two runs numbered their batches differently.
 
-**Fix.** Every batch that the cluster refuses is replaced by an empty one under its number. If a repeat finds that empty batch where it has a
-valid one, as when the missing source was added meanwhile, it gets `Invalid` again. If the number of an invalid batch holds other updates, the
-first run gave it none, as the client of 7880328 did, and the repeat gives it none either.
+**First attempt.** Every refused batch used up its number, as an empty batch. That lost rows: see `python-refusals-used-up-numbers.md`.
+
+**Fix.** A refused batch takes no number, and a named writer leaves a note of the refusal in the cluster. A note is a writer whose name is a hash of
+the writer, the number and the batch, so no format changes. A repeat that finds a number used reads the note, and gives the first run's error. The note is
+withdrawn if the batch is saved after all. If a refusal follows a lost answer, an empty batch must still shut out the earlier attempt. That number gets a note first,
+and every run steps over it, so faults shift nothing.
 
 The Rust client stops at a refused batch, and its caller chooses the next number. Its manual says to fill that number with an empty batch.
 The client cannot do so itself, since later batches that are on their way would then be saved behind the refused one.
 
-**What is left.** More than 64 batches back the cluster has no digest, so a refused batch gets `AlreadySaved` like a saved one. Nothing counts twice by that.
-A first run by the earlier client, with a refused batch, must not be repeated from more than 64 back. A token that may write nothing cannot fill a number.
+**What is left.**
+- A first run by the client of 7880328 left no notes. If it had a refused batch, it must not be repeated from more than 64 back.
+- A token that may write nothing can leave no note.
+- A refused batch, followed at once by an equal one that is saved, is a retry to the client. No client can tell it from two equal rows of which the first was left out.
+- A killed run's note could arrive after the next run has saved that batch. That takes a paused node and an edit between the two (reasoned, not seen).
 
-**Cost.** A refused batch takes one more request, and `next_seq` moves on after it.
+**Cost.** A named writer makes three more requests at its start, and two for each batch that it repeats. Each distinct batch that is refused leaves a name in the cluster.
 
 **Tests.** The tests of repeats in `clients/python/tests/test_exactly_once.py`, `tests/finds/clients/python_replay_counts_a_batch_twice.py` and
 `python_long_replay_counts_a_batch_twice.py`. One test had a mock call a saved batch invalid, and expected the client to take a number in use for its own.

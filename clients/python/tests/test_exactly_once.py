@@ -1,6 +1,7 @@
 """A writer loses no batch and counts none twice, under threads, Ctrl-C, repeats and changes of the graph."""
 
 import itertools
+import multiprocessing
 import random
 import subprocess
 import sys
@@ -94,7 +95,7 @@ def is_interrupted(step, work, *arguments):
     moments = itertools.count()
 
     def interrupt(frame, event, _):
-        is_own = frame.f_code.co_filename == wavefront._writer.__file__
+        is_own = frame.f_code.co_filename.endswith(("_writer.py", "_numbers.py", "_notes.py", "_sending.py"))
         # As `work` itself begins, it has not been called.
         is_moment = event == "c_return" or (event == "call" and frame.f_code is not work.__code__)
         if is_own and is_moment and next(moments) == step:
@@ -137,7 +138,72 @@ def test_a_repeat_counts_nothing_twice_whatever_answers_each_run_loses(client, s
             runs.append([outcome(writer.write, batch) for batch in batches])
         assert total(client) == batches.count({"in/a": 1})
         assert [told is Invalid for told in runs[0]] == ["in/c" in batch for batch in batches]
-        assert runs[-1][-64:] == runs[0][-64:]
+        assert [told is Invalid for told in runs[-1]] == ["in/c" in batch for batch in batches]
+        assert runs[-1][-32:] == runs[0][-32:]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_job_that_is_restarted_at_any_point_counts_each_row_once(start, seed):
+    """It retries, mends or skips a refused row, or ends there. Missing sources appear, and all rows look alike."""
+    cluster, draws = start(1), random.Random(seed)
+    client = cluster.connect()
+    rows = [{"in/a": 1} | ({f"new/{row}": 1} if row % 9 == 2 else {}) for row in range(85)]
+    stored, skipped, furthest = (0, 1), set(), 0
+
+    def write(writer, row):
+        for is_last in [False] * draws.choice([0, 0, 70]) + [True]:
+            told = outcome(writer.write, rows[row])
+            if told is not Invalid or is_last or row < furthest:
+                return told
+        return None
+
+    def job(end):
+        nonlocal stored, furthest
+        writer = client.writer("gateway", stored[1])
+        for row in range(stored[0], end):
+            told = write(writer, row)
+            if told is Invalid and row >= furthest and draws.random() < 0.3:
+                return edit(cluster, "--source", f"new/{row}")
+            if told is Invalid and row % 2:
+                told = outcome(writer.write, {"in/a": 1})
+            if told is Invalid:
+                assert row >= furthest or row in skipped
+                if row not in skipped and draws.random() < 0.5:
+                    edit(cluster, "--source", f"new/{row}")
+                skipped.add(row)
+            else:
+                assert isinstance(told, Receipt) or told is AlreadySaved
+                # The last row of all may yet be saved, as nothing has taken its number.
+                skipped.discard(row if row == furthest - 1 else None)
+            furthest = max(furthest, row + 1)
+            if seed % 2 and draws.random() < 0.1:
+                stored = row + 1, writer.next_seq
+        return None
+
+    with losing_answers(client, lambda: draws.random() < 0.1):
+        while furthest < len(rows):
+            job(min(furthest + draws.randrange(60), len(rows)))
+        job(len(rows))
+    assert total(client) == len(rows) - len(skipped)
+
+
+def test_forked_workers_get_their_own_answers(client):
+    writer, sink, fork = client.writer(), client.sink("total"), multiprocessing.get_context("fork")
+    writer.write({"in/a": 1})
+    next(sink)
+
+    def work(name):
+        for _ in range(30):
+            writer.write({"in/a": 1})
+            assert list(client.read(name).values) == [name]
+        assert next(sink).values["total"] > 1
+
+    workers = [fork.Process(target=work, args=(name,), daemon=True) for name in ("total", "zero", "ratio")]
+    for worker in workers:
+        worker.start()
+    for worker in workers:
+        worker.join(PATIENCE_S)
+    assert ([worker.exitcode for worker in workers], total(client)) == ([0, 0, 0], 91)
 
 
 def test_a_repeat_has_the_first_outcomes_though_the_graph_has_changed(start):
@@ -189,4 +255,4 @@ def test_a_token_that_is_narrowed_neither_hides_a_saved_batch_nor_shifts_the_num
     with suppress(Denied):
         writer.write({"in/a": 10})
     writer.write({"in/b": 100})
-    assert (writer.next_seq, total(Client.local(cluster.folder, timeout=PATIENCE_S))) == (4, 101)
+    assert (writer.next_seq, total(Client.local(cluster.folder, timeout=PATIENCE_S))) == (3, 101)

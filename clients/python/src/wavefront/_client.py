@@ -2,7 +2,6 @@
 
 import json
 import os
-import secrets
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -61,7 +60,7 @@ class Client:
         A program that keeps `next_seq` with its input can send its last batches again after a restart, and each still
         counts once.
         """
-        return Writer(self._cluster, secrets.token_hex(8) if name is None else name, next_seq)
+        return Writer(self._cluster, name, next_seq)
 
     def writer_for(self, seconds: float) -> Writer:
         """A writer for a program that runs often.
@@ -69,7 +68,7 @@ class Client:
         The cluster forgets its name after this long, and then refuses its batches, saved or not. So choose far longer
         than any outage that the program waits out.
         """
-        return self.writer(f"{secrets.token_hex(8)}@until-{int((time.time() + seconds) * 1000)}")
+        return Writer(self._cluster, None, 1, f"@until-{int((time.time() + seconds) * 1000)}")
 
     def sink(
         self,

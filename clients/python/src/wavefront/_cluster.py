@@ -10,6 +10,7 @@ from dataclasses import dataclass, replace
 from typing import Any, TypeVar
 
 from ._errors import Denied, Error, Invalid, OtherCluster, Outdated, Unreachable
+from ._forks import inherited
 from ._routes import Routes
 from ._search import STEP_S, Search
 from ._transport import OTHER_CLUSTER, Failure, Request, Transport
@@ -62,10 +63,15 @@ class Cluster:
         self._advertised: set[str] = set()
         self._scouts: list[threading.Thread] = []
         self._lock = threading.Lock()
+        inherited.add(self)
         self.retry(self._probe, deadline_after(timeout_s))
         # The first sinks stay where they start, so it is worth a moment to know whether they may use all nodes.
         for scout in self._scouts[:1]:
             scout.join(STEP_S)
+
+    def start_afresh(self) -> None:
+        self._lock = threading.Lock()
+        self.routes.start_afresh()
 
     def call(self, request: Request) -> dict[str, Any]:
         """Makes a request that is safe to repeat."""

@@ -32,6 +32,9 @@ class Routes:
         self._seed = random.getrandbits(64)
         self._slowest_s = self._slowest_at = 0.0
 
+    def start_afresh(self) -> None:
+        self._lock = threading.Lock()
+
     def choose(self) -> tuple[str, bool]:
         """The node to use, and whether it is blamed."""
         with self._lock:

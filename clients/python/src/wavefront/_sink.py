@@ -8,6 +8,7 @@ from urllib.parse import quote
 
 from ._cluster import PATIENCE_S_MAX, Cluster, Failures, deadline_after
 from ._errors import Invalid, Unreachable
+from ._forks import inherited
 from ._streams import Streams
 from ._transport import Failure, get, post
 from ._values import Frame
@@ -38,6 +39,11 @@ class Sink:
         self._node: str | None = None
         # Outlasts a call, so that polling with a short timeout cannot starve a first frame that is slow to compute.
         self._failures = Failures()
+        inherited.add(self)
+
+    def start_afresh(self) -> None:
+        self._streams.forget()
+        self._node, self._failures = None, Failures()
 
     @property
     def position(self) -> int | None:

@@ -83,6 +83,10 @@ class Streams:
     """All go on from the same wave. The first to have a frame is kept, and the others are closed."""
 
     def __init__(self) -> None:
+        self.forget()
+
+    def forget(self) -> None:
+        """Closing them in a forked process would end its parent's."""
         self._open: list[_Stream] = []
         self._events: SimpleQueue[_Event] = SimpleQueue()
 

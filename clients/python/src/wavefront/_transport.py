@@ -12,6 +12,7 @@ import urllib3
 from urllib3.exceptions import HTTPError, ReadTimeoutError
 
 from ._errors import Invalid, refusal
+from ._forks import inherited
 
 CONNECTIONS_KEPT_PER_NODE = 16
 NODES_KEPT = 16
@@ -68,8 +69,12 @@ class Transport:
         self.cluster_id = cluster_id
         """Goes with every request, and a node of another cluster refuses that."""
         self._scheme = "https" if ca else "http"
-        tls = ssl.create_default_context(cafile=ca) if ca else None
-        self._pools = urllib3.PoolManager(NODES_KEPT, maxsize=CONNECTIONS_KEPT_PER_NODE, ssl_context=tls)
+        self._tls = ssl.create_default_context(cafile=ca) if ca else None
+        self.start_afresh()
+        inherited.add(self)
+
+    def start_afresh(self) -> None:
+        self._pools = urllib3.PoolManager(NODES_KEPT, maxsize=CONNECTIONS_KEPT_PER_NODE, ssl_context=self._tls)
 
     def address(self, text: str) -> str:
         """As `host:port`."""

@@ -1,31 +1,32 @@
-"""Numbers batches, and sends each again under the same number until an answer settles it.
+"""Holds each batch for the thread that gave it, until it is settled and that thread knows.
 
 Ctrl-C may interrupt this code at any call or loop. So each step records its result at once, and can be repeated.
 """
 
+import secrets
 import threading
 import time
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeAlias
 
 from ._cluster import Cluster, deadline_after
-from ._errors import AlreadySaved, Denied, Error, Invalid, NotSent, Rejected, Unreachable, Unsettled
-from ._transport import Request, to_json
+from ._errors import NotSent, Unreachable, Unsettled
+from ._forks import inherited
+from ._numbers import Numbers, Outcome
+from ._sending import Sending
+from ._transport import to_json
 from ._values import Json, Receipt, Update
 
 _Updates: TypeAlias = Iterable[Update] | Mapping[str, Json]
-_Outcome: TypeAlias = Receipt | Exception
 
 
 @dataclass(eq=False)
 class _Batch:
     given: _Updates
     is_iterator_used: bool = False
-    encoded: bytes = b""
-    is_in_doubt: bool = False
-    """Some attempt under its number was not refused for certain."""
-    outcome: _Outcome | None = None
+    sending: Sending = field(default_factory=lambda: Sending(b""))
+    outcome: Outcome | None = None
     is_left: bool = False
     """Its `write` ended without the outcome."""
     is_reported: bool = False
@@ -40,9 +41,23 @@ class _OfThread(threading.local):
 class Writer:
     """Writes batches exactly once and in order, one at a time. Threads may share it, and then take turns."""
 
-    def __init__(self, cluster: Cluster, name: str, next_seq: int) -> None:
+    def __init__(self, cluster: Cluster, name: str | None, next_seq: int, ending: str = "") -> None:
+        """Without a `name` it draws one, with this `ending`."""
         self._cluster = cluster
-        self._name = name
+        self._drawn_ending = ending if name is None else None
+        self._begin(name, next_seq)
+        inherited.add(self)
+
+    def start_afresh(self) -> None:
+        """Two processes that wrote under one name would take each other's batches for repeats."""
+        if self._drawn_ending is None:
+            self._begin(self.name, self._next_seq)
+        else:
+            self._begin(None, 1)
+
+    def _begin(self, name: str | None, next_seq: int) -> None:
+        drawn = f"{secrets.token_hex(8)}{self._drawn_ending}"
+        self._numbers = Numbers(self._cluster, drawn if name is None else name, is_drawn=name is None)
         self._next_seq = next_seq
         self._own = _OfThread()
         self._queue: list[_Batch] = []
@@ -51,11 +66,11 @@ class Writer:
 
     @property
     def name(self) -> str:
-        return self._name
+        return self._numbers.name
 
     @property
     def next_seq(self) -> int:
-        """The `seq` of the first batch that is not settled."""
+        """The `seq` of the first batch that is not known to be saved."""
         return self._next_seq
 
     def write(self, updates: Iterable[Update] | Mapping[str, Json], *, timeout: float | None = None) -> Receipt:
@@ -110,7 +125,7 @@ class Writer:
                 raise NotSent("the batch's iterator was interrupted, so it was not sent: write all of it again")
             batch.is_iterator_used = isinstance(batch.given, Iterator)
             batch.given, batch.is_iterator_used = list(batch.given), False
-            batch.encoded = to_json([_as_json(update) for update in batch.given])
+            batch.sending.updates = to_json([_as_json(update) for update in batch.given])
         except Exception as error:
             batch.outcome = error
         else:
@@ -137,68 +152,9 @@ class Writer:
             if batch.is_reported and not own.is_left:
                 self._queue.remove(batch)
             elif batch.outcome is None and own.outcome is None:
-                outcome, takes_number = self._decide(batch, deadline)
-                batch.outcome, self._next_seq = outcome, self._next_seq + takes_number
-                batch.given, batch.encoded = (), b""
+                batch.outcome, self._next_seq = self._numbers.settle(batch.sending, self._next_seq, deadline)
+                batch.given, batch.sending.updates = (), b""
                 return
-
-    def _decide(self, batch: _Batch, deadline: float) -> tuple[_Outcome, bool]:
-        """The batch's outcome, and whether it uses up its number."""
-        try:
-            request = self._request(batch.encoded)
-        except Invalid as error:
-            return error, False
-        try:
-            return self._send(batch, request, deadline), True
-        except AlreadySaved as error:
-            return error, True
-        except (Invalid, Denied, Rejected) as error:
-            return self._fence(batch, error, deadline)
-
-    def _fence(self, batch: _Batch, refusal: Error, deadline: float) -> tuple[_Outcome, bool]:
-        """Saves an empty batch in place of a refused one.
-
-        An earlier attempt may be on its way still, and the cluster saves only one of the two. It is done without such
-        a doubt too, so that a program which repeats its batches gives them the same numbers, whatever faults it meets.
-        """
-        was_in_doubt = batch.is_in_doubt
-        if isinstance(refusal, Rejected) and refusal.expected is not None:
-            return refusal, False
-        try:
-            self._send(batch, self._request(b"[]"), deadline)
-        except (Invalid, Denied) as error:
-            if batch.is_in_doubt:
-                raise Unsettled(f"the batch may or may not be saved, so call settle(): {error}") from error
-            return refusal, False
-        except AlreadySaved as error:
-            return refusal if isinstance(refusal, Invalid) else error, True
-        except Rejected as error:
-            # The cluster compares any batch with the saved one, unless the token may not write it.
-            if isinstance(refusal, Denied) and was_in_doubt and error.expected is None:
-                return AlreadySaved("the batch was saved by an earlier attempt, whose answer was lost"), True
-            return refusal, False
-        if isinstance(refusal, Rejected):
-            return Invalid(f"batch {self._next_seq} was refused when it was first sent, and saved as empty"), True
-        return refusal, True
-
-    def _request(self, updates: bytes) -> Request:
-        body = b'{"writer":%b,"seq":%b,"updates":%b}' % (to_json(self._name), to_json(self._next_seq), updates)
-        return Request("POST", "/v1/write", body)
-
-    def _send(self, batch: _Batch, request: Request, deadline: float) -> Receipt:
-        def attempt(node: str, patience_s: float) -> Receipt:
-            was_in_doubt, batch.is_in_doubt = batch.is_in_doubt, True
-            sent_at = time.monotonic()
-            try:
-                saved = self._cluster.transport.call(node, request, patience_s)
-            except Error:
-                batch.is_in_doubt = was_in_doubt
-                raise
-            now = time.monotonic()
-            self._cluster.routes.took(now, now - sent_at)
-            return Receipt(saved["wave"], saved["time_ms"], saved["index"])
-
-        return self._cluster.retry(attempt, deadline)
 
 
 def _as_json(update: Update) -> dict[str, Json]:
