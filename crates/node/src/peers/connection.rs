@@ -19,6 +19,8 @@ use wavefront_core::{Micros, NodeId};
 const BLACK_HOLE_AFTER: Duration = Duration::from_secs(2);
 /// A longer queue stays in the outbox, where a heartbeat can pass it.
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
+/// TLS holds packets back until its handshake ends. So nothing else would show that the other end has vanished meanwhile.
+const PROBE_UNGREETED_AFTER: Duration = Duration::from_secs(1);
 const PROBE_IDLE_AFTER_S: u64 = 60;
 /// One lost probe ends a connection, so those that a large cluster dialled at once must not all be probed at once.
 const PROBE_SPREAD_S: u64 = 170;
@@ -54,12 +56,16 @@ impl Connection {
         socket.set_tcp_nodelay(true)?;
         socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         socket.set_tcp_user_timeout(Some(BLACK_HOLE_AFTER))?;
-        let idle =
-            Duration::from_secs(PROBE_IDLE_AFTER_S + (token.0 as u64 + u64::from(remote.port())) % PROBE_SPREAD_S);
-        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(idle).with_interval(BLACK_HOLE_AFTER))?;
+        probe(&stream, PROBE_UNGREETED_AFTER)?;
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         let (peer, is_dialled, inbox) = (dialled, dialled.is_some(), Inbox::default());
         Ok(Self { stream, session, inbox, remote, peer, greeted: None, is_dialled, is_open: false, is_closing: false })
+    }
+
+    pub fn on_hello(&mut self, hello: Hello, token: Token, now: Micros) -> io::Result<()> {
+        self.greeted = Some((hello, now));
+        let spread_s = (token.0 as u64 + u64::from(self.remote.port())) % PROBE_SPREAD_S;
+        probe(&self.stream, Duration::from_secs(PROBE_IDLE_AFTER_S + spread_s))
     }
 
     pub fn dialled(&self) -> Option<NodeId> {
@@ -120,4 +126,9 @@ impl Connection {
         }
         Ok(Reading::More)
     }
+}
+
+/// The other machine's kernel answers a probe, so a peer that is only slow or paused keeps its connection.
+fn probe(stream: &TcpStream, after: Duration) -> io::Result<()> {
+    SockRef::from(stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(after).with_interval(BLACK_HOLE_AFTER))
 }

@@ -362,7 +362,7 @@ impl Peers {
             self.arrivals.push(hello.from, Input::OtherCluster(hello.from), now);
         }
         self.identity.check(&hello, connection.dialled())?;
-        connection.greeted = Some((hello, now));
+        connection.on_hello(hello, token, now)?;
         self.strangers.remove(&token);
         connection.peer = connection.peer.or(self.identity.is_meant_by(&hello).then_some(hello.from));
         let Some(id) = connection.peer else { return Ok(()) };

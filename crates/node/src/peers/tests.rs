@@ -235,9 +235,7 @@ fn only_a_connection_on_which_tcp_backs_off_is_replaced_and_the_peer_is_not_lost
     a.peers.redial(b.id(), 0);
     assert_eq!(a.peers.connections.len(), 1);
 
-    // A socket filter that returns 0 drops every packet.
-    let drop_all = [socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0)];
-    b.peers.connections.values().for_each(|it| socket2::SockRef::from(&it.stream).attach_filter(&drop_all).unwrap());
+    b.peers.connections.values().for_each(|it| drop_all_packets(&it.stream));
     // However slow this test is, the kernel must not end the connection first.
     a.peers.connections.values().for_each(|it| socket2::SockRef::from(&it.stream).set_tcp_user_timeout(None).unwrap());
     a.send(&b.address, "stuck");
@@ -250,6 +248,28 @@ fn only_a_connection_on_which_tcp_backs_off_is_replaced_and_the_peer_is_not_lost
     assert!(b.packets[1].1 == "second" && a.lost.is_empty() && b.lost.is_empty());
     b.send(&a.address, "answer");
     until([&mut a, &mut b], |[a, _]| !a.packets.is_empty());
+}
+
+#[test]
+fn a_dial_whose_other_end_vanishes_in_the_tls_handshake_is_given_up() {
+    let (authority, identity) = self_signed(NODE_NAME);
+    let (_sender, tls) = tokio::sync::watch::channel(Arc::new(Tls::new(&authority, &identity).unwrap()));
+    let (mut a, listener) = (End::with(Some(tls)), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let address: Arc<str> = listener.local_addr().unwrap().to_string().into();
+    a.send(&address, "anyone?");
+    until([&mut a], |[a]| a.peers.connections.values().any(|it| it.is_open));
+    let (other_end, _) = listener.accept().unwrap();
+    other_end.peek(&mut [0]).unwrap();
+    // The first flight is acknowledged by now, so TCP has nothing to send again.
+    std::thread::sleep(Duration::from_millis(300));
+    drop_all_packets(&other_end);
+    until([&mut a], |[a]| a.lost == [NodeId::of(&address)]);
+}
+
+/// A socket filter that returns 0 does that.
+fn drop_all_packets(socket: &impl std::os::fd::AsFd) {
+    let filter = [socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0)];
+    socket2::SockRef::from(socket).attach_filter(&filter).unwrap();
 }
 
 #[test]
