@@ -9,6 +9,9 @@ use std::fmt;
 use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
+use toml::de::{DeTable, DeValue};
+
+pub(crate) const NOT_FINITE: &str = "a graph takes only finite numbers, and no NaN or infinity";
 
 /// A graph that is not checked yet. [`Graph::new`](crate::Graph::new) checks it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -205,6 +208,16 @@ impl<N> Outline<N> {
     }
 }
 
+/// Where it is. A JSON value cannot hold it, and would become null, which stands for a default.
+fn first_non_finite(value: &toml::Spanned<DeValue>) -> Option<usize> {
+    match value.get_ref() {
+        DeValue::Float(float) => (!float.as_str().parse().is_ok_and(f64::is_finite)).then_some(value.span().start),
+        DeValue::Array(items) => items.iter().find_map(first_non_finite),
+        DeValue::Table(table) => table.values().filter_map(first_non_finite).min(),
+        _ => None,
+    }
+}
+
 impl Text {
     pub fn load(path: &Path) -> Result<Self, GraphError> {
         let text = read(path).map_err(|error| GraphError::new(format!("cannot read {}: {error}", path.display())))?;
@@ -237,8 +250,7 @@ impl Text {
 
     pub fn deserialize<T: DeserializeOwned>(&self) -> Result<T, GraphError> {
         let parsed = if self.is_toml {
-            toml::from_str(self.body())
-                .map_err(|error| (error.message().to_owned(), error.span().map(|span| self.line_at(span.start))))
+            self.deserialize_toml()
         } else {
             // The message ends in the line and column.
             serde_json::from_str(self.body()).map_err(|error| {
@@ -247,6 +259,15 @@ impl Text {
             })
         };
         parsed.map_err(|(message, line)| self.point(GraphError::new(message), line))
+    }
+
+    fn deserialize_toml<T: DeserializeOwned>(&self) -> Result<T, (String, Option<usize>)> {
+        let located = |error: toml::de::Error| (error.message().into(), error.span().map(|it| self.line_at(it.start)));
+        let table = DeTable::parse(self.body()).map_err(located)?;
+        match table.get_ref().values().filter_map(first_non_finite).min() {
+            Some(offset) => Err((NOT_FINITE.into(), Some(self.line_at(offset)))),
+            None => T::deserialize(toml::de::Deserializer::from(table)).map_err(located),
+        }
     }
 
     fn point(&self, error: GraphError, line: Option<usize>) -> GraphError {

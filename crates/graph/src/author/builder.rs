@@ -1,5 +1,7 @@
 //! Graphs written in Rust, where a wrong wire does not compile.
 
+use crate::spec::NOT_FINITE;
+use crate::state::has_non_finite;
 use crate::{
     Data, Graph, GraphError, GraphSpec, Input, Inputs, Kinds, Merge, Reactor, ReactorSpec, SourceOptions, SourceSpec,
 };
@@ -124,8 +126,11 @@ impl GraphBuilder {
         let kind = self.kinds.all().find(|kind| kind.rust_type == TypeId::of::<R>()).map(|kind| kind.name.clone());
         let unknown = || refusal(format!("{} is not among the kinds: add it with `kind`", type_name::<R>()));
         let kind = self.or_note(kind.ok_or_else(unknown));
-        let params =
-            self.or_note(serde_json::to_value(params).map_err(|error| refusal(format!("bad params: {error}"))));
+        let params = match has_non_finite(&params) {
+            Ok(true) => Err(NOT_FINITE.to_owned()),
+            _ => serde_json::to_value(params).map_err(|error| error.to_string()),
+        };
+        let params = self.or_note(params.map_err(|error| refusal(format!("bad params: {error}"))));
         let mut handles = Vec::new();
         inputs.list(&mut handles);
         let name_of = |handle: Handle| (handle.builder == self.serial).then(|| self.names[handle.place].clone());

@@ -156,3 +156,35 @@ fn writes_are_checked_by_name() {
         assert_eq!(graph.admit(graph.source("a").unwrap(), Value::from_json(&json)).unwrap_err().signal(), Some("a"));
     }
 }
+
+#[test]
+fn nan_and_infinity_are_refused_in_every_format_and_place() {
+    let places = [
+        "sources = [{ name = 'a', type = 'float', initial = X }]",
+        "sources = [{ name = 'a', initial = { rates = [1.5, X] } }]",
+        "reactors = [{ name = 'r', kind = 'linear', params = { weights = [1], offset = X } }]",
+        "retune = [{ name = 'r', params = { on_above = X } }]",
+    ];
+    let file = tempfile::Builder::new().suffix(".toml").tempfile().unwrap();
+    for place in places {
+        for number in ["inf", "+inf", "-inf", "nan", "-nan", "1e999", "-1_0e99_9"] {
+            std::fs::write(&file, format!("# inf\n{}", place.replace('X', number))).unwrap();
+            let (edit, spec) = (wavefront_graph::Edit::load(file.path()), GraphSpec::load(file.path()));
+            for message in [edit.unwrap_err(), spec.unwrap_err()].map(|error| error.to_string()) {
+                assert!(message.contains("line 2") && message.contains("only finite numbers"), "{message}");
+            }
+        }
+        std::fs::write(&file, place.replace('X', "+1_0.5e3_00")).unwrap();
+        wavefront_graph::Edit::load(file.path()).unwrap();
+    }
+    for number in ["Infinity", "NaN", "1e999"] {
+        GraphSpec::from_json(&format!(r#"{{"sources": [{{"name": "a", "initial": {number}}}]}}"#)).unwrap_err();
+    }
+
+    use wavefront_graph::standard::{Linear, LinearParams};
+    let mut builder = wavefront_graph::GraphBuilder::new(&Kinds::standard());
+    let source = builder.source::<f64>("a", wavefront_graph::Merge::Last);
+    let params: LinearParams<f64> = serde_json::from_value(json!({"weights": [1]})).unwrap();
+    builder.reactor::<Linear<f64>>("r", [source], LinearParams { offset: f64::NAN, ..params });
+    assert!(builder.build().unwrap_err().to_string().contains("only finite numbers"));
+}
