@@ -24,7 +24,7 @@ mod store;
 mod types;
 
 pub use context::bundle::describe_packet;
-pub use context::job::{Done, Job, JobId};
+pub use context::job::{Done, Job, JobId, PATIENCE};
 pub use context::{AnchorWrite, DiskOp, DiskRange, Event, Input, Level, Output};
 pub use log::store::Stored;
 pub use node::Node;

@@ -5,7 +5,6 @@ use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use wavefront_core::cell_state::{self, Opened, Saver};
 use wavefront_graph::{Chunk, Engine, Graph, Kinds, SavedState, SignalId, limits};
 use wavefront_workload::Size;
@@ -35,12 +34,12 @@ impl Twin {
         for (source, key, int, at_ms) in writes {
             self.engine.write_int(self.engine.slot(SignalId(source as u32)).unwrap(), key, int, at_ms);
         }
-        self.engine.run(&AtomicU32::new(0), &mut |_, _| {});
+        self.engine.run(&mut |_, _| {});
     }
 
     /// Also gives the bytes that the last save lacks.
     fn save(&mut self) -> (SavedState, usize) {
-        let saved = self.saver.save(&mut self.engine, &AtomicU32::new(0)).unwrap();
+        let saved = self.saver.save(&mut self.engine).unwrap();
         let last = std::mem::replace(&mut self.stored, saved.chunks.iter().map(Chunk::hash).collect());
         let new: usize = saved.chunks.iter().filter(|chunk| !last.contains(&chunk.hash())).map(Chunk::len).sum();
         (saved.clone(), saved.root.len() + new)

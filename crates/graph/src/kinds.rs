@@ -5,6 +5,7 @@ mod identity;
 pub use identity::{Code, check_code};
 
 use crate::author::ports::Port;
+use crate::guard::{self, Activity, watched};
 use crate::runner::{self, Migration, Recipe, Tuned};
 use crate::state::Codec;
 use crate::zones::{Rules, Zones};
@@ -117,7 +118,7 @@ impl Kinds {
     #[must_use]
     pub fn type_migration<Old: Custom, New: Custom>(self, convert: fn(Old) -> Result<New>) -> Self {
         assert_ne!(Old::NAME, New::NAME, "the new type needs a name of its own");
-        let conversion = move |value: &Value| runner::guarded(|| convert(Old::from_value(value)?)?.into_value());
+        let conversion = move |value: &Value| watched(Activity::Run, || convert(Old::from_value(value)?)?.into_value());
         let mut kinds = self.value_type::<Old>().value_type::<New>();
         kinds.edit().conversions.insert((Old::NAME, New::NAME), Arc::new(conversion));
         kinds
@@ -201,7 +202,7 @@ impl fmt::Debug for Kinds {
 
 impl Kind {
     pub fn new<R: Reactor>(name: &str) -> Self {
-        runner::silence_reactor_panics();
+        guard::silence_guarded_panics();
         let mut ports = Vec::new();
         R::Inputs::describe(&mut ports);
         let tune = |json: &_, codec| Ok(Arc::new(Tuned::<R>::new(parse_params(json)?, codec)?) as Arc<dyn Recipe>);

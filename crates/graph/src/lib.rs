@@ -41,6 +41,8 @@ mod exact;
 mod folded;
 mod formula;
 mod graph;
+#[doc(hidden)]
+pub mod guard;
 mod instance;
 mod kinds;
 mod live;

@@ -6,19 +6,20 @@ use crate::author::reactor::{Moment, Passed};
 use crate::chunk::{scoped, staggered};
 use crate::error::excerpt;
 use crate::graph::Setup;
+use crate::guard::{Activity, guarded, watched};
 use crate::live::Wires;
 use crate::state::{Codec, Form, NEW_KIND};
 use crate::{Chunk, Data, Error, History, Ports, Reactor, Result, SetAside, Value, Wave};
 use serde::{Deserialize, Serialize};
-use std::any::Any;
-use std::cell::Cell;
-use std::panic::{self, AssertUnwindSafe};
-use std::sync::{Arc, Once};
+use std::sync::Arc;
 
 const LOST: &str = "an earlier version of Wavefront saved its state in a form that cannot be read back";
+/// So that sums of guesses do not overflow.
+const COST_NS_MAX: u64 = 1 << 40;
 
 /// A kind with its params, from which reactors are made.
 pub(crate) trait Recipe: Send + Sync {
+    /// Also tries `cost_ns`, which has no way to fail later.
     fn check(&self, inputs: usize) -> Result<()>;
     fn cost_ns(&self, inputs: usize) -> u64;
     /// False if the kind saves no fields.
@@ -35,6 +36,7 @@ pub(crate) trait Body: Send {
     fn set_aside(&self) -> Option<&SetAside>;
     fn history(&mut self) -> Option<&mut History>;
     fn keys(&self) -> Option<&Keys>;
+    fn dispose(self: Box<Self>);
 }
 
 /// One run of a reactor.
@@ -68,13 +70,33 @@ impl Call<'_> {
     }
 }
 
-pub(crate) struct Tuned<R: Reactor>(Arc<R::Params>, Codec);
+pub(crate) struct Tuned<R: Reactor> {
+    params: Arc<Params<R>>,
+    codec: Codec,
+    has_state: bool,
+}
+
+/// `None` once they are dropped.
+struct Params<R: Reactor>(Option<R::Params>, Codec);
+
+impl<R: Reactor> Params<R> {
+    #[inline(always)]
+    fn get(&self) -> &R::Params {
+        self.0.as_ref().expect("they are not dropped yet")
+    }
+}
+
+impl<R: Reactor> Drop for Params<R> {
+    fn drop(&mut self) {
+        self.1.dispose(self.0.take());
+    }
+}
 
 struct Typed<R: Reactor> {
     state: R,
     /// If the output is keyed.
     keys: Option<Box<Keys>>,
-    params: Arc<R::Params>,
+    params: Arc<Params<R>>,
     codec: Codec,
 }
 
@@ -87,28 +109,33 @@ impl<R: Reactor> Drop for Typed<R> {
 impl<R: Reactor> Tuned<R> {
     /// Fails early on a state that could never be restored.
     pub fn new(params: R::Params, codec: Codec) -> Result<Self> {
-        guarded(|| codec.save(&R::default(), &mut Vec::new()))
+        let state = R::default();
+        guarded(|| codec.save(&state, &mut Vec::new()))
             .map_err(|error| Error::new(format!("its state cannot be saved: {error}")))?;
-        Ok(Self(Arc::new(params), codec))
+        let has_state = !postcard::to_stdvec(&state).is_ok_and(|state| state.is_empty());
+        codec.dispose(state);
+        Ok(Self { params: Arc::new(Params(Some(params), codec)), codec, has_state })
     }
 
     fn body(&self, state: R, keys: Option<Keys>) -> Box<dyn Body> {
         let keys = R::Output::TYPE.is_keyed().then(|| Box::new(keys.unwrap_or_default()));
-        Box::new(Typed { state, keys, params: self.0.clone(), codec: self.1 })
+        Box::new(Typed { state, keys, params: self.params.clone(), codec: self.codec })
     }
 }
 
 impl<R: Reactor> Recipe for Tuned<R> {
     fn check(&self, inputs: usize) -> Result<()> {
-        guarded(|| R::check(&self.0, inputs))
+        self.codec.call(Activity::Setup, || R::check(self.params.get(), inputs))?;
+        let cost = self.codec.call(Activity::Setup, || Ok(R::cost_ns(self.params.get(), inputs)));
+        cost.map(drop).map_err(|error| Error::new(format!("its cost_ns {error}")))
     }
 
     fn cost_ns(&self, inputs: usize) -> u64 {
-        R::cost_ns(&self.0, inputs)
+        guarded(|| Ok(R::cost_ns(self.params.get(), inputs))).unwrap_or(0).min(COST_NS_MAX)
     }
 
     fn has_state(&self) -> bool {
-        !postcard::to_stdvec(&R::default()).is_ok_and(|state| state.is_empty())
+        self.has_state
     }
 
     fn create(&self) -> Box<dyn Body> {
@@ -116,11 +143,11 @@ impl<R: Reactor> Recipe for Tuned<R> {
     }
 
     fn restore(&self, stored: &Stored) -> Result<Box<dyn Body>> {
-        Ok(self.body(stored.load(self.1)?, stored.keys.clone()))
+        Ok(self.body(stored.load(self.codec)?, stored.keys.clone()))
     }
 
     fn is_lost(&self, stored: &Stored) -> bool {
-        self.1.is_lost::<R>(&stored.form, stored.bytes)
+        self.codec.is_lost::<R>(&stored.form, stored.bytes)
     }
 }
 
@@ -163,9 +190,9 @@ pub(crate) fn migration<Old: Reactor, New: Reactor>(convert: fn(Old) -> Result<N
 
 impl<R: Reactor> Body for Typed<R> {
     fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome {
-        let outcome = guarded(|| {
+        let outcome = self.codec.call(Activity::Run, || {
             let (passed, room, rule_set) = (call.passed.take(), call.wires.board.room, call.wires.board.rule_set);
-            let wave = &mut Wave { moment: call.moment, params: &*self.params, wake_ms, passed, room, rule_set };
+            let wave = &mut Wave { moment: call.moment, params: self.params.get(), wake_ms, passed, room, rule_set };
             let output = self.state.react(R::Inputs::view(call.wires), wave)?;
             if let Some(keys) = self.keys.as_mut().filter(|_| R::Output::TYPE.is_keyed()) {
                 let value = keys.take(output.into_changes(), Some(call.shown).filter(|_| !wave.is_start()));
@@ -181,15 +208,21 @@ impl<R: Reactor> Body for Typed<R> {
     }
 
     fn set_aside(&self) -> Option<&SetAside> {
-        self.state.set_aside()
+        self.codec.call(Activity::Run, || Ok(self.state.set_aside())).ok()?
     }
 
     fn history(&mut self) -> Option<&mut History> {
-        self.state.history()
+        self.codec.call(Activity::State, || Ok(self.state.history())).ok()?
     }
 
     fn keys(&self) -> Option<&Keys> {
         self.keys.as_deref()
+    }
+
+    fn dispose(self: Box<Self>) {
+        if std::mem::needs_drop::<R>() {
+            self.codec.dispose(self);
+        }
     }
 
     fn save(&self, out: &mut Vec<u8>) -> Result<()> {
@@ -218,9 +251,20 @@ struct Header {
     wake_ms: Option<u64>,
 }
 
+impl Drop for Runner {
+    fn drop(&mut self) {
+        self.set_body(Err(Arc::default()));
+    }
+}
+
 impl Runner {
     pub fn new(setup: &Setup, wiring: u32) -> Self {
-        Self { body: Ok(setup.recipe.create()), wake_ms: None, wiring, wiring_seen: wiring }
+        let body = guarded(|| Ok(setup.recipe.create())).map_err(|error| error.to_string().into());
+        Self { body, wake_ms: None, wiring, wiring_seen: wiring }
+    }
+
+    fn set_body(&mut self, body: Result<Box<dyn Body>, Arc<str>>) {
+        std::mem::replace(&mut self.body, body).into_iter().for_each(Body::dispose);
     }
 
     pub fn restore(&mut self, setup: &Setup, root: &[u8], chunks: &[Chunk]) -> Result<()> {
@@ -235,19 +279,20 @@ impl Runner {
             return Err(Error::new(format!("it is not that of {}", setup.kind.signature())));
         }
         let (stored, recipe) = (Stored::new(header.version, state)?, &setup.recipe);
-        self.body = match (&stored.form, migration) {
+        let codec = setup.kind.codec;
+        let body = match (&stored.form, migration) {
             (Form::Quarantined(cause), _) => Err(cause.clone()),
-            (_, None) => match guarded(|| recipe.restore(&stored)) {
-                Err(_) if guarded(|| Ok(recipe.is_lost(&stored)))? => Err(LOST.into()),
+            (_, None) => match codec.call(Activity::State, || recipe.restore(&stored)) {
+                Err(_) if codec.call(Activity::State, || Ok(recipe.is_lost(&stored)))? => Err(LOST.into()),
                 body => Ok(body?),
             },
             (_, Some(migrate)) => {
-                let migrated =
-                    || recipe.restore(&Stored::new(setup.kind.version, &migrate(&stored, setup.kind.codec)?)?);
-                Ok(guarded(migrated)
+                let migrated = || recipe.restore(&Stored::new(setup.kind.version, &migrate(&stored, codec)?)?);
+                Ok(watched(Activity::State, migrated)
                     .map_err(|error| Error::new(format!("the migration to {} failed: {error}", setup.kind.name)))?)
             }
         };
+        self.set_body(body);
         (self.wake_ms, self.wiring_seen) = (header.wake_ms, u32::from_le_bytes(header.wiring));
         Ok(())
     }
@@ -258,21 +303,22 @@ impl Runner {
         let header = Header { kind, version: setup.kind.version, wiring, wake_ms: self.wake_ms };
         append(out, &header).expect("a header encodes");
         let start = out.len();
-        let (cause, outcome) = match self.body.as_ref().map(|body| guarded(|| body.save(out))) {
-            Ok(Ok(())) => return Ok(()),
-            Ok(Err(error)) => {
-                let cause = Arc::<str>::from(format!("its state cannot be saved: {}", excerpt(&error.to_string())));
-                (cause.clone(), Err(cause))
-            }
-            Err(cause) => (cause.clone(), Ok(())),
-        };
+        let (cause, outcome) =
+            match self.body.as_ref().map(|body| setup.kind.codec.call(Activity::State, || body.save(out))) {
+                Ok(Ok(())) => return Ok(()),
+                Ok(Err(error)) => {
+                    let cause = Arc::<str>::from(format!("its state cannot be saved: {}", excerpt(&error.to_string())));
+                    (cause.clone(), Err(cause))
+                }
+                Err(cause) => (cause.clone(), Ok(())),
+            };
         out.truncate(start);
         append(out, &Form::Quarantined(cause)).expect("text encodes");
         outcome
     }
 
     pub fn set_aside(&self) -> Option<&SetAside> {
-        guarded(|| Ok(self.body.as_ref().ok().and_then(|body| body.set_aside()))).ok()?
+        self.body.as_ref().ok()?.set_aside()
     }
 
     /// What a new reader gets in place of the value that it shows, if its output is keyed.
@@ -297,7 +343,7 @@ impl Runner {
     /// The first cause stays.
     pub fn quarantine(&mut self, cause: &str) {
         if self.body.is_ok() {
-            self.body = Err(cause.into());
+            self.set_body(Err(cause.into()));
         }
     }
 
@@ -313,37 +359,4 @@ impl Runner {
             }
         }
     }
-}
-
-thread_local! {
-    static IS_IN_REACTOR: Cell<bool> = const { Cell::new(false) };
-}
-
-/// A reactor's panic prints nothing, as it may recur in every wave.
-pub(crate) fn silence_reactor_panics() {
-    static QUIET_HOOK: Once = Once::new();
-    QUIET_HOOK.call_once(|| {
-        let usual = panic::take_hook();
-        panic::set_hook(Box::new(move |info| {
-            if !IS_IN_REACTOR.get() {
-                usual(info);
-            }
-        }));
-    });
-}
-
-/// Turns a panic in an author's code into an error.
-#[inline(always)]
-pub(crate) fn guarded<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
-    IS_IN_REACTOR.set(true);
-    let outcome = panic::catch_unwind(AssertUnwindSafe(work));
-    IS_IN_REACTOR.set(false);
-    outcome.unwrap_or_else(|payload| Err(panic_error(payload)))
-}
-
-/// The place of the panic is left out: paths differ between builds, and twins compare values.
-#[cold]
-fn panic_error(payload: Box<dyn Any + Send>) -> Error {
-    let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
-    Error::new(format!("panicked: {}", excerpt(text.unwrap_or("no message"))))
 }

@@ -58,6 +58,7 @@ impl Driver {
         let poll = Poll::new()?;
         let mailbox = Arc::new(Mailbox::new(Waker::new(poll.registry(), WAKE)?));
         let reactor_timeout_us = config.settings.reactor_timeout_ms.saturating_mul(1_000);
+        crate::guard_authors_code(config.settings.reactor_timeout_ms);
         let identity = Identity::new(&config.profile.address, &config.join);
         let readers = Readers::start(mailbox.clone())?;
         crate::memory::watch(&mailbox, config.settings.memory_bytes)?;

@@ -44,3 +44,4 @@ pub use shared_frame::SharedFrame;
 pub use start::{Error, Options, run};
 pub use subscription::Subscription;
 pub use wavefront_proto::CLUSTER_KEY;
+pub use workers::guard_authors_code;

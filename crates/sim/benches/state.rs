@@ -12,7 +12,6 @@ use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::time::{Duration, Instant};
 use wavefront_core::cell_state::{self, Saver};
 use wavefront_graph::{Chunk, Engine, Graph, GraphSpec, Kinds, Merge, SavedState, SignalId, SourceSpec};
@@ -56,11 +55,11 @@ impl Store for Tables {
         for &(source, key, int, at_ms) in writes {
             self.0.write_int(self.0.slot(SignalId(source as u32)).unwrap(), key, int, at_ms);
         }
-        self.0.run(&AtomicU32::new(0), &mut |_, _| {});
+        self.0.run(&mut |_, _| {});
     }
 
     fn save(&mut self) -> SavedState {
-        self.1.save(&mut self.0, &AtomicU32::new(0)).unwrap()
+        self.1.save(&mut self.0).unwrap()
     }
 
     fn restore(&mut self, saved: &SavedState) {

@@ -10,6 +10,7 @@ use serde_json::json;
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use wavefront_core::Progress;
+use wavefront_graph::guard::Watch;
 use wavefront_graph::{GraphSpec, Kinds, Level, Reactor, ReactorSpec, Result, SignalId, View, Wave};
 
 pub(crate) const PANICS: &str = "sim_panics";
@@ -163,7 +164,9 @@ thread_local! {
 
 /// A simulation cannot afford a real endless loop. The job's result is thrown away instead.
 fn hang() {
-    HUNG.set(HUNG.get().or(JOB.with_borrow(|job| job.as_ref()?.progress.running())));
+    let running =
+        |job: &Option<Setting>| Some((Watch::of_this_thread().look()?.signal?, job.as_ref()?.progress.wave()));
+    HUNG.set(HUNG.get().or(JOB.with_borrow(running)));
 }
 
 /// Runs a job, and tells in which reactor and wave a watchdog would have stopped it.

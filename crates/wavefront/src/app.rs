@@ -73,10 +73,18 @@ impl App {
 
     /// The graph in `file`, or else the program's own.
     pub(crate) fn load_graph(&self, file: Option<&Path>) -> Result<Graph> {
-        let own = || self.graph.as_ref().context("this program has no graph of its own: add --graph FILE");
-        Ok(match file {
-            Some(file) => Graph::load(file, &self.kinds)?,
-            None => Graph::new(own()?, &self.kinds)?,
+        let (kinds, file) = (self.kinds.clone(), file.map(Path::to_owned));
+        let own = self.graph.as_ref().filter(|_| file.is_none()).cloned();
+        isolated(move || {
+            Ok(match file {
+                Some(file) => Graph::load(&file, &kinds)?,
+                None => Graph::new(&own.context("this program has no graph of its own: add --graph FILE")?, &kinds)?,
+            })
         })
     }
+}
+
+/// For work that calls authors' code. See [`wavefront_node::guard_authors_code`].
+pub(crate) fn isolated<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    wavefront_graph::guard::isolate(work).map_err(|error| anyhow::anyhow!("{error}"))?
 }

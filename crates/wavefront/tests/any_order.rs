@@ -9,7 +9,6 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use wavefront_graph::{Engine, Graph, GraphSpec, Kinds, Value};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -158,7 +157,7 @@ fn in_an_engine() {
                 let [key, at_ms, revision] = ["key", "at_ms", "revision"].map(|field| update[field].as_u64().unwrap());
                 engine.write(slot, key, Value::Float(update["value"].as_f64().unwrap()), Some(at_ms), revision);
             }
-            engine.run(&AtomicU32::new(0), &mut |id, value| statements.extend((id == daily).then(|| to_json(value))));
+            engine.run(&mut |id, value| statements.extend((id == daily).then(|| to_json(value))));
         }
         let value = |name: &str| to_json(engine.value(graph.find(name).unwrap()).unwrap());
         truth.check(&format!("seed {seed}"), value, &statements);

@@ -4,7 +4,6 @@
 
 use std::hint::black_box;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::time::{Duration, Instant};
 use wavefront_graph::{Engine, Graph, Kinds, Slot};
 use wavefront_workload::{Draw, Schedule, Shape, Size};
@@ -36,7 +35,7 @@ fn play(shape: Shape, load: f64, wave_ms: u64) {
     let waves = draw_waves(&Schedule::new(&workload.storm, &graph).unwrap(), &engine, wave_ms);
 
     let is_dated = std::env::args().any(|word| word == "dated");
-    let (start, running) = (Instant::now(), AtomicU32::new(0));
+    let start = Instant::now();
     let (mut wave, mut updates) = (0, 0);
     for writes in waves.iter().cycle().take_while(|_| start.elapsed() < RUN_TIME) {
         (wave, updates) = (wave + 1, updates + writes.len() as u64);
@@ -51,11 +50,11 @@ fn play(shape: Shape, load: f64, wave_ms: u64) {
             }
             batch.iter().for_each(|&(slot, key, value)| engine.write_int(slot, key.into(), value.into(), at_ms));
         }
-        engine.run(&running, &mut |id, value| _ = black_box((id, value)));
+        engine.run(&mut |id, value| _ = black_box((id, value)));
     }
     let ns = start.elapsed().as_nanos() as f64;
     let mut bytes = 0;
-    let (_, saving) = timed(|| engine.save_each(&running, |_, state| bytes += state.bytes()));
+    let (_, saving) = timed(|| engine.save_each(|_, state| bytes += state.bytes()));
     println!(
         "| {} | {} | {wave_ms} | {} | {:.1} | {:.1} | {} | {} | {} |",
         shape.name(),

@@ -5,7 +5,6 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use wavefront_graph::{Engine, Graph, GraphSpec, Kinds, SignalId, Update, Value};
 use wavefront_workload::{Dater, Draw, Oracle, Schedule, Shape, Size, adds_a_forgetful_price, mesh, metering};
 
@@ -38,7 +37,7 @@ impl Pair {
             self.engine.write(slot, update.key, update.value.clone(), update.at_ms, update.revision);
         }
         let mut changed = Vec::new();
-        self.engine.run(&AtomicU32::new(0), &mut |id, _| changed.push(id));
+        self.engine.run(&mut |id, _| changed.push(id));
         changed.sort();
         let expected = self.oracle.step(wave, time_ms, updates).to_vec();
         for id in self.graph.ids() {

@@ -33,10 +33,11 @@ pub enum Input {
     /// The node has come to have this much memory left.
     Memory(crate::types::Memory),
     Done(Done),
-    /// A reactor passed `reactor_timeout_ms` or tried to abort the process. Its job must never be reported done.
+    /// An author's code ran out of time or crashed. Its job must never be reported done.
     Stuck {
         job: JobId,
-        reactor: SignalId,
+        /// `None` outside an engine, where the cause names the code.
+        reactor: Option<SignalId>,
         wave: Wave,
         cause: String,
     },

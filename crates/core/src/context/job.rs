@@ -10,7 +10,7 @@ use std::sync::Arc;
 const OVERHEAD_NS: u64 = 5_000;
 
 /// A wave that clients may have seen is given up only after this many times `reactor_timeout_ms`.
-const PATIENCE: u64 = 10;
+pub const PATIENCE: u64 = 10;
 
 pub(crate) trait Task: Send + 'static {
     type Outcome: Send;
@@ -23,6 +23,11 @@ pub(crate) trait Task: Send + 'static {
     /// Whether its reactors get longer than `reactor_timeout_ms`.
     fn is_patient(&self) -> bool {
         false
+    }
+
+    /// See [`Job::patience_beside_runs`].
+    fn patience_beside_runs(&self) -> Option<u64> {
+        None
     }
 
     /// Adds an estimate of its cost to `work_ns`.
@@ -54,6 +59,7 @@ pub struct Job {
     is_urgent: bool,
     is_background: bool,
     is_patient: bool,
+    patience_beside_runs: Option<u64>,
     progress: Arc<Progress>,
 }
 
@@ -72,6 +78,7 @@ impl Job {
             is_urgent: T::IS_URGENT,
             is_background: T::IS_BACKGROUND,
             is_patient: task.is_patient(),
+            patience_beside_runs: task.patience_beside_runs(),
             work: Box::new(|progress, work_ns| Box::new(Finished::<T>(task.run(progress, work_ns)))),
             progress: Arc::default(),
         }
@@ -94,6 +101,12 @@ impl Job {
     /// How many times `reactor_timeout_ms` its reactors may take.
     pub fn patience(&self) -> u64 {
         if self.is_patient { PATIENCE } else { 1 }
+    }
+
+    /// The same for authors' code that reads params, or saves, restores or migrates a state. It has a limit only where
+    /// giving up costs a change of the graph, and no state.
+    pub fn patience_beside_runs(&self) -> Option<u64> {
+        self.patience_beside_runs
     }
 
     pub fn progress(&self) -> Arc<Progress> {

@@ -182,12 +182,17 @@ impl Leader {
         }
     }
 
-    /// A reactor that hangs or crashes as it starts or migrates costs only the change.
-    pub fn on_stuck(&mut self, cx: &mut Context, job: JobId, reactor: SignalId, cause: &str) {
-        if let Some(next) = self.changes.next_for(job) {
-            let cause = format!("reactor {:?} cannot be started: {cause}", next.bridge.new.graph().name(reactor));
-            self.refuse_change(cx, Refusal::Invalid(cause));
-        }
+    /// Code that hangs or crashes as it is checked, started or migrated costs only the change.
+    pub fn on_stuck(&mut self, cx: &mut Context, job: JobId, reactor: Option<SignalId>, cause: &str) {
+        let is_preparing = matches!(self.changes.stage, Stage::Preparing(preparing) if preparing == job);
+        let cause = match (self.changes.next_for(job), reactor) {
+            (Some(next), Some(id)) => {
+                format!("reactor {:?} cannot be started: {cause}", next.bridge.new.graph().name(id))
+            }
+            (None, _) if !is_preparing => return,
+            _ => cause.to_owned(),
+        };
+        self.refuse_change(cx, Refusal::Invalid(cause));
     }
 
     /// A node's word on whether it can run the program that it was sent.
@@ -359,6 +364,10 @@ impl Leader {
                 self.prepare(cx, Goal::Resize);
             }
             Stage::Idle if cx.mono_us() >= self.changes.size.1 => self.weigh_heavy_cells(cx),
+            // A migration has its own limit, which grows with the state. The next hold is timed from its end.
+            Stage::Offering(Next { late_job: Some(_), .. }) if waited_us > OPERATION_US / 2 => {
+                self.changes.since_us = cx.mono_us() - OPERATION_US / 2;
+            }
             Stage::Weighing(..) | Stage::Preparing(_) | Stage::Offering(_) if waited_us > OPERATION_US => {
                 self.refuse_change(cx, Refusal::Unavailable("the nodes did not get ready for the change".into()));
             }
@@ -378,7 +387,10 @@ impl Leader {
             Stage::Holding(..) if needs_wave => self.give_up_hold(cx),
             Stage::Holding(next, hold) => {
                 let work_us = next.work_us + self.checkpoints.writing_us() + 2 * self.peers.round_trip_max_us();
-                if cx.since(hold.stalled_us()) > (HOLD_US << next.holds.min(1)) + work_us {
+                // The last hold waits for a slow save, or else no change could ever be made beside it.
+                let is_patient = next.holds + 1 == HOLDS_MAX && waited_us < OPERATION_US;
+                let stalled_us = hold.stalled_us().max(if is_patient { self.checkpoints.slow_us } else { 0 });
+                if cx.since(stalled_us) > (HOLD_US << next.holds.min(1)) + work_us {
                     self.give_up_hold(cx);
                 }
             }

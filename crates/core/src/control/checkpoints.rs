@@ -58,6 +58,8 @@ pub struct Checkpoints {
     bytes_since: usize,
     work_since_us: Micros,
     abandoned: u32,
+    /// When a collection was last seen to wait only for slow runners.
+    pub slow_us: Micros,
     pub renewer: Renewer,
     /// How many waves a quorum's disks hold.
     pub disk_waves: Wave,
@@ -119,6 +121,7 @@ impl Checkpoints {
             bytes_since: 0,
             work_since_us: 0,
             abandoned: 0,
+            slow_us: 0,
             renewer: Renewer::new(Checkpoint::highest_floor(blocks)),
             disk_waves: cx.disk_waves,
             writers: BTreeMap::new(),
@@ -346,7 +349,13 @@ impl Checkpoints {
         true
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
+    pub fn tick(&mut self, cx: &mut Context, runners: Runners) {
+        // Another checkpoint would only give them the same work again.
+        if let Stage::Collecting(collection) = &mut self.stage
+            && collection.awaits_slow_runners(runners)
+        {
+            (collection.advanced_us, self.slow_us) = (cx.mono_us(), cx.mono_us());
+        }
         let patience_us = cx.allow(COLLECTING) + (self.latest.log_bytes() / BYTES_PER_US_MAX) as Micros;
         if matches!(&self.stage, Stage::Collecting(it) if cx.since(it.advanced_us) > patience_us << self.abandoned.min(4))
         {

@@ -14,6 +14,8 @@ use crate::types::timeout::{ANSWER, BEHIND};
 use crate::types::{Micros, NodeId};
 use std::collections::BTreeMap;
 
+const SLOW_JOB_US: Micros = 500_000;
+
 pub struct Collection {
     pub draft: Box<Checkpoint>,
     pub dedup_table: DedupTable,
@@ -59,6 +61,15 @@ impl Collection {
 
     pub fn is_complete(&self) -> bool {
         self.missing.is_empty()
+    }
+
+    /// Whether it lacks only cells that have a runner at work on one long job, such as a slow save.
+    pub fn awaits_slow_runners(&self, Runners { peers, assignments }: Runners) -> bool {
+        let is_slow = |cell: &CellId| {
+            let nodes = assignments[*cell as usize].iter().filter(|&&node| peers.is_up(node));
+            nodes.filter_map(|&node| peers.runner(node, *cell)).any(|runner| runner.busy_us > SLOW_JOB_US)
+        };
+        !self.is_complete() && self.missing.keys().all(is_slow)
     }
 
     /// Returns whether it is the cell's first.

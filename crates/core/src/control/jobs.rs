@@ -1,6 +1,6 @@
 //! The leader's jobs that make a checkpoint's bytes, or prepare a change of the graph.
 
-use crate::context::job::Task;
+use crate::context::job::{PATIENCE, Task};
 use crate::program::change::Bridge;
 use crate::program::moves::Patch;
 use crate::program::prepare::Prepare;
@@ -16,6 +16,8 @@ use rustc_hash::FxBuildHasher;
 use std::sync::Arc;
 
 const PREPARE_NS_PER_SIGNAL: u64 = 300;
+/// A migration gets one more `reactor_timeout_ms` for each so many bytes of state.
+const MIGRATED_BYTES_PER_TIMEOUT: usize = 128 << 10;
 
 pub struct Pack {
     pub draft: Box<Checkpoint>,
@@ -53,13 +55,17 @@ impl Task for Pack {
 impl Task for CarryOver {
     type Outcome = Result<Carried, String>;
 
+    fn patience_beside_runs(&self) -> Option<u64> {
+        let bytes: usize = self.transfers.iter().filter(|(_, is_read)| *is_read).map(|(state, _)| state.bytes).sum();
+        Some(PATIENCE + (bytes / MIGRATED_BYTES_PER_TIMEOUT) as u64)
+    }
+
     fn run(self, progress: &Progress, work_ns: &mut u64) -> Self::Outcome {
         let Self { pack: Pack { mut draft, mut dedup_table }, bridge, shards, transfers, found, mut packer } = self;
         let read = |(state, is_read): &(CellState, bool)| is_read.then(|| state.open(&found)).transpose();
         let contents = transfers.iter().map(read).collect::<Result<Vec<_>, _>>()?;
         let (mut patches, mut inherited, mut places) = (vec![], vec![], IndexSet::<usize, FxBuildHasher>::default());
-        for (cell, Patch { saved, transfers }) in bridge.patches(&contents, progress, work_ns)?.into_iter().enumerate()
-        {
+        for (cell, Patch { saved, transfers }) in bridge.patches(&contents, work_ns)?.into_iter().enumerate() {
             patches.push(packer.pack(saved, progress, work_ns));
             let origin = bridge.origins.get(cell).map(|&origin| origin as usize);
             let all = origin.into_iter().chain(transfers.into_iter().map(|number| draft.cells.len() + number));
@@ -84,6 +90,10 @@ impl Task for CarryOver {
 
 impl Task for Prepare {
     type Outcome = Result<Arc<Bridge>, String>;
+
+    fn patience_beside_runs(&self) -> Option<u64> {
+        Some(PATIENCE)
+    }
 
     fn run(self, _: &Progress, work_ns: &mut u64) -> Self::Outcome {
         *work_ns += PREPARE_NS_PER_SIGNAL * self.old.graph().len() as u64;

@@ -224,7 +224,7 @@ impl Leader {
         self.seeding.relieve_slow_runners(cx, scene!(self));
         self.mark_overrunning(cx);
         self.checkpoints.disk_waves = self.disk_waves(cx);
-        self.checkpoints.tick(cx);
+        self.checkpoints.tick(cx, collection::Runners { peers: &self.peers, assignments: &self.placement.assignments });
         self.order_writes(cx);
         self.review_change(cx);
         self.send_seeds(cx);

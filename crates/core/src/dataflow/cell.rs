@@ -42,14 +42,13 @@ impl Cell {
         program: &Arc<Program>,
         id: CellId,
         Opened { states, fresh, saver }: Opened,
-        progress: &Progress,
     ) -> Result<Self, String> {
         let sizes = Sizes::of_states(&states).into();
         let (part, mut states) = (&program.cells[id as usize], FxHashMap::from_iter(states));
         let Contents { owned, routes, readers } = part.contents.read();
         let owned = owned.to_vec();
         let mut saved = |signal| states.remove(&signal);
-        let engine = Engine::new_watched(program.graph().clone(), &owned, &mut saved, &progress.reactor);
+        let engine = Engine::new(program.graph().clone(), &owned, &mut saved);
         let engine = engine.map_err(|error| error.to_string())?;
         let slots = |route: u32| {
             let sources = program.routes[route as usize].sources().iter();
@@ -85,10 +84,8 @@ impl Cell {
         self.engine.slot(signal).is_some() && self.program.graph().value_type(signal).is_keyed()
     }
 
-    pub fn save(&mut self, progress: &Progress) -> Result<SavedState, Unsaved> {
-        self.saver
-            .save(&mut self.engine, &progress.reactor)
-            .inspect(|saved| self.sizes = cell_state::sizes(&saved.root).into())
+    pub fn save(&mut self) -> Result<SavedState, Unsaved> {
+        self.saver.save(&mut self.engine).inspect(|saved| self.sizes = cell_state::sizes(&saved.root).into())
     }
 
     /// Runs one wave. `frames` has one from each cell upstream, and then a share from each ingest shard.
@@ -117,7 +114,7 @@ impl Cell {
             unreachable!("there are three at least")
         };
         progress.wave.store(wave, Relaxed);
-        self.engine.run(&progress.reactor, &mut |signal, value| {
+        self.engine.run(&mut |signal, value| {
             if graph.is_source(signal) {
                 return codec::put_change(sources, signal, value);
             }
@@ -197,13 +194,7 @@ mod tests {
         assert_eq!(program.graph().open_len(), 0);
         let opened_for = |id: usize| {
             let program = program.pack().unpack(&Kinds::standard()).unwrap();
-            Cell::restore(
-                &program,
-                id as u32,
-                crate::program::cell_state::open(&cells[id]).unwrap(),
-                &Default::default(),
-            )
-            .unwrap();
+            Cell::restore(&program, id as u32, crate::program::cell_state::open(&cells[id]).unwrap()).unwrap();
             program.graph().open_len()
         };
         let mut opened: Vec<usize> = (0..cells.len()).map(opened_for).collect();
@@ -216,9 +207,7 @@ mod tests {
         let (graph, stored) = (stored_graph(), include_bytes!("../../tests/data/folded-program"));
         let program = postcard::from_bytes::<PackedProgram>(stored).unwrap().unpack(graph.kinds()).unwrap();
         let made = Genesis::new(graph, 1).unwrap();
-        let cell =
-            Cell::restore(&program, 0, crate::program::cell_state::open(&made.cells[0]).unwrap(), &Default::default())
-                .unwrap();
+        let cell = Cell::restore(&program, 0, crate::program::cell_state::open(&made.cells[0]).unwrap()).unwrap();
         assert_eq!(cell.snapshot(program.graph().find("twice").unwrap(), None), Some(Value::Int(0)));
     }
 }

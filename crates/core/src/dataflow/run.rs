@@ -66,7 +66,7 @@ impl Task for Run {
                 None => {
                     let opened = stored.open(&basis.saved, &found)?;
                     drop(found);
-                    Body::Reactors(Box::new(Cell::restore(&program, id, opened, progress)?))
+                    Body::Reactors(Box::new(Cell::restore(&program, id, opened)?))
                 }
                 Some(shard) => Body::Deduplicator(Box::new(Deduplicator::restore(shard, &basis.saved)?)),
             };
@@ -79,7 +79,7 @@ impl Task for Run {
             match &mut ran.body {
                 Body::Reactors(cell) => {
                     ran.records.push(cell.step(wave, share, frames, progress, work_ns));
-                    match share.checkpoint.then(|| cell.save(progress)).transpose() {
+                    match share.checkpoint.then(|| cell.save()).transpose() {
                         Ok(saved) => ran.states.extend(saved.map(|saved| (wave, saved))),
                         Err(unsaved) => ran.unsaved = unsaved,
                     }

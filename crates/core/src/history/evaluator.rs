@@ -156,7 +156,7 @@ impl Evaluator {
         }
         let graph = self.graph().clone();
         bench.progress.wave.store(block.wave, Relaxed);
-        self.engine.run(&bench.progress.reactor, &mut |signal, _| {
+        self.engine.run(&mut |signal, _| {
             bench.work_ns += graph.cost_hint_ns(signal);
             changed(signal);
         });

@@ -138,12 +138,13 @@ impl Node {
             Input::Stuck { job, reactor, wave, cause } => {
                 // The job may be of an earlier program.
                 let cluster_state = self.follower.cluster_state.as_ref().filter(|_| self.cells.has_job(job));
-                let name =
-                    cluster_state.map_or("a reactor", |cluster_state| cluster_state.program.graph().name(reactor));
+                let name = cluster_state.zip(reactor).map_or("a reactor", |(it, id)| it.program.graph().name(id));
                 self.cx.warn("reactor_stuck", format!("{name} in wave {wave}: {cause}"));
                 self.on_replayed(job, Err(Refusal::Unavailable(cause.clone())));
                 self.leader.iter_mut().for_each(|leader| leader.on_stuck(&mut self.cx, job, reactor, &cause));
-                self.cells.on_stuck(&self.cx, job, reactor, wave, cause);
+                if let Some(reactor) = reactor {
+                    self.cells.on_stuck(&self.cx, job, reactor, wave, cause);
+                }
             }
             Input::Request { id, request } => self.on_request(id, request),
             Input::Cancel(id) => self.inquiries.cancel(id),

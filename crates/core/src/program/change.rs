@@ -53,9 +53,9 @@ impl Program {
     pub fn batch_by_name(&self, writer: &str, seq: u64, named: &[(&str, Update)]) -> Result<Batch, GraphError> {
         let mut updates = Vec::with_capacity(named.len());
         for (name, update) in named {
-            let source = self.graph.source(name)?;
-            updates.push(Update { source, value: self.graph.admit(source, update.value.clone())?, ..*update });
+            updates.push(Update { source: self.graph.source(name)?, ..update.clone() });
         }
+        self.graph.admit_all(&mut updates)?;
         Ok(self.batch(writer, seq, &updates))
     }
 }
@@ -100,12 +100,11 @@ impl Bridge {
                 let before = self.old.routes[run.route as usize].sources()[update.place];
                 let source = self.heirs[before.index()].map_or_else(|| new.source(old.name(before)), Ok);
                 let source = source.map_err(|error| error.to_string())?;
-                let value =
-                    new.carry_value(source, old, before, update.value).and_then(|value| new.admit(source, value));
-                let value = value.map_err(|error| error.to_string())?;
+                let value = new.carry_value(source, old, before, update.value).map_err(|error| error.to_string())?;
                 updates.push(Update { source, key: update.key, value, at_ms: update.at_ms, revision: update.revision });
             }
         }
+        new.admit_all(&mut updates).map_err(|error| error.to_string())?;
         Ok(self.new.batch_with_digest(entry.writer, entry.seq, Some(entry.digest), &updates))
     }
 }

@@ -6,7 +6,6 @@
 use super::change::Bridge;
 use super::plan::CellId;
 use super::{Program, cell_state};
-use crate::types::Progress;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use wavefront_graph::{Engine, IdRuns, SavedState, SignalId, SignalState, Use};
@@ -112,12 +111,7 @@ impl Bridge {
     }
 
     /// Gives each new cell's patch. `contents` has each transfer for starting, and any of the others.
-    pub fn patches(
-        &self,
-        contents: &[Option<SavedState>],
-        progress: &Progress,
-        work_ns: &mut u64,
-    ) -> Result<Vec<Patch>, String> {
+    pub fn patches(&self, contents: &[Option<SavedState>], work_ns: &mut u64) -> Result<Vec<Patch>, String> {
         let (mut known, mut for_starting, mut unread) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for (number, (transfer, content)) in self.moves.transfers.iter().zip(contents).enumerate() {
             let Some(content) = content else {
@@ -129,7 +123,7 @@ impl Bridge {
             if transfer.is_for_starting { &mut for_starting } else { &mut known }.extend(states);
         }
         *work_ns += WORK_NS_PER_SIGNAL * (known.len() + for_starting.len() + self.started.len()) as u64;
-        known.extend(self.start(for_starting, progress)?);
+        known.extend(self.start(for_starting)?);
 
         let patch = |(cell, lacks): (CellId, &Vec<(SignalId, bool)>)| {
             let (mut states, mut transfers) = (vec![], BTreeSet::new());
@@ -157,21 +151,17 @@ impl Bridge {
     }
 
     /// The first states of the new and the migrated signals.
-    fn start(
-        &self,
-        mut given: BTreeMap<SignalId, SignalState>,
-        progress: &Progress,
-    ) -> Result<Vec<(SignalId, SignalState)>, String> {
+    fn start(&self, mut given: BTreeMap<SignalId, SignalState>) -> Result<Vec<(SignalId, SignalState)>, String> {
         let graph = &self.new.graph;
         for (&signal, state) in &mut given {
             if let Some(was) = self.converts(signal) {
-                let carry = || graph.carry_state(signal, &self.old.graph, was, state.clone());
-                *state = progress.watch(signal, carry).map_err(|error| error.to_string())?;
+                let carried = graph.carry_state(signal, &self.old.graph, was, state.clone());
+                *state = carried.map_err(|error| error.to_string())?;
             }
         }
         let mut saved = |signal| given.get(&signal).cloned();
-        let engine = Engine::new_watched(graph.clone(), &self.started, &mut saved, &progress.reactor);
-        let mut states = engine.map_err(|error| error.to_string())?.save_watched(&progress.reactor);
+        let engine = Engine::new(graph.clone(), &self.started, &mut saved);
+        let mut states = engine.map_err(|error| error.to_string())?.save();
         states.retain(|&(signal, _)| self.starts(signal));
         Ok(states)
     }

@@ -6,7 +6,7 @@ use super::plan::{self, CellId, Kept};
 use super::{Apply, Program};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use wavefront_graph::{Edited, RuleSet, SignalId, pattern_matches};
+use wavefront_graph::{Edited, PatternSet, RuleSet, SignalId};
 
 /// An edit that adds and removes more than this part of the signals would leave the cells uneven.
 const LARGE_EDIT_PART: usize = 4;
@@ -109,10 +109,8 @@ impl Prepare {
 }
 
 fn check_drops(dropped: &[String], allowed: &[String]) -> Result<(), String> {
-    let (patterns, names): (BTreeSet<&String>, BTreeSet<&String>) = allowed.iter().partition(|name| name.contains('*'));
-    let is_allowed =
-        |name: &String| names.contains(name) || patterns.iter().any(|pattern| pattern_matches(pattern, name));
-    let refused: Vec<&str> = dropped.iter().filter(|name| !is_allowed(name)).map(String::as_str).collect();
+    let allowed = PatternSet::new(allowed);
+    let refused: Vec<&str> = dropped.iter().filter(|name| !allowed.matches(name)).map(String::as_str).collect();
     if refused.is_empty() {
         return Ok(());
     }

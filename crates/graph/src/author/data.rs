@@ -1,5 +1,6 @@
 //! The Rust types that signals carry.
 
+use crate::guard::{Activity, name_subject, watched};
 use crate::state::{Shape, has_non_finite};
 use crate::{Error, Result, Value};
 use serde::Serialize;
@@ -66,6 +67,11 @@ impl ValueType {
 
     pub const fn is_keyed(self) -> bool {
         self.is_keyed
+    }
+
+    /// Whether checking a value calls an author's code.
+    pub(crate) fn is_custom(self) -> bool {
+        !self.is_keyed && ![i64::TYPE, f64::TYPE, bool::TYPE].contains(&self)
     }
 
     /// `int`, `float`, `bool`, `keyed` or a [`Custom::NAME`].
@@ -190,10 +196,13 @@ impl Data for bool {
 
 impl<T: Custom> Data for T {
     const TYPE: ValueType = ValueType::new::<T>(T::NAME, |value| {
-        let admitted = serde_json::from_str::<T>(&value.to_string())?.into_value()?;
-        // Readers decode an update without a way to fail, so what is saved must read back.
-        T::from_value(&admitted)?;
-        Ok(admitted)
+        name_subject("type", T::NAME);
+        watched(Activity::Run, || {
+            let admitted = serde_json::from_str::<T>(&value.to_string())?.into_value()?;
+            // Readers decode an update without a way to fail, so what is saved must read back.
+            T::from_value(&admitted)?;
+            Ok(admitted)
+        })
     });
 
     fn from_value(value: &Value) -> Result<Self> {

@@ -1,7 +1,7 @@
 //! Lays out an engine for a part of a graph, and starts each signal from its saved state or from scratch.
 
 use super::source::Restored;
-use super::{Alarm, Engine, Inlet, Marks, Owned, SignalState, Source};
+use super::{Alarm, Engine, Inlet, Marks, Owned, SignalState, Source, on_reactor};
 use crate::author::ports::Port;
 use crate::author::reactor::Moment;
 use crate::chunk::{scoped, set_chunk_bytes};
@@ -15,7 +15,6 @@ use indexmap::IndexSet;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 
 type Saved<'a> = &'a mut dyn FnMut(SignalId) -> Option<SignalState>;
 /// By slot.
@@ -28,22 +27,12 @@ impl Engine {
     /// is evaluated once with no updates. States may come from an older graph: a reactor whose inputs or params differ
     /// keeps its state and runs in the next wave. A state of another kind is migrated or refused.
     pub fn new(graph: Arc<Graph>, owned: &[SignalId], saved: Saved) -> Result<Self, GraphError> {
-        Self::new_watched(graph, owned, saved, &AtomicU32::new(u32::MAX))
-    }
-
-    /// As [`new`](Self::new), with `running` as in [`run`](Self::run).
-    pub fn new_watched(
-        graph: Arc<Graph>,
-        owned: &[SignalId],
-        saved: Saved,
-        running: &AtomicU32,
-    ) -> Result<Self, GraphError> {
         if let Some(id) = owned.iter().find(|id| id.index() >= graph.len()) {
             return Err(GraphError::new(format!("the graph has no signal number {}", id.0)));
         }
         set_chunk_bytes(graph.kinds().chunk_bytes());
         let owned = sorted(owned.to_vec());
-        let mut engine = Self::lay_out(graph, &owned);
+        let mut engine = Self::lay_out(graph.clone(), &owned);
         let mut states: Vec<_> = engine.ids.iter().map(|&id| saved(id)).collect();
         let pasts = engine.recall_pasts(&states, saved)?;
         let priced = engine.board.formulas.values().flat_map(Formula::sources);
@@ -56,12 +45,7 @@ impl Engine {
             let started = match state {
                 _ if engine.graph.is_source(id) => engine.start_source(slot, state),
                 Some(import) if !is_owned => Ok(import.value),
-                _ => {
-                    running.store(id.0, Ordering::Relaxed);
-                    let started = engine.start_reactor(slot, state, &pasts);
-                    running.store(u32::MAX, Ordering::Relaxed);
-                    started
-                }
+                _ => on_reactor(&graph, id, || engine.start_reactor(slot, state, &pasts)),
             };
             let value = started.map_err(|error| refusal(&engine.graph, id, &error))?;
             engine.set(slot, value);

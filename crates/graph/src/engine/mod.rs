@@ -18,6 +18,7 @@ mod write;
 use crate::author::reactor::Moment;
 use crate::graph::Passing;
 use crate::graph::tables::Lists;
+use crate::guard::{Watch, name_subject, on_signal};
 use crate::live::{Board, SlotNames, Tallied, Wires};
 use crate::runner::{Call, Outcome, Runner};
 use crate::{Change, Graph, SetAside, SignalId, Value, WaveTime};
@@ -32,7 +33,6 @@ use source::Source;
 pub(crate) use source::convert_readings;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use write::Remembered;
 
 /// Where one engine holds a signal.
@@ -118,6 +118,20 @@ struct Owned {
     passing: Passing,
 }
 
+impl Owned {
+    fn set_aside(&self) -> Option<&SetAside> {
+        on_signal(self.id, || self.runner.set_aside())
+    }
+}
+
+/// Starts, restores or saves a reactor where a watchdog can tell which.
+fn on_reactor<T>(graph: &Graph, id: SignalId, work: impl FnOnce() -> T) -> T {
+    if graph.setup(id).kind.codec.is_authors() {
+        name_subject("reactor", graph.name(id));
+    }
+    on_signal(id, work)
+}
+
 impl Engine {
     pub fn graph(&self) -> &Arc<Graph> {
         &self.graph
@@ -142,9 +156,8 @@ impl Engine {
     }
 
     /// Runs the open wave, and reports each owned signal that changed, in rising order.
-    /// `running` holds the id of the reactor at work, and `u32::MAX` afterwards.
-    pub fn run(&mut self, running: &AtomicU32, changed: &mut dyn FnMut(SignalId, &Value)) {
-        let (wave, time) = (self.wave, self.time);
+    pub fn run(&mut self, changed: &mut dyn FnMut(SignalId, &Value)) {
+        let (wave, time, watch) = (self.wave, self.time, Watch::of_this_thread());
         self.settle_sources(changed);
         self.dates.end_wave(self.stamp);
         for due in time.due() {
@@ -159,7 +172,7 @@ impl Engine {
             let wake_ms = self.reactors[place].runner.wake_ms();
             self.changed_edges.clear();
             self.marked.drain_below(edge, end_edge, |edge| self.changed_edges.push(edge));
-            running.store(id.0, Ordering::Relaxed);
+            watch.set_signal(Some(id));
             let has_changed = self.evaluate(place, Moment::wave(wave, time));
             if has_changed {
                 self.announce(slot);
@@ -177,7 +190,7 @@ impl Engine {
             }
             floor = end_edge;
         }
-        running.store(u32::MAX, Ordering::Relaxed);
+        watch.set_signal(None);
         for slot in self.touched.drain(..) {
             self.board.signals[slot as usize].end_wave();
             self.unsaved.insert(slot);
@@ -207,7 +220,7 @@ impl Engine {
     pub fn set_aside(&self, id: SignalId) -> Option<&SetAside> {
         let Slot(slot) = self.slot(id)?;
         let aside = match self.place(slot) {
-            Some(place) => self.reactors[place].runner.set_aside(),
+            Some(place) => self.reactors[place].set_aside(),
             None => self.memories.get(slot as usize)?.memory.aside(),
         };
         aside.filter(|aside| aside.count > 0)
@@ -221,7 +234,7 @@ impl Engine {
     /// How many readings the owned signals have set aside. It looks at each that may have some.
     pub fn set_aside_count(&self) -> u64 {
         let sources = self.memories.iter().zip(&self.inlets).filter(|(_, inlet)| inlet.is_owned);
-        let reactors = self.reactors.iter().map(|owned| owned.runner.set_aside());
+        let reactors = self.reactors.iter().map(Owned::set_aside);
         sources.map(|(it, _)| it.memory.aside()).chain(reactors).flatten().map(|aside| aside.count).sum()
     }
 

@@ -140,7 +140,6 @@ mod tests {
     use super::*;
     use crate::{Graph, GraphSpec, Kinds};
     use std::sync::Arc;
-    use std::sync::atomic::AtomicU32;
 
     #[test]
     fn the_hash_of_format_1_is_read_as_it_was() {
@@ -155,12 +154,12 @@ mod tests {
             {"name": "alarm", "kind": "threshold", "inputs": ["twice"],
              "params": {"on_above": 10, "off_below": 4, "on_delay_ms": 200}}]}"#;
         let graph = Arc::new(Graph::new(&GraphSpec::from_json(spec).unwrap(), &Kinds::standard()).unwrap());
-        let (all, idle) = (Vec::from_iter(graph.ids()), AtomicU32::new(0));
+        let all = Vec::from_iter(graph.ids());
         let mut engine = Engine::new(graph.clone(), &all, &mut |_| None).unwrap();
         for (wave, load) in (1..).zip(loads) {
             engine.begin(wave, wave * 100);
             load.iter().for_each(|&load| engine.write(engine.slot(all[0]).unwrap(), 0, Value::Int(load), None, 0));
-            engine.run(&idle, &mut |_, _| {});
+            engine.run(&mut |_, _| {});
             let saved: Vec<(crate::SignalId, crate::SignalState)> =
                 postcard::from_bytes(&postcard::to_stdvec(&engine.save()).unwrap()).unwrap();
             engine = Engine::new(graph.clone(), &all, &mut |id| Some(saved[id.index()].1.clone())).unwrap();

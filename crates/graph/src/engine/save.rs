@@ -1,13 +1,12 @@
 //! An engine's state between two waves.
 
 use super::dates::Dates;
-use super::{Engine, Outputs};
+use super::{Engine, Outputs, on_reactor};
 use crate::chunk::scoped;
 use crate::memory::Memory;
 use crate::{Chunk, SignalId, Value};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// The reactors whose states cannot be saved, each with the cause.
 pub type Unsaved = Vec<(SignalId, Arc<str>)>;
@@ -53,31 +52,26 @@ impl Engine {
     /// have its value save the same as its owner.
     /// A state that cannot be saved is given as a quarantine.
     pub fn save(&self) -> Vec<(SignalId, SignalState)> {
-        self.save_watched(&AtomicU32::new(u32::MAX))
-    }
-
-    /// As [`save`](Self::save), with `running` as in [`run`](Self::run).
-    pub fn save_watched(&self, running: &AtomicU32) -> Vec<(SignalId, SignalState)> {
         let mut saved = Vec::with_capacity(self.ids.len());
-        self.save_each(running, |id, state| saved.push((id, state.into())));
+        self.save_each(|id, state| saved.push((id, state.into())));
         saved
     }
 
     /// Shows what [`save`](Self::save) gives, with no allocation for each signal.
     ///
     /// If some state cannot be saved, an engine made from these would not go on as this one does.
-    pub fn save_each(&self, running: &AtomicU32, each: impl FnMut(SignalId, Borrowed)) -> Unsaved {
-        self.save_slots(0..self.ids.len(), &self.dates.complete(), running, each)
+    pub fn save_each(&self, each: impl FnMut(SignalId, Borrowed)) -> Unsaved {
+        self.save_slots(0..self.ids.len(), &self.dates.complete(), each)
     }
 
     /// As [`save_each`](Self::save_each), but it may skip those that are as they were at the last call that saved all.
-    pub fn save_changed(&mut self, running: &AtomicU32, each: impl FnMut(SignalId, Borrowed)) -> Unsaved {
+    pub fn save_changed(&mut self, each: impl FnMut(SignalId, Borrowed)) -> Unsaved {
         let mut slots = Vec::new();
         if let Some(first) = self.unsaved.first(0) {
             self.unsaved.drain_below(first, self.ids.len() as u32, |slot| slots.push(slot));
         }
         self.dates.enter_notes(self.stamp);
-        let unsaved = self.save_slots(slots.iter().map(|&slot| slot as usize), &self.dates.complete(), running, each);
+        let unsaved = self.save_slots(slots.iter().map(|&slot| slot as usize), &self.dates.complete(), each);
         if !unsaved.is_empty() {
             self.unsaved.insert_all(&slots);
         }
@@ -105,7 +99,6 @@ impl Engine {
         &self,
         slots: impl Iterator<Item = usize>,
         dates: &[Dates],
-        running: &AtomicU32,
         mut each: impl FnMut(SignalId, Borrowed),
     ) -> Unsaved {
         let (mut state, mut unsaved) = (Vec::new(), Vec::new());
@@ -117,9 +110,8 @@ impl Engine {
                     let (setup, dates) = (self.graph.source_setup(id), dates.get(slot).copied().unwrap_or_default());
                     source.save(setup, dates, self.memory(slot), self.last_old_wave_ms, &mut state);
                 } else if let Some(owned) = self.place(slot as u32).map(|place| &self.reactors[place]) {
-                    running.store(id.0, Relaxed);
-                    unsaved.extend(owned.runner.save(self.graph.setup(id), &mut state).err().map(|cause| (id, cause)));
-                    running.store(u32::MAX, Relaxed);
+                    let saved = on_reactor(&self.graph, id, || owned.runner.save(self.graph.setup(id), &mut state));
+                    unsaved.extend(saved.err().map(|cause| (id, cause)));
                     outputs = owned.outputs.clone();
                 }
             });

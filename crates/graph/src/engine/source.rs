@@ -4,6 +4,7 @@ use super::dates::{Dates, LOW_KEYS};
 use crate::append::append;
 use crate::chunk::scoped;
 use crate::graph::SourceSetup;
+use crate::guard::{Activity, watched_if};
 use crate::memory::Memory;
 use crate::series::time_of;
 use crate::{Change, Chunk, Error, ExactSum, FloatSum, IntSum, Merge, Result, Table, Value};
@@ -321,7 +322,8 @@ impl Source {
         match (setup.merge, source.is_int, saved) {
             (Merge::Last, _, Saved::Last { is_written: false }) => {}
             (Merge::Last, _, Saved::Last { is_written: true }) => {
-                source.merge(0, &setup.value_type.admit(value.clone())?);
+                let admit = || setup.value_type.admit(value.clone());
+                source.merge(0, &watched_if(setup.value_type.is_custom(), Activity::State, admit)?);
             }
             (Merge::Sum, true, Saved::IntSum(sum)) => {
                 source.int = source.int.checked_add(sum).ok_or_else(Error::overflow)?;

@@ -35,6 +35,7 @@ pub(super) fn check(graph: &Graph, unset: &[SignalId], reactors_max: usize) -> R
             let value = |&input: &SignalId| values.get(&input).map_or_else(|| source_value(input), |it| it.0.clone());
             let (inputs, mut instance): (Vec<_>, _) =
                 (graph.inputs(id).iter().map(value).collect(), graph.instance(id));
+            crate::guard::name_subject("reactor", graph.name(id));
             let value = instance.start(&inputs).clone();
             // An alarm with a delay asks to be woken.
             let is_on = value == Value::Bool(true) || instance.wake_ms().is_some();

@@ -5,6 +5,7 @@ use super::packed::put_inputs;
 use super::section::{FoldedSection, SECTION_LEN, Sheet, add_run};
 use super::{Graph, Merging, Setup, Signals, SourceSetup, alarms, limits, order};
 use crate::error::excerpt;
+use crate::guard::name_subject;
 use crate::kinds::Kind;
 use crate::zones::{Atlas, Zones};
 use crate::{
@@ -92,6 +93,7 @@ impl<'a> Assembly<'a> {
     }
 
     pub fn source_setup(&mut self, type_name: &str, merge: Merging, initial: Option<Value>) -> Result<u32> {
+        name_subject("type", type_name);
         self.source_setups.push(SourceSetup::new(self.kinds, type_name, merge, initial)?);
         Ok(self.source_setups.len() as u32 - 1)
     }
@@ -127,7 +129,7 @@ impl<'a> Assembly<'a> {
     }
 
     fn try_reactor(&mut self, name: &str, kind: &str, params: &str, inputs: &[SignalId]) -> Result<()> {
-        let setup = self.choose_form(kind, params, inputs)?;
+        let setup = self.choose_form(name, kind, params, inputs)?;
         self.edges += inputs.len();
         if self.edges > limits::EDGES_MAX {
             return Err(Error::new(format!("all inputs together pass the limit of {}", limits::EDGES_MAX)));
@@ -160,12 +162,15 @@ impl<'a> Assembly<'a> {
     }
 
     /// If no form fits, the complaint is about params where the types of some form fit, and else about types.
-    fn choose_form(&mut self, kind: &str, params: &str, inputs: &[SignalId]) -> Result<u32> {
+    fn choose_form(&mut self, name: &str, kind: &str, params: &str, inputs: &[SignalId]) -> Result<u32> {
         let (mut bad_params, mut bad_types) = (None, None);
         for form in self.kinds.forms(kind)? {
             if let Err(error) = self.check_types(form, inputs) {
                 bad_types = Some(error);
                 continue;
+            }
+            if form.codec.is_authors() {
+                name_subject("reactor", name);
             }
             match self.tune(form, params) {
                 Ok(setup) => return self.setups[setup as usize].recipe.check(inputs.len()).map(|()| setup),

@@ -2,6 +2,7 @@
 
 use super::Setup;
 use crate::engine::convert_readings;
+use crate::guard::{Activity, isolate_for_a_writer, name_subject, on_signal, watched};
 use crate::{Error, Graph, GraphError, SignalId, SignalState, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -97,8 +98,13 @@ impl Graph {
     /// A value of the signal that this one `was`, in this one's type.
     pub fn carry_value(&self, id: SignalId, old: &Graph, was: SignalId, value: Value) -> Result<Value, GraphError> {
         let conversion = self.kinds.conversion(old.value_type(was), self.value_type(id)).filter(|_| !value.is_error());
-        let Some(convert) = conversion else { return Ok(value) };
-        convert(&value).map_err(|error| self.failed_conversion(id, &error))
+        let Some(convert) = conversion.cloned() else { return Ok(value) };
+        let name = self.value_type(id).name();
+        let converted = isolate_for_a_writer(move || {
+            name_subject("the migration to type", name);
+            on_signal(id, || convert(&value))
+        });
+        converted.flatten().map_err(|error| self.failed_conversion(id, &error))
     }
 
     /// As [`carry_value`](Self::carry_value), for all values in a saved state.
@@ -114,8 +120,8 @@ impl Graph {
             && self.is_source(id)
         {
             crate::chunk::set_chunk_bytes(self.kinds.chunk_bytes());
-            (state, chunks) =
-                convert_readings(&state, &chunks, &**convert).map_err(|error| self.failed_conversion(id, &error))?;
+            let converted = || watched(Activity::State, || convert_readings(&state, &chunks, &**convert));
+            (state, chunks) = on_signal(id, converted).map_err(|error| self.failed_conversion(id, &error))?;
         }
         Ok(SignalState { value: self.carry_value(id, old, was, value)?, state, outputs, chunks })
     }

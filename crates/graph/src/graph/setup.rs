@@ -2,10 +2,11 @@
 
 use super::limits;
 use crate::error::excerpt;
+use crate::guard::{Activity, isolate_for_a_writer, watched_if};
 use crate::kinds::Kind;
-use crate::runner::{Migration, Recipe, guarded};
+use crate::runner::{Migration, Recipe};
 use crate::zones::Atlas;
-use crate::{Data, Error, Kinds, Merge, Result, SourceOptions, Value, ValueType};
+use crate::{Data, Error, Graph, GraphError, Kinds, Merge, Result, SourceOptions, Update, Value, ValueType};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -33,10 +34,10 @@ impl SourceSetup {
                 "only int and float can be summed, so type {type_name} needs merge \"last\""
             )));
         }
-        let initial = match initial {
-            Some(value) => admit(value_type, value).map_err(|problem| Error::new(format!("initial: {problem}")))?,
-            None => value_type.default_value()?,
-        };
+        let initial = watched_if(value_type.is_custom(), Activity::Setup, || match initial {
+            Some(value) => admit(value_type, value).map_err(|problem| Error::new(format!("initial: {problem}"))),
+            None => value_type.default_value(),
+        })?;
         Ok(Self { value_type, merge, initial, options })
     }
 
@@ -111,7 +112,7 @@ impl Setup {
 
     pub fn tuned(kinds: &Kinds, atlas: &mut Atlas, kind: &Arc<Kind>, params: &str) -> Result<Self> {
         let json = serde_json::from_str(params)?;
-        let (recipe, zone_updates) = atlas.open(|| guarded(|| (kind.tune)(&json, kind.codec)));
+        let (recipe, zone_updates) = atlas.open(|| kind.codec.call(Activity::Setup, || (kind.tune)(&json, kind.codec)));
         Ok(Self { migrations: kinds.migrations_to(kind), zone_updates, ..Self::new(kind.clone(), params, recipe?) })
     }
 
@@ -132,6 +133,31 @@ impl Kinds {
     /// Checks a value for a source of the named type as the cluster will, for a client that does not hold the graph.
     pub fn admit(&self, type_name: &str, value: Value) -> Result<Value, String> {
         admit(self.find_type(type_name).map_err(|error| error.to_string())?, value)
+    }
+}
+
+impl Graph {
+    /// As [`admit`](Self::admit) for each update, and safe from a `Custom` type's code that hangs or crashes.
+    pub fn admit_all(&self, updates: &mut [Update]) -> Result<(), GraphError> {
+        let mut custom = Vec::new();
+        for (place, update) in updates.iter_mut().enumerate() {
+            let (source, value) = (update.source, std::mem::replace(&mut update.value, Value::Int(0)));
+            match self.is_source(source) && !self.takes_int(source) && self.value_type(source).is_custom() {
+                true => custom.push((place, self.value_type(source), value)),
+                false => update.value = self.admit(source, value)?,
+            }
+        }
+        if custom.is_empty() {
+            return Ok(());
+        }
+        let check =
+            |(place, value_type, value)| admit(value_type, value).map(|it| (place, it)).map_err(|it| (place, it));
+        let admitted = isolate_for_a_writer(move || custom.into_iter().map(check).collect::<Result<Vec<_>, _>>());
+        let admitted = admitted.map_err(|error| GraphError::new(format!("a value cannot be read: {error}")))?;
+        let refusal =
+            |(place, problem): (usize, _)| GraphError::about("source", self.name(updates[place].source), problem);
+        admitted.map_err(refusal)?.into_iter().for_each(|(place, value)| updates[place].value = value);
+        Ok(())
     }
 }
 

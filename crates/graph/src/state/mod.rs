@@ -12,15 +12,12 @@ pub(crate) use shape::Shape;
 pub(crate) use survey::has_non_finite;
 
 use crate::append::append;
-use crate::runner::guarded;
+use crate::guard::{self, Activity, dispose, guarded, watched_if};
 use crate::{Error, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use survey::Survey;
-
-/// Free stack for work on a state that may nest. A node's threads for reactors have more, and a guard around it.
-const STACK_BYTES: usize = 24 << 20;
 
 pub(crate) const NEW_KIND: &str = "keep the old code under its name, and add the new under another with a migration";
 
@@ -60,8 +57,27 @@ impl Codec {
         self.shape
     }
 
+    /// Whether the type is an author's, and not a standard kind.
+    #[inline(always)]
+    pub fn is_authors(self) -> bool {
+        self.shape.is_some()
+    }
+
+    /// Calls the type's code. Only an author's is timed.
+    #[inline(always)]
+    pub fn call<T>(self, activity: Activity, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        watched_if(self.is_authors(), activity, work)
+    }
+
+    /// Drops something that the type's code made.
+    pub fn dispose(self, made: impl Send + 'static) {
+        if self.is_authors() {
+            dispose(made);
+        }
+    }
+
     /// Appends the form and the bytes, having seen that they read back.
-    pub fn save<T: Serialize + DeserializeOwned>(self, state: &T, out: &mut Vec<u8>) -> Result<()> {
+    pub fn save<T: Serialize + DeserializeOwned + Send + 'static>(self, state: &T, out: &mut Vec<u8>) -> Result<()> {
         let Some(shape) = self.shape else { return Ok(append(out, &(Form::Plain, state))?) };
         self.with_stack(|| {
             let (start, survey) = (out.len(), Survey::of(state)?);
@@ -108,12 +124,17 @@ impl Codec {
     }
 
     fn with_stack<T>(self, work: impl FnOnce() -> T) -> T {
-        if self.may_nest { stacker::maybe_grow(STACK_BYTES, STACK_BYTES, work) } else { work() }
+        if self.may_nest { guard::with_stack(work) } else { work() }
     }
 }
 
 /// Reading is not proof enough: an untagged enum, or one that skips a variant, may come back as another variant.
-fn save_as<T: Serialize + DeserializeOwned>(form: Form, state: &T, survey: Survey, out: &mut Vec<u8>) -> Result<()> {
+fn save_as<T: Serialize + DeserializeOwned + Send + 'static>(
+    form: Form,
+    state: &T,
+    survey: Survey,
+    out: &mut Vec<u8>,
+) -> Result<()> {
     append(out, &form)?;
     let start = out.len();
     let copy: T = if let Form::Described(_) = form {
@@ -123,7 +144,9 @@ fn save_as<T: Serialize + DeserializeOwned>(form: Form, state: &T, survey: Surve
         append(out, state)?;
         load_postcard(&out[start..])?
     };
-    if Survey::of(&copy)? == survey { Ok(()) } else { Err(Error::new("it reads back as another value")) }
+    let is_same = Survey::of(&copy)? == survey;
+    dispose(copy);
+    if is_same { Ok(()) } else { Err(Error::new("it reads back as another value")) }
 }
 
 fn load_postcard<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {

@@ -4,7 +4,7 @@
 
 use super::described::{self, Reader};
 use super::tokens::{Fault, Token};
-use crate::runner::guarded;
+use crate::guard::guarded;
 use serde::de::value::StrDeserializer;
 use serde::de::{self, DeserializeSeed, Deserializer, Error as _, Visitor};
 use std::cell::Cell;

@@ -28,18 +28,18 @@ fn text<T: DeserializeOwned>() -> String {
     Shape::of::<T>(false).text
 }
 
-fn saved<T: Serialize + DeserializeOwned>(state: &T) -> Result<Vec<u8>> {
+fn saved<T: Send + 'static + Serialize + DeserializeOwned>(state: &T) -> Result<Vec<u8>> {
     let mut out = vec![];
     Codec::of::<T>().save(state, &mut out).map(|()| out)
 }
 
-fn loaded<T: Serialize + DeserializeOwned>(saved: &[u8]) -> Result<T> {
+fn loaded<T: Send + 'static + Serialize + DeserializeOwned>(saved: &[u8]) -> Result<T> {
     let (form, bytes) = postcard::take_from_bytes(saved)?;
     Codec::of::<T>().load(&form, bytes)
 }
 
 #[track_caller]
-fn assert_comes_back<T: Serialize + DeserializeOwned + PartialEq + Debug>(state: T) {
+fn assert_comes_back<T: Send + 'static + Serialize + DeserializeOwned + PartialEq + Debug>(state: T) {
     assert_eq!(loaded(&saved(&state).unwrap()), Ok(state));
 }
 

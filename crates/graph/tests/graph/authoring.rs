@@ -3,7 +3,7 @@
 use crate::rig::{Rig, graph, reactor, source};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use std::sync::atomic::{AtomicU32, Ordering};
+use wavefront_graph::guard::Watch;
 use wavefront_graph::*;
 
 #[derive(Default, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,8 +112,6 @@ fn a_quarantine_lasts_through_failover_and_keeps_its_first_cause() {
     assert_eq!(rig.write("a", 1).wave(2).error("next"), "total: it hung");
 }
 
-static RUNNING: AtomicU32 = AtomicU32::new(7);
-
 #[derive(Default, Serialize, Deserialize)]
 struct Watchdog;
 
@@ -123,7 +121,7 @@ impl Reactor for Watchdog {
     type Params = ();
 
     fn react(&mut self, _: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
-        Ok(RUNNING.load(Ordering::Relaxed).into())
+        Ok(Watch::of_this_thread().look().and_then(|seen| seen.signal).map_or(-1, |id| id.0.into()))
     }
 }
 
@@ -133,8 +131,8 @@ fn the_engine_tells_which_reactor_is_at_work() {
     let mut rig = Rig::of(graph(&Kinds::standard().kind::<Watchdog>("watchdog"), &signals).unwrap());
     rig.engine.begin(1, 1);
     rig.engine.write_int(rig.engine.slot(rig.id("a")).unwrap(), 0, 1, None);
-    rig.engine.run(&RUNNING, &mut |_, _| {});
-    assert_eq!((rig.get("w"), RUNNING.load(Ordering::Relaxed)), (json!(1), u32::MAX));
+    rig.engine.run(&mut |_, _| {});
+    assert_eq!((rig.get("w"), Watch::of_this_thread().look()), (json!(1), None));
 }
 
 #[derive(Default, Serialize, Deserialize)]

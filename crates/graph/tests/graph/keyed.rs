@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use wavefront_graph::{
     Data, Engine, Error, Graph, GraphSpec, Keyed, KeyedParts, Kinds, Reactor, Result, SignalId, Updates, View, Wave,
 };
@@ -63,7 +62,7 @@ fn a_snapshot_and_the_changes_since_give_every_key_through_errors_and_restores()
             engine.begin(wave, wave);
             updates.iter().for_each(|&(key, int)| engine.write_int(engine.slot(input).unwrap(), key, int, None));
             let (before, has_failed, mut frame) = (model.clone(), updates.iter().any(|update| update.1 < 0), None);
-            engine.run(&AtomicU32::new(0), &mut |id, value| frame = (id == output).then(|| value.clone()));
+            engine.run(&mut |id, value| frame = (id == output).then(|| value.clone()));
             model.extend(updates.into_iter().filter(|_| !has_failed));
             model.retain(|_, int| *int != 0);
             if let Some(frame) = frame.filter(|_| !has_failed) {

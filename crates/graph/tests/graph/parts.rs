@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use wavefront_graph::{
     Change, Engine, Graph, Instance, Kinds, Reactor, Result, Seen, SignalId, Update, Updates, Value, View, Wave,
 };
@@ -99,7 +98,7 @@ fn run(engine: &mut Engine, (wave, time_ms): (u64, u64), updates: &[Update], mut
     for (id, change) in &news.dated {
         engine.slot(*id).into_iter().for_each(|slot| engine.import_change(slot, change.clone()));
     }
-    engine.run(&AtomicU32::new(0), &mut |id, value| news.values.push((id, value.clone())));
+    engine.run(&mut |id, value| news.values.push((id, value.clone())));
     news.dated.extend_from_slice(engine.passed_on());
     news
 }
@@ -157,7 +156,7 @@ fn parts_and_instances_agree_with_the_whole() {
             expected
                 .dated
                 .extend(echoed.map(|(echo, change)| (SignalId(echo.0 - graph.source_count() as u32), change)));
-            whole.save_changed(&AtomicU32::new(0), |id, state| _ = by_changes.insert(id, state.into()));
+            whole.save_changed(|id, state| _ = by_changes.insert(id, state.into()));
             assert_eq!(by_changes, checkpoint, "seed {seed}, wave {wave}");
             for (id, instance) in &mut instances {
                 check_instance(instance, *id, &whole, (wave, time_ms), &expected);

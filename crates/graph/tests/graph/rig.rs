@@ -3,7 +3,6 @@
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use wavefront_graph::{Engine, Graph, GraphError, GraphSpec, Kinds, SignalId, Update, Value, WaveTime};
 
 pub fn source(name: &str, merge: &str) -> Json {
@@ -77,7 +76,7 @@ impl Rig {
         for Update { source, key, value, at_ms, revision } in self.updates.drain(..) {
             self.engine.write(self.engine.slot(source).unwrap(), key, value, at_ms, revision);
         }
-        self.engine.run(&AtomicU32::new(0), &mut |id, _| changed.push(graph.name(id).into()));
+        self.engine.run(&mut |id, _| changed.push(graph.name(id).into()));
         self
     }
 

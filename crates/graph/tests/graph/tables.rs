@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use wavefront_graph::{
     Engine, Graph, Kinds, Reactor, Result, Row, SignalId, SignalState, Table, Updates, Value, View, Wave,
 };
@@ -35,7 +34,7 @@ fn with(kinds: &Kinds, kind: &str, params: serde_json::Value) -> Arc<Graph> {
 fn run(engine: &mut Engine, time_ms: u64, keys: impl Iterator<Item = u64>) -> [Value; 2] {
     engine.begin(time_ms, time_ms);
     keys.for_each(|key| engine.write_int(engine.slot(ALL[0]).unwrap(), key, 1, None));
-    engine.run(&AtomicU32::new(0), &mut |_, _| {});
+    engine.run(&mut |_, _| {});
     ALL.map(|id| engine.value(id).unwrap().clone())
 }
 

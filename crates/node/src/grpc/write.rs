@@ -169,10 +169,8 @@ impl WriteStream {
         if packed.values.is_empty() && packed.sources.iter().all(|&source| graph.takes_int(SignalId(source))) {
             self.updates.extend(packed.unpack_ints().map_err(Refusal::Invalid)?);
         } else {
-            for update in packed.unpack().map_err(Refusal::Invalid)? {
-                let value = graph.admit(update.source, update.value).map_err(|it| Refusal::Invalid(it.to_string()))?;
-                self.updates.push(Update { value, ..update });
-            }
+            self.updates.extend(packed.unpack().map_err(Refusal::Invalid)?);
+            graph.admit_all(&mut self.updates).map_err(|error| Refusal::Invalid(error.to_string()))?;
         }
         Ok(Packed { batch: program.batch(writer, seq, &self.updates), misfit: None })
     }

@@ -9,6 +9,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use wavefront_core::{Apply, Program, Refusal, Wave};
+use wavefront_graph::guard::isolate;
 use wavefront_graph::{ChangePlan, Edit, GraphError, GraphSpec};
 
 const GRAPH_BYTES_MAX: usize = 256 << 20;
@@ -57,7 +58,8 @@ pub async fn change(State(handle): State<Handle>, body: Body) -> ApiResult {
     let body = read_admins_body(body, GRAPH_BYTES_MAX).await?;
     let program = handle.fresh_program().await?;
     let base = program.clone();
-    let (mut report, apply) = aside_if(true, move || plan(&base, &body)).await?;
+    let planned = aside_if(true, || isolate(move || plan(&base, &body))).await;
+    let (mut report, apply) = planned.map_err(|stopped| Refusal::Invalid(stopped.to_string()))??;
     if let Some((apply, has_base)) = apply {
         // No time limit: the leader has its own.
         let outcome = handle.apply(apply).await;

@@ -14,7 +14,10 @@ use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::{mem, ptr};
+use wavefront_graph::guard::Stop;
 
+/// Address space, of which only the part in use takes memory.
+pub const STACK_BYTES: usize = 32 << 20;
 /// How far below a stack's nominal end an overflow may strike.
 const STACK_SLACK_BYTES: usize = 1 << 20;
 const CRASH_SIGNALS: [c_int; 2] = [SIGSEGV, SIGABRT];
@@ -33,15 +36,14 @@ struct Protected<'a> {
 
 /// The guard of one thread.
 pub struct Guard {
-    mailbox: Arc<Mailbox>,
-    stack_bytes: usize,
+    mailbox: Option<Arc<Mailbox>>,
     crashed_by: AtomicI32,
     is_condemned: AtomicBool,
 }
 
 impl Guard {
-    pub fn new(mailbox: Arc<Mailbox>, stack_bytes: usize) -> Self {
-        Self { mailbox, stack_bytes, crashed_by: AtomicI32::new(0), is_condemned: AtomicBool::new(false) }
+    pub fn new(mailbox: Option<Arc<Mailbox>>) -> Self {
+        Self { mailbox, crashed_by: AtomicI32::new(0), is_condemned: AtomicBool::new(false) }
     }
 
     /// Runs `body`. If that crashes while `is_in_reactor`, wakes the mailbox's reader and never returns.
@@ -58,11 +60,11 @@ impl Guard {
         body()
     }
 
-    pub fn crash(&self) -> Option<&'static str> {
+    pub fn crash(&self) -> Option<Stop> {
         match self.crashed_by.load(SeqCst) {
             0 => None,
-            SIGSEGV => Some("the reactor overflowed its stack"),
-            _ => Some("the reactor tried to abort the process"),
+            SIGSEGV => Some(Stop::Overflowed),
+            _ => Some(Stop::Aborted),
         }
     }
 
@@ -118,7 +120,7 @@ extern "C" fn on_signal(signal: c_int, info: *mut siginfo_t, _: *mut c_void) {
     };
     if let Some(protected) = protected.filter(|protected| is_reactor_crash(protected, signal, info)) {
         protected.guard.crashed_by.store(signal, SeqCst);
-        protected.guard.mailbox.wake();
+        protected.guard.mailbox.iter().for_each(|mailbox| mailbox.wake());
         sleep_for_good();
     }
     // SAFETY: this restores what `sigaction` returned. A fault then repeats, and a signal that was sent is sent again.
@@ -135,7 +137,7 @@ fn is_reactor_crash(protected: &Protected, signal: c_int, info: &siginfo_t) -> b
     let is_own_doing = unsafe {
         if signal == SIGSEGV && info.si_code > 0 {
             let depth = ptr::from_ref(protected).addr().wrapping_sub(info.si_addr().addr());
-            depth <= protected.guard.stack_bytes + STACK_SLACK_BYTES
+            depth <= STACK_BYTES + STACK_SLACK_BYTES
         } else {
             signal == SIGABRT && info.si_code == libc::SI_TKILL && info.si_pid() == libc::getpid()
         }

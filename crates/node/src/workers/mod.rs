@@ -2,28 +2,28 @@
 //!
 //! A reactor that runs too long, overflows its stack or aborts costs one thread, which sleeps for good and is replaced.
 
+mod errands;
 mod guard;
 #[cfg(test)]
 mod tests;
+mod watchdog;
+
+pub use errands::guard_authors_code;
 
 use crate::clock::NEVER;
 use crate::mailbox::{Mailbox, Message};
 use crate::process::{lower_priority, named, spawn_vital};
-use guard::Guard;
+use guard::{Guard, STACK_BYTES};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle, Thread};
+use std::thread::{self, Thread};
 use std::time::Instant;
-use wavefront_core::{Input, Job, JobId, Micros, Progress, Wave};
+use watchdog::{Limits, WATCH_EVERY_US, Watchdog};
+use wavefront_core::{Input, Job, JobId, Micros, Progress};
 use wavefront_graph::SignalId;
-
-/// Address space, of which only the part in use takes memory.
-const STACK_BYTES: usize = 32 << 20;
-const WATCH_EVERY_US: Micros = 100_000;
-/// A reactor that gets only a share of a processor has up to this many times as long.
-const STARVED_FACTOR: Micros = 4;
+use wavefront_graph::guard::{Activity, Stop, Watch};
 
 /// A [`Job`], or a stand-in for one in tests.
 pub trait Work: Send + 'static {
@@ -32,17 +32,15 @@ pub trait Work: Send + 'static {
     fn probe(&self) -> Self::Probe;
     fn run(self) -> Input;
 
-    /// How many times the time-out its reactors may take.
-    fn patience(&self) -> u64 {
-        1
+    /// How many times the time-out an author's code may take for a run, and for anything else.
+    fn patience(&self) -> (u64, Option<u64>) {
+        (1, None)
     }
 }
 
 /// A view of running work from outside.
-pub trait Probe: Clone + Send + 'static {
-    /// The reactor call under way. This must take no lock, since a signal handler calls it.
-    fn running(&self) -> Option<(SignalId, Wave)>;
-    fn stuck(&self, reactor: SignalId, wave: Wave, cause: String) -> Input;
+pub trait Probe: Send + 'static {
+    fn stuck(&self, reactor: Option<SignalId>, cause: String) -> Input;
 }
 
 impl Work for Job {
@@ -52,8 +50,8 @@ impl Work for Job {
         (self.id(), self.progress())
     }
 
-    fn patience(&self) -> u64 {
-        Job::patience(self)
+    fn patience(&self) -> (u64, Option<u64>) {
+        (Job::patience(self), self.patience_beside_runs())
     }
 
     fn run(self) -> Input {
@@ -65,12 +63,8 @@ impl Work for Job {
 }
 
 impl Probe for (JobId, Arc<Progress>) {
-    fn running(&self) -> Option<(SignalId, Wave)> {
-        self.1.running()
-    }
-
-    fn stuck(&self, reactor: SignalId, wave: Wave, cause: String) -> Input {
-        Input::Stuck { job: self.0, reactor, wave, cause }
+    fn stuck(&self, reactor: Option<SignalId>, cause: String) -> Input {
+        Input::Stuck { job: self.0, reactor, wave: self.1.wave(), cause }
     }
 }
 
@@ -92,20 +86,21 @@ struct Queue<W> {
 }
 
 struct Worker<P> {
-    thread: JoinHandle<()>,
+    watchdog: Watchdog,
     desk: Arc<Desk<P>>,
-    /// The job and reactor call seen at the last look, and for how long they have been seen.
-    seen: Option<(u64, SignalId, Wave)>,
-    seen_for_us: Micros,
-    /// The thread's time on a processor at the last look.
-    ran_us: Micros,
 }
 
 /// What a worker shares with the watchdog.
 struct Desk<P> {
-    /// The running job, with its serial number and patience. Whoever takes it out reports it as done or as stuck.
-    job: Mutex<Option<(u64, u64, P)>>,
+    /// Whoever takes it out reports it as done or as stuck.
+    job: Mutex<Option<Running<P>>>,
     guard: Guard,
+}
+
+struct Running<P> {
+    probe: P,
+    watch: Arc<Watch>,
+    patience: (u64, Option<u64>),
 }
 
 impl<W: Work> Workers<W> {
@@ -138,7 +133,7 @@ impl<W: Work> Workers<W> {
     }
 
     fn hire(&mut self) -> io::Result<()> {
-        let desk = Arc::new(Desk { job: Mutex::new(None), guard: Guard::new(self.mailbox.clone(), STACK_BYTES) });
+        let desk = Arc::new(Desk { job: Mutex::new(None), guard: Guard::new(Some(self.mailbox.clone())) });
         let (own_desk, queue, mailbox) = (desk.clone(), self.queue.clone(), self.mailbox.clone());
         let (name, niceness) = (if self.niceness > 0 { "replays" } else { "reactors" }, self.niceness);
         let run = move || {
@@ -146,7 +141,7 @@ impl<W: Work> Workers<W> {
             work(&own_desk, &queue, &mailbox)
         };
         match spawn_vital(named(name).stack_size(STACK_BYTES), run) {
-            Ok(thread) => self.workers.push(Worker { thread, desk, seen: None, seen_for_us: 0, ran_us: 0 }),
+            Ok(thread) => self.workers.push(Worker { watchdog: Watchdog::new(thread), desk }),
             Err(error) if self.workers.is_empty() => return Err(error),
             Err(error) => {
                 tracing::warn!(%error, workers = self.workers.len(), "cannot start another thread for reactors");
@@ -162,8 +157,6 @@ impl<W: Work> Workers<W> {
     }
 
     /// Reports the reactors that crashed or ran out of time, and replaces their threads.
-    ///
-    /// Time is counted in looks rather than read from the clock, so a pause of the whole process counts as one look.
     pub fn watch(&mut self, now: Micros, inputs: &mut Vec<Input>) -> io::Result<()> {
         let is_due = self.watch_at <= now;
         if !is_due && !self.workers.iter().any(|worker| worker.desk.guard.crash().is_some()) {
@@ -172,6 +165,14 @@ impl<W: Work> Workers<W> {
         let (before, elapsed_us) = (inputs.len(), if is_due { WATCH_EVERY_US } else { 0 });
         self.workers.retain_mut(|worker| worker.look(elapsed_us, self.timeout_us).map(|it| inputs.push(it)).is_none());
         for _ in before..inputs.len() {
+            self.hire()?;
+        }
+        // Slow calls must not keep other cells from running.
+        let held_up = self.workers.iter().filter(|worker| worker.is_held_up(self.timeout_us)).count();
+        if self.workers.len() < self.workers_max + held_up.min(self.workers_max)
+            && held_up > 0
+            && !self.queue.lock().waiting.is_empty()
+        {
             self.hire()?;
         }
         if is_due {
@@ -186,40 +187,40 @@ impl<P: Probe> Worker<P> {
     /// Returns a report if this worker is lost.
     fn look(&mut self, elapsed_us: Micros, timeout_us: Micros) -> Option<Input> {
         let mut job = self.desk.job.lock();
-        // Read first: after a crash, the reactor that runs no longer changes.
-        let crash = self.desk.guard.crash();
-        let (serial, patience, probe) = job.as_ref()?;
-        let timeout_us = timeout_us.saturating_mul(*patience);
-        let (reactor, wave) = probe.running()?;
-        let call = Some((*serial, reactor, wave));
-        let before_us = std::mem::replace(&mut self.ran_us, guard::processor_time_us(&self.thread));
-        let charged_us = charged_us(elapsed_us, self.ran_us.saturating_sub(before_us));
-        self.seen_for_us = if self.seen == call { self.seen_for_us + charged_us } else { 0 };
-        self.seen = call;
-        let cause = match crash {
-            Some(cause) => cause.to_string(),
-            None if self.seen_for_us >= timeout_us => {
-                self.desk.guard.put_to_sleep(&self.thread);
-                format!("the reactor ran for more than {} ms in one wave", timeout_us / 1_000)
-            }
-            None => return None,
+        let Some(Running { probe, watch, patience: (for_runs, beside_runs) }) = job.as_ref() else {
+            self.watchdog.seen_for_us = 0;
+            return None;
         };
-        job.take().map(|(.., probe)| probe.stuck(reactor, wave, cause))
+        let beside_us = beside_runs.map(|patience| timeout_us.saturating_mul(patience));
+        let limits = Limits { run_us: timeout_us.saturating_mul(*for_runs), state_us: beside_us, setup_us: beside_us };
+        let was_held_up = self.is_held_up(timeout_us);
+        let Some((call, stop)) = self.watchdog.look((&self.desk.guard, watch), elapsed_us, limits) else {
+            if !was_held_up && self.is_held_up(timeout_us) && watch.look()?.activity == Some(Activity::State) {
+                tracing::warn!(event = %"state_slow", "the state of {} is slow to save or restore", watch.subject());
+            }
+            return None;
+        };
+        let cause = match (call.signal, call.activity, stop) {
+            (None, ..) => format!("the code of {} {stop}", watch.subject()),
+            (_, Some(Activity::Run), Stop::TimedOut { .. }) => format!("the reactor {stop} in one wave"),
+            _ => format!("the reactor {stop}"),
+        };
+        let report = probe.stuck(call.signal, cause);
+        job.take().map(|_| report)
+    }
+
+    /// Whether it has been in one call for longer than a run may take.
+    fn is_held_up(&self, timeout_us: Micros) -> bool {
+        self.watchdog.seen_for_us > timeout_us
     }
 }
 
-/// Waiting for a busy processor is not the reactor's fault. One that did not run at all waits for something else.
-fn charged_us(elapsed_us: Micros, ran_us: Micros) -> Micros {
-    if ran_us == 0 { elapsed_us } else { ran_us.clamp(elapsed_us / STARVED_FACTOR, elapsed_us) }
-}
-
 fn work<W: Work>(desk: &Desk<W::Probe>, queue: &Mutex<Queue<W>>, mailbox: &Mailbox) {
-    let mut next = next_or_enlist(queue);
-    for serial in 0.. {
+    let (mut next, watch) = (next_or_enlist(queue), Watch::supervise_this_thread());
+    loop {
         let work = next.unwrap_or_else(|| wait_for_work(queue));
-        let probe = work.probe();
-        *desk.job.lock() = Some((serial, work.patience(), probe.clone()));
-        let done = desk.guard.protect(&|| probe.running().is_some(), || work.run());
+        *desk.job.lock() = Some(Running { probe: work.probe(), watch: watch.clone(), patience: work.patience() });
+        let done = desk.guard.protect(&|| watch.look().is_some(), || work.run());
         if desk.job.lock().take().is_none() {
             return;
         }

@@ -4,11 +4,12 @@ use std::hint::black_box;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
+use watchdog::charged_us;
+use wavefront_graph::guard::watched;
 
 /// Work that is one reactor call. Its reports are dressed as inputs that a test can make.
 struct Call(Box<dyn FnOnce() + Send>);
 
-#[derive(Clone)]
 struct InReactor;
 
 impl Work for Call {
@@ -25,17 +26,21 @@ impl Work for Call {
 }
 
 impl Probe for InReactor {
-    fn running(&self) -> Option<(SignalId, Wave)> {
-        Some((SignalId(1), 1))
-    }
-
-    fn stuck(&self, _: SignalId, _: Wave, cause: String) -> Input {
+    fn stuck(&self, _: Option<SignalId>, cause: String) -> Input {
         Input::Appended(Err(cause))
     }
 }
 
 fn call(body: impl FnOnce() + Send + 'static) -> Call {
-    Call(Box::new(body))
+    call_for(Activity::Run, body)
+}
+
+fn call_for(activity: Activity, body: impl FnOnce() + Send + 'static) -> Call {
+    let body = || {
+        body();
+        Ok(())
+    };
+    Call(Box::new(move || watched(activity, body).unwrap()))
 }
 
 /// Watches, `step_us` apart, until a worker is lost. Returns the cause and the number of looks.
@@ -112,4 +117,21 @@ fn an_endless_reactor_is_stopped_and_a_paused_process_is_not_blamed() {
         SPINS.load(SeqCst) == before
     };
     assert!((0..100).any(|_| has_stopped()));
+}
+
+#[test]
+fn slow_saves_are_never_stopped_and_leave_threads_for_other_work() {
+    let mut reader = Reader::new();
+    let mut workers = Workers::new(reader.mailbox.clone(), 2, WATCH_EVERY_US);
+    let (begun, freed) = (Arc::new(Barrier::new(3)), Arc::new(Barrier::new(3)));
+    for (begun, freed) in vec![(begun.clone(), freed.clone()); 2] {
+        workers.submit(call_for(Activity::State, move || _ = (begun.wait(), freed.wait())), 0).unwrap();
+    }
+    begun.wait();
+    workers.submit(Call(Box::new(|| {})), 0).unwrap();
+    let (mut inputs, an_hour) = (vec![], 36_000);
+    (1..an_hour).for_each(|looks| workers.watch(looks * WATCH_EVERY_US, &mut inputs).unwrap());
+    assert!(inputs.is_empty() && matches!(reader.next_input(), Input::Appended(Ok(()))));
+    freed.wait();
+    assert!((0..2).all(|_| matches!(reader.next_input(), Input::Appended(Ok(())))));
 }

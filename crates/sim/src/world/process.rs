@@ -396,7 +396,8 @@ impl World<'_> {
             let timeout = self.scenario.settings.reactor_timeout_ms * MILLISECOND * patience;
             self.stage.note("reactor_hung", || format!("in wave {wave} on n{node}"));
             self.on_hang(node, timeout);
-            (now + timeout, Input::Stuck { job: id, reactor, wave, cause: "it did not return in time".into() })
+            let cause = "it did not return in time".into();
+            (now + timeout, Input::Stuck { job: id, reactor: Some(reactor), wave, cause })
         } else {
             self.machines[node].load.busy += took;
             let process = self.process(node);

@@ -1,11 +1,12 @@
 //! `wavefront node`.
 
+use crate::app::isolated;
 use crate::{App, log};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use wavefront_core::{Genesis, Profile};
@@ -103,20 +104,27 @@ pub fn take_signals() -> Result<()> {
 
 fn serve(args: &Args, app: &App) -> Result<()> {
     let options = args.options()?;
+    wavefront_node::guard_authors_code(options.settings.reactor_timeout_ms);
     let genesis = args.found.then(|| args.genesis(app)).transpose()?;
     wavefront_node::run(options, app.kinds().clone(), genesis)?;
     tracing::info!(event = "left", "left the cluster");
     Ok(())
 }
 
+/// The cluster that a backup holds, cut for so many nodes.
+pub fn restore(backup: &Path, app: &App, nodes: usize) -> Result<Genesis> {
+    let (backup, kinds) = (backup.to_owned(), app.kinds().clone());
+    isolated(move || super::archive::read(&backup, |archive| archive.restore(&kinds, nodes)))
+}
+
 impl Args {
     fn genesis(&self, app: &App) -> Result<Genesis> {
         let nodes = self.nodes.unwrap_or(1).into();
         if let Some(backup) = &self.restore {
-            return super::archive::read(backup, |archive| archive.restore(app.kinds(), nodes));
+            return restore(backup, app, nodes);
         }
         let graph = app.load_graph(self.graph.as_deref())?;
-        Ok(Genesis::new(graph, nodes)?)
+        isolated(move || Ok(Genesis::new(graph, nodes)?))
     }
 
     fn options(&self) -> Result<Options> {

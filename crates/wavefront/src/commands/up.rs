@@ -94,7 +94,7 @@ fn host(text: &str) -> Result<String, &'static str> {
 }
 
 pub fn run(mut args: Args, app: &App) -> Result<ExitCode> {
-    super::settings::parse(&args.set)?;
+    wavefront_node::guard_authors_code(super::settings::parse(&args.set)?.reactor_timeout_ms);
     let machine = args.machine.machine(args.tls.clone(), args.nodes)?;
     // The file is checked here, and read again by the founder.
     let file = args.graph.as_mut().or(args.restore.as_mut());
@@ -104,7 +104,7 @@ pub fn run(mut args: Args, app: &App) -> Result<ExitCode> {
     let mut graph_digest = None;
     if let Some(backup) = &args.restore {
         ensure!(is_founder, "--restore goes with --found, on the first machine");
-        super::archive::read(backup, |archive| archive.restore(app.kinds(), 1))?;
+        super::node::restore(backup, app, 1)?;
     } else if is_founder && (args.graph.is_some() || app.own_graph().is_some() || !LocalCluster::is_in(&args.dir)) {
         let graph = app.load_graph(args.graph.as_deref())?;
         graph_digest = Some(graph.digest());

@@ -12,7 +12,6 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use wavefront_graph::{Chunk, Engine, SavedState, SignalId, SignalState, Unsaved, Value, append};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -112,10 +111,10 @@ impl Saver {
     }
 
     /// `engine` is always the same one, and nothing else asks it what has changed.
-    pub fn save(&mut self, engine: &mut Engine, running: &AtomicU32) -> Result<SavedState, Unsaved> {
+    pub fn save(&mut self, engine: &mut Engine) -> Result<SavedState, Unsaved> {
         let chunk_bytes = engine.graph().kinds().chunk_bytes();
         if !self.is_packed
-            && let Some(root) = save_flat(engine, running, FLAT_MAX * chunk_bytes)?
+            && let Some(root) = save_flat(engine, FLAT_MAX * chunk_bytes)?
         {
             return Ok(root.into());
         }
@@ -123,7 +122,7 @@ impl Saver {
         let graph = Arc::clone(engine.graph());
         let (own_kinds, mut digests, item) = (graph.own_kinds(), Vec::new(), &mut Vec::new());
         let is_users = |signal| !own_kinds.is_empty() && own_kinds.contains(graph.kind(signal));
-        let unsaved = engine.save_changed(running, |signal, state| {
+        let unsaved = engine.save_changed(|signal, state| {
             if self.put(signal, &state, chunk_bytes / PACKED_BELOW_ONE_IN, item) && is_users(signal) {
                 digests.push((signal, digest(&state)));
             }
@@ -194,9 +193,9 @@ impl Saver {
 }
 
 /// The root of [`flat`](super::flat), if the state is small and has no chunks.
-fn save_flat(engine: &Engine, running: &AtomicU32, bytes_max: usize) -> Result<Option<Bytes>, Unsaved> {
+fn save_flat(engine: &Engine, bytes_max: usize) -> Result<Option<Bytes>, Unsaved> {
     let (mut listed, mut count, mut is_small) = (Vec::new(), 0_usize, true);
-    let unsaved = engine.save_each(running, |signal, state| {
+    let unsaved = engine.save_each(|signal, state| {
         is_small &= state.chunks.is_empty() && listed.len() + state.bytes() <= bytes_max;
         if is_small {
             append(&mut listed, &(signal, state)).expect("values and bytes encode");

@@ -1,0 +1,250 @@
+//! Wherever a node calls an author's code, a panic, a hang or a crash costs only the request. Slowness costs no state.
+
+mod common;
+
+use common::{Cluster, eventually, free_addresses, write_graph};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use std::hint::black_box;
+use std::process::{Command, ExitCode};
+use std::time::Duration;
+use wavefront::{App, Custom, Error, Level, Reactor, Result, View, Wave};
+
+const TIMEOUT_MS: u64 = 500;
+/// Each with what its refusal says.
+const FAULTS: [(&str, &str); 4] =
+    [("panic", "as ordered"), ("hang", "ran for more than"), ("overflow", "overflowed"), ("abort", "abort")];
+
+fn commit(fault: &str) {
+    match fault {
+        "panic" => panic!("as ordered"),
+        "hang" => std::thread::sleep(Duration::MAX),
+        "overflow" => _ = descend(u32::MAX),
+        "abort" => std::process::abort(),
+        // More than any thread has but those for reactors.
+        "deep" => _ = descend(160),
+        "slow" => std::thread::sleep(Duration::from_millis(3 * TIMEOUT_MS)),
+        _ => {}
+    }
+}
+
+/// Takes 64 KiB of stack for each level.
+#[inline(never)]
+fn descend(levels: u32) -> u8 {
+    let mut pad = [0_u8; 64 << 10];
+    black_box(&mut pad);
+    if levels == 0 { 0 } else { descend(levels - 1) | black_box(&pad)[7] }
+}
+
+/// Commits its fault when it is read.
+#[derive(Default, Clone, Serialize, Deserialize)]
+#[serde(from = "String")]
+struct OnRead(String);
+
+impl From<String> for OnRead {
+    fn from(fault: String) -> Self {
+        commit(&fault);
+        Self(fault)
+    }
+}
+
+impl Custom for OnRead {
+    const NAME: &str = "on_read";
+}
+
+#[derive(Default, Clone, Serialize, Deserialize)]
+struct OnDrop(String);
+
+impl Drop for OnDrop {
+    fn drop(&mut self) {
+        commit(&self.0);
+    }
+}
+
+/// The fault that it commits in each place.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Faults {
+    #[serde(rename = "params")]
+    _params: OnRead,
+    check: String,
+    cost: String,
+    start: String,
+    save: String,
+    migration: String,
+    drop: OnDrop,
+}
+
+/// Adds up its input's values. `V` tells two kinds apart.
+#[derive(Default, Serialize, Deserialize)]
+struct Faulty<const V: u8> {
+    total: i64,
+    save: OnRead,
+    migration: String,
+    drop: OnDrop,
+}
+
+impl<const V: u8> Reactor for Faulty<V> {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = Faults;
+
+    fn react(&mut self, input: View<Self::Inputs>, wave: &mut Wave<Faults>) -> Result<i64> {
+        let faults = wave.params();
+        if wave.is_start() {
+            commit(&faults.start);
+            self.drop.0.clone_from(&faults.drop.0);
+        } else if !wave.inputs_are_new() {
+            self.total += input.value()?;
+            self.save.0.clone_from(&faults.save);
+        }
+        self.migration.clone_from(&faults.migration);
+        Ok(self.total)
+    }
+
+    fn check(faults: &Faults, _: usize) -> Result<()> {
+        commit(&faults.check);
+        Ok(())
+    }
+
+    fn cost_ns(faults: &Faults, _: usize) -> u64 {
+        commit(&faults.cost);
+        u64::MAX
+    }
+}
+
+fn migrate(old: Faulty<1>) -> Result<Faulty<2>> {
+    commit(&old.migration);
+    Ok(Faulty { total: old.total.checked_mul(100).ok_or_else(Error::overflow)?, ..Faulty::default() })
+}
+
+fn faulty(name: &str, place: &str, fault: &str) -> Value {
+    json!({"name": name, "kind": "faulty", "inputs": ["in"], "params": {place: fault}})
+}
+
+/// The alarm rests on a source without `initial`, so the check of alarms starts the reactor.
+fn under_an_alarm(reactor: Value) -> Value {
+    let alarm = json!({"name": "alarm", "kind": "threshold", "inputs": [reactor["name"]],
+        "params": {"on_above": 9, "off_below": 8}});
+    json!({"sources": [{"name": "in"}], "reactors": [reactor, alarm]})
+}
+
+fn start(nodes: usize, reactors: Value) -> Cluster {
+    let graph = json!({"sources": [{"name": "in"}, {"name": "odd", "type": "on_read"}], "reactors": reactors});
+    let timeout = format!("reactor_timeout_ms={TIMEOUT_MS}");
+    Cluster::of(std::env::current_exe().unwrap(), nodes, Some(&graph), &[&timeout])
+}
+
+fn edit(cluster: &Cluster, edit: Value) -> (u16, Value) {
+    let request = json!({"edit": edit, "drop_state": ["*"]}).to_string();
+    eventually("an answer", || Some(cluster.node(0).call("POST", "/v1/graph", &request)).filter(|it| it.0 != 503))
+}
+
+#[track_caller]
+fn assert_refused((status, body): (u16, Value), words: [&str; 2]) {
+    let message = body["message"].as_str().unwrap_or_default();
+    assert!(status == 400 && words.iter().all(|word| message.contains(word)), "expected {words:?}, got {body}");
+}
+
+fn assert_unharmed(mut cluster: Cluster) {
+    let batch = json!({"writer": "last", "seq": 1, "updates": [{"source": "in", "value": 0}]});
+    assert_eq!(cluster.node(0).call("POST", "/v1/write", &batch.to_string()).0, 200);
+    cluster.node(0).values("*");
+    assert_eq!((cluster.reap(), cluster.node(0).get("/v1/status")["quarantined"].take()), (vec![], json!([])));
+}
+
+fn a_change_with_faulty_code_is_refused(place: &str) {
+    let cluster = start(1, json!([]));
+    for (fault, cause) in FAULTS.into_iter().filter(|&(fault, _)| (place, fault) != ("start", "panic")) {
+        assert_refused(edit(&cluster, under_an_alarm(faulty("culprit", place, fault))), ["culprit", cause]);
+    }
+    assert_eq!(edit(&cluster, under_an_alarm(faulty("sound", place, "deep"))).0, 200);
+    assert_unharmed(cluster);
+}
+
+fn a_faulty_migration_is_refused_and_a_slow_one_is_not() {
+    let cluster = start(1, json!([faulty("total", "migration", "")]));
+    cluster.node(0).write(1, "in", 7);
+    let migrate_with = |fault| {
+        assert_eq!(edit(&cluster, json!({"reactors": [faulty("total", "migration", fault)]})).0, 200);
+        edit(&cluster, json!({"reactors": [{"name": "total", "kind": "faulty_v2", "inputs": ["in"]}]}))
+    };
+    FAULTS.into_iter().for_each(|(fault, cause)| assert_refused(migrate_with(fault), ["total", cause]));
+    assert_eq!((migrate_with("slow").0, cluster.node(0).values("total")), (200, json!({"total": 700})));
+    assert_unharmed(cluster);
+}
+
+fn a_value_that_its_type_cannot_read_is_refused() {
+    let cluster = start(1, json!([]));
+    let write = |seq, value: &str| cluster.node(0).try_write(seq, json!([{"source": "odd", "value": value}]));
+    for (fault, cause) in FAULTS {
+        assert_refused(write(1, fault), ["on_read", cause]);
+    }
+    assert_eq!((write(1, "deep").0, cluster.node(0).values("odd")), (200, json!({"odd": "deep"})));
+    // A writer cannot go on costing threads.
+    assert!((0..30).any(|_| write(2, "abort").1.to_string().contains("takes no more")));
+    assert_unharmed(cluster);
+}
+
+fn a_faulty_drop_harms_nothing() {
+    let cluster = start(1, FAULTS.iter().map(|(fault, _)| faulty(fault, "drop", fault)).collect());
+    cluster.node(0).write(1, "in", 7);
+    cluster.node(0).download("/v1/backup");
+    assert_eq!(cluster.node(0).values("hang,abort"), json!({"hang": 7, "abort": 7}));
+    assert_eq!(edit(&cluster, json!({"remove": FAULTS.map(|(fault, _)| fault)})).0, 200);
+    assert_unharmed(cluster);
+}
+
+fn a_slow_save_or_restore_keeps_its_state() {
+    let cluster = start(3, json!([faulty("total", "save", "slow")]));
+    let wave = cluster.node(0).write(1, "in", 7);
+    assert_eq!(edit(&cluster, json!({"sources": [{"name": "more"}]})).0, 200);
+    cluster.node(0).write(2, "in", 8);
+    assert_eq!(cluster.node(0).values("total"), json!({"total": 15}));
+    assert_eq!(cluster.node(1).get(&format!("/v1/read?signals=total&wave={wave}"))["values"], json!({"total": 7}));
+    assert_unharmed(cluster);
+}
+
+fn a_slow_standard_kind_keeps_its_state() {
+    let slow = json!({"name": "slow", "kind": "digest", "inputs": ["in"], "params": {"rounds": 400_000_000}});
+    let graph = json!({"sources": [{"name": "in"}], "reactors": [slow]});
+    let cluster = Cluster::of(std::env::current_exe().unwrap(), 1, Some(&graph), &["reactor_timeout_ms=100"]);
+    cluster.node(0).write(1, "in", 7);
+    assert!(cluster.node(0).values("slow")["slow"].is_i64());
+    assert_unharmed(cluster);
+}
+
+fn a_founder_names_the_reactor_that_cannot_start() {
+    let dir = tempfile::tempdir().unwrap();
+    for (fault, cause) in &FAULTS[1..] {
+        let graph = json!({"sources": [{"name": "in"}], "reactors": [faulty("culprit", "start", fault)]});
+        let (graph, [peers, http]) = (write_graph(dir.path(), &graph), free_addresses());
+        let mut node = Command::new(std::env::current_exe().unwrap());
+        node.args(["node", "--found", "--listen", &peers, "--http", &http, "--dir"]).arg(dir.path().join("n0"));
+        let output = node.arg("--graph").arg(graph).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(1) && said.contains("culprit") && said.contains(cause), "{said}");
+    }
+    assert_unharmed(start(1, json!([faulty("sound", "start", "deep")])));
+}
+
+fn main() -> ExitCode {
+    if std::env::args().nth(1).as_deref() == Some("node") {
+        let app = App::new().kind::<Faulty<1>>("faulty").kind::<Faulty<2>>("faulty_v2");
+        return app.migration(migrate).value_type::<OnRead>().main();
+    }
+    std::thread::scope(|scope| {
+        for place in ["params", "check", "cost", "start"] {
+            scope.spawn(|| a_change_with_faulty_code_is_refused(place));
+        }
+    });
+    std::thread::scope(|scope| {
+        scope.spawn(a_faulty_migration_is_refused_and_a_slow_one_is_not);
+        scope.spawn(a_value_that_its_type_cannot_read_is_refused);
+        scope.spawn(a_faulty_drop_harms_nothing);
+        scope.spawn(a_slow_save_or_restore_keeps_its_state);
+    });
+    a_slow_standard_kind_keeps_its_state();
+    a_founder_names_the_reactor_that_cannot_start();
+    ExitCode::SUCCESS
+}
