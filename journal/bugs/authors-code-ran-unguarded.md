@@ -23,12 +23,13 @@ Threads that are no workers hand the work to a watched thread with `isolate`, an
 | the same, for a graph that was checked | `Unpack`, a new leader's own thread, earlier prices | panics are caught, and it has the stack that it had in the check |
 | `cost_ns` | cuts, and each wave | the same. The check has made this very call |
 | a `Custom` type's serde | HTTP and gRPC writes; restores of sources; reads in `react` | `isolate`, once for a batch; worker |
+| the same, for the digests of a batch that does not fit | HTTP and gRPC writes | `isolate`, once for each type. `guarded_code.rs` found it unguarded |
 | `set_aside`, `history` | cells and replays | worker |
 | `Drop` of states, of their copies in a save, and of params | any thread | sent to a janitor, and not waited for |
 | serde and `Default`, to find shapes | the program's start | panics are caught. It depends on no input |
 
 **Cost.** A batch with `Custom` values takes one hop between threads. A value that hangs its type holds up that client thread for the time-out.
-A stopped thread keeps its memory, so after 16 such values a node refuses `Custom` values, and after 16 hanging drops it leaks states.
+A stopped thread keeps its memory, so after 16 such threads a node refuses `Custom` values, and after 16 hanging drops it leaks states.
 `replay` and `explain --archive` are no nodes, and catch only panics.
 
 **Tests.** `guarded_code.rs`, `tests/finds/changes/panic_in_cost_ns_ends_nodes.py` and `tests/finds/newcomer/alarm_check_runs_reactors_unguarded.py`.

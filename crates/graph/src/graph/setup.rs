@@ -134,6 +134,16 @@ impl Kinds {
     pub fn admit(&self, type_name: &str, value: Value) -> Result<Value, String> {
         admit(self.find_type(type_name).map_err(|error| error.to_string())?, value)
     }
+
+    /// Each value in the form that its named type gives it, if any. A `Custom` type's code that hangs or crashes gives none.
+    #[doc(hidden)]
+    pub fn forms_of<'a>(&self, values: impl Iterator<Item = Option<(&'a str, Value)>>) -> Vec<Option<Value>> {
+        let typed = |(type_name, value)| Some((self.find_type(type_name).ok()?, value));
+        let values: Vec<_> = values.map(|named| named.and_then(typed)).collect();
+        let (count, has_custom) = (values.len(), values.iter().flatten().any(|(value_type, _)| value_type.is_custom()));
+        let forms = || values.into_iter().map(|it| it.and_then(|(of, value)| admit(of, value).ok())).collect();
+        if has_custom { isolate_for_a_writer(forms).unwrap_or_else(|_| vec![None; count]) } else { forms() }
+    }
 }
 
 impl Graph {

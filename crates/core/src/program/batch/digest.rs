@@ -17,11 +17,23 @@ pub fn of_misfit(graph: &Graph, updates: &[(&str, Update)]) -> (u64, Vec<u64>) {
         let updates = updates.iter().enumerate();
         fold(updates.map(|(at, (_, it))| (name_hashes[at], it, word_at(at).unwrap_or_else(|| word(&it.value)))))
     };
-    let admit = |(name, update): &(&str, Update)| graph.admit(graph.find(name)?, update.value.clone()).ok();
-    let fitting: Vec<_> = updates.iter().map(|named| admit(named).map(|value| word(&value))).collect();
+    let typed = |(name, update): &(&str, Update)| {
+        Some((graph.value_type(graph.source(name).ok()?).name(), update.value.clone()))
+    };
+    let fitting = graph.kinds().forms_of(updates.iter().map(typed));
+    let fitting: Vec<_> = fitting.iter().map(|form| form.as_ref().map(word)).collect();
     let of_type = |type_name: &str| -> Vec<_> {
-        let admit = |update: &Update| graph.kinds().admit(type_name, update.value.clone()).ok().map(|it| word(&it));
-        updates.iter().zip(&fitting).map(|((_, update), fitting)| fitting.or_else(|| admit(update))).collect()
+        let unfit = updates
+            .iter()
+            .zip(&fitting)
+            .map(|((_, it), fitting)| fitting.is_none().then(|| (type_name, it.value.clone())));
+        graph
+            .kinds()
+            .forms_of(unfit)
+            .iter()
+            .zip(&fitting)
+            .map(|(form, fitting)| fitting.or(form.as_ref().map(word)))
+            .collect()
     };
     // Ints and bools stay as they are sent.
     let changing = graph.kinds().type_names().filter(|name| !matches!(*name, "int" | "bool"));
