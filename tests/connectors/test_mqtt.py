@@ -2,6 +2,7 @@ import json
 import signal
 import subprocess
 import time
+import urllib.request
 from functools import partial
 from pathlib import Path
 
@@ -40,10 +41,10 @@ def reading(number: int, wh: object = 1, key: int = 0) -> Json:
 class Device:
     """Publishes and listens, in a session that outlasts the broker's restarts."""
 
-    def __init__(self, lab: Lab, broker: Mosquitto) -> None:
+    def __init__(self, lab: Lab, broker: Mosquitto, name: str = "device") -> None:
         self.heard: list[Json] = []
         self.topics: set[str] = set()
-        self.client = Client(CallbackAPIVersion.VERSION2, "device", clean_session=False)
+        self.client = Client(CallbackAPIVersion.VERSION2, name, clean_session=False)
         self.client.username_pw_set(USER, PASSWORD)
         self.client.reconnect_delay_set(1, 1)
         self.client.on_message = lambda _, __, message: self.hear(message.topic, bytes(message.payload))
@@ -54,8 +55,9 @@ class Device:
         lab.callback(self.client.disconnect)
 
     def hear(self, topic: str, payload: bytes) -> None:
-        self.topics.add(topic)
-        self.heard.append(json.loads(payload))
+        if payload:
+            self.topics.add(topic)
+            self.heard.append(json.loads(payload))
 
     def publish(self, meter: object, body: Json) -> None:
         self.client.publish(f"meters/{meter}", body if isinstance(body, bytes) else json.dumps(body), qos=1)
@@ -156,6 +158,65 @@ def test_each_key_of_a_keyed_signal_has_a_topic(lab: Lab) -> None:
     connector.while_running(lambda: len(device.heard) == 3)
     assert [(record.get("key"), record["value"]) for record in device.heard] == [(None, {"keys": {}}), (7, 5), (8, 6)]
     assert device.topics == {"out/all/used", "out/all/used/7", "out/all/used/8"}
+
+
+def test_a_new_subscriber_gets_the_keys_that_are_there_and_no_others(lab: Lab) -> None:
+    def graph(kind: str, value_type: str) -> Json:
+        sources = [{"name": "m/1", "type": value_type}, {"name": "all/used/4", "initial": 77}]
+        return {"sources": sources, "reactors": [KEYED["reactors"][0] | {"kind": kind}]}
+
+    def retained(name: str) -> Json:
+        late = Device(lab, broker, name)
+        # The broker sends what it retains before it passes this on.
+        late.client.publish("out/end", "{}", qos=1)
+        until(lambda: {} in late.heard)
+        return {(it["signal"], it.get("key")): it["value"] for it in late.heard if "value" in it}
+
+    broker, cluster = Mosquitto(lab), Cluster(lab, graph("total_by_key", "int"))
+    cluster.run("write", "m/1", 5, "--key", 7)
+    device, connector = Device(lab, broker), cluster.connect("mqtt", head(broker) + OUT)
+    connector.while_running(lambda: len(device.heard) == 3)
+    cluster.apply(graph("total_by_key", "float"))
+    cluster.run("write", "m/1", 2.5, "--key", 4)
+    connector.while_running(lambda: device.heard[-1].get("key") == 4)
+    assert retained("a") == {("all/used", None): {"keys": {}}, ("all/used", 4): 2.5, ("all/used/4", None): 77}
+    connector.stop()
+    cluster.apply(graph("count", "float"))
+    connector.start()
+    connector.while_running(lambda: any(it.get("value") == 0 for it in device.heard))
+    assert retained("b") == {("all/used", None): 0, ("all/used/4", None): 77}
+
+
+def test_a_commit_that_comes_late_skips_nothing(lab: Lab) -> None:
+    broker, cluster = Mosquitto(lab), Cluster(lab, {"sources": [{"name": "all/\uffff"}]})
+    device, connector = Device(lab, broker), cluster.connect("mqtt", head(broker) + OUT)
+    connector.while_running(lambda: device.heard)
+    assert device.topics == {"out/all/%EF%BF%BF"}
+    connector.child.send_signal(signal.SIGSTOP)
+    cluster.restart(cluster.nodes)
+    cluster.run("write", "all/\uffff", 1)
+    wave = json.dumps({"wave": json.loads(cluster.run("read", "--json", "*"))["wave"]}).encode()
+    url = f"http://{cluster.nodes[0]['http'].removeprefix('http://')}/v1/sinks/mqtt%2Fgrid/commit"
+    request = urllib.request.Request(url, wave, {"content-type": "application/json"})
+    urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request).close()
+    cluster.run("write", "all/\uffff", 2)
+    connector.child.send_signal(signal.SIGCONT)
+    connector.while_running(lambda: device.heard[-1]["value"] == 2)
+    assert [record["value"] for record in without_repeats(device.heard)] == [0, 1, 2]
+
+
+def test_a_topic_that_the_broker_denies_stops_it_and_loses_nothing(lab: Lab) -> None:
+    lab.file("rights", "pattern read #\n")
+    broker, cluster = Mosquitto(lab, "acl_file rights"), Cluster(lab, {"sources": [{"name": "all/a"}]})
+    connector = cluster.connect("mqtt", head(broker) + OUT)
+    connector.fails('publish to "out/all/a"')
+    cluster.run("write", "all/a", 1)
+    lab.file("rights", "pattern readwrite #\n")
+    broker.restart()
+    device = Device(lab, broker)
+    connector.start()
+    connector.while_running(lambda: any(record["value"] for record in device.heard))
+    assert without_repeats(device.heard)[-1]["value"] == 1 and cluster.set_aside("mqtt") == []
 
 
 def test_tls_and_credentials_on_both_sides(lab: Lab) -> None:

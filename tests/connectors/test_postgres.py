@@ -116,6 +116,22 @@ def test_each_key_of_a_keyed_signal_has_a_row(lab: Lab) -> None:
     assert history == [(7, 1), (7, 3), (8, 1), (9, 4)]
 
 
+def test_keys_go_when_their_signal_turns_plain_and_lost_tables_are_not_begun_anew(lab: Lab) -> None:
+    server, cluster = Postgres(lab), Cluster(lab, KEYED)
+    cluster.run("write", "m/1", 5, "--key", 7)
+    connector = cluster.connect("postgres", head(server) + OUT)
+    connector.while_running(lambda: latest(server))
+    cluster.apply(KEYED | {"reactors": [KEYED["reactors"][0] | {"kind": "count"}]})
+    connector.while_running(lambda: server.query("SELECT key FROM grid.latest WHERE key IS NOT NULL") == [])
+    connector.stop()
+    server.query("DROP SCHEMA grid CASCADE")
+    connector.start()
+    connector.fails("the database has none")
+    assert server.query("SELECT to_regnamespace('grid')") == [(None,)]
+    connector = cluster.connect("postgres", head(server) + OUT, "--from-snapshot")
+    connector.while_running(lambda: latest(server) == cluster.read("m/*,all/*"))
+
+
 def test_tls_and_credentials_of_a_user_who_owns_only_its_schema(lab: Lab) -> None:
     make_keys(lab)
     server, cluster = Postgres(lab, has_tls=True), Cluster(lab, meters("sum"))

@@ -3,10 +3,14 @@
 use crate::Connector;
 use crate::aside::Entry;
 use crate::message::Message;
+use crate::retry::patiently;
 use anyhow::Result;
 use serde_json::{Map, Value as Json};
-use wavefront_client::Frame;
+use std::collections::HashMap;
+use wavefront_client::{Error, Frame};
 use wavefront_graph::Value;
+
+const SIGNALS_PER_READ: usize = 64;
 
 /// What became of one signal, or one key of a keyed signal, in one wave.
 pub struct Change<'a> {
@@ -17,18 +21,35 @@ pub struct Change<'a> {
     pub value: Option<Value>,
     /// The keys that the signal had before this wave are gone.
     pub clears_keys: bool,
+    /// The signal is known to have been keyed in the wave before.
+    was_keyed: bool,
+    /// This key went with all others, which consumers are told otherwise. What a broker retains of it must go.
+    pub is_erased: bool,
 }
 
-pub fn changes(frames: &[Frame]) -> Result<Vec<Change<'_>>> {
+/// What a broker does with the messages of keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OldKeys {
+    Passing,
+    Retained,
+}
+
+/// `previous` is the frame before these, if it is known.
+pub fn changes<'a>(previous: Option<&Frame>, frames: &'a [Frame]) -> Result<Vec<Change<'a>>> {
     let mut changes = vec![];
-    for frame in frames {
-        let of = |signal, value| Change { frame, signal, key: None, value, clears_keys: false };
+    for (frame, previous) in frames.iter().zip(std::iter::once(previous).chain(frames.iter().map(Some))) {
+        let of = |signal, value| {
+            let was_keyed = previous.is_some_and(|previous| is_keyed(previous, signal));
+            Change { frame, signal, key: None, value, clears_keys: false, was_keyed, is_erased: false }
+        };
         changes.extend(frame.removed.iter().map(|signal| Change { clears_keys: true, ..of(signal, None) }));
         for (signal, value) in frame.iter() {
             let text = match value {
-                Value::Json(text) if frame.value_type(signal) == Some("keyed") => text,
+                Value::Json(text) if is_keyed(frame, signal) => text,
                 _ => {
-                    changes.push(of(signal, Some(value.clone())));
+                    let change = of(signal, Some(value.clone()));
+                    let may_have_keys = change.was_keyed || previous.is_none() && !frame.snapshot;
+                    changes.push(Change { clears_keys: may_have_keys && !is_keyed(frame, signal), ..change });
                     continue;
                 }
             };
@@ -46,6 +67,50 @@ pub fn changes(frames: &[Frame]) -> Result<Vec<Change<'_>>> {
         }
     }
     Ok(changes)
+}
+
+fn is_keyed(frame: &Frame, signal: &str) -> bool {
+    frame.value_type(signal) == Some("keyed")
+}
+
+/// Adds a change for each key that went with all others, where a broker's consumers would otherwise keep it.
+pub async fn with_old_keys<'a>(
+    connector: &Connector,
+    changes: Vec<Change<'a>>,
+    broker: OldKeys,
+) -> Result<Vec<Change<'a>>> {
+    let is_plain = |change: &Change| change.value.is_some() && !is_keyed(change.frame, change.signal);
+    let loses_keys =
+        |change: &&Change| change.clears_keys && change.was_keyed && (is_plain(change) || broker == OldKeys::Retained);
+    let losses: Vec<_> = changes.iter().filter(loses_keys).map(|change| (change.frame.wave, change.signal)).collect();
+    let mut old_keys: HashMap<_, Vec<u64>> = HashMap::new();
+    for losses in losses.chunk_by(|one, next| one.0 == next.0).flat_map(|losses| losses.chunks(SIGNALS_PER_READ)) {
+        let (wave, signals) = (losses[0].0, losses.iter().map(|&(_, signal)| signal));
+        let Some(before) = read_before(connector, signals.collect(), wave).await? else { continue };
+        for old in self::changes(None, std::slice::from_ref(&before))? {
+            old_keys.entry((wave, old.signal.to_owned())).or_default().extend(old.key);
+        }
+    }
+    let mut all = Vec::with_capacity(changes.len());
+    for change in changes {
+        let keys = change.clears_keys.then(|| old_keys.remove(&(change.frame.wave, change.signal.into()))).flatten();
+        let gone =
+            |key| Change { key: Some(key), value: None, clears_keys: false, is_erased: !is_plain(&change), ..change };
+        all.extend(keys.into_iter().flatten().map(gone));
+        all.push(change);
+    }
+    Ok(all)
+}
+
+/// None if the cluster cannot show that wave. The signal's own message must then do.
+async fn read_before(connector: &Connector, signals: Vec<&str>, wave: u64) -> Result<Option<Frame>> {
+    match patiently(async || connector.client.read_at(signals.iter().copied(), wave - 1).await).await {
+        Err(error @ (Error::Invalid(_) | Error::HistoryGone { .. })) => {
+            tracing::warn!(event = "old_keys_unknown", signal = signals[0], wave, "{error}");
+            Ok(None)
+        }
+        outcome => Ok(Some(outcome?)),
+    }
 }
 
 impl Change<'_> {

@@ -236,6 +236,7 @@ mod tests {
             (Mqtt, route("topic = 'a/b{c}'\ntime = 't'"), "whole level"),
             (Mqtt, route("topic = '#/a'\ntime = 't'"), "whole level"),
             (Mqtt, route("topic = 'a'\ntime = 't'\ntime_zone = 'Mars/Olympus'"), "time zone"),
+            (Mqtt, route("topic = '$share/g/a'\ntime = 't'"), "shared subscription"),
             (Kafka, route("topic = 'a/+'"), "Kafka topic"),
             (Kafka, route("topic = 'a'\nrevision = 'r'"), "needs a `time`"),
             (Postgres, route("topic = 'a'"), "does not take [[in]]"),

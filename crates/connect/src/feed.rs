@@ -1,6 +1,7 @@
 //! Hands out a cluster's waves in order, as fast as a server takes them.
 
 use crate::Connector;
+use crate::change::{Change, changes};
 use crate::config::Out;
 use crate::retry::{awaiting, patiently};
 use anyhow::{Result, anyhow};
@@ -14,11 +15,9 @@ const RUN_BYTES: usize = 512 << 10;
 const ITEM_BYTES: usize = 24;
 const COMMIT_EVERY: Duration = Duration::from_secs(1);
 
-pub struct Feed {
-    frames: Sink,
-    /// Has the cluster keep the history that is still to be delivered.
-    bookmark: Sink,
-    committed_at: Option<Instant>,
+pub struct Feed<'a> {
+    connector: &'a Connector,
+    out: &'a Out,
 }
 
 /// Where a feed begins.
@@ -29,46 +28,115 @@ pub enum Start {
     Snapshot,
 }
 
-impl Feed {
-    pub fn new(Connector { client, config, .. }: &Connector, out: &Out, start: Start) -> Self {
-        // Empty frames move the position too, or a quiet feed would pin all history.
-        let sink = || client.sink(&out.signals).every_wave();
-        let frames = match start {
-            Start::Committed => sink().named(&config.identity()),
-            Start::After(wave) => sink().after(wave),
-            Start::Snapshot => sink(),
-        };
-        Self { frames, bookmark: sink().named(&config.identity()), committed_at: None }
+impl<'a> Feed<'a> {
+    pub fn new(connector: &'a Connector, out: &'a Out) -> Self {
+        Self { connector, out }
     }
 
-    /// Calls `deliver` with each run of frames, which is never empty, until that fails.
-    pub async fn run(mut self, mut deliver: impl AsyncFnMut(&[Frame]) -> Result<()>) -> Result<()> {
+    /// Makes the next feed start with a new snapshot.
+    pub async fn forget(&self) -> Result<()> {
+        self.drop_sink(&self.snapshot_name()).await?;
+        self.drop_sink(&self.connector.config.identity()).await
+    }
+
+    /// Whether the cluster knows of waves that were delivered under this name.
+    pub async fn has_position(&self) -> Result<bool> {
+        match awaiting("a wave", self.bookmark().next()).await {
+            Err(Error::HistoryGone { .. }) => Ok(true),
+            outcome => Ok(!outcome?.snapshot),
+        }
+    }
+
+    /// Calls `deliver` with each run of frames, which is never empty, and its changes, until that fails.
+    pub async fn run(
+        self,
+        start: Start,
+        mut deliver: impl AsyncFnMut(&[Frame], Vec<Change>) -> Result<()>,
+    ) -> Result<()> {
+        let (mut sink, mut frames) = match start {
+            Start::Snapshot => (self.sink(), vec![]),
+            Start::After(wave) => (self.sink().after(wave), vec![]),
+            // A named sink would jump ahead if an earlier feed's commit came late.
+            Start::Committed => self.resume().await.map(|first| (self.sink().after(first.wave), vec![first]))?,
+        };
+        let (mut previous, mut committed_at) = (None, None::<Instant>);
         loop {
-            let frames = awaiting("the next wave", self.next()).await.map_err(|error| match error {
-                Error::HistoryGone { .. } => anyhow!(
-                    "the cluster no longer has the waves that come next: to skip them, run once with --from-snapshot"
-                ),
-                error => error.into(),
-            })?;
-            deliver(&frames).await?;
-            if self.committed_at.is_none_or(|at| at.elapsed() >= COMMIT_EVERY) {
-                patiently(async || self.bookmark.commit(frames[frames.len() - 1].wave).await).await?;
-                self.committed_at = Some(Instant::now());
+            if frames.is_empty() {
+                frames = gather(&mut sink).await?;
+            }
+            deliver(&frames, changes(previous.as_ref(), &frames)?).await?;
+            let last = previous.insert(frames.pop().expect("a run is never empty"));
+            frames.clear();
+            if committed_at.is_none_or(|at| at.elapsed() >= COMMIT_EVERY) {
+                // The next feed repeats one wave, so that each new one has a wave before it to be compared with.
+                let wave = if last.snapshot { last.wave } else { last.wave - 1 };
+                patiently(async || self.bookmark().commit(wave).await).await?;
+                if committed_at.is_none() && matches!(start, Start::Committed) {
+                    self.drop_sink(&self.snapshot_name()).await?;
+                }
+                committed_at = Some(Instant::now());
             }
         }
     }
 
-    /// A snapshot comes alone, so that it is committed before anything that builds on it is delivered.
-    async fn next(&mut self) -> Result<Vec<Frame>, Error> {
-        let mut frames = vec![self.frames.next().await?];
-        let mut bytes = size(&frames[0]);
-        while bytes < RUN_BYTES && !frames[0].snapshot {
-            let Some(frame) = tokio::task::unconstrained(self.frames.next()).now_or_never().transpose()? else { break };
-            bytes += size(&frame);
-            frames.push(frame);
+    /// Consumers may have had some of a snapshot that was never committed. The changes must then follow that one, so
+    /// its wave is kept under a name of its own before any of it goes out.
+    async fn resume(&self) -> Result<Frame> {
+        let Connector { client, .. } = self.connector;
+        let first = next(&mut self.bookmark()).await?;
+        if !first.snapshot {
+            return Ok(first);
         }
-        Ok(frames)
+        let mut begun = self.sink().named(&self.snapshot_name());
+        let after = next(&mut begun).await?;
+        if !after.snapshot {
+            return Ok(patiently(async || client.read_at(&self.out.signals, after.wave - 1).await).await?);
+        }
+        // A named sink takes a misspelt pattern for that of signals that were removed.
+        let patterns: Vec<_> = self.out.signals.iter().map(String::as_str).collect();
+        patiently(async || client.signals(&patterns).await).await?;
+        patiently(async || begun.commit(first.wave).await).await?;
+        Ok(first)
     }
+
+    /// Empty frames move the position too, or a quiet feed would pin all history.
+    fn sink(&self) -> Sink {
+        self.connector.client.sink(&self.out.signals).every_wave()
+    }
+
+    /// Has the cluster keep the history that is still to be delivered.
+    fn bookmark(&self) -> Sink {
+        self.sink().named(&self.connector.config.identity())
+    }
+
+    fn snapshot_name(&self) -> String {
+        format!("{}/snapshot", self.connector.config.identity())
+    }
+
+    async fn drop_sink(&self, name: &str) -> Result<()> {
+        Ok(patiently(async || self.connector.client.drop_sink(name).await).await?)
+    }
+}
+
+async fn next(sink: &mut Sink) -> Result<Frame> {
+    awaiting("the next wave", sink.next()).await.map_err(|error| match error {
+        Error::HistoryGone { .. } => {
+            anyhow!("the cluster no longer has the waves that come next: to skip them, run once with --from-snapshot")
+        }
+        error => error.into(),
+    })
+}
+
+/// A snapshot comes alone, so that it is committed before anything that builds on it is delivered.
+async fn gather(sink: &mut Sink) -> Result<Vec<Frame>> {
+    let mut frames = vec![next(sink).await?];
+    let mut bytes = size(&frames[0]);
+    while bytes < RUN_BYTES && !frames[0].snapshot {
+        let Some(frame) = tokio::task::unconstrained(next(sink)).now_or_never().transpose()? else { break };
+        bytes += size(&frame);
+        frames.push(frame);
+    }
+    Ok(frames)
 }
 
 fn size(frame: &Frame) -> usize {

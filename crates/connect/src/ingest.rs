@@ -2,6 +2,7 @@
 
 use crate::Connector;
 use crate::aside::Entry;
+use crate::body::Body;
 use crate::catalog::Catalog;
 use crate::message::{Message, Place};
 use crate::sole_writer::SoleWriter;
@@ -16,7 +17,6 @@ const BATCH_BYTES: usize = 1 << 20;
 const MESSAGE_BYTES_MAX: usize = 2 << 20;
 /// The most that an update takes on the wire, apart from a value of a program's own type.
 const UPDATE_BYTES: usize = 48;
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 pub struct Ingest<'a> {
     connector: &'a Connector,
@@ -110,7 +110,7 @@ impl<'a> Ingest<'a> {
     fn add(&self, message: &Message, draft: &mut Draft) -> usize {
         let (start, mut causes) = (draft.updates.len(), vec![]);
         let mut routes = self.connector.config.routes.iter().filter(|route| route.takes(&message.topic)).peekable();
-        match serde_json::from_slice(message.payload.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&message.payload)) {
+        match Body::parse(&message.payload) {
             _ if routes.peek().is_none() => causes.push("no [[in]] has its topic".into()),
             Err(error) => causes.push(format!("it is not JSON: {error}")),
             Ok(body) => routes.for_each(|route| {

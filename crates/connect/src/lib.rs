@@ -6,6 +6,7 @@
 #![cfg_attr(not(all(feature = "kafka", feature = "mqtt", feature = "postgres")), allow(unused))]
 
 mod aside;
+mod body;
 mod catalog;
 mod change;
 mod config;
@@ -66,7 +67,7 @@ impl Connector {
         let output = async {
             let Some(out) = &self.config.out else { return Ok(()) };
             if self.from_snapshot {
-                retry::patiently(async || self.client.drop_sink(&self.config.identity()).await).await?;
+                feed::Feed::new(self, out).forget().await?;
             }
             output(self, out).await
         };

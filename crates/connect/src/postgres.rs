@@ -1,13 +1,14 @@
 //! PostgreSQL. Rows are committed together with their wave, so the tables always show one whole wave.
 
 use crate::Connector;
-use crate::change::{Change, changes};
+use crate::change::Change;
 use crate::config::{Config, Out};
 use crate::feed::{Feed, Start};
 use crate::retry::{Lost, reconnecting};
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use tokio::task::JoinSet;
 use tokio_postgres::config::SslMode;
 use tokio_postgres::{Client, NoTls, Transaction};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -16,6 +17,7 @@ use wavefront_graph::Value;
 
 /// For connecting, and for a server whose machine has gone silent.
 const TIMEOUT: Duration = Duration::from_secs(10);
+const PATIENCE_MIN: Duration = Duration::from_secs(20);
 
 // `jsonb` would refuse a value with \u0000 in it.
 const TABLES: &str = "
@@ -41,39 +43,92 @@ const ADVANCE: &str = "
     UPDATE progress SET (wave, time, cluster, signals) = ($2, to_timestamp(0) + $3::bigint * interval '1 ms', $4, $5)
     WHERE wave IS NOT DISTINCT FROM $1";
 
+/// A connection. Dropping it closes the socket, also in the middle of a statement.
+struct Database {
+    client: Client,
+    _driver: JoinSet<Result<(), tokio_postgres::Error>>,
+}
+
+/// How long the server may take. A proxy can keep a connection open whose far end is gone, and only a wait shows that.
+/// The limit grows with the time that the work takes, so a slow server is never taken for a silent one for long.
+struct Patience(Duration);
+
+impl Patience {
+    async fn bear<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let (start, limit) = (Instant::now(), self.0);
+        let outcome = tokio::time::timeout(limit, work).await;
+        self.0 = PATIENCE_MIN.max(2 * start.elapsed()).max(limit - limit / 16);
+        outcome.with_context(|| format!("no answer came in {} s", limit.as_secs())).context(Lost)?
+    }
+}
+
 pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
-    let (config, mut must_forget) = (&connector.config, connector.from_snapshot);
-    reconnecting(
-        &config.server,
-        async || connect(config).await,
-        async |mut database| {
-            if must_forget {
-                database.batch_execute("UPDATE progress SET wave = NULL").await.map_err(judge)?;
-                must_forget = false;
-            }
-            let mut stored = progress(connector, out, &database).await?;
-            let feed = Feed::new(connector, out, stored.map_or(Start::Snapshot, |wave| Start::After(wave as u64)));
-            feed.run(async |frames| {
-                let Frame { wave, time_ms, .. } = frames[frames.len() - 1];
-                let (wave, time_ms, cluster) = (wave as i64, time_ms as i64, connector.client.cluster_id());
+    let (config, mut must_forget, mut patience) = (&connector.config, connector.from_snapshot, Patience(PATIENCE_MIN));
+    let open = async || tokio::time::timeout(PATIENCE_MIN, connect(config)).await.context("no answer came")?;
+    reconnecting(&config.server, open, async |mut database| {
+        let (database, feed) = (&mut database.client, Feed::new(connector, out));
+        if must_forget {
+            patience.bear(prepare(config, database, "UPDATE progress SET wave = NULL")).await?;
+            must_forget = false;
+        }
+        let mut stored = patience.bear(progress(connector, out, database)).await?;
+        if stored.is_none() && feed.has_position().await? {
+            // Another connector may have written the first wave meanwhile.
+            stored = patience.bear(progress(connector, out, database)).await?;
+            ensure!(
+                stored.is_some(),
+                "this connector has written waves, but the database has none: restore it, or run once with --from-snapshot"
+            );
+        } else if stored.is_none() {
+            patience.bear(prepare(config, database, "")).await?;
+        }
+        let start = stored.map_or(Start::Snapshot, |wave| Start::After(wave as u64));
+        feed.run(start, async |frames, changes| {
+            let Frame { wave, time_ms, .. } = frames[frames.len() - 1];
+            let (wave, time_ms, cluster) = (wave as i64, time_ms as i64, connector.client.cluster_id());
+            let writing = async {
                 let transaction = database.transaction().await.map_err(judge)?;
                 let moved = transaction.execute(ADVANCE, &[&stored, &wave, &time_ms, &cluster, &out.signals]).await;
                 if moved.map_err(judge)? == 0 {
                     return Err(anyhow!("another connector with this `name` has written meanwhile").context(Lost));
                 }
-                write(&transaction, out, frames).await?;
-                transaction.commit().await.map_err(judge)?;
-                stored = Some(wave);
-                Ok(())
-            })
-            .await
-        },
-    )
+                write(&transaction, out, frames[0].snapshot, &changes).await?;
+                transaction.commit().await.map_err(judge)
+            };
+            patience.bear(writing).await?;
+            stored = Some(wave);
+            Ok(())
+        })
+        .await
+    })
     .await
 }
 
+/// Makes the schema and its tables if they are missing, and then runs a statement.
+async fn prepare(config: &Config, database: &Client, then: &str) -> Result<()> {
+    // Even `IF NOT EXISTS` needs the right to create, which a user whose schema or tables were made for it may lack.
+    let (has_schema, has_tables) = find_tables(database).await?;
+    let schema = format!("CREATE SCHEMA \"{}\"", config.name);
+    for (is_needed, statement) in [(!has_schema, &*schema), (!has_tables, TABLES), (!then.is_empty(), then)] {
+        if is_needed {
+            database.batch_execute(statement).await.map_err(judge)?;
+        }
+    }
+    Ok(())
+}
+
+async fn find_tables(database: &Client) -> Result<(bool, bool)> {
+    let found = database.query_one("SELECT current_schema() IS NOT NULL, to_regclass('progress') IS NOT NULL", &[]);
+    found.await.map(|row| (row.get(0), row.get(1))).map_err(judge)
+}
+
 async fn progress(connector: &Connector, out: &Out, database: &Client) -> Result<Option<i64>> {
-    let row = database.query_one("SELECT wave, cluster, signals FROM progress", &[]).await.map_err(judge)?;
+    if !find_tables(database).await?.1 {
+        return Ok(None);
+    }
+    let row = database.query_opt("SELECT wave, cluster, signals FROM progress", &[]).await.map_err(judge)?;
+    let row =
+        row.context("the table `progress` has no row: if a dump is being loaded, start again when that is done")?;
     let Some(wave) = row.try_get("wave")? else { return Ok(None) };
     let remedy = "choose another `name`, or run once with --from-snapshot";
     let is_ours = row.try_get::<_, &str>("cluster")? == connector.client.cluster_id();
@@ -82,16 +137,15 @@ async fn progress(connector: &Connector, out: &Out, database: &Client) -> Result
     Ok(Some(wave))
 }
 
-async fn write(transaction: &Transaction<'_>, out: &Out, frames: &[Frame]) -> Result<()> {
-    let changes = changes(frames)?;
-    if frames[0].snapshot {
+async fn write(transaction: &Transaction<'_>, out: &Out, is_snapshot: bool, changes: &[Change<'_>]) -> Result<()> {
+    if is_snapshot {
         transaction.batch_execute("DELETE FROM latest").await.map_err(judge)?;
     }
     if out.history {
         execute(transaction, "INSERT INTO history SELECT * FROM r", changes.iter()).await?;
     }
     let mut newest = BTreeMap::new();
-    for change in &changes {
+    for change in changes {
         if change.clears_keys {
             newest.extract_if((change.signal, None)..=(change.signal, Some(u64::MAX)), |_, _| true).for_each(drop);
         }
@@ -138,20 +192,21 @@ fn judge(error: tokio_postgres::Error) -> anyhow::Error {
     }
 }
 
-async fn connect(config: &Config) -> Result<Client> {
+async fn connect(config: &Config) -> Result<Database> {
     let (mut settings, (host, port)) = (tokio_postgres::Config::new(), config.servers()?[0]);
     settings.host(host).port(port).application_name("wavefront").user(config.username.as_deref().unwrap_or_default());
     settings.connect_timeout(TIMEOUT).tcp_user_timeout(TIMEOUT).keepalives_idle(TIMEOUT);
     config.database.iter().for_each(|database| _ = settings.dbname(database));
     config.password()?.iter().for_each(|password| _ = settings.password(password));
+    let mut driver = JoinSet::new();
     let client = if let Some(tls) = &config.tls {
         let tls = MakeRustlsConnect::new(crate::tls::client_config(tls)?);
         let (client, connection) = settings.ssl_mode(SslMode::Require).connect(tls).await?;
-        tokio::spawn(connection);
+        driver.spawn(connection);
         client
     } else {
         let (client, connection) = settings.connect(NoTls).await?;
-        tokio::spawn(connection);
+        driver.spawn(connection);
         client
     };
     // A connector that vanishes within a transaction must not keep the next from the row of `progress`.
@@ -160,14 +215,5 @@ async fn connect(config: &Config) -> Result<Client> {
         "SET search_path = \"{schema}\"; SET client_min_messages = warning; SET idle_in_transaction_session_timeout = '1min'"
     );
     client.batch_execute(&session).await?;
-    // Even `IF NOT EXISTS` needs the right to create, which a user whose schema or tables were made for it may lack.
-    let found =
-        client.query_one("SELECT current_schema() IS NOT NULL, to_regclass('progress') IS NOT NULL", &[]).await?;
-    if !found.get::<_, bool>(0) {
-        client.batch_execute(&format!("CREATE SCHEMA \"{schema}\"")).await?;
-    }
-    if !found.get::<_, bool>(1) {
-        client.batch_execute(TABLES).await?;
-    }
-    Ok(client)
+    Ok(Database { client, _driver: driver })
 }

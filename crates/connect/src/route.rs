@@ -1,5 +1,6 @@
 //! An `[[in]]` table, which turns a topic's messages into updates.
 
+use crate::body::{Body, only_looks_whole};
 use crate::catalog::Catalog;
 use crate::config::Protocol;
 use crate::message::Message;
@@ -32,10 +33,11 @@ pub struct Route {
     time_zone: Option<TimeZone>,
     revision: Option<String>,
     #[serde(default)]
-    at_least_once: bool,
+    pub at_least_once: bool,
 }
 
 /// Where one reading's fields are found.
+#[derive(Clone, Copy)]
 struct Scope<'a> {
     filter: &'a str,
     message: &'a Message,
@@ -51,6 +53,10 @@ impl Route {
             ensure!(self.topic.bytes().all(is_legal), "a Kafka topic has letters, digits, ., _ and -, and no wildcard");
             return Ok(());
         }
+        ensure!(
+            !self.topic.starts_with("$share/") && !self.topic.starts_with("$queue/"),
+            "a shared subscription gives some messages to other clients, and keeps no order: leave $share and its group out"
+        );
         let filter = self.filter();
         let is_sound = |level: &str| level == "+" || !level.contains(['+', '#', '{', '}']);
         ensure!(
@@ -80,25 +86,56 @@ impl Route {
         self.topic.ends_with('#') || levels.next().is_none()
     }
 
-    /// Gives each reading of the message, or why it cannot be used.
-    pub fn read(&self, message: &Message, body: &Json, catalog: &Catalog, mut take: impl FnMut(Result<Update>)) {
-        let whole = Scope { filter: &self.topic, message, body, item: body };
-        let items = match &self.each {
-            Some(field) => follow(body, field).filter(|items| items.is_array()),
-            None => Some(body),
-        };
-        match items {
-            None => take(Err(anyhow!("it has no list {:?}", self.each.as_deref().unwrap_or_default()))),
-            Some(Json::Array(items)) => {
-                for (number, item) in (1..).zip(items) {
-                    take(self.update(&Scope { item, ..whole }, catalog).with_context(|| format!("reading {number}")));
-                }
+    /// Whether some topic matches both.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let (own, other) = (self.filter(), other.filter());
+        let (mut own, mut other) = (own.split('/'), other.split('/'));
+        loop {
+            match (own.next(), other.next()) {
+                (Some("#"), _) | (_, Some("#")) | (None, None) => return true,
+                (Some(one), Some(two)) if one == two || one == "+" || two == "+" => {}
+                _ => return false,
             }
-            Some(_) => take(self.update(&whole, catalog)),
         }
     }
 
-    fn update(&self, scope: &Scope, catalog: &Catalog) -> Result<Update> {
+    pub fn is_dated(&self) -> bool {
+        self.time.is_some()
+    }
+
+    /// Gives each reading of the message, or why it cannot be used.
+    pub fn read(&self, message: &Message, body: &Body, catalog: &Catalog, mut take: impl FnMut(Result<Update>)) {
+        let scope = |body| Scope { filter: &self.topic, message, body, item: body };
+        let (whole, exact) = (scope(&body.json), scope(body.exact()));
+        match self.items(whole.body).zip(self.items(exact.body)) {
+            Some((items, exact_items)) => {
+                for (number, pair) in (1..).zip(items.iter().zip(exact_items)) {
+                    let update = self.update(&self.within(whole, pair.0), &self.within(exact, pair.1), catalog);
+                    take(update.with_context(|| format!("reading {number}")));
+                }
+            }
+            None => take(match &self.each {
+                Some(field) => Err(anyhow!("it has no list {field:?}")),
+                None => self.update(&whole, &exact, catalog),
+            }),
+        }
+    }
+
+    /// The list of readings, if there is one. A list such as `[time, value]`, which has the value itself, is one reading.
+    fn items<'a>(&self, body: &'a Json) -> Option<&'a Vec<Json>> {
+        if let Some(field) = &self.each {
+            return follow(body, field)?.as_array();
+        }
+        let has_value = |json| self.value.as_ref().is_some_and(|field| follow(json, field).is_some());
+        body.as_array().filter(|items| !has_value(body) || items.iter().any(has_value))
+    }
+
+    /// A message that is only a list has no fields that its readings share.
+    fn within<'a>(&self, whole: Scope<'a>, item: &'a Json) -> Scope<'a> {
+        Scope { item, body: if self.each.is_some() { whole.body } else { item }, ..whole }
+    }
+
+    fn update(&self, scope: &Scope, exact: &Scope, catalog: &Catalog) -> Result<Update> {
         let mut name = String::new();
         self.source.fill(&mut name, |field, name| scope.parse(field, |json| append_text(json, name)))?;
         let source = catalog.find(&name)?;
@@ -107,9 +144,10 @@ impl Route {
             "{name:?} is a `sum` source, which would count a repeat again: use a `total` of a `sum_by_key` source"
         );
         let admit = |json: &Json| catalog.admit(source, value(json, &source.value_type));
+        let valued = if matches!(source.value_type.as_str(), "int" | "bool") { exact } else { scope };
         Ok(Update {
             source: source.id,
-            value: self.value.as_ref().map_or_else(|| admit(scope.item), |field| scope.parse(field, admit))?,
+            value: self.value.as_ref().map_or_else(|| admit(valued.item), |field| valued.parse(field, admit))?,
             key: self.key.as_ref().map_or(Ok(0), |field| scope.parse(field, |json| self.key(json)))?,
             at_ms: self.time.as_ref().map(|field| scope.parse(field, |json| self.time_ms(json))).transpose()?,
             revision: self.revision.as_ref().map_or(Ok(0), |field| scope.parse(field, natural))?,
@@ -117,7 +155,7 @@ impl Route {
     }
 
     fn key(&self, json: &Json) -> Result<u64> {
-        match json.as_str().filter(|text| wavefront_client::is_key_name(text)) {
+        match json.as_str().filter(|text| is_name(text)) {
             Some(name) if self.hash_keys => Ok(wavefront_client::key_of(name)),
             Some(_) => bail!("it is not a number: set `hash_keys = true` to make keys from names"),
             None => natural(json),
@@ -206,6 +244,13 @@ fn whole(json: &Json) -> Option<i64> {
     json.as_i64().or_else(|| json.as_f64().filter(is_whole).map(|real| real as i64))
 }
 
+/// A serial number such as `0004e301` or `4711-0815` is a name. `7.0` may be meant for the key 7, so it is none.
+fn is_name(text: &str) -> bool {
+    let text = text.trim();
+    let is_serial = text.chars().all(char::is_alphanumeric) && text.contains(char::is_alphabetic);
+    is_serial || !text.is_empty() && text.parse::<f64>().is_err()
+}
+
 fn natural(json: &Json) -> Result<u64> {
     let number = json.as_str().map_or_else(|| json.as_u64(), |text| text.parse().ok());
     number.context("it is not a whole number from 0 up")
@@ -215,6 +260,9 @@ fn natural(json: &Json) -> Result<u64> {
 fn value(json: &Json, value_type: &str) -> Value {
     let plain = unquoted(json);
     match (value_type, whole(&plain)) {
+        ("int" | "bool", _) if json.as_str().is_some_and(|text| only_looks_whole(text.trim())) => {
+            Value::from_json(json)
+        }
         ("int", Some(whole)) => Value::Int(whole),
         ("bool", Some(flag @ 0..=1)) => Value::Bool(flag == 1),
         ("float" | "bool", _) => Value::from_json(&plain),

@@ -1,16 +1,46 @@
 //! Writes changes to a topic.
+//!
+//! A topic does not say how large a batch may be, and a producer is of no further use once one is refused. So batches
+//! are halved, each time with a new producer, until they fit or a single record is refused.
 
-use super::{partitions, settings};
+use super::{CALL_TIMEOUT, partitions, settings};
 use crate::Connector;
-use crate::change::changes;
+use crate::change::{Change, OldKeys, with_old_keys};
 use crate::config::Out;
 use crate::feed::{Feed, Start};
+use crate::sole_writer::SoleWriter;
 use anyhow::{Context, Result, bail};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use rdkafka::ClientConfig;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
 use rdkafka::producer::{FutureProducer, FutureRecord, Producer};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
+use std::time::Duration;
 use tokio::task::spawn_blocking;
-use wavefront_client::Frame;
+use wavefront_client::Error;
+
+const LOOK_FOR_SUCCESSOR_EVERY: Duration = Duration::from_secs(1);
+const KNOWN_KEYS_MAX: usize = 1 << 18;
+
+struct Record<'a> {
+    change: &'a Change<'a>,
+    key: String,
+    payload: String,
+}
+
+struct Outlet<'a> {
+    connector: &'a Connector,
+    topic: String,
+    settings: ClientConfig,
+    producer: FutureProducer,
+    /// Keys that this producer has written. A partition checks the order of batches only once it has had one.
+    known_keys: HashSet<String>,
+    /// A record of this size goes alone.
+    batch_bytes: usize,
+    /// A single record of this size was refused.
+    refused_bytes: usize,
+}
 
 pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
     let mut settings = settings(&connector.config, &[("partitioner", "murmur2_random")])?;
@@ -22,25 +52,113 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
     let (asker, asked) = (producer.clone(), BTreeSet::from([topic.clone()]));
     spawn_blocking(move || partitions(asker.client(), &asked)).await??;
     tracing::info!(event = "connected", server = connector.config.server);
-    Feed::new(connector, out, Start::Committed)
-        .run(async |frames| produce(connector, &producer, &topic, frames).await)
-        .await
+    let (known_keys, batch_bytes, refused_bytes) = (HashSet::new(), usize::MAX, usize::MAX);
+    let mut outlet = Outlet { connector, topic, settings, producer, known_keys, batch_bytes, refused_bytes };
+    let feeding = Feed::new(connector, out).run(Start::Committed, async |_, changes| {
+        outlet.produce(&with_old_keys(connector, changes, OldKeys::Passing).await?).await
+    });
+    tokio::try_join!(feeding, stay_alone(connector)).map(drop)
 }
 
-async fn produce(connector: &Connector, producer: &FutureProducer, topic: &str, frames: &[Frame]) -> Result<()> {
-    let mut deliveries = vec![];
-    for change in changes(frames)? {
-        let (key, payload) = (change.name(','), change.json());
-        match producer.send_result(FutureRecord::to(topic).key(&key).payload(&payload)) {
-            Ok(delivery) => deliveries.push(delivery),
-            Err((error @ KafkaError::MessageProduction(Code::MessageSizeTooLarge), _)) => {
-                change.set_aside(connector, topic, error)?;
-            }
-            Err((error, _)) => bail!(error),
+/// Fails once another output has started under this name.
+async fn stay_alone(connector: &Connector) -> Result<()> {
+    let writer = match SoleWriter::take_over(&connector.client, format!("{}/out", connector.config.identity())).await {
+        Err(Error::Denied(cause)) => {
+            tracing::warn!(event = "cannot_take_over", "an older connector with this `name` will not stop: {cause}");
+            return Ok(());
         }
+        outcome => outcome?,
+    };
+    loop {
+        tokio::time::sleep(LOOK_FOR_SUCCESSOR_EVERY).await;
+        writer.check().await?;
     }
-    for delivery in deliveries {
-        delivery.await?.map_err(|(error, _)| error).with_context(|| format!("cannot write to {topic:?}"))?;
+}
+
+impl Record<'_> {
+    fn bytes(&self) -> usize {
+        self.key.len() + self.payload.len()
     }
-    Ok(())
+}
+
+impl Outlet<'_> {
+    async fn produce(&mut self, changes: &[Change<'_>]) -> Result<()> {
+        let record = |change| Record { change, key: Change::name(change, ','), payload: change.json() };
+        let records: Vec<_> = changes.iter().map(record).collect();
+        let mut rest = &records[..];
+        while let [first, ..] = rest {
+            let group = &rest[..self.group(rest)];
+            if first.bytes() >= self.refused_bytes {
+                let cause = format!("the topic refuses {} bytes as too large", self.refused_bytes);
+                first.change.set_aside(self.connector, &self.topic, cause)?;
+            } else if !self.send(group).await.with_context(|| format!("cannot write to {:?}", self.topic))? {
+                self.shrink(group)?;
+                continue;
+            }
+            rest = &rest[group.len()..];
+        }
+        Ok(())
+    }
+
+    /// How many of these may be under way together.
+    fn group(&self, records: &[Record]) -> usize {
+        let mut new_keys = HashSet::new();
+        let joins = |record: &&Record| {
+            record.bytes() < self.batch_bytes.min(self.refused_bytes)
+                && (self.known_keys.contains(&record.key) || new_keys.insert(record.key.clone()))
+        };
+        records.iter().take_while(joins).count().max(1)
+    }
+
+    /// False if the broker has refused a batch as too large.
+    async fn send(&mut self, group: &[Record<'_>]) -> Result<bool> {
+        let (mut deliveries, mut errors) = (FuturesUnordered::new(), vec![]);
+        let mut keys = vec![];
+        for Record { change, key, payload } in group {
+            match self.producer.send_result(FutureRecord::to(&self.topic).key(key).payload(payload)) {
+                Ok(delivery) => {
+                    deliveries.push(delivery);
+                    keys.extend((!self.known_keys.contains(key)).then(|| key.clone()));
+                }
+                Err((error @ KafkaError::MessageProduction(Code::MessageSizeTooLarge), _)) => {
+                    change.set_aside(self.connector, &self.topic, error)?;
+                }
+                Err((error, _)) => {
+                    errors.push(error);
+                    break;
+                }
+            }
+        }
+        // Those on their way must land before they are sent again. A producer that has failed may never tell of some.
+        loop {
+            let patience = if errors.is_empty() { Duration::MAX } else { CALL_TIMEOUT };
+            let Ok(Some(outcome)) = tokio::time::timeout(patience, deliveries.next()).await else { break };
+            errors.extend(outcome?.err().map(|(error, _)| error));
+        }
+        let is_too_large = |code| matches!(code, Code::MessageSizeTooLarge | Code::MessageBatchTooLarge);
+        if errors.iter().filter_map(KafkaError::rdkafka_error_code).any(is_too_large) {
+            return Ok(false);
+        }
+        if let Some(error) = errors.into_iter().next() {
+            bail!(self.producer.client().fatal_error().map_or_else(|| error.to_string(), |(_, cause)| cause));
+        }
+        if self.known_keys.len() >= KNOWN_KEYS_MAX {
+            self.known_keys.clear();
+        }
+        self.known_keys.extend(keys);
+        Ok(true)
+    }
+
+    fn shrink(&mut self, refused: &[Record]) -> Result<()> {
+        let bytes = refused.iter().map(Record::bytes).sum();
+        if refused.len() == 1 {
+            self.refused_bytes = bytes;
+        } else {
+            self.batch_bytes = (self.batch_bytes.min(bytes) / 2).max(1);
+            self.settings.set("batch.size", self.batch_bytes.to_string());
+        }
+        self.known_keys.clear();
+        self.producer = self.settings.create()?;
+        Ok(())
+    }
 }

@@ -19,7 +19,7 @@ fn read(fields: &str, source: &str, payload: &str) -> Vec<Result<Update, String>
     });
     let catalog = Catalog::of(signals.into(), 0, Kinds::standard());
     let (message, mut outcomes) = (Message { topic: format!("m/{source}"), ..Message::default() }, vec![]);
-    route(fields).read(&message, &serde_json::from_str(payload).unwrap(), &catalog, |outcome| {
+    route(fields).read(&message, &Body::parse(payload.as_bytes()).unwrap(), &catalog, |outcome| {
         outcomes.push(outcome.map_err(|cause| format!("{cause:#}")));
     });
     outcomes
@@ -88,4 +88,57 @@ fn names_become_keys_and_repeats_reach_sums_only_on_request() {
     );
     assert!(one("", "events", "1").unwrap_err().contains("`sum` source"));
     assert!(one("at_least_once = true", "events", "1").is_ok());
+}
+
+#[test]
+fn a_fraction_is_never_rounded_to_an_int() {
+    let fields = "each = 'all'\nvalue = 'v'";
+    let value = |source, number: &str| {
+        let payload = format!(r#"{{"\"1.0\\": 0.99999999999999999, "all": [{{"v": {number}}}]}}"#);
+        one(fields, source, &payload).map(|update| update.value).ok()
+    };
+    for number in
+        ["0.99999999999999999", "4503599627370497.5", "-1e-400", "10000000000000000001e-19", "1.00000000000000001"]
+    {
+        for number in [number.into(), format!("\"{number}\"")] {
+            assert_eq!((value("int", &number), value("bool", &number)), (None, None), "{number}");
+            assert!(value("float", &number).is_some(), "{number}");
+        }
+    }
+    for number in ["1", "1.0", "1.000000000000000000000", "100e-2", "0.001E+3"] {
+        assert_eq!(value("int", number), Some(Value::Int(1)), "{number}");
+    }
+    assert_eq!(value("int", "-0.0e-5"), Some(Value::Int(0)));
+}
+
+#[test]
+fn a_list_that_has_the_value_itself_is_one_reading() {
+    let values = |fields, payload| -> Vec<_> {
+        read(fields, "int", payload).into_iter().map(|update| update.map(|update| update.value).ok()).collect()
+    };
+    assert_eq!(values("time = '0'\nvalue = '1'", "[1799236800, 8]"), [Some(Value::Int(8))]);
+    assert_eq!(values("time = '0'\nvalue = '1.w'", r#"[1799236800, {"w": 8}]"#), [Some(Value::Int(8))]);
+    assert_eq!(values("value = '1'", "[[0, 8], 9]"), [Some(Value::Int(8)), None]);
+    assert_eq!(values("", "[8, 9]"), [Some(Value::Int(8)), Some(Value::Int(9))]);
+}
+
+#[test]
+fn any_name_becomes_a_key_but_no_misspelt_number() {
+    let key = |name| one("value = 'v'\nkey = 'k'\nhash_keys = true", "int", &format!(r#"{{"v": 1, "k": "{name}"}}"#));
+    for name in ["0004e301", "00:11:22:33:44:55", "4711-0815", "10.0.0.7", "inf"] {
+        assert_eq!(key(name).unwrap().key, wavefront_client::key_of(name));
+    }
+    for number in ["", " ", " 7", "7.0", "-7", "1.23E+11"] {
+        assert!(key(number).is_err(), "{number}");
+    }
+}
+
+#[test]
+fn topics_overlap_if_one_message_can_match_both() {
+    let of = |filter: &str| Route { topic: filter.into(), ..route("") };
+    for (one, other, overlaps) in
+        [("a/{b}", "+/c", true), ("a/#", "a", true), ("a/+", "a", false), ("a/b", "c/#", false)]
+    {
+        assert_eq!((of(one).overlaps(&of(other)), of(other).overlaps(&of(one))), (overlaps, overlaps));
+    }
 }

@@ -1,0 +1,176 @@
+//! Takes messages from a broker, and acknowledges each once it is saved.
+
+use super::copies::{Copies, Received, subscription_id};
+use super::{Connection, OVERHEAD_BYTES, PUBLISHED_IN_FLIGHT_MAX, UNSAVED_MESSAGES_MAX, options};
+use crate::Connector;
+use crate::ingest::Ingest;
+use crate::message::Message;
+use crate::retry::{Lost, reconnecting};
+use crate::route::Route;
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::ready;
+use rumqttc::{
+    AckMode, AsyncClient, ConnAck, Event, EventLoop, ManualAck, Packet, PersistedAckMode, PersistedSession, QoS,
+    RetainForwardRule, SessionStore, SessionStoreKey, SubscribeFilterInput, SubscribeProperties, SubscribeReasonCode,
+};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+/// Past this the socket is not read, which also holds back large messages, and those of QoS 0.
+const UNSAVED_BYTES_MAX: usize = 64 << 20;
+const SESSION_NEVER_EXPIRES: u32 = u32::MAX;
+const FOLLOW_GRAPH_EVERY: Duration = Duration::from_secs(1);
+
+struct Delivery {
+    /// None for a copy of one that has come before.
+    message: Option<Message>,
+    ack: Option<ManualAck>,
+    room: OwnedSemaphorePermit,
+}
+
+pub async fn input(connector: &Connector) -> Result<()> {
+    let config = &connector.config;
+    let (mut ingest, mut received) = (Ingest::take_over(connector).await?, Received::default());
+    let connect = async || {
+        let mut options = options(config, "in")?;
+        options.set_clean_start(false).set_session_expiry_interval(Some(SESSION_NEVER_EXPIRES));
+        options.set_ack_mode(AckMode::Manual).set_session_store(NothingToResend);
+        // The broker would drop a message that is over a stated limit, and tell nobody.
+        options.set_receive_maximum(Some(UNSAVED_MESSAGES_MAX)).set_unlimited_incoming_packet_size();
+        Connection::open(options).await
+    };
+    reconnecting(&config.server, connect, async |Connection { client, events, accepted }| {
+        if !accepted.session_present {
+            tracing::warn!(event = "new_session", "the broker has no session of this name, so it has kept no messages");
+        }
+        let subscriptions = subscribe(&client, &config.routes, &accepted).await?;
+        let (inbox, unsaved) = mpsc::unbounded_channel();
+        let copies = Copies::new(&config.routes, &mut received);
+        // Joined, since a batch that is under way must be settled even if the connection breaks.
+        let receiving = async { Ok(receive(&client, events, subscriptions, copies, inbox).await) };
+        tokio::try_join!(receiving, save(&client, &mut ingest, unsaved))?.0
+    })
+    .await
+}
+
+/// Tells how many answers are due.
+async fn subscribe(client: &AsyncClient, routes: &[Route], accepted: &ConnAck) -> Result<usize> {
+    let has_ids = accepted.properties.as_ref().is_none_or(|it| it.subscription_identifiers_available != Some(0));
+    let mut pairs =
+        routes.iter().filter(|route| route.at_least_once).flat_map(|one| routes.iter().map(move |other| (one, other)));
+    if !has_ids
+        && let Some((one, other)) = pairs.find(|(one, other)| one.filter() != other.filter() && one.overlaps(other))
+    {
+        bail!(
+            "the topics {:?} and {:?} overlap, and this broker does not mark its copies of a message: make them the same, or part them",
+            one.topic,
+            other.topic
+        );
+    }
+    let filters: BTreeSet<_> = routes.iter().map(Route::filter).collect();
+    for filter in &filters {
+        let properties = SubscribeProperties { id: has_ids.then(|| subscription_id(filter)), user_properties: vec![] };
+        let subscription = SubscribeFilterInput::new(filter.clone(), QoS::AtLeastOnce);
+        let subscription = subscription.retain_forward_rule(RetainForwardRule::OnNewSubscribe);
+        client.subscribe_many_with_properties([subscription], properties).await?;
+    }
+    Ok(filters.len())
+}
+
+async fn receive(
+    client: &AsyncClient,
+    mut events: EventLoop,
+    mut unanswered: usize,
+    mut copies: Copies<'_>,
+    inbox: mpsc::UnboundedSender<Delivery>,
+) -> Result<()> {
+    let room = Arc::new(Semaphore::new(UNSAVED_BYTES_MAX));
+    loop {
+        match events.poll().await.context(Lost)? {
+            Event::Incoming(Packet::Publish(publish)) => {
+                let bytes = (OVERHEAD_BYTES + publish.size()).min(UNSAVED_BYTES_MAX);
+                let (ack, room) = (client.prepare_ack(&publish), room.clone().acquire_many_owned(bytes as u32).await?);
+                let topic = String::from_utf8_lossy(&publish.topic).into();
+                let message = Message { topic, payload: publish.payload, ..Message::default() };
+                let ids = publish.properties.map(|it| it.subscription_identifiers).unwrap_or_default();
+                let message = copies.is_new(&message, publish.pkid, &ids).then_some(message);
+                let _ = inbox.send(Delivery { message, ack, room });
+            }
+            Event::Incoming(Packet::SubAck(answer)) => {
+                let is_granted = |code| code == &SubscribeReasonCode::Success(QoS::AtLeastOnce);
+                let codes = &answer.return_codes;
+                ensure!(codes.iter().all(is_granted), "the broker does not grant QoS 1 for every topic: {codes:?}");
+                unanswered = unanswered.saturating_sub(1);
+                if unanswered == 0 {
+                    tracing::info!(event = "subscribed");
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Each batch is acknowledged and makes room at once, so the connection lives through a backlog of any length.
+async fn save(
+    client: &AsyncClient,
+    ingest: &mut Ingest<'_>,
+    mut unsaved: mpsc::UnboundedReceiver<Delivery>,
+) -> Result<()> {
+    let (mut arrived, mut messages, mut receipts) = (vec![], VecDeque::new(), VecDeque::new());
+    let mut followed_at: Option<Instant> = None;
+    while unsaved.recv_many(&mut arrived, usize::MAX).await > 0 {
+        for Delivery { message, ack, room } in arrived.drain(..) {
+            receipts.push_back((message.is_some(), ack, room));
+            messages.extend(message);
+        }
+        while !receipts.is_empty() {
+            // A source that has become a `sum` source takes a batch without a word. Repeats come on a new connection.
+            if followed_at.is_none_or(|at| at.elapsed() >= FOLLOW_GRAPH_EVERY) {
+                ingest.follow_graph().await?;
+                followed_at = Some(Instant::now());
+            }
+            let mut saved = if messages.is_empty() { 0 } else { ingest.save_some(messages.make_contiguous()).await? };
+            messages.drain(..saved);
+            while let Some((is_message, ack, _)) = receipts.pop_front_if(|(is_message, ..)| !*is_message || saved > 0) {
+                saved -= usize::from(is_message);
+                // On a broken connection this does nothing, and the messages come again.
+                ack.into_iter().for_each(|ack| _ = client.try_manual_ack(ack));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The library subscribes in a resumed session only if it has stored its own half. For a client that only receives
+/// with QoS 1, that half is always empty.
+#[derive(Debug)]
+struct NothingToResend;
+
+type Stored<'a, T> = futures_util::future::BoxFuture<'a, Result<T, rumqttc::SessionStoreError>>;
+
+impl SessionStore for NothingToResend {
+    fn load<'a>(&'a self, key: &'a SessionStoreKey) -> Stored<'a, Option<PersistedSession>> {
+        Box::pin(ready(Ok(Some(PersistedSession {
+            format_version: 1,
+            client_id: key.client_id().into(),
+            clean_start: false,
+            session_expiry_interval: Some(SESSION_NEVER_EXPIRES),
+            outgoing_inflight_upper_limit: Some(PUBLISHED_IN_FLIGHT_MAX),
+            ack_mode: PersistedAckMode::Manual,
+            last_pkid: 0,
+            last_puback: 0,
+            replay: vec![],
+            incoming_qos2: vec![],
+        }))))
+    }
+
+    fn save<'a>(&'a self, _: &'a SessionStoreKey, _: &'a PersistedSession) -> Stored<'a, ()> {
+        Box::pin(ready(Ok(())))
+    }
+
+    fn clear<'a>(&'a self, _: &'a SessionStoreKey) -> Stored<'a, ()> {
+        Box::pin(ready(Ok(())))
+    }
+}

@@ -1,0 +1,178 @@
+//! Publishes changes.
+//!
+//! A broker may refuse one message and take the next. So a change is sent only once the broker has taken the one before
+//! it on its topic.
+
+use super::{Connection, OVERHEAD_BYTES, options};
+use crate::Connector;
+use crate::change::{Change, OldKeys, with_old_keys};
+use crate::config::Out;
+use crate::feed::{Feed, Start};
+use crate::retry::{Lost, reconnecting};
+use crate::template::Template;
+use anyhow::{Context, Result, bail};
+use rumqttc::{
+    AsyncClient, ConnectionError, DisconnectReasonCode, PubAckReason, PublishNotice, PublishNoticeError,
+    PublishOptions, StateError,
+};
+use std::collections::HashSet;
+
+/// mosquitto answers so for its `message_size_limit`, though MQTT has that reason only for ending a connection.
+const PACKET_TOO_LARGE: u8 = DisconnectReasonCode::PacketTooLarge as u8;
+
+struct Publisher<'a> {
+    connector: &'a Connector,
+    client: AsyncClient,
+    template: &'a Template,
+    retain: bool,
+    packet_bytes_max: usize,
+    /// A broker need not say what it takes. It has refused a payload of this size.
+    refused_bytes: Option<usize>,
+    taken_bytes: usize,
+    /// A payload that is larger than all before goes alone, so that a refusal can only mean it.
+    tried_bytes: Option<usize>,
+}
+
+#[derive(Default)]
+struct InFlight<'a> {
+    notices: Vec<(&'a Change<'a>, PublishNotice)>,
+    names: HashSet<(&'a str, Option<u64>)>,
+    signals: HashSet<&'a str>,
+    cleared: HashSet<&'a str>,
+}
+
+pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
+    let (template, retain) = (out.topic.as_ref().context("[out] has no topic")?, out.retain.unwrap_or(true));
+    let connect = async || Connection::open(options(&connector.config, "out")?).await;
+    let mut refused_bytes = None;
+    reconnecting(&connector.config.server, connect, async |Connection { client, mut events, accepted }| {
+        let packet_bytes_max = accepted.properties.and_then(|it| it.max_packet_size).unwrap_or(u32::MAX) as usize;
+        // It holds for one connection, since a broker that was restarted may take more.
+        let (known, tried_bytes) = (refused_bytes.take(), None);
+        let mut publisher = Publisher {
+            connector,
+            client,
+            template,
+            retain,
+            packet_bytes_max,
+            refused_bytes: known,
+            taken_bytes: 0,
+            tried_bytes,
+        };
+        let feeding = Feed::new(connector, out).run(Start::Committed, async |_, changes| {
+            let old_keys = if retain { OldKeys::Retained } else { OldKeys::Passing };
+            publisher.publish(&with_old_keys(connector, changes, old_keys).await?).await
+        });
+        let driving = async {
+            loop {
+                if let Err(error) = events.poll().await {
+                    return error;
+                }
+            }
+        };
+        let error = tokio::select! {
+            biased;
+            error = driving => error,
+            end = feeding => return end,
+        };
+        refused_bytes = publisher.tried_bytes.filter(|_| is_too_large(&error));
+        Err(error).context(Lost)
+    })
+    .await
+}
+
+fn is_too_large(error: &ConnectionError) -> bool {
+    matches!(
+        error,
+        ConnectionError::MqttState(
+            StateError::ServerDisconnect { reason_code: DisconnectReasonCode::PacketTooLarge, .. }
+                | StateError::Deserialization(rumqttc::mqttbytes::Error::InvalidConnectReturnCode(PACKET_TOO_LARGE))
+        )
+    )
+}
+
+impl Publisher<'_> {
+    async fn publish(&mut self, changes: &[Change<'_>]) -> Result<()> {
+        let mut in_flight = InFlight::default();
+        for change in changes {
+            let (topic, payload) = (self.topic(change), if change.is_erased { String::new() } else { change.json() });
+            let bytes = payload.len();
+            if OVERHEAD_BYTES + topic.len() + bytes > self.packet_bytes_max {
+                let cause = format!("the broker takes packets of up to {} bytes", self.packet_bytes_max);
+                change.set_aside(self.connector, &topic, cause)?;
+                continue;
+            }
+            if let Some(refused) = self.refused_bytes.filter(|&refused| bytes >= refused) {
+                change.set_aside(self.connector, &topic, format!("the broker refuses {refused} bytes as too large"))?;
+                continue;
+            }
+            let is_largest = bytes > self.taken_bytes;
+            if is_largest || in_flight.holds_up(change) {
+                self.settle(&mut in_flight).await?;
+            }
+            self.tried_bytes = is_largest.then_some(bytes);
+            let options = PublishOptions::at_least_once().retain(self.retain);
+            in_flight.add(change, self.client.publish_tracked(topic, payload, options).await?);
+            if is_largest {
+                self.settle(&mut in_flight).await?;
+                (self.taken_bytes, self.tried_bytes) = (bytes, None);
+            }
+        }
+        self.settle(&mut in_flight).await
+    }
+
+    async fn settle(&self, in_flight: &mut InFlight<'_>) -> Result<()> {
+        use PubAckReason::{NotAuthorized, PayloadFormatInvalid, TopicNameInvalid};
+        for (change, notice) in std::mem::take(in_flight).notices {
+            match notice.wait_completion_async().await {
+                Err(PublishNoticeError::V5PubAck(reason @ (TopicNameInvalid | PayloadFormatInvalid))) => {
+                    change.set_aside(
+                        self.connector,
+                        &self.topic(change),
+                        format!("the broker refuses it: {reason:?}"),
+                    )?;
+                }
+                Err(PublishNoticeError::V5PubAck(NotAuthorized)) => {
+                    bail!("the broker does not let this user publish to {:?}", self.topic(change));
+                }
+                Err(PublishNoticeError::RetainNotSupported) => {
+                    bail!("the broker retains nothing: set `retain = false`")
+                }
+                outcome => outcome.context(Lost)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn topic(&self, change: &Change) -> String {
+        let name = change.name('/');
+        // Key 4 of `feeder` gives way to a signal `feeder/4`.
+        let is_taken = change.key.is_some() && change.frame.value_type(&name).is_some();
+        let mut encoded = String::new();
+        for (at, letter) in name.char_indices() {
+            let is_forbidden = matches!(letter, '\u{fdd0}'..='\u{fdef}') || u32::from(letter) & 0xfffe == 0xfffe;
+            if matches!(letter, '%' | '+' | '#') || is_forbidden || is_taken && at == change.signal.len() + 1 {
+                encoded.extend(letter.to_string().bytes().map(|byte| format!("%{byte:02X}")));
+            } else {
+                encoded.push(letter);
+            }
+        }
+        self.template.with(&encoded)
+    }
+}
+
+impl<'a> InFlight<'a> {
+    /// A change that clears the keys is in order with each of them.
+    fn holds_up(&self, &Change { signal, key, clears_keys, .. }: &Change) -> bool {
+        self.names.contains(&(signal, key))
+            || self.cleared.contains(signal)
+            || clears_keys && self.signals.contains(signal)
+    }
+
+    fn add(&mut self, change: &'a Change, notice: PublishNotice) {
+        self.notices.push((change, notice));
+        self.names.insert((change.signal, change.key));
+        self.signals.insert(change.signal);
+        self.cleared.extend(change.clears_keys.then_some(change.signal));
+    }
+}
