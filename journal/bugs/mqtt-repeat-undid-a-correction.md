@@ -6,14 +6,14 @@
 
 **Cause.** A repeat was saved like a new message, and the latest stands among equal revisions.
 
-**Fix.** The connector remembers the number and content of its last 400,000 packets. Those that open a new connection again are acknowledged and not
-saved, if they are dated.
+**Fix.** The connector remembers the number and content of its last 400,000 dated packets without a revision, and writes them to a file before it
+acknowledges them. Those that open a new connection again are acknowledged and not saved.
 
-**Left.** The memory does not outlast the connector. If it restarts too, the repeat looks like a second correction, and only a `revision` tells them
-apart. The DUP flag does not: a correction that was never saved has it too. Refusing every `[[in]]` without a `revision` would shut out all devices
-that never correct.
+**Not taken.** Memory alone fails when both restart. The DUP flag tells nothing: a correction that was never saved has it too. Refusing every `[[in]]`
+without a `revision` would shut out all devices that never correct.
 
-**Cost.** Up to about 15 MB of memory.
+**Cost.** One more sync of a file in each batch, about 7 MB on disk and 15 MB of memory. A connector that loses the file, or a broker that goes back
+further, still needs a `revision`.
 
-**Tests.** `crates/connect/src/mqtt/copies.rs`, and `tests/finds/connectors/mqtt_repeat_undoes_saved_correction.py`. With `--restart` it shows what is
-left.
+**Tests.** `crates/connect/src/mqtt/copies.rs` and `received.rs`, and `tests/finds/connectors/mqtt_repeat_undoes_saved_correction.py`, also with
+`--restart`.

@@ -168,6 +168,15 @@ def test_a_topic_that_is_deleted_stops_it_with_the_cause(lab: Lab) -> None:
     connector.fails('cannot use the topic "meters"')
 
 
+def test_a_compacted_topic_is_read_only_for_levels(lab: Lab) -> None:
+    broker, cluster = Tansu(lab, {}), Cluster(lab, GRAPH)
+    broker.ask("topic", "create", "meters", "--partitions", "1", "--config", "cleanup.policy=compact")
+    publish(broker, "1")
+    cluster.connect("kafka", head(broker.address) + IN).fails("is compacted")
+    connector = cluster.connect("kafka", head(broker.address) + IN + "at_least_once = true\n")
+    connector.while_running(lambda: cluster.read("m/1") == {"m/1": 1})
+
+
 def test_tls_and_credentials(lab: Lab) -> None:
     make_keys(lab)
     broker, cluster = Tansu(lab, TOPICS), Cluster(lab, GRAPH)

@@ -99,8 +99,9 @@ impl Route {
         }
     }
 
-    pub fn is_dated(&self) -> bool {
-        self.time.is_some()
+    /// Whether only their order tells a reading from its correction.
+    pub fn is_corrected_by_order(&self) -> bool {
+        self.time.is_some() && self.revision.is_none()
     }
 
     /// Gives each reading of the message, or why it cannot be used.

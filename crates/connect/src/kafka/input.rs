@@ -6,14 +6,14 @@
 //! The library reconnects by itself, and would read on in whatever log it finds. So a broken connection or a long
 //! pause ends the session, and the next begins with a look at the records that were counted last.
 
-use super::log::Log;
+use super::log::{Log, compacted};
 use super::partition::Partition;
 use super::{Partitions, settings};
 use crate::Connector;
 use crate::ingest::Ingest;
 use crate::message::{Message, Place};
 use crate::retry::{Lost, patiently, reconnecting};
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::select_all;
@@ -75,7 +75,7 @@ pub async fn input(connector: &Connector) -> Result<()> {
     let mut asking = settings(&connector.config, &[])?;
     asking.set("isolation.level", "read_committed").remove("group.id");
     let topics: BTreeSet<_> = connector.config.routes.iter().map(|route| route.topic.clone()).collect();
-    let mut ingest = None;
+    let (mut ingest, mut levels) = (None, BTreeSet::new());
     reconnecting(
         &connector.config.server,
         async || Log::open(&asking, &topics).await,
@@ -86,10 +86,22 @@ pub async fn input(connector: &Connector) -> Result<()> {
             saved_positions(connector, &names).await?;
             let ingest = match &mut ingest {
                 Some(ingest) => ingest,
-                none => none.insert(Ingest::take_over(connector).await?),
+                none => {
+                    levels = compacted(&asking, &topics).await?;
+                    if let Some(route) =
+                        connector.config.routes.iter().find(|it| levels.contains(&it.topic) && !it.at_least_once)
+                    {
+                        bail!(
+                            "{:?} is compacted, so Kafka deletes records unread: set its `cleanup.policy` to `delete`, \
+                             or `at_least_once = true` if only the newest record of each key matters",
+                            route.topic
+                        );
+                    }
+                    none.insert(Ingest::take_over(connector).await?)
+                }
             };
             ingest.keep_positions(names.iter().cloned()).await?;
-            Session::begin(connector, log, all, names).await?.run(ingest).await
+            Session::begin(connector, log, all, names, &levels).await?.run(ingest).await
         },
     )
     .await
@@ -109,12 +121,18 @@ async fn saved_positions(connector: &Connector, names: &[String]) -> Result<Vec<
 }
 
 impl Session {
-    async fn begin(connector: &Connector, log: Log, all: Partitions, names: Vec<String>) -> Result<Self> {
+    async fn begin(
+        connector: &Connector,
+        log: Log,
+        all: Partitions,
+        names: Vec<String>,
+        compacted: &BTreeSet<String>,
+    ) -> Result<Self> {
         let saved = saved_positions(connector, &names).await?;
         let (firsts, ends) = (log.offsets(&all, Offset::Beginning).await?, log.offsets(&all, Offset::End).await?);
         let (mut partitions, mut causes) = (vec![], vec![]);
-        for (at, name) in names.into_iter().enumerate() {
-            match Partition::resume(name, saved[at], firsts[at]..ends[at]) {
+        for (at, (name, (topic, _))) in names.into_iter().zip(&all).enumerate() {
+            match Partition::resume(name, saved[at], firsts[at]..ends[at], compacted.contains(topic)) {
                 Ok(partition) => partitions.push(partition),
                 Err(cause) => causes.push(cause.to_string()),
             }

@@ -3,6 +3,7 @@
 use super::{CALL_TIMEOUT, Partitions, partitions};
 use crate::retry::Lost;
 use anyhow::{Context, Result};
+use rdkafka::admin::{AdminClient, AdminOptions, ResourceSpecifier};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::RDKafkaErrorCode as Code;
 use rdkafka::{ClientConfig, Offset, TopicPartitionList};
@@ -59,6 +60,30 @@ impl Log {
         };
         tokio::task::spawn_blocking(blocking).await?
     }
+}
+
+/// The topics from which Kafka may take any record, read or not.
+pub async fn compacted(settings: &ClientConfig, topics: &BTreeSet<String>) -> Result<BTreeSet<String>> {
+    let (admin, mut compacted) = (settings.create::<AdminClient<_>>()?, BTreeSet::new());
+    let options = AdminOptions::new().request_timeout(Some(CALL_TIMEOUT));
+    for topic in topics {
+        let described = admin.describe_configs(&[ResourceSpecifier::Topic(topic)], &options).await;
+        match described.ok().and_then(|mut all| all.pop()?.ok()).filter(|it| !it.entries.is_empty()) {
+            Some(it)
+                if it
+                    .get("cleanup.policy")
+                    .and_then(|it| it.value.as_ref())
+                    .is_some_and(|it| it.contains("compact")) =>
+            {
+                compacted.insert(topic.clone());
+            }
+            Some(_) => {}
+            None => {
+                tracing::info!(event = "topic_not_described", topic, "the broker does not tell whether it is compacted")
+            }
+        }
+    }
+    Ok(compacted)
 }
 
 fn is_final(error: &anyhow::Error) -> bool {

@@ -20,19 +20,21 @@ pub struct Partition {
     read_to: i64,
     /// A record that was counted, and must come first.
     awaited: Option<Fingerprint>,
+    is_compacted: bool,
     /// Records before this offset take their turns now.
     end: i64,
     waiting: VecDeque<(i64, Message)>,
 }
 
 impl Partition {
-    pub fn resume(source: String, saved: i64, log: Range<i64>) -> Result<Self> {
+    pub fn resume(source: String, saved: i64, log: Range<i64>, is_compacted: bool) -> Result<Self> {
         let position = Position::decode(saved).unwrap_or(Position { next: log.start, last: None });
         let Position { next, last } = position;
         let awaited = last.filter(|last| last.offset >= log.start);
         // A bare offset gets its fingerprint from the record before it.
         let read_to = awaited.map_or((next - 1).max(log.start), |last| last.offset);
-        let partition = Self { source, saved, position, read_to, awaited, end: log.end, waiting: VecDeque::new() };
+        let partition =
+            Self { source, saved, position, read_to, awaited, is_compacted, end: log.end, waiting: VecDeque::new() };
         ensure!(
             next >= log.start,
             "{0} should go on at offset {next}, but Kafka has deleted the records before {1} unread. \
@@ -77,20 +79,22 @@ impl Partition {
         if offset < self.read_to {
             return Ok(());
         }
+        self.pass(offset)?;
         if offset >= self.position.next {
             self.waiting.push_back((offset, record));
-        } else if let found = Some(Fingerprint::of(offset, &record))
-            && self.awaited.is_none_or(|awaited| found == Some(awaited))
-        {
-            (self.position.last, self.awaited) = (found, None);
+        } else {
+            let found = Fingerprint::of(offset, &record);
+            let is_counted = self.awaited.take().is_none_or(|awaited| awaited == found);
+            ensure!(is_counted, self.other_log(&format!("has another record at {offset} than was counted")));
+            self.position.last = Some(found);
         }
         self.pass(offset + 1)
     }
 
-    /// No further record will come from before this offset.
+    /// No further record will come from before this offset. One that is missing from a compacted log tells nothing.
     pub fn pass(&mut self, offset: i64) -> Result<()> {
         self.read_to = self.read_to.max(offset);
-        match self.awaited.filter(|awaited| awaited.offset < self.read_to) {
+        match self.awaited.take_if(|awaited| awaited.offset < self.read_to).filter(|_| !self.is_compacted) {
             Some(lost) => {
                 bail!(self.other_log(&format!("no longer has the record that was counted at {}", lost.offset)))
             }
@@ -133,7 +137,7 @@ mod tests {
 
     /// Reads a log in which an empty payload stands for a marker. Gives what counts, and the position.
     fn read(saved: i64, first: usize, log: &[&'static str]) -> Result<(String, i64)> {
-        let mut partition = Partition::resume("p".into(), saved, first as i64..log.len() as i64)?;
+        let mut partition = Partition::resume("p".into(), saved, first as i64..log.len() as i64, false)?;
         let mut counted = String::new();
         for (offset, &payload) in (0..).zip(log).skip(partition.read_to() as usize).filter(|(_, it)| !it.is_empty()) {
             partition.receive(offset, Message { payload: payload.into(), ..Message::default() })?;
@@ -158,6 +162,13 @@ mod tests {
                 assert!(read(saved, stop + 1, &log).unwrap_err().to_string().contains("deleted"));
             }
         }
+    }
+
+    #[test]
+    fn a_compacted_log_may_lack_the_last_record_but_not_have_another() {
+        let resume = || Partition::resume("p".into(), read(0, 0, &["a"]).unwrap().1, 0..2, true).unwrap();
+        assert!(resume().receive(1, Message::default()).is_ok());
+        assert!(resume().receive(0, Message::default()).is_err());
     }
 
     #[test]

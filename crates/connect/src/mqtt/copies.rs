@@ -3,31 +3,21 @@
 //! A broker may send one copy for each subscription that matches, also for those of topics that the file no longer has.
 //! And on a new connection it begins with those whose acknowledgements it has not heard, or has forgotten in a crash.
 
+use super::received::Received;
+use super::recent::Recent;
 use crate::message::Message;
 use crate::route::Route;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The copies for several subscriptions come close together.
 const COPIED_MAX: usize = 16_384;
-/// A broker that crashes goes back to when it last saved.
-const RECEIVED_MAX: usize = 400_000;
 const SUBSCRIPTION_ID_MAX: u64 = (1 << 28) - 1;
 
 /// It stays the same from one run to the next, whatever else the file holds.
 pub fn subscription_id(filter: &str) -> usize {
     (1 + xxh3_64(filter.as_bytes()) % SUBSCRIPTION_ID_MAX) as usize
 }
-
-/// Keeps at least the last `MAX` keys, and at most twice as many.
-#[derive(Default)]
-pub struct Recent<T, const MAX: usize> {
-    newer: HashMap<u64, T>,
-    older: HashMap<u64, T>,
-}
-
-/// Packets, by their number and content. Each is saved before the next connection begins.
-pub type Received = Recent<(), RECEIVED_MAX>;
 
 /// Of one connection.
 pub struct Copies<'a> {
@@ -36,41 +26,33 @@ pub struct Copies<'a> {
     counts: Recent<Vec<(usize, u64)>, COPIED_MAX>,
     heard: HashSet<usize>,
     received: &'a mut Received,
+    /// A cluster that was restored may lack what its original had received.
+    cluster: u64,
     /// All packets so far had come before.
     is_resending: bool,
 }
 
-impl<T: Default, const MAX: usize> Recent<T, MAX> {
-    fn contains(&self, key: u64) -> bool {
-        self.newer.contains_key(&key) || self.older.contains_key(&key)
-    }
-
-    fn entry(&mut self, key: u64) -> &mut T {
-        if self.newer.len() >= MAX {
-            self.older = std::mem::take(&mut self.newer);
-        }
-        self.newer.entry(key).or_insert_with(|| self.older.remove(&key).unwrap_or_default())
-    }
-}
-
 impl<'a> Copies<'a> {
-    pub fn new(routes: &'a [Route], received: &'a mut Received) -> Self {
+    pub fn new(routes: &'a [Route], cluster_id: &str, received: &'a mut Received, is_resumed: bool) -> Self {
+        let cluster = xxh3_64(cluster_id.as_bytes());
         let routes = routes.iter().map(|route| (route, subscription_id(&route.filter()))).collect();
-        Self { routes, counts: Recent::default(), heard: HashSet::new(), received, is_resending: true }
+        Self { routes, counts: Recent::default(), heard: HashSet::new(), received, cluster, is_resending: is_resumed }
     }
 
-    /// `packet` is 0 for a message of QoS 0, which is never sent again.
-    pub fn is_new(&mut self, message: &Message, packet: u16, subscriptions: &[usize]) -> bool {
-        let content = xxh3_64_with_seed(&message.payload, xxh3_64(message.topic.as_bytes()));
-        let is_resent = packet != 0 && self.is_resent(message, content ^ u64::from(packet));
-        self.is_first_copy(message, content, subscriptions) && !is_resent
-    }
-
-    /// Saved again, it would undo a correction that came after it. Without a time, it may be a new one that looks alike.
-    fn is_resent(&mut self, message: &Message, packet: u64) -> bool {
-        self.is_resending &= self.received.contains(packet);
-        self.received.entry(packet);
-        self.is_resending && self.routes.iter().any(|(route, _)| route.is_dated() && route.takes(&message.topic))
+    /// Tells whether the message is to be saved, and by what hash its packet is known from then on. `number` is 0 with
+    /// QoS 0, and such a packet is never sent again.
+    pub fn judge(&mut self, message: &Message, number: u16, subscriptions: &[usize]) -> (bool, Option<u64>) {
+        let content = xxh3_64_with_seed(&message.payload, xxh3_64_with_seed(message.topic.as_bytes(), self.cluster));
+        // Saved again, it would undo a correction that came after it. Without a time, a new one may look just the same.
+        let is_at_risk =
+            self.routes.iter().any(|(route, _)| route.is_corrected_by_order() && route.takes(&message.topic));
+        let packet = (number != 0 && is_at_risk).then_some(content ^ u64::from(number));
+        if let Some(packet) = packet {
+            self.is_resending &= self.received.contains(packet);
+            self.received.entry(packet);
+        }
+        let is_resent = packet.is_some() && self.is_resending;
+        (self.is_first_copy(message, content, subscriptions) && !is_resent, packet)
     }
 
     /// No subscription is ever ended, so a content was published as often as the busiest one has brought it.
@@ -109,8 +91,8 @@ mod tests {
         let (routes, own) = (routes(""), subscription_id("m/#"));
         for order in (0..1 << 10).map(|order: u32| (0..10).map(move |bit| order >> bit & 1 == 1)) {
             let mut received = Received::default();
-            let mut copies = Copies::new(&routes, &mut received);
-            let new = order.clone().filter(|&is_own| copies.is_new(&message("1"), 1, &[if is_own { own } else { 7 }]));
+            let mut copies = Copies::new(&routes, "", &mut received, true);
+            let new = order.clone().filter(|&is_own| copies.judge(&message("1"), 1, &[if is_own { own } else { 7 }]).0);
             let (new, by_own) = (new.count(), order.filter(|&is_own| is_own).count());
             assert_eq!(new, by_own.max(10 - by_own));
         }
@@ -119,8 +101,8 @@ mod tests {
     #[test]
     fn what_an_unnumbered_subscription_brings_counts_until_the_numbered_one_is_heard() {
         let (routes, own, mut received) = (routes(""), subscription_id("m/#"), Received::default());
-        let mut copies = Copies::new(&routes, &mut received);
-        let are_new = [&[][..], &[], &[own], &[], &[own, 7], &[]].map(|ids| copies.is_new(&message("1"), 1, ids));
+        let mut copies = Copies::new(&routes, "", &mut received, true);
+        let are_new = [&[][..], &[], &[own], &[], &[own, 7], &[]].map(|ids| copies.judge(&message("1"), 1, ids).0);
         assert_eq!(are_new, [true, true, true, false, true, false]);
     }
 
@@ -129,8 +111,8 @@ mod tests {
         for (time, is_dated) in [("time = 't'", true), ("", false)] {
             let (routes, mut received) = (routes(time), Received::default());
             let mut connection = |packets: &[(u16, &'static str)]| {
-                let mut copies = Copies::new(&routes, &mut received);
-                packets.iter().map(|&(packet, text)| copies.is_new(&message(text), packet, &[7])).collect::<Vec<_>>()
+                let mut copies = Copies::new(&routes, "", &mut received, true);
+                packets.iter().map(|&(packet, text)| copies.judge(&message(text), packet, &[7]).0).collect::<Vec<_>>()
             };
             assert_eq!(connection(&[(1, "a"), (2, "b"), (1, "a")]), [true; 3]);
             assert_eq!(connection(&[(1, "a"), (2, "c"), (2, "b")]), [!is_dated, true, true]);

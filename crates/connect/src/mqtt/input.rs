@@ -1,6 +1,7 @@
 //! Takes messages from a broker, and acknowledges each once it is saved.
 
-use super::copies::{Copies, Received, subscription_id};
+use super::copies::{Copies, subscription_id};
+use super::received::ReceivedFile;
 use super::{Connection, OVERHEAD_BYTES, PUBLISHED_IN_FLIGHT_MAX, UNSAVED_MESSAGES_MAX, options};
 use crate::Connector;
 use crate::ingest::Ingest;
@@ -26,13 +27,20 @@ const FOLLOW_GRAPH_EVERY: Duration = Duration::from_secs(1);
 struct Delivery {
     /// None for a copy of one that has come before.
     message: Option<Message>,
+    receipt: Receipt,
+}
+
+struct Receipt {
+    is_new: bool,
+    packet: Option<u64>,
     ack: Option<ManualAck>,
-    room: OwnedSemaphorePermit,
+    _room: OwnedSemaphorePermit,
 }
 
 pub async fn input(connector: &Connector) -> Result<()> {
     let config = &connector.config;
-    let (mut ingest, mut received) = (Ingest::take_over(connector).await?, Received::default());
+    let file = ReceivedFile(config.aside_file().0.with_extension("received"));
+    let (mut ingest, mut received) = (Ingest::take_over(connector).await?, file.load()?);
     let connect = async || {
         let mut options = options(config, "in")?;
         options.set_clean_start(false).set_session_expiry_interval(Some(SESSION_NEVER_EXPIRES));
@@ -47,10 +55,10 @@ pub async fn input(connector: &Connector) -> Result<()> {
         }
         let subscriptions = subscribe(&client, &config.routes, &accepted).await?;
         let (inbox, unsaved) = mpsc::unbounded_channel();
-        let copies = Copies::new(&config.routes, &mut received);
+        let copies = Copies::new(&config.routes, &connector.client.cluster_id(), &mut received, accepted.session_present);
         // Joined, since a batch that is under way must be settled even if the connection breaks.
         let receiving = async { Ok(receive(&client, events, subscriptions, copies, inbox).await) };
-        tokio::try_join!(receiving, save(&client, &mut ingest, unsaved))?.0
+        tokio::try_join!(receiving, save(&client, &mut ingest, &file, unsaved))?.0
     })
     .await
 }
@@ -95,8 +103,9 @@ async fn receive(
                 let topic = String::from_utf8_lossy(&publish.topic).into();
                 let message = Message { topic, payload: publish.payload, ..Message::default() };
                 let ids = publish.properties.map(|it| it.subscription_identifiers).unwrap_or_default();
-                let message = copies.is_new(&message, publish.pkid, &ids).then_some(message);
-                let _ = inbox.send(Delivery { message, ack, room });
+                let (is_new, packet) = copies.judge(&message, publish.pkid, &ids);
+                let receipt = Receipt { is_new, packet, ack, _room: room };
+                let _ = inbox.send(Delivery { message: is_new.then_some(message), receipt });
             }
             Event::Incoming(Packet::SubAck(answer)) => {
                 let is_granted = |code| code == &SubscribeReasonCode::Success(QoS::AtLeastOnce);
@@ -116,13 +125,14 @@ async fn receive(
 async fn save(
     client: &AsyncClient,
     ingest: &mut Ingest<'_>,
+    file: &ReceivedFile,
     mut unsaved: mpsc::UnboundedReceiver<Delivery>,
 ) -> Result<()> {
     let (mut arrived, mut messages, mut receipts) = (vec![], VecDeque::new(), VecDeque::new());
     let mut followed_at: Option<Instant> = None;
     while unsaved.recv_many(&mut arrived, usize::MAX).await > 0 {
-        for Delivery { message, ack, room } in arrived.drain(..) {
-            receipts.push_back((message.is_some(), ack, room));
+        for Delivery { message, receipt } in arrived.drain(..) {
+            receipts.push_back(receipt);
             messages.extend(message);
         }
         while !receipts.is_empty() {
@@ -133,11 +143,17 @@ async fn save(
             }
             let mut saved = if messages.is_empty() { 0 } else { ingest.save_some(messages.make_contiguous()).await? };
             messages.drain(..saved);
-            while let Some((is_message, ack, _)) = receipts.pop_front_if(|(is_message, ..)| !*is_message || saved > 0) {
-                saved -= usize::from(is_message);
-                // On a broken connection this does nothing, and the messages come again.
-                ack.into_iter().for_each(|ack| _ = client.try_manual_ack(ack));
+            let mut done = vec![];
+            while let Some(receipt) = receipts.pop_front_if(|receipt| !receipt.is_new || saved > 0) {
+                saved -= usize::from(receipt.is_new);
+                done.push(receipt);
             }
+            let packets: Vec<_> = done.iter().filter_map(|receipt| receipt.packet).collect();
+            if !packets.is_empty() {
+                file.append(&packets)?;
+            }
+            // On a broken connection this does nothing, and the messages come again.
+            done.into_iter().filter_map(|receipt| receipt.ack).for_each(|ack| _ = client.try_manual_ack(ack));
         }
     }
     Ok(())

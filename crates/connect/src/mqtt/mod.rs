@@ -6,6 +6,8 @@
 mod copies;
 mod input;
 mod output;
+mod received;
+mod recent;
 
 pub use input::input;
 pub use output::output;
