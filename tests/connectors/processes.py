@@ -204,7 +204,10 @@ def torment(cluster: Cluster, connector: Process, restart_server: Callable[[], N
         connector.start()
 
 
-KEYED: Json = {"sources": [{"name": "m/1"}], "reactors": [{"name": "all/used", "kind": "total_by_key", "inputs": ["m/1"]}]}
+KEYED: Json = {
+    "sources": [{"name": "m/1"}],
+    "reactors": [{"name": "all/used", "kind": "total_by_key", "inputs": ["m/1"]}],
+}
 
 
 def meters(merge: str, *more_sources: Json) -> Json:

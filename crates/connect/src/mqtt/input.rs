@@ -55,7 +55,8 @@ pub async fn input(connector: &Connector) -> Result<()> {
         }
         let subscriptions = subscribe(&client, &config.routes, &accepted).await?;
         let (inbox, unsaved) = mpsc::unbounded_channel();
-        let copies = Copies::new(&config.routes, &connector.client.cluster_id(), &mut received, accepted.session_present);
+        let copies =
+            Copies::new(&config.routes, &connector.client.cluster_id(), &mut received, accepted.session_present);
         // Joined, since a batch that is under way must be settled even if the connection breaks.
         let receiving = async { Ok(receive(&client, events, subscriptions, copies, inbox).await) };
         tokio::try_join!(receiving, save(&client, &mut ingest, &file, unsaved))?.0
