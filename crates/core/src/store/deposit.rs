@@ -23,6 +23,8 @@ pub struct Deposit {
     pub roster: Arc<Roster>,
     pub is_saved: bool,
     pub made_us: Micros,
+    /// The largest `k` that was in reach at the last try.
+    pub k_max: usize,
     bytes: Bytes,
     is_awaited: bool,
     /// One for each code that was tried.
@@ -41,6 +43,7 @@ impl Deposit {
             roster,
             is_saved: false,
             made_us,
+            k_max: usize::MAX,
             bytes,
             is_awaited,
             quorums: vec![],
@@ -66,7 +69,8 @@ impl Deposit {
 
     /// Begins a try, with a fragment for each member that lacks one.
     fn cut(&mut self, cx: &mut Context, view: &View, k: usize, lane: usize) {
-        let code = Code::fitting(self.bytes.len(), k.min(self.k_in_reach(cx)), self.roster.members.len());
+        self.k_max = self.k_in_reach(cx);
+        let code = Code::fitting(self.bytes.len(), k.min(self.k_max), self.roster.members.len());
         let position = self.quorums.iter().position(|quorum| quorum.code == code).unwrap_or_else(|| {
             self.quorums.push(Quorum::new(&self.roster, code));
             self.quorums.len() - 1
@@ -102,10 +106,15 @@ impl Deposit {
     }
 
     /// The leader chooses `k` for the nodes that it reaches. This node may reach fewer, as the answers so far show.
-    pub fn k_in_reach(&self, cx: &Context) -> usize {
+    fn k_in_reach(&self, cx: &Context) -> usize {
         let has_answered = |position, _: &Member| self.has_answered(position);
         let is_telling = cx.since(self.made_us) > Self::patience_us(cx, 2) && self.roster.saves(1, has_answered);
-        if is_telling { self.roster.code_k(has_answered) } else { usize::MAX }
+        match self.is_awaited {
+            true if is_telling => self.roster.code_k(has_answered),
+            // Answers that are only slow keep coming, and a lower `k` would cost every disk its room.
+            false if is_telling && !self.has_news => self.roster.state_k(has_answered),
+            _ => usize::MAX,
+        }
     }
 
     fn has_answered(&self, position: usize) -> bool {
@@ -133,7 +142,7 @@ impl Deposit {
             && let Some(quorum) = self.quorums.iter_mut().find(|quorum| quorum.code == code)
         {
             self.has_news = true;
-            self.is_saved = quorum.count_in(cx, from, incarnation);
+            self.is_saved = quorum.count_in_for_blob(cx, from, incarnation);
         }
     }
 }

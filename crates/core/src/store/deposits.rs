@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::protocol::blob::{BlobRef, Kept};
 use crate::protocol::view::View;
 use crate::types::NodeId;
-use crate::types::roster::{Member, Roster, Standing};
+use crate::types::roster::Roster;
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -35,7 +35,7 @@ impl Deposits {
     pub fn on_kept(&mut self, cx: &Context, from: NodeId, kept: Kept) -> bool {
         self.under_way.iter_mut().for_each(|deposit| deposit.on_kept(cx, from, kept));
         let saved = self.under_way.extract_if(.., |deposit| deposit.is_saved);
-        saved.map(|deposit| self.k_max = self.k_max.min(deposit.k_in_reach(cx))).count() > 0
+        saved.map(|deposit| self.k_max = self.k_max.min(deposit.k_max)).count() > 0
     }
 
     /// Begins further blobs while `room` lasts, and takes their bytes from it.
@@ -58,10 +58,8 @@ impl Deposits {
     }
 }
 
-/// No wave waits for these blobs, so they are halved at least, even if that takes every member that is up.
-fn k_for(view: &View, roster: &Roster) -> usize {
+/// How many members' fragments it takes to rebuild a state that is written under this view.
+pub fn k_for(view: &View, roster: &Roster) -> usize {
     let is_well = |id| view.is_up(id) && !view.slow.contains(&id) && !view.warnings.failing_disks.contains(&id);
-    let counts = |_, it: &Member| is_well(it.id) && it.standing != Standing::Returning;
-    let can_halve = roster.k_max() > 1 && roster.spare(counts) >= Some(1);
-    roster.code_k(counts).max(1 + usize::from(can_halve))
+    roster.state_k(|_, member| is_well(member.id))
 }

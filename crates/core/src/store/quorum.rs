@@ -3,7 +3,8 @@
 use crate::context::Context;
 use crate::protocol::fragment::Code;
 use crate::types::NodeId;
-use crate::types::roster::{Incarnation, Roster};
+use crate::types::roster::{Incarnation, Member, Roster};
+use crate::types::rules::continues;
 use std::sync::Arc;
 
 /// With a bare majority, each node gets nearly the whole block. Past this many copies, one chunk is under way at a
@@ -31,10 +32,18 @@ impl Quorum {
         self.holders[position]
     }
 
-    /// Returns whether it is now saved.
+    /// For a block. Returns whether it is now saved.
     pub fn count_in(&mut self, cx: &Context, from: NodeId, incarnation: Incarnation) -> bool {
-        let Some(position) = self.roster.position(from).filter(|&at| self.roster.members[at].counts(incarnation))
-        else {
+        self.count_if(cx, from, |member| member.counts(incarnation))
+    }
+
+    /// A blob is of no term, so it does not matter what promises the run that has synced it may have forgotten.
+    pub fn count_in_for_blob(&mut self, cx: &Context, from: NodeId, incarnation: Incarnation) -> bool {
+        self.count_if(cx, from, |member| continues(member.incarnation, incarnation))
+    }
+
+    fn count_if(&mut self, cx: &Context, from: NodeId, counts: impl Fn(&Member) -> bool) -> bool {
+        let Some(position) = self.roster.position(from).filter(|&at| counts(&self.roster.members[at])) else {
             return false;
         };
         self.count += usize::from(!std::mem::replace(&mut self.holders[position], true));

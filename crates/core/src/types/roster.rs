@@ -202,6 +202,13 @@ impl Roster {
         self.sides(is_prompt).map(|(n, prompt)| k_for(n, prompt)).into_iter().min().unwrap_or(1).clamp(1, self.k_max())
     }
 
+    /// The `k` for a state. No wave waits for it, and disks are sized by it. So it stays what it is with all members
+    /// able, and 2 at least, even if that takes every one that is.
+    pub fn state_k(&self, is_able: impl Fn(usize, &Member) -> bool) -> usize {
+        let [old, new] = self.sides(is_able).map(|(n, able)| able.saturating_sub(minority(n)));
+        self.code_k(|_, _| true).max(2).min(self.k_max()).min(old.min(new)).max(1)
+    }
+
     /// How many of the able members can go before too few are left. `None` if too few are left now.
     pub fn spare(&self, is_able: impl Fn(usize, &Member) -> bool) -> Option<usize> {
         let [old, new] = self.sides(is_able).map(|(n, able)| able.checked_sub(n - minority(n)));
@@ -270,6 +277,19 @@ mod tests {
         assert!(roster.saves(k, |position, _| position < k + 74));
         assert!(!roster.saves(k, |position, _| position < k + 73));
         assert_eq!(roster.code_k(|position, _| position < 76), 2);
+    }
+
+    #[test]
+    fn a_share_of_the_state_grows_only_once_over_a_quarter_are_away() {
+        for n in 1..200 {
+            let roster = roster(&vec![Role::Full; n]);
+            let usual = roster.state_k(|_, _| true);
+            assert!(4 * usual + 2 >= n, "{usual} of {n}");
+            for able in n - minority(n)..=n {
+                let (is_able, k) = (|at, _: &Member| at < able, roster.state_k(|at, _| at < able));
+                assert!(roster.saves(k, is_able) && (k == usual || 4 * (n - able) > n), "{k} on {able} of {n}");
+            }
+        }
     }
 
     #[test]

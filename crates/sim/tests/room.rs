@@ -1,0 +1,37 @@
+//! What a large state takes on each disk while nodes are away or return.
+
+use wavefront_graph::{GraphSpec, Kinds};
+use wavefront_sim::{Report, Scenario, Simulation, Watch};
+
+/// It has about 1.6 MB from 11 s on, and hardly changes after that.
+fn run(nodes: usize, more: &str, until: Option<f64>) -> Report {
+    let graph = r#"{"sources": [{"name": "a", "merge": "sum_by_key"}, {"name": "b", "merge": "sum_by_key"}],
+                    "reactors": [{"name": "sum", "kind": "sum", "inputs": ["a", "b"]}]}"#;
+    let scenario = format!(
+        "nodes = {nodes}
+        traffic = {{ updates_per_s = 200, batch = 200, keys = 1000000000000, storm = {{ at = 1, for = 10, times = 80 }} }}
+        clients = {{ sinks = 0, visits_per_s = 0 }}
+        {more}"
+    );
+    let simulation = Simulation::new(Kinds::standard()).graph(GraphSpec::from_json(graph).unwrap());
+    let report =
+        simulation.scenario(Scenario::from_toml(&scenario).unwrap()).run(0, Watch { until, ..Watch::default() });
+    let report = report.unwrap();
+    assert_eq!(report.violations, [], "{scenario}");
+    report
+}
+
+#[test]
+fn a_minority_that_returns_costs_each_disk_one_share_of_the_state() {
+    for (nodes, shares, fault) in [(15, 4, "power-loss"), (9, 2, "power-loss"), (15, 4, "old-copy")] {
+        let more = format!(r#"fault = [{{ at = 23, do = "{fault}", nodes = "n1", count = "minority", for = 0.1 }}]"#);
+        let [before, after] = [22.9, 29.0].map(|until| run(nodes, &more, Some(until)).statuses);
+        assert!(after.iter().all(|status| status.can_lose == nodes / 2));
+        let state: u64 = 1_700_000;
+        let mut grown: Vec<_> =
+            before.iter().zip(&after).map(|(a, b)| b.usage.disk_bytes.saturating_sub(a.usage.disk_bytes)).collect();
+        grown.sort_unstable();
+        let most = grown[nodes / 2];
+        assert!((state / shares / 2..state / shares * 3 / 2).contains(&most), "{grown:?} on {nodes} after {fault}");
+    }
+}
