@@ -25,7 +25,7 @@ mod types;
 
 pub use context::bundle::describe_packet;
 pub use context::job::{Done, Job, JobId, PATIENCE};
-pub use context::{AnchorWrite, DiskOp, DiskRange, Event, Input, Level, Output};
+pub use context::{AnchorWrite, Chunk, DiskError, DiskFault, DiskOp, DiskRange, Event, Input, Level, Measure, Output};
 pub use log::store::Stored;
 pub use node::Node;
 pub use program::batch::{BATCH_UPDATES_MAX, Batch, Batches, WRITER_NAME_BYTES_MAX};

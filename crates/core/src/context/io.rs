@@ -22,14 +22,14 @@ pub enum Input {
     /// This node answered a dial, and is of another cluster.
     OtherCluster(NodeId),
     /// The end of the one outstanding [`DiskOp::Append`].
-    Appended(Result<(), String>),
-    /// The end of a [`DiskOp::Read`]: the bytes of each range, or no bytes for one that could not be read.
+    Appended(Result<(), DiskError>),
+    /// The end of a [`DiskOp::Read`], with a chunk for each range.
     Read {
         token: u64,
-        chunks: Vec<Bytes>,
+        chunks: Vec<Chunk>,
     },
-    /// The end of a [`DiskOp::Measure`], if it can be told.
-    Measured(Option<u64>),
+    /// The end of a [`DiskOp::Measure`].
+    Measured(Result<Measure, DiskError>),
     /// The node has come to have this much memory left.
     Memory(crate::types::Memory),
     Done(Done),
@@ -96,9 +96,37 @@ pub enum DiskOp {
     Delete {
         segment: u64,
     },
-    /// Asks for the bytes that the segments take and those that are free beside them, after all deletions so far.
-    /// A disk without a limit need not answer.
+    /// Asks for a [`Measure`], after all deletions so far.
     Measure,
+}
+
+pub struct Measure {
+    /// The bytes that the segments take and those that are free beside them, if the disk tells.
+    pub room: Option<u64>,
+    /// Those that have a file, in rising order.
+    pub segments: Vec<u64>,
+}
+
+pub struct Chunk {
+    pub at: DiskRange,
+    pub bytes: Result<Bytes, DiskFault>,
+}
+
+#[derive(Clone, Debug)]
+pub struct DiskError {
+    pub fault: DiskFault,
+    pub text: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskFault {
+    NoSpace,
+    /// The folder, the file or that part of it is gone.
+    Missing,
+    /// The device failed. That may be a bad sector, or pass.
+    Device,
+    /// It says nothing of what the disk holds, as when the process may open no more files.
+    Other,
 }
 
 /// To be written over the start of the anchors after the append is synced, and before it is reported.

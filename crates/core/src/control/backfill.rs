@@ -14,7 +14,8 @@ use crate::context::job::JobId;
 use crate::log::block_fetch::{BlockFetch, FetchState};
 use crate::protocol::fragment::Fragment;
 use crate::protocol::view::View;
-use crate::types::roster::{Member, Role, Roster, minority};
+use crate::types::roster::{Member, Role, Roster};
+use crate::types::rules::holders_needed;
 use crate::types::timeout::{BEHIND, RETRY, TICK_US};
 use crate::types::{Micros, NodeId, Wave};
 
@@ -74,16 +75,17 @@ impl Backfill {
 
     /// Whether the history up to this member's latest change has yet to reach enough of those that stay.
     pub fn needs(&self, cx: &Context, roster: &Roster, peers: &Peers, leaver: &Member) -> bool {
-        let (mut staying, mut lacking, mut filling) = (0, 0, 0);
+        let (mut staying, mut lacking, mut filling, mut k) = (0, 0, 0, 1);
         for member in roster.members.iter().filter(|member| member.is_staying()) {
             let lacks = peers.get(member.id).is_none_or(|peer| !peer.is_up() || peer.whole_through + 1 < leaver.since);
             staying += 1;
             lacking += usize::from(lacks);
             filling += usize::from(lacks && peers.keeps_up(cx, member));
+            k = peers.get(member.id).filter(|_| !lacks).map_or(k, |peer| peer.widest_k.max(k));
         }
         // What sweep after sweep cannot find with the leaver's help is not worth waiting for.
         let can_help = leaver.role != Role::Learner && peers.is_up(leaver.id) && self.failures < 2;
-        can_help && (lacking > minority(staying) || 4 * filling >= staying)
+        can_help && (staying - lacking < holders_needed(staying, k) || 4 * filling >= staying)
     }
 
     /// Only a sweep that is under way needs a finer clock than the ticks.

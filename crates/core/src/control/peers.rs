@@ -50,6 +50,7 @@ pub struct Peer {
     pub runners: Vec<RunnerReport>,
     /// It has its share of the history up to this wave, and room for that of the gap.
     pub whole_through: Wave,
+    pub widest_k: usize,
     pub gap: Option<(Wave, Wave)>,
     /// Whether its disk has yet to lose the mark of being empty or damaged.
     pub is_damaged: bool,
@@ -182,6 +183,7 @@ impl Peers {
         let is_new = (is_restarted || !peer.is_up()) && peer.health.revive(cx.since(report.echo_us), cx.bus.net.slack);
         (peer.is_watching, peer.runners, peer.gap) = (report.is_watching, report.runners, report.gap);
         (peer.generation, peer.symptoms) = (report.generation, report.symptoms);
+        peer.widest_k = report.widest_k;
         (peer.whole_through, peer.is_damaged, peer.footing) = (report.whole_through, report.is_damaged, report.footing);
         peer.lacks_program = report.view > 0 && report.generation.is_none();
         peer.disk_waves = Some(report.disk_waves.into());

@@ -41,7 +41,7 @@ pub fn decode(input: &[u8]) -> bool {
         match Decoder::from_repr(first)? {
             Decoder::Packet => packet(bytes),
             Decoder::Segment => load(bytes.to_vec()),
-            Decoder::Record => load(postcard::from_bytes::<Record>(bytes).ok()?.encode()),
+            Decoder::Record => load(postcard::from_bytes::<Record>(bytes).ok()?.encode([0; 8])),
             Decoder::Fragments => fragments(bytes),
             Decoder::Batches => batches(bytes),
             Decoder::Checkpoint => checkpoint(bytes),

@@ -45,7 +45,7 @@ pub fn samples() -> Vec<Vec<u8>> {
     add(Decoder::Segment, &records[..3].concat());
 
     let mut blocks = Vec::<Block>::new();
-    for found in scan(&records.concat()) {
+    for found in scan(&records.concat(), None) {
         let Ok(Found::Record(_, record)) = found else { panic!("nothing damaged the log") };
         if record.identity.is_some() {
             add(Decoder::Record, &encode(&record));

@@ -208,6 +208,7 @@ impl Follower {
             disk_waves: cx.disk_waves.try_into().unwrap_or(u16::MAX),
             is_damaged: !store.synced.is_sound,
             footing: own_footing(cx, store, self.marks.kept),
+            widest_k: store.widest_k(),
             whole_through: gap.map_or(store.checkpoint(), |(first, _)| first - 1),
             gap: gap.filter(|_| store.has_room(cx)),
             disk: store.disk_report(cx),

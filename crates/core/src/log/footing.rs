@@ -9,7 +9,11 @@ use crate::types::Wave;
 pub fn own_footing(cx: &Context, store: &Store, kept: Wave) -> Footing {
     match store.roster().and_then(|roster| roster.member(cx.me)) {
         Some(me) if me.incarnation == cx.incarnation && store.has_synced_vote() && store.is_scrubbed() => {
-            if store.gap(kept).is_some_and(|(first, _)| first < me.since) { Footing::Refilling } else { Footing::Whole }
+            if store.gap(kept).is_some_and(|(first, _)| first < me.since.max(store.doubted_through() + 1)) {
+                Footing::Refilling
+            } else {
+                Footing::Whole
+            }
         }
         _ => Footing::Voteless,
     }

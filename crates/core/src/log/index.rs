@@ -18,6 +18,8 @@ pub struct Index {
     segments: BTreeMap<u64, Segment>,
     /// Disjoint runs of waves, as first and last.
     held: BTreeMap<Wave, Wave>,
+    /// The largest `k` among them.
+    pub widest_k: usize,
     standard: Standard,
 }
 
@@ -31,6 +33,13 @@ struct Standard {
 }
 
 impl Standard {
+    fn count(&self, extent: &Extent, held: &mut BTreeMap<Wave, Wave>, widest_k: &mut usize) {
+        if let Some((first, last)) = self.useful_part(extent) {
+            hold(held, first, last);
+            *widest_k = extent.k.max(*widest_k);
+        }
+    }
+
     fn useful_part(&self, extent: &Extent) -> Option<(Wave, Wave)> {
         let (first, last) =
             self.lineage.as_ref().map_or(Some((0, Wave::MAX)), |lineage| lineage.span(extent.origin))?;
@@ -94,8 +103,7 @@ impl Index {
 
     /// Notes a segment whose file has so many bytes, in place of its records.
     pub fn add_segment(&mut self, id: u64, bytes: u64, segment: Segment) {
-        let useful = segment.extents.iter().filter_map(|extent| self.standard.useful_part(extent));
-        useful.for_each(|(first, last)| hold(&mut self.held, first, last));
+        segment.extents.iter().for_each(|extent| self.standard.count(extent, &mut self.held, &mut self.widest_k));
         self.segments.insert(id, Segment { bytes, ..segment });
     }
 
@@ -108,9 +116,7 @@ impl Index {
             let (first, last, origin) = (run[0].wave, run[run.len() - 1].wave, run[0].origin);
             let k = run.iter().fold(1, |k, entry| entry.k.max(k));
             let new = Extent { first, last, origin, k, is_damaged: false, offset: at.offset, end };
-            if let Some((first, last)) = self.standard.useful_part(&new) {
-                hold(&mut self.held, first, last);
-            }
+            self.standard.count(&new, &mut self.held, &mut self.widest_k);
             segment.last_wave = segment.last_wave.max(last);
             match segment.extents.last_mut() {
                 Some(extent)
@@ -130,7 +136,7 @@ impl Index {
         let recent = self.segments.values_mut().filter(|segment| segment.last_wave >= wave);
         let extents = recent.flat_map(|segment| &mut segment.extents);
         let raised = extents.filter(|it| it.k < k && (it.first..=it.last).contains(&wave)).map(|it| it.k = k).count();
-        if raised > 0 && self.standard.k_max.is_some_and(|k_max| k > k_max) {
+        if raised > 0 && k > self.widest_k {
             self.recount();
         }
     }
@@ -165,11 +171,9 @@ impl Index {
     }
 
     fn recount(&mut self) {
-        self.held.clear();
+        (self.held, self.widest_k) = Default::default();
         for extent in self.segments.values().flat_map(|segment| &segment.extents) {
-            if let Some((first, last)) = self.standard.useful_part(extent) {
-                hold(&mut self.held, first, last);
-            }
+            self.standard.count(extent, &mut self.held, &mut self.widest_k);
         }
     }
 
@@ -228,6 +232,11 @@ impl Index {
             bytes <= bytes_max
         };
         segments.into_iter().find(makes_room).map_or(0, |(last_wave, _)| last_wave)
+    }
+
+    /// Of the segments before this one, that with the latest waves.
+    pub fn latest_before(&self, id: u64) -> Option<u64> {
+        self.segments.range(..id).max_by_key(|(_, segment)| segment.last_wave).map(|(&id, _)| id)
     }
 
     pub fn newest_segment(&self) -> Option<u64> {

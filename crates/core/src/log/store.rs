@@ -3,13 +3,17 @@
 mod budget;
 mod opening;
 mod reads;
+mod refills;
+mod scrub;
 mod stored;
 mod summary;
+#[cfg(test)]
+mod tests;
 
+pub use scrub::CheckSegments;
 pub use stored::Stored;
-pub use summary::CheckSegments;
 
-use crate::context::{Context, DiskOp, DiskRange, Output};
+use crate::context::{Context, DiskError, DiskOp, DiskRange, Output};
 use crate::protocol::blob::BlobFragment;
 use crate::protocol::block::Lineage;
 use crate::protocol::fragment::Fragment;
@@ -21,6 +25,7 @@ use crate::types::{Config, Invariant, Micros, NodeId, StartError, Term, Wave, ho
 use budget::Budget;
 use bytes::Bytes;
 use reads::Reading;
+use refills::{Refills, Turn};
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
@@ -62,6 +67,7 @@ pub struct Store {
     queue: Vec<Fragment>,
     queue_bytes: usize,
     queued_acks: Vec<(Term, u64)>,
+    refills: Refills,
     appending: Option<Appending>,
     failed_us: Option<Micros>,
     reads: BTreeMap<u64, Reading>,
@@ -73,17 +79,19 @@ impl Store {
     pub fn new(cx: &mut Context, config: &Config, mut state: Stored) -> Result<Self, StartError> {
         state.open(cx, config)?;
         Ok(Self {
-            state,
             cluster: config.cluster.clone(),
             vouched: false,
-            // What was read may have come from the page cache, so it is written again before it is relied on.
-            synced: Synced::default(),
+            // What was read may have come from the page cache, so it is written again before it is relied on. But a
+            // floor is of a saved checkpoint whatever this disk holds, and a full disk can write nothing without it.
+            synced: Synced { floor: state.floor, ..Synced::default() },
+            state,
             sync_us: 0,
             first_vote: None,
             offset: 0,
             queue: vec![],
             queue_bytes: 0,
             queued_acks: vec![],
+            refills: Refills::default(),
             appending: None,
             failed_us: None,
             reads: BTreeMap::new(),
@@ -167,26 +175,6 @@ impl Store {
         self.queue.push(fragment);
     }
 
-    /// Queues old history. It all goes into one record, so a node that has a block has its blobs too.
-    pub fn accept_refill(
-        &mut self,
-        cx: &Context,
-        fragments: Vec<Fragment>,
-        blob_fragments: Vec<BlobFragment>,
-        ack: (Term, u64),
-    ) {
-        if self.queue_bytes <= QUEUE_BYTES_MAX && self.admits_refill(cx) {
-            let payloads = fragments
-                .iter()
-                .map(|fragment| &fragment.bytes)
-                .chain(blob_fragments.iter().map(|blob_fragment| &blob_fragment.bytes));
-            self.queue_bytes += payloads.map(Bytes::len).sum::<usize>();
-            self.queued_acks.push(ack);
-            self.queue.extend(fragments);
-            self.state.blob_index.accept_old(blob_fragments);
-        }
-    }
-
     /// Queues a fragment for the disk. Its sender hears once it is synced.
     pub fn accept_blob_fragment(&mut self, from: NodeId, blob_fragment: BlobFragment, lane: usize) {
         if self.queue_bytes <= QUEUE_BYTES_MAX {
@@ -220,16 +208,27 @@ impl Store {
         if self.appending.is_some() || self.failed_within(cx, 2 * TICK_US) {
             return;
         }
-        self.keep_reserve(cx);
-        if self.is_current() && !self.must_record_checkpoint() {
-            return;
-        }
-        if self.offset >= self.budget.segment_bytes(cx) {
-            self.start_segment();
-        }
+        self.refills.last = self.next_turn(cx);
+        let (fragments, blob_fragments, acks) = match self.refills.last {
+            Turn::Opening => Default::default(),
+            Turn::Old => {
+                let (fragments, blob_fragments) = self.refills.take();
+                (fragments, blob_fragments, vec![])
+            }
+            Turn::Live => {
+                self.keep_reserve(cx);
+                if self.is_current() && self.queued_acks.is_empty() && !self.must_record_checkpoint() {
+                    return;
+                }
+                if self.offset >= self.budget.segment_bytes(cx) || self.state.scrub.is_damaged(self.state.segment) {
+                    self.start_segment();
+                }
+                self.queue_bytes = 0;
+                (take(&mut self.queue), self.state.blob_index.start_append(), take(&mut self.queued_acks))
+            }
+        };
         let Stored { promised, checkpoint, damaged, segment, expired_through, floor, .. } = self.state;
         let identity = self.state.identity.clone().filter(|_| self.offset == 0 || self.synced.roster != roster);
-        let (fragments, blob_fragments) = (take(&mut self.queue), self.state.blob_index.start_append());
         let summary = if self.offset == 0 { self.state.summary() } else { Bytes::new() };
         let record = Record {
             promised,
@@ -242,8 +241,7 @@ impl Store {
             floor,
             summary,
         };
-        let bytes = Bytes::from(record.encode());
-        self.queue_bytes = 0;
+        let bytes = Bytes::from(record.encode(self.state.secret.unwrap_or_default()));
         let at = DiskRange { segment, offset: self.offset, len: bytes.len() as u64 };
         let known = self.state.identity.as_ref().map(|(_, roster)| &**roster);
         let anchor = self.state.anchors.write(cx, (&self.cluster, known), (at, &record, &bytes));
@@ -251,23 +249,24 @@ impl Store {
             at,
             since_us: cx.mono_us(),
             record,
-            acks: take(&mut self.queued_acks),
+            acks,
             synced: Synced { promised, roster, is_sound: !damaged, checkpoint, floor },
         });
         cx.output(Output::Disk(DiskOp::Append { segment, offset: self.offset, bytes, anchor }));
     }
 
     /// Gives the attempts that are now synced, each with its term.
-    pub fn on_appended(&mut self, cx: &mut Context, outcome: Result<(), String>) -> Vec<(Term, u64)> {
+    pub fn on_appended(&mut self, cx: &mut Context, outcome: Result<(), DiskError>) -> Vec<(Term, u64)> {
         let Some(Appending { at, since_us, record, acks, synced }) = self.appending.take() else { return vec![] };
         if let Err(error) = outcome {
-            self.on_failure(cx, &error);
+            self.on_failure(cx, &error.text);
+            self.state.blob_index.on_failed();
             // After a failed sync the file's end is unknown, so nothing more goes there.
             if at.offset == 0 {
                 cx.output(Output::Disk(DiskOp::Delete { segment: at.segment }));
             }
             self.start_segment();
-            self.shed(cx);
+            self.shed(cx, error.fault);
             return vec![];
         }
         self.budget.on_synced(cx, at.len, record.fragments.len());
@@ -308,6 +307,11 @@ impl Store {
         Some((start, end))
     }
 
+    /// The most nodes that it takes to rebuild anything that this node counts as held.
+    pub fn widest_k(&self) -> usize {
+        self.state.index.widest_k
+    }
+
     pub fn follow(&mut self, lineage: &Lineage) {
         self.state.index.follow(lineage);
     }
@@ -322,7 +326,7 @@ impl Store {
             state_bytes: 0,
             log_bytes: *tail_bytes,
             history_bytes: 0,
-            queued_bytes: self.queue_bytes,
+            queued_bytes: self.queue_bytes + self.refills.bytes,
             disk_bytes: index.bytes(),
         }
     }

@@ -119,11 +119,8 @@ impl Node {
                 self.follower.on_synced(&self.cx, attempts);
                 self.vote(Election::on_synced);
             }
-            Input::Read { token, chunks } => {
-                self.store.on_read(&mut self.cx, token, &chunks);
-                self.store.blob_index().on_read(&mut self.cx, token, &chunks);
-            }
-            Input::Measured(room) => self.store.on_measured(&self.cx, room),
+            Input::Read { token, chunks } => self.store.on_read(&mut self.cx, token, chunks),
+            Input::Measured(measure) => self.store.on_measured(&mut self.cx, measure),
             Input::Memory(memory) => {
                 self.follower.symptoms.memory = memory;
                 match memory {
@@ -246,7 +243,7 @@ impl Node {
             self.follower.on_heartbeat_missed(&self.cx);
         }
         self.store.trim(&mut self.cx, self.follower.marks);
-        self.store.scrub(&mut self.cx);
+        self.store.scrub(&mut self.cx, self.follower.marks);
         self.gateway.tick(&mut self.cx);
         self.cx.blob_cache.tick(self.cx.now.mono_us);
         self.store.roster().into_iter().for_each(|roster| self.primaries.tick(&self.cx, roster));

@@ -353,6 +353,8 @@ pub struct Report {
     /// How many waves its disk holds, as far as that matters.
     pub disk_waves: u16,
     pub whole_through: Wave,
+    /// The most nodes that it takes to rebuild any of that.
+    pub widest_k: usize,
     pub gap: Option<(Wave, Wave)>,
     pub disk: DiskReport,
     /// A wave of the history that no member could supply to this node.

@@ -1,6 +1,6 @@
 //! The fragments on a node's disk. They share the records, and so the syncs, of its fragments of the log.
 
-use super::record::{self, Found, Record};
+use super::record::{self, Record, Secret};
 use crate::context::bus::Route;
 use crate::context::{Context, DiskOp, DiskRange, Output};
 use crate::protocol::blob::{BlobFragment, BlobMessage, Kept, Key};
@@ -103,6 +103,10 @@ impl BlobIndex {
         take(&mut self.queue)
     }
 
+    pub fn on_failed(&mut self) {
+        self.appending.clear();
+    }
+
     pub fn on_synced(&mut self, cx: &mut Context) {
         for Owed { to, key, code, index, lane } in take(&mut self.appending) {
             let kept = BlobMessage::Kept(Kept { key, code, index, incarnation: cx.incarnation });
@@ -186,23 +190,38 @@ impl BlobIndex {
         }
     }
 
-    pub fn on_read(&mut self, cx: &mut Context, token: u64, chunks: &[Bytes]) {
-        let Some(Reading { asker, mut keys, listed }) = self.reads.remove(&token) else { return };
+    /// Without contents there is no answer. Gives the segments that it found damaged.
+    pub fn on_read(
+        &mut self,
+        cx: &mut Context,
+        token: u64,
+        contents: Option<Vec<(DiskRange, Bytes)>>,
+        secret: Option<Secret>,
+    ) -> Vec<u64> {
+        let Some((Reading { asker, mut keys, listed }, contents)) = self.reads.remove(&token).zip(contents) else {
+            return vec![];
+        };
         keys.sort_unstable();
-        let records = chunks.iter().skip(listed.len()).flat_map(|chunk| record::scan(chunk));
-        let scanned = records
-            .flat_map(|found| if let Ok(Found::Record(_, record)) = found { record.blob_fragments } else { vec![] })
-            .filter(|it| !it.key.is_of_state() && keys.binary_search(&it.key).is_ok());
-        let intact =
-            listed.into_iter().zip(chunks).filter(|((_, label), bytes)| crc32c::crc32c(bytes) == label.checksum);
-        let listed = intact.map(|((key, Label { code, index, .. }), bytes)| BlobFragment {
-            key,
-            code,
-            index,
-            bytes: bytes.clone(),
-        });
-        let blob_fragments = listed.chain(scanned).collect();
+        let (mut listed, mut blob_fragments, mut damaged) = (listed.into_iter(), vec![], vec![]);
+        for (at, bytes) in contents {
+            let is_whole = match listed.next() {
+                Some((key, Label { code, index, checksum })) => {
+                    let is_whole = crc32c::crc32c(&bytes) == checksum;
+                    blob_fragments.extend(is_whole.then_some(BlobFragment { key, code, index, bytes }));
+                    is_whole
+                }
+                None => {
+                    let (records, is_whole) = record::intact(&bytes, at.len, secret);
+                    let all = records.into_iter().flat_map(|record| record.blob_fragments);
+                    blob_fragments
+                        .extend(all.filter(|it| !it.key.is_of_state() && keys.binary_search(&it.key).is_ok()));
+                    is_whole
+                }
+            };
+            damaged.extend((!is_whole).then_some(at.segment));
+        }
         cx.send(asker, Message::Blob(BlobMessage::Fetched { keys, blob_fragments }));
+        damaged
     }
 
     pub fn invariant(&self) -> Invariant {

@@ -59,7 +59,7 @@ impl Deposits {
 }
 
 /// How many members' fragments it takes to rebuild a state that is written under this view.
-pub fn k_for(view: &View, roster: &Roster) -> usize {
+fn k_for(view: &View, roster: &Roster) -> usize {
     let is_well = |id| view.is_up(id) && !view.slow.contains(&id) && !view.warnings.failing_disks.contains(&id);
     roster.state_k(|_, member| is_well(member.id))
 }

@@ -63,6 +63,11 @@ impl Inventory {
         };
     }
 
+    /// The disk may have lost any of them.
+    pub fn forget_blobs(&mut self) {
+        self.recent = Default::default();
+    }
+
     pub fn forget_through(&mut self, wave: Wave) {
         self.missing = self.missing.split_off(&(wave + 1));
     }

@@ -1,5 +1,5 @@
 //! The disk format. A segment is a run of records, one for each sync:
-//! `magic(3) version(1) length(4) crc32c(4) postcard(Record)`.
+//! `magic(3) version(1) length(4) crc32c(4) secret(8) postcard(Record)`. Formats 1 and 2 have no secret.
 
 use crate::protocol::blob::BlobFragment;
 use crate::protocol::fragment::Fragment;
@@ -15,6 +15,9 @@ use std::sync::Arc;
 const MAGIC: [u8; 3] = *b"\xF7WF";
 const VERSION: u8 = 3;
 pub const HEADER_BYTES: usize = 12;
+
+/// It is drawn for each folder, and never leaves it. So clients' values cannot spell a record.
+pub type Secret = [u8; 8];
 
 #[derive(Serialize, Deserialize)]
 pub struct Record<R = Arc<Roster>, H = Wave, S = Bytes> {
@@ -103,13 +106,13 @@ impl Record {
         })
     }
 
-    pub fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self, secret: Secret) -> Vec<u8> {
         let payloads = self
             .fragments
             .iter()
             .map(|fragment| &fragment.bytes)
             .chain(self.blob_fragments.iter().map(|blob_fragment| &blob_fragment.bytes));
-        frame(self, payloads.map(|bytes| bytes.len() + 48).sum())
+        frame(&(secret, self), payloads.map(|bytes| bytes.len() + 48).sum())
     }
 }
 
@@ -144,17 +147,33 @@ pub fn unframe(bytes: &[u8]) -> Option<(u8, &[u8])> {
     (checksum(&header[..8], body).to_le_bytes() == header[8..]).then_some((header[3], body))
 }
 
-pub fn scan(bytes: &[u8]) -> impl Iterator<Item = Result<Found, StartError>> {
+/// The secret that the record claims which starts with these bytes.
+pub fn secret_of(bytes: &[u8]) -> Option<Secret> {
+    framed_len(bytes).filter(|_| bytes[3] >= 3)?;
+    bytes[HEADER_BYTES..].first_chunk().copied()
+}
+
+/// The bytes must start where a record did. What follows unreadable bytes may be the inside of a record, so it must
+/// have the secret of the record before, or else the given one.
+pub fn scan(bytes: &[u8], mut secret: Option<Secret>) -> impl Iterator<Item = Result<Found, StartError>> {
     let mut offset = 0;
     std::iter::from_fn(move || {
-        let (start, (version, body)) = (offset..bytes.len()).find_map(|at| Some((at, unframe(&bytes[at..])?)))?;
+        let may_start = |&at: &usize| {
+            let rest = &bytes[at..];
+            let is_known = || rest[3] <= VERSION && (secret.is_none() || secret_of(rest) == secret);
+            at == offset || (framed_len(rest).is_some() && is_known())
+        };
+        let mut starts = (offset..bytes.len()).filter(may_start);
+        let (start, (version, body)) = starts.find_map(|at| Some((at, unframe(&bytes[at..])?)))?;
         if std::mem::replace(&mut offset, start) != start {
             return Some(Ok(Found::Damage));
         }
         offset += HEADER_BYTES + body.len();
+        secret = secret_of(&bytes[start..offset]);
         let record = match version {
             1 => postcard::from_bytes::<Record<Unchained, (), ()>>(body).map(Record::from),
-            2 | VERSION => postcard::from_bytes(body),
+            2 => postcard::from_bytes(body),
+            VERSION => postcard::from_bytes::<(Secret, Record)>(body).map(|(_, record)| record),
             _ => return Some(Err(StartError::UnknownFormat(version))),
         };
         let record = record.ok().filter(Record::is_possible);
@@ -162,13 +181,25 @@ pub fn scan(bytes: &[u8]) -> impl Iterator<Item = Result<Found, StartError>> {
     })
 }
 
+/// The records of a range that was read, and whether they fill it.
+pub fn intact(bytes: &[u8], len: u64, secret: Option<Secret>) -> (Vec<Record>, bool) {
+    let found = scan(bytes, secret).filter_map(|found| match found {
+        Ok(Found::Record(range, record)) => Some((record, range.len() as u64)),
+        _ => None,
+    });
+    let (records, lens): (_, Vec<u64>) = found.unzip();
+    (records, lens.iter().sum::<u64>() == len)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use proptest::prelude::*;
 
-    fn record(checkpoint: Wave) -> Vec<u8> {
-        <Record>::encode(&Record {
+    const SECRET: Secret = *b"a secret";
+
+    fn holding(checkpoint: Wave, summary: Vec<u8>, secret: Secret) -> Vec<u8> {
+        let record: Record = Record {
             promised: Term::default(),
             checkpoint,
             damaged: false,
@@ -177,13 +208,23 @@ mod tests {
             blob_fragments: vec![],
             expired_through: 0,
             floor: 0,
-            summary: Bytes::new(),
-        })
+            summary: summary.into(),
+        };
+        record.encode(secret)
+    }
+
+    fn record(checkpoint: Wave) -> Vec<u8> {
+        holding(checkpoint, vec![], SECRET)
+    }
+
+    fn of_version(version: u8, body: &[u8]) -> Vec<u8> {
+        let header = [&MAGIC[..], &[version], &(body.len() as u32).to_le_bytes()].concat();
+        [&header, &checksum(&header, body).to_le_bytes()[..], body].concat()
     }
 
     fn read(bytes: &[u8]) -> Vec<Option<Wave>> {
         let wave = |found| if let Found::Record(_, record) = found { Some(record.checkpoint) } else { None };
-        scan(bytes).map(|found| wave(found.unwrap())).collect()
+        scan(bytes, Some(SECRET)).map(|found| wave(found.unwrap())).collect()
     }
 
     proptest! {
@@ -197,17 +238,32 @@ mod tests {
         }
 
         #[test]
-        fn a_torn_tail_is_not(kept in 0..HEADER_BYTES, zeros in 0..100usize) {
+        fn nothing_inside_a_torn_record_is_believed(
+            version in 0..10u8, is_first: bool, hole in 0..40usize, cut in 1..20usize,
+        ) {
+            let guessed = holding(7, vec![], [0; 8]);
+            let forged = of_version(version, &guessed[HEADER_BYTES + if version < 3 { 8 } else { 0 }..]);
+            let mut torn = holding(2, [vec![1; 40], forged, vec![1; 20]].concat(), SECRET);
+            torn.truncate(torn.len() - cut);
+            torn[..hole].fill(0);
+            let (before, expected) = if is_first { (vec![], vec![]) } else { (record(1), vec![Some(1)]) };
+            prop_assert_eq!(read(&[before, torn].concat()), expected);
+        }
+
+        #[test]
+        fn a_torn_tail_is_not_damage(kept in 0..HEADER_BYTES, zeros in 0..100usize) {
             prop_assert_eq!(read(&[&record(1)[..], &record(2)[..kept], &vec![0; zeros]].concat()), [Some(1)]);
         }
     }
 
     #[test]
     fn a_later_format_is_refused_by_its_number() {
-        let mut bytes = record(1);
-        bytes[3] = 9;
-        let checksum = checksum(&bytes[..8], &bytes[HEADER_BYTES..]);
-        bytes[8..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
-        assert!(matches!(scan(&bytes).next(), Some(Err(StartError::UnknownFormat(9)))));
+        assert!(matches!(scan(&of_version(9, b"new"), None).next(), Some(Err(StartError::UnknownFormat(9)))));
+    }
+
+    #[test]
+    fn damage_in_a_segment_without_secrets_is_found() {
+        let old = |checkpoint| of_version(2, &record(checkpoint)[HEADER_BYTES + 8..]);
+        assert_eq!(read(&[old(1), vec![1; 9], old(3)].concat()), [Some(1), None, Some(3)]);
     }
 }

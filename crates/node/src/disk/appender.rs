@@ -58,6 +58,7 @@ impl Appender {
             }
         }
         open.file.sync_data()?;
+        self.folder.confirm(segment, &open.file)?;
         if bytes.len() > SMALL_APPEND_BYTES_MAX {
             // The log is seldom read, and pages that are given back at once are still warm for the next append.
             let _ = fadvise(&open.file, 0, NonZeroU64::new(open.end), Advice::DontNeed);

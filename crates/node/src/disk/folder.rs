@@ -1,11 +1,13 @@
 //! A node's data folder: one file for each segment, and nothing else.
 
 use bytes::Bytes;
+use rustix::fs::{Advice, fadvise};
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
+use std::num::NonZeroU64;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use wavefront_core::DiskRange;
+use wavefront_core::{DiskRange, Measure};
 
 const SUFFIX: &str = ".segment";
 
@@ -58,12 +60,19 @@ impl Folder {
         self.segments()?.into_iter().map(|segment| Ok((segment, fs::metadata(self.path_of(segment))?.len()))).collect()
     }
 
-    /// The bytes that the segments take, and those that this user may still write beside them.
-    pub fn room(&self) -> io::Result<u64> {
-        let sizes = self.segments()?.into_iter().filter_map(|segment| fs::metadata(self.path_of(segment)).ok());
-        let (used, system) = (sizes.map(|file| file.len()).sum::<u64>(), rustix::fs::fstatvfs(&self.locked)?);
+    pub fn measure(&self) -> io::Result<Measure> {
+        is_at(&self.locked, &self.path)?;
+        let (segments, system) = (self.segments()?, rustix::fs::fstatvfs(&self.locked).ok());
+        let sizes = segments.iter().filter_map(|&segment| fs::metadata(self.path_of(segment)).ok());
+        let used = sizes.map(|file| file.len()).sum::<u64>();
         // Some file systems in user space do not say.
-        (system.f_blocks > 0).then(|| used + system.f_bavail * system.f_frsize).ok_or(ErrorKind::Unsupported.into())
+        let room = system.filter(|it| it.f_blocks > 0).map(|it| used + it.f_bavail * it.f_frsize);
+        Ok(Measure { room, segments })
+    }
+
+    /// Fails unless the next start would find this file as the segment. One that is deleted still takes writes.
+    pub(super) fn confirm(&self, segment: u64, file: &File) -> io::Result<()> {
+        is_at(file, &self.path_of(segment))
     }
 
     /// Syncs first: a process that was killed may have written bytes that the node is about to rely on.
@@ -74,7 +83,12 @@ impl Folder {
 
     pub fn read(&self, range: DiskRange) -> io::Result<Bytes> {
         let mut bytes = vec![0; range.len as usize];
-        File::open(self.path_of(range.segment))?.read_exact_at(&mut bytes, range.offset)?;
+        let file = File::open(self.path_of(range.segment))?;
+        file.read_exact_at(&mut bytes, range.offset)?;
+        // A scrub reads from the start, and the next must see what the device holds.
+        if range.offset == 0 {
+            let _ = fadvise(&file, 0, NonZeroU64::new(range.len), Advice::DontNeed);
+        }
         Ok(bytes.into())
     }
 
@@ -87,6 +101,7 @@ impl Folder {
 
     /// Opens a segment for writing at `offset`, without whatever an unfinished write left beyond it.
     pub(super) fn open_at(&self, segment: u64, offset: u64) -> io::Result<File> {
+        is_at(&self.locked, &self.path)?;
         let file = File::options().write(true).create(offset == 0).mode(0o600).open(self.path_of(segment))?;
         file.set_len(offset)?;
         self.locked.sync_all()?;
@@ -95,6 +110,14 @@ impl Folder {
 
     pub(super) fn path_of(&self, segment: u64) -> PathBuf {
         self.path.join(format!("{segment:012}{SUFFIX}"))
+    }
+}
+
+fn is_at(open: &File, path: &Path) -> io::Result<()> {
+    let (open, found) = (open.metadata()?, fs::metadata(path)?);
+    match (open.dev(), open.ino()) == (found.dev(), found.ino()) {
+        true => Ok(()),
+        false => Err(io::Error::new(ErrorKind::NotFound, "another has taken its place")),
     }
 }
 

@@ -11,10 +11,11 @@ use crate::mailbox::{Mailbox, Message};
 use crate::process::{named, spawn_vital};
 use appender::Appender;
 use bytes::Bytes;
-use std::io;
+use rustix::io::Errno;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
-use wavefront_core::{AnchorWrite, DiskOp, Input};
+use wavefront_core::{AnchorWrite, Chunk, DiskError, DiskFault, DiskOp, Input};
 
 struct Append {
     segment: u64,
@@ -39,9 +40,11 @@ impl Disk {
         let (mut appender, answers) = (Appender::new(folder.clone()), mailbox.clone());
         let appends = serve("disk-append", move |Append { segment, offset, bytes, anchor }| {
             let outcome = appender.append(segment, offset, &bytes);
-            let outcome = outcome.map_err(|error| format!("cannot write segment {segment}: {error}"));
-            let outcome = outcome
-                .and_then(|()| anchors.write(&anchor).map_err(|error| format!("cannot write the anchor: {error}")));
+            let outcome = outcome.map_err(|error| described(&format!("cannot write segment {segment}"), &error));
+            // It may lie on another disk, where no segment's deletion would make room.
+            let of_anchor =
+                |error| DiskError { fault: DiskFault::Other, ..described("cannot write the anchor", &error) };
+            let outcome = outcome.and_then(|()| anchors.write(&anchor).map_err(of_anchor));
             answers.send(Message::Input(Input::Appended(outcome)));
         })?;
         Ok(Self { folder, mailbox, appends, errands: None })
@@ -56,17 +59,19 @@ impl Disk {
             DiskOp::Read { token, ranges } => {
                 let mailbox = self.mailbox.clone();
                 self.run_errand(Box::new(move |folder| {
-                    let read = |range| {
-                        folder.read(range).inspect_err(|error| tracing::warn!(?range, %error, "cannot read")).ok()
+                    let read = |at| {
+                        let bytes = folder.read(at).inspect_err(|error| tracing::warn!(?at, %error, "cannot read"));
+                        Chunk { at, bytes: bytes.map_err(|error| fault_of(&error)) }
                     };
-                    let chunks = ranges.into_iter().map(|range| read(range).unwrap_or_default()).collect();
+                    let chunks = ranges.into_iter().map(read).collect();
                     mailbox.send(Message::Input(Input::Read { token, chunks }));
                 }))
             }
             DiskOp::Measure => {
                 let mailbox = self.mailbox.clone();
                 self.run_errand(Box::new(move |folder| {
-                    mailbox.send(Message::Input(Input::Measured(folder.room().ok())))
+                    let measure = folder.measure().map_err(|error| described("cannot use the data folder", &error));
+                    mailbox.send(Message::Input(Input::Measured(measure)))
                 }))
             }
             DiskOp::Delete { segment } => self.run_errand(Box::new(move |folder| {
@@ -89,6 +94,20 @@ impl Disk {
     }
 }
 
+fn described(what: &str, error: &io::Error) -> DiskError {
+    DiskError { fault: fault_of(error), text: format!("{what}: {error}") }
+}
+
+fn fault_of(error: &io::Error) -> DiskFault {
+    match (error.kind(), Errno::from_io_error(error)) {
+        (ErrorKind::StorageFull | ErrorKind::QuotaExceeded, _) => DiskFault::NoSpace,
+        (ErrorKind::NotFound | ErrorKind::UnexpectedEof, _) => DiskFault::Missing,
+        // The others are how file systems tell of a bad checksum.
+        (_, Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN)) => DiskFault::Device,
+        _ => DiskFault::Other,
+    }
+}
+
 fn serve<T: Send + 'static>(name: &str, work: impl FnMut(T) + Send + 'static) -> io::Result<Sender<T>> {
     let (sender, receiver) = channel();
     spawn_vital(named(name), move || receiver.into_iter().for_each(work))?;
@@ -99,6 +118,8 @@ fn serve<T: Send + 'static>(name: &str, work: impl FnMut(T) + Send + 'static) ->
 mod tests {
     use super::*;
     use crate::mailbox::testing::Reader;
+    use std::fs;
+    use std::path::Path;
     use wavefront_core::DiskRange;
 
     fn append(segment: u64, offset: u64, bytes: &'static [u8]) -> DiskOp {
@@ -118,8 +139,34 @@ mod tests {
         let ranges = vec![DiskRange { segment: 1, offset: 0, len: 3 }, DiskRange { segment: 2, offset: 2, len: 4 }];
         disk.submit(DiskOp::Read { token: 7, ranges }).unwrap();
         let Input::Read { token: 7, chunks } = reader.next_input() else { panic!("not the read") };
-        assert_eq!(chunks, [&b""[..], b"othr"]);
+        let contents: Vec<_> = chunks.into_iter().map(|chunk| chunk.bytes).collect();
+        assert_eq!(contents, [Err(DiskFault::Missing), Ok(Bytes::from("othr"))]);
         assert_eq!(disk.folder.segments().unwrap(), [2]);
+    }
+
+    #[test]
+    fn nothing_is_synced_into_a_file_or_a_folder_that_is_gone() {
+        let harms: [fn(&Path, &Path) -> io::Result<()>; 4] = [
+            |_, file| fs::remove_file(file),
+            |dir, file| fs::copy(file, dir.join("copy")).and_then(|_| fs::rename(dir.join("copy"), file)),
+            |dir, _| fs::remove_dir_all(dir),
+            |dir, _| fs::rename(dir, dir.with_extension("old")).and_then(|()| fs::create_dir(dir)),
+        ];
+        for (harm, has_folder) in harms.into_iter().zip([true, true, false, false]) {
+            let (parent, mut reader) = (tempfile::tempdir().unwrap(), Reader::new());
+            let dir = parent.path().join("data");
+            let mut disk = Disk::new(Folder::lock(&dir).unwrap(), Anchors::default(), reader.mailbox.clone()).unwrap();
+            let file = disk.folder.path_of(1);
+            let mut fault = |operation| match disk.submit(operation).map(|()| reader.next_input()).unwrap() {
+                Input::Appended(Err(error)) | Input::Measured(Err(error)) => Some(error.fault),
+                _ => None,
+            };
+            assert_eq!(fault(append(1, 0, b"one")), None);
+            harm(&dir, &file).unwrap();
+            assert_eq!(fault(append(1, 3, b"two")), Some(DiskFault::Missing));
+            let expected = (!has_folder).then_some(DiskFault::Missing);
+            assert_eq!([append(2, 0, b"new"), DiskOp::Measure].map(fault), [expected; 2]);
+        }
     }
 
     #[test]
@@ -129,7 +176,7 @@ mod tests {
             Disk::new(Folder::lock(dir.path()).unwrap(), Anchors::default(), reader.mailbox.clone()).unwrap();
         std::fs::create_dir(disk.folder.path_of(1)).unwrap();
         disk.submit(append(1, 0, b"lost")).unwrap();
-        assert!(matches!(reader.next_input(), Input::Appended(Err(cause)) if cause.contains("segment 1")));
+        assert!(matches!(reader.next_input(), Input::Appended(Err(cause)) if cause.text.contains("segment 1")));
         disk.submit(append(2, 0, b"kept")).unwrap();
         assert!(matches!(reader.next_input(), Input::Appended(Ok(()))));
     }

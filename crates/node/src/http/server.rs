@@ -28,7 +28,7 @@ use tokio_rustls::TlsAcceptor;
 use wavefront_core::Refusal;
 
 const CONNECTIONS_MAX: usize = 32_768;
-/// Connections past the limit get a refusal, this many at a time. Further ones are just closed.
+/// Connections past the limit get a refusal, at most this many at a time. Further ones are just closed.
 const REFUSALS_MAX: usize = 256;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -77,7 +77,7 @@ impl Server {
 
     fn assign(&self, stream: TcpStream) -> io::Result<()> {
         let open = self.lanes.connections();
-        if open >= self.connections_max + REFUSALS_MAX {
+        if open >= self.connections_max + REFUSALS_MAX.min(self.connections_max / 12) {
             return Ok(());
         }
         let (stream, seat, is_refused) = (stream.into_std()?, self.lanes.seat()?, open >= self.connections_max);

@@ -27,7 +27,7 @@ impl Work for Call {
 
 impl Probe for InReactor {
     fn stuck(&self, _: Option<SignalId>, cause: String) -> Input {
-        Input::Appended(Err(cause))
+        Input::Appended(Err(wavefront_core::DiskError { fault: wavefront_core::DiskFault::Other, text: cause }))
     }
 }
 
@@ -49,7 +49,7 @@ fn watch_until_stuck(workers: &mut Workers<Call>, step_us: Micros) -> (String, u
     for looks in 1..60_000 {
         workers.watch(looks * step_us, &mut inputs).unwrap();
         if let Some(Input::Appended(Err(cause))) = inputs.pop() {
-            return (cause, looks);
+            return (cause.text, looks);
         }
         thread::sleep(Duration::from_millis(1));
     }

@@ -111,24 +111,54 @@ pub enum Action {
     Vouch,
     /// The process dies and comes back with an older copy of its data folder. The machine stays up.
     OldCopy,
+    /// Reads and appends fail, and the disk loses nothing.
+    DiskError,
+    /// Segments are deleted under the running node, which is restarted when the fault ends.
+    RemoveFiles,
 }
 
 impl Action {
-    pub const ALL: [Action; 21] = {
+    pub const ALL: [Action; 23] = {
         use Action::*;
         [
-            Kill, PowerLoss, Wipe, Rollback, Corrupt, Destroy, Replace, Pause, Slow, DiskStall, DiskFull, Partition,
-            Mute, Deafen, Clog, Lossy, Reset, ClockJump, Join, Drain, Vouch,
+            Kill,
+            PowerLoss,
+            Wipe,
+            Rollback,
+            Corrupt,
+            Destroy,
+            Replace,
+            Pause,
+            Slow,
+            DiskStall,
+            DiskFull,
+            Partition,
+            Mute,
+            Deafen,
+            Clog,
+            Lossy,
+            Reset,
+            ClockJump,
+            Join,
+            Drain,
+            Vouch,
+            DiskError,
+            RemoveFiles,
         ]
     };
 
     pub(crate) fn loses_disk(self) -> bool {
-        matches!(self, Self::Wipe | Self::Rollback | Self::OldCopy | Self::Corrupt | Self::Destroy | Self::Replace)
+        self.deceives() || matches!(self, Self::Wipe | Self::Destroy | Self::Replace)
     }
 
     /// Whether the damaged disk can pass for a sound one.
     pub(crate) fn deceives(self) -> bool {
-        matches!(self, Self::Rollback | Self::OldCopy | Self::Corrupt)
+        self.rots() || matches!(self, Self::Rollback | Self::OldCopy)
+    }
+
+    /// Whether the disk is damaged under the running node.
+    pub(crate) fn rots(self) -> bool {
+        matches!(self, Self::Corrupt | Self::RemoveFiles)
     }
 
     pub(crate) fn stops_process(self) -> bool {

@@ -8,7 +8,7 @@ use crate::random::Random;
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use wavefront_core::DiskRange;
 
@@ -29,6 +29,8 @@ pub(crate) struct Disk {
     segments: Segments,
     unfinished: Option<Append>,
     unsynced_deletions: Segments,
+    /// The files that someone else has deleted.
+    removed: BTreeSet<u64>,
     backups: VecDeque<Backup>,
     pub anchors: Anchors,
 }
@@ -57,7 +59,7 @@ impl Disk {
             return Err("it began an append while another was outstanding".into());
         }
         let length = self.segments.get(&segment).map_or(0, |content| content.len());
-        if offset > length as u64 {
+        if offset > length as u64 && !self.removed.contains(&segment) {
             return Err(format!("it appended at {offset} to segment {segment}, which has {length} bytes"));
         }
         self.unfinished = Some(Append { segment, offset: offset as usize, bytes });
@@ -149,6 +151,25 @@ impl Disk {
         content.extend_from_slice(bytes);
     }
 
+    pub fn has(&self, range: DiskRange) -> bool {
+        self.segments.contains_key(&range.segment)
+    }
+
+    pub fn has_lost_open_file(&self) -> bool {
+        self.unfinished.as_ref().is_some_and(|append| append.offset > 0 && !self.segments.contains_key(&append.segment))
+    }
+
+    /// Deletes one file or more behind the node's back.
+    pub fn remove_files(&mut self, random: &mut Random) {
+        let (count, share) = (self.segments.len(), random.random());
+        let sure = random.random_range(0..count.max(1));
+        let ids = self.segments.keys().enumerate().filter(|&(at, _)| at == sure || random.random_bool(share));
+        for id in Vec::from_iter(ids.map(|(_, &id)| id)) {
+            self.segments.remove(&id);
+            self.removed.insert(id);
+        }
+    }
+
     pub fn read(&self, range: &DiskRange) -> Bytes {
         let rest = self.segments.get(&range.segment).and_then(|content| content.get(range.offset as usize..));
         // Files are written ahead with zeros, and those may have completed a torn record when the node started.
@@ -218,7 +239,6 @@ impl Disk {
 mod tests {
     use super::*;
     use crate::random::stream;
-    use std::collections::BTreeSet;
 
     fn disk_with(synced: &'static [u8]) -> Disk {
         let mut disk = Disk::default();

@@ -144,6 +144,7 @@ impl World<'_> {
             }
             Action::Rollback | Action::OldCopy => self.roll_back(fault, node, random),
             Action::Corrupt => self.machines[node].disk.flip_bits(random),
+            Action::RemoveFiles => self.machines[node].disk.remove_files(random),
             Action::Destroy | Action::Replace => self.machines[node].retired = true,
             Action::Reset => self.reset_connections(cut, node),
             Action::Join => self.add_machine(),
@@ -204,7 +205,7 @@ impl World<'_> {
     /// A node cannot know that its disk rots until it restarts, and would help to evict the nodes that keep it in a minority.
     /// A joint roster bears the loss of half of its new side, so then the rot goes on until the roster changes.
     pub(super) fn keep_rot_fair(&mut self, has_roster_changed: bool) {
-        for fault in self.faults.active.iter().filter(|fault| fault.cut.action == Action::Corrupt) {
+        for fault in self.faults.active.iter().filter(|fault| fault.cut.action.rots()) {
             let lost = self.health.lost_against_staying();
             if !self.health.doomed && (lost.is_gt() || (lost.is_eq() && has_roster_changed)) {
                 self.stage.after(0, Due::FaultEnds(fault.id));
@@ -220,7 +221,7 @@ impl World<'_> {
                 .record(Actor::World, Kind::Fault, facts, || format!("END {}: {}", cut.action, names(&cut.nodes)));
             for node in cut.nodes {
                 match cut.action {
-                    Action::Corrupt => self.kill(node),
+                    action if action.rots() => self.kill(node),
                     Action::Replace => self.add_machine(),
                     _ => {}
                 }
@@ -242,7 +243,8 @@ impl World<'_> {
                     Action::Slow => condition.slowed_by = fault.by.or(Some(SLOW_FACTOR)),
                     Action::DiskStall => condition.disk_stalled = true,
                     Action::DiskFull => condition.disk_full = true,
-                    Action::Corrupt => condition.disk_rotten = true,
+                    Action::DiskError => condition.disk_failing = true,
+                    action if action.rots() => condition.disk_rotten = true,
                     Action::ClockJump => jump_s += fault.by.unwrap_or(CLOCK_JUMP_S),
                     action => condition.down |= action.stops_process(),
                 }

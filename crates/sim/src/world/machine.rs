@@ -47,6 +47,7 @@ pub(super) struct Condition {
     pub slowed_by: Option<f64>,
     pub disk_stalled: bool,
     pub disk_full: bool,
+    pub disk_failing: bool,
     pub disk_rotten: bool,
 }
 

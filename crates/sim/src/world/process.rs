@@ -9,12 +9,11 @@ use crate::report::Promise;
 use crate::scenario::{Scenario, node_name};
 use crate::time::{MILLISECOND, Micros, SECOND, from_millis, unix_ms};
 use crate::trace::{Actor, Kind};
-use bytes::Bytes;
 use rand::Rng;
 use std::sync::Arc;
 use wavefront_core::{
-    DiskOp, Event, HubInput, Input, Job, Level, Node, NodeId, Output, Program, Refusal, Reply, RequestId, Settings,
-    describe_packet,
+    Chunk, DiskError, DiskFault, DiskOp, Event, HubInput, Input, Job, Level, Measure, Node, NodeId, Output, Program,
+    Refusal, Reply, RequestId, Settings, describe_packet,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -343,15 +342,21 @@ impl World<'_> {
                 }
             }
             DiskOp::Read { token, ranges } => {
-                let chunks: Vec<Bytes> = ranges.iter().map(|range| machine.disk.read(range)).collect();
-                let size = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+                let read = |at| match machine.disk.has(at) {
+                    _ if machine.condition.disk_failing => Err(DiskFault::Device),
+                    true => Ok(machine.disk.read(&at)),
+                    false => Err(DiskFault::Missing),
+                };
+                let chunks: Vec<_> = ranges.into_iter().map(|at| Chunk { at, bytes: read(at) }).collect();
+                let size = chunks.iter().flat_map(|chunk| &chunk.bytes).map(|bytes| bytes.len() as u64).sum();
                 self.stage.record(actor, Kind::Disk, [token, size], || format!("read: {size} bytes"));
                 let transfer = size / self.scenario.machines.disk_mb_s;
                 self.stage.after(latency + transfer, Due::Input { node, run, input: Input::Read { token, chunks } });
             }
-            DiskOp::Measure if machine.disk.room.is_none() => {}
             DiskOp::Measure => {
-                self.stage.after(latency, Due::Input { node, run, input: Input::Measured(machine.disk.room) })
+                let segments = machine.disk.files().map(|(segment, _)| segment).collect();
+                let input = Input::Measured(Ok(Measure { room: machine.disk.room, segments }));
+                self.stage.after(latency, Due::Input { node, run, input })
             }
             DiskOp::Delete { segment } => {
                 self.stage.record(actor, Kind::Disk, [segment, 0], || format!("delete: segment {segment}"));
@@ -369,18 +374,21 @@ impl World<'_> {
         let outcome = if machine.disk.overflows() {
             self.stage.counters.add("disk_overflowed");
             machine.disk.refuse_append();
-            Err("no space left on device".to_string())
-        } else if machine.condition.disk_full {
+            Err(DiskFault::NoSpace)
+        } else if machine.disk.has_lost_open_file() {
+            machine.disk.refuse_append();
+            Err(DiskFault::Missing)
+        } else if machine.condition.disk_full || machine.condition.disk_failing {
             machine.disk.anchors.on_failed();
             machine.disk.abort_append(&mut self.random);
-            Err("no space left on device".to_string())
+            Err(if machine.condition.disk_full { DiskFault::NoSpace } else { DiskFault::Device })
         } else {
             machine.disk.finish_append();
             Ok(())
         };
         self.stage
             .record(Actor::Node(node), Kind::Disk, [outcome.is_ok().into(), 1], || format!("synced: {outcome:?}"));
-        self.deliver(node, Input::Appended(outcome));
+        self.deliver(node, Input::Appended(outcome.map_err(|fault| DiskError { fault, text: format!("{fault:?}") })));
     }
 
     /// Runs the job at once, and reports it when a worker would have finished it.

@@ -4,7 +4,7 @@
 //! Only after that does it delete unasked. See `journal/small-disks.md`.
 
 use super::Store;
-use crate::context::{Context, DiskOp, Output};
+use crate::context::{Context, DiskError, DiskFault, DiskOp, Measure, Output};
 use crate::protocol::message::DiskReport;
 use crate::protocol::view::Marks;
 use crate::types::timeout::{BEHIND, LASTING_US, REVIEW_US};
@@ -25,6 +25,8 @@ pub(super) struct Budget {
     room: Option<u64>,
     /// `Micros::MAX` while a measure is under way.
     measure_due_us: Micros,
+    /// The newest segment with a record as that measure began.
+    measured_segment: Option<u64>,
     /// What the recent waves took together.
     recent_bytes: Option<u64>,
     /// What is older than the latest checkpoint and kept for its blobs. That is state, and not history.
@@ -83,15 +85,26 @@ impl Budget {
 }
 
 impl Store {
-    pub fn on_measured(&mut self, cx: &Context, room: Option<u64>) {
-        // Other programs may fill the disk too.
-        (self.budget.room, self.budget.measure_due_us) = (room.or(self.budget.room), cx.mono_us() + REVIEW_US);
+    /// Other programs may fill the disk too, or delete from it.
+    pub fn on_measured(&mut self, cx: &mut Context, measure: Result<Measure, DiskError>) {
+        self.budget.measure_due_us = cx.mono_us() + REVIEW_US;
+        match measure {
+            Ok(Measure { room, segments }) => {
+                self.budget.room = room.or(self.budget.room);
+                self.budget.measured_segment.into_iter().for_each(|newest| self.on_listed(cx, newest, &segments));
+            }
+            Err(DiskError { fault: DiskFault::Missing, text }) => cx.output(Output::Halt(Err(format!(
+                "{text}: start the node again, and it gets its share back from the others"
+            )))),
+            Err(_) => {}
+        }
     }
 
     /// Deletes what the history on offer does not need, and what there is no room for.
     pub fn trim(&mut self, cx: &mut Context, Marks { history, kept, .. }: Marks) {
         if cx.mono_us() >= self.budget.measure_due_us {
-            self.budget.measure_due_us = Micros::MAX;
+            (self.budget.measure_due_us, self.budget.measured_segment) =
+                (Micros::MAX, self.state.index.newest_segment());
             cx.output(Output::Disk(DiskOp::Measure));
         }
         let pinned = self.state.index.bytes_after(self.state.floor);
@@ -120,9 +133,11 @@ impl Store {
     /// Drops the queued fragments if they would take the disk's last room. That is kept for the record of a later
     /// checkpoint, without which nothing could be deleted.
     pub(super) fn keep_reserve(&mut self, cx: &mut Context) {
-        let Some(room) = self.budget.room.filter(|_| self.queue_bytes > 0) else { return };
+        if self.queue_bytes == 0 {
+            return;
+        }
         let bytes = self.queue_bytes as u64;
-        self.budget.refused_bytes = if self.state.index.bytes() + bytes > room / 16 * 15 { bytes } else { 0 };
+        self.budget.refused_bytes = if self.has_room_for(bytes) { 0 } else { bytes };
         if self.budget.refused_bytes > 0 {
             self.budget.headroom += bytes;
             self.on_failure(cx, "it has no room");
@@ -131,11 +146,15 @@ impl Store {
         }
     }
 
+    pub(super) fn has_room_for(&self, bytes: u64) -> bool {
+        self.budget.room.is_none_or(|room| self.state.index.bytes() + bytes <= room / 16 * 15)
+    }
+
     pub(super) fn must_record_checkpoint(&self) -> bool {
         self.budget.refused_bytes > 0 && self.synced.floor < self.state.floor
     }
 
-    /// Old history shares its segments with new waves, and so cannot be deleted before the next checkpoint.
+    /// A small refill shares its segment with new waves, and so cannot be deleted before the next checkpoint.
     pub(super) fn admits_refill(&mut self, cx: &Context) -> bool {
         let pinned = self.state.index.bytes_after(self.synced.checkpoint) + self.queue_bytes as u64;
         let has_room = pinned < self.budget.limit(cx).saturating_sub(self.budget.state_bytes) / 2;
@@ -145,8 +164,11 @@ impl Store {
         has_room
     }
 
-    /// Most failures pass, or have other causes, and may strike all nodes at once. So history is the last thing to go.
-    pub(super) fn shed(&mut self, cx: &mut Context) {
+    /// A lack of room may pass, and may strike all nodes at once. So history is the last thing to go.
+    pub(super) fn shed(&mut self, cx: &mut Context, fault: DiskFault) {
+        if fault != DiskFault::NoSpace {
+            return self.budget.shed_due_us = Some(cx.mono_us() + LASTING_US);
+        }
         // It may be full in a way that no measure shows.
         let due_us = *self.budget.shed_due_us.get_or_insert(cx.mono_us() + LASTING_US);
         if std::mem::take(&mut self.budget.shedding_helps) || cx.mono_us() >= due_us {
@@ -164,6 +186,7 @@ impl Store {
         let (segment, last_wave) = self.state.index.drop_segment(through.min(self.synced.floor), newest)?;
         cx.output(Output::Disk(DiskOp::Delete { segment }));
         self.state.blob_index.forget(segment);
+        self.state.scrub.forget(segment);
         cx.debug("segment_deleted", String::new());
         self.budget.dropped = self.budget.dropped.max((last_wave, room));
         Some(last_wave)

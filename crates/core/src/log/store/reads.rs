@@ -1,9 +1,9 @@
 //! Serves old fragments from the disk to whoever fetches them.
 
 use super::Store;
-use crate::context::{Context, DiskOp, DiskRange, Output};
+use crate::context::{Chunk, Context, DiskOp, DiskRange, Output};
 use crate::protocol::message::Message;
-use crate::store::record::{self, Found};
+use crate::store::record;
 use crate::types::{NodeId, Wave};
 use bytes::Bytes;
 
@@ -17,7 +17,6 @@ pub(super) struct Reading {
     token: u64,
     first: Wave,
     last: Wave,
-    ranges: Vec<DiskRange>,
 }
 
 impl Store {
@@ -25,31 +24,54 @@ impl Store {
         if self.reads.len() < READS_MAX {
             let bytes_max = (ALL_READS_BYTES_MAX / asked.max(1) as u64).min(READ_BYTES_MAX);
             let (read, ranges) = (cx.token(), self.state.index.locate(first, last, bytes_max));
-            self.reads.insert(read, Reading { asker, token, first, last, ranges: ranges.clone() });
+            self.reads.insert(read, Reading { asker, token, first, last });
             match ranges.is_empty() {
-                true => self.on_read(cx, read, &[]),
+                true => self.on_read(cx, read, vec![]),
                 false => cx.output(Output::Disk(DiskOp::Read { token: read, ranges })),
             }
         }
     }
 
-    pub fn on_read(&mut self, cx: &mut Context, read: u64, chunks: &[Bytes]) {
-        self.on_scrub_read(cx, read, chunks);
-        let Some(Reading { asker, token, first, last, ranges }) = self.reads.remove(&read) else { return };
-        let mut fragments = vec![];
-        for (at, chunk) in ranges.into_iter().zip(chunks) {
-            let mut intact = 0;
-            for found in record::scan(chunk) {
-                let Ok(Found::Record(range, record)) = found else { continue };
-                intact += range.len() as u64;
-                fragments
-                    .extend(record.fragments.into_iter().filter(|fragment| (first..=last).contains(&fragment.wave)));
+    pub fn on_read(&mut self, cx: &mut Context, read: u64, chunks: Vec<Chunk>) {
+        if self.on_scrub_read(cx, read, &chunks) {
+            return;
+        }
+        let scrub = &mut self.state.scrub;
+        let content = |Chunk { at, bytes }| match bytes {
+            Ok(bytes) => Some((at, bytes)),
+            Err(fault) if scrub.is_lost(cx, at.segment, fault) => Some((at, Bytes::new())),
+            Err(_) => {
+                scrub.suspect(cx, at.segment);
+                None
             }
-            // What has rotted becomes a gap, which the leader fills.
-            if intact < at.len && self.state.index.mark_damaged(at) {
-                cx.warn("history_rotted", format!("segment {} is damaged after byte {}", at.segment, at.offset));
+        };
+        // An answer would say that the disk has nothing more, and history is given up on that word. The asker tries again.
+        let contents: Option<Vec<_>> = Vec::from_iter(chunks.into_iter().map(content)).into_iter().collect();
+        let damaged = match self.reads.remove(&read) {
+            Some(reading) => contents.map_or(vec![], |contents| self.answer(cx, reading, contents)),
+            None => self.state.blob_index.on_read(cx, read, contents, self.state.secret),
+        };
+        for segment in damaged {
+            if !self.state.scrub.is_damaged(segment) {
+                self.state.scrub.suspect(cx, segment);
             }
         }
-        cx.send(asker, Message::Fetched { token, fragments });
+    }
+
+    /// Gives the segments that it found damaged.
+    fn answer(&mut self, cx: &mut Context, reading: Reading, contents: Vec<(DiskRange, Bytes)>) -> Vec<u64> {
+        let (mut fragments, mut damaged) = (vec![], vec![]);
+        for (at, bytes) in contents {
+            let (records, is_whole) = record::intact(&bytes, at.len, self.state.secret);
+            let all = records.into_iter().flat_map(|record| record.fragments);
+            fragments.extend(all.filter(|fragment| (reading.first..=reading.last).contains(&fragment.wave)));
+            // What has rotted becomes a gap, which the leader fills.
+            if !is_whole && self.state.index.mark_damaged(at) {
+                cx.warn("history_rotted", format!("segment {} is damaged after byte {}", at.segment, at.offset));
+                damaged.push(at.segment);
+            }
+        }
+        cx.send(reading.asker, Message::Fetched { token: reading.token, fragments });
+        damaged
     }
 }

@@ -1,11 +1,11 @@
 //! What is on a node's disk, as far as it is kept in memory. It is rebuilt from the segments at each start.
 
-use super::summary::Scrub;
+use super::scrub::Scrub;
 use crate::context::DiskRange;
 use crate::log::anchor::Anchors;
 use crate::log::index::{Entry, Index};
 use crate::protocol::fragment::Fragment;
-use crate::store::record::{self, Found, Record};
+use crate::store::record::{self, Found, Record, Secret};
 use crate::store::{BlobIndex, Inventory};
 use crate::types::roster::{Roster, Standing};
 use crate::types::{NodeId, StartError, Term, Wave};
@@ -36,6 +36,8 @@ pub struct Stored {
     pub(super) inventory: Inventory,
     /// The segment that the next record goes to.
     pub(super) segment: u64,
+    /// That of the newest segment that has one.
+    pub(super) secret: Option<Secret>,
     pub(super) anchors: Anchors,
     pub(super) scrub: Scrub,
     /// The roster in the folder, if the anchors show it to be outgrown.
@@ -52,7 +54,7 @@ impl Stored {
     pub(crate) fn load(&mut self, segment: u64, bytes: Bytes) -> Result<(), StartError> {
         self.segment = segment + 1;
         self.index.add_file(segment, bytes.len() as u64);
-        for found in record::scan(&bytes) {
+        for found in record::scan(&bytes, self.secret) {
             let Found::Record(range, record) = found? else {
                 (self.damage_through, self.returns) = (Wave::MAX, BTreeMap::new());
                 continue;
@@ -66,6 +68,7 @@ impl Stored {
                 self.damage_through = fragment.wave;
             }
             let at = DiskRange { segment, offset: range.start as u64, len: range.len() as u64 };
+            self.secret = record::secret_of(&bytes[range.clone()]);
             self.anchors.on_loaded(at, &record, &bytes[range]);
             self.take_stock(at, &record);
             self.take_standing(&record);
@@ -102,6 +105,10 @@ impl Stored {
         }
         self.index.add(at, record.fragments.iter().map(|fragment| Entry::of(fragment, &self.inventory)).collect());
         self.index.keep(at.segment, self.blob_index.note(at, record));
+        self.anchors.seal(at.segment).into_iter().for_each(|seal| self.scrub.on_sealed(at.segment, seal));
+        if at.offset == 0 {
+            self.scrub.on_begun(at.segment, record.checkpoint);
+        }
     }
 
     pub(super) fn remember(&mut self, fragment: Fragment) {

@@ -1,0 +1,253 @@
+//! Finds the segments that have rotted or are gone. What they held becomes a gap, which the leader fills.
+//!
+//! A node first reads what its start has skipped, as fast as it can. Then it goes round all segments slowly, for as
+//! long as it runs. A segment goes first if a read of it has met trouble.
+
+use super::{Store, Stored};
+use crate::context::job::{JobId, Task};
+use crate::context::{Chunk, Context, DiskFault, DiskOp, DiskRange, Output};
+use crate::log::anchor::Seal;
+use crate::protocol::view::Marks;
+use crate::types::timeout::{LASTING_US, REVIEW_US};
+use crate::types::{Micros, Progress, Wave};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What is read at a time, unless a segment has more.
+const SCRUBBED_BYTES_MAX: u64 = 16 << 20;
+const ROUND_BYTES_PER_US: u64 = 1;
+/// What the device has failed to read for this long is taken for lost. Until then no fetch is told so.
+const GIVEN_UP_US: Micros = 600_000_000;
+
+#[derive(Default)]
+pub struct Scrub {
+    seals: BTreeMap<u64, Seal>,
+    /// The checkpoint that was known as each segment began.
+    checkpoints: BTreeMap<u64, Wave>,
+    skipped: BTreeSet<u64>,
+    /// The start found less of these than their summaries say. They may have been deleted.
+    pub(super) vanished: BTreeMap<u64, Seal>,
+    /// Each with when it was last tried.
+    suspects: BTreeMap<u64, Micros>,
+    /// Since when the device has failed each scrub of these.
+    failing: BTreeMap<u64, Micros>,
+    damaged: BTreeSet<u64>,
+    /// The round goes on at this segment.
+    cursor: u64,
+    due_us: Micros,
+    has_yielded: bool,
+    step: Step,
+    /// A checkpoint with this floor needs nothing that has rotted.
+    pub wanted_floor: Wave,
+    /// A gap up to this wave may come from damage.
+    pub(super) doubted_through: Wave,
+}
+
+#[derive(Default)]
+enum Step {
+    #[default]
+    Idle,
+    /// The seals are those of the time of the read, as the newest segment grows.
+    Reading(u64, Vec<Seal>),
+    Checking(JobId),
+}
+
+/// A job: gives each segment with whether it is as it was sealed.
+pub struct CheckSegments(Vec<(u64, Seal, Bytes)>);
+
+impl Task for CheckSegments {
+    type Outcome = Vec<(u64, bool)>;
+
+    fn run(self, _: &Progress, work_ns: &mut u64) -> Self::Outcome {
+        *work_ns += self.0.iter().map(|(.., bytes)| bytes.len() as u64 / 4).sum::<u64>();
+        self.0.into_iter().map(|(id, seal, bytes)| (id, seal.is_of(&bytes))).collect()
+    }
+}
+
+impl Scrub {
+    pub(super) fn on_begun(&mut self, segment: u64, checkpoint: Wave) {
+        self.checkpoints.insert(segment, checkpoint);
+    }
+
+    pub(super) fn on_sealed(&mut self, segment: u64, seal: Seal) {
+        self.seals.insert(segment, seal);
+    }
+
+    pub(super) fn on_skipped(&mut self, segment: u64, seal: Seal) {
+        self.on_sealed(segment, seal);
+        self.skipped.insert(segment);
+    }
+
+    pub(super) fn forget(&mut self, segment: u64) {
+        self.seals.remove(&segment);
+        self.checkpoints.remove(&segment);
+        self.skipped.remove(&segment);
+        self.suspects.remove(&segment);
+        self.failing.remove(&segment);
+        self.damaged.remove(&segment);
+    }
+
+    pub(super) fn is_damaged(&self, segment: u64) -> bool {
+        self.damaged.contains(&segment)
+    }
+
+    pub(super) fn suspect(&mut self, cx: &Context, segment: u64) {
+        if self.seals.contains_key(&segment) && !self.suspects.contains_key(&segment) {
+            self.suspects.insert(segment, 0);
+            self.due_us = self.due_us.min(cx.mono_us() + REVIEW_US);
+        }
+    }
+
+    /// Whether what could not be read is lost, and not only out of reach.
+    pub(super) fn is_lost(&self, cx: &Context, segment: u64, fault: DiskFault) -> bool {
+        let is_given_up = || self.failing.get(&segment).is_some_and(|&since_us| cx.since(since_us) > GIVEN_UP_US);
+        fault == DiskFault::Missing || (fault == DiskFault::Device && is_given_up())
+    }
+
+    /// The segments to read next.
+    fn choose(&mut self, now_us: Micros) -> Vec<u64> {
+        let mut bytes = 0;
+        let mut fits = |id: &u64| {
+            let is_first = bytes == 0;
+            bytes += self.seals[id].end;
+            is_first || bytes <= SCRUBBED_BYTES_MAX
+        };
+        if !self.skipped.is_empty() {
+            return self.skipped.iter().rev().copied().take_while(&mut fits).collect();
+        }
+        let (chosen, rest_us) = match self.suspects.iter_mut().min_by_key(|(_, tried_us)| **tried_us) {
+            Some((&id, tried_us)) => {
+                *tried_us = now_us;
+                (vec![id], REVIEW_US)
+            }
+            None => {
+                let sound = self.seals.range(self.cursor..).map(|(&id, _)| id).filter(|id| !self.damaged.contains(id));
+                let chosen: Vec<u64> = sound.take_while(&mut fits).collect();
+                self.cursor = chosen.last().filter(|_| bytes > SCRUBBED_BYTES_MAX).map_or(0, |last| last + 1);
+                (chosen, if self.cursor == 0 { LASTING_US } else { 0 })
+            }
+        };
+        let bytes: u64 = chosen.iter().map(|id| self.seals[id].end).sum();
+        self.due_us = now_us + rest_us.max(bytes / ROUND_BYTES_PER_US);
+        chosen
+    }
+}
+
+impl Store {
+    pub fn scrub(&mut self, cx: &mut Context, marks: Marks) {
+        // A new leader soon learns how much history its predecessors let go of.
+        if marks.saved > 0 && (marks.history >= self.state.expired_through || cx.since(cx.started_us) > LASTING_US) {
+            for (id, seal) in std::mem::take(&mut self.state.scrub.vanished) {
+                if seal.last_wave > marks.kept {
+                    self.state.give_up(cx, id, seal, "is gone, or its end is");
+                }
+            }
+        }
+        let Stored { scrub, blob_index, .. } = &mut self.state;
+        if !matches!(scrub.step, Step::Idle) || cx.mono_us() < scrub.due_us {
+            return;
+        }
+        // Those who fetch blobs get every other turn.
+        scrub.has_yielded = blob_index.take_was_read() && !scrub.has_yielded;
+        let ids = if scrub.has_yielded { vec![] } else { scrub.choose(cx.mono_us()) };
+        if !ids.is_empty() {
+            let (token, whole) =
+                (cx.token(), |&segment| DiskRange { segment, offset: 0, len: scrub.seals[&segment].end });
+            cx.output(Output::Disk(DiskOp::Read { token, ranges: ids.iter().map(whole).collect() }));
+            scrub.step = Step::Reading(token, ids.iter().map(|id| scrub.seals[id]).collect());
+        }
+    }
+
+    /// Returns whether the read was the scrub's.
+    pub(super) fn on_scrub_read(&mut self, cx: &mut Context, read: u64, chunks: &[Chunk]) -> bool {
+        let seals = match &mut self.state.scrub.step {
+            Step::Reading(token, seals) if *token == read => std::mem::take(seals),
+            _ => return false,
+        };
+        let mut contents = vec![];
+        for (seal, Chunk { at, bytes }) in seals.into_iter().zip(chunks) {
+            match bytes {
+                _ if !self.state.scrub.seals.contains_key(&at.segment) => {}
+                Ok(bytes) => contents.push((at.segment, seal, bytes.clone())),
+                Err(DiskFault::Missing) => contents.push((at.segment, seal, Bytes::new())),
+                Err(fault) => self.on_unreadable(cx, at.segment, *fault),
+            }
+        }
+        self.state.scrub.step = Step::Checking(cx.work(CheckSegments(contents)));
+        true
+    }
+
+    /// A copy from the others does no harm if the error passes after all.
+    fn on_unreadable(&mut self, cx: &mut Context, id: u64, fault: DiskFault) {
+        let scrub = &mut self.state.scrub;
+        scrub.due_us = scrub.due_us.max(cx.mono_us() + REVIEW_US);
+        scrub.suspects.entry(id).or_insert(cx.mono_us());
+        if scrub.is_lost(cx, id, fault) {
+            scrub.suspects.remove(&id);
+        } else if fault == DiskFault::Device && cx.since(*scrub.failing.entry(id).or_insert(cx.mono_us())) > LASTING_US
+        {
+            self.state.on_damaged(cx, id, "cannot be read");
+        }
+    }
+
+    pub fn on_scrubbed(&mut self, cx: &mut Context, job: JobId, verdicts: Vec<(u64, bool)>) {
+        if !matches!(self.state.scrub.step, Step::Checking(own) if own == job) {
+            return;
+        }
+        self.state.scrub.step = Step::Idle;
+        for (id, is_intact) in verdicts {
+            let scrub = &mut self.state.scrub;
+            scrub.skipped.remove(&id);
+            scrub.suspects.remove(&id);
+            scrub.failing.remove(&id);
+            if !is_intact {
+                self.state.on_damaged(cx, id, "is damaged");
+            }
+        }
+    }
+
+    /// Takes the files that the folder had at a time when no segment after `newest` had a record.
+    pub(super) fn on_listed(&mut self, cx: &mut Context, newest: u64, files: &[u64]) {
+        let known = self.state.scrub.seals.range(..=newest).map(|(&id, _)| id);
+        for id in Vec::from_iter(known.filter(|id| files.binary_search(id).is_err())) {
+            self.state.on_damaged(cx, id, "is gone");
+        }
+    }
+
+    /// Whether it is known to have all that it has synced of the latest checkpoint's blobs, and to know its gaps.
+    pub fn is_scrubbed(&self) -> bool {
+        let scrub = &self.state.scrub;
+        scrub.skipped.is_empty() && scrub.vanished.is_empty() && scrub.wanted_floor <= self.synced.floor
+    }
+
+    /// A gap up to this wave may be of what the disk once had. Later ones are only of fragments that never came.
+    pub fn doubted_through(&self) -> Wave {
+        self.state.scrub.doubted_through
+    }
+}
+
+impl Stored {
+    fn on_damaged(&mut self, cx: &mut Context, id: u64, how: &str) {
+        self.scrub.skipped.remove(&id);
+        if let Some(&seal) = self.scrub.seals.get(&id).filter(|_| self.scrub.damaged.insert(id)) {
+            self.give_up(cx, id, seal, how);
+        }
+    }
+
+    fn give_up(&mut self, cx: &mut Context, id: u64, seal: Seal, how: &str) {
+        cx.warn("history_rotted", format!("segment {id} {how}"));
+        // A blob is repaired with the block that names it. That may just have overtaken it, or come at any time
+        // until a later checkpoint.
+        let past = self.scrub.checkpoints.range(id + 1..).find(|(_, checkpoint)| **checkpoint >= seal.last_wave);
+        let first = self.index.latest_before(id).unwrap_or(id);
+        self.index.mark_segments_damaged(first..=past.map_or(u64::MAX, |(&past, _)| past));
+        if seal.last_wave > self.checkpoint {
+            self.inventory.forget_blobs();
+        }
+        let newest = self.tail.last_key_value().map_or(self.checkpoint, |(&wave, _)| wave);
+        self.scrub.doubted_through = newest;
+        if seal.last_wave > self.floor {
+            self.scrub.wanted_floor = newest + 1;
+        }
+    }
+}
