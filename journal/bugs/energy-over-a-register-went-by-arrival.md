@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `long_series_end_alike_in_any_order`, and `tests/finds/readings/any_order.py` with `TWICE=1`.
+**Tests.** `long_series_end_alike_in_any_order`, and `tests/finds/readings/any_order.py`.

@@ -7,6 +7,7 @@ use crate::runner::{Call, Outcome, Runner};
 use crate::zones::{Atlas, Zones};
 use crate::{Graph, Kinds, Merge, RuleSet, SignalId, Value};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A signal and all upstream of it, each after its inputs.
@@ -54,7 +55,8 @@ impl Formula {
     /// `None` unless the signal is a source with readings, or stateless over such sources.
     pub fn of(graph: &Graph, signal: SignalId) -> Option<Self> {
         let mut formula = Self(Vec::new(), graph.rule_set());
-        (graph.is_source(signal) || graph.passing(signal).sources).then(|| formula.add(graph, signal))??;
+        (graph.is_source(signal) || graph.passing(signal).sources)
+            .then(|| formula.add(graph, signal, &mut BTreeMap::new()))??;
         Some(formula)
     }
 
@@ -62,15 +64,20 @@ impl Formula {
         Self(vec![(name.to_owned(), Term::Source(SignalId(0), Leaf::new(name, setup)))], RuleSet::NEWEST)
     }
 
-    fn add(&mut self, graph: &Graph, id: SignalId) -> Option<u32> {
+    fn add(&mut self, graph: &Graph, id: SignalId, places: &mut BTreeMap<SignalId, u32>) -> Option<u32> {
+        // By rule set two, a signal has a place for each path to it.
+        if let Some(&place) = places.get(&id).filter(|_| self.1 > RuleSet::Two) {
+            return Some(place);
+        }
         let term = if graph.is_source(id) {
             let setup = Some(graph.source_setup(id)).filter(|setup| setup.merge != Merge::Sum)?;
             Term::Source(id, Leaf::new(graph.name(id), setup))
         } else {
-            let inputs = graph.inputs(id).iter().map(|&input| self.add(graph, input)).collect::<Option<_>>()?;
+            let inputs = graph.inputs(id).iter().map(|&input| self.add(graph, input, places)).collect::<Option<_>>()?;
             Term::Reactor(graph.setup(id).clone(), inputs)
         };
         self.0.push((graph.name(id).to_owned(), term));
+        places.insert(id, self.0.len() as u32 - 1);
         Some(self.0.len() as u32 - 1)
     }
 
@@ -102,6 +109,11 @@ impl Formula {
     /// The signal itself, if it is a source.
     pub fn only_leaf(&self) -> Option<&Leaf> {
         self.leaves().next().filter(|_| self.0.len() == 1)
+    }
+
+    /// Whether it has only standard kinds. Of those, only a `tariff` goes by the time, and that by the minute.
+    pub fn is_standard(&self, kinds: &Kinds) -> bool {
+        self.0.iter().all(|(_, term)| !matches!(term, Term::Reactor(setup, _) if !kinds.is_standard(&setup.kind.name)))
     }
 
     /// Runs each reactor afresh, at that time and with no updates.

@@ -76,7 +76,7 @@ impl Instance {
             runner,
             board,
             roles,
-            passing: Passing { own: true, sources: false },
+            passing: Passing { own: true, sources: false, dates: true },
             passed: Vec::new(),
             input_names,
             slots,

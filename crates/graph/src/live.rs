@@ -228,6 +228,11 @@ pub(crate) fn as_int(value: &Value) -> i64 {
 
 pub(crate) trait SlotNames {
     fn name(&self, slot: u32) -> &str;
+
+    /// That of a source, where there is a graph to tell.
+    fn initial(&self, _slot: u32) -> Option<&Value> {
+        None
+    }
 }
 
 /// A reactor's inputs, or a run of them, without their types.
@@ -248,12 +253,18 @@ impl Wires<'_> {
     /// Copies the changes of the sources upstream, each marked with its source.
     #[inline(never)]
     pub(crate) fn pass_sources(&self, passed: &mut Vec<Change<Value>>) {
-        for slot in self.changed.iter().map(|&edge| self.slots[(edge - self.first_edge) as usize]) {
+        // By source: the input by which it came first. Any other brings the same changes.
+        let mut first_edges = BTreeMap::new();
+        for &edge in self.changed {
+            let slot = self.slots[(edge - self.first_edge) as usize];
             let signal = &self.board.signals[slot as usize];
             let own = signal.role.is_source().then(|| crate::formula::name_hash(self.names.name(slot)));
-            let marked =
-                |change: &Change<Value>| Some(Change { origin: Some(change.origin.or(own)?), ..change.clone() });
-            passed.extend(self.board.logged(signal).filter_map(marked));
+            passed.extend(self.board.logged(signal).filter_map(|change| {
+                let origin = change.origin.or(own)?;
+                let is_first =
+                    self.board.rule_set == crate::RuleSet::Two || *first_edges.entry(origin).or_insert(edge) == edge;
+                is_first.then(|| Change { origin: Some(origin), ..change.clone() })
+            }));
         }
     }
 

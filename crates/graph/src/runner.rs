@@ -326,9 +326,9 @@ impl Runner {
         Some(self.body.as_ref().ok()?.keys()?.snapshot(shown, keys))
     }
 
-    /// If its inputs or params are not those of its last run.
-    pub fn outdated_history(&mut self) -> Option<&mut History> {
-        self.body.as_mut().ok().filter(|_| self.wiring != self.wiring_seen)?.history()
+    /// With whether its inputs or params are other than those of its last run.
+    pub fn history(&mut self) -> Option<(&mut History, bool)> {
+        Some((self.body.as_mut().ok()?.history()?, self.wiring != self.wiring_seen))
     }
 
     pub fn wake_ms(&self) -> Option<u64> {

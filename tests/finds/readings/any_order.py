@@ -3,7 +3,6 @@
 reads them must end alike. It needs no evaluator, so it covers doubted dials, any floats and the ends of 64 bits.
 
 Needs Python 3.9+. Usage: SCRIPT PROGRAM [FIRST_SEED [SEEDS]]. Exits 1 on a difference.
-With TWICE=1 an `energy` reads a `register`, which does differ in about one seed of five.
 """
 
 from lib import *
@@ -27,7 +26,7 @@ def run(seed):
         add("price", "linear", ["p0", "p1"], weights=[3, -1], divisor=2)
         add("register", "register", ["m0", "m1"], **({"rollover": rollover} if rollover else {}))
         add("energy", "energy", ["m0", "m1"], gap_ms=HOUR // 2)
-        add("twice", "energy", ["register"] if os.environ.get("TWICE") else ["m1"])
+        add("twice", "energy", ["register"])
         for name in ("m0", "register", "energy", "twice"):
             for it in ("total", "count", "peak", "total_by_key"):
                 add(f"{name}/{it}", it, [name])

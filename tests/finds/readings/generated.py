@@ -3,7 +3,7 @@
 wave's frame, some past reads, the statements and the counts of set-aside readings with model.py.
 
 Needs Python 3.9+ with time zones, and faketime. Usage: SCRIPT PROGRAM [FIRST_SEED [SEEDS]]. Exits 1 on a difference.
-Without STRICT=1 it excuses what float_sum_of_bills_loses_growth.py shows. KEEP=FOLDER saves a run that differs.
+KEEP=FOLDER saves a run that differs.
 """
 
 from collections import defaultdict
@@ -219,19 +219,6 @@ def run(seed):
     cluster.close()
 
     model, wrong = Model(graph), {}
-    # float_sum_of_bills_loses_growth.py shows these.
-    excused = {
-        it["name"]
-        for it in graph["reactors"]
-        if it["kind"] in ("so_far", "close")
-        and not os.environ.get("STRICT")
-        and model.is_float[it["name"]]
-        and model.value[it["inputs"][0]] == ERROR
-        and (total := model.reactors.get(it["inputs"][0]))
-        and any(
-            name in model.reactors and model.value[name] == ERROR for name in total["inputs"][total["kind"] == "bill" :]
-        )
-    }
     seen = {name: {} if isinstance(value, dict) else value for name, value in model.value.items()}
     keys = defaultdict(dict)
     for wave, frame in enumerate(frames, 1):
@@ -262,7 +249,6 @@ def run(seed):
                 frames[0]["time_ms"],
             ):
                 wrong.setdefault(name, f"wrong bounds: {got[end]}")
-    wrong = {name: it for name, it in wrong.items() if name not in excused}
     counts = {it["name"]: it["count"] for it in aside["signals"]}
     if counts != {name: count for name, count in model.aside.items() if count}:
         wrong["set aside"] = f"expected {dict(model.aside)}, got {counts}"

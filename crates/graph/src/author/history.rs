@@ -121,6 +121,27 @@ impl History {
         changes.iter().for_each(|change| past.recall(leaf, change, room));
     }
 
+    /// Whether it began after the source did, as in a folder of format 1, and cannot tell the source's value without it.
+    pub(crate) fn has_missed(&self, leaf: &Leaf) -> bool {
+        let knows = |past: &Past| {
+            past.whole.contains(&leaf.name_hash) || (leaf.merge == Merge::Last && past.keys_of(leaf).next().is_some())
+        };
+        !self.past.as_deref().is_some_and(knows)
+    }
+
+    /// Takes what the source remembers of the keys that it has not followed.
+    pub(crate) fn catch_up(&mut self, formula: &Formula, leaf: &Leaf, mut changes: Vec<Change<Value>>, room: usize) {
+        if self.is_blank() {
+            self.past().eras.present = Some(formula.definition());
+        }
+        let readings = &mut self.past().readings;
+        changes.retain(|change| !readings.contains_key(&(leaf.name_hash, change.key)));
+        for (_, Series(followed)) in readings.range_mut((leaf.name_hash, 0)..=(leaf.name_hash, u64::MAX)) {
+            followed.note_forgotten(followed.oldest().unwrap_or(0));
+        }
+        self.recall(leaf, &changes, room);
+    }
+
     fn past(&mut self) -> &mut Past {
         let new = || Box::new(Past { waves: std::mem::take(&mut self.tape).into_series(), ..Past::default() });
         self.past.get_or_insert_with(new)
@@ -165,6 +186,14 @@ impl History {
             .then(|| self.at_wave(input, wave.time_ms(), wave.clock_ms()))
             .flatten()
             .unwrap_or_else(|| input.value())
+    }
+
+    /// Up to which later time the value stays for sure, as long as the clocks show the same minute.
+    pub(crate) fn steady_until<T: Data>(&mut self, input: &InputView<T, OverTime>, at_ms: u64) -> u64 {
+        let era = self.past().eras.at(at_ms);
+        let formula = era.map_or(input.formula(), |era| era.formula(input.tuner()));
+        let is_standard = formula.is_none_or(|it| input.tuner().is_some_and(|tuner| it.is_standard(&tuner.kinds)));
+        if is_standard { self.next_change(at_ms).unwrap_or(u64::MAX) } else { at_ms + 1 }
     }
 
     /// The first later time at which something that the value depends on has changed.

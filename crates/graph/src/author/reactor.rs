@@ -76,14 +76,16 @@ pub(crate) struct Moment {
     pub time: WaveTime,
     pub is_start: bool,
     pub inputs_are_new: bool,
+    /// Whether a reader of the reactor's growth may want more than the quarter hour of each term.
+    pub dates_are_read: bool,
 }
 
 impl Moment {
     pub const START: Self =
-        Self { number: 0, time: WaveTime { time_ms: 0, clocks: None }, is_start: true, inputs_are_new: true };
+        Self { is_start: true, inputs_are_new: true, ..Self::wave(0, WaveTime { time_ms: 0, clocks: None }) };
 
-    pub fn wave(number: u64, time: WaveTime) -> Self {
-        Self { number, time, is_start: false, inputs_are_new: false }
+    pub const fn wave(number: u64, time: WaveTime) -> Self {
+        Self { number, time, is_start: false, inputs_are_new: false, dates_are_read: false }
     }
 }
 

@@ -120,7 +120,18 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         let is_total = !signal.role.is_source() || (signal.role == Role::Events && R::EACH_UPDATE);
         let is_dated = || board.has_dates && own().any(|change| change.at_ms.is_some());
         let is_told = is_total && (!signal.role.is_source() || signal.previous().is_error() || is_dated());
-        own().take_while(move |_| is_told).cloned().flat_map(Change::amounts).map(|it| read_back(Growth::read(it)))
+        own().take_while(move |_| is_told).cloned().flat_map(Change::amounts).flat_map(|it| read_back(Growth::read(it)))
+    }
+
+    /// What a `sum` source that had no value has begun to add to.
+    pub(crate) fn start_of_events(&self) -> Option<T> {
+        let is_first = self.signal.role == Role::Events && Error::is_missing(self.signal.previous());
+        is_first.then(|| T::from_value(self.names.initial(self.slot).unwrap_or(&Value::Int(0))).ok())?
+    }
+
+    /// Whether a change of the graph has moved its value in this wave, so that only [`growth`](Self::growth) is growth.
+    pub(crate) fn has_jumped(&self) -> bool {
+        self.signal.role == Role::Values && self.logged().any(|change| *change == Change::JUMP)
     }
 
     /// Whether it has no value for lack of readings, as opposed to any other error.

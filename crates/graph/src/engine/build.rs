@@ -60,10 +60,16 @@ impl Engine {
     fn complete_histories(&mut self, saved: Saved) -> Result<(), GraphError> {
         for owned in self.reactors.iter_mut().filter(|owned| owned.wake_edge + 1 < owned.end_edge) {
             let formula = self.board.formulas.get(&self.edge_slots[owned.wake_edge as usize + 1]);
-            let (Some(formula), Some(history)) = (formula, owned.runner.outdated_history()) else { continue };
+            let Some(formula) = formula else { continue };
+            let Some((history, is_outdated)) = owned.runner.history() else { continue };
             for (id, leaf) in formula.sources() {
-                if history.lacks(leaf) {
+                if is_outdated && history.lacks(leaf) {
                     history.recall(leaf, &recall(&self.graph, id, leaf, saved(id))?, self.board.room);
+                } else if self.graph.rule_set() > crate::RuleSet::Two
+                    && history.has_missed(leaf)
+                    && let state @ Some(_) = saved(id).filter(|saved| !saved.state.is_empty())
+                {
+                    history.catch_up(formula, leaf, recall(&self.graph, id, leaf, state)?, self.board.room);
                 }
             }
         }

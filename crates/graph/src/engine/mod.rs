@@ -373,4 +373,8 @@ impl SlotNames for (&Graph, &IndexSet<SignalId, FxBuildHasher>) {
     fn name(&self, slot: u32) -> &str {
         self.0.name(self.1[slot as usize])
     }
+
+    fn initial(&self, slot: u32) -> Option<&Value> {
+        Some(self.0.initial(self.1[slot as usize]))
+    }
 }

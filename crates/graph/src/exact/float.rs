@@ -1,4 +1,4 @@
-use crate::{Error, ExactSum, Result};
+use crate::{Amount, Error, ExactSum, Growth, Result};
 use serde::{Deserialize, Serialize};
 
 /// Finite floats span 2,098 bits. The rest is room for carries and the sign.
@@ -103,11 +103,11 @@ impl ExactSum<f64> for FloatSum {
         for (limb, term) in self.limbs.iter_mut().zip(other.limbs) {
             (*limb, carry) = limb.carrying_add(term, carry);
         }
-        self.overflows += other.overflows;
+        self.overflows = self.overflows.wrapping_add(other.overflows);
     }
 
     fn remove_sum(&mut self, other: &Self) {
-        self.add_sum(&Self { limbs: negated(other.limbs), overflows: -other.overflows });
+        self.add_sum(&Self { limbs: negated(other.limbs), overflows: other.overflows.wrapping_neg() });
     }
 
     fn add_scaled(&mut self, other: &Self, factor: f64) {
@@ -120,6 +120,33 @@ impl ExactSum<f64> for FloatSum {
 
     fn divided_by(&self, divisor: f64) -> Result<f64> {
         finite(self.rounded() / divisor)
+    }
+
+    fn terms(&self, mut each: impl FnMut(Growth<f64>)) {
+        /// From this limb on, a sum may be beyond all floats. Its lowest bit is worth 2^974.
+        const HIGH: usize = 32;
+        let signed = |value, is_taken_back| Amount { at_ms: None, value, is_taken_back };
+        let infinity = Growth::product(signed(f64::MAX, self.overflows < 0), f64::MAX);
+        let count = self.overflows.unsigned_abs();
+        (0..64).filter(|bit| count >> bit & 1 == 1).for_each(|bit| each(infinity.doubled(bit)));
+        let mut rest = Self { overflows: 0, ..*self };
+        if rest.get().is_err() {
+            let (is_negative, mut limbs) = rest.sign_and_magnitude();
+            let halves = limbs[HIGH..].iter().flat_map(|&limb| [limb as u32, (limb >> 32) as u32]);
+            for (half, place) in halves.zip((974..).step_by(32)) {
+                each(Growth::from(signed(half.into(), is_negative)).doubled(place));
+            }
+            limbs[HIGH..].fill(0);
+            rest.limbs = if is_negative { negated(limbs) } else { limbs };
+        }
+        loop {
+            let value = rest.rounded();
+            each(Amount::undated(value).into());
+            rest.remove(value);
+            if rest == Self::default() {
+                return;
+            }
+        }
     }
 }
 

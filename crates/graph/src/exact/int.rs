@@ -1,4 +1,4 @@
-use crate::{Error, ExactSum, Result};
+use crate::{Amount, Error, ExactSum, Growth, Result};
 use serde::{Deserialize, Serialize};
 
 /// An exact sum of `i64`s and their products: `low` + `wraps` × 2^128.
@@ -83,5 +83,17 @@ impl ExactSum<i64> for IntSum {
         }
         // Past 2^127, no divisor of 64 bits gives a quotient that fits.
         Self { low: self.low.checked_div(divisor.into()).ok_or_else(Error::overflow)?, ..*self }.get()
+    }
+
+    #[inline]
+    fn terms(&self, mut each: impl FnMut(Growth<i64>)) {
+        const DIGIT: i128 = 1 << 62;
+        if let Ok(value) = self.get() {
+            return each(Amount::undated(value).into());
+        }
+        let digits = [self.low % DIGIT, self.low / DIGIT % DIGIT, self.low / DIGIT / DIGIT, self.wraps.into()];
+        for (digit, place) in digits.into_iter().zip([0, 62, 124, 128]).filter(|&(digit, _)| digit != 0) {
+            each(Growth::from(Amount::undated(digit as i64)).doubled(place));
+        }
     }
 }

@@ -3,7 +3,7 @@
 mod float;
 mod int;
 
-use crate::{Data, Result};
+use crate::{Data, Growth, Result};
 pub use float::FloatSum;
 pub use int::IntSum;
 use serde::Serialize;
@@ -48,6 +48,9 @@ pub trait ExactSum<N>: Clone + Default + PartialEq + Serialize + DeserializeOwne
     fn get(&self) -> Result<N>;
     /// Ints round toward zero. Fails if the quotient does not fit `N`.
     fn divided_by(&self, divisor: N) -> Result<N>;
+    /// A few undated terms that add up to it exactly, however large it is. There is at least one.
+    #[doc(hidden)]
+    fn terms(&self, each: impl FnMut(Growth<N>));
 }
 
 impl Number for i64 {

@@ -90,7 +90,11 @@ impl Graph {
         let differs = |&(id, was): &(SignalId, SignalId)| {
             let key = (Vec::from_iter(self.read_over_time(id)), Vec::from_iter(old.read_over_time(was)));
             let definitions = |graph: &Graph, id| graph.formulas(id).map(|it| it.definition()).collect::<Vec<_>>();
-            *verdicts.entry(key).or_insert_with(|| definitions(self, id) != definitions(old, was))
+            *verdicts.entry(key).or_insert_with(|| {
+                // Newer rules complete what an older format has left out.
+                let new = definitions(self, id);
+                new != definitions(old, was) || (self.rule_set() > old.rule_set() && !new.is_empty())
+            })
         };
         kept.filter(|&(id, _)| !self.is_source(id)).filter(differs).map(|(id, _)| id).collect()
     }

@@ -3,10 +3,13 @@
 use super::packed::read_inputs;
 use super::section::{SECTION_LEN, each_setup};
 use super::{Graph, Setup, limits};
-use crate::SignalId;
 use crate::author::reactor::Passed;
 use crate::runner::Call;
-use std::collections::BTreeMap;
+use crate::{RuleSet, SignalId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// In place of the size of a formula, for a signal that has state or is downstream of any.
+const STATEFUL: u8 = u8::MAX;
 
 /// What a reactor passes on beside its value.
 #[derive(Clone, Copy, Default)]
@@ -15,9 +18,15 @@ pub(crate) struct Passing {
     pub own: bool,
     /// The changes of the sources upstream, since it is part of a [`Formula`](crate::formula::Formula).
     pub sources: bool,
+    /// Its own reach an author's kind. The standard ones need only the quarter hour of each term of growth.
+    pub dates: bool,
 }
 
 impl Passing {
+    fn add(&mut self, Self { own, sources, dates }: Self) {
+        *self = Self { own: self.own || own, sources: self.sources || sources, dates: self.dates || dates };
+    }
+
     /// Passes on the sources' changes for a run, and lets the reactor add its own if they are wanted.
     #[inline(never)]
     pub fn open<'a>(self, call: &mut Call<'a>, passed: &'a mut Passed) {
@@ -25,6 +34,7 @@ impl Passing {
             if self.sources {
                 call.wires.pass_sources(passed);
             }
+            call.moment.dates_are_read = self.dates;
             call.passed = self.own.then_some(passed);
         }
     }
@@ -46,33 +56,53 @@ impl Graph {
         let is_stateless =
             |setup: &Setup| !setup.recipe.has_state() && setup.kind.ports.iter().all(|it| it.reads_value);
         let is_stateless: Vec<_> = self.setups.iter().map(is_stateless).collect();
-        // By reactor: how many signals its formula has, and the reactors that it reads if it is stateless.
+        let is_authors: Vec<_> = self.setups.iter().map(|setup| !self.kinds.is_standard(&setup.kind.name)).collect();
+        // By reactor: how many signals its formula has along all paths, and the reactors that it reads if it is stateless.
         let (mut sizes, mut upstream) = (Vec::<u8>::new(), super::Lists::new());
         let place = |id: SignalId| id.index().checked_sub(self.source_count());
-        let is_formula = |size: u8| usize::from(size) <= limits::FORMULA_SIGNALS_MAX;
+        let mut verdicts = BTreeMap::new();
+        let mut is_formula = |input: SignalId, size: u8| {
+            let may_share = self.rule_set() > RuleSet::Two && size < STATEFUL;
+            usize::from(size) <= limits::FORMULA_SIGNALS_MAX
+                || may_share && *verdicts.entry(input).or_insert_with(|| self.has_few_upstream(input))
+        };
         self.each_reactor(|setup, inputs| {
             let size_of = |&input: &SignalId| place(input).map_or(1, |place| sizes[place]);
             let ports = self.setups[setup].kind.ports_for(inputs.len()).expect("the graph is checked");
             for (input, port) in inputs.iter().zip(ports).filter(|(input, _)| !self.is_source(**input)) {
-                let sources = port.reads_past && is_formula(size_of(input));
+                let sources = port.reads_past && is_formula(*input, size_of(input));
                 if sources || port.reads_each_update {
-                    let entry = passing.entry(*input).or_default();
-                    *entry = Passing { own: entry.own || port.reads_each_update, sources: entry.sources || sources };
+                    let own = port.reads_each_update;
+                    passing.entry(*input).or_default().add(Passing { own, sources, dates: own && is_authors[setup] });
                 }
             }
-            let size = is_stateless[setup].then(|| inputs.iter().map(size_of).fold(1, u8::saturating_add));
-            sizes.push(size.unwrap_or(u8::MAX));
+            let is_pure = is_stateless[setup] && inputs.iter().all(|input| size_of(input) < STATEFUL);
+            let size = is_pure.then(|| inputs.iter().map(size_of).fold(1, u8::saturating_add).min(STATEFUL - 1));
+            sizes.push(size.unwrap_or(STATEFUL));
             upstream.push(inputs.iter().copied().filter(|&input| is_stateless[setup] && !self.is_source(input)));
         });
         let mut end = SignalId(u32::MAX);
-        while let Some((&reactor, &Passing { own, sources })) = passing.range(..end).next_back() {
+        while let Some((&reactor, &wanted)) = passing.range(..end).next_back() {
             for &input in upstream.get(reactor.index() - self.source_count()) {
-                let entry = passing.entry(input).or_default();
-                *entry = Passing { own: entry.own || own, sources: entry.sources || sources };
+                passing.entry(input).or_default().add(wanted);
             }
             end = reactor;
         }
         passing
+    }
+
+    /// Whether the signal and all upstream of it are few enough for a formula, when each is counted once.
+    fn has_few_upstream(&self, signal: SignalId) -> bool {
+        let (mut found, mut unvisited) = (BTreeSet::from([signal]), vec![signal]);
+        while let Some(id) = unvisited.pop() {
+            for &input in self.inputs(id) {
+                unvisited.extend((found.insert(input) && !self.is_source(input)).then_some(input));
+                if found.len() > limits::FORMULA_SIGNALS_MAX {
+                    return false;
+                }
+            }
+        }
+        true
     }
 
     /// Visits each reactor's setup and inputs, rising, and opens no section.

@@ -1,6 +1,7 @@
 //! Kinds that remember every update. Each takes in a wave's updates before it looks at errors, so none is skipped.
 
-use crate::{Amount, Data, Error, ExactSum, Growth, Levels, Number, Reactor, Result, Tally, View, Wave};
+use super::growing::Growing;
+use crate::{Data, Error, ExactSum, Levels, Number, Reactor, Result, Tally, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 
@@ -22,7 +23,7 @@ impl<N: Number> Reactor for Total<N> {
         if wave.is_passing_on() {
             let mut growth = Growing::new(wave);
             let undated = inputs.split_sum(|amount| growth.add(amount));
-            growth.add_undated(&undated, N::from(1));
+            growth.add_sum(&undated);
             growth.pass_on(wave);
         }
         inputs.check()?;
@@ -47,44 +48,6 @@ impl<T: Data> Reactor for Count<T> {
     fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
         self.count = self.count.saturating_add(inputs.update_count()).saturating_sub(inputs.withdrawn_count());
         i64::try_from(self.count).map_err(|_| Error::overflow())
-    }
-}
-
-/// One wave's growth of a running total, on its way to the readers that want it by date.
-pub(super) struct Growing<N> {
-    /// `None` if there are no such readers.
-    amounts: Option<Vec<Growth<N>>>,
-    /// The total had no value before this wave, so the change of its value tells nothing.
-    pub follows_error: bool,
-}
-
-impl<N: Number> Growing<N> {
-    #[inline]
-    pub fn new<P>(wave: &Wave<P>) -> Self {
-        Self { amounts: wave.is_passing_on().then(Vec::new), follows_error: false }
-    }
-
-    #[inline]
-    pub fn add(&mut self, growth: impl Into<Growth<N>>) {
-        if let Some(amounts) = &mut self.amounts {
-            amounts.push(growth.into());
-        }
-    }
-
-    #[inline]
-    pub fn add_undated(&mut self, sum: &N::Sum, factor: N) {
-        if let Some(amounts) = &mut self.amounts {
-            amounts.extend(parts::<N>(sum.clone()).map(|part| Growth::product(Amount::undated(part), factor)));
-        }
-    }
-
-    /// Floats without a date are left to the change of the value, which is rounded once.
-    #[inline]
-    pub fn pass_on<P>(self, wave: &mut Wave<P>) {
-        let has_date = |amounts: &Vec<Growth<N>>| amounts.iter().any(|amount| amount.at_ms().is_some());
-        if let Some(amounts) = self.amounts.filter(|amounts| N::IS_EXACT || self.follows_error || has_date(amounts)) {
-            wave.passed.iter_mut().for_each(|passed| passed.extend(amounts.iter().flat_map(|it| it.into_change())));
-        }
     }
 }
 

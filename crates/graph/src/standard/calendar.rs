@@ -1,6 +1,6 @@
 //! Local time. A zone's rules are the graph's own, never the machine's, so that all copies of a reactor agree.
 
-use crate::{Error, Result};
+use crate::{Error, Result, RuleSet};
 use jiff::civil::{Date, DateTime};
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use std::str::FromStr;
 
 pub(super) const MINUTE_MS: u64 = 60_000;
+/// Every period of every zone begins on a quarter hour.
+pub(super) const QUARTER_HOUR_MS: u64 = 15 * MINUTE_MS;
 
 /// A time zone by its IANA name, such as `Europe/Oslo`. Only in params does it have the rules that all nodes agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,20 +28,38 @@ impl Zone {
 
     /// When the period that holds this moment ends, and the next begins.
     pub fn end_of(&self, period: Period, time_ms: u64) -> Result<u64> {
-        Ok(self.bounds(period, time_ms)?[1].max(time_ms + 1))
+        Ok(self.around(period, time_ms, RuleSet::NEWEST)?[1])
     }
 
     /// When the period that holds this moment began.
     pub fn start_of(&self, period: Period, time_ms: u64) -> Result<u64> {
-        Ok(self.bounds(period, time_ms)?[0].min(time_ms))
+        Ok(self.around(period, time_ms, RuleSet::NEWEST)?[0])
     }
 
-    fn bounds(&self, period: Period, time_ms: u64) -> Result<[u64; 2]> {
+    pub(super) fn around(&self, period: Period, time_ms: u64, rule_set: RuleSet) -> Result<[u64; 2]> {
+        let [start_ms, end_ms] = self.bounds(period, time_ms, rule_set)?;
+        Ok([start_ms.min(time_ms), end_ms.max(time_ms + 1)])
+    }
+
+    /// Where the clocks change by a part of a period, one period ends and another begins.
+    fn cut(&self, [start_ms, end_ms]: [u64; 2], time_ms: u64) -> Result<[u64; 2]> {
+        let start = Timestamp::from_millisecond(start_ms.try_into()?)?;
+        let Some(change) = self.0.following(start).next() else { return Ok([start_ms, end_ms]) };
+        let shift_ms = u64::from((change.offset().seconds() - self.0.to_offset(start).seconds()).unsigned_abs()) * 1000;
+        Ok(match change.timestamp().as_millisecond() as u64 {
+            change_ms if change_ms >= end_ms || shift_ms.is_multiple_of(end_ms - start_ms) => [start_ms, end_ms],
+            change_ms if change_ms <= time_ms => [change_ms, end_ms],
+            change_ms => [start_ms, change_ms],
+        })
+    }
+
+    fn bounds(&self, period: Period, time_ms: u64, rule_set: RuleSet) -> Result<[u64; 2]> {
         let local = self.local_time(time_ms)?;
         // Short periods go by elapsed time, so that an hour which the clocks repeat is two periods.
         let of_minutes = |minutes: u64| {
             let into_ms = local.minute() as u64 % minutes * MINUTE_MS + time_ms % MINUTE_MS;
-            Ok([time_ms.saturating_sub(into_ms), time_ms + minutes * MINUTE_MS - into_ms])
+            let bounds = [time_ms.saturating_sub(into_ms), time_ms + minutes * MINUTE_MS - into_ms];
+            if rule_set == RuleSet::Two { Ok(bounds) } else { self.cut(bounds, time_ms) }
         };
         let (today, monday) = (local.date(), local.date().checked_sub(local.weekday().to_monday_zero_offset().days())?);
         let months_from = |day: u8| -> Result<_> {

@@ -10,6 +10,7 @@ mod calendar;
 mod combine;
 mod energy;
 mod fresh;
+mod growing;
 mod known;
 mod meters;
 mod peak;

@@ -1,6 +1,7 @@
 //! The crate as its users see it.
 
 mod authoring;
+mod bills;
 mod calendar;
 mod cases;
 mod changes;
@@ -8,6 +9,7 @@ mod contract;
 mod edits;
 mod exact;
 mod files;
+mod growth;
 mod keyed;
 mod meters;
 mod parts;

@@ -57,6 +57,10 @@ impl Oracle {
             let earlier = reactors[was.index() - old.graph.source_count()].take().expect("a reactor has one heir");
             match (self.reactors.last_mut().expect("it was added above"), earlier) {
                 (slot, earlier @ Reactor::Quarantined(_)) => *slot = earlier,
+                (Reactor::Foreign(instance), Reactor::Modelled(Model::Stateless(_))) if keeps_shape(id) => {
+                    // There is no state, but it tells the instance whether its inputs are new.
+                    instance.restore(&old.graph.instance(was).save()).map_err(|error| error.to_string())?;
+                }
                 (Reactor::Modelled(Model::Stateless(_)), _) | (_, Reactor::Modelled(Model::Stateless(_))) => {}
                 (Reactor::Modelled(model), Reactor::Modelled(earlier)) if keeps_shape(id) => model.inherit(earlier),
                 (slot @ Reactor::Foreign(_), earlier @ Reactor::Foreign(_)) if is_untouched => *slot = earlier,
@@ -69,6 +73,7 @@ impl Oracle {
             if is_untouched { untouched.push((id, was)) } else { stirred.push(id) }
         }
         mark(&mut self.signals.news, &stirred);
+        self.signals.stirred.extend(stirred);
         Ok(Carried { fresh, untouched })
     }
 }

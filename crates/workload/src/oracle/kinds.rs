@@ -61,6 +61,42 @@ impl Stateless {
         })
     }
 
+    fn tell_growth(&self, graph: &Graph, id: SignalId, signals: &Signals, growth: &mut Growth) {
+        let inputs = graph.inputs(id);
+        let has_jumped = signals.stirred.contains(&id) || inputs.iter().any(|&input| signals.has_jumped(input));
+        if has_jumped && !matches!(self, Self::Min | Self::Max) {
+            growth.note_jump();
+        }
+        let is_unsure = |input: &SignalId| {
+            signals.values[input.index()].is_error() || signals.previous.get(input).is_some_and(Value::is_error)
+        };
+        let tells = |&input: &SignalId| !graph.is_source(input) && signals.growth(graph, input).next().is_some();
+        match self {
+            Self::Sum if has_jumped || inputs.iter().any(|input| is_unsure(input) || tells(input)) => {
+                let terms = inputs.iter().flat_map(|&input| signals.growth_of_level(graph, input));
+                terms.for_each(|(at_ms, amount, factor)| growth.add_product(at_ms, amount, factor));
+            }
+            Self::Linear { weights, offset, divisor } if has_jumped || inputs.iter().any(is_unsure) => {
+                let [mut before, mut now] = [(); 2].map(|()| Wide::default());
+                for (&input, &weight) in inputs.iter().zip(weights) {
+                    let value = i128::from(number(&signals.values[input.index()]));
+                    let grown = signals.growth_of_level(graph, input).into_iter();
+                    let grown = grown.fold(0, |sum: i128, (_, a, b)| sum.wrapping_add(a.wrapping_mul(b.into())));
+                    before.add_product(value.wrapping_sub(grown), weight);
+                    now.add_product(value, weight);
+                }
+                let result = |mut sum: Wide| {
+                    sum.add_product((*offset).into(), 1);
+                    i64::try_from(sum.get()?.checked_div((*divisor).into())?).ok().map(i128::from)
+                };
+                if let (Some(before), Some(now)) = (result(before), result(now)) {
+                    growth.add(None, now - before);
+                }
+            }
+            _ => {}
+        }
+    }
+
     pub fn of(&self, numbers: impl Iterator<Item = i64>) -> Option<i128> {
         match self {
             Self::Sum => Some(numbers.map(i128::from).sum()),
@@ -145,7 +181,7 @@ impl Model {
         match self {
             Self::Bill(bill) => bill.price.present.sources(),
             Self::Peak { .. } | Self::Register { .. } | Self::SoFar(..) | Self::TotalByKey(_) => inputs.collect(),
-            Self::Stateless(Stateless::Sum) if passes_on => inputs.filter(|&input| !graph.is_source(input)).collect(),
+            Self::Stateless(Stateless::Sum | Stateless::Linear { .. }) if passes_on => inputs.collect(),
             _ => vec![],
         }
     }
@@ -158,7 +194,10 @@ impl Model {
             _ => inputs.len(),
         };
         let exposed = inputs.iter().enumerate().filter(|&(place, &id)| place < values_needed || !graph.is_source(id));
-        exposed.map(|(_, id)| &signals.values[id.index()]).find(|value| value.is_error())
+        let mut errors = exposed.map(|(_, id)| &signals.values[id.index()]).filter(|value| value.is_error());
+        let is_total = matches!(self, Self::Stateless(Stateless::Sum | Stateless::Linear { .. }));
+        let is_unknown = |value: &&Value| matches!(value, Value::Error(it) if it.contains("since something dated"));
+        errors.clone().take_while(|_| is_total).find(is_unknown).or_else(|| errors.next())
     }
 
     /// The first input that is an error shows in place of the result, though accumulators go on beneath it.
@@ -179,10 +218,8 @@ impl Model {
         let mut growth = Growth(signals.is_watched(id).then_some(&mut *passed));
         let exact = match self {
             Self::Stateless(kind) => {
-                if *kind == Stateless::Sum && growth.0.is_some() {
-                    let reactors = inputs.iter().filter(|&&input| !graph.is_source(input));
-                    let told = reactors.flat_map(|&input| signals.growth(graph, input));
-                    told.for_each(|(at_ms, amount, factor)| growth.add_product(at_ms, amount, factor));
+                if growth.0.is_some() {
+                    kind.tell_growth(graph, id, signals, &mut growth);
                 }
                 kind.of(numbers)
             }
@@ -238,7 +275,8 @@ impl Model {
             }
             Self::SoFar(calendar, periods) => {
                 let value = (!first().is_error()).then(|| number(first()));
-                periods.step(calendar, signals.time.clock_ms(), value, signals.growth(graph, inputs[0]))
+                let seen = (value, signals.has_jumped(inputs[0]));
+                periods.step(calendar, signals.time.clock_ms(), seen, signals.growth(graph, inputs[0]))
             }
             Self::Digest { rounds, hash } => {
                 if update_count() > 0 {

@@ -113,7 +113,7 @@ impl Oracle {
             // Only an instance can tell another of the sources behind a formula, or when increments are final.
             let is_relay = is_marked(&read_by_foreign, id)
                 && (has_increments(graph, id)
-                    || !matches!(Price::formula(graph, specs, id, &mut 0), Err(NoFormula::Surely)));
+                    || !matches!(Price::formula(graph, specs, id, &mut Default::default()), Err(NoFormula::Surely)));
             let model = Model::new(graph, specs, id).filter(|_| !is_relay);
             let watched = match &model {
                 Some(model) => model.watches(graph, id, self.signals.is_watched(id)),
@@ -274,6 +274,7 @@ impl Oracle {
             Some(top @ ..PARALLEL_LEVELS_MAX) => self.work_out_by_level(top),
             _ => self.work_out_in_turn(),
         }
+        self.signals.stirred.clear();
         for id in self.written.drain(..).chain(self.changed.iter().copied()) {
             (self.signals.counts[id.index()], self.signals.sums[id.index()]) = (0, 0);
         }
@@ -350,6 +351,9 @@ impl Oracle {
             self.signals.error_count += usize::from(value.is_error());
             let old = std::mem::replace(&mut self.signals.values[id.index()], value);
             self.signals.error_count -= usize::from(old.is_error());
+            if self.signals.is_watched(id) {
+                self.signals.previous.entry(id).or_insert(old);
+            }
             self.changed.push(id);
         }
         differs

@@ -25,10 +25,18 @@ impl Calendar {
             let into_ms = ms.checked_add_signed(i64::from(local.offset().seconds()) * 1000)? % (length * 60_000);
             Some((ms.saturating_sub(into_ms), ms + length * 60_000 - into_ms))
         };
+        // A change of the clocks by half an hour ends an hour early, or begins one late.
+        let hour = || {
+            let quarter_ms = ms - ms % 900_000;
+            let minute = |ms: u64| Some(self.zone.to_datetime(Timestamp::from_millisecond(ms as i64).ok()?).minute());
+            let goes_on = |ms: &u64| minute(*ms) == minute(ms.wrapping_sub(900_000)).map(|before| before + 15);
+            let start_ms = (0..4).map(|back| quarter_ms.saturating_sub(back * 900_000)).find(|ms| !goes_on(ms))?;
+            Some((start_ms, (1..5).map(|on| quarter_ms + on * 900_000).find(|ms| !goes_on(ms))?))
+        };
         let (first, length) = match self.period.as_str() {
             Some("quarter_hour") => return minutes(15),
             Some("half_hour") => return minutes(30),
-            Some("hour") => return minutes(60),
+            Some("hour") => return hour(),
             Some("day") => (date, 1.day()),
             Some("week") => (date - date.weekday().to_monday_zero_offset().days(), 1.week()),
             Some("month") => (date.first_of_month(), 1.month()),
@@ -53,6 +61,8 @@ pub struct Periods {
     /// The input's last good value, and the growth that has been counted since.
     seen: Option<i64>,
     counted: Wide,
+    /// The undated growth that it was told of since, which counts if that value turns out to be of no use.
+    uncounted: Vec<(i128, i64)>,
 }
 
 #[derive(Default)]
@@ -67,16 +77,22 @@ impl Periods {
         &mut self,
         calendar: &Calendar,
         clock_ms: u64,
-        value: Option<i64>,
+        (value, has_jumped): (Option<i64>, bool),
         told: impl Iterator<Item = (Option<u64>, i128, i64)>,
     ) -> Option<i128> {
         // Growth without a date shows in the value, once there is one to compare with.
-        let has_had_value = self.seen.is_some();
-        for (at_ms, amount, factor) in told.filter(|(at_ms, ..)| at_ms.is_some() || !has_had_value) {
+        self.seen.take_if(|_| has_jumped);
+        let earlier: Vec<_> = self.uncounted.extract_if(.., |_| has_jumped).collect();
+        for (at_ms, amount, factor) in told.chain(earlier.into_iter().map(|(amount, factor)| (None, amount, factor))) {
+            if at_ms.is_none() && self.seen.is_some() {
+                self.uncounted.push((amount, factor));
+                continue;
+            }
             self.period(calendar, at_ms.unwrap_or(clock_ms)).amount.add_product(amount, factor);
             self.counted.add_product(amount, factor);
         }
         if let Some(value) = value {
+            self.uncounted.clear();
             let counted = std::mem::take(&mut self.counted);
             if let Some(seen) = self.seen.replace(value) {
                 let amount = &mut self.period(calendar, clock_ms).amount;

@@ -3,7 +3,7 @@
 use super::kinds::{Model, Stateless, number};
 use super::merge::{Merger, unwritten};
 use super::{Signals, params};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use wavefront_graph::limits::FORMULA_SIGNALS_MAX;
 use wavefront_graph::{Clocks, Graph, Instance, Merge, SignalId, Value, WaveTime};
@@ -115,17 +115,22 @@ impl Prices {
 
 impl Price {
     pub fn new(graph: &Graph, specs: &super::Specs, id: SignalId) -> Option<Self> {
-        match Self::formula(graph, specs, id, &mut 0) {
+        match Self::formula(graph, specs, id, &mut BTreeSet::new()) {
             Ok(formula) => Some(formula),
             Err(NoFormula::Surely) => Some(Self::Other(id, BTreeMap::new())),
             Err(NoFormula::Unknown) => None,
         }
     }
 
-    pub fn formula(graph: &Graph, specs: &super::Specs, id: SignalId, size: &mut usize) -> Result<Self, NoFormula> {
-        *size += 1;
+    pub fn formula(
+        graph: &Graph,
+        specs: &super::Specs,
+        id: SignalId,
+        seen: &mut BTreeSet<SignalId>,
+    ) -> Result<Self, NoFormula> {
+        seen.insert(id);
         match graph.kind(id) {
-            kind if *size > FORMULA_SIGNALS_MAX || STATEFUL.contains(&kind) => Err(NoFormula::Surely),
+            kind if seen.len() > FORMULA_SIGNALS_MAX || STATEFUL.contains(&kind) => Err(NoFormula::Surely),
             _ if graph.is_source(id) && graph.merge(id) == Merge::Sum => Err(NoFormula::Surely),
             _ if graph.is_source(id) => {
                 let (unwritten, initial) = (good(&unwritten(graph, id)), number(graph.initial(id)));
@@ -144,7 +149,7 @@ impl Price {
                 Ok(Self::Tariff(tariff))
             }
             _ => {
-                let inputs = graph.inputs(id).iter().map(|&input| Self::formula(graph, specs, input, size));
+                let inputs = graph.inputs(id).iter().map(|&input| Self::formula(graph, specs, input, seen));
                 let inputs = inputs.collect::<Result<_, _>>()?;
                 let kind = Model::is_whole(graph, id).then(|| Stateless::new(graph.kind(id), params(graph, specs, id)));
                 Ok(Self::Stateless(kind.flatten().ok_or(NoFormula::Unknown)?, inputs))
@@ -161,7 +166,7 @@ impl Price {
             let inputs: Vec<_> = graph.inputs(id).iter().map(|&input| describe(graph, specs, input)).collect();
             format!("{} {} ({})", graph.kind(id), params(graph, specs, id), inputs.join(", "))
         }
-        let is_other = matches!(Self::formula(graph, specs, id, &mut 0), Err(NoFormula::Surely));
+        let is_other = matches!(Self::formula(graph, specs, id, &mut BTreeSet::new()), Err(NoFormula::Surely));
         (!is_other).then(|| describe(graph, specs, id))
     }
 

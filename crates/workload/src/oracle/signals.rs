@@ -4,12 +4,17 @@ use super::is_marked;
 use super::kinds::number;
 use super::merge::{News, unwritten};
 use super::price::Moment;
+use std::collections::{BTreeMap, BTreeSet};
 use wavefront_graph::{Amount, Change, Graph, Merge, Reading, Seen, SignalId, Value, WaveTime};
 
 pub struct Signals {
     pub wave: u64,
     pub time: WaveTime,
     pub values: Vec<Value>,
+    /// What the watched ones that have changed in this wave were before.
+    pub previous: BTreeMap<SignalId, Value>,
+    /// The reactors whose inputs or params are new in this wave.
+    pub stirred: BTreeSet<SignalId>,
     /// How many new updates each has had in this wave, and what they and revisions add to a sum of ints or bools.
     pub counts: Vec<u64>,
     pub sums: Vec<i128>,
@@ -66,6 +71,11 @@ impl Growth<'_> {
             passed.push(term.into_change().expect("ints are values"));
         }
     }
+
+    pub fn note_jump(&mut self) {
+        let blank = Change { new: None, ..Reading::new(Value::Int(0)).into() };
+        self.0.iter_mut().for_each(|passed| passed.push(blank.clone()));
+    }
 }
 
 /// Whether a reactor's updates are its increments, and not its values.
@@ -82,6 +92,8 @@ impl Signals {
             time: WaveTime::default(),
             error_count: values.iter().filter(|value| value.is_error()).count(),
             values,
+            previous: BTreeMap::new(),
+            stirred: BTreeSet::new(),
             counts: vec![0; graph.len()],
             sums: vec![0; graph.len()],
             changes: vec![Vec::new(); graph.len()],
@@ -97,6 +109,7 @@ impl Signals {
             self.changes[id.index()].clear();
             (self.counts[id.index()], self.sums[id.index()]) = (0, 0);
         }
+        self.previous.clear();
         (self.time, self.has_dates) = (time, false);
     }
 
@@ -156,12 +169,50 @@ impl Signals {
     pub fn growth(&self, graph: &Graph, id: SignalId) -> impl Iterator<Item = (Option<u64>, i128, i64)> {
         let is_total = !graph.is_source(id) || graph.merge(id) == Merge::Sum;
         let own = self.changes[id.index()].iter().filter(move |change| is_total && change.origin.is_none());
-        own.cloned().flat_map(Change::amounts).map(|Amount { at_ms, value, is_taken_back }| {
-            let (value, factor) = match value {
-                Value::Json(factors) => serde_json::from_str(&factors).expect("a product is two ints"),
-                value => (number(&value), 1),
-            };
-            (at_ms, signed(Amount { at_ms, value, is_taken_back }), factor)
+        own.cloned().flat_map(Change::amounts).flat_map(|Amount { at_ms, value, is_taken_back }| {
+            let term = |at_ms, value, factor| (at_ms, signed(Amount { at_ms, value, is_taken_back }), factor);
+            let Value::Json(text) = value else { return vec![term(at_ms, number(&value), 1)] };
+            match serde_json::from_str(&text).expect("growth is ints") {
+                Told::Product(value, factor) => vec![term(at_ms, value, factor)],
+                Told::Doubled(value, _, times) => {
+                    vec![(at_ms, term(at_ms, value, 1).1 << times.saturating_sub(62), 1 << times.min(62))]
+                }
+                Told::Many { runs } => {
+                    let (mut terms, mut at_ms) = (Vec::new(), 0);
+                    for (gap_ms, value) in runs.iter().flat_map(|(gap_ms, run)| run.iter().map(move |it| (gap_ms, it)))
+                    {
+                        at_ms += gap_ms;
+                        terms.push(term(Some(at_ms), *value, 1));
+                    }
+                    terms
+                }
+            }
         })
     }
+
+    /// Whether a change of the graph has moved the value by more than it has grown.
+    pub fn has_jumped(&self, id: SignalId) -> bool {
+        self.changes[id.index()].iter().any(|change| change.old.is_none() && change.new.is_none())
+    }
+
+    /// What an input of a `sum` or a `linear` has grown by: what it tells, or else how its value has changed.
+    pub fn growth_of_level(&self, graph: &Graph, id: SignalId) -> Vec<(Option<u64>, i128, i64)> {
+        let told: Vec<_> = self.growth(graph, id).filter(|_| !graph.is_source(id)).collect();
+        let (Some(before), now) = (self.previous.get(&id), &self.values[id.index()]) else { return told };
+        let is_first_event = graph.is_source(id) && graph.merge(id) == Merge::Sum && *before == unwritten(graph, id);
+        if !told.is_empty() || self.has_jumped(id) || now.is_error() || (before.is_error() && !is_first_event) {
+            return told;
+        }
+        let before = if before.is_error() { graph.initial(id) } else { before };
+        vec![(None, i128::from(number(now)) - i128::from(number(before)), 1)]
+    }
+}
+
+/// Growth that travels as text.
+#[derive(serde::Deserialize)]
+#[serde(untagged)]
+enum Told {
+    Product(i64, i64),
+    Doubled(i64, serde::de::IgnoredAny, u32),
+    Many { runs: Vec<(u64, Vec<i64>)> },
 }

@@ -1,18 +1,20 @@
 //! Amounts at the price of their own time.
 
-use super::accumulate::{Growing, parts};
-use super::calendar::MINUTE_MS;
+mod pools;
+
+use super::accumulate::parts;
+use super::calendar::{MINUTE_MS, QUARTER_HOUR_MS};
+use super::growing::Growing;
 use crate::{
-    Amount, Error, ExactSum, Growth, History, Number, Reactor, Result, Shift, Table, Tally, Timeline, View, Wave,
+    Amount, Error, ExactSum, Growth, History, Number, Reactor, Result, RuleSet, Shift, Table, Tally, Timeline, View,
+    Wave,
 };
+use pools::Pools;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::{Range, RangeInclusive};
-
-/// Every period of every zone begins on a quarter hour.
-const QUARTER_HOUR_MS: u64 = 15 * MINUTE_MS;
 
 /// `bill`: the running sum of each update of the other inputs × the first input's value at that update's time.
 #[derive(Default, Serialize, Deserialize)]
@@ -23,6 +25,7 @@ pub struct Bill<N: Number = i64, P = ()> {
     unpriced: N::Sum,
     prices: History,
     ledger: Option<Box<Ledger<N>>>,
+    pools: Pools<N>,
     #[serde(skip)]
     params: PhantomData<fn(P)>,
 }
@@ -95,17 +98,27 @@ struct Pricing<'a, N: Number> {
     growth: &'a mut Growing<N>,
     /// The last run of errors that it has walked through, and the price at its end.
     errors: Option<(Range<u64>, Option<Result<N>>)>,
+    /// The last price that it has worked out, which the next amounts are likely to have too.
+    last: Option<Quote<N>>,
+}
+
+struct Quote<N> {
+    at_ms: u64,
+    date_ms: u64,
+    /// It is looked up only when that may spare some work.
+    until_ms: Option<u64>,
+    price: N,
 }
 
 impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
     type Inputs = (Timeline<N>, Tally<N>);
     type Output = N;
     type Params = P;
-    const VERSION: u32 = 1;
+    const VERSION: u32 = 2;
 
     #[inline]
     fn react(&mut self, (price, meters): View<Self::Inputs>, wave: &mut Wave<P>) -> Result<N> {
-        let Self { owed, unpriced, prices, ledger, .. } = self;
+        let Self { owed, unpriced, prices, ledger, pools, .. } = self;
         let (shift, mut growth) = (prices.follow(&price, wave), Growing::new(wave));
         let behind_ms = wave.time_ms().wrapping_sub(wave.clock_ms()) as i64;
         let mut pricing = Pricing {
@@ -116,9 +129,12 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
             behind_ms,
             growth: &mut growth,
             errors: None,
+            last: None,
         };
         if let Some(ledger) = ledger {
+            let dated = shift.dated.clone();
             ledger.reprice(shift, &mut pricing);
+            dated.into_iter().for_each(|times| pools.check(times, ledger, &mut pricing));
         }
         let mut dated = Vec::new();
         unpriced.add_sum(&meters.split_sum(|amount| dated.push(amount)));
@@ -143,12 +159,16 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
                         ledger.get_or_insert_default().add(Amount::undated(part), &mut pricing);
                     }
                 }
+                Err(_) if can_change && !has_room && wave.rule_set() > RuleSet::Two => {
+                    pools.add(unpriced, ledger.get_or_insert_default(), &mut pricing);
+                }
                 Err(_) => {}
             }
         }
         if let Some(ledger) = ledger {
             wave.params().price().into_iter().for_each(|fallback| ledger.estimate(fallback, &mut pricing));
             ledger.forget(price.open_from_ms(wave.time_ms()), wave.time_ms(), prices.room(wave));
+            pools.forget(ledger);
         }
         growth.follows_error = price.previous().is_err();
         growth.pass_on(wave);
@@ -165,7 +185,9 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        super::saved_as(0, version, state, |(owed, unpriced)| Self { owed, unpriced, ..Self::default() })
+        let of_format_1 = |(owed, unpriced)| Self { owed, unpriced, ..Self::default() };
+        let of_format_2 = |(owed, unpriced, prices, ledger)| Self { owed, unpriced, prices, ledger, ..Self::default() };
+        super::saved_as(0, version, state, of_format_1).or_else(|| super::saved_as(1, version, state, of_format_2))
     }
 }
 
@@ -185,8 +207,18 @@ fn combine<N: Number>(mut amounts: Vec<Amount<N>>, mut each: impl FnMut(Amount<N
 impl<N: Number> Pricing<'_, N> {
     /// The price then, or the next good one if that was an error. `None` if it is forgotten.
     fn price_at(&mut self, at_ms: u64, date_ms: u64) -> Option<Result<N>> {
-        if let price @ Ok(_) = self.prices.at_wave(self.price, at_ms, date_ms)? {
-            return Some(price);
+        if let Some(last) = &mut self.last
+            && last.date_ms / MINUTE_MS == date_ms / MINUTE_MS
+            && last.at_ms <= at_ms
+            && last.date_ms.wrapping_sub(last.at_ms) == date_ms.wrapping_sub(at_ms)
+            && (last.at_ms == at_ms
+                || at_ms < *last.until_ms.get_or_insert_with(|| self.prices.steady_until(self.price, last.at_ms)))
+        {
+            return Some(Ok(last.price));
+        }
+        if let Ok(price) = self.prices.at_wave(self.price, at_ms, date_ms)? {
+            self.last = Some(Quote { at_ms, date_ms, until_ms: None, price });
+            return Some(Ok(price));
         }
         if !self.errors.as_ref().is_some_and(|(times, _)| times.contains(&at_ms)) {
             let (end_ms, price) = self.next_good_price(at_ms);

@@ -1,0 +1,133 @@
+//! Bills at the edges of their room and of their formulas.
+
+use crate::growth::plain;
+use crate::meters::by_both_rules;
+use crate::rig::{Rig, graph, reactor, source};
+use serde_json::json;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use wavefront_graph::{Input, Kinds, Reactor, Result, RuleSet, View, Wave, WaveTime};
+
+const MINUTE: u64 = 60_000;
+const HOUR: u64 = 60 * MINUTE;
+/// A noon in UTC.
+const NOW: u64 = 1_799_236_800_000;
+
+/// The bill has room for 1,024 amounts, and waits for its first price through 2,000 waves.
+fn after_a_long_wait<T>(case: impl Fn(&mut Rig) -> T) -> [T; 2] {
+    let mut signals = vec![
+        json!({"name": "spot", "starts_empty": true}),
+        json!({"name": "fee", "starts_empty": true}),
+        source("m", "sum"),
+        source("other", "last"),
+        plain("bill", "bill", &["spot", "m"]),
+        plain("waiting", "bill", &["fee", "m"]),
+        plain("both", "sum", &["waiting", "bill"]),
+        reactor("close", "close", &["both"], json!({"zone": "UTC", "period": "hour"})),
+    ];
+    signals.extend((0..8000).map(|number| plain(&format!("r{number}"), "max", &["other"])));
+    by_both_rules(&signals, |rig| {
+        (0..2000).for_each(|second| _ = rig.write("m", 1).wave_without_failover(NOW + second * 1000));
+        case(rig.wave(NOW + HOUR))
+    })
+}
+
+#[test]
+fn amounts_beyond_a_bills_room_get_the_price_of_their_time() {
+    let ends = after_a_long_wait(|rig| {
+        let prices = [(10, NOW - HOUR), (20, NOW + 30 * MINUTE), (40, NOW + HOUR)];
+        prices.into_iter().for_each(|(price, at_ms)| _ = rig.reading("spot", 0, price, Some(at_ms)));
+        rig.wave(NOW + HOUR).get("bill")
+    });
+    assert_eq!(ends, [1024 * 10 + 976 * 40, 1800 * 10 + 200 * 20]);
+}
+
+#[test]
+fn a_price_that_parts_pooled_amounts_makes_a_bill_unknown_behind_any_other_error() {
+    let [_, close] = after_a_long_wait(|rig| {
+        rig.reading("spot", 0, 10, Some(NOW - HOUR)).reading("spot", 0, 20, Some(NOW + 25 * MINUTE));
+        rig.wave(NOW + 2 * HOUR).get("close")
+    });
+    assert!(close["error"].as_str().unwrap().starts_with("bill: unknown"), "{close}");
+}
+
+#[test]
+fn a_formula_counts_each_signal_once_and_passes_each_change_once() {
+    let mut signals = vec![source("spot", "last"), source("m", "last"), plain("bill", "bill", &["a14", "m"])];
+    signals.extend(["a0", "b0"].map(|name| plain(name, "max", &["spot"])));
+    for layer in 1..=14 {
+        let [a, b] = ["a", "b"].map(|side| format!("{side}{}", layer - 1));
+        signals.extend(["a", "b"].map(|side| plain(&format!("{side}{layer}"), "max", &[&a, &b])));
+    }
+    let ends = by_both_rules(&signals, |rig| {
+        rig.reading("spot", 0, 10, Some(NOW - 2 * HOUR)).reading("spot", 0, 40, Some(NOW - HOUR));
+        assert!(rig.wave_without_failover(NOW).engine.passed_on().len() <= 2 * signals.len());
+        rig.reading("m", 0, 5, Some(NOW - HOUR - 1)).reading("m", 0, 1, Some(NOW - HOUR)).wave(NOW).get("bill")
+    });
+    assert_eq!(ends, [0, 90]);
+}
+
+#[test]
+fn a_corrected_price_is_worked_out_once_for_the_amounts_that_share_a_time() {
+    static RUNS: AtomicU64 = AtomicU64::new(0);
+
+    /// It goes by the second, which no standard kind does.
+    #[derive(Default, serde::Serialize, serde::Deserialize)]
+    struct Ticking;
+
+    impl Reactor for Ticking {
+        type Inputs = Input<i64>;
+        type Output = i64;
+        type Params = ();
+
+        fn react(&mut self, fee: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
+            RUNS.fetch_add(1, Relaxed);
+            Ok(fee.value()? + (wave.clock_ms() / 1000 % 60) as i64)
+        }
+    }
+
+    let signals = [
+        json!({"name": "fee", "type": "int"}),
+        json!({"name": "m", "type": "float", "merge": "sum_by_key"}),
+        plain("price", "ticking", &["fee"]),
+        plain("bill", "bill", &["price", "m"]),
+        plain("doubled", "sum", &["fee", "fee"]),
+        plain("standard", "bill", &["doubled", "m"]),
+    ];
+    let mut rig = Rig::of(graph(&Kinds::standard().kind::<Ticking>("ticking"), &signals).unwrap());
+    (0..1000).for_each(|count| _ = rig.reading("m", count % 100, 1, Some(NOW + count / 100 * 1000)));
+    rig.wave(NOW + HOUR);
+    RUNS.store(0, Relaxed);
+    rig.reading("fee", 0, 100, Some(NOW + 5000)).reading("fee", 0, 1, Some(NOW)).wave(NOW + HOUR);
+    assert_eq!([rig.get("bill"), rig.get("standard")], [4500.0 + 50_500.0, 101_000.0]);
+    assert!(RUNS.load(Relaxed) < 20);
+}
+
+#[test]
+fn a_bill_from_format_1_learns_its_prices_when_the_rules_are_raised() {
+    let signals = [
+        source("m", "last"),
+        source("spot", "last"),
+        json!({"name": "fee", "initial": 2}),
+        source("parts", "sum_by_key"),
+        plain("price", "sum", &["spot", "fee"]),
+        plain("by_sum", "bill", &["price", "m"]),
+        plain("by_key", "bill", &["parts", "m"]),
+    ];
+    let under = |rules| graph(&Kinds::standard(), &signals).unwrap().under(rules);
+    for has_run_between in [false, true] {
+        let mut rig = Rig::of(under(RuleSet::Two));
+        rig.write("spot", 20)
+            .write("parts", 20)
+            .reading("parts", 1, 2, None)
+            .wave(WaveTime { time_ms: NOW, clocks: None });
+        if has_run_between {
+            rig.write("spot", 30).write("parts", 30).wave(NOW + MINUTE);
+        }
+        rig.switch_to(under(RuleSet::NEWEST).into()).wave(NOW + 3 * HOUR).reading("m", 0, 1000, Some(NOW + 2 * HOUR));
+        for price in [98, 68] {
+            ["spot", "parts"].into_iter().for_each(|name| _ = rig.reading(name, 0, price, Some(NOW + HOUR)));
+            rig.wave(NOW + 3 * HOUR);
+            assert_eq!([rig.get("by_sum"), rig.get("by_key")], [1000 * (price + 2); 2]);
+        }
+    }
+}
