@@ -13,6 +13,7 @@ percent-encoded.
 
 **Left.** Old keys are not known, and stay retained, after `--from-snapshot` and for a signal with too many keys for a snapshot. A signal `feeder/4`
 that is added later hides the retained key 4 until that changes.
+`mqtt_retains_what_went_in_a_gap.py` and `mqtt_added_signal_hides_a_retained_key.py` show these, and are expected to fail.
 
 **Cost.** Consumers of retained MQTT topics now see empty messages. An edit that ends keys costs a read of the past.
 

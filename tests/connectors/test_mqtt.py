@@ -3,8 +3,10 @@ import signal
 import subprocess
 import time
 import urllib.request
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from urllib.error import URLError
 
 from paho.mqtt.client import Client
 from paho.mqtt.enums import CallbackAPIVersion
@@ -198,7 +200,13 @@ def test_a_commit_that_comes_late_skips_nothing(lab: Lab) -> None:
     wave = json.dumps({"wave": json.loads(cluster.run("read", "--json", "*"))["wave"]}).encode()
     url = f"http://{cluster.nodes[0]['http'].removeprefix('http://')}/v1/sinks/mqtt%2Fgrid/commit"
     request = urllib.request.Request(url, wave, {"content-type": "application/json"})
-    urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request).close()
+
+    def commits() -> bool:
+        with suppress(URLError), urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request):
+            return True
+        return False
+
+    until(commits)
     cluster.run("write", "all/\uffff", 2)
     connector.child.send_signal(signal.SIGCONT)
     connector.while_running(lambda: device.heard[-1]["value"] == 2)

@@ -11,6 +11,7 @@ use wavefront_client::{Error, Frame};
 use wavefront_graph::Value;
 
 const SIGNALS_PER_READ: usize = 64;
+const READ_ATTEMPTS_MAX: u32 = 3;
 
 /// What became of one signal, or one key of a keyed signal, in one wave.
 pub struct Change<'a> {
@@ -102,14 +103,22 @@ pub async fn with_old_keys<'a>(
     Ok(all)
 }
 
-/// None if the cluster cannot show that wave. The signal's own message must then do.
-async fn read_before(connector: &Connector, signals: Vec<&str>, wave: u64) -> Result<Option<Frame>> {
-    match patiently(async || connector.client.read_at(signals.iter().copied(), wave - 1).await).await {
-        Err(error @ (Error::Invalid(_) | Error::HistoryGone { .. })) => {
-            tracing::warn!(event = "old_keys_unknown", signal = signals[0], wave, "{error}");
-            Ok(None)
+/// None if the cluster cannot show that wave in time. The signal's own message must then do, or all others would wait.
+async fn read_before(Connector { client, .. }: &Connector, signals: Vec<&str>, wave: u64) -> Result<Option<Frame>> {
+    let mut attempts = 0;
+    loop {
+        attempts += 1;
+        match client.read_at(signals.iter().copied(), wave - 1).await {
+            Err(Error::Unreachable(_)) if attempts < READ_ATTEMPTS_MAX => {
+                // The cluster may be away, and not slow.
+                patiently(async || client.read([signals[0]]).await).await.ok();
+            }
+            Err(error @ (Error::Invalid(_) | Error::HistoryGone { .. } | Error::Unreachable(_))) => {
+                tracing::warn!(event = "old_keys_unknown", signal = signals[0], wave, "{error}");
+                return Ok(None);
+            }
+            outcome => return Ok(Some(outcome?)),
         }
-        outcome => Ok(Some(outcome?)),
     }
 }
 

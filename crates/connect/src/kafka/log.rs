@@ -3,7 +3,7 @@
 use super::{CALL_TIMEOUT, Partitions, partitions};
 use crate::retry::Lost;
 use anyhow::{Context, Result};
-use rdkafka::admin::{AdminClient, AdminOptions, ResourceSpecifier};
+use rdkafka::admin::{AdminClient, AdminOptions, OwnedResourceSpecifier, ResourceSpecifier};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::RDKafkaErrorCode as Code;
 use rdkafka::{ClientConfig, Offset, TopicPartitionList};
@@ -64,23 +64,16 @@ impl Log {
 
 /// The topics from which Kafka may take any record, read or not.
 pub async fn compacted(settings: &ClientConfig, topics: &BTreeSet<String>) -> Result<BTreeSet<String>> {
-    let (admin, mut compacted) = (settings.create::<AdminClient<_>>()?, BTreeSet::new());
+    let asked: Vec<_> = topics.iter().map(|topic| ResourceSpecifier::Topic(topic)).collect();
     let options = AdminOptions::new().request_timeout(Some(CALL_TIMEOUT));
+    let admin = settings.create::<AdminClient<_>>()?;
+    let described = admin.describe_configs(&asked, &options).await.unwrap_or_default();
+    let mut compacted = BTreeSet::new();
     for topic in topics {
-        let described = admin.describe_configs(&[ResourceSpecifier::Topic(topic)], &options).await;
-        match described.ok().and_then(|mut all| all.pop()?.ok()).filter(|it| !it.entries.is_empty()) {
-            Some(it)
-                if it
-                    .get("cleanup.policy")
-                    .and_then(|it| it.value.as_ref())
-                    .is_some_and(|it| it.contains("compact")) =>
-            {
-                compacted.insert(topic.clone());
-            }
-            Some(_) => {}
-            None => {
-                tracing::info!(event = "topic_not_described", topic, "the broker does not tell whether it is compacted")
-            }
+        let own = described.iter().flatten().find(|it| it.specifier == OwnedResourceSpecifier::Topic(topic.clone()));
+        match own.and_then(|it| it.get("cleanup.policy")?.value.as_ref()) {
+            Some(policy) => compacted.extend(policy.contains("compact").then(|| topic.clone())),
+            None => tracing::info!(event = "topic_not_described", topic, "the broker does not tell if it is compacted"),
         }
     }
     Ok(compacted)

@@ -6,6 +6,7 @@
 mod copies;
 mod input;
 mod output;
+mod prompt;
 mod received;
 mod recent;
 

@@ -3,6 +3,7 @@
 //! A broker may refuse one message and take the next. So a change is sent only once the broker has taken the one before
 //! it on its topic.
 
+use super::prompt::PromptStream;
 use super::{Connection, OVERHEAD_BYTES, options};
 use crate::Connector;
 use crate::change::{Change, OldKeys, with_old_keys};
@@ -15,7 +16,7 @@ use rumqttc::{
     AsyncClient, ConnectionError, DisconnectReasonCode, PubAckReason, PublishNotice, PublishNoticeError,
     PublishOptions, StateError,
 };
-use std::collections::HashSet;
+use std::collections::{HashMap, VecDeque};
 
 /// mosquitto answers so for its `message_size_limit`, though MQTT has that reason only for ending a connection.
 const PACKET_TOO_LARGE: u8 = DisconnectReasonCode::PacketTooLarge as u8;
@@ -35,15 +36,21 @@ struct Publisher<'a> {
 
 #[derive(Default)]
 struct InFlight<'a> {
-    notices: Vec<(&'a Change<'a>, PublishNotice)>,
-    names: HashSet<(&'a str, Option<u64>)>,
-    signals: HashSet<&'a str>,
-    cleared: HashSet<&'a str>,
+    notices: VecDeque<(&'a Change<'a>, PublishNotice)>,
+    sent: usize,
+    /// How many had been sent with the last change of each key, of each signal with its keys, and that cleared those.
+    names: HashMap<(&'a str, Option<u64>), usize>,
+    signals: HashMap<&'a str, usize>,
+    cleared: HashMap<&'a str, usize>,
 }
 
 pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
     let (template, retain) = (out.topic.as_ref().context("[out] has no topic")?, out.retain.unwrap_or(true));
-    let connect = async || Connection::open(options(&connector.config, "out")?).await;
+    let connect = async || {
+        let mut options = options(&connector.config, "out")?;
+        options.set_socket_connector(PromptStream::connect);
+        Connection::open(options).await
+    };
     let mut refused_bytes = None;
     reconnecting(&connector.config.server, connect, async |Connection { client, mut events, accepted }| {
         let packet_bytes_max = accepted.properties.and_then(|it| it.max_packet_size).unwrap_or(u32::MAX) as usize;
@@ -107,23 +114,23 @@ impl Publisher<'_> {
                 continue;
             }
             let is_largest = bytes > self.taken_bytes;
-            if is_largest || in_flight.holds_up(change) {
-                self.settle(&mut in_flight).await?;
-            }
+            let may_stay = if is_largest { 0 } else { in_flight.sent_since_forerunner(change) };
+            self.settle(&mut in_flight, may_stay).await?;
             self.tried_bytes = is_largest.then_some(bytes);
             let options = PublishOptions::at_least_once().retain(self.retain);
             in_flight.add(change, self.client.publish_tracked(topic, payload, options).await?);
             if is_largest {
-                self.settle(&mut in_flight).await?;
+                self.settle(&mut in_flight, 0).await?;
                 (self.taken_bytes, self.tried_bytes) = (bytes, None);
             }
         }
-        self.settle(&mut in_flight).await
+        self.settle(&mut in_flight, 0).await
     }
 
-    async fn settle(&self, in_flight: &mut InFlight<'_>) -> Result<()> {
+    /// Waits for the answers to all but the newest.
+    async fn settle(&self, in_flight: &mut InFlight<'_>, may_stay: usize) -> Result<()> {
         use PubAckReason::{NotAuthorized, PayloadFormatInvalid, TopicNameInvalid};
-        for (change, notice) in std::mem::take(in_flight).notices {
+        for (change, notice) in in_flight.notices.drain(..in_flight.notices.len().saturating_sub(may_stay)) {
             match notice.wait_completion_async().await {
                 Err(PublishNoticeError::V5PubAck(reason @ (TopicNameInvalid | PayloadFormatInvalid))) => {
                     change.set_aside(
@@ -163,16 +170,16 @@ impl Publisher<'_> {
 
 impl<'a> InFlight<'a> {
     /// A change that clears the keys is in order with each of them.
-    fn holds_up(&self, &Change { signal, key, clears_keys, .. }: &Change) -> bool {
-        self.names.contains(&(signal, key))
-            || self.cleared.contains(signal)
-            || clears_keys && self.signals.contains(signal)
+    fn sent_since_forerunner(&self, &Change { signal, key, clears_keys, .. }: &Change) -> usize {
+        let of_signal = if clears_keys { &self.signals } else { &self.cleared };
+        self.sent - self.names.get(&(signal, key)).max(of_signal.get(signal)).unwrap_or(&0)
     }
 
     fn add(&mut self, change: &'a Change, notice: PublishNotice) {
-        self.notices.push((change, notice));
-        self.names.insert((change.signal, change.key));
-        self.signals.insert(change.signal);
-        self.cleared.extend(change.clears_keys.then_some(change.signal));
+        self.notices.push_back((change, notice));
+        self.sent += 1;
+        self.names.insert((change.signal, change.key), self.sent);
+        self.signals.insert(change.signal, self.sent);
+        self.cleared.extend(change.clears_keys.then_some((change.signal, self.sent)));
     }
 }
