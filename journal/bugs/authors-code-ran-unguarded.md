@@ -14,7 +14,7 @@ Threads that are no workers hand the work to a watched thread with `isolate`, an
 |---|---|---|
 | `react`, in a wave or at a start | cells, replays, the leader's job for a change | worker |
 | `react`, in the check of alarms | `POST /v1/graph`, `up`, the founder; the leader's `Prepare` | `isolate`; worker, whose failure refuses the change |
-| `react`, as a price of the past | its reader's run | worker |
+| `react`, as a price of the past | its reader's run | worker, which blames the price |
 | `react` and restores, in `Genesis` | the founder, `up --restore` | `isolate` |
 | the state's serde | saves and restores of cells, of replays (`history/evaluator.rs`) and of changes | worker |
 | migrations, and conversions of saved values | the leader's job for a change | worker |

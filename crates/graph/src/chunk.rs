@@ -140,17 +140,25 @@ thread_local! {
 
 /// Does some work in a scope that starts with these chunks, which are distinct. Gives them and those that it serialized.
 pub fn scoped<T>(chunks: &[Chunk], work: impl FnOnce() -> T) -> (T, Vec<Chunk>) {
-    struct Leave(Option<Scope>);
-
-    impl Drop for Leave {
-        fn drop(&mut self) {
-            SCOPE.set(self.0.take());
-        }
-    }
-
     let _outer = Leave(SCOPE.replace(Some(Scope { chunks: chunks.to_vec(), positions: FxHashMap::default() })));
     let outcome = work();
     (outcome, SCOPE.take().map_or_else(Vec::new, |scope| scope.chunks))
+}
+
+/// For bytes that outlive the scope, as a table's rows do. They hold their chunks themselves.
+#[inline]
+pub(crate) fn unscoped<T>(work: impl FnOnce() -> T) -> T {
+    let _outer = SCOPE.with_borrow(Option::is_some).then(|| Leave(SCOPE.take()));
+    work()
+}
+
+/// Puts back the scope that was.
+struct Leave(Option<Scope>);
+
+impl Drop for Leave {
+    fn drop(&mut self) {
+        SCOPE.set(self.0.take());
+    }
 }
 
 /// Whoever is about to run reactors or sources on this thread sets it, since tables have no other way to their graph.

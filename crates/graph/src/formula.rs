@@ -2,12 +2,15 @@
 
 use crate::author::reactor::Moment;
 use crate::graph::{Setup, SourceSetup};
+use crate::guard::as_a_price;
 use crate::live::{Board, Live, Role, SlotNames, Wires};
 use crate::runner::{Call, Outcome, Runner};
 use crate::zones::{Atlas, Zones};
 use crate::{Graph, Kinds, Merge, RuleSet, SignalId, Value};
 use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A signal and all upstream of it, each after its inputs.
@@ -45,6 +48,32 @@ pub(crate) struct Tuner {
     pub kinds: Kinds,
     pub zones: Zones,
     pub rule_set: RuleSet,
+}
+
+/// Why a formula gives no value.
+pub(crate) enum Unworked {
+    /// A source's value is not known.
+    Forgotten,
+    /// An author's kind asked for updates or a previous value, which only the waves had.
+    LooksBack,
+    /// An author's kind has hung or crashed for this reader before.
+    Barred,
+}
+
+/// The kinds that one reader no longer runs.
+pub(crate) type Barred = Arc<Vec<String>>;
+
+thread_local! {
+    static BARRED: RefCell<Option<Barred>> = const { RefCell::new(None) };
+}
+
+/// Runs a reader, whose formulas then leave these kinds alone.
+#[inline(always)]
+pub(crate) fn barring<T>(kinds: &Option<Barred>, run: impl FnOnce() -> T) -> T {
+    kinds.iter().for_each(|kinds| BARRED.set(Some(kinds.clone())));
+    let outcome = run();
+    kinds.iter().for_each(|_| BARRED.set(None));
+    outcome
 }
 
 pub(crate) fn name_hash(name: &str) -> u64 {
@@ -116,18 +145,24 @@ impl Formula {
         self.0.iter().all(|(_, term)| !matches!(term, Term::Reactor(setup, _) if !kinds.is_standard(&setup.kind.name)))
     }
 
+    /// Whether it may turn out that only the waves can tell its value.
+    pub fn may_need_waves(&self) -> bool {
+        let is_authors = |(_, term): &(_, Term)| matches!(term, Term::Reactor(it, _) if it.kind.codec.is_authors());
+        self.1 > RuleSet::Two && self.0.iter().any(is_authors)
+    }
+
     /// Runs each reactor afresh, at that time and with no updates.
-    pub fn at(&self, at_ms: u64, value_of: impl Fn(&Leaf) -> Option<Value>) -> Option<Value> {
+    pub fn at(&self, at_ms: u64, value_of: impl Fn(&Leaf) -> Option<Value>) -> Result<Value, Unworked> {
         let (mut board, unset) = (Board { rule_set: self.1, ..Board::default() }, Value::Int(0));
         for (name, term) in &self.0 {
             board.signals.push(match term {
-                Term::Source(_, leaf) => Live::new(value_of(leaf)?, Role::Readings),
+                Term::Source(_, leaf) => Live::new(value_of(leaf).ok_or(Unworked::Forgotten)?, Role::Readings),
                 Term::Reactor(setup, slots) => {
                     let wires =
                         Wires { board: &board, names: self, slots, changed: &[], first_edge: 0, has_errors: true };
                     let moment = Moment { inputs_are_new: true, ..Moment::wave(0, at_ms.into()) };
                     let mut call = Call { wires, moment, shown: &unset, other: None, passed: None };
-                    let value = match Runner::new(setup, 0).run(&mut call) {
+                    let value = match self.run(setup, &mut call)? {
                         Outcome::Same => unset.clone(),
                         Outcome::Int(int) => Value::Int(int),
                         Outcome::Other => call.into_value(name),
@@ -136,7 +171,21 @@ impl Formula {
                 }
             });
         }
-        Some(board.signals.pop()?.value)
+        board.signals.pop().map(|last| last.value).ok_or(Unworked::Forgotten)
+    }
+
+    fn run(&self, setup: &Setup, call: &mut Call) -> Result<Outcome, Unworked> {
+        let (kind, has_looked_back) = (&setup.kind, &call.wires.board.has_looked_back);
+        let mut run = || Runner::new(setup, 0).run(call);
+        if !kind.codec.is_authors() {
+            return Ok(run());
+        }
+        if BARRED.with_borrow(|barred| barred.as_ref().is_some_and(|kinds| kinds.contains(&kind.name))) {
+            return Err(Unworked::Barred);
+        }
+        has_looked_back.set(false);
+        let outcome = as_a_price(&kind.name, run);
+        if has_looked_back.get() && self.1 > RuleSet::Two { Err(Unworked::LooksBack) } else { Ok(outcome) }
     }
 }
 
@@ -147,6 +196,11 @@ impl Definition {
 
     pub fn leaves(&self) -> impl Iterator<Item = &Leaf> {
         self.0.iter().filter_map(|term| if let SavedTerm::Source(leaf) = term { Some(leaf) } else { None })
+    }
+
+    /// Whether it is a source itself.
+    pub fn is_a_leaf(&self) -> bool {
+        matches!(self.0[..], [SavedTerm::Source(_)])
     }
 
     pub fn leaves_mut(&mut self) -> impl Iterator<Item = &mut Leaf> {
@@ -160,7 +214,7 @@ impl Definition {
             SavedTerm::Source(leaf) => Some((String::new(), Term::Source(SignalId(u32::MAX), leaf.clone()))),
             SavedTerm::Reactor { kind, kind_hash, params, inputs } => {
                 let setup = Setup::reopened(kinds, &mut atlas, kind, *kind_hash, params).ok()?;
-                Some((kind.clone(), Term::Reactor(setup, inputs.clone())))
+                setup.is_stateless(*rule_set).then(|| (kind.clone(), Term::Reactor(setup, inputs.clone())))
             }
         };
         self.0.iter().map(term).collect::<Option<_>>().map(|terms| Formula(terms, *rule_set))

@@ -15,6 +15,7 @@ use std::sync::{Arc, Mutex, Once, OnceLock, mpsc};
 /// Free stack for work that may nest. A node's watched threads have more, and a guard around it.
 const STACK_BYTES: usize = 24 << 20;
 const NO_SIGNAL: u32 = u32::MAX;
+const PRICE_KIND: &str = "the price kind";
 
 /// What an author's code is called for. Each has its own limit on time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +52,7 @@ pub struct Watch {
     /// A count of the calls so far, above two bits for the [`Activity`].
     call: AtomicU64,
     is_supervised: AtomicBool,
+    is_pricing: AtomicBool,
     subject: Mutex<String>,
 }
 
@@ -69,6 +71,7 @@ thread_local! {
         signal: NO_SIGNAL.into(),
         call: 0.into(),
         is_supervised: false.into(),
+        is_pricing: false.into(),
         subject: Mutex::default(),
     });
     static IS_GUARDED: Cell<bool> = const { Cell::new(false) };
@@ -96,6 +99,11 @@ impl Watch {
     /// Whose code it was last [told of](name_subject), such as `reactor "bill"`.
     pub fn subject(&self) -> String {
         self.subject.try_lock().map_or_else(|_| "a reactor".into(), |subject| subject.clone())
+    }
+
+    /// Why the thread was stopped, if it was working out an earlier price for its reader. See [`faulty_price`].
+    pub fn blame_price(&self, stop: Stop) -> Option<String> {
+        self.is_pricing.load(Relaxed).then(|| format!("{} {stop} for a time in the past", self.subject()))
     }
 
     /// Gives what `call` was, unless a call is under way already.
@@ -126,6 +134,20 @@ pub(crate) fn name_subject(role: &str, name: &str) {
         subject.clear();
         let _ = write!(subject, "{role} \"{name}\"");
     });
+}
+
+/// Runs an author's kind for another reactor that needs an earlier price, and is not to blame for it.
+pub(crate) fn as_a_price<T>(kind: &str, work: impl FnOnce() -> T) -> T {
+    name_subject(PRICE_KIND, kind);
+    WATCH.with(|watch| watch.is_pricing.store(true, Relaxed));
+    let outcome = work();
+    WATCH.with(|watch| watch.is_pricing.store(false, Relaxed));
+    outcome
+}
+
+/// The kind that a quarantine's cause blames in place of its reactor, which then only gives up running that kind.
+pub fn faulty_price(cause: &str) -> Option<&str> {
+    Some(cause.strip_prefix(PRICE_KIND)?.strip_prefix(" \"")?.rsplit_once('"')?.0)
 }
 
 /// Calls an author's code where a watchdog sees it. A call within another is a part of that one.

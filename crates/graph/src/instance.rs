@@ -3,7 +3,8 @@
 use crate::author::reactor::Moment;
 use crate::chunk::{CHUNK_BYTES, scoped, set_chunk_bytes};
 use crate::formula::Formula;
-use crate::graph::{Passing, Setup};
+use crate::graph::uses::Wants;
+use crate::graph::{Passing, Setup, Wirings};
 use crate::live::{Board, Live, Role, SlotNames, Wires};
 use crate::runner::{Call, Outcome, Runner};
 use crate::time::BY_CLOCKS;
@@ -26,6 +27,7 @@ pub struct Instance {
     board: Board,
     input_names: Vec<String>,
     roles: Vec<Role>,
+    wants: Vec<Wants>,
     slots: Vec<u32>,
     passing: Passing,
     passed: Vec<Change<Value>>,
@@ -43,10 +45,10 @@ impl Graph {
             let formula = port.reads_past.then(|| Formula::of(self, input)).flatten();
             (self.name(input).to_owned(), Role::of(self, input), formula)
         });
-        let mut instance =
-            Instance::new(self.name(reactor), setup.clone(), self.wiring(reactor, &mut Default::default()), inputs);
+        let mut instance = Instance::new(self.name(reactor), setup.clone(), Wirings::new(self).of(reactor), inputs);
         (instance.passing, instance.board.room) = (self.passing(reactor), self.room());
         instance.board.rule_set = self.rule_set();
+        instance.wants = self.ported(reactor).map(|(input, port)| self.wants(reactor, input, port)).collect();
         (instance.board.tuner, instance.chunk_bytes) = (Some(self.tuner()), self.kinds().chunk_bytes());
         instance
     }
@@ -75,6 +77,7 @@ impl Instance {
             setup,
             runner,
             board,
+            wants: vec![Wants::ALL; roles.len()],
             roles,
             passing: Passing { own: true, sources: false, dates: true },
             passed: Vec::new(),
@@ -124,7 +127,9 @@ impl Instance {
             if role.is_source() {
                 live.update_count = seen.changes.iter().filter(|change| change.is_new()).count() as u32;
             }
-            if live.set(seen.value.clone()) || !seen.changes.is_empty() {
+            let wants = self.wants[slot as usize];
+            let is_wanted = |change| role.is_source() || wants.has(Wants::sort_of(change));
+            if (live.set(seen.value.clone()) && wants.has(Wants::VALUE)) || seen.changes.iter().any(is_wanted) {
                 changed.push(slot);
             }
             seen.changes.iter().for_each(|change| _ = self.board.pass(slot, change.clone()));

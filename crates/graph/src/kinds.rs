@@ -1,12 +1,14 @@
 //! The registry that turns the names in a graph file into code.
 
 mod identity;
+mod migration;
 
 pub use identity::{Code, check_code};
+pub(crate) use migration::Migration;
 
 use crate::author::ports::Port;
 use crate::guard::{self, Activity, watched};
-use crate::runner::{self, Migration, Recipe, Tuned};
+use crate::runner::{self, Recipe, StateMigration, Tuned};
 use crate::state::Codec;
 use crate::zones::{Rules, Zones};
 use crate::{Custom, Data, Error, Ports, Reactor, Result, Value, ValueType};
@@ -27,7 +29,7 @@ struct Registry {
     kinds: BTreeMap<String, Vec<Arc<Kind>>>,
     types: BTreeMap<&'static str, ValueType>,
     /// Between Rust types: from, to.
-    migrations: Vec<(TypeId, TypeId, Migration)>,
+    migrations: Vec<(TypeId, TypeId, StateMigration)>,
     /// Between value types, by their names: from, to.
     conversions: BTreeMap<(&'static str, &'static str), Conversion>,
     zones: Zones,
@@ -38,7 +40,7 @@ struct Registry {
     code_ids: OnceLock<Vec<(String, u64)>>,
 }
 
-type Conversion = Arc<dyn Fn(&Value) -> Result<Value> + Send + Sync>;
+pub(crate) type Conversion = Arc<dyn Fn(&Value) -> Result<Value> + Send + Sync>;
 
 /// One Rust type under one name.
 #[derive(Clone)]
@@ -144,16 +146,6 @@ impl Kinds {
         let registry = Arc::make_mut(&mut self.0);
         registry.code_ids.take();
         registry
-    }
-
-    /// Each with the hash of the kind that it converts from.
-    pub(crate) fn migrations_to(&self, new: &Kind) -> Vec<(u32, Migration)> {
-        let mut found = Vec::new();
-        for (from, _, migration) in self.0.migrations.iter().filter(|(_, to, _)| *to == new.rust_type) {
-            let olds = self.all().filter(|old| old.rust_type == *from && old.hash() != new.hash());
-            found.extend(olds.map(|old| (old.hash(), migration.clone())));
-        }
-        found
     }
 
     /// The kinds' names, sorted.

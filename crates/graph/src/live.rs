@@ -1,6 +1,7 @@
 //! A signal during a wave. The engine and a lone instance both fill these in, and views read them.
 
 use crate::formula::{Formula, Tuner};
+use crate::graph::uses::Wants;
 use crate::{Amount, Change, Graph, Merge, SignalId, Value};
 use std::collections::BTreeMap;
 
@@ -22,9 +23,13 @@ pub struct Board {
     pub(crate) formulas: BTreeMap<u32, Formula>,
     /// For the formulas that those had in earlier graphs.
     pub(crate) tuner: Option<Tuner>,
+    /// In a graph's first wave, by the hash of its name, what a source remembers that may be new to an author's `History`.
+    pub(crate) recalled: BTreeMap<u64, Vec<Change<Value>>>,
     /// See [`Wave::room`](crate::Wave::room).
     pub room: usize,
     pub rule_set: crate::RuleSet,
+    /// Set when a reactor asks what is new in the wave, or what was before it.
+    pub(crate) has_looked_back: std::cell::Cell<bool>,
 }
 
 pub struct Logged {
@@ -88,14 +93,15 @@ impl Board {
         self.log.push(Logged { change, next: NONE });
     }
 
-    /// Keeps a change that a reactor passes on, and tells whether it is the first.
-    pub fn pass(&mut self, slot: u32, change: Change<Value>) -> bool {
-        let signal = &mut self.signals[slot as usize];
-        let is_first = signal.first_logged == NONE;
+    /// Keeps a change that a reactor passes on, and gives its sort if it is the first of that.
+    pub(crate) fn pass(&mut self, slot: u32, change: Change<Value>) -> Option<Wants> {
+        let (signal, sort) = (&mut self.signals[slot as usize], Wants::sort_of(&change));
+        let is_first = !signal.passed.has(sort);
+        signal.passed = signal.passed.with(sort, true);
         signal.update_count += u32::from(signal.role == Role::Increments && change.is_new());
         self.has_dates = true;
         self.log(slot, change);
-        is_first
+        is_first.then_some(sort)
     }
 
     /// Adds a reading's change to a tally. Neighbours with one date, as in most batches, make one amount.
@@ -159,6 +165,7 @@ pub struct Live {
     last_logged: u32,
     pub role: Role,
     has_changed: bool,
+    passed: Wants,
     pub value: Value,
     /// Valid while `has_changed`.
     previous: Value,
@@ -167,7 +174,16 @@ pub struct Live {
 impl Live {
     pub fn new(value: Value, role: Role) -> Self {
         let (first_logged, last_logged, previous) = (NONE, NONE, Value::Int(0));
-        Self { update_count: 0, first_logged, last_logged, role, has_changed: false, value, previous }
+        Self {
+            update_count: 0,
+            first_logged,
+            last_logged,
+            role,
+            has_changed: false,
+            passed: Wants::default(),
+            value,
+            previous,
+        }
     }
 
     #[inline]
@@ -214,6 +230,7 @@ impl Live {
     #[inline]
     pub fn end_wave(&mut self) {
         (self.update_count, self.has_changed, self.first_logged, self.last_logged) = (0, false, NONE, NONE);
+        self.passed = Wants::default();
     }
 }
 

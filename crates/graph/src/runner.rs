@@ -1,12 +1,15 @@
 //! One reactor with its type erased: running it, catching its panics, and saving it.
 
 use crate::append::append;
+use crate::author::history::converting_histories;
 use crate::author::keyed::Keys;
 use crate::author::reactor::{Moment, Passed};
 use crate::chunk::{scoped, staggered};
 use crate::error::excerpt;
+use crate::formula::{Barred, barring};
 use crate::graph::Setup;
-use crate::guard::{Activity, guarded, watched};
+use crate::guard::{Activity, faulty_price, guarded, watched};
+use crate::kinds::Migration;
 use crate::live::Wires;
 use crate::state::{Codec, Form, NEW_KIND};
 use crate::{Chunk, Data, Error, History, Ports, Reactor, Result, SetAside, Value, Wave};
@@ -22,8 +25,8 @@ pub(crate) trait Recipe: Send + Sync {
     /// Also tries `cost_ns`, which has no way to fail later.
     fn check(&self, inputs: usize) -> Result<()>;
     fn cost_ns(&self, inputs: usize) -> u64;
-    /// False if the kind saves no fields.
-    fn has_state(&self) -> bool;
+    /// False if the kind's `Default` saves no bytes.
+    fn starts_with_state(&self) -> bool;
     fn create(&self) -> Box<dyn Body>;
     fn restore(&self, stored: &Stored) -> Result<Box<dyn Body>>;
     /// See [`Codec::is_lost`].
@@ -73,7 +76,7 @@ impl Call<'_> {
 pub(crate) struct Tuned<R: Reactor> {
     params: Arc<Params<R>>,
     codec: Codec,
-    has_state: bool,
+    starts_with_state: bool,
 }
 
 /// `None` once they are dropped.
@@ -112,9 +115,9 @@ impl<R: Reactor> Tuned<R> {
         let state = R::default();
         guarded(|| codec.save(&state, &mut Vec::new()))
             .map_err(|error| Error::new(format!("its state cannot be saved: {error}")))?;
-        let has_state = !postcard::to_stdvec(&state).is_ok_and(|state| state.is_empty());
+        let starts_with_state = !postcard::to_stdvec(&state).is_ok_and(|state| state.is_empty());
         codec.dispose(state);
-        Ok(Self { params: Arc::new(Params(Some(params), codec)), codec, has_state })
+        Ok(Self { params: Arc::new(Params(Some(params), codec)), codec, starts_with_state })
     }
 
     fn body(&self, state: R, keys: Option<Keys>) -> Box<dyn Body> {
@@ -134,8 +137,8 @@ impl<R: Reactor> Recipe for Tuned<R> {
         guarded(|| Ok(R::cost_ns(self.params.get(), inputs))).unwrap_or(0).min(COST_NS_MAX)
     }
 
-    fn has_state(&self) -> bool {
-        self.has_state
+    fn starts_with_state(&self) -> bool {
+        self.starts_with_state
     }
 
     fn create(&self) -> Box<dyn Body> {
@@ -177,13 +180,12 @@ impl<'a> Stored<'a> {
 }
 
 /// Turns one kind's saved state into what another saves with the given codec.
-pub(crate) type Migration = Arc<dyn Fn(&Stored, Codec) -> Result<Vec<u8>> + Send + Sync>;
+pub(crate) type StateMigration = Arc<dyn Fn(&Stored, Codec) -> Result<Vec<u8>> + Send + Sync>;
 
-pub(crate) fn migration<Old: Reactor, New: Reactor>(convert: fn(Old) -> Result<New>) -> Migration {
+pub(crate) fn migration<Old: Reactor, New: Reactor>(convert: fn(Old) -> Result<New>) -> StateMigration {
     let old = Codec::of::<Old>();
     Arc::new(move |stored, new| {
         let mut saved = Vec::new();
-        stored.keys.iter().try_for_each(|keys| append(&mut saved, &(Form::Keyed, keys)))?;
         new.save(&convert(stored.load(old)?)?, &mut saved).map(|()| saved)
     })
 }
@@ -240,6 +242,7 @@ pub(crate) struct Runner {
     wiring: u32,
     /// The same as of its last run.
     wiring_seen: u32,
+    barred: Option<Barred>,
 }
 
 /// Comes before the [`Form`] and the reactor's own bytes.
@@ -260,7 +263,7 @@ impl Drop for Runner {
 impl Runner {
     pub fn new(setup: &Setup, wiring: u32) -> Self {
         let body = guarded(|| Ok(setup.recipe.create())).map_err(|error| error.to_string().into());
-        Self { body, wake_ms: None, wiring, wiring_seen: wiring }
+        Self { body, wake_ms: None, wiring, wiring_seen: wiring, barred: None }
     }
 
     fn set_body(&mut self, body: Result<Box<dyn Body>, Arc<str>>) {
@@ -273,6 +276,10 @@ impl Runner {
 
     fn restore_in_scope(&mut self, setup: &Setup, bytes: &[u8]) -> Result<()> {
         let (header, state) = postcard::take_from_bytes::<Header>(bytes)?;
+        let (barred, state) = match postcard::take_from_bytes(state)? {
+            (Form::Barred(kinds), rest) => (Some(Arc::new(kinds)), rest),
+            _ => (None, state),
+        };
         let saved_kind = u32::from_le_bytes(header.kind);
         let migration = setup.migration_from(saved_kind.into());
         if saved_kind != setup.kind_hash && migration.is_none() {
@@ -286,13 +293,22 @@ impl Runner {
                 Err(_) if codec.call(Activity::State, || Ok(recipe.is_lost(&stored)))? => Err(LOST.into()),
                 body => Ok(body?),
             },
-            (_, Some(migrate)) => {
-                let migrated = || recipe.restore(&Stored::new(setup.kind.version, &migrate(&stored, codec)?)?);
+            (_, Some(Migration { state, keys, timelines, .. })) => {
+                let migrated = || {
+                    let keys = match (&stored.keys, keys) {
+                        (Some(old), Some(convert)) => Some(old.converted(&**convert)?),
+                        (old, _) => old.clone(),
+                    };
+                    let saved = state(&stored, codec)?;
+                    let stored = Stored { keys, ..Stored::new(setup.kind.version, &saved)? };
+                    converting_histories(timelines, || recipe.restore(&stored))
+                };
                 Ok(watched(Activity::State, migrated)
                     .map_err(|error| Error::new(format!("the migration to {} failed: {error}", setup.kind.name)))?)
             }
         };
         self.set_body(body);
+        self.barred = barred;
         (self.wake_ms, self.wiring_seen) = (header.wake_ms, u32::from_le_bytes(header.wiring));
         Ok(())
     }
@@ -302,6 +318,7 @@ impl Runner {
         let (kind, wiring) = (setup.kind_hash.to_le_bytes(), self.wiring_seen.to_le_bytes());
         let header = Header { kind, version: setup.kind.version, wiring, wake_ms: self.wake_ms };
         append(out, &header).expect("a header encodes");
+        self.barred.iter().for_each(|kinds| append(out, &Form::Barred(kinds.to_vec())).expect("text encodes"));
         let start = out.len();
         let (cause, outcome) =
             match self.body.as_ref().map(|body| setup.kind.codec.call(Activity::State, || body.save(out))) {
@@ -323,7 +340,23 @@ impl Runner {
 
     /// What a new reader gets in place of the value that it shows, if its output is keyed.
     pub fn snapshot(&self, shown: &Value, keys: Option<&[u64]>) -> Option<Value> {
-        Some(self.body.as_ref().ok()?.keys()?.snapshot(shown, keys))
+        Some(self.keys()?.snapshot(shown, keys))
+    }
+
+    pub fn keys(&self) -> Option<&Keys> {
+        self.body.as_ref().ok()?.keys()
+    }
+
+    /// Takes the hash that earlier rules gave to the same inputs and params for its own.
+    pub fn accept_wiring(&mut self, earlier: impl FnOnce() -> u32) {
+        if self.is_outdated() && self.wiring_seen == earlier() {
+            self.wiring_seen = self.wiring;
+        }
+    }
+
+    /// Whether its inputs or params are not those of its last run.
+    pub fn is_outdated(&self) -> bool {
+        self.wiring != self.wiring_seen
     }
 
     /// With whether its inputs or params are other than those of its last run.
@@ -337,12 +370,14 @@ impl Runner {
 
     /// Whether it must run in the next wave even without updates, given the value that it shows.
     pub fn is_stale(&self, value: &Value) -> bool {
-        self.wiring != self.wiring_seen || self.body.as_ref().is_err_and(|cause| *value != Value::Error(cause.clone()))
+        self.is_outdated() || self.body.as_ref().is_err_and(|cause| *value != Value::Error(cause.clone()))
     }
 
-    /// The first cause stays.
+    /// The first cause stays. One that blames a [price](faulty_price) costs no state.
     pub fn quarantine(&mut self, cause: &str) {
-        if self.body.is_ok() {
+        if let Some(kind) = faulty_price(cause) {
+            Arc::make_mut(self.barred.get_or_insert_default()).push(kind.to_owned());
+        } else if self.body.is_ok() {
             self.set_body(Err(cause.into()));
         }
     }
@@ -352,7 +387,7 @@ impl Runner {
         call.moment.inputs_are_new |= std::mem::replace(&mut self.wiring_seen, self.wiring) != self.wiring;
         self.wake_ms.take_if(|wake_ms| call.moment.time.is_due(*wake_ms));
         match &mut self.body {
-            Ok(body) => staggered(self.wiring, || body.react(call, &mut self.wake_ms)),
+            Ok(body) => staggered(self.wiring, || barring(&self.barred, || body.react(call, &mut self.wake_ms))),
             Err(cause) => {
                 self.wake_ms = None;
                 call.give(Err(Error::new(cause)))

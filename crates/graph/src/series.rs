@@ -61,6 +61,13 @@ impl Series {
         self.0.after(time).map(|(time, _)| time)
     }
 
+    pub fn convert(&mut self, convert: &impl Fn(&Value) -> Result<Value>) -> Result<()> {
+        for (time, revised) in self.0.clone().range(..) {
+            self.0.insert(time, revised.convert(convert)?);
+        }
+        Ok(())
+    }
+
     /// Adds or replaces an entry, and then forgets all but the newest `count`.
     #[inline(always)]
     pub fn set(&mut self, time: u64, value: &Value, revision: u64, count: usize) {

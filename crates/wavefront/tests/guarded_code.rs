@@ -8,7 +8,9 @@ use serde_json::{Value, json};
 use std::hint::black_box;
 use std::process::{Command, ExitCode};
 use std::time::Duration;
-use wavefront::{App, Custom, Error, Level, Reactor, Result, View, Wave};
+use wavefront::local::Launch;
+use wavefront::{App, Custom, Error, Graph, Kinds, Level, Reactor, Result, View, Wave};
+use wavefront_core::history::{Archive, WhatIf};
 
 const TIMEOUT_MS: u64 = 500;
 /// Each with what its refusal says.
@@ -113,6 +115,21 @@ impl<const V: u8> Reactor for Faulty<V> {
     }
 }
 
+/// A price without fields, which commits the fault of that number for an input below 0.
+#[derive(Default, Serialize, Deserialize)]
+struct Touchy;
+
+impl Reactor for Touchy {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, spot: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        usize::try_from(-spot.value()?).into_iter().filter(|&it| it > 0).for_each(|fault| commit(FAULTS[fault].0));
+        spot.value()
+    }
+}
+
 fn migrate(old: Faulty<1>) -> Result<Faulty<2>> {
     commit(&old.migration);
     Ok(Faulty { total: old.total.checked_mul(100).ok_or_else(Error::overflow)?, ..Faulty::default() })
@@ -214,6 +231,83 @@ fn a_slow_standard_kind_keeps_its_state() {
     assert_unharmed(cluster);
 }
 
+fn a_faulty_price_costs_its_bill_nothing(fault: i64) {
+    let bill = json!({"name": "bill", "kind": "bill", "inputs": ["price", "meter"]});
+    let price = |kind| json!({"name": "price", "kind": kind, "inputs": ["in"]});
+    let cluster = start(3, json!([price("touchy")]));
+    assert_eq!(edit(&cluster, json!({"sources": [{"name": "meter"}], "reactors": [bill]})).0, 200);
+    let node = cluster.node(0);
+    let write = |seq, update: Value| {
+        std::thread::sleep(Duration::from_millis(20));
+        let saved = |(status, receipt): (u16, Value)| receipt["time_ms"].as_u64().filter(|_| status == 200);
+        eventually("a write", || saved(node.try_write(seq, json!([update]))))
+    };
+    let shows = |bill: i64| {
+        let read = || node.call("GET", "/v1/read?signals=bill", "").1["values"]["bill"].take();
+        assert_eq!(eventually("the bill", || Some(read()).filter(|it| !it.is_null())), bill);
+    };
+    let good_ms = write(1, json!({"source": "in", "value": 4})) + 1;
+    write(2, json!({"source": "meter", "value": 1000}));
+    let faulty_ms = write(3, json!({"source": "in", "value": -fault})) + 1;
+    write(4, json!({"source": "meter", "value": 100, "at_ms": faulty_ms}));
+    write(5, json!({"source": "in", "value": 5}));
+    assert_eq!(edit(&cluster, json!({"reactors": [price("max")]})).0, 200);
+    // As after any error of a price, the reading has the next good one.
+    shows(4500);
+    write(6, json!({"source": "meter", "value": 10, "at_ms": good_ms}));
+    shows(4540);
+    assert_unharmed(cluster);
+}
+
+/// Its output is another in each process.
+#[derive(Default, Serialize, Deserialize)]
+struct Fickle;
+
+impl Reactor for Fickle {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        Ok(input.value()? * i64::from(std::process::id()))
+    }
+}
+
+fn kinds() -> Kinds {
+    let kinds = Kinds::standard().kind::<Faulty<1>>("faulty").kind::<Faulty<2>>("faulty_v2").migration(migrate);
+    kinds.kind::<Touchy>("touchy").kind::<Fickle>("fickle").value_type::<OnRead>()
+}
+
+fn used(kind: &str) -> Value {
+    json!([{"name": "used", "kind": kind, "inputs": ["in"]}])
+}
+
+fn a_replay_compares_a_reactor_up_to_the_edit_that_ends_it(ending: Value) {
+    let cluster = start(1, used("fickle"));
+    cluster.node(0).write(1, "in", 1);
+    assert_eq!(edit(&cluster, ending).0, 200);
+    let verdict = Archive::open(&cluster.node(0).download("/v1/export")[..]).unwrap().replay(&kinds(), None).unwrap();
+    assert_eq!(Vec::from_iter(verdict.mismatches.iter().map(|it| &it.signal)), ["used"]);
+}
+
+fn a_quarantine_is_restored_and_spares_a_mended_reactor_in_a_replay() {
+    let cluster = start(3, used("touchy"));
+    cluster.node(0).write(1, "in", -1);
+    let backup = cluster.node(0).download("/v1/backup");
+    let spec = serde_json::from_value(json!({"sources": [{"name": "in"}], "reactors": used("total")})).unwrap();
+    let graph = Graph::new(&spec, &kinds()).unwrap();
+    let what_if = WhatIf { signals: graph.ids().collect(), graph: graph.into(), on_difference: &mut |_, _| {} };
+    let verdict = Archive::open(&cluster.node(0).download("/v1/export")[..]).unwrap().replay(&kinds(), Some(what_if));
+    assert_eq!(Vec::from_iter(verdict.unwrap().divergences.iter().map(|it| it.last.would_be.to_string())), ["-1"]);
+
+    let restored = Cluster::launch(std::env::current_exe().unwrap(), 1, |launch| {
+        std::fs::write(launch.dir.join("backup.wfa"), backup).unwrap();
+        Launch { restore: Some(launch.dir.join("backup.wfa")), ..launch }
+    });
+    restored.node(0).write(2, "in", 1);
+    assert_eq!(restored.node(0).get("/v1/status")["quarantined"][0]["reactor"], "used");
+}
+
 fn a_founder_names_the_reactor_that_cannot_start() {
     let dir = tempfile::tempdir().unwrap();
     for (fault, cause) in &FAULTS[1..] {
@@ -230,8 +324,7 @@ fn a_founder_names_the_reactor_that_cannot_start() {
 
 fn main() -> ExitCode {
     if std::env::args().nth(1).as_deref() == Some("node") {
-        let app = App::new().kind::<Faulty<1>>("faulty").kind::<Faulty<2>>("faulty_v2");
-        return app.migration(migrate).value_type::<OnRead>().main();
+        return App::with_kinds(kinds()).main();
     }
     std::thread::scope(|scope| {
         for place in ["params", "check", "cost", "start"] {
@@ -244,6 +337,10 @@ fn main() -> ExitCode {
         scope.spawn(a_faulty_drop_harms_nothing);
         scope.spawn(a_slow_save_or_restore_keeps_its_state);
     });
+    (1..=2).for_each(a_faulty_price_costs_its_bill_nothing);
+    a_replay_compares_a_reactor_up_to_the_edit_that_ends_it(json!({"remove": ["used"]}));
+    a_replay_compares_a_reactor_up_to_the_edit_that_ends_it(json!({"reactors": used("total")}));
+    a_quarantine_is_restored_and_spares_a_mended_reactor_in_a_replay();
     a_slow_standard_kind_keeps_its_state();
     a_founder_names_the_reactor_that_cannot_start();
     ExitCode::SUCCESS

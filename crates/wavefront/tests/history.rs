@@ -184,6 +184,22 @@ fn a_replay_finds_an_output_that_differed_in_a_single_wave() {
 }
 
 #[test]
+fn another_graph_differs_for_as_long_as_one_of_its_keys_does() {
+    let by_key = |inputs| {
+        let used = json!({"name": "used", "kind": "total_by_key", "inputs": inputs});
+        json!({"sources": [{"name": "a"}, {"name": "b"}], "reactors": [used]})
+    };
+    let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&by_key(json!(["a", "b"]))), &[]);
+    write(&cluster.node(0), "gw", 1, &[("b", 1, 100)]);
+    write(&cluster.node(0), "gw", 2, &[("a", 2, 5)]);
+    let shell = Shell::of(&cluster);
+    common::write_graph(&shell.0, &by_key(json!(["a"])));
+    let verdict: Value = serde_json::from_str(&shell.ok("replay --graph graph.json --json")).unwrap();
+    let last = &verdict["divergences"][0]["last"];
+    assert_eq!([&last["was"], &last["would_be"]], [&json!({"keys": {"1": 100}}), &json!({"keys": {}})]);
+}
+
+#[test]
 fn a_sink_that_resumes_behind_many_checkpoints_gets_the_frames_that_were_sent_live() {
     // The reactor is slow enough for later stretches to start before the first is through.
     let digest = json!({"name": "digest", "kind": "digest", "inputs": ["in"], "params": {"rounds": 200_000}});

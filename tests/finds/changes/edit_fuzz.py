@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-# Needs the program of reactors.rs. Usage: SCRIPT PROGRAM SEED SECONDS [faults] [small] [shards] [grow] [calm] [unruly] [initial]
+# Needs the program of reactors.rs. Usage: SCRIPT PROGRAM SEED SECONDS [faults] [small] [shards] [grow] [calm] [unruly]
 # Load and checker. Writers, sinks and readers run while the graph is edited at random, and nodes are killed and paused.
 # Every frame, snapshot and past read is then compared with a sequential model. Exits 1 if one differs.
-# small: cells are split. grow: nodes join. calm: few edits. unruly: reactors hang, crash and disagree. initial: edits change `initial`.
+# small: cells are split. grow: nodes join. calm: few edits. unruly: reactors hang, crash and disagree.
 import collections
 import copy
 import itertools
+import threading
 
 from lib import *
 
@@ -37,6 +38,12 @@ CAUSES = {
     4: "its twins disagreed: a reactor must depend on nothing but its inputs and its saved state",
 }
 is_error = lambda value: isinstance(value, dict)
+
+
+def has_news(spec: dict, changes: dict) -> bool:
+    "A source with a new `initial` is listed without changes. That runs only the readers of its value."
+    reads_values = spec["kind"] not in (*KEYED, "tallied", "total", "count")
+    return any(changes.get(i) or (reads_values and i in changes) for i in spec["inputs"])
 
 
 class Model:
@@ -79,10 +86,6 @@ class Model:
         number = lambda it, other: other if is_error(it) else it
         if kind.startswith("probe"):
             factor, hashed = 31 if kind == "probe" else 37, state.get("hash", 0)
-            if not (
-                is_new or amounts or state.get("due", 1e18) <= time_ms or any(value[i] != previous[i] for i in inputs)
-            ):
-                return value[name]
             counts = state["counts"] = {i: state.get("counts", {}).get(i, 0) for i in inputs}
             terms = [spec["params"]["salt"] + is_new]
             if state.get("due", 1e18) <= time_ms:
@@ -170,7 +173,7 @@ class Model:
                     )
                     if self.value[name] != was:
                         changes[name]
-            elif name in stale or any(i in changes for i in spec["inputs"]) or state.get("due", 1e18) <= time_ms:
+            elif name in stale or has_news(spec, changes) or state.get("due", 1e18) <= time_ms:
                 new = self.value[name] = self.run(name, time_ms, changes, previous, name in stale)
                 if new != was:
                     changes[name].append((0, None, None if is_error(new) else new))
@@ -207,7 +210,7 @@ def new_source(rng, name):
 def mutate(rng, graph, version):
     graph = {name: it for name, it in copy.deepcopy(graph).items() if name[0] != "v"}
     for _ in range(rng.choice([1, 2, 3, 5, 8, 40 if version % 4 == 0 else 2])):
-        name = f"s/{rng.randrange(10, 26)}" if rng.random() < 0.25 else f"r/{rng.randrange(70)}"
+        name = f"s/{rng.randrange(1, 17)}" if rng.random() < 0.25 else f"r/{rng.randrange(70)}"
         spec, draw = graph.get(name), rng.random()
         readers = [it for it in graph.values() if name in it.get("inputs", ())]
         if spec and draw < 0.15 and name != "s/0":
@@ -216,8 +219,6 @@ def mutate(rng, graph, version):
             del graph[name]
         elif name[0] == "s":
             graph[name] = new_source(rng, name) if not spec or draw < 0.3 else {**spec, "initial": rng.randrange(5)}
-            if spec and spec["merge"] == graph[name]["merge"] and "initial" not in FLAGS:
-                graph[name] = spec
         elif not spec or draw < 0.3:
             graph[name] = new_reactor(rng, graph, name)
         elif draw < 0.55 and spec["kind"] in TWINS:

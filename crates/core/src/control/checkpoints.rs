@@ -222,6 +222,7 @@ impl Checkpoints {
             cells: vec![CellState::default(); self.latest.cells.len()],
             deduplicators: vec![CellState::default(); self.latest.deduplicators.len()],
             carry: None,
+            parting: vec![],
         });
         let dedup_table = if crate::types::planted!(cx, ReceiptsNotCheckpointed) {
             dedup_table.clone().without_writers()

@@ -66,6 +66,7 @@ impl Foundation {
             program: program.pack(),
             since: 0,
             carry: None,
+            parting: vec![],
             dedup_table: dedup_table.encode(),
             cells: cells.into_iter().map(&mut store).collect(),
             deduplicators: deduplicators.into_iter().map(store).collect(),

@@ -82,6 +82,7 @@ impl Task for CarryOver {
             patches.extend(tables);
             draft.deduplicators = patches[draft.cells.len()..].iter().map(|table| table.state.clone()).collect();
         }
+        draft.parting = bridge.parting(&contents)?;
         (draft.program, draft.since) = (bridge.packed.clone(), draft.wave);
         let (checkpoint, bytes) = Pack { draft, dedup_table }.run(progress, work_ns);
         Ok(Carried { checkpoint, bytes, patches })

@@ -18,6 +18,7 @@ use crate::types::timeout::LAG;
 use crate::types::{Micros, NodeId, Wave};
 use bytes::Bytes;
 use wavefront_graph::SignalId;
+use wavefront_graph::guard::faulty_price;
 
 const DISAGREED: &str = "its twins disagreed: a reactor must depend on nothing but its inputs and its saved state";
 
@@ -193,7 +194,9 @@ impl Inspector {
         let runner = scene.peers.runner(node, cell)?;
         let stuck = runner.stuck.as_ref().filter(|_| seeding.has_reported_since_served(scene, node, cell))?;
         let name = scene.program.graph().name(stuck.reactor);
-        let is_answered = |known: &Quarantine| known.reactor == name && known.from <= stuck.wave && !known.is_lifted();
+        let price = if let Failure::Unfinished { cause, .. } = &stuck.failure { faulty_price(cause) } else { None };
+        let is_remedy = |known: &Quarantine| known.stands() || (!known.is_lifted() && known.faulty_price() == price);
+        let is_answered = |known: &Quarantine| known.reactor == name && known.from <= stuck.wave && is_remedy(known);
         (!scene.dedup_table.quarantines.iter().any(is_answered)).then_some(stuck)
     }
 

@@ -4,12 +4,12 @@ use crate::dataflow::cell::write_run;
 use crate::program::plan::CellId;
 use crate::program::{Program, batch, cell_state};
 use crate::protocol::block::{Block, Quarantine};
-use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::checkpoint::{Checkpoint, Parting};
 use crate::protocol::state::Found;
 use crate::types::Progress;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use wavefront_graph::{Engine, Graph, SetAside, SignalId, SignalState, Slot, Value};
+use wavefront_graph::{Engine, Graph, SetAside, SignalId, SignalState, Slot, Table, Value};
 
 const WORK_NS_PER_WAVE: u64 = 200;
 const WORK_NS_PER_BYTE: u64 = 4;
@@ -26,6 +26,7 @@ pub struct States {
     by_signal: Vec<Option<SignalState>>,
     /// The signals that a change of the graph has just brought, rising.
     pub fresh: Vec<SignalId>,
+    pub parting: Vec<Parting>,
 }
 
 /// What running a block needs beside the block.
@@ -60,7 +61,7 @@ impl States {
             }
         }
         fresh.sort_unstable();
-        Ok(Self { graph: program.graph().clone(), by_signal, fresh })
+        Ok(Self { graph: program.graph().clone(), by_signal, fresh, parting: checkpoint.parting.clone() })
     }
 
     /// The state with which a signal of this graph or another goes on.
@@ -130,6 +131,10 @@ impl Evaluator {
         self.engine.snapshot(signal, keys)
     }
 
+    pub fn keys(&self, signal: SignalId) -> Option<&Table<u64, Value>> {
+        self.engine.keys(signal)
+    }
+
     pub fn set_aside(&self, signal: SignalId) -> Option<&SetAside> {
         self.engine.set_aside(signal)
     }
@@ -137,7 +142,7 @@ impl Evaluator {
     pub fn states(&self) -> States {
         let mut by_signal = vec![None; self.graph().len()];
         self.engine.save().into_iter().for_each(|(signal, state)| by_signal[signal.index()] = Some(state));
-        States { graph: self.graph().clone(), by_signal, fresh: vec![] }
+        States { graph: self.graph().clone(), by_signal, fresh: vec![], parting: vec![] }
     }
 
     /// Runs one wave, and reports the owned signals that changed, rising.

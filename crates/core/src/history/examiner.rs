@@ -8,7 +8,8 @@ use crate::types::{Wave, json};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use serde::Serialize;
-use wavefront_graph::{SignalId, Value};
+use std::sync::Arc;
+use wavefront_graph::{Graph, SignalId, Value};
 
 /// A signal that went otherwise than in the cluster, in some wave in `after + 1..=wave`.
 #[derive(Debug, Serialize)]
@@ -50,20 +51,27 @@ impl Examiner {
         let (Some((wave, replayed)), Some(chunk)) = (&self.pending, &block.chunk) else { return Ok(()) };
         // At a change of the graph, the checkpoint holds what the next program took over.
         let Some(recorded) = scene.recorded.as_ref().filter(|_| chunk.checkpoint == *wave) else { return Ok(()) };
+        let mut compare = |graph: &Arc<Graph>, signal, value: &Value, hash| {
+            // A change of the graph may have brought it into the replay's scope.
+            let Some(own) = replayed.get(graph, signal).filter(|own| (value, hash) != (&own.value, own.outputs.hash))
+            else {
+                return;
+            };
+            self.mismatches.entry(graph.name(signal).into()).or_insert_with(|| Mismatch {
+                signal: graph.name(signal).into(),
+                after: self.compared,
+                wave: *wave,
+                recorded: value.clone(),
+                replayed: own.value.clone(),
+            });
+        };
+        recorded.parting.iter().for_each(|it| compare(&replayed.graph, it.reactor, &it.value, it.outputs_hash));
         let graph = scene.program.graph();
         for signal in graph.ids().filter(|signal| is_wanted(*signal) && recorded.fresh.binary_search(signal).is_err()) {
-            // A change of the graph may have brought it into the replay's scope.
-            let Some(own) = replayed.get(graph, signal) else { continue };
-            let theirs =
-                recorded.get(graph, signal).ok_or_else(|| format!("the checkpoint of wave {wave} lacks a signal"))?;
-            if (&theirs.value, theirs.outputs.hash) != (&own.value, own.outputs.hash) {
-                self.mismatches.entry(graph.name(signal).into()).or_insert_with(|| Mismatch {
-                    signal: graph.name(signal).into(),
-                    after: self.compared,
-                    wave: *wave,
-                    recorded: theirs.value.clone(),
-                    replayed: own.value.clone(),
-                });
+            match (recorded.get(graph, signal), replayed.get(graph, signal)) {
+                (Some(theirs), _) => compare(graph, signal, &theirs.value, theirs.outputs.hash),
+                (None, Some(_)) => return Err(format!("the checkpoint of wave {wave} lacks a signal")),
+                (None, None) => {}
             }
         }
         (self.compared, self.checkpoints) = (*wave, self.checkpoints + 1);

@@ -3,23 +3,31 @@
 use super::archive::{Archive, ArchiveError};
 use super::evaluator::States;
 use crate::program::{Genesis, Past};
+use crate::protocol::block::Quarantine;
 use std::io::Read;
 use wavefront_graph::{Graph, Kinds, RuleSet};
 
 impl<R: Read> Archive<R> {
     /// States are migrated to this program's code, or refused.
     pub fn restore(self, kinds: &Kinds, nodes: usize) -> Result<Genesis, ArchiveError> {
+        let quarantines = self.contents.quarantines.clone();
         let (end, (checkpoint, found)) = (self.last(), self.last_checkpoint()?);
         let program = checkpoint.program.unpack_for_any_code(kinds)?;
         let states = States::of(&checkpoint, &program, &Vec::from_iter(0..program.cells.len() as u32), &found)?;
-        let dedup_table = checkpoint.whole_dedup_table(&found)?.encode();
+        let mut dedup_table = checkpoint.whole_dedup_table(&found)?;
+        // One that was logged while the checkpoint was collected may reach back into its states.
+        let late = quarantines.into_iter().filter(|it| it.from <= end.wave && it.logged > end.wave);
+        let in_force = |it: Quarantine| {
+            Quarantine::new(it.reactor.clone(), it.from, it.logged, it.cause.clone(), it.is_withheld())
+        };
+        dedup_table.quarantines.extend(late.map(in_force));
         drop(found);
         let genesis = Graph::decode(&program.graph().encode(), kinds).and_then(|graph| {
-            Genesis::with_states(graph.under(RuleSet::NEWEST), nodes, |signal| {
+            Genesis::with_states(graph.under(RuleSet::NEWEST), nodes, end.time_ms, |signal| {
                 states.get(program.graph(), signal).cloned()
             })
         });
-        let past = Some(Past { end, dedup_table });
+        let past = Some(Past { end, dedup_table: dedup_table.encode() });
         Ok(Genesis { past, ..genesis.map_err(|error| error.to_string())? })
     }
 }

@@ -51,7 +51,7 @@ impl<R: Read> Archive<R> {
                     updates += runs.map(|run| batch::updates(run.updates).count() as u64).sum::<u64>();
                     outputs +=
                         changed.iter().filter(|&&signal| !scene.program.graph().is_source(signal)).count() as u64;
-                    rival.as_mut().map(|rival| rival.step(&block, &mut bench, scene, &changed)).transpose()?;
+                    rival.as_mut().map(|rival| rival.step(&block, &bench, scene, &changed)).transpose()?;
                 }
                 examiner.on_block(block, scene, |_| true)?;
             }

@@ -2,12 +2,15 @@
 
 use super::evaluator::{Bench, Evaluator};
 use super::playback::Scene;
-use crate::protocol::block::Block;
+use crate::protocol::block::{Block, Quarantine};
 use crate::types::{Wave, json};
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use wavefront_graph::{ChangePlan, Graph, SignalId, Value};
+use wavefront_graph::{ChangePlan, Graph, KeyedParts, SignalId, Value};
+
+/// A difference of a keyed signal shows so many of the keys that differ.
+const KEYS_SHOWN_MAX: usize = 20;
 
 pub struct WhatIf<'a> {
     pub graph: Arc<Graph>,
@@ -17,7 +20,7 @@ pub struct WhatIf<'a> {
     pub on_difference: &'a mut dyn FnMut(&str, &Difference),
 }
 
-/// One signal after one wave.
+/// One signal after one wave. Of a keyed one it has the first keys that differ.
 #[derive(Clone, Debug, Serialize)]
 pub struct Difference {
     pub wave: Wave,
@@ -55,32 +58,42 @@ pub struct Rival<'a> {
     own: Vec<Option<SignalId>>,
     real: Vec<Option<Option<SignalId>>>,
     divergences: BTreeMap<SignalId, Divergence>,
+    /// For each keyed signal whose sides both have keys, those that differ.
+    differing_keys: BTreeMap<SignalId, BTreeSet<u64>>,
+    /// The cluster's, but for reactors that are set up otherwise here.
+    quarantines: Vec<Quarantine>,
     wave: Wave,
 }
 
 impl<'a> Rival<'a> {
     pub fn new(what_if: WhatIf<'a>, scene: &Scene) -> Result<Self, String> {
-        let (graph, states) = (&what_if.graph, scene.evaluator.states());
-        let evaluator = Evaluator::new(graph, &graph.ids().collect::<Vec<_>>(), &states, &scene.program)?;
-        let (plan, (own, real, divergences)) = (states.graph.plan_change(graph), Default::default());
-        Ok(Self { what_if, plan, evaluator, epoch: None, own, real, divergences, wave: scene.wave })
+        let evaluator = start(&what_if.graph, &scene.evaluator, scene)?;
+        let plan = scene.program.graph().plan_change(&what_if.graph);
+        let (own, real, divergences, differing_keys, quarantines) = Default::default();
+        Ok(Self {
+            what_if,
+            plan,
+            evaluator,
+            epoch: None,
+            own,
+            real,
+            divergences,
+            differing_keys,
+            quarantines,
+            wave: scene.wave,
+        })
     }
 
     /// The scene has run this block already, and `changed` in it.
-    pub fn step(
-        &mut self,
-        block: &Block,
-        bench: &mut Bench,
-        scene: &Scene,
-        changed: &[SignalId],
-    ) -> Result<(), String> {
+    pub fn step(&mut self, block: &Block, bench: &Bench, scene: &Scene, changed: &[SignalId]) -> Result<(), String> {
         let mut stirred = vec![];
         if self.epoch.replace(scene.program.epoch()) != Some(scene.program.epoch()) {
-            self.follow(scene)?;
+            self.follow(scene, bench.quarantines)?;
             stirred.clone_from(&self.what_if.signals);
         }
         stirred.extend(changed.iter().filter_map(|signal| self.own[signal.index()]));
-        self.evaluator.step(block, bench, |signal| stirred.push(signal));
+        self.evaluator
+            .step(block, &mut Bench::unlimited(&self.quarantines, bench.progress), |signal| stirred.push(signal));
         stirred.sort_unstable();
         stirred.dedup();
         stirred.into_iter().for_each(|signal| self.compare(signal, scene));
@@ -88,8 +101,16 @@ impl<'a> Rival<'a> {
         Ok(())
     }
 
-    fn follow(&mut self, scene: &Scene) -> Result<(), String> {
+    fn follow(&mut self, scene: &Scene, quarantines: &[Quarantine]) -> Result<(), String> {
         let (own, real) = (&self.what_if.graph, scene.program.graph());
+        if self.evaluator.graph().rule_set() != real.rule_set() {
+            self.evaluator = start(own, &self.evaluator, scene)?;
+        }
+        let ChangePlan { replaced, migrated, rewired, retuned, .. } = real.plan_change(own);
+        let mended = BTreeSet::from_iter([replaced, migrated, rewired, retuned].into_iter().flatten());
+        let holds_here = |it: &&Quarantine| !mended.contains(&it.reactor) || it.faulty_price().is_some();
+        self.quarantines = quarantines.iter().filter(holds_here).cloned().collect();
+        self.differing_keys.clear();
         (self.own, self.real) = (vec![None; real.len()], vec![None; own.len()]);
         for &signal in &self.what_if.signals {
             let namesake = real.find(own.name(signal));
@@ -100,11 +121,11 @@ impl<'a> Rival<'a> {
     }
 
     fn compare(&mut self, signal: SignalId, scene: &Scene) {
-        let (Some(namesake), Some(would_be)) = (self.real[signal.index()], self.evaluator.value(signal)) else {
-            return;
-        };
-        let was = namesake.and_then(|namesake| scene.evaluator.value(namesake)).cloned();
-        let now = Difference { wave: scene.wave, time_ms: scene.time.time_ms, was, would_be: would_be.clone() };
+        let Some(namesake) = self.real[signal.index()] else { return };
+        let keys = self.compare_keys(signal, namesake, &scene.evaluator);
+        let Some(would_be) = self.evaluator.snapshot(signal, Some(&keys)) else { return };
+        let was = namesake.and_then(|namesake| scene.evaluator.snapshot(namesake, Some(&keys)));
+        let now = Difference { wave: scene.wave, time_ms: scene.time.time_ms, was, would_be };
         let name = self.what_if.graph.name(signal);
         let known = self.divergences.get_mut(&signal);
         if now.differs() || known.as_ref().is_some_and(|known| known.last.differs()) {
@@ -123,6 +144,26 @@ impl<'a> Rival<'a> {
         }
     }
 
+    /// The first keys in which the sides differ. A keyed signal's value is only its last change.
+    fn compare_keys(&mut self, signal: SignalId, namesake: Option<SignalId>, real: &Evaluator) -> Vec<u64> {
+        let sides = [(&self.evaluator, Some(signal)), (real, namesake)];
+        let tables = sides.map(|(side, signal)| side.keys(signal?));
+        let all_keys = tables.into_iter().flatten().flat_map(|table| table.iter().map(|(key, _)| key));
+        let [Some(own), Some(theirs)] = tables else {
+            self.differing_keys.remove(&signal);
+            return all_keys.take(KEYS_SHOWN_MAX).collect();
+        };
+        let differing = self
+            .differing_keys
+            .entry(signal)
+            .or_insert_with(|| all_keys.filter(|&key| own.get(key) != theirs.get(key)).collect());
+        let values = sides.into_iter().filter_map(|(side, signal)| side.value(signal?));
+        for key in values.flat_map(|value| KeyedParts::of(value).changed_keys()) {
+            _ = if own.get(key) == theirs.get(key) { differing.remove(&key) } else { differing.insert(key) };
+        }
+        differing.iter().copied().take(KEYS_SHOWN_MAX).collect()
+    }
+
     /// The divergences come in the order in which they began.
     pub fn finish(self) -> (ChangePlan, Vec<Divergence>) {
         let mut divergences: Vec<_> = self.divergences.into_values().collect();
@@ -130,6 +171,13 @@ impl<'a> Rival<'a> {
         divergences.sort_by_key(|divergence| divergence.first.wave);
         (self.plan, divergences)
     }
+}
+
+/// Goes on from that evaluator's states, by the rules that the scene's waves have.
+fn start(graph: &Graph, from: &Evaluator, scene: &Scene) -> Result<Evaluator, String> {
+    let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
+    let graph = Arc::new(copy.under(scene.program.graph().rule_set()));
+    Evaluator::new(&graph, &Vec::from_iter(graph.ids()), &from.states(), &scene.program)
 }
 
 impl Divergence {

@@ -69,7 +69,7 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
         let saved = &view.quarantines[..view.quarantines.partition_point(|it| it.logged <= marks.saved)];
         // A later quarantine of the same reactor reaches further back.
         let stands =
-            |&(place, it): &(usize, &Quarantine)| !it.is_lifted() && !is_quarantined(&saved[place + 1..], &it.reactor);
+            |&(place, it): &(usize, &Quarantine)| it.stands() && !is_quarantined(&saved[place + 1..], &it.reactor);
         saved.iter().enumerate().filter(stands).map(|(_, quarantine)| QuarantineStatus {
             reactor: quarantine.reactor.clone(),
             from_wave: quarantine.from,

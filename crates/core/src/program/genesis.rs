@@ -23,12 +23,13 @@ impl Genesis {
     }
 
     pub fn new(graph: Graph, nodes: usize) -> Result<Self, GraphError> {
-        Self::with_states(graph, nodes, |_| None)
+        Self::with_states(graph, nodes, 0, |_| None)
     }
 
     pub(crate) fn with_states(
         graph: Graph,
         nodes: usize,
+        saved_at_ms: u64,
         saved: impl Fn(SignalId) -> Option<SignalState>,
     ) -> Result<Self, GraphError> {
         let cut = plan::cut(&graph, nodes);
@@ -38,11 +39,12 @@ impl Genesis {
         let mut cells = Vec::with_capacity(program.cells.len());
         for owned in program.cells.iter().map(Part::owned) {
             let (mut imports, mut is_restored) = (vec![], false);
-            let engine = Engine::new(graph.clone(), &owned, &mut |signal| {
+            let mut engine = Engine::new(graph.clone(), &owned, &mut |signal| {
                 let import =
                     || known.get(&signal).cloned().inspect(|state: &SignalState| imports.push((signal, state.clone())));
                 saved(signal).inspect(|_| is_restored = true).or_else(import)
             })?;
+            engine.note_time_of_states(saved_at_ms);
             // What starts afresh does so again on each runner. That keeps the first block of a large graph small.
             cells.push(cell_state::flat(&if is_restored { engine.save() } else { imports }, &[]));
             let reactors = owned.iter().filter(|&&signal| !graph.is_source(signal));

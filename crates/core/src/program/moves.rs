@@ -6,6 +6,7 @@
 use super::change::Bridge;
 use super::plan::CellId;
 use super::{Program, cell_state};
+use crate::protocol::checkpoint::Parting;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use wavefront_graph::{Engine, IdRuns, SavedState, SignalId, SignalState, Use};
@@ -42,7 +43,8 @@ impl Transfer {
         let (whole, values) = (self.whole.to_vec(), self.values.to_vec());
         let mut states = cell_state::open_some(cell, &[&whole[..], &values].concat())?;
         for (_, state) in states.iter_mut().filter(|(signal, _)| values.binary_search(signal).is_ok()) {
-            *state = SignalState::of_value(state.value.clone());
+            let outputs = if self.is_for_starting { std::mem::take(&mut state.outputs) } else { Default::default() };
+            *state = SignalState { outputs, ..SignalState::of_value(state.value.clone()) };
         }
         Ok(cell_state::flat(&states, &[]))
     }
@@ -97,6 +99,9 @@ impl Moves {
             lacks.iter().for_each(|(&signal, &is_whole)| order(signal, is_whole, false));
             lacking.push(lacks.into_iter().collect());
         }
+        for was in bridge.ended() {
+            wanted.entry((old.cell_of(was), true)).or_default().entry(was).or_default();
+        }
         let transfer = |((cell, is_for_starting), signals): (_, BTreeMap<SignalId, bool>)| {
             let (whole, values): (Vec<SignalId>, Vec<SignalId>) = signals.keys().partition(|id| signals[id]);
             Transfer { cell, is_for_starting, whole: IdRuns::new(&whole), values: IdRuns::new(&values) }
@@ -108,6 +113,27 @@ impl Moves {
 impl Bridge {
     fn starts(&self, signal: SignalId) -> bool {
         self.started.binary_search(&signal).is_ok()
+    }
+
+    /// The old graph's reactors of authors' kinds whose outputs do not go on, rising.
+    fn ended(&self) -> impl Iterator<Item = SignalId> {
+        let (graph, own_kinds) = (&self.old.graph, self.old.graph.own_kinds());
+        let ends = |was: &SignalId| self.heirs[was.index()].is_none_or(|heir| self.converts(heir).is_some());
+        graph.ids().skip(graph.source_count()).filter(ends).filter(move |&was| own_kinds.contains(graph.kind(was)))
+    }
+
+    /// `contents` is as for [`Self::patches`].
+    pub fn parting(&self, contents: &[Option<SavedState>]) -> Result<Vec<Parting>, String> {
+        let (ended, mut parting) = (Vec::from_iter(self.ended()), vec![]);
+        for (transfer, content) in self.moves.transfers.iter().zip(contents).filter(|(it, _)| it.is_for_starting) {
+            let own = Vec::from_iter(ended.iter().copied().filter(|&was| self.old.cell_of(was) == transfer.cell));
+            let Some(content) = content.as_ref().filter(|_| !own.is_empty()) else { continue };
+            for (reactor, SignalState { value, outputs, .. }) in cell_state::open_some(content, &own)? {
+                parting.push(Parting { reactor, value, outputs_hash: outputs.hash });
+            }
+        }
+        parting.sort_unstable_by_key(|it| it.reactor);
+        Ok(parting)
     }
 
     /// Gives each new cell's patch. `contents` has each transfer for starting, and any of the others.

@@ -116,13 +116,23 @@ impl Quarantine {
         self.flags & Self::LIFTED != 0
     }
 
+    /// The kind that the reactor gives up running for earlier prices, if that is all. It then keeps its state.
+    pub fn faulty_price(&self) -> Option<&str> {
+        wavefront_graph::guard::faulty_price(&self.cause)
+    }
+
+    /// Whether the reactor is an error by it, in the graph that is in force.
+    pub fn stands(&self) -> bool {
+        !self.is_lifted() && self.faulty_price().is_none()
+    }
+
     pub fn lift(&mut self) {
         self.flags |= Self::LIFTED;
     }
 }
 
 pub fn is_quarantined(quarantines: &[Quarantine], reactor: &str) -> bool {
-    quarantines.iter().any(|quarantine| quarantine.reactor == reactor && !quarantine.is_lifted())
+    quarantines.iter().any(|quarantine| quarantine.reactor == reactor && quarantine.stands())
 }
 
 pub fn rewinds<'a>(quarantines: impl IntoIterator<Item = &'a Quarantine>) -> u32 {

@@ -10,7 +10,7 @@ use crate::program::plan::CellId;
 use crate::types::{Moment, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wavefront_graph::SavedState;
+use wavefront_graph::{SavedState, SignalId, Value};
 
 /// Format 1 begins with the checkpoint's wave, and format 2 with this, which no wave reaches.
 const FORMAT_2: Wave = Wave::MAX;
@@ -34,6 +34,18 @@ pub struct Checkpoint {
     pub deduplicators: Vec<CellState>,
     /// Only in a new program's first checkpoint.
     pub carry: Option<Carry>,
+    /// The same. It is stored after all else, if there is any.
+    #[serde(skip)]
+    pub parting: Vec<Parting>,
+}
+
+/// How an author's reactor ended that a change of the graph has removed, replaced or converted. Replays compare with it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Parting {
+    /// In the old graph.
+    pub reactor: SignalId,
+    pub value: Value,
+    pub outputs_hash: u32,
 }
 
 /// Where in the log a checkpoint lies.
@@ -108,12 +120,16 @@ impl Checkpoint {
     }
 
     pub fn encode(&self) -> Bytes {
-        crate::types::encode_onto(&(FORMAT_2, self), Vec::with_capacity(self.log_bytes() + 4096)).into()
+        let bytes = crate::types::encode_onto(&(FORMAT_2, self), Vec::with_capacity(self.log_bytes() + 4096));
+        if self.parting.is_empty() { bytes } else { crate::types::encode_onto(&self.parting, bytes) }.into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         match postcard::take_from_bytes(bytes).ok()? {
-            (FORMAT_2, rest) => postcard::from_bytes(rest).ok(),
+            (FORMAT_2, rest) => match postcard::take_from_bytes(rest).ok()? {
+                (checkpoint, []) => Some(checkpoint),
+                (checkpoint, rest) => Some(Self { parting: postcard::from_bytes(rest).ok()?, ..checkpoint }),
+            },
             _ => postcard::from_bytes::<Format1>(bytes).ok()?.upgrade(),
         }
     }
@@ -210,6 +226,7 @@ impl Format1 {
             cells: inline(cells),
             deduplicators: inline(deduplicators),
             carry: None,
+            parting: vec![],
         };
         away.into_iter().try_for_each(|(cell, root)| checkpoint.set_state(cell, CellState::of_root_in(root)))?;
         Some(checkpoint)

@@ -50,28 +50,35 @@ pub trait Custom: Serialize + DeserializeOwned + Default + 'static {
 #[derive(Clone, Copy, Debug)]
 pub struct ValueType {
     name: &'static str,
-    is_keyed: bool,
+    /// The type of the keys' values, if it is keyed.
+    of_keys: Option<fn() -> ValueType>,
     admit: fn(Value) -> Result<Value>,
     default: fn() -> Result<Value>,
     shape: fn() -> u64,
 }
 
 impl ValueType {
-    pub(super) const KEYED: Self = Self {
-        name: "keyed",
-        is_keyed: true,
-        admit: |_| Err(not_an_output()),
-        default: || Err(not_an_output()),
-        shape: || 0,
-    };
+    pub(super) const fn keyed<T: Data>() -> Self {
+        Self {
+            name: "keyed",
+            of_keys: Some(|| T::TYPE),
+            admit: |_| Err(not_an_output()),
+            default: || Err(not_an_output()),
+            shape: || 0,
+        }
+    }
 
     pub const fn is_keyed(self) -> bool {
-        self.is_keyed
+        self.of_keys.is_some()
+    }
+
+    pub(crate) fn of_keys(self) -> Option<Self> {
+        self.of_keys.map(|of_keys| of_keys())
     }
 
     /// Whether checking a value calls an author's code.
     pub(crate) fn is_custom(self) -> bool {
-        !self.is_keyed && ![i64::TYPE, f64::TYPE, bool::TYPE].contains(&self)
+        !self.is_keyed() && ![i64::TYPE, f64::TYPE, bool::TYPE].contains(&self)
     }
 
     /// `int`, `float`, `bool`, `keyed` or a [`Custom::NAME`].
@@ -82,7 +89,7 @@ impl ValueType {
     const fn new<T: Data + DeserializeOwned>(name: &'static str, admit: fn(Value) -> Result<Value>) -> Self {
         Self {
             name,
-            is_keyed: false,
+            of_keys: None,
             admit,
             default: || T::default().into_value(),
             shape: || Shape::of::<T>(true).hash(),
@@ -105,7 +112,7 @@ impl ValueType {
 
     /// Whether a signal of this type may be wired to an input of that type.
     pub(crate) fn feeds(self, input: Self) -> bool {
-        (self == input && !self.is_keyed)
+        (self == input && !self.is_keyed())
             || matches!((self.name, input.name), ("bool", "int") | ("bool" | "int", "float"))
     }
 }

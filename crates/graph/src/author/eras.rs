@@ -52,6 +52,10 @@ impl Eras {
         self.earlier.iter().flat_map(|era| &era.definition).chain(&self.present).flat_map(Definition::leaves)
     }
 
+    pub fn definitions_mut(&mut self) -> impl Iterator<Item = &mut Definition> {
+        self.earlier.iter_mut().flat_map(|era| &mut era.definition).chain(&mut self.present)
+    }
+
     /// Gives a source another hash in the earlier definitions.
     pub fn rename(&mut self, name_hash: u64, new_hash: u64) {
         for era in &mut self.earlier {

@@ -1,8 +1,12 @@
 //! What an input's value was at an earlier time.
 
+mod migration;
+
+pub(crate) use migration::converting_histories;
+
 use super::eras::Eras;
 use super::ports::reads::OverTime;
-use crate::formula::{Definition, Formula, Leaf};
+use crate::formula::{Definition, Formula, Leaf, Unworked};
 use crate::series::{Series, stamp, time_of};
 use crate::tape::Tape;
 use crate::{Change, Data, ExactSum, InputView, Merge, Number, Result, Value, Wave};
@@ -19,9 +23,11 @@ const ERA_SIZE: usize = 16;
 /// A field for a reactor that needs a [`Timeline`](crate::Timeline) input as of some time, as a bill needs its price.
 ///
 /// For a `last` or `sum_by_key` source, a stateless reactor without inputs, and stateless reactors over only those,
-/// the value follows from the sources' readings up to that time. For any other signal it is that of the wave then.
+/// the value follows from the sources' readings up to that time. For any other signal it is that of the wave then, and
+/// so for a reactor that asks for updates or a previous value.
 /// Either way, it goes by the graph that was in force at that time.
 #[derive(Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct History {
     /// The values by wave time, until `past` is needed.
     tape: Tape,
@@ -57,7 +63,10 @@ impl History {
             self.start_anew(input);
             return Shift::default();
         }
-        let is_redefined = wave.inputs_are_new() && self.redefine(input.formula(), wave);
+        let is_redefined = wave.inputs_are_new() && {
+            self.recall_new_sources(input, wave.room());
+            self.redefine(input.formula(), wave)
+        };
         let room = self.room(wave);
         let is_from_now = match (input.formula(), &mut self.past) {
             (Some(formula), _) => {
@@ -114,6 +123,15 @@ impl History {
         !self.is_blank() && !self.past.as_deref().is_some_and(has)
     }
 
+    #[cold]
+    fn recall_new_sources<T: Data>(&mut self, input: &InputView<T, OverTime>, room: usize) {
+        for leaf in input.formula().into_iter().flat_map(Formula::leaves) {
+            if let Some(changes) = input.recalled(leaf).filter(|_| self.lacks(leaf)) {
+                self.recall(leaf, changes, room);
+            }
+        }
+    }
+
     /// Takes all that the source remembers.
     pub(crate) fn recall(&mut self, leaf: &Leaf, changes: &[Change<Value>], room: usize) {
         let past = self.past();
@@ -168,11 +186,17 @@ impl History {
             Some(_) => None,
             None => input.formula(),
         };
+        let shown = || past.waves.as_of(at_ms).map(|(_, value)| value);
         let value = match formula {
             Some(formula) if formula.leaves().all(|leaf| past.knows(leaf, at_ms)) => {
-                formula.at(clock_ms, |leaf| past.value_of(leaf, at_ms))
+                match formula.at(clock_ms, |leaf| past.value_of(leaf, at_ms)) {
+                    Ok(value) => Some(value),
+                    Err(Unworked::LooksBack) => shown(),
+                    Err(Unworked::Barred) if formula.leaves().all(|leaf| past.was_shown(leaf, at_ms)) => shown(),
+                    Err(_) => None,
+                }
             }
-            _ => past.waves.as_of(at_ms).map(|(_, value)| value),
+            _ => shown(),
         };
         value.map(|value| T::from_value(&value))
     }
@@ -277,6 +301,12 @@ impl Past {
         }
         if formula.leaves().any(|leaf| !self.whole.contains(&leaf.name_hash)) {
             shift.is_from_now |= self.follow_waves(input, wave);
+        } else if formula.may_need_waves() {
+            // One that earlier rules began cannot tell what was shown before.
+            if self.waves.is_blank() && !wave.is_start() {
+                self.waves.set(wave.time_ms(), &input.signal().value, 0, 1);
+            }
+            self.follow_waves(input, wave);
         }
         shift
     }
@@ -321,6 +351,12 @@ impl Past {
     fn knows(&self, leaf: &Leaf, at_ms: u64) -> bool {
         let has_reading = |series: &Series| series.as_of(stamp(None, at_ms)).is_some();
         self.whole.contains(&leaf.name_hash) || (leaf.merge == Merge::Last && self.keys_of(leaf).any(has_reading))
+    }
+
+    /// Whether the source's value as of that time is the one that it had then, since no date has moved it.
+    fn was_shown(&self, leaf: &Leaf, at_ms: u64) -> bool {
+        let is_undated = |(when, _): (u64, Value)| when == stamp(None, time_of(when));
+        self.keys_of(leaf).all(|series| series.as_of(stamp(None, at_ms)).map_or(series.first() == 0, is_undated))
     }
 
     fn value_of(&self, leaf: &Leaf, at_ms: u64) -> Option<Value> {

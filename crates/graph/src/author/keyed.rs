@@ -55,6 +55,7 @@ impl<T> Default for Keyed<T> {
 }
 
 impl<T: Data> Keyed<T> {
+    /// To clients, a value that is `null` in JSON is the same as none.
     pub fn set(&mut self, key: u64, value: T) {
         self.set_result(key, Ok(value));
     }
@@ -109,7 +110,7 @@ impl<T: Data> FromIterator<(u64, T)> for Keyed<T> {
 }
 
 impl<T: Data> Data for Keyed<T> {
-    const TYPE: ValueType = ValueType::KEYED;
+    const TYPE: ValueType = ValueType::keyed::<T>();
 
     fn from_value(value: &Value) -> Result<Self> {
         let Json { keys, changed, error } = Json::<serde_json::Value>::of(value)?;
@@ -187,6 +188,21 @@ impl Keys {
         (!values.is_empty() || ends_error || shown.is_none()).then(|| changes(&values, ends_error))
     }
 
+    /// The value of a keyed signal before any change.
+    pub fn no_change() -> Value {
+        changes(&BTreeMap::new(), false)
+    }
+
+    pub fn table(&self) -> &Table<u64, Value> {
+        &self.0
+    }
+
+    /// Errors stay as they are.
+    pub fn converted(&self, convert: impl Fn(&Value) -> Result<Value>) -> Result<Self> {
+        let row = |(key, value): (u64, Value)| Ok((key, if value.is_error() { value } else { convert(&value)? }));
+        self.0.iter().map(row).collect::<Result<_>>().map(Self)
+    }
+
     pub fn snapshot(&self, shown: &Value, wanted: Option<&[u64]>) -> Value {
         let values: Vec<_> = match wanted {
             Some(keys) => keys.iter().filter_map(|&key| Some((key, self.0.get(key)?))).collect(),
@@ -197,7 +213,9 @@ impl Keys {
                 return Value::Error(cause.into());
             }
         };
-        let keys = values.iter().map(|(key, value)| (*key, Some(value.as_json()))).collect();
+        // In a frame, `null` is a removal.
+        let values = values.iter().filter(|(_, value)| !matches!(value, Value::Json(text) if &**text == "null"));
+        let keys = values.map(|(key, value)| (*key, Some(value.as_json()))).collect();
         let error = if let Value::Error(cause) = shown { Some(Some(cause.to_string())) } else { None };
         Json { error, keys: Some(keys), changed: None }.into_value()
     }
@@ -210,6 +228,11 @@ pub struct KeyedParts(Result<Json<Box<RawValue>>, Value>);
 impl KeyedParts {
     pub fn of(value: &Value) -> Self {
         Self(Json::of(value).map_err(|_| value.clone()))
+    }
+
+    /// The keys that a frame's value sets or removes.
+    pub fn changed_keys(self) -> impl Iterator<Item = u64> {
+        self.0.ok().and_then(|json| json.changed).into_iter().flat_map(BTreeMap::into_keys)
     }
 
     /// Brings a snapshot to a later wave, given the signal's value in that wave's frame.

@@ -1,9 +1,9 @@
 //! What a reactor sees of its inputs in one wave.
 
 use super::ports::reads::{self, Reads};
-use crate::formula::{Formula, Tuner};
+use crate::formula::{Formula, Leaf, Tuner};
 use crate::live::{Board, Live, Role, SlotNames, Wires};
-use crate::{Amount, Change, Data, Error, Growth, Number, Result, Value};
+use crate::{Amount, Change, Data, Error, Growth, Number, Result, RuleSet, Value};
 use std::marker::PhantomData;
 
 /// An update with all that its writer said about it. A reactor's update has key 0 and no time.
@@ -51,6 +51,7 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     /// How many updates it has in this wave. A revision is none, and a reactor's change to an error is one.
     #[inline]
     pub fn update_count(&self) -> u64 {
+        self.board.has_looked_back.set(true);
         self.signal.update_count.into()
     }
 
@@ -75,6 +76,7 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     where
         R: reads::Value,
     {
+        self.board.has_looked_back.set(true);
         T::from_value(self.signal.previous())
     }
 
@@ -105,6 +107,7 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
 
     /// With dates even in a wave of format 1, in which they do not count.
     fn all_changes(&self) -> impl Iterator<Item = Change<T>> + use<'a, T, R> {
+        self.board.has_looked_back.set(true);
         let own = self.signal.new_value().map(|value| Reading::new(read_back(T::from_value(value))).into());
         own.into_iter().chain(self.board.changes(self.signal).map(typed))
     }
@@ -119,7 +122,9 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         // A source's changes are kept only if some reader in the same engine asks for them.
         let is_total = !signal.role.is_source() || (signal.role == Role::Events && R::EACH_UPDATE);
         let is_dated = || board.has_dates && own().any(|change| change.at_ms.is_some());
-        let is_told = is_total && (!signal.role.is_source() || signal.previous().is_error() || is_dated());
+        let has_no_value = !R::VALUE && board.rule_set > RuleSet::Two;
+        let is_told =
+            is_total && (!signal.role.is_source() || has_no_value || signal.previous().is_error() || is_dated());
         own().take_while(move |_| is_told).cloned().flat_map(Change::amounts).flat_map(|it| read_back(Growth::read(it)))
     }
 
@@ -150,6 +155,10 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     #[inline]
     pub(crate) fn formula(&self) -> Option<&'a Formula> {
         self.board.formulas.get(&self.slot)
+    }
+
+    pub(crate) fn recalled(&self, leaf: &Leaf) -> Option<&'a [Change<Value>]> {
+        self.board.recalled.get(&leaf.name_hash).map(Vec::as_slice)
     }
 
     pub(crate) fn tuner(&self) -> Option<&'a Tuner> {
@@ -204,6 +213,7 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
 
     #[inline]
     fn changed_slots(&self) -> impl Iterator<Item = u32> {
+        self.wires.board.has_looked_back.set(true);
         self.wires.changed.iter().map(|&edge| self.wires.slots[(edge - self.wires.first_edge) as usize])
     }
 
@@ -232,9 +242,26 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
     }
 
     /// Visits the part of [`update_sum`](Self::update_sum) that has dates, and gives the sum of the rest.
-    /// Ints of one date may come as one amount.
+    /// A `Tally` of ints gives one amount for each date, oldest first, or more if their sum does not fit a value.
     #[inline]
-    pub fn split_sum(&self, mut dated: impl FnMut(Amount<T>)) -> T::Sum
+    pub fn split_sum(&self, dated: impl FnMut(Amount<T>)) -> T::Sum
+    where
+        T: Number,
+        R: reads::Sum,
+    {
+        let board = self.wires.board;
+        if R::EACH_UPDATE || !T::IS_EXACT || !board.has_dates || board.rule_set == RuleSet::Two {
+            return self.split_as_held(dated);
+        }
+        let mut amounts = Vec::new();
+        let undated = self.split_as_held(|amount| amounts.push(amount));
+        crate::standard::join_by_date(amounts, dated);
+        undated
+    }
+
+    /// How a tally's amounts are grouped depends on what else the engine holds.
+    #[inline]
+    fn split_as_held(&self, mut dated: impl FnMut(Amount<T>)) -> T::Sum
     where
         T: Number,
         R: reads::Sum,
@@ -304,6 +331,7 @@ impl<'a, T: Data, R: reads::EachInput> InputsView<'a, T, R> {
     /// The inputs that have an update or a new value in this wave, in the list's order.
     #[inline]
     pub fn changed(&self) -> impl ExactSizeIterator<Item = InputView<'a, T, R>> + use<'a, T, R> {
+        self.wires.board.has_looked_back.set(true);
         let inputs = Self::new(self.wires);
         self.wires.changed.iter().map(move |&edge| inputs.at((edge - inputs.wires.first_edge) as usize))
     }

@@ -6,11 +6,13 @@ use crate::author::ports::Port;
 use crate::author::reactor::Moment;
 use crate::chunk::{scoped, set_chunk_bytes};
 use crate::formula::{Formula, Leaf};
+use crate::graph::Wirings;
 use crate::graph::partition::{Classes, Partition};
 use crate::graph::tables::Lists;
+use crate::graph::uses::Wants;
 use crate::live::{Board, Live, Role, Tallied};
 use crate::runner::Runner;
-use crate::{Change, Error, Graph, GraphError, Result, SignalId, Value};
+use crate::{Change, Error, Graph, GraphError, Result, RuleSet, SignalId, Value};
 use indexmap::IndexSet;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,13 +41,14 @@ impl Engine {
         let held = priced.filter_map(|(id, _)| Some((id, states[engine.ids.get_index_of(&id)?].clone())));
         let mut behind_formulas: BTreeMap<_, _> = held.collect();
         engine.evaluate_unsaved_imports(&owned, &mut states, saved)?;
+        let mut wirings = Wirings::new(&graph);
         for (slot, state) in states.into_iter().enumerate() {
             let id = engine.ids[slot];
             let is_owned = owned.binary_search(&id).is_ok();
             let started = match state {
                 _ if engine.graph.is_source(id) => engine.start_source(slot, state),
                 Some(import) if !is_owned => Ok(import.value),
-                _ => on_reactor(&graph, id, || engine.start_reactor(slot, state, &pasts)),
+                _ => on_reactor(&graph, id, || engine.start_reactor(slot, state, &pasts, &mut wirings)),
             };
             let value = started.map_err(|error| refusal(&engine.graph, id, &error))?;
             engine.set(slot, value);
@@ -70,6 +73,16 @@ impl Engine {
                     && let state @ Some(_) = saved(id).filter(|saved| !saved.state.is_empty())
                 {
                     history.catch_up(formula, leaf, recall(&self.graph, id, leaf, state)?, self.board.room);
+                }
+            }
+        }
+        // Where an author's kind keeps its histories is not known, so they help themselves in the first wave.
+        let is_authors = |id| self.graph.rule_set() > RuleSet::Two && self.graph.setup(id).kind.codec.is_authors();
+        for owned in self.reactors.iter().filter(|owned| owned.runner.is_outdated() && is_authors(owned.id)) {
+            let inputs = self.edge_slots[owned.wake_edge as usize + 1..owned.end_edge as usize].iter();
+            for (id, leaf) in inputs.filter_map(|slot| self.board.formulas.get(slot)).flat_map(Formula::sources) {
+                if let Entry::Vacant(past) = self.board.recalled.entry(leaf.name_hash) {
+                    past.insert(recall(&self.graph, id, leaf, saved(id))?);
                 }
             }
         }
@@ -108,7 +121,8 @@ impl Engine {
         }
 
         let (mut edge_slots, mut edge_reactors, mut reactors) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut formulas, mut formula_hashes) = (BTreeMap::new(), BTreeMap::new());
+        let mut edge_wants = Vec::new();
+        let (mut formulas, mut wirings) = (BTreeMap::new(), Wirings::new(&graph));
         for (place, &id) in owned_reactors.iter().enumerate() {
             let (wake_edge, passing) = (edge_slots.len() as u32, graph.passing(id));
             let mut tallies = tallies_of.get(place).iter().map(|tally| ids.len() as u32 + tally);
@@ -120,6 +134,8 @@ impl Engine {
                     continue;
                 }
                 let slot = slot_of(input);
+                edge_wants.resize(edge_slots.len(), Wants::default());
+                edge_wants.push(graph.wants(id, input, port));
                 edge_slots.push(slot as u32);
                 if port.reads_past && !formulas.contains_key(&(slot as u32)) {
                     formulas.extend(Formula::of(&graph, input).map(|formula| (slot as u32, formula)));
@@ -127,12 +143,12 @@ impl Engine {
                 let Some(inlet) = inlets.get_mut(slot) else { continue };
                 inlet.is_watched = true;
                 inlet.is_logged |= port.reads_each_update || port.reads_past || passing.sources;
-                if port.reads_value && !sources[slot].is_read() {
+                if !sources[slot].is_read() && graph.reads_value(id, input, port) {
                     sources[slot] = Source::new(graph.source_setup(input));
                 }
             }
             edge_reactors.resize(edge_slots.len(), place as u32);
-            let runner = Runner::new(graph.setup(id), graph.wiring(id, &mut formula_hashes));
+            let runner = Runner::new(graph.setup(id), wirings.of(id));
             let (slot, end_edge) = (slot_of(id) as u32, edge_slots.len() as u32);
             let alarm = match (graph.inputs(id).len(), graph.ported(id).next()) {
                 _ if graph.value_type(id) != <bool as crate::Data>::TYPE => Alarm::None,
@@ -160,6 +176,7 @@ impl Engine {
                 ..Board::default()
             },
             written: Marks::new(sources.len()),
+            retuned: Vec::new(),
             marked: Marks::new(edge_slots.len()),
             unsaved: Marks::new(ids.len()),
             wakes: BTreeSet::new(),
@@ -184,6 +201,7 @@ impl Engine {
             reactors,
             edge_slots,
             edge_reactors,
+            edge_wants,
         }
     }
 
@@ -258,12 +276,18 @@ impl Engine {
         self.source_changes[slot] = saved.outputs.last_change;
         // They differ when `initial` was changed, which then shows in the next wave.
         if self.source_value(slot) != saved.value {
-            self.written.insert(slot as u32);
+            self.retuned.push(slot as u32);
         }
         Ok(saved.value)
     }
 
-    fn start_reactor(&mut self, slot: usize, saved: Option<SignalState>, pasts: &Pasts) -> Result<Value> {
+    fn start_reactor(
+        &mut self,
+        slot: usize,
+        saved: Option<SignalState>,
+        pasts: &Pasts,
+        wirings: &mut Wirings,
+    ) -> Result<Value> {
         let place = self.reactors.partition_point(|owned| (owned.slot as usize) < slot);
         let Some(saved) = saved else {
             let Owned { wake_edge, end_edge, .. } = self.reactors[place];
@@ -279,6 +303,7 @@ impl Engine {
         };
         let reactor = &mut self.reactors[place];
         reactor.runner.restore(self.graph.setup(self.ids[slot]), &saved.state, &saved.chunks)?;
+        reactor.runner.accept_wiring(|| wirings.under(RuleSet::Two, reactor.id));
         reactor.outputs = saved.outputs;
         self.wakes.extend(reactor.runner.wake_ms().map(|wake_ms| (wake_ms, place as u32)));
         if reactor.runner.is_stale(&saved.value) {

@@ -23,6 +23,10 @@ impl Marks {
         numbers.iter().for_each(|&number| self.insert(number));
     }
 
+    pub fn contains(&self, number: u32) -> bool {
+        self.words[number as usize / 64] >> (number % 64) & 1 == 1
+    }
+
     /// The least member, given that there is none below `floor`.
     #[inline]
     pub fn first(&mut self, floor: u32) -> Option<u32> {

@@ -18,10 +18,11 @@ mod write;
 use crate::author::reactor::Moment;
 use crate::graph::Passing;
 use crate::graph::tables::Lists;
-use crate::guard::{Watch, name_subject, on_signal};
+use crate::graph::uses::Wants;
+use crate::guard::{Watch, faulty_price, name_subject, on_signal};
 use crate::live::{Board, SlotNames, Tallied, Wires};
 use crate::runner::{Call, Outcome, Runner};
-use crate::{Change, Graph, SetAside, SignalId, Value, WaveTime};
+use crate::{Change, Graph, SetAside, SignalId, Table, Value, WaveTime};
 use dates::DateTable;
 use indexmap::IndexSet;
 use marks::Marks;
@@ -63,9 +64,10 @@ pub struct Engine {
     reactors: Vec<Owned>,
     /// For each slot, the edges that read it.
     readers: Lists<u32>,
-    /// For each edge, the slot that it reads and its place in `reactors`.
+    /// For each edge, the slot that it reads, its place in `reactors`, and the news that marks it.
     edge_slots: Vec<u32>,
     edge_reactors: Vec<u32>,
+    edge_wants: Vec<Wants>,
     /// Times, each with a place in `reactors`.
     wakes: BTreeSet<(u64, u32)>,
     /// Of the open wave, or else the last.
@@ -81,6 +83,8 @@ pub struct Engine {
 
     // The rest is empty between waves, but for marks that a restore or a quarantine left.
     written: Marks,
+    /// The sources, rising, whose value a change of the graph has changed.
+    retuned: Vec<u32>,
     tallied: Vec<u32>,
     marked: Marks,
     /// The slots to clear when the wave ends.
@@ -200,15 +204,17 @@ impl Engine {
         }
         self.tallied.drain(..).for_each(|tally| self.board.tallies[tally as usize] = Tallied::default());
         self.board.log.clear();
+        self.board.recalled.clear();
     }
 
     #[inline(never)]
     fn pass_on(&mut self, id: SignalId, slot: u32) {
-        self.announce(slot);
-        for change in self.passed.drain(..) {
-            self.board.pass(slot, change.clone());
+        let mut passed = std::mem::take(&mut self.passed);
+        for change in passed.drain(..) {
+            self.import_change(Slot(slot), change.clone());
             self.passed_on.push((id, change));
         }
+        self.passed = passed;
     }
 
     /// The dated changes that owned reactors passed on in the last wave, for the engines that read those reactors.
@@ -242,7 +248,9 @@ impl Engine {
         for &tally in &self.tallied {
             self.marked.insert_all(self.readers.get(self.ids.len() + tally as usize));
         }
-        let start = self.touched.len();
+        let (start, mut without_updates) = (self.touched.len(), std::mem::take(&mut self.retuned));
+        without_updates.retain(|&slot| !self.written.contains(slot));
+        self.written.insert_all(&without_updates);
         if let Some(first) = self.written.first(0) {
             self.written.drain_below(first, self.sources.len() as u32, |slot| self.touched.push(slot));
         }
@@ -254,7 +262,10 @@ impl Engine {
         std::hint::black_box(self.touched[start..].iter().map(touch).fold(0, |any, bits| any | bits));
         for place in start..self.touched.len() {
             let slot = self.touched[place] as usize;
-            self.marked.insert_all(self.readers.get(slot));
+            match without_updates.binary_search(&(slot as u32)) {
+                Ok(_) => self.mark_wanting(slot as u32, Wants::VALUE),
+                Err(_) => self.marked.insert_all(self.readers.get(slot)),
+            }
             self.board.signals[slot].update_count = std::mem::take(&mut self.sources[slot].update_count);
             self.dates.note(slot as u32, std::mem::take(&mut self.sources[slot].undated_keys));
             let differs = match self.sources[slot].int() {
@@ -321,6 +332,11 @@ impl Engine {
         self.marked.insert_all(self.readers.get(slot as usize));
     }
 
+    fn mark_wanting(&mut self, slot: u32, news: Wants) {
+        let edges = self.readers.get(slot as usize).iter().filter(|&&edge| self.edge_wants[edge as usize].has(news));
+        edges.for_each(|&edge| self.marked.insert(edge));
+    }
+
     #[inline]
     fn set_int(&mut self, slot: usize, int: i64) -> bool {
         self.board.signals[slot].set_int(int).unwrap_or_else(|| self.set(slot, Value::Int(int)))
@@ -357,14 +373,19 @@ impl Engine {
         Some(place.and_then(|place| self.reactors[place].runner.snapshot(value, keys)).unwrap_or_else(|| value.clone()))
     }
 
+    /// The keys of an owned keyed output, unless it is in quarantine.
+    pub fn keys(&self, id: SignalId) -> Option<&Table<u64, Value>> {
+        Some(self.reactors[self.place(self.slot(id)?.0)?].runner.keys()?.table())
+    }
+
     /// From the next wave on, the reactor's value is this error and its code is never called again.
-    /// Does nothing if it is not owned here, or is in quarantine already.
+    /// Does nothing if it is not owned here, or is in quarantine already. See also [`faulty_price`].
     pub fn quarantine(&mut self, reactor: SignalId, cause: &str) {
         let Some(Slot(slot)) = self.slot(reactor) else { return };
         if let Some(place) = self.place(slot) {
             self.unsaved.insert(slot);
             self.reactors[place].runner.quarantine(cause);
-            self.marked.insert(self.reactors[place].wake_edge);
+            self.marked.insert_all(faulty_price(cause).is_none().then_some(self.reactors[place].wake_edge).as_slice());
         }
     }
 }

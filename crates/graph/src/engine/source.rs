@@ -301,7 +301,17 @@ impl Source {
     /// Without `is_read`, only the memory is restored.
     pub fn restore(setup: &SourceSetup, is_read: bool, value: &Value, bytes: &[u8]) -> Result<Restored> {
         let ((saved, keys, mut dates), rest): (Head, _) = postcard::take_from_bytes(bytes)?;
-        let (mut is_written, mut last_old_wave_ms, mut memory) = (setup.merge != Merge::Last, Some(0), None::<Memory>);
+        // Format 1 did not note whether a sum was written. One that has left no trace shows the same either way.
+        let mut is_written = match &saved {
+            Saved::IntSum(sum) => *sum != 0,
+            Saved::FloatSum(sum) => *sum != Default::default(),
+            Saved::IntByKey(flat) => flat.iter().any(|&int| int != 0),
+            _ => false,
+        };
+        let has_keys = keys.as_ref().is_some_and(|(bits, dates)| !bits.is_empty() || !dates.is_empty());
+        is_written |=
+            setup.merge != Merge::Last && (has_keys || dates.is_some_and(|dates| dates.iter().any(|&it| it > 0)));
+        let (mut last_old_wave_ms, mut memory) = (Some(0), None::<Memory>);
         if !rest.is_empty() {
             let (newest, ages): (u64, Vec<u64>);
             Tail { is_written, last_old_wave_ms, dates: (newest, ages), memory } = postcard::from_bytes(rest)?;

@@ -47,6 +47,11 @@ impl Engine {
         }
     }
 
+    /// States of format 1 do not tell the time of their wave, and a restore replays none that would.
+    pub fn note_time_of_states(&mut self, time_ms: u64) {
+        self.last_old_wave_ms.iter_mut().filter(|last_ms| **last_ms == 0).for_each(|last_ms| *last_ms = time_ms);
+    }
+
     /// Format 1 kept no readings, so any that it may have counted is forgotten. `last_ms` is 0 if it is not known.
     #[cold]
     fn leave_old_rules(&mut self, last_ms: u64) {
@@ -216,8 +221,9 @@ impl Engine {
 
     /// Gives a change that another engine's reactor [passed on](Self::passed_on) in the open wave.
     pub fn import_change(&mut self, Slot(slot): Slot, change: Change<Value>) {
-        if self.board.pass(slot, change) {
-            self.announce(slot);
+        if let Some(sort) = self.board.pass(slot, change) {
+            self.touched.push(slot);
+            self.mark_wanting(slot, sort);
         }
     }
 }

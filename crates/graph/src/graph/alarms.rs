@@ -3,8 +3,8 @@
 use crate::{Graph, GraphError, SignalId, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// `unset` holds the sources that leave out `initial`, rising. An alarm that rests on over `reactors_max` is left out.
-pub(super) fn check(graph: &Graph, unset: &[SignalId], reactors_max: usize) -> Result<(), GraphError> {
+/// `unset` holds the sources that leave out `initial`, rising.
+pub(super) fn check(graph: &Graph, unset: &[SignalId]) -> Result<(), GraphError> {
     let is_alarm: Vec<_> = graph.setups.iter().map(|setup| setup.kind.name == "threshold").collect();
     if unset.is_empty() || !is_alarm.contains(&true) {
         return Ok(());
@@ -16,18 +16,12 @@ pub(super) fn check(graph: &Graph, unset: &[SignalId], reactors_max: usize) -> R
         alarms.extend((rests && is_alarm[setup]).then_some(SignalId(rests_on_unset.len() as u32)));
         rests_on_unset.push(rests);
     });
-    let mut upstream = BTreeSet::new();
-    alarms.retain(|&alarm| {
-        let (mut own, mut stack) = (BTreeSet::new(), vec![alarm]);
-        while let Some(id) = stack.pop().filter(|_| own.len() <= reactors_max) {
-            if !graph.is_source(id) && !upstream.contains(&id) && own.insert(id) {
-                stack.extend(graph.inputs(id));
-            }
+    let (mut upstream, mut stack) = (BTreeSet::new(), alarms.clone());
+    while let Some(id) = stack.pop() {
+        if !graph.is_source(id) && upstream.insert(id) {
+            stack.extend(graph.inputs(id));
         }
-        let is_checked = own.len() <= reactors_max;
-        upstream.extend(own.into_iter().filter(|_| is_checked));
-        is_checked
-    });
+    }
     // The start is run twice: as it is, and with an error in place of each default, to see which alarms rest on one.
     let start = |source_value: &dyn Fn(SignalId) -> Value| {
         let mut values = BTreeMap::<SignalId, (Value, bool)>::new();

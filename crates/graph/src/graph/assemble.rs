@@ -38,7 +38,7 @@ pub(crate) fn from_entries(
     })?;
     let unset = std::mem::take(&mut assembly.unset);
     let graph = assembly.finish()?;
-    alarms::check(&graph, &unset, usize::MAX).map(|()| graph)
+    alarms::check(&graph, &unset).map(|()| graph)
 }
 
 /// Takes all sources, then the reactors, each after its inputs.

@@ -1,6 +1,7 @@
 //! What it takes to go from one graph to another. Signals are matched by name.
 
 use super::Setup;
+use crate::author::keyed::Keys;
 use crate::engine::convert_readings;
 use crate::guard::{Activity, isolate_for_a_writer, name_subject, on_signal, watched};
 use crate::{Error, Graph, GraphError, SignalId, SignalState, Value};
@@ -21,7 +22,7 @@ pub struct ChangePlan {
     pub rewired: Vec<String>,
     /// Their params, the rules of their time zones, their options or `initial` differ. They keep their state.
     pub retuned: Vec<String>,
-    /// Those of `removed` and `replaced` that have state to lose: sources, and reactors that save any field.
+    /// Those of `removed` and `replaced` that have state to lose: sources, and reactors with a saved field or keys.
     pub drops_state: Vec<String>,
 }
 
@@ -59,7 +60,7 @@ impl Graph {
         for old in self.ids().filter(|old| !is_kept[old.index()]) {
             let name = || self.name(old).to_owned();
             plan.removed.extend((!has_namesake[old.index()]).then(name));
-            plan.drops_state.extend((self.is_source(old) || self.setup(old).recipe.has_state()).then(name));
+            plan.drops_state.extend((self.is_source(old) || self.setup(old).has_state()).then(name));
         }
         plan
     }
@@ -78,9 +79,34 @@ impl Graph {
             }
     }
 
-    /// Whether a [migration](crate::Kinds::type_migration) converts the values of the signal that this one `was`.
+    /// Whether a [migration](crate::Kinds::type_migration) converts the values of the signal that this one `was`, or it
+    /// now has keys, or keys of another type.
     pub fn converts(&self, id: SignalId, old: &Graph, was: SignalId) -> bool {
-        self.kinds.conversion(old.value_type(was), self.value_type(id)).is_some()
+        self.kinds.conversion(old.value_type(was), self.value_type(id)).is_some() || self.has_other_keys(id, old, was)
+    }
+
+    fn has_other_keys(&self, id: SignalId, old: &Graph, was: SignalId) -> bool {
+        self.value_type(id).of_keys().is_some_and(|new| old.value_type(was).of_keys() != Some(new))
+    }
+
+    /// A reader keeps the past of the sources behind a price, and would give it to kinds that read the new type.
+    pub(super) fn check_migrated_prices(&self, old: &Graph, namesakes: &[Option<SignalId>]) -> Result<(), GraphError> {
+        let kept =
+            self.ids().zip(namesakes).filter_map(|(id, was)| Some((id, was.filter(|&it| self.inherits(id, old, it))?)));
+        let converted = kept.clone().filter(|&(id, was)| self.is_source(id) && self.converts(id, old, was));
+        let converted: BTreeMap<_, _> = converted.map(|(id, was)| (was, id)).collect();
+        for (id, was) in kept.filter(|&(id, _)| !converted.is_empty() && !self.is_source(id)) {
+            let behind = old.formulas(was).filter(|formula| formula.only_leaf().is_none());
+            let mut behind = behind.flat_map(|formula| Vec::from_iter(formula.sources().map(|(source, _)| source)));
+            if let Some(&source) =
+                behind.find_map(|it| converted.get(&it).filter(|it| self.formula_sources(id).contains(it)))
+            {
+                let problem = format!("it keeps the past of {:?} in the old type", self.name(source));
+                let remedy = "give its price a source of the new type under another name";
+                return Err(GraphError::about("reactor", self.name(id), format!("{problem}: {remedy}")));
+            }
+        }
+        Ok(())
     }
 
     /// Of these signals, each with the one that it was, those that read another formula over time than before.
@@ -101,6 +127,9 @@ impl Graph {
 
     /// A value of the signal that this one `was`, in this one's type.
     pub fn carry_value(&self, id: SignalId, old: &Graph, was: SignalId, value: Value) -> Result<Value, GraphError> {
+        if self.has_other_keys(id, old, was) && !value.is_error() {
+            return Ok(Keys::no_change());
+        }
         let conversion = self.kinds.conversion(old.value_type(was), self.value_type(id)).filter(|_| !value.is_error());
         let Some(convert) = conversion.cloned() else { return Ok(value) };
         let name = self.value_type(id).name();

@@ -13,9 +13,6 @@ use crate::{ChangePlan, Edit, GraphError, Retune, Rewire, SignalId, SourceSpec};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// To check an alarm, all that it rests on is started. An edit is to cost little, so it leaves the larger ones out.
-const ALARM_REACTORS_MAX: usize = 4096;
-
 /// The outcome of an [`Edit`].
 pub struct Edited {
     pub graph: Graph,
@@ -231,10 +228,13 @@ impl<'a> Draft<'a> {
         })?;
         let unset = std::mem::take(&mut assembly.unset);
         let mut graph = assembly.finish()?.with_lineage(old.lineage);
-        alarms::check(&graph, &unset, ALARM_REACTORS_MAX)?;
+        alarms::check(&graph, &unset)?;
         let namesake = |number: u32| Some(SignalId(number)).filter(|id| id.index() < old.len());
         let namesakes: Vec<_> = numbers.into_iter().map(namesake).collect();
         let plan = old.plan_by(&graph, &namesakes);
+        if !plan.migrated.is_empty() {
+            graph.check_migrated_prices(old, &namesakes)?;
+        }
         graph.lineage.edits += u64::from(!plan.is_empty());
         match self.idle {
             Some(mistake) if !plan.is_empty() => Err(mistake),

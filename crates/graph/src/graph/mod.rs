@@ -19,9 +19,11 @@ mod select;
 mod setup;
 pub(crate) mod tables;
 pub mod uses;
+mod wiring;
 
 pub(crate) use passing::Passing;
 pub(crate) use setup::{Merging, Setup, SourceSetup};
+pub(crate) use wiring::Wirings;
 
 use crate::author::ports::Port;
 use crate::formula::{Formula, Tuner};
@@ -40,7 +42,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::OnceLock;
 use tables::Lists;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Sources and reactors whose names, kinds, params and types fit together, with no cycle.
 ///
@@ -382,18 +384,6 @@ impl Graph {
             let Classes { class_of, labels, .. } = partition.finish();
             Readers { class_of, by_class: labels.map(SignalId) }
         })
-    }
-
-    /// A hash of a reactor's kind, params and inputs, which means the same in another graph.
-    /// `formulas` keeps the hash of each input's formula, since thousands of bills may read one price.
-    pub(crate) fn wiring(&self, reactor: SignalId, formulas: &mut BTreeMap<SignalId, Option<u64>>) -> u32 {
-        let Setup { params, zone_updates, .. } = self.setup(reactor);
-        let params = xxh3_64_with_seed(params.as_bytes(), self.shape(reactor) ^ u64::from(*zone_updates) << 32);
-        let add = |hash, &input| xxh3_64_with_seed(self.name(input).as_bytes(), hash ^ self.shape(input));
-        // It must learn of a new formula in that formula's first wave, even if the value stays.
-        let hash_of = |input| Formula::of(self, input).map(|formula| formula.definition().hash());
-        let hashes = self.read_over_time(reactor).filter_map(|id| *formulas.entry(id).or_insert_with(|| hash_of(id)));
-        hashes.fold(self.inputs(reactor).iter().fold(params, add), |hash, formula| hash.rotate_left(1) ^ formula) as u32
     }
 
     /// A reactor's inputs, each with its port.

@@ -2,7 +2,7 @@
 
 use super::packed::read_inputs;
 use super::section::{SECTION_LEN, each_setup};
-use super::{Graph, Setup, limits};
+use super::{Graph, limits};
 use crate::author::reactor::Passed;
 use crate::runner::Call;
 use crate::{RuleSet, SignalId};
@@ -53,9 +53,7 @@ impl Graph {
         if !ports.any(|port| port.reads_past || port.reads_each_update) {
             return passing;
         }
-        let is_stateless =
-            |setup: &Setup| !setup.recipe.has_state() && setup.kind.ports.iter().all(|it| it.reads_value);
-        let is_stateless: Vec<_> = self.setups.iter().map(is_stateless).collect();
+        let is_stateless: Vec<_> = self.setups.iter().map(|setup| setup.is_stateless(self.rule_set())).collect();
         let is_authors: Vec<_> = self.setups.iter().map(|setup| !self.kinds.is_standard(&setup.kind.name)).collect();
         // By reactor: how many signals its formula has along all paths, and the reactors that it reads if it is stateless.
         let (mut sizes, mut upstream) = (Vec::<u8>::new(), super::Lists::new());

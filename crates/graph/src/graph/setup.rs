@@ -3,10 +3,10 @@
 use super::limits;
 use crate::error::excerpt;
 use crate::guard::{Activity, isolate_for_a_writer, watched_if};
-use crate::kinds::Kind;
-use crate::runner::{Migration, Recipe};
+use crate::kinds::{Kind, Migration};
+use crate::runner::Recipe;
 use crate::zones::Atlas;
-use crate::{Data, Error, Graph, GraphError, Kinds, Merge, Result, SourceOptions, Update, Value, ValueType};
+use crate::{Data, Error, Graph, GraphError, Kinds, Merge, Result, RuleSet, SourceOptions, Update, Value, ValueType};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -99,8 +99,7 @@ pub(crate) struct Setup {
     /// JSON.
     pub params: Arc<str>,
     pub recipe: Arc<dyn Recipe>,
-    /// From the other kinds with these hashes.
-    pub migrations: Vec<(u32, Migration)>,
+    pub migrations: Vec<Migration>,
     /// Changes with the rules of the time zones in its params.
     pub zone_updates: u32,
 }
@@ -124,8 +123,19 @@ impl Setup {
         tuned.unwrap_or_else(|| Err(Error::new(format!("{name} has other types"))))
     }
 
+    /// Whether it has anything to lose: a field that is saved, or keys.
+    pub fn has_state(&self) -> bool {
+        self.recipe.starts_with_state() || self.kind.codec.has_data() || self.kind.output.is_keyed()
+    }
+
+    /// Whether its value can follow from its inputs' values and the time alone.
+    pub fn is_stateless(&self, rule_set: RuleSet) -> bool {
+        let has_state = if rule_set == RuleSet::Two { self.recipe.starts_with_state() } else { self.has_state() };
+        !has_state && self.kind.ports.iter().all(|port| port.reads_value)
+    }
+
     pub fn migration_from(&self, shape: u64) -> Option<&Migration> {
-        self.migrations.iter().find(|(from, _)| u64::from(*from) == shape).map(|(_, migration)| migration)
+        self.migrations.iter().find(|migration| u64::from(migration.from) == shape)
     }
 }
 

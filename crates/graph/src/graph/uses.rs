@@ -1,6 +1,7 @@
 //! What an engine keeps of a signal, which follows from how its reactors read it.
 
-use crate::{Graph, SignalId};
+use crate::author::ports::Port;
+use crate::{Change, Graph, RuleSet, SignalId, Value};
 use std::ops::BitOrAssign;
 
 /// A set of ways to hold a signal.
@@ -28,12 +29,64 @@ impl BitOrAssign for Use {
     }
 }
 
+/// The news of an input for which a reactor runs, beside its updates. What other readers need does not run it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Wants(u8);
+
+impl Wants {
+    /// A source's value that changes without an update, as with a new `initial`.
+    pub const VALUE: Self = Self(1);
+    /// The two sorts of changes that a reactor [passes on](super::Passing).
+    const OWN: Self = Self(2);
+    const SOURCES: Self = Self(4);
+    pub const ALL: Self = Self(7);
+
+    #[inline]
+    pub fn sort_of(passed: &Change<Value>) -> Self {
+        if passed.origin.is_some() { Self::SOURCES } else { Self::OWN }
+    }
+
+    #[inline]
+    pub fn has(self, news: Self) -> bool {
+        self.0 & news.0 != 0
+    }
+
+    #[must_use]
+    pub fn with(self, news: Self, is_wanted: bool) -> Self {
+        Self(self.0 | (news.0 * u8::from(is_wanted)))
+    }
+}
+
 impl Graph {
+    /// Whether the reactor can tell the input's value. An author's kind may ask of any one input whether it is missing.
+    pub(crate) fn reads_value(&self, reactor: SignalId, input: SignalId, port: &Port) -> bool {
+        port.reads_value
+            || (port.reads_each_update
+                && self.rule_set() > RuleSet::Two
+                && self.setup(reactor).kind.codec.is_authors()
+                && self.is_source(input)
+                && self.options(input).starts_empty)
+    }
+
+    pub(crate) fn wants(&self, reactor: SignalId, input: SignalId, port: &Port) -> Wants {
+        if self.rule_set() == RuleSet::Two {
+            return Wants::ALL;
+        }
+        if self.is_source(input) {
+            return Wants::default().with(Wants::VALUE, self.reads_value(reactor, input, port));
+        }
+        let passing = self.passing(reactor);
+        let relays = passing.own && self.setup(reactor).is_stateless(self.rule_set());
+        Wants::VALUE
+            .with(Wants::OWN, port.reads_each_update || relays || self.setup(input).kind.has_increments)
+            .with(Wants::SOURCES, port.reads_past || passing.sources)
+    }
+
     /// A signal's inputs, each with what its engine does with it.
     #[doc(hidden)]
     pub fn uses(&self, id: SignalId) -> impl Iterator<Item = (SignalId, Use)> {
         let ported = (!self.is_source(id)).then(|| self.ported(id)).into_iter().flatten();
-        ported.map(|(input, port)| match port.reads_value || !self.is_source(input) {
+        ported.map(move |(input, port)| match self.reads_value(id, input, port) || !self.is_source(input) {
             true => (input, Use::VALUE),
             false => {
                 let (each_update, past) = (u8::from(port.reads_each_update), u8::from(port.reads_past));

@@ -10,10 +10,11 @@ pub type Code = Vec<(String, u64)>;
 
 const STATE_OF: &str = "state of ";
 const VALUE_OF: &str = "value of ";
+const KEYS_OF: &str = "keys of ";
 
 impl Kinds {
     /// Each kind and value type, as `kind bill` or `type int`, with a hash of its declared types and version. A program's
-    /// own also have a hash of their fields, as `state of kind bill` or `value of type price`. Sorted.
+    /// own also have a hash of their fields, as `state of kind bill`, `keys of kind dues` or `value of type price`. Sorted.
     pub fn code_ids(&self) -> Code {
         self.all_code_ids().to_vec()
     }
@@ -43,6 +44,9 @@ impl Kinds {
                 let own = forms.iter().filter_map(|form| Some((form.codec.shape()?, views(form))));
                 let shapes: Vec<_> = own.collect();
                 ids.extend((!shapes.is_empty()).then(|| (format!("{STATE_OF}{}", kind_entry(name)), hash(&shapes))));
+                let keys = forms.iter().filter(|form| form.codec.is_authors()).filter_map(|form| form.output.of_keys());
+                let keys: Vec<_> = keys.map(|of_keys| (of_keys.name(), own_shape(of_keys))).collect();
+                ids.extend((!keys.is_empty()).then(|| (format!("{KEYS_OF}{}", kind_entry(name)), hash(&keys))));
             }
             for (name, &value_type) in &self.0.types {
                 ids.push((type_entry(name), hash(name)));
@@ -68,7 +72,8 @@ impl Kinds {
 
     /// Only whether the stored values mean what they did. Each state has its own version and shape, but they have none.
     pub fn check_stored_values(&self, needed: &Code) -> Result<(), String> {
-        check_code(needed.iter().filter(|(entry, _)| entry.starts_with(VALUE_OF)), self.all_code_ids())
+        let is_of_values = |(entry, _): &&(String, u64)| entry.starts_with(VALUE_OF) || entry.starts_with(KEYS_OF);
+        check_code(needed.iter().filter(is_of_values), self.all_code_ids())
     }
 }
 
@@ -78,7 +83,7 @@ pub fn check_code<'a>(
     own: &[(String, u64)],
 ) -> Result<(), String> {
     let Some((entry, _)) = needed.into_iter().find(|&id| own.binary_search(id).is_err()) else { return Ok(()) };
-    let changed = entry.strip_prefix(STATE_OF).or(entry.strip_prefix(VALUE_OF));
+    let changed = entry.strip_prefix(STATE_OF).or(entry.strip_prefix(VALUE_OF)).or(entry.strip_prefix(KEYS_OF));
     let name = changed.unwrap_or(entry);
     let (fault, remedy) = match (own.iter().any(|(other, _)| other == name), changed) {
         (false, _) => ("lacks", "start it with a program that has the same"),

@@ -97,11 +97,7 @@ impl Readings {
     }
 
     pub fn convert(&mut self, convert: &impl Fn(&Value) -> Result<Value>) -> Result<()> {
-        for Series(series) in &mut self.low {
-            for (at_ms, revised) in series.clone().range(..) {
-                series.insert(at_ms, revised.convert(convert)?);
-            }
-        }
+        self.low.iter_mut().try_for_each(|series| series.convert(convert))?;
         if let Some(High { readings, .. }) = self.high.as_deref_mut() {
             *readings = readings.iter().map(|(place, it)| Ok((place, it.convert(convert)?))).collect::<Result<_>>()?;
         }

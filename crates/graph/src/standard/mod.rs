@@ -24,6 +24,7 @@ mod window;
 
 use crate::{Kinds, Result};
 pub use accumulate::{Count, Digest, DigestParams, Total};
+pub(crate) use bill::combine as join_by_date;
 pub use bill::{Bill, Fallback, FallbackPrice};
 pub use by_key::TotalByKey;
 pub use calendar::{Day, DayOfMonth, Period, TimeOfDay, Zone};

@@ -1,6 +1,6 @@
 //! An alarm with hysteresis and delays.
 
-use crate::{Error, Level, Number, Reactor, Result, View, Wave};
+use crate::{Error, Level, Number, Reactor, Result, RuleSet, View, Wave};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
@@ -92,7 +92,9 @@ impl<N: Number, P: Limits<N>> Reactor for Threshold<N, P> {
     fn react(&mut self, input: View<Self::Inputs>, wave: &mut Wave<Self::Params>) -> Result<bool> {
         let params = wave.params();
         // An error is a break too: nobody knows what the input was meanwhile.
-        let pending_since_ms = self.pending_since_ms.take();
+        // So is another input or limit, of which the time before tells nothing.
+        let is_redefined = wave.inputs_are_new() && wave.rule_set() > RuleSet::Two;
+        let pending_since_ms = self.pending_since_ms.take().filter(|_| !is_redefined);
         wave.cancel_wake();
         let value = input.value()?;
         if self.is_on == params.calls_for_on(value, self.is_on) {

@@ -33,6 +33,8 @@ pub(crate) enum Form {
     Described([u8; 4]),
     /// The keys of a keyed output follow, and then the state's own form.
     Keyed,
+    /// The kinds of prices that the reactor no longer runs. Another form follows.
+    Barred(Vec<String>),
 }
 
 /// Saves and loads one Rust type.
@@ -41,20 +43,26 @@ pub(crate) struct Codec {
     /// `None` for a standard kind, whose state is known to read back, and changes only with its version.
     shape: Option<[u8; 4]>,
     is_open: bool,
+    has_data: bool,
     may_nest: bool,
 }
 
 impl Codec {
-    pub const STANDARD: Self = Self { shape: None, is_open: false, may_nest: false };
+    pub const STANDARD: Self = Self { shape: None, is_open: false, has_data: false, may_nest: false };
 
     pub fn of<T: DeserializeOwned>() -> Self {
         let shape = Shape::of::<T>(false);
         let (hash, may_nest) = ((shape.hash() as u32).to_le_bytes(), shape.is_open || shape.is_recursive);
-        Self { shape: Some(hash), is_open: shape.is_open, may_nest }
+        Self { shape: Some(hash), is_open: shape.is_open, has_data: shape.has_data, may_nest }
     }
 
     pub fn shape(self) -> Option<[u8; 4]> {
         self.shape
+    }
+
+    /// Whether an author's type has a field that is saved, if only for some values.
+    pub fn has_data(self) -> bool {
+        self.has_data
     }
 
     /// Whether the type is an author's, and not a standard kind.
@@ -97,7 +105,7 @@ impl Codec {
             Form::Postcard(shape) | Form::Described(shape) if Some(*shape) != self.shape => {
                 Err(Error::new(format!("the kind's fields or their types have changed: {NEW_KIND}")))
             }
-            Form::Keyed => Err(Error::new("it has two sets of keys")),
+            Form::Keyed | Form::Barred(_) => Err(Error::new("its parts are out of order")),
             Form::Plain | Form::Postcard(_) => load_postcard(bytes),
             Form::Described(_) => load_described(bytes),
         })

@@ -20,6 +20,8 @@ pub(crate) struct Shape {
     /// Some part takes whatever it finds, or is out of sight. Only an encoding that describes itself is safe for it.
     pub is_open: bool,
     pub is_recursive: bool,
+    /// False if the type has only one value.
+    pub has_data: bool,
 }
 
 impl Shape {
@@ -49,7 +51,7 @@ impl Tracer {
         self.probes += 1;
         let found = if self.probes <= PROBES_MAX { self.subject.request(&self.path) } else { None };
         let Some(Request { sort, parts, visitor, .. }) = found else {
-            self.shape.is_open = true;
+            (self.shape.is_open, self.shape.has_data) = (true, true);
             return self.shape.text.push('?');
         };
         if let Some(level) = self.within.iter().position(|outer| *outer == visitor) {
@@ -57,6 +59,7 @@ impl Tracer {
             return self.shape.text.push_str(&format!("^{level}"));
         }
         self.shape.text.push_str(sort);
+        self.shape.has_data |= !["unit", "newtype", "tuple", "struct"].contains(&sort);
         let is_flattened = sort == "map" && self.part_is(0, "name");
         if sort == "any" || is_flattened {
             return self.sketch();

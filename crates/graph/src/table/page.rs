@@ -50,7 +50,7 @@ impl Rows {
 
     #[inline]
     pub fn encode(&mut self, key: u128, value: &Option<impl Serialize>) -> postcard::Result<()> {
-        append(&mut self.values, value)?;
+        crate::chunk::unscoped(|| append(&mut self.values, value))?;
         self.end_row(key);
         Ok(())
     }

@@ -121,3 +121,87 @@ fn code_ids_tell_which_programs_can_run_a_graph() {
     assert!(can_run(old.clone().kind::<Meter<1>>("tenths")));
     assert!(!can_run(old.kind::<Meter<1>>("meter")) && !can_run(Kinds::standard()));
 }
+
+#[test]
+fn a_rewired_reactor_runs_whatever_its_inputs_are_called() {
+    let sources = (0..10).map(|n| source(&format!("tx/{n}/kw"), ["last", "sum", "sum_by_key"][n % 3]));
+    let reading = |n| {
+        let load = reactor("load", "sum", &[&format!("tx/{n}/kw")], json!({}));
+        standard(&Vec::from_iter(sources.clone().chain([load])))
+    };
+    let mut rig = Rig::of(reading(0));
+    (0..10).for_each(|n| _ = rig.write(&format!("tx/{n}/kw"), n));
+    for n in (0..10).flat_map(|from| (0..10).flat_map(move |to| [from, to])) {
+        assert_eq!(rig.switch_to(reading(n)).wave(1).get("load"), n);
+    }
+}
+
+/// Counts its runs with new inputs or params.
+#[derive(Default, Serialize, Deserialize)]
+struct Rebuilds(i64);
+
+impl Reactor for Rebuilds {
+    type Inputs = Levels<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, _: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
+        self.0 += i64::from(wave.inputs_are_new());
+        Ok(self.0)
+    }
+}
+
+#[test]
+fn newer_rules_rewire_nothing() {
+    let kinds = Kinds::standard().kind::<Rebuilds>("rebuilds");
+    let graph = || graph(&kinds, &[source("a", "last"), reactor("r", "rebuilds", &["a"], json!({}))]).unwrap();
+    let mut rig = Rig::of(graph().under(RuleSet::Two));
+    assert_eq!(rig.wave(1).switch_to(graph().into()).write("a", 1).wave(2).get("r"), 1);
+}
+
+/// An engine from a source's state as format 1 saved a `sum`.
+fn upgraded(sum: i64) -> Rig {
+    let mut rig = Rig::new(&[json!({"name": "a", "merge": "sum", "starts_empty": true})]);
+    let state = postcard::to_stdvec(&(1_u8, i128::from(sum), None::<()>, None::<()>)).unwrap();
+    let saved = SignalState { state, ..SignalState::of_value(Value::Int(sum)) };
+    rig.engine = Engine::new(rig.engine.graph().clone(), &[SignalId(0)], &mut |_| Some(saved.clone())).unwrap();
+    rig
+}
+
+#[test]
+fn a_sum_that_format_1_never_had_written_starts_empty() {
+    assert!(upgraded(0).wave(1).error("a").contains("lack of a reading"));
+    assert_eq!(upgraded(5).wave(1).get("a"), 5);
+}
+
+#[test]
+fn a_restored_source_of_format_1_takes_the_readings_since_its_last_wave() {
+    let mut rig = upgraded(5);
+    rig.engine.note_time_of_states(10_000);
+    rig.switch_to(rig.engine.graph().clone()).reading("a", 0, 10, Some(9000)).reading("a", 0, 100, Some(20_000));
+    assert_eq!(rig.wave(30_000).get("a"), 105);
+}
+
+#[test]
+fn an_alarms_delay_starts_again_with_another_input_or_limit() {
+    let alarm = |input, on_above, rule_set| {
+        let params = json!({"on_above": on_above, "off_below": 0, "on_delay_ms": 4000});
+        let signals = [source("a", "last"), source("b", "last"), reactor("alarm", "threshold", &[input], params)];
+        Arc::new(graph(&Kinds::standard(), &signals).unwrap().under(rule_set))
+    };
+    for (input, on_above, rule_set) in [("b", 10, RuleSet::Three), ("a", 50, RuleSet::Three), ("b", 10, RuleSet::Two)] {
+        let mut rig = Rig::of(alarm("a", 10, rule_set));
+        rig.write("a", 20).wave(1000).switch_to(alarm(input, on_above, rule_set));
+        assert_eq!(rig.write(input, 60).wave(4000).wave(5000).get("alarm"), rule_set == RuleSet::Two);
+        assert_eq!(rig.wave(8000).get("alarm"), true);
+    }
+}
+
+#[test]
+fn an_edit_checks_an_alarm_however_much_it_rests_on() {
+    let link = |n: usize| reactor(&(n + 1).to_string(), "sum", &[&n.to_string()], json!({}));
+    let alarm = reactor("low", "threshold", &["5000"], json!({"on_below": 207, "off_above": 215}));
+    let edit = json!({"sources": [{"name": "0"}], "reactors": Vec::from_iter((0..5000).map(link).chain([alarm]))});
+    let refusal = standard(&[]).edited(&serde_json::from_value(edit).unwrap()).err().unwrap();
+    assert!(refusal.to_string().contains("it would be on before any reading"), "{refusal}");
+}

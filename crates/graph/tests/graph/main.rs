@@ -1,5 +1,6 @@
 //! The crate as its users see it.
 
+mod alone;
 mod authoring;
 mod bills;
 mod calendar;
@@ -12,6 +13,8 @@ mod files;
 mod growth;
 mod keyed;
 mod meters;
+mod migrations;
+mod own_prices;
 mod parts;
 mod prices;
 mod readings;

@@ -205,7 +205,7 @@ impl<P: Probe> Worker<P> {
             (_, Some(Activity::Run), Stop::TimedOut { .. }) => format!("the reactor {stop} in one wave"),
             _ => format!("the reactor {stop}"),
         };
-        let report = probe.stuck(call.signal, cause);
+        let report = probe.stuck(call.signal, watch.blame_price(stop).unwrap_or(cause));
         job.take().map(|_| report)
     }
 

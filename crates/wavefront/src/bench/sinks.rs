@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use wavefront_client::{Frame, Sink};
 use wavefront_graph::{SignalId, Value};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 const SUBSCRIBERS_PER_THREAD: u32 = 125;
 /// One further subscriber in this many keeps a record like the measured sink's.
@@ -51,7 +51,7 @@ impl Heard {
                 }
                 Value::Error(cause) => (4, xxh3_64(cause.as_bytes())),
             };
-            xxh3_64_with_seed(&bits.to_le_bytes(), u64::from(id.0) << 3 | kind)
+            xxh3_64([bits, u64::from(id.0) << 3 | kind].map(u64::to_le_bytes).as_flattened())
         };
         values.map(hash_one).fold(0, u64::wrapping_add)
     }

@@ -192,7 +192,7 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
 }
 
 /// Adds up the ints of each date, so that the ledger does not depend on how the engine grouped them.
-fn combine<N: Number>(mut amounts: Vec<Amount<N>>, mut each: impl FnMut(Amount<N>)) {
+pub(crate) fn combine<N: Number>(mut amounts: Vec<Amount<N>>, mut each: impl FnMut(Amount<N>)) {
     if !N::IS_EXACT {
         return amounts.into_iter().for_each(each);
     }

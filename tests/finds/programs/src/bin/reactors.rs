@@ -32,12 +32,7 @@ impl<const F: i64> Reactor for Probe<F> {
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Salt>) -> Result<i64> {
         let counts = self.counts.of(&inputs, wave);
-        let has_news = |it: wavefront::InputView<i64>| it.changes().count() > 0 || it.value() != it.previous();
         let is_due = self.due.is_some_and(|due| due <= wave.time_ms());
-        if !(wave.inputs_are_new() || is_due || inputs.changed().any(has_news)) {
-            assert!(self.hash % 29 != 0, "unlucky");
-            return Ok(self.hash % 1000);
-        }
         let mut hash = self.hash;
         let mut mix = |x: i64| hash = (hash * F + x.rem_euclid(P)) % P;
         mix(wave.params().salt + i64::from(wave.inputs_are_new()));

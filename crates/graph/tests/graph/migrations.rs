@@ -1,0 +1,197 @@
+//! A migration converts all that holds the old type, or is refused.
+
+use crate::rig::{Rig, graph, reactor, source};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use wavefront_graph::*;
+
+/// In euros if `UNIT` is 1, and in cents if it is 100.
+#[derive(Default, Serialize, Deserialize)]
+struct Money<const UNIT: i64>(i64);
+
+impl<const UNIT: i64> Custom for Money<UNIT> {
+    const NAME: &str = if UNIT == 1 { "euros" } else { "cents" };
+}
+
+/// What a later build has under the name of euros.
+#[derive(Default, Serialize, Deserialize)]
+struct LaterEuros(i64, String);
+
+impl Custom for LaterEuros {
+    const NAME: &str = "euros";
+}
+
+impl<const UNIT: i64> From<i64> for Money<UNIT> {
+    fn from(euros: i64) -> Self {
+        Self(euros * UNIT)
+    }
+}
+
+impl From<i64> for LaterEuros {
+    fn from(euros: i64) -> Self {
+        Self(euros, "EUR".into())
+    }
+}
+
+/// Each key's last reading.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+struct Dues<M>(std::marker::PhantomData<fn() -> M>);
+
+impl<M: Data + From<i64>> Reactor for Dues<M> {
+    type Inputs = Updates<i64>;
+    type Output = Keyed<M>;
+    type Params = ();
+
+    fn react(&mut self, meters: View<Self::Inputs>, _: &mut Wave) -> Result<Keyed<M>> {
+        Ok(meters.readings().map(|reading| (reading.key, reading.value.into())).collect())
+    }
+}
+
+/// Each reading at the price of its time.
+#[derive(Default, Serialize, Deserialize)]
+struct Priced<const UNIT: i64>(History, i64);
+
+impl<const UNIT: i64> Reactor for Priced<UNIT> {
+    type Inputs = (Timeline<Money<UNIT>>, Updates<i64>);
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, (price, meters): View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
+        self.0.follow(&price, wave);
+        for Reading { value, at_ms, .. } in meters.readings() {
+            self.1 += value * self.0.at(&price, at_ms.unwrap_or(wave.time_ms())).ok_or_else(Error::missing)??.0;
+        }
+        Ok(self.1)
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Number<const UNIT: i64>;
+
+impl<const UNIT: i64> Reactor for Number<UNIT> {
+    type Inputs = Level<Money<UNIT>>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, money: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        Ok(money.value()?.0)
+    }
+}
+
+/// How many readings the last one's key has had, in a map or a table of series.
+#[derive(Default, Serialize, Deserialize)]
+struct Curves<const IS_TABLE: bool>(BTreeMap<u64, TimeSeries<i64>>, Table<u64, TimeSeries<i64>>, i64);
+
+impl<const IS_TABLE: bool> Reactor for Curves<IS_TABLE> {
+    type Inputs = Updates<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, meters: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
+        for Reading { key, value, .. } in meters.readings() {
+            let add = |curve: &mut TimeSeries<i64>| (curve.insert(wave.time_ms(), value), curve.range(..).count()).1;
+            self.2 = if IS_TABLE { self.1.update(key, add) } else { add(self.0.entry(key).or_default()) } as i64;
+        }
+        Ok(self.2)
+    }
+}
+
+fn without_a_conversion() -> Kinds {
+    (Kinds::standard().with_chunk_bytes(64).kind::<Dues<Money<1>>>("dues").kind::<Dues<Money<100>>>("dues_v2"))
+        .kind::<Priced<1>>("priced")
+        .kind::<Priced<100>>("priced_v2")
+        .kind::<Number<1>>("number")
+        .kind::<Number<100>>("number_v2")
+        .kind::<Curves<false>>("curves")
+        .kind::<Curves<true>>("curves_v2")
+        .migration::<Dues<Money<1>>, Dues<Money<100>>>(|_| Ok(Dues::default()))
+        .migration::<Curves<false>, Dues<Money<1>>>(|_| Ok(Dues::default()))
+        .migration::<Priced<1>, Priced<100>>(|old| Ok(Priced(old.0, old.1 * 100)))
+        .migration::<Curves<false>, Curves<true>>(|old| Ok(Curves(BTreeMap::new(), old.0.into_iter().collect(), old.2)))
+}
+
+fn kinds() -> Kinds {
+    without_a_conversion().type_migration::<Money<1>, Money<100>>(|old| Ok(old.0.into()))
+}
+
+fn metered(kinds: &Kinds, kind: &str) -> Arc<Graph> {
+    graph(kinds, &[source("meter", "last"), reactor("r", kind, &["meter"], json!({}))]).unwrap().into()
+}
+
+fn snapshot(rig: &Rig) -> Json {
+    json!(rig.engine.snapshot(rig.id("r"), None).unwrap().as_json())
+}
+
+#[test]
+fn keys_are_converted_or_the_migration_is_refused() {
+    let mut rig = Rig::of(metered(&kinds(), "dues"));
+    let saved = BTreeMap::from_iter(rig.reading("meter", 7, 5, None).wave(1).engine.save());
+    let new = metered(&without_a_conversion(), "dues_v2");
+    let refusal =
+        Engine::new(new.clone(), &Vec::from_iter(new.ids()), &mut |id| saved.get(&id).cloned()).err().unwrap();
+    assert!(refusal.to_string().contains("no type_migration makes cents"), "{refusal}");
+    rig.switch_to(metered(&kinds(), "dues_v2")).reading("meter", 8, 6, None).wave(2);
+    assert_eq!(snapshot(&rig), json!({"keys": {"7": 500, "8": 600}}));
+}
+
+#[test]
+fn a_signal_that_becomes_keyed_is_announced_and_keeps_no_old_value() {
+    let (old, new) = (metered(&kinds(), "curves"), metered(&kinds(), "dues"));
+    let mut rig = Rig::of(old.clone());
+    assert_eq!(rig.write("meter", 5).wave(1).switch_to(new.clone()).wave(2).get("r"), json!({"changed": {}}));
+    assert!(new.converts(rig.id("r"), &old, rig.id("r")));
+}
+
+#[test]
+fn a_changed_type_is_noticed_within_keys() {
+    let needed = metered(&kinds(), "dues").code_ids();
+    for later in [kinds().kind::<Dues<LaterEuros>>("dues"), kinds().kind::<Dues<i64>>("dues")] {
+        assert!(later.check_stored(&needed).unwrap_err().contains("changed the fields of the graph's kind dues"));
+        assert!(later.check_stored_values(&needed).is_err());
+    }
+    assert_eq!(kinds().check_stored(&needed), Ok(()));
+}
+
+#[test]
+fn series_can_be_moved_into_a_table() {
+    let mut rig = Rig::of(metered(&kinds(), "curves"));
+    (1..=100).for_each(|ms| _ = (0..5).fold(&mut rig, |rig, key| rig.reading("meter", key, ms, None)).wave(ms));
+    rig.switch_to(metered(&kinds(), "curves_v2"));
+    (0..5).for_each(|key| assert_eq!(rig.reading("meter", key, 1, None).wave(200 + key).get("r"), 101));
+}
+
+fn priced(kind: &str, unit: &str, price: &str) -> Arc<Graph> {
+    let prices = ["old", "new"].map(|name| json!({"name": name, "type": unit}));
+    let rest = [source("meter", "last"), reactor("r", kind, &[price, "meter"], json!({}))];
+    graph(&kinds(), &[prices, rest].concat()).unwrap().into()
+}
+
+#[test]
+fn a_history_is_converted_with_its_type() {
+    let mut rig = Rig::of(priced("priced", "euros", "old"));
+    rig.write("old", 2).wave(1000).write("old", 3).wave(2000).switch_to(priced("priced_v2", "cents", "old")).wave(3000);
+    assert_eq!(rig.write("meter", 10).wave(4000).get("r"), 3000);
+    assert_eq!(rig.reading("meter", 0, 1, Some(1500)).wave(5000).get("r"), 3200);
+}
+
+#[test]
+fn an_authors_history_learns_the_past_of_a_new_price() {
+    let mut rig = Rig::of(priced("priced", "euros", "old"));
+    rig.reading("new", 0, 20, Some(5000)).wave(6000).switch_to(priced("priced", "euros", "new")).wave(7000);
+    rig.reading("new", 0, 5, Some(1000)).wave(8000);
+    assert_eq!(rig.reading("meter", 0, 10, Some(8500)).wave(9000).get("r"), 200);
+}
+
+#[test]
+fn a_source_behind_a_bills_price_keeps_its_type() {
+    let priced_in = |unit, kind| json!({"sources": [{"name": "rate", "type": unit}], "reactors": [reactor("price", kind, &["rate"], json!({}))]});
+    let mut spec: GraphSpec = serde_json::from_value(priced_in("euros", "number")).unwrap();
+    spec.sources.push(serde_json::from_value(source("meter", "last")).unwrap());
+    spec.reactors.push(serde_json::from_value(reactor("bill", "bill", &["price", "meter"], json!({}))).unwrap());
+    let edit: Edit = serde_json::from_value(priced_in("cents", "number_v2")).unwrap();
+    let refusal = Graph::new(&spec, &kinds()).unwrap().edited(&edit).err().unwrap().to_string();
+    assert!(refusal.contains("\"bill\": it keeps the past of \"rate\""), "{refusal}");
+}

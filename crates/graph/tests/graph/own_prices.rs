@@ -1,0 +1,74 @@
+//! Prices and their readers of an author's kinds.
+
+use crate::rig::{Rig, graph, reactor, source};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use wavefront_graph::*;
+
+/// The highest value so far. Its `Default` saves no bytes.
+#[derive(Default, Serialize, Deserialize)]
+struct Ratchet {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    highest: Option<i64>,
+}
+
+impl Reactor for Ratchet {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        Ok(*self.highest.insert(input.value()?.max(self.highest.unwrap_or(0))))
+    }
+}
+
+/// Its input's value, or the mean of that and the one before.
+#[derive(Default, Serialize, Deserialize)]
+struct Fieldless<const IS_SMOOTHED: bool>(());
+
+impl<const IS_SMOOTHED: bool> Reactor for Fieldless<IS_SMOOTHED> {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        Ok(if IS_SMOOTHED { (input.value()? + input.previous()?) / 2 } else { input.value()? })
+    }
+}
+
+fn kinds() -> Kinds {
+    Kinds::standard().kind::<Ratchet>("ratchet").kind::<Fieldless<true>>("smoothed").kind::<Fieldless<false>>("same")
+}
+
+fn billed_by(kind: &str) -> Graph {
+    let (price, bill) =
+        (reactor("price", kind, &["spot"], json!({})), reactor("bill", "bill", &["price", "meter"], json!({})));
+    graph(&kinds(), &[source("spot", "last"), source("meter", "last"), price, bill]).unwrap()
+}
+
+#[test]
+fn a_price_with_state_or_a_previous_value_is_no_formula() {
+    for (kind, by_rule_set_two, price) in [("ratchet", 2, 100), ("smoothed", 2, 51), ("same", 2, 2)] {
+        for (rule_set, price) in [(RuleSet::Two, by_rule_set_two), (RuleSet::Three, price)] {
+            let mut rig = Rig::of(billed_by(kind).under(rule_set));
+            rig.write("spot", 100).wave(1000).write("spot", 2).wave(2000).write("spot", 900).wave(3000);
+            assert_eq!(rig.reading("meter", 0, 10, Some(2500)).wave(4000).get("bill"), 10 * price, "{kind}");
+        }
+    }
+}
+
+#[test]
+fn a_field_that_is_saved_only_at_times_is_state_to_lose() {
+    let empty = graph(&kinds(), &[source("spot", "last"), source("meter", "last")]).unwrap();
+    assert_eq!(billed_by("ratchet").plan_change(&empty).drops_state, ["price", "bill"]);
+    assert_eq!(billed_by("same").plan_change(&empty).drops_state, ["bill"]);
+}
+
+#[test]
+fn a_bill_that_gives_up_a_price_kind_goes_by_what_was_shown_or_is_unknown() {
+    let mut rig = Rig::of(billed_by("same"));
+    rig.write("spot", 3).write("meter", 100).wave(1000).reading("spot", 0, 7, Some(1500)).wave(2000);
+    rig.engine.quarantine(rig.id("bill"), "the price kind \"same\" overflowed its stack");
+    assert_eq!(rig.wave(3000).reading("meter", 0, 10, Some(1200)).wave(4000).get("bill"), 330);
+    assert!(rig.reading("meter", 0, 10, Some(1700)).wave(5000).error("bill").contains("unknown"));
+}

@@ -1,0 +1,14 @@
+# A reactor that is not deterministic goes unnoticed with one copy
+
+**Found by** the author of the comparison of twins, and listed in the manual.
+
+**How it shows.** With one node or `runners = 1`, or once two copies that agreed are both lost, a reactor that reads a file or the hour gives other
+values for the waves since the last checkpoint. Past reads of those waves, and explanations, are compared with nothing.
+
+**Why it stays.** No run can show that code is deterministic. A reactor that reads the hour agrees with any number of copies, on any number of nodes,
+until the hour changes. Only a record of its outputs could tell, and for waves since the last checkpoint that record dies with the runners, unless
+each wave's outputs are saved on a majority before they are shown. That is a second round through the log for every wave, and a new protocol.
+A past read could wait for the next checkpoint, as older ones do, but would then take up to the time between two checkpoints.
+
+**Not fixed.** The reactor breaks its side of the contract, and the simulator and `replay` find it.
+`tests/finds/operator/one_copy_is_compared_with_nothing.py` shows it.

@@ -1,0 +1,19 @@
+"""An edit adds a low-voltage alarm on a source that has no `initial` and was never written, and the alarm is on.
+
+Usage: added_alarm_takes_no_reading_for_zero.py PROGRAM [--control]. The control adds the source in the same edit, which is refused.
+"""
+
+from lib import *
+
+ALARM = {"name": "alarm", "kind": "threshold", "inputs": ["volts"], "params": {"on_below": 207, "off_above": 215}}
+
+
+def test(program: str, control: bool) -> str | None:
+    cluster = Cluster(program, 1).found({"sources": [{"name": "other" if control else "volts"}]})
+    edit = {"sources": [{"name": "volts"}] if control else [], "reactors": [ALARM]}
+    code, _ = cluster.ask("POST", "/v1/graph", {"edit": edit})
+    if code == 200 and cluster.read("alarm")["alarm"] is True:
+        return "nothing was ever written; expected a refusal, got an alarm that is on"
+
+
+main(test)
