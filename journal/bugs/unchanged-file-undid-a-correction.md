@@ -11,6 +11,7 @@ Files of one name in two folders did the same.
 last one that an earlier release counted for the name, so what that release imported is still known.
 
 That alone would skip a file that goes back to an earlier form after one that began otherwise. So the cluster also remembers how the last file at each path began, and another beginning there is a change.
+That part was wrong, and [was replaced](parts-of-a-file-misjudged-each-other.md).
 
 **What was weighed.** Comparing with all earlier editions cannot tell a part from a file that went from 400 to 420 and back. The set of meters changes when a meter
 is added. The path alone differs between machines.

@@ -333,16 +333,20 @@ fn readings_go_on_where_they_stopped_with_or_without_play() {
     site.assert_counted(800);
 }
 
+/// It has no room for its first line of progress.
+fn stopping_after_a_batch(shell: &Shell, import: &str) -> (Running, UnixStream) {
+    let (mut full, unread) = UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while full.write(&[0]).is_ok() {}
+    full.set_nonblocking(false).unwrap();
+    (Running::start(shell.command(import).stderr(OwnedFd::from(full))), unread)
+}
+
 #[test]
 fn an_interrupted_import_goes_on_and_shows_its_progress() {
     let site = Site::start(1);
     let shell = site.save("a.csv", numbered(1..=50_000));
-    // With no room for its first line of progress, the import stops after one batch.
-    let (mut full, _unread) = UnixStream::pair().unwrap();
-    full.set_nonblocking(true).unwrap();
-    while full.write(&[0]).is_ok() {}
-    full.set_nonblocking(false).unwrap();
-    let import = Running::start(shell.command("import a.csv").stderr(OwnedFd::from(full)));
+    let import = stopping_after_a_batch(shell, "import a.csv");
     eventually("the first batch", || (site.values()["readings"] != 0).then_some(()));
     drop(import);
     // A new source changes the others' numbers, which must not make the rows look edited.
@@ -477,4 +481,113 @@ fn what_an_earlier_release_imported_is_not_sent_again() {
     site.save("a.csv", "source,time,value\ntx/17,2021-01-05 12:00Z,500\ntx/17,2021-01-06 12:00Z,100")
         .ok("import a.csv");
     assert_eq!(site.values()["energy"], 117);
+}
+
+#[test]
+fn a_played_file_may_grow_within_its_last_time() {
+    let site = Site::start(1);
+    let file = |rows: u64| {
+        let row = |value| format!("tx/17,{value},2021-01-05T06:{:02}:00Z\n", value / 2000);
+        "source,value,time\n".to_owned() + &(1..=rows).map(row).collect::<String>()
+    };
+    let graph = include_str!("data/readings.json").replace("sum_by_key", "sum");
+    site.save("events.json", graph).ok("apply events.json --drop-state *");
+    for (rows, flags) in
+        [(3, "--play"), (126, "--play"), (1361, "--play"), (2005, "--play"), (2010, ""), (2011, "--play")]
+    {
+        site.save("a.csv", file(rows)).ok(&format!("import a.csv {flags}"));
+        site.assert_counted(rows);
+    }
+}
+
+#[test]
+fn a_file_whose_last_rows_were_removed_is_refused() {
+    let site = Site::start(1);
+    site.save("a.csv", numbered(1..=12)).ok("import a.csv");
+    site.save("a.csv", numbered(1..=8)).fails("import a.csv", "more rows were imported");
+}
+
+#[test]
+fn a_row_that_was_set_aside_in_a_killed_run_is_not_hidden_by_a_full_list() {
+    let site = Site::start(1);
+    let ahead = |keys: std::ops::Range<u64>| {
+        keys.map(|key| json!({"source": "tx/17", "key": key, "value": 1, "at_ms": 7_000_000_000_000_u64})).collect()
+    };
+    // Others' readings from between two whole runs are no concern.
+    site.save("b.csv", export(0..1)).ok("import b.csv");
+    assert_eq!(site.cluster.node(0).try_write(1, ahead(0..1001)).0, 200);
+    site.shell.ok("import b.csv");
+
+    let rows = (0..9000).map(|key| format!("tx/17,{key},1,2021-01-05T06:00:00Z\n"));
+    let file =
+        format!("source,key,value,time\ntx/17,1,1,2198-01-01T00:00:00Z\nbreaker,0,on,\n{}", rows.collect::<String>());
+    let import = stopping_after_a_batch(site.save("a.csv", file), "import a.csv");
+    eventually("the first batch", || (site.values()["breaker"] == true).then_some(()));
+    drop(import);
+    assert_eq!(site.cluster.node(0).try_write(2, ahead(2000..3000)).0, 200);
+    site.shell.fails("import a.csv", "set aside");
+}
+
+fn north_and_south() -> Site {
+    let sources = json!([{"name": "north"}, {"name": "south"}, {"name": "west"}]);
+    Site::of(json!({"sources": sources, "reactors": [{"name": "used", "kind": "total", "inputs": ["north"]}]}), 1, &[])
+}
+
+/// North has these values, hour by hour from midnight.
+fn hourly(values: &[u64]) -> String {
+    let rows = values.iter().enumerate().map(|(hour, value)| format!("2021-01-05 {hour:02}:00,{value},5,6\n"));
+    "time,north,south,west\n".to_owned() + &rows.collect::<String>()
+}
+
+#[test]
+fn a_file_that_is_put_back_undoes_what_an_overlapping_part_sent() {
+    let site = north_and_south();
+    std::fs::create_dir(site.shell.0.join("jobs")).unwrap();
+    let (whole, part) = ("a.csv --time-zone UTC", "jobs/../a.csv --time-zone UTC --only north");
+    for (values, flags) in [
+        (&[2, 1][..], whole),
+        (&[2, 900], part),
+        (&[2, 1], whole),
+        (&[2, 900], part),
+        // It has grown too.
+        (&[2, 1, 4], whole),
+        (&[2, 1, 4], part),
+        (&[2, 1, 4, 8], whole),
+        // To the part, this is mere growth.
+        (&[2, 1, 4, 700], part),
+        (&[2, 1, 4, 8], whole),
+    ] {
+        site.save("a.csv", hourly(values)).ok(&format!("import {flags}"));
+        assert_eq!(site.values()["used"], values.iter().sum::<u64>(), "{values:?} {flags}");
+    }
+    site.shell.ok("import a.csv --time-zone Europe/Oslo");
+    assert!(site.shell.ok("import a.csv --time-zone UTC").starts_with("imported 12 of 12"));
+}
+
+#[test]
+fn a_growing_file_undoes_no_correction_by_whichever_parts_and_paths_it_is_imported() {
+    let (site, mut random) = (north_and_south(), Xoshiro256PlusPlus::seed_from_u64(3));
+    std::fs::create_dir(site.shell.0.join("jobs")).unwrap();
+    let parts = [
+        "",
+        "--only north",
+        "--ignore south",
+        "--ignore west",
+        "--source north --column north=value --ignore south --ignore west",
+        "--source south --column south=value --ignore north --ignore west --interval-end 1h",
+    ];
+    let import = |path: &str, part: &str| site.shell.ok(&format!("import {path} --time-zone UTC {part}"));
+    site.save("a.csv", hourly(&[10]).replace("01-05", "01-04"));
+    import("jobs/../a.csv", "");
+    let mut values = vec![900, 1, 1, 1];
+    site.save("a.csv", hourly(&values));
+    parts.iter().for_each(|part| _ = import("a.csv", part));
+    site.shell.ok("write north 1 --at 2021-01-05T00:00:00Z");
+    for _ in 0..20 {
+        values.resize(values.len() + random.random_range(0..2), 1);
+        site.save("a.csv", hourly(&values));
+        import(["a.csv", "jobs/../a.csv"][random.random_range(0..2)], parts[random.random_range(0..parts.len())]);
+    }
+    import("jobs/../a.csv", "");
+    assert_eq!(site.values()["used"], 10 + values.len());
 }

@@ -8,6 +8,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use wavefront_client::Client;
+use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -37,6 +38,7 @@ pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -
         let (signals, graph) = client.signals(&["*"]).await?;
         let sheet = import::read(&bytes, &options, &signals);
         let sheet = sheet.with_context(|| format!("nothing of {} was imported", file.display()))?;
+        let content = xxh3_64(&bytes);
         drop(bytes);
         if dry_run {
             let _ = writeln!(io::stderr(), "{} rows would be sent{}", sheet.updates.len(), left_out(&sheet));
@@ -48,7 +50,8 @@ pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -
             client: &client,
             graph,
             sheet: &sheet,
-            path: &std::path::absolute(&file)?,
+            paths: [std::path::absolute(&file), file.canonicalize()].into_iter().flatten().collect(),
+            content,
             only: &options.only(),
             name,
             is_name_given,

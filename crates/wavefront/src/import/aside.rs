@@ -1,23 +1,53 @@
 //! Finds the rows of an import that the cluster saved, and then set aside.
 
 use super::Sheet;
+use super::batches::Saved;
+use super::marks::{count, count_past};
 use anyhow::{Context, Result};
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::ops::Range;
 use wavefront_client::Client;
 use wavefront_graph::{Cause, SetAside};
 
 const ROWS_SHOWN_MAX: usize = 5;
 
+/// Its writer has an odd number of batches from before rows are sent until their fate is told, even if a run is killed.
+pub struct Check<'a> {
+    client: &'a Client,
+    sheet: &'a Sheet<'a>,
+    writer: String,
+    batches: u64,
+    /// No run has answered for the rows of this wave and later ones.
+    first_wave: u64,
+    before: Listing,
+}
+
+impl<'a> Check<'a> {
+    pub async fn begin(client: &'a Client, sheet: &'a Sheet<'a>, writer: String) -> Result<Self> {
+        let batches = count(client, &writer).await? | 1;
+        let first_wave = count_past(client, &writer, batches - 1).await?.wave;
+        Ok(Self { client, sheet, writer, batches, first_wave, before: Listing::now(client, sheet).await? })
+    }
+
+    /// Says which rows do not count, if any. The batches may be from before the run began.
+    pub async fn complaint(&self, batches: &[Saved]) -> Result<Option<String>> {
+        Ok(Listing::now(self.client, self.sheet).await?.complaint(self, batches))
+    }
+
+    pub async fn end(self) -> Result<()> {
+        count_past(self.client, &self.writer, self.batches).await?;
+        Ok(())
+    }
+}
+
 /// What each signal had set aside at one moment.
 #[derive(Default)]
-pub struct Listing {
+struct Listing {
     wave: u64,
     signals: Vec<(String, SetAside)>,
 }
 
 impl Listing {
-    pub async fn now(client: &Client, sheet: &Sheet<'_>) -> Result<Self> {
+    async fn now(client: &Client, sheet: &Sheet<'_>) -> Result<Self> {
         if sheet.updates.iter().all(|update| update.at_ms.is_none()) {
             return Ok(Self::default());
         }
@@ -25,8 +55,14 @@ impl Listing {
         Ok(Self { wave, signals })
     }
 
-    /// Says which rows do not count, if any. Each batch comes with its wave, which may be before the run began.
-    pub fn complaint(&self, before: &Self, sheet: &Sheet, batches: &[(u64, Range<usize>)]) -> Option<String> {
+    fn complaint(&self, Check { sheet, first_wave, before, .. }: &Check, batches: &[Saved]) -> Option<String> {
+        // Without a receipt, a batch can be told from others' only within the waves of a run that was killed.
+        let waves = |batch: &Saved| match batch.waves.clone().into_inner() {
+            (first, last) if first < last => *first_wave..=last,
+            (wave, _) => wave..=wave,
+        };
+        let is_unanswered = |batch: &&Saved| (*first_wave..=before.wave).contains(batch.waves.end());
+        let first_unanswered = batches.iter().find(is_unanswered).map(|batch| *waves(batch).start());
         let written: HashSet<_> = sheet.updates.iter().map(|update| sheet.source_of(update)).collect();
         let reactors: HashSet<_> = sheet.reactors().collect();
         let counts_before: HashMap<_, _> = before.signals.iter().map(|(name, aside)| (name, aside.count)).collect();
@@ -35,25 +71,30 @@ impl Listing {
             let is_reactor = reactors.contains(name.as_str());
             if is_reactor || written.contains(name.as_str()) {
                 let recent = aside.readings.iter().filter(|reading| reading.wave > before.wave).count() as u64;
-                unlisted += aside.count.saturating_sub(counts_before.get(name).unwrap_or(&0) + recent);
+                let oldest_listed = aside.readings.front().map_or(u64::MAX, |reading| reading.wave);
+                unlisted += match first_unanswered {
+                    Some(wave) if wave <= oldest_listed => aside.count.saturating_sub(aside.readings.len() as u64),
+                    _ => aside.count.saturating_sub(counts_before.get(name).unwrap_or(&0) + recent),
+                };
                 for reading in &aside.readings {
-                    listed.entry((reading.wave, reading.at_ms)).or_default().push((name, is_reactor, reading));
+                    listed.entry(reading.at_ms).or_default().push((name, is_reactor, reading));
                 }
             }
         }
         let mut causes = BTreeMap::new();
-        for (wave, row) in batches.iter().flat_map(|(wave, rows)| rows.clone().map(move |row| (*wave, row))) {
+        for (waves, row) in batches.iter().flat_map(|batch| batch.rows.clone().map(|row| (waves(batch), row))) {
             let update = &sheet.updates[row];
-            let mut alike = update.at_ms.and_then(|at_ms| listed.get(&(wave, at_ms))).into_iter().flatten();
+            let mut alike = update.at_ms.and_then(|at_ms| listed.get(&at_ms)).into_iter().flatten();
             let own = alike.find(|(name, is_reactor, reading)| {
-                *is_reactor || *name == sheet.source_of(update) && reading.key == update.key
+                waves.contains(&reading.wave)
+                    && (*is_reactor || *name == sheet.source_of(update) && reading.key == update.key)
             });
             causes.extend(own.map(|(name, _, reading)| ((sheet.lines[row], row), (name, reading.cause))));
         }
         let mut complaint = match (causes.len(), unlisted) {
             (0, 0) => return None,
             (0, _) => {
-                format!("{unlisted} readings were set aside meanwhile, and the lists are too short to tell whose")
+                format!("up to {unlisted} readings were set aside meanwhile, and the lists are too short to tell whose")
             }
             (1, 0) => "1 row was set aside".into(),
             (rows, 0) => format!("{rows} rows were set aside"),

@@ -1,61 +1,101 @@
 //! A file of readings that has changed is sent again, as its next *edition*, and the cluster works out what is new.
 //!
 //! Several files may share a name, and one file may be imported in parts. Each has editions of its own, or they would take
-//! each other for changes. They are told apart by their first reading and `--only`, which stay the same while a file grows.
+//! each other for changes. They are told apart by their first reading and the meters left out, which stay the same while a
+//! file grows. Parts may overlap, so an edition also ends if its file had other [`Versions`] since its last run.
 
 use super::Import;
-use super::marks::{count, count_past};
+use super::batches::Batches;
+use super::marks::{count, count_past, hash, last_stamp, stamp};
+use super::versions::{Meanwhile, Versions};
+use futures_util::future::try_join_all;
 use wavefront_client::Error;
 use wavefront_graph::Update;
-use xxhash_rust::xxh3::xxh3_128;
 
 /// Only the latest is compared, since a file that goes back to an earlier one must undo what came between.
 pub struct Editions<'a> {
     import: &'a Import<'a>,
-    file: String,
+    part: String,
     latest: u64,
+    versions: Vec<Versions<'a>>,
 }
 
 impl<'a> Editions<'a> {
     pub async fn of(import: &'a Import<'a>, first: &Update) -> Result<Self, Error> {
-        let file = hash(&(import.only, import.sheet.source_of(first), first.key, first.at_ms));
-        let mut editions = Self { import, file, latest: 0 };
-        editions.latest = count(import.client, &editions.counter()).await?;
+        let client = import.client;
+        let meters = (import.only, &import.sheet.ignored_meters, import.sheet.source_of(first), first.key);
+        let mut versions = Vec::new();
+        for path in import.paths.iter().map(|path| path.to_string_lossy()) {
+            versions.push(Versions::of(import, &path, import.content).await?);
+            // Flags such as --time-zone make other readings of the same content.
+            versions.push(Versions::of(import, (&path, meters), first.at_ms).await?);
+        }
+        let mut editions = Self { import, part: hash(&(meters, first.at_ms)), latest: 0, versions };
+        editions.latest = count(client, &editions.writer("editions")).await?;
 
-        // A file that begins otherwise than the last one at its place has changed, even if it once began so.
-        let place = import.writer(&format!("place-{}", hash(&(import.only, import.path.to_string_lossy()))));
-        let changes = count(import.client, &place).await?;
-        let is_as_before = count(import.client, &format!("{place}/{changes}/{}", editions.file)).await? > 0;
-        if import.is_all_new || changes > 0 && !is_as_before {
-            editions.end().await?;
+        match last_stamp(client, &editions.writer("runs")).await? {
+            _ if import.is_all_new => {
+                editions.drop_forgotten().await?;
+                editions.replace().await?;
+            }
+            None => editions.note_rewrite().await?,
+            Some(last_run) => match editions.since(last_run).await? {
+                Meanwhile::Nothing => {}
+                // Were this noted too, two parts of a growing file would set each other off for ever.
+                Meanwhile::Rewritten => editions.end().await?,
+                Meanwhile::PutBack => editions.replace().await?,
+            },
         }
-        if !is_as_before {
-            count_past(import.client, &format!("{place}/{}/{}", changes + 1, editions.file), 0).await?;
-            count_past(import.client, &place, changes).await?;
-        }
+        stamp(client, &editions.writer("runs")).await?;
         Ok(editions)
     }
 
     /// What the writers of the latest edition begin with.
     pub async fn series(&self) -> Result<String, Error> {
         Ok(match self.latest {
-            // Earlier releases counted editions by name alone, and their last may be of this file.
-            0 => format!("edition-{}/", count(self.import.client, &self.import.writer("editions")).await? + 1),
-            edition => format!("{}/edition-{edition}/", self.file),
+            0 => self.series_of_name().await?.0,
+            edition => format!("{}/edition-{edition}/", self.part),
         })
     }
 
+    /// Ends the edition, for one with other rows.
+    pub async fn replace(&mut self) -> Result<(), Error> {
+        self.note_rewrite().await?;
+        self.end().await
+    }
+
     pub async fn end(&mut self) -> Result<(), Error> {
-        count_past(self.import.client, &self.counter(), self.latest).await?;
-        self.latest = count(self.import.client, &self.counter()).await?;
+        count_past(self.import.client, &self.writer("editions"), self.latest).await?;
+        self.latest = count(self.import.client, &self.writer("editions")).await?;
         Ok(())
     }
 
-    fn counter(&self) -> String {
-        self.import.writer(&format!("{}/editions", self.file))
+    /// The name of a writer that only this part uses.
+    pub fn writer(&self, purpose: &str) -> String {
+        self.import.writer(&format!("{}/{purpose}", self.part))
     }
-}
 
-fn hash(parts: &impl serde::Serialize) -> String {
-    format!("{:032x}", xxh3_128(&serde_json::to_vec(parts).expect("text and numbers encode")))
+    async fn note_rewrite(&self) -> Result<(), Error> {
+        try_join_all(self.versions.iter().map(Versions::note_rewrite)).await.map(drop)
+    }
+
+    async fn since(&self, stamp: (u64, u64)) -> Result<Meanwhile, Error> {
+        let each = try_join_all(self.versions.iter().map(|versions| versions.since(stamp))).await?;
+        Ok(each.into_iter().fold(Meanwhile::Nothing, Ord::max))
+    }
+
+    /// Earlier releases counted editions by name alone, and their last may be of this file. Also gives how many have ended.
+    async fn series_of_name(&self) -> Result<(String, u64), Error> {
+        let ended = count(self.import.client, &self.import.writer("editions")).await?;
+        Ok((format!("edition-{}/", ended + 1), ended))
+    }
+
+    /// One that cannot be compared would stop every new file of its name.
+    async fn drop_forgotten(&self) -> Result<(), Error> {
+        let (series, ended) = self.series_of_name().await?;
+        if Batches::of(self.import, &series, 0).are_forgotten().await? {
+            count_past(self.import.client, &self.import.writer("editions"), ended).await?;
+        }
+        Ok(())
+    }
 }

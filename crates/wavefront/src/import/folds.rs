@@ -1,12 +1,13 @@
 //! The hour that comes twice when the clocks go back. The order of a meter's rows tells which time is which.
 
 use super::times::Stamp;
+use std::ops::Range;
 
 /// Two nights on which the clocks go back are months apart.
 const NIGHT_MS: u64 = 24 * 3_600_000;
 
-/// Settles one meter's stamps, which are in the file's order. Returns the places of those that stay in doubt.
-pub fn settle(stamps: &mut [Stamp]) -> Vec<usize> {
+/// Settles one meter's stamps, which are in the file's order. Returns the places of each night that stays in doubt.
+pub fn settle(stamps: &mut [Stamp]) -> Vec<Range<usize>> {
     let is_same_night =
         |a: &Stamp, b: &Stamp| a.is_in_doubt() && b.is_in_doubt() && a.earlier.abs_diff(b.earlier) < NIGHT_MS;
     let lengths: Vec<_> = stamps.chunk_by(is_same_night).map(<[_]>::len).collect();
@@ -18,7 +19,7 @@ pub fn settle(stamps: &mut [Stamp]) -> Vec<usize> {
             None => stamps.get(end).is_some_and(|after| after.earlier < first.earlier),
         };
         if first.is_in_doubt() && !settle_night(&mut stamps[start..end], is_newest_first) {
-            in_doubt.push(start);
+            in_doubt.push(start..end);
         }
         start = end;
     }

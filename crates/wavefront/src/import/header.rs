@@ -154,6 +154,8 @@ impl Header {
             let meaning = match column {
                 Column::Of(Role::Hour | Role::AtMs) => (Column::Of(Role::Time), ""),
                 Column::Of(_) => (*column, ""),
+                // The hour that comes twice may have a second column.
+                Column::Other if self.readings.iter().any(|column| column.clock.is_some()) => continue,
                 Column::Other => (*column, name),
                 Column::Ignored | Column::Unnamed => continue,
             };
@@ -175,6 +177,10 @@ impl Header {
             self.clock().is_none() || self.readings.iter().all(|column| column.clock.is_none()),
             "both a column and the columns' names hold the time of day: leave the column out with --ignore"
         );
+        ensure!(
+            !options.hours_from_midnight || !self.has(Role::Zone) && !self.has(Role::AtMs),
+            "its times have zones, and do not count from midnight: leave out --hours-from-midnight"
+        );
         let is_meter_named = self.has(Role::Source) || self.has(Role::Key) || self.readings[0].meter.is_some();
         let is_source_told = options.source.is_some() || matching(&options.map, "").is_some();
         ensure!(is_meter_named || is_source_told, "no column names the source: add --source NAME");
@@ -183,6 +189,13 @@ impl Header {
 
     pub fn has(&self, role: Role) -> bool {
         self.columns.contains(&Column::Of(role))
+    }
+
+    /// The columns that were left out, if they may be other meters'.
+    pub fn ignored_meters(&self, options: &Options) -> impl Iterator<Item = String> {
+        let is_chosen = self.readings[0].meter.is_some() || options.column.iter().any(|(_, role)| *role == Role::Value);
+        let is_meter = move |(_, column): &(_, &Column)| **column == Column::Ignored && is_chosen;
+        self.row.cells().zip(&self.columns).filter(is_meter).map(|(name, _)| simplified(name))
     }
 
     pub fn is_dated(&self) -> bool {

@@ -3,11 +3,11 @@
 //! A *mark* is a writer with one empty batch, named after what it stands for: the file as a whole, or its first row.
 //! Their names must never change.
 
-use super::Import;
+use super::{Import, Sheet};
 use anyhow::Result;
 use wavefront_client::{Batch, Client, Error, Receipt};
 use wavefront_graph::Update;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// How many batches this writer has.
 pub async fn count(client: &Client, writer: &str) -> Result<u64, Error> {
@@ -19,6 +19,30 @@ pub async fn count_past(client: &Client, writer: &str, count: u64) -> Result<Rec
     client.named_writer(writer, count + 1).write(Batch::new()).await
 }
 
+pub async fn is_left(client: &Client, mark: &str) -> Result<bool, Error> {
+    Ok(count(client, mark).await? > 0)
+}
+
+/// Has a writer of empty batches remember this moment.
+pub async fn stamp(client: &Client, writer: &str) -> Result<(), Error> {
+    count_past(client, writer, count(client, writer).await?).await.map(drop)
+}
+
+/// The wave of its last batch and the place in that wave, which are kept for ever.
+pub async fn last_stamp(client: &Client, writer: &str) -> Result<Option<(u64, u64)>, Error> {
+    let Some(before) = count(client, writer).await?.checked_sub(1) else { return Ok(None) };
+    count_past(client, writer, before).await.map(|receipt| Some((receipt.wave, receipt.index.into())))
+}
+
+pub fn hash(parts: &impl serde::Serialize) -> String {
+    format!("{:032x}", xxh3_128(&serde_json::to_vec(parts).expect("text and numbers encode")))
+}
+
+/// Of what the row means, however it is spelled.
+pub fn row_hash(sheet: &Sheet, update @ Update { key, value, at_ms, .. }: &Update) -> u64 {
+    xxh3_64(format!("{}\0{key}\0{value}\0{at_ms:?}", sheet.source_of(update)).as_bytes())
+}
+
 pub struct Marks<'a> {
     import: &'a Import<'a>,
     /// Each with the likeness that it shows.
@@ -28,10 +52,7 @@ pub struct Marks<'a> {
 impl<'a> Marks<'a> {
     pub fn of(import: &'a Import<'a>) -> Self {
         let sheet = import.sheet;
-        // Of what the row means, however it is spelled.
-        let hash = |update @ Update { key, value, at_ms, .. }: &Update| {
-            xxh3_64(format!("{}\0{key}\0{value}\0{at_ms:?}", sheet.source_of(update)).as_bytes())
-        };
+        let hash = |update| row_hash(sheet, update);
         let first = sheet.updates.iter().zip(&sheet.lines).min_by_key(|(_, line)| **line);
         let marks = [
             (format!("all-{:016x}", sheet.updates.iter().map(hash).fold(0, u64::wrapping_add)), "with the same rows"),
@@ -45,7 +66,8 @@ impl<'a> Marks<'a> {
         // Files without times often begin alike, so that alone does not outweigh the user's word.
         let is_first_row_telling = !self.import.is_name_given || self.import.sheet.updates[0].at_ms.is_some();
         for (mark, likeness) in self.marks.iter().take(1 + usize::from(is_first_row_telling)) {
-            if self.is_left(&format!("import/{mark}")).await? && !self.is_left(&self.import.writer(mark)).await? {
+            let client = self.import.client;
+            if is_left(client, &format!("import/{mark}")).await? && !is_left(client, &self.import.writer(mark)).await? {
                 return Ok(Some(format!(
                     "a file {likeness} was imported under another name, so nothing was imported now.\n\
                      To go on with that import, give its name as --name: by default the file's, without its extension.\n\
@@ -64,9 +86,5 @@ impl<'a> Marks<'a> {
             }
         }
         Ok(())
-    }
-
-    async fn is_left(&self, mark: &str) -> Result<bool> {
-        Ok(count(self.import.client, mark).await? > 0)
     }
 }

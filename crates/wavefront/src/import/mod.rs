@@ -3,6 +3,7 @@
 //! A `table` or a `nem12` file is read into a `Draft`, which checks the rows against each other and puts them in order.
 
 mod aside;
+mod batches;
 mod editions;
 mod folds;
 mod header;
@@ -20,6 +21,7 @@ mod text;
 mod times;
 mod units;
 mod values;
+mod versions;
 
 pub use once::Import;
 pub use options::Options;

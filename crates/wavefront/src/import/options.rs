@@ -45,6 +45,9 @@ pub struct Options {
     /// The file's times are the ends of intervals of this length, such as 30m or 1d
     #[arg(long, value_name = "LENGTH")]
     pub(super) interval_end: Option<Span>,
+    /// Times of day count the hours since midnight, up to 23 or 25 on a day on which the clocks change
+    #[arg(long, requires = "time_zone")]
+    pub(super) hours_from_midnight: bool,
     /// The zone of times that have no offset, such as Europe/Oslo or UTC
     #[arg(long, value_name = "ZONE", value_parser = |name: &str| TimeZoneDatabase::bundled().get(name))]
     pub(super) time_zone: Option<TimeZone>,

@@ -1,10 +1,11 @@
 //! Checks a file's readings against each other, and puts them in order of time.
 
 use super::folds;
-use super::times::Stamp;
+use super::times::{COUNTED_HOURS, Clock, Stamp};
 use super::values::Quality;
 use anyhow::{Error, Result, anyhow, ensure};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Range;
 use wavefront_client::SignalInfo;
 use wavefront_graph::{Merge, SignalId, Update, Value};
 
@@ -38,6 +39,7 @@ pub struct Draft {
     entries: Vec<Entry>,
     /// How many values `--only` has left out.
     pub unwanted: usize,
+    pub ignored_meters: BTreeSet<String>,
     /// The first few that differ, each with its first line.
     problems: Vec<(u32, String)>,
     rows_refused: usize,
@@ -50,6 +52,7 @@ pub struct Sheet<'a> {
     pub lines: Vec<u32>,
     pub gaps: usize,
     pub unwanted: usize,
+    pub ignored_meters: BTreeSet<String>,
     /// How many readings were left out, as another of the file has the same identity and stands.
     pub superseded: usize,
     /// Rising.
@@ -73,6 +76,7 @@ impl Draft {
     pub fn finish(mut self, signals: &[SignalInfo]) -> Result<Sheet<'_>> {
         if self.rows_refused == 0 {
             self.refuse_blanks(signals);
+            self.refuse_skipped_times();
             self.settle_folds();
         }
         let shown: String = self.problems.iter().map(|(line, problem)| format!("\n  line {line}: {problem}")).collect();
@@ -80,7 +84,7 @@ impl Draft {
         ensure!(self.rows_refused == 0, "{} {rows} cannot be read{shown}", self.rows_refused);
         ensure!(!self.entries.is_empty() || self.unwanted == 0, "--only matches no meter of the file");
 
-        let Self { mut entries, unwanted, .. } = self;
+        let Self { mut entries, unwanted, ignored_meters, .. } = self;
         let all = entries.len();
         entries.retain(|entry| entry.value.is_some());
         let with_values = entries.len();
@@ -95,7 +99,7 @@ impl Draft {
             Some((Update { source, key, value: entry.value?, at_ms, revision: entry.revision }, entry.line))
         };
         let (updates, lines) = entries.into_iter().filter_map(update).unzip();
-        Ok(Sheet { updates, lines, gaps, unwanted, superseded, signals })
+        Ok(Sheet { updates, lines, gaps, unwanted, ignored_meters, superseded, signals })
     }
 
     /// A cell that is empty where others are filled was most likely meant to repeat the one above it.
@@ -122,6 +126,22 @@ impl Draft {
         }
     }
 
+    /// A row or a column may stand for a time that the clocks skipped, but it cannot have a value.
+    fn refuse_skipped_times(&mut self) {
+        let having = |clock| {
+            let has = move |entry: &&Entry| entry.value.is_some() && entry.stamp.is_some_and(|it| it.clock == clock);
+            self.entries.iter().filter(has)
+        };
+        // The interval that ends as the clocks go forward has two names, and a meter may use either.
+        let left: HashSet<_> = having(Clock::Left).map(|entry| (entry.meter(), entry.at_ms())).collect();
+        let doubled = having(Clock::Showed).filter(|entry| left.contains(&(entry.meter(), entry.at_ms())));
+        let doubled = doubled.map(|entry| (entry.line, "an hour ends both at this time and at the one before"));
+        let skipped = having(Clock::Skipped).map(|entry| (entry.line, "a value has a time that never was"));
+        for (line, problem) in doubled.chain(skipped).collect::<Vec<_>>() {
+            self.refuse(line, anyhow!("{problem}, by that day's clocks: check the time zone, or {COUNTED_HOURS}"));
+        }
+    }
+
     fn settle_folds(&mut self) {
         let in_doubt = self.entries.iter().filter(|entry| entry.stamp.is_some_and(Stamp::is_in_doubt));
         let mut meters: BTreeMap<_, (Vec<usize>, Vec<Stamp>)> =
@@ -132,10 +152,14 @@ impl Draft {
             }
         }
         for (places, mut stamps) in meters.into_values() {
-            for unsettled in folds::settle(&mut stamps) {
+            for night in folds::settle(&mut stamps) {
+                let entries = places[night].iter().map(|&place| &self.entries[place]);
+                let Some(line) = entries.filter(|entry| entry.value.is_some()).map(|entry| entry.line).next() else {
+                    continue;
+                };
                 let problem = "this time came twice, as the clocks went back, and the order of the meter's rows does \
                                not tell which is meant: add its offset, such as +01:00";
-                self.refuse(self.entries[places[unsettled]].line, anyhow!(problem));
+                self.refuse(line, anyhow!("{problem}, or {COUNTED_HOURS}"));
             }
             places.into_iter().zip(stamps).for_each(|(place, stamp)| self.entries[place].stamp = Some(stamp));
         }
@@ -169,6 +193,12 @@ fn signal(signals: &[SignalInfo], id: SignalId) -> &SignalInfo {
 impl Sheet<'_> {
     pub fn source_of(&self, update: &Update) -> &str {
         &signal(self.signals, update.source).name
+    }
+
+    /// The lines of these updates, for a message.
+    pub fn span(&self, rows: Range<usize>) -> String {
+        let lines = || self.lines[rows.clone()].iter();
+        format!("lines {} to {}", lines().min().unwrap_or(&0), lines().max().unwrap_or(&0))
     }
 
     pub fn reactors(&self) -> impl Iterator<Item = &str> {

@@ -22,6 +22,7 @@ pub fn read(text: &str, options: &Options, meters: &mut Meters, draft: &mut Draf
     };
     let mut times = Times::new(options.date_order.or_else(|| body().find_map(order_shown_by)), options)?;
     table.check_hours(body())?;
+    draft.ignored_meters = header.ignored_meters(options).collect();
 
     // Files that were joined have their titles and their header more than once.
     let mut headings = vec![header.row.cells().map(String::from).collect::<Vec<_>>()];
@@ -71,13 +72,15 @@ impl Table<'_, '_> {
 
     /// Days that run from 1 to 24 are stamped at the ends of their hours, and would be read an hour late.
     fn check_hours(&self, body: impl Iterator<Item = Row>) -> Result<()> {
-        let mut clocks: HashSet<_> = self.header.readings.iter().filter_map(|column| column.clock.clone()).collect();
-        if self.header.has(Role::Hour) {
-            clocks.extend(body.map(|row| times::clock(self.header.cell(&row, Role::Hour)).into_owned()));
+        let of_columns = self.header.readings.iter().filter_map(|column| times::time_of_day(column.clock.as_ref()?));
+        let mut clocks: HashSet<_> = of_columns.collect();
+        if let Some(role @ (Role::Hour | Role::Time)) = self.header.clock() {
+            let of_rows: Vec<_> = body.filter_map(|row| times::time_of_day(self.header.cell(&row, role))).collect();
+            // A single time is no series of intervals.
+            clocks.extend(of_rows.iter().filter(|_| role == Role::Hour || of_rows.len() > 1));
         }
-        let has = |starts: &[&str]| clocks.iter().any(|clock| starts.iter().any(|start| clock.starts_with(start)));
         ensure!(
-            self.options.interval_end.is_some() || !has(&["24:00"]) || has(&["0:00", "00:00"]),
+            self.options.interval_end.is_some() || !clocks.contains(&(24, 0)) || clocks.contains(&(0, 0)),
             "its days end with 24:00 and have no 00:00, so the times seem to be the ends of intervals: \
              give their length, such as --interval-end 1h, or 0s if they are not"
         );
@@ -102,7 +105,7 @@ impl Table<'_, '_> {
         let revision = parsed(header.cell(row, Role::Revision), "revision", |text| numbers.whole(text))?.unwrap_or(0);
         let quality = parsed(header.cell(row, Role::Quality), "quality", |it| Quality::of(it, &self.options.quality))?;
         let quality = quality.unwrap_or(Quality::Actual);
-        let mut row_stamp = None;
+        let (mut row_stamp, mut filled) = (None, HashSet::new());
         for column in &header.readings {
             let (name, key) = self.meter(row, column);
             if ![name.trim(), key].iter().any(|meter| self.options.wants(meter)) {
@@ -130,6 +133,10 @@ impl Table<'_, '_> {
                     parsed(cell, "value", |text| values::value(text, value_type, numbers))?
                 }
             };
+            if let Some(clock) = column.clock.as_ref().filter(|_| value.is_some()) {
+                let is_first = filled.insert(clock) || stamp.is_some_and(Stamp::is_in_doubt);
+                ensure!(is_first, "two columns for {clock} have values, though that time came once on this day");
+            }
             draft.push(Entry {
                 line: row.line,
                 source: meter.source.id,
@@ -177,7 +184,10 @@ impl Table<'_, '_> {
             (date, clock) => date.or(clock).unwrap_or_default().into(),
         };
         let zone = if time.trim().is_empty() { "" } else { header.cell(row, Role::Zone) };
-        let stamp = parsed(&format!("{time} {zone}"), "time", |text| times.stamp(text))?;
+        let stamp = parsed(&format!("{time} {zone}"), "time", |text| match self.options.hours_from_midnight {
+            true => times.after_midnight(text),
+            false => times.stamp(text),
+        })?;
         let has_only_end = stamp.is_none() && !header.cell(row, Role::End).is_empty();
         (!has_only_end).then_some(stamp).context("the interval has an end and no start")
     }

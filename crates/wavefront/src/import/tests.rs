@@ -319,3 +319,90 @@ fn nem12_is_read_with_its_qualities_and_revisions() {
         is_refused(&NEM12.replace(whole, broken), flags, cause);
     }
 }
+
+#[test]
+fn days_that_end_with_24_00_need_the_length_of_their_intervals_in_every_layout() {
+    for (header, row) in [
+        ("date,time", "2027-01-05,HH:00"),
+        ("date,time", "2027-01-05,HH00"),
+        ("time", "2027-01-05 HH:00"),
+        ("time", "2027-01-05THH:00:00+00:00"),
+        ("time", "20270105HH00"),
+    ] {
+        let file = |hours: &[&str]| {
+            let rows = hours.iter().map(|hour| format!("\nlive,{},1", row.replace("HH", hour)));
+            format!("source,{header},value{}", rows.collect::<String>())
+        };
+        is_refused(&file(&["01", "24"]), UTC, "--interval-end");
+        let read = ["live 0 1 2027-01-05 00:00", "live 0 1 2027-01-05 23:00"];
+        means(&file(&["01", "24"]), "--time-zone UTC --interval-end 1h", &read);
+        means(&file(&["00", "24"]), UTC, &["live 0 1 2027-01-05 00:00", "live 0 1 2027-01-06 00:00"]);
+    }
+    let ranges =
+        "source,time,value\nlive,05.01.2027 22:00 - 05.01.2027 23:00,1\nlive,05.01.2027 23:00 - 05.01.2027 24:00,2";
+    means(ranges, UTC, &["live 0 1 2027-01-05 22:00", "live 0 2 2027-01-05 23:00"]);
+}
+
+/// One day's file with these hours and values, in each layout.
+fn layouts(date: &str, hours: &[(i64, String)]) -> [String; 3] {
+    let long = |header: &str, minutes: &str| {
+        let rows = hours.iter().map(|(hour, value)| format!("\nlive,{date},{hour}{minutes},{value}"));
+        format!("source,date,{header},value{}", rows.collect::<String>())
+    };
+    let (names, cells): (String, String) =
+        hours.iter().map(|(hour, value)| (format!(",{hour:02}:00"), format!(",{value}"))).unzip();
+    [long("hour", ""), long("time", ":00"), format!("source,date{names}\nlive,{date}{cells}")]
+}
+
+#[test]
+fn a_day_on_which_the_clocks_change_is_read_rightly_or_refused_however_its_hours_are_named() {
+    for (name, date) in [
+        ("Europe/Madrid", "2026-03-29"),
+        ("Europe/Madrid", "2026-10-25"),
+        ("Europe/London", "2026-03-29"),
+        ("Europe/London", "2026-10-25"),
+        ("America/New_York", "2026-03-08"),
+        ("America/New_York", "2026-11-01"),
+    ] {
+        let zone = jiff::tz::TimeZoneDatabase::bundled().get(name).unwrap();
+        let midnight = date.parse::<jiff::civil::Date>().unwrap().to_zoned_datetime(zone.clone()).unwrap().timestamp();
+        let start = |step: i64| midnight + SignedDuration::from_hours(step);
+        let clock = |step: i64| zone.to_datetime(start(step));
+        let steps = || (0..).take_while(|&step| clock(step).date() == clock(0).date());
+        let expected: Vec<_> = steps().map(|step| format!("live 0 {step} {}", start(step).strftime("%F %R"))).collect();
+        let readings = |file: &str, flags: &str| {
+            let read = understood(file, flags).unwrap_or_else(|error| panic!("{file} {flags}: {error:#}"));
+            read.into_iter().filter(|line| !line.ends_with("gaps")).collect::<Vec<_>>()
+        };
+        for (first, end) in [(0, ""), (1, "--interval-end 1h")] {
+            let flags = format!("--time-zone {name} {end}");
+            let mut by_clock: Vec<_> =
+                steps().map(|step| (i64::from(clock(step).hour()) + first, step.to_string())).collect();
+            let skipped = (first..24 + first).find(|&hour| by_clock.iter().all(|(other, _)| *other != hour));
+            for _ in 0..2 {
+                layouts(date, &by_clock).iter().for_each(|file| assert_eq!(readings(file, &flags), expected, "{file}"));
+                by_clock.extend(skipped.map(|hour| (hour, String::new())));
+                by_clock.sort_by_key(|(hour, _)| *hour);
+            }
+
+            let mut counted: Vec<_> = steps().map(|step| (step + first, step.to_string())).collect();
+            for file in layouts(date, &counted) {
+                let refusal = format!("{:#}", understood(&file, &flags).expect_err(&file));
+                assert!(refusal.contains("--hours-from-midnight"), "{file}: {refusal}");
+            }
+            counted.push((counted.len() as i64 + first, String::new()));
+            let flags = format!("{flags} --hours-from-midnight");
+            layouts(date, &counted).iter().for_each(|file| assert_eq!(readings(file, &flags), expected, "{file}"));
+            counted.last_mut().unwrap().1 = "1".into();
+            layouts(date, &counted).iter().for_each(|file| is_refused(file, &flags, "never was"));
+        }
+    }
+}
+
+#[test]
+fn a_second_column_for_an_hour_is_only_for_the_day_that_has_it_twice() {
+    let day = |cells: &str| format!("source,date,02:00,02:00\nlive,2027-01-05,{cells}");
+    means(&day("1,"), UTC, &["live 0 1 2027-01-05 02:00", "1 gaps"]);
+    is_refused(&day("1,2"), UTC, "two columns");
+    means("source,time,value\nlive,2026-10-25 02:00,", "--time-zone Europe/Oslo", &["1 gaps"]);
+}

@@ -42,6 +42,7 @@ const ABBREVIATIONS: [(&[&str], i32); 15] = [
     (&["PDT"], -420),
 ];
 const FORM: &str = "write times like 2027-01-05 14:30";
+pub const COUNTED_HOURS: &str = "if the file counts the hours of each day, add --hours-from-midnight";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum DateOrder {
@@ -75,11 +76,24 @@ fn short_date(text: &str) -> Option<(u8, u8, usize)> {
 pub struct Stamp {
     pub earlier: u64,
     pub later: u64,
+    pub clock: Clock,
 }
+
+/// Whether the clocks showed a local time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Clock {
+    Showed,
+    /// They went forward from this very time, which may name the end of an interval.
+    Left,
+    Skipped,
+}
+
+/// The first and the last moment that a time may mean.
+type Moments = ([Timestamp; 2], Clock);
 
 impl Stamp {
     pub fn at(at_ms: u64) -> Self {
-        Self { earlier: at_ms, later: at_ms }
+        Self { earlier: at_ms, later: at_ms, clock: Clock::Showed }
     }
 
     pub fn is_in_doubt(self) -> bool {
@@ -101,6 +115,20 @@ pub fn clock(cell: &str) -> Cow<'_, str> {
         6 => format!("{}:{}:{}", &cell[..2], &cell[2..4], &cell[4..]).into(),
         _ => cell.into(),
     }
+}
+
+/// The hours and minutes of a time, with or without its date. A date alone is at midnight.
+pub fn time_of_day(text: &str) -> Option<(u8, u8)> {
+    let digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
+    let text = match text.len() {
+        10 | 12 | 14 if digits(text) && text.starts_with('2') => clock(&text[8..]),
+        9.. if digits(text) => return None,
+        _ => clock(text),
+    };
+    let Some((before, after)) = text.split_once(':') else {
+        return text.starts_with(char::is_numeric).then_some((0, 0));
+    };
+    Some((before.rsplit([' ', 'T']).next()?.parse().ok()?, after.get(..2)?.parse().ok()?))
 }
 
 /// How one file writes its times.
@@ -135,7 +163,7 @@ impl Times {
 
     /// When the reading was taken, or its interval began.
     pub fn stamp(&mut self, text: &str) -> Result<Stamp> {
-        let [earlier, later] = match (text.parse::<u64>(), text.len()) {
+        let ([earlier, later], clock) = match (text.parse::<u64>(), text.len()) {
             // 20270105, and so on down to the second. As Unix times these would be far in the future.
             (Ok(_), 8 | 10 | 12 | 14) if text.starts_with('2') => {
                 self.spelled(&format!("{} {}", &text[..8], clock(&text[8..])))?
@@ -143,9 +171,23 @@ impl Times {
             (Ok(seconds), 9 | 10) => return self.of_unix_ms(seconds * 1000),
             (Ok(ms), 12 | 13) => return self.of_unix_ms(ms),
             (Ok(_), _) => bail!("is neither a date nor Unix seconds or milliseconds: {FORM}"),
-            (Err(_), _) => text.parse().map(|moment| [moment; 2]).or_else(|_| self.spelled(text))?,
+            (Err(_), _) => text.parse().map(|moment| ([moment; 2], Clock::Showed)).or_else(|_| self.spelled(text))?,
         };
-        Ok(Stamp { earlier: self.start_ms(earlier)?, later: self.start_ms(later)? })
+        Ok(Stamp { earlier: self.start_ms(earlier)?, later: self.start_ms(later)?, clock })
+    }
+
+    /// For a time of day that counts from the day's beginning, whatever the clocks did meanwhile.
+    pub fn after_midnight(&mut self, text: &str) -> Result<Stamp> {
+        let form = "needs a date, and a time of day like 8 or 08:30, for --hours-from-midnight";
+        let (date, clock) = text.rsplit_once([' ', 'T']).context(form)?;
+        let parts: Vec<u8> = clock.split(':').map(str::parse).collect::<Result<_, _>>().ok().context(form)?;
+        let ([hours, minutes @ 0..60] | [hours, minutes @ 0..60, 0]) = parts[..] else { bail!(form) };
+        self.check_order(date)?;
+        let midnight = self.local(date)?.0.date().to_zoned_datetime(self.zone.clone().context("needs --time-zone")?)?;
+        let elapsed = SignedDuration::from_mins(60 * i64::from(hours) + i64::from(minutes));
+        let at_ms = self.start_ms(midnight.timestamp() + elapsed)?;
+        let is_of_the_day = at_ms < reading_ms(midnight.tomorrow()?.start_of_day()?.timestamp())?;
+        Ok(Stamp { clock: if is_of_the_day { Clock::Showed } else { Clock::Skipped }, ..Stamp::at(at_ms) })
     }
 
     pub fn of_unix_ms(&self, ms: u64) -> Result<Stamp> {
@@ -162,19 +204,24 @@ impl Times {
         })
     }
 
-    fn spelled(&mut self, text: &str) -> Result<[Timestamp; 2]> {
+    fn check_order(&self, text: &str) -> Result<()> {
         ensure!(
             self.order.is_some() || short_date(text).is_none(),
             "could begin with the day or the month: say which with --date-order dmy or --date-order mdy"
         );
+        Ok(())
+    }
+
+    fn spelled(&mut self, text: &str) -> Result<Moments> {
+        self.check_order(text)?;
         let (text, zone_name) = split_zone(start_of_range(text.trim_end()));
         let (local, offset) = self.local(text)?;
         match (offset, zone_name) {
-            (Some(offset), _) => Ok([offset.to_timestamp(local)?; 2]),
+            (Some(offset), _) => Ok(([offset.to_timestamp(local)?; 2], Clock::Showed)),
             (None, Some(name)) if name.contains('/') => {
                 self.in_zone(local, &TimeZoneDatabase::bundled().get(name).ok().context("has an unknown time zone")?)
             }
-            (None, Some(name)) => Ok([self.abbreviated(local, &name.to_uppercase())?; 2]),
+            (None, Some(name)) => Ok(([self.abbreviated(local, &name.to_uppercase())?; 2], Clock::Showed)),
             (None, None) => {
                 let unknown = "has no time zone: name one, such as --time-zone Europe/Oslo or --time-zone UTC";
                 self.in_zone(local, self.zone.as_ref().context(unknown)?)
@@ -192,6 +239,7 @@ impl Times {
             Some((place, fields.to_datetime().ok().filter(is_sound)?, fields.offset()))
         };
         let Some((place, local, offset)) = self.formats.iter().enumerate().find_map(fit) else {
+            ensure!(time_of_day(&text).is_none_or(|(hours, _)| hours != 25), "is not a date: {COUNTED_HOURS}");
             bail!("is not a date, or not in the order of the file's other dates: {FORM}");
         };
         self.formats[..=place].rotate_right(1);
@@ -200,7 +248,7 @@ impl Times {
 
     fn abbreviated(&self, local: DateTime, name: &str) -> Result<Timestamp> {
         let own = self.zone.iter().find_map(|zone| {
-            let moments = self.in_zone(local, zone).ok()?;
+            let (moments, _) = self.in_zone(local, zone).ok().filter(|(_, clock)| *clock != Clock::Skipped)?;
             moments.into_iter().find(|&moment| zone.to_offset_info(moment).abbreviation() == name)
         });
         let known = || {
@@ -212,8 +260,7 @@ impl Times {
         })
     }
 
-    /// The first and the last moment at which the zone's clocks showed this time.
-    fn in_zone(&self, local: DateTime, zone: &TimeZone) -> Result<[Timestamp; 2]> {
+    fn in_zone(&self, local: DateTime, zone: &TimeZone) -> Result<Moments> {
         let offsets = |local| match zone.to_ambiguous_timestamp(local).offset() {
             AmbiguousOffset::Unambiguous { offset } => [Some(offset); 2],
             AmbiguousOffset::Fold { before, after } => [Some(before), Some(after)],
@@ -221,10 +268,12 @@ impl Times {
         };
         // An interval that ends as the clocks change may be stamped by the clock of before the change.
         let just_before = self.interval.map(|_| offsets(local.saturating_sub(SignedDuration::from_nanos(1))));
+        let clock = if offsets(local)[0].is_some() { Clock::Showed } else { Clock::Left };
         let offsets = || offsets(local).into_iter().chain(just_before.into_iter().flatten()).flatten();
-        let never = "never was, as the clocks went forward then: is the time zone right?";
-        let (first, last) = offsets().max().zip(offsets().min()).context(never)?;
-        Ok([first.to_timestamp(local)?, last.to_timestamp(local)?])
+        Ok(match offsets().max().zip(offsets().min()) {
+            Some((first, last)) => ([first.to_timestamp(local)?, last.to_timestamp(local)?], clock),
+            None => ([zone.to_timestamp(local)?; 2], Clock::Skipped),
+        })
     }
 }
 

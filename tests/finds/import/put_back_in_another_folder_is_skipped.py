@@ -1,0 +1,16 @@
+#!/usr/bin/env python3
+"""A file is imported whole, an edited copy in another folder with --only, and then the first again, to take the edit back.
+
+The last run sends nothing, and the edit stays. The control edits the file where it is.
+"""
+
+from lib import *
+
+(TOP / "copy").mkdir()
+with node():
+    for name, value, flags in ("a", 1, []), ("a" if CONTROL else "copy/a", 900, ["--only", "1"]), ("a", 1, []):
+        text = f"source,key,value,time\nm,1,{value},2026-01-01T00:00Z\nm,2,2,2026-01-01T00:00Z\n"
+        command("import", file(f"{name}.csv", text), *flags).check_returncode()
+    total = call("/v1/read?signals=total")["values"]["total"]
+print(f"expected 3, got {total}")
+sys.exit(total != 3)
