@@ -236,3 +236,33 @@ fn spread_writers_keep_to_many_given_nodes_and_otherwise_use_the_whole_list() {
         assert!(far.len() == 8 && far.windows(2).all(|pair| pair[1] - pair[0] == 125));
     }
 }
+
+#[test]
+fn nodes_that_have_left_are_not_tried_until_they_are_listed_again() {
+    let mut routes = Routes::new(1, 1);
+    (1..30).for_each(|_| _ = routes.add_node());
+    (0..27).for_each(|node| routes.handle_left(MS, node));
+    let mut tried = std::collections::BTreeSet::new();
+    for now in (1..100).map(|step| step * 2000 * MS) {
+        let node = routes.for_writer(0);
+        tried.insert(node);
+        routes.handle_lost(now, node);
+    }
+    assert_eq!(Vec::from_iter(tried), [0, 27, 28, 29]);
+    routes.handle_listed(5);
+    assert_eq!(routes.for_writer(0), 5);
+}
+
+#[test]
+fn nothing_is_sent_again_while_a_message_is_arriving() {
+    let (mut writer, mut sink, mut routes) = (writer_with(1), SinkLogic::new(0, None), Routes::new(3, 1));
+    let node = sent(&mut writer, 0, &mut routes)[0].node;
+    sink.poll_subscribe(0, &mut routes).unwrap();
+    for now in (1..=300).map(|step| step * 200 * MS) {
+        writer.handle_arriving(now, &mut routes, node);
+        sink.handle_arriving(now, &routes);
+        assert_eq!((sent(&mut writer, now, &mut routes), sink.poll_subscribe(now, &mut routes)), (vec![], None));
+    }
+    assert_eq!(sent(&mut writer, 63_000 * MS, &mut routes).len(), 1);
+    assert!(sink.poll_subscribe(63_000 * MS, &mut routes).is_some());
+}

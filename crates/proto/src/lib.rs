@@ -12,6 +12,8 @@ pub const WRITERS_PER_STREAM_MAX: u32 = 1 << 18;
 pub const BATCH_UPDATES_MAX: usize = 100_000;
 /// The metadata, or HTTP header, with the id of the cluster that a request is meant for.
 pub const CLUSTER_KEY: &str = "wavefront-cluster";
+/// In the metadata of `Write`, it asks for responses without answers while a message is arriving.
+pub const ARRIVALS_KEY: &str = "wavefront-arrivals";
 /// The metadata of a refused call.
 pub const ERROR_KEY: &str = "wavefront-error";
 pub const OLDEST_KEY: &str = "wavefront-oldest";

@@ -6,6 +6,7 @@ PROGRAM must be driver.rs, built. Needs root and nftables. With --control the cl
 With --python it uses the Python client, and any PROGRAM.
 """
 
+# Also: --python
 import json
 import os
 import subprocess

@@ -21,6 +21,8 @@ STATUS = Request("GET", "/v1/status")
 SURVEY_EVERY_S = 5.0
 # Old history has to be computed again, which may take this long.
 PATIENCE_S_MAX = 60.0
+# A tunnel may take a whole body at once, and then pass it on as slowly as a node allows.
+SLOWEST_BYTES_PER_S = 2000
 PROBE_PATIENCE_S = 4.0
 # Advertised addresses that are tried at a time, until one has answered.
 SCOUTS = 3
@@ -87,7 +89,9 @@ class Cluster:
             except Outdated as refusal:
                 as_of = refusal.as_of
 
-    def retry(self, attempt: Callable[[str, float], T], deadline: float, failures: Failures | None = None) -> T:
+    def retry(
+        self, attempt: Callable[[str, float], T], deadline: float, failures: Failures | None = None, body_bytes: int = 0
+    ) -> T:
         """Calls `attempt` with a node and the seconds to wait for it, until it raises no `Failure`.
 
         The deadline is looked at between attempts. Cutting one short would blame a node that did no wrong.
@@ -104,8 +108,8 @@ class Cluster:
                         raise error
                     is_probing, failures.search = False, None
                 self.survey_if_due(node)
-                patience_s = self.routes.patience_s(time.monotonic()) * 2.0 ** min(failures.silences, 10)
-                outcome = attempt(node, min(patience_s, PATIENCE_S_MAX))
+                patience_s = self.routes.patience_s(time.monotonic()) * 2.0 ** min(failures.silences, 20)
+                outcome = attempt(node, min(patience_s, PATIENCE_S_MAX + body_bytes / SLOWEST_BYTES_PER_S))
             except Failure as failure:
                 self.blame(node, failure)
                 time.sleep(failures.count(failure, is_probing))

@@ -27,6 +27,7 @@ class Routes:
         self._given = frozenset(self._blame)
         # Behind a tunnel or a load balancer, the addresses that nodes advertise lead nowhere, or to strangers.
         self._keeps_to_given = True
+        self._listed: set[str] = set()
         self._foreign_since: dict[str, float] = {}
         self._leader: str | None = None
         self._seed = random.getrandbits(64)
@@ -65,6 +66,10 @@ class Routes:
     def learn(self, now: float, is_up: Mapping[str, bool], leader: str | None) -> None:
         with self._lock:
             self._leader = leader
+            # Those that have left are forgotten, except the given ones, which are the way back to the cluster.
+            self._listed = (self._listed & self._given) | set(is_up)
+            self._blame = {node: blame for node, blame in self._blame.items() if node in is_up or node in self._given}
+            self._blame |= dict.fromkeys(self._listed - set(is_up), now + SILENCE_PENALTY_S)
             for node, up in is_up.items():
                 self._blame[node] = self._blame.get(node) or (0.0 if up else now + SILENCE_PENALTY_S)
 

@@ -38,7 +38,7 @@ def send(
     body = b'{"writer":%b,"seq":%b,"updates":%b}' % (to_json(writer), to_json(seq), batch.updates)
     request = Request("POST", "/v1/write", body)
     try:
-        return cluster.retry(attempt, deadline)
+        return cluster.retry(attempt, deadline, body_bytes=len(body))
     except (AlreadySaved, Rejected, Invalid, Denied) as refusal:
         return refusal
 

@@ -53,7 +53,10 @@ class Sink:
     def next(self, *, timeout: float | None = None) -> Frame | None:
         """Waits for the next frame. Returns None once `timeout` seconds have passed, and loses nothing by that."""
         deadline = deadline_after(timeout)
+        # However short the time, it looks at all that has arrived. Otherwise empty frames would pile up.
+        waiting = self._streams.waiting()
         while True:
+            waiting -= 1
             try:
                 frame = self._read(deadline)
             except Unreachable:
@@ -66,7 +69,7 @@ class Sink:
                 self._position = frame.wave
                 if self._every_wave or frame.values or frame.removed:
                     return frame
-            if time.monotonic() >= deadline:
+            if waiting <= 0 and time.monotonic() >= deadline:
                 return None
 
     def commit(self, wave: int) -> None:

@@ -97,6 +97,9 @@ class Streams:
         self._open.append(stream := _Stream(node))
         threading.Thread(target=stream.run, args=(subscribe, self._events), daemon=True).start()
 
+    def waiting(self) -> int:
+        return self._events.qsize()
+
     def read(self, patience_s: float) -> tuple[str, Frame]:
         """A frame and its node. A `Failure` is that of the newest subscription."""
         deadline = time.monotonic() + patience_s

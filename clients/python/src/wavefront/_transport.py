@@ -1,5 +1,6 @@
 """One HTTP request to one node."""
 
+import io
 import json
 import ssl
 from collections.abc import Callable
@@ -27,7 +28,11 @@ class Failure(Exception):
     def __init__(self, cause: object, status: int | None = None) -> None:
         super().__init__(str(cause))
         self.status = status
-        self.is_silence = isinstance(cause, ReadTimeoutError | TimeoutError)
+        self.is_silence = any(
+            # A time-out in sending comes wrapped.
+            isinstance(it, ReadTimeoutError | TimeoutError)
+            for it in (cause, *getattr(cause, "args", ()))
+        )
         self.is_overload = status == 429
         self.is_other_cluster = status == OTHER_CLUSTER
 
@@ -88,7 +93,7 @@ class Transport:
 
     def open(self, node: str, request: Request, patience_s: float) -> urllib3.BaseHTTPResponse:
         """An answer of 200, with its body unread."""
-        headers = {"Content-Type": "application/json"} if request.body else {}
+        headers = {"Content-Type": "application/json", "Content-Length": str(len(request.body))} if request.body else {}
         if self._token:
             headers["Authorization"] = f"Bearer {self._token()}"
         if self.cluster_id:
@@ -98,7 +103,8 @@ class Transport:
             response = pool.urlopen(
                 request.method,
                 request.target,
-                request.body,
+                # A file goes in blocks, each of which gets the whole patience.
+                request.body and io.BytesIO(request.body),
                 headers,
                 retries=False,
                 redirect=False,

@@ -1,5 +1,6 @@
 """What is written and what is read."""
 
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Self, TypeAlias, TypeVar
@@ -8,6 +9,7 @@ from ._errors import NoValue
 
 Json: TypeAlias = "int | float | bool | str | Sequence[Json] | Mapping[str, Json] | None"
 T = TypeVar("T")
+_TOO_MANY_KEYS = re.compile(r"it has \d+ keys, and a snapshot holds \d+: name some")
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,18 +81,23 @@ class Keyed:
 
     values: "dict[int, Json | SignalError]" = field(default_factory=dict)
     error: SignalError | None = None
-    """Why the reactor's last run failed, if it did. The values are then as they were before."""
+    """Why the values are not up to date: the reactor's last run failed, or the snapshot had too many keys."""
 
     def apply(self, value: "Json | SignalError") -> Self:
         """Takes the signal's value in the next frame."""
+        # No change makes up for a snapshot that is missing.
+        is_whole = isinstance(value, Mapping) and "keys" in value
+        lasting = (
+            self.error if self.error is not None and not is_whole and _TOO_MANY_KEYS.match(self.error.cause) else None
+        )
         if isinstance(value, SignalError):
-            self.error = value
+            self.error = value if lasting is None else lasting
             return self
         if not isinstance(value, Mapping) or not isinstance(keys := value.get("keys", value.get("changed")), Mapping):
             raise NoValue(f"{value!r} is not the value of a keyed signal")
-        if "keys" in value:
+        if is_whole:
             self.values.clear()
-        self.error = SignalError(cause) if isinstance(cause := value.get("error"), str) else None
+        self.error = SignalError(cause) if isinstance(cause := value.get("error"), str) else lasting
         for key, new in keys.items():
             if new is None:
                 self.values.pop(int(key), None)

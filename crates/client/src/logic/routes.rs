@@ -27,6 +27,8 @@ struct Health {
     served_at: Option<Micros>,
     /// Since when only other clusters have answered here.
     foreign_since: Option<Micros>,
+    /// The cluster no longer lists it.
+    has_left: bool,
 }
 
 /// Chooses nodes for the writers and sinks of one client, so that a failure which one of them meets spares the others.
@@ -83,6 +85,22 @@ impl Routes {
         if self.keeps_to_given { self.given } else { self.nodes.len() }
     }
 
+    /// Those of the usable nodes that are worth a try. The given ones always are: they are the way back to the cluster.
+    pub fn members(&self) -> impl Iterator<Item = NodeIndex> + Clone {
+        (0..self.usable()).filter(|&node| node < self.given || !self.nodes[node].has_left)
+    }
+
+    pub fn handle_listed(&mut self, node: NodeIndex) {
+        self.version += u64::from(std::mem::take(&mut self.nodes[node].has_left));
+    }
+
+    /// A list of the cluster's nodes lacks this one, which an earlier list had.
+    pub fn handle_left(&mut self, now: Micros, node: NodeIndex) {
+        if !std::mem::replace(&mut self.nodes[node].has_left, true) || node < self.given {
+            self.handle_lost(now, node);
+        }
+    }
+
     /// Changes whenever a choice of node may have changed.
     pub fn version(&self) -> u64 {
         self.version
@@ -107,7 +125,7 @@ impl Routes {
     /// The node acknowledged a write, sent a frame or said that it is ready.
     pub fn handle_served(&mut self, now: Micros, node: NodeIndex) {
         self.version += u64::from(self.is_blamed(node));
-        self.nodes[node] = Health { blame: 0, served_at: Some(now), foreign_since: None };
+        self.nodes[node] = Health { blame: 0, served_at: Some(now), foreign_since: None, ..self.nodes[node] };
     }
 
     /// The node answered that it cannot serve now.
@@ -153,7 +171,7 @@ impl Routes {
         let way = key % ways;
         // Neighbours in the list tend to share a machine.
         let home = ((self.seed % count + way * count / ways) % count) as NodeIndex;
-        if self.is_blamed(home) { self.choose(way, false) } else { home }
+        if self.is_blamed(home) || self.nodes[home].has_left { self.choose(way, false) } else { home }
     }
 
     /// The node for the sink with this key. Only the sink of key 0 goes to the leader, so that many sinks spread out.
@@ -164,10 +182,10 @@ impl Routes {
     fn choose(&self, key: u64, prefer_leader: bool) -> NodeIndex {
         let key = scatter(self.seed, key);
         let draw = |node: NodeIndex| scatter(key, node as u64);
-        let all = 0..self.usable();
+        let all = self.members();
         let home = self
             .leader
-            .filter(|leader| prefer_leader && all.contains(leader))
+            .filter(|leader| prefer_leader && *leader < self.usable())
             .or_else(|| all.clone().min_by_key(|&node| draw(node)));
         // When a follower fails to serve, the cause may be a stopped leader: it is the last one to move to.
         let fallback = || all.min_by_key(|&node| (self.nodes[node].blame, Some(node) == self.leader, draw(node)));

@@ -124,6 +124,14 @@ impl SinkLogic {
         }
     }
 
+    /// Part of a message arrived at this time.
+    pub fn handle_arriving(&mut self, at: Micros, routes: &Routes) {
+        let patience_us = self.patience_us(at, routes) << self.silences.min(3);
+        if let State::Open { silent_at, .. } = &mut self.state {
+            *silent_at = (*silent_at).max(at + patience_us);
+        }
+    }
+
     /// The node ended the subscription because it cannot serve now.
     pub fn handle_refused(&mut self, now: Micros, routes: &mut Routes, round: u32) {
         if let Some(node) = self.close(now, round) {

@@ -241,6 +241,15 @@ impl<B> WriterLogic<B> {
         }
     }
 
+    /// The node says that a message is still arriving, and that it owes no answer.
+    pub fn handle_arriving(&mut self, now: Micros, routes: &mut Routes, node: NodeIndex) {
+        if self.node() == Some(node) {
+            let sent_at = self.slots.front().and_then(|slot| slot.first_sent_at);
+            routes.handle_latency(now, now.saturating_sub(sent_at.unwrap_or(now)));
+            self.silent_at = self.silent_at.max(Some(now + routes.patience_us(now)));
+        }
+    }
+
     /// The connection to `node` broke, and with it all attempts in flight there.
     pub fn handle_lost(&mut self, now: Micros, routes: &mut Routes, node: NodeIndex) {
         if self.node() == Some(node) {

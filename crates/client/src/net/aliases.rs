@@ -2,8 +2,8 @@
 
 use parking_lot::Mutex;
 use prost::Message;
-use std::collections::{HashMap, HashSet};
-use std::sync::LazyLock;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::{Arc, LazyLock};
 use wavefront_graph::{Graph, Kinds, SignalId};
 use wavefront_proto::{Alias, Signals, Updates};
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,11 +14,17 @@ pub static DIRECTORY: LazyLock<Mutex<Directory>> = LazyLock::new(Mutex::default)
 
 /// The names of the sources that the program has resolved, by graph.
 #[derive(Default)]
-pub struct Directory(HashMap<u64, Known>);
+pub struct Directory {
+    graphs: HashMap<u64, Known>,
+    /// Each name is here once, since one graph is much like the last.
+    names: Vec<Arc<str>>,
+    places: HashMap<Arc<str>, u32>,
+}
 
 #[derive(Default)]
 struct Known {
-    names: HashMap<u32, String>,
+    /// From a source's number on, this many have the names from this place on.
+    runs: BTreeMap<u32, (u32, u32)>,
     /// A whole graph is decoded only if it is ever needed.
     encoded: Option<(Vec<u8>, Kinds)>,
     graph: Option<Graph>,
@@ -27,17 +33,34 @@ struct Known {
 impl Directory {
     pub fn add_signals(&mut self, found: &Signals) {
         let sources = found.signals.iter().filter(|signal| signal.is_source);
-        self.0.entry(found.graph).or_default().names.extend(sources.map(|source| (source.number, source.name.clone())));
+        self.add(found.graph, sources.map(|source| (source.number, source.name.as_str())));
+    }
+
+    fn add<'a>(&mut self, graph: u64, sources: impl Iterator<Item = (u32, &'a str)>) {
+        let known = self.graphs.entry(graph).or_default();
+        for (number, name) in sources {
+            let place = self.places.get(name).copied().unwrap_or_else(|| {
+                let (name, place) = (Arc::<str>::from(name), self.names.len() as u32);
+                self.names.push(name.clone());
+                self.places.insert(name, place);
+                place
+            });
+            match known.runs.range_mut(..=number).next_back() {
+                Some((first, (count, _))) if number - first < *count => {}
+                Some((first, (count, from))) if (number - first, place) == (*count, *from + *count) => *count += 1,
+                _ => _ = known.runs.insert(number, (1, place)),
+            }
+        }
     }
 
     pub fn add_graph(&mut self, id: u64, encoded: Vec<u8>, kinds: &Kinds) {
-        self.0.entry(id).or_default().encoded = Some((encoded, kinds.clone()));
+        self.graphs.entry(id).or_default().encoded = Some((encoded, kinds.clone()));
     }
 
     /// Makes up a graph of these sources, whose numbers are their places. No node has it, so each is told the names.
     pub fn add_names(&mut self, names: &[&str]) -> u64 {
         let id = xxh3_64(format!("{names:?}").as_bytes());
-        self.0.entry(id).or_default().names.extend((0..).zip(names.iter().map(|&name| name.into())));
+        self.add(id, (0..).zip(names.iter().copied()));
         id
     }
 
@@ -52,22 +75,54 @@ impl Directory {
             return vec![];
         }
         let Updates { graph, sources, .. } = Updates::decode(batch).unwrap_or_default();
-        let known = self.0.entry(graph).or_default();
+        let known = self.graphs.entry(graph).or_default();
         let untold = sources.into_iter().filter(|&number| told.insert((graph, number)));
-        untold.map(|number| Alias { graph, number, name: known.name(number) }).collect()
+        untold.map(|number| Alias { graph, number, name: known.name(number, &self.names) }).collect()
     }
 }
 
 impl Known {
     /// A number that was never resolved gets a name that no source can have, so that the node refuses it.
-    fn name(&mut self, number: u32) -> String {
+    fn name(&mut self, number: u32, names: &[Arc<str>]) -> String {
         if let Some((encoded, kinds)) = self.encoded.take() {
             self.graph = Graph::decode(&encoded, &kinds).ok();
         }
-        match (self.names.get(&number), self.graph.as_ref().filter(|graph| (number as usize) < graph.len())) {
-            (Some(name), _) => name.clone(),
+        let run = self.runs.range(..=number).next_back().filter(|(first, (count, _))| number - *first < *count);
+        let name = run.map(|(first, (_, from))| &names[(from + (number - first)) as usize]);
+        match (name, self.graph.as_ref().filter(|graph| (number as usize) < graph.len())) {
+            (Some(name), _) => name.to_string(),
             (None, Some(graph)) => graph.name(SignalId(number)).to_string(),
             (None, None) => format!("number {number}, of another graph"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng};
+
+    #[test]
+    fn graphs_share_their_names_and_each_keeps_its_own_numbers() {
+        let (mut directory, mut random) = (Directory::default(), rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1));
+        let mut graphs = vec![Vec::from_iter((0..1000).map(|meter| format!("meter/{meter}")))];
+        for edit in 0..20 {
+            let mut names = graphs[edit].clone();
+            names.remove(random.random_range(0..1000));
+            names.insert(random.random_range(0..1000), format!("new/{edit}"));
+            graphs.push(names);
+        }
+        for (graph, names) in (0..).zip(&graphs) {
+            let sources = || (0..).zip(names.iter().map(String::as_str));
+            directory.add(graph, sources().skip(500).take(3));
+            directory.add(graph, sources());
+        }
+        assert_eq!(directory.names.len(), 1020);
+        for (graph, names) in (0..).zip(&graphs) {
+            let known = directory.graphs.get_mut(&graph).unwrap();
+            assert!(known.runs.len() < 70, "{}", known.runs.len());
+            assert!((0..).zip(names).all(|(number, name)| known.name(number, &directory.names) == *name));
+            assert!(known.name(1000, &directory.names).contains("another graph"));
         }
     }
 }

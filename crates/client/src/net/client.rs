@@ -17,7 +17,8 @@ pub struct Options {
     /// Spreads writers and sinks over the nodes from the start. Otherwise they use the leader, which saves a hop, until
     /// it reports that it is crowded.
     pub spread: bool,
-    /// How long to keep trying to connect, resolve, read or commit. Writers and sinks never give up.
+    /// How long to keep trying to connect, resolve, read or commit, while no answer is arriving. Writers and sinks
+    /// never give up.
     pub call_timeout: Duration,
     /// With these, the client speaks only TLS.
     pub credentials: Option<Credentials>,

@@ -5,9 +5,10 @@ mod survey;
 use super::Options;
 use super::credentials::{Credentials, Stamp};
 use super::error::{Error, Failure};
+use super::pulse::{Pulse, WithPulse};
 use crate::logic::{Micros, NodeIndex, Routes};
-use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
+use futures_util::FutureExt;
+use futures_util::future::select_all;
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use tonic::{Response, Status};
 use wavefront_proto::Nodes;
 use wavefront_proto::wavefront_client::WavefrontClient;
 
-pub type Stub = WavefrontClient<InterceptedService<Channel, Stamp>>;
+pub type Stub = WavefrontClient<InterceptedService<WithPulse, Stamp>>;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Pings find a connection whose other end is gone without a word.
@@ -54,7 +55,7 @@ struct Node {
     endpoint: Endpoint,
     is_advertised: bool,
     /// For single calls. Each stream has a connection of its own, so that a slow one holds up no other.
-    shared: Option<Stub>,
+    shared: Option<Channel>,
 }
 
 impl Node {
@@ -81,14 +82,26 @@ impl Node {
 impl State {
     /// A new connection, made when it is first used.
     pub fn dial(&self, node: NodeIndex) -> Stub {
-        let stamp = Stamp::new(self.credentials.as_ref(), self.cluster_id.clone());
-        WavefrontClient::with_interceptor(self.nodes[node].endpoint.connect_lazy(), stamp)
-            .max_decoding_message_size(RESPONSE_BYTES_MAX)
+        self.dial_with(node, Pulse::default())
+    }
+
+    pub fn dial_with(&self, node: NodeIndex, pulse: Pulse) -> Stub {
+        self.stub(WithPulse(self.nodes[node].endpoint.connect_lazy(), pulse))
     }
 
     fn shared(&mut self, node: NodeIndex) -> Stub {
-        let stub = self.nodes[node].shared.take().unwrap_or_else(|| self.dial(node));
-        self.nodes[node].shared.insert(stub).clone()
+        self.shared_with(node, Pulse::default())
+    }
+
+    fn shared_with(&mut self, node: NodeIndex, pulse: Pulse) -> Stub {
+        let Node { shared, endpoint, .. } = &mut self.nodes[node];
+        let channel = shared.get_or_insert_with(|| endpoint.connect_lazy()).clone();
+        self.stub(WithPulse(channel, pulse))
+    }
+
+    fn stub(&self, channel: WithPulse) -> Stub {
+        let stamp = Stamp::new(self.credentials.as_ref(), self.cluster_id.clone());
+        WavefrontClient::with_interceptor(channel, stamp).max_decoding_message_size(RESPONSE_BYTES_MAX)
     }
 
     /// Whether a new connection may lead to a better node. One to a node's own address would only cost it a handshake.
@@ -122,14 +135,21 @@ impl State {
     }
 
     fn learn(&mut self, now: Micros, list: &Nodes) {
-        let mut leader = None;
+        let (mut leader, mut is_listed) = (None, vec![false; self.nodes.len() + list.nodes.len()]);
         for listed in &list.nodes {
             let Some(node) = self.find_or_add(&listed.address) else { continue };
-            self.nodes[node].is_advertised = true;
+            (self.nodes[node].is_advertised, is_listed[node]) = (true, true);
+            self.routes.handle_listed(node);
             if !listed.up && !self.routes.is_blamed(node) {
                 self.routes.handle_lost(now, node);
             }
             leader = leader.or(listed.is_leader.then_some(node));
+        }
+        for (node, is_listed) in is_listed.into_iter().enumerate().take(self.nodes.len()) {
+            if self.nodes[node].is_advertised && !is_listed {
+                self.routes.handle_left(now, node);
+                self.hang_up(node);
+            }
         }
         if leader.is_some() {
             self.routes.set_leader(leader);
@@ -179,14 +199,19 @@ impl Cluster {
     }
 
     pub fn now(&self) -> Micros {
-        self.started.elapsed().as_micros() as Micros
+        self.micros(Instant::now())
+    }
+
+    pub fn micros(&self, at: Instant) -> Micros {
+        at.duration_since(self.started).as_micros() as Micros
     }
 
     pub fn instant(&self, at: Micros) -> Instant {
         self.started + Duration::from_micros(at)
     }
 
-    /// Makes a call that is safe to repeat, on one node after another. A node that is only slow can still win.
+    /// Makes a call that is safe to repeat, on one node after another. A node that is only slow can still win,
+    /// and an answer that is arriving gets all the time that it needs.
     pub async fn call<T, F>(&self, request: impl Fn(Stub) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<Response<T>, Status>>,
@@ -218,15 +243,26 @@ impl Cluster {
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
-        let give_up_at = Instant::now() + self.call_timeout;
+        let mut give_up_at = Instant::now() + self.call_timeout;
         let mut patience = patience_min.max(Duration::from_micros(self.lock().routes.patience_us(self.now())));
-        let mut open = FuturesUnordered::new();
+        let mut open = Vec::new();
         loop {
             let node = self.lock().routes.for_sink(0);
-            let stub = self.lock().shared(node);
-            open.push(request(stub).map(move |answer| (node, answer.map_err(Failure::from))));
-            let outcome = timeout_at(give_up_at.min(Instant::now() + patience), open.next()).await;
-            let (node, cause) = match outcome.ok().flatten() {
+            let pulse = Pulse::default();
+            let stub = self.lock().shared_with(node, pulse.clone());
+            open.push((pulse, Box::pin(request(stub).map(move |answer| (node, answer.map_err(Failure::from))))));
+            let outcome = loop {
+                let first = select_all(open.iter_mut().map(|(_, answer)| answer)).map(|(answer, at, _)| (answer, at));
+                if let Ok((answer, at)) = timeout_at(give_up_at.min(Instant::now() + patience), first).await {
+                    drop(open.remove(at));
+                    break Some(answer);
+                }
+                let Some(arriving) = open.iter().position(|(pulse, _)| pulse.take().is_some()) else { break None };
+                // The others would only take its share of the link.
+                open = vec![open.swap_remove(arriving)];
+                give_up_at = Instant::now() + self.call_timeout;
+            };
+            let (node, cause) = match outcome {
                 Some((_, Ok(response))) => return Ok(response.into_inner()),
                 Some((_, Err(Failure::Final(error)))) => return Err(error),
                 Some((node, Err(Failure::Refused(cause)))) => {

@@ -6,7 +6,8 @@ use crate::logic::{Answer, Micros, NodeIndex, Receipt};
 use std::collections::HashSet;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
-use wavefront_proto::{self as proto, RefusalCode, WriteRequest, WriteResponse};
+use tonic::metadata::MetadataValue;
+use wavefront_proto::{self as proto, ARRIVALS_KEY, RefusalCode, WriteRequest, WriteResponse};
 
 /// Several batches share a message up to about this size.
 const MESSAGE_BYTES: usize = 256 << 10;
@@ -33,8 +34,9 @@ pub struct Link {
     introduced: Vec<Option<u32>>,
     /// The graphs and numbers of the aliases that it knows.
     pub told: HashSet<(u64, u32)>,
-    /// Since when batches have gone out on it with no answer, or none but that its node cannot serve.
-    pub stuck_since: Option<Micros>,
+    /// Since when batches have gone out on it with no answer, or none but that its node cannot serve. With it,
+    /// the patience of that moment: waiting is no sign that answers have got quicker.
+    pub stuck_since: Option<(Micros, Micros)>,
 }
 
 impl Link {
@@ -42,6 +44,8 @@ impl Link {
         let (messages, mut unsent) = mpsc::channel(UNSENT_MESSAGES_MAX);
         let task = tokio::spawn(async move {
             let requests = futures_util::stream::poll_fn(move |context| unsent.poll_recv(context));
+            let mut requests = tonic::Request::new(requests);
+            requests.metadata_mut().insert(ARRIVALS_KEY, MetadataValue::from_static("1"));
             let end = match stub.write(requests).await {
                 Ok(mut responses) => {
                     while let Ok(Some(response)) = responses.get_mut().message().await {

@@ -12,6 +12,7 @@ mod linger;
 mod link;
 mod lookup;
 mod pool;
+mod pulse;
 mod sink;
 mod throttle;
 mod writer;

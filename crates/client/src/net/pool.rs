@@ -243,6 +243,9 @@ impl<T> WriterPool<T> {
             }
             Err(_) => return self.on_lost(now, state, node),
         };
+        if response.answers.is_empty() {
+            return self.on_arriving(now, state, node);
+        }
         let is_served =
             |answer: &proto::Answer| answer.refusal.as_ref().is_none_or(|it| it.code() != RefusalCode::Unavailable);
         if let Some(link) = self.links.get_mut(&node).filter(|_| response.answers.iter().any(is_served)) {
@@ -277,11 +280,18 @@ impl<T> WriterPool<T> {
         }
     }
 
+    fn on_arriving(&mut self, now: Micros, state: &mut State, node: NodeIndex) {
+        self.writers.iter_mut().for_each(|member| member.logic.handle_arriving(now, &mut state.routes, node));
+        self.links.entry(node).and_modify(|link| link.stuck_since = Some((now, state.routes.patience_us(now))));
+    }
+
     /// Behind a load balancer, only a new connection leads to another node. Each gets twice as long as the last, in
     /// case the whole cluster is slow.
     fn drop_stuck_links(&mut self, now: Micros, state: &mut State) {
-        let patience_us = state.routes.patience_us(now) << (1 + self.relinks.min(4));
-        let is_stuck = |link: &Link| link.stuck_since.is_some_and(|since| since + patience_us <= now);
+        let is_over = |(since, patience_us): (Micros, Micros)| {
+            since + (patience_us.max(state.routes.patience_us(now)) << (1 + self.relinks.min(4))) <= now
+        };
+        let is_stuck = |link: &Link| link.stuck_since.is_some_and(is_over);
         let is_doubted = |node| state.may_be_a_balancer(node) && state.routes.is_blamed(node);
         let stuck = self.links.iter().find(|&(&node, link)| is_doubted(node) && is_stuck(link));
         if let Some((&node, _)) = stuck {
@@ -323,7 +333,7 @@ impl<T> WriterPool<T> {
                 self.links_opened += 1;
                 Link::open(self.links_opened, node, state.dial(node), self.events.0.clone())
             });
-            link.stuck_since.get_or_insert(now);
+            link.stuck_since.get_or_insert_with(|| (now, state.routes.patience_us(now)));
             self.linger.handle_batch(now, (number, seq));
             if let Some(graph) = self.graph {
                 let aliases = DIRECTORY.lock().aliases(&attempt.batch.0, graph, &mut link.told);

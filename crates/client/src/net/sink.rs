@@ -3,6 +3,7 @@
 use super::cluster::{Cluster, Stub};
 use super::error::Failure;
 use super::frame::Names;
+use super::pulse::Pulse;
 use super::{Error, Frame};
 use crate::logic::{Micros, NodeIndex, SinkLogic, Subscription};
 use futures_util::future::{BoxFuture, OptionFuture};
@@ -42,6 +43,8 @@ struct Open {
     node: NodeIndex,
     last_frame_at: Option<Micros>,
     responses: BoxStream<'static, Result<SubscribeResponse, Status>>,
+    /// Of the response that is not whole yet.
+    pulse: Pulse,
     /// For a node to use instead, until this one has responded.
     search: Option<BoxFuture<'static, NodeIndex>>,
 }
@@ -53,10 +56,13 @@ enum Event {
 
 /// Waits for ever if there is no subscription.
 async fn next_event(open: Option<&mut Open>) -> Event {
-    let Some(Open { responses, search, .. }) = open else { return std::future::pending().await };
+    let Some(Open { responses, pulse, search, .. }) = open else { return std::future::pending().await };
     let event = tokio::select! {
         biased;
-        response = responses.next() => Event::Response(response),
+        response = responses.next() => {
+            pulse.take();
+            Event::Response(response)
+        }
         Some(node) = OptionFuture::from(search.as_mut()) => Event::Found(node),
     };
     *search = None;
@@ -137,6 +143,10 @@ impl Sink {
     }
 
     fn subscribe_if_due(&mut self) {
+        let both = self.stream.iter().chain(self.former.iter().map(|(open, _)| open));
+        if let Some(at) = both.filter_map(|open| open.pulse.take()).max() {
+            self.logic.handle_arriving(self.cluster.micros(at), &self.cluster.lock().routes);
+        }
         let Some(next) = self.logic.poll_subscribe(self.cluster.now(), &mut self.cluster.lock().routes) else { return };
         let cluster = self.cluster.clone();
         let search = sleep(MUTE).then(|()| async move { cluster.find_ready().await });
@@ -152,11 +162,18 @@ impl Sink {
     fn subscribe(&mut self, next: Subscription, search: Option<BoxFuture<'static, NodeIndex>>) {
         let known_graph = self.names.as_ref().map(|names| names.graph);
         let request = SubscribeRequest { after: next.after, known_graph, ..self.request.clone() };
-        let mut stub = self.cluster.lock().dial(next.node);
+        let pulse = Pulse::default();
+        let mut stub = self.cluster.lock().dial_with(next.node, pulse.clone());
         let opening = async move { stub.subscribe(request).await.map(tonic::Response::into_inner) };
         let responses = stream::once(opening).try_flatten().boxed();
-        let silent =
-            self.stream.replace(Open { round: next.round, node: next.node, last_frame_at: None, responses, search });
+        let silent = self.stream.replace(Open {
+            round: next.round,
+            node: next.node,
+            last_frame_at: None,
+            responses,
+            pulse,
+            search,
+        });
         if let Some(silent) = silent.filter(|open| open.last_frame_at.is_some()) {
             self.former = Some((silent, self.names.clone()));
         }

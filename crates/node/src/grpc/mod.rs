@@ -1,6 +1,7 @@
 //! The gRPC interface, served on the HTTP port. `docs/clients.md` describes it.
 
 mod aliases;
+mod arrivals;
 mod frames;
 mod intake;
 mod usable;
@@ -12,7 +13,7 @@ use crate::http::Routes;
 use crate::selecting::Patterns;
 use crate::serving::{abridged, aside_if, in_time};
 use crate::subscription::{self, sink_name};
-use axum::middleware::map_response;
+use axum::middleware::{map_request, map_response};
 use axum::routing::post_service;
 use futures_util::stream::BoxStream;
 use intake::Intake;
@@ -48,7 +49,7 @@ pub fn add_routes(routes: Routes, handle: Handle) -> Routes {
         routes.route(
             &format!("/{}/{method}", WavefrontServer::<Service>::NAME),
             role,
-            post_service(server.clone()).layer(map_response(own_codes)),
+            post_service(server.clone()).layer((map_request(arrivals::watch), map_response(own_codes))),
         )
     })
 }
@@ -72,8 +73,9 @@ impl Wavefront for Service {
     }
 
     async fn write(&self, request: Request<Streaming<proto::WriteRequest>>) -> Reply<Self::WriteStream> {
+        let arrivals = request.extensions().get().cloned().unwrap_or_default();
         let (caller, requests) = open(request);
-        Ok(Response::new(write::WriteStream::new(self.handle.clone(), self.intake.clone(), caller, requests)))
+        Ok(Response::new(write::WriteStream::new(self.handle.clone(), self.intake.clone(), caller, requests, arrivals)))
     }
 
     async fn subscribe(&self, request: Request<proto::SubscribeRequest>) -> Reply<Self::SubscribeStream> {

@@ -1,6 +1,7 @@
 //! The `Write` stream.
 
 use super::aliases::Aliases;
+use super::arrivals::Arrivals;
 use super::{Intake, pack_refusal};
 use crate::access::Caller;
 use crate::metrics::METERS;
@@ -36,6 +37,7 @@ pub struct WriteStream {
     caller: Caller,
     /// `None` once the client has sent its last.
     requests: Option<Streaming<WriteRequest>>,
+    arrivals: Arrivals,
     writers: FxHashMap<u32, String>,
     aliases: Aliases,
     open: FuturesUnordered<Open>,
@@ -58,7 +60,13 @@ struct Open {
 }
 
 impl WriteStream {
-    pub fn new(handle: Handle, intake: Arc<Intake>, caller: Caller, requests: Streaming<WriteRequest>) -> Self {
+    pub fn new(
+        handle: Handle,
+        intake: Arc<Intake>,
+        caller: Caller,
+        requests: Streaming<WriteRequest>,
+        arrivals: Arrivals,
+    ) -> Self {
         let (writers, aliases, open, open_batches, answers, is_crowded, packed, updates) = Default::default();
         let requests = Some(requests);
         Self {
@@ -66,6 +74,7 @@ impl WriteStream {
             intake,
             caller,
             requests,
+            arrivals,
             writers,
             aliases,
             open,
@@ -94,6 +103,7 @@ impl WriteStream {
     }
 
     fn submit(&mut self, WriteRequest { batches, aliases }: WriteRequest) {
+        self.arrivals.handle_whole_message();
         let (count, bytes) = (batches.len(), batches.iter().map(|batch| batch.updates.len()).sum());
         self.is_crowded |= self.intake.count(count, bytes);
         let program = self.handle.program();
@@ -221,6 +231,10 @@ impl Stream for WriteStream {
             let count = self.answers.len().min(ANSWERS_PER_RESPONSE_MAX);
             let answers = self.answers.drain(..count).collect();
             return Poll::Ready(Some(Ok(WriteResponse { answers, is_crowded: std::mem::take(&mut self.is_crowded) })));
+        }
+        // While batches wait for the cluster, a sign of life would hide that this node may be cut off.
+        if self.open.is_empty() && self.arrivals.poll_tell() {
+            return Poll::Ready(Some(Ok(WriteResponse::default())));
         }
         if self.requests.is_none() && self.open.is_empty() { Poll::Ready(None) } else { Poll::Pending }
     }

@@ -28,8 +28,8 @@ pub async fn start(cluster: &Arc<Cluster>) {
 impl Cluster {
     /// Asks ever more nodes until one says that it is ready.
     pub async fn find_ready(&self) -> NodeIndex {
-        let (mut open, mut steps, mut turn) =
-            (FuturesUnordered::new(), interval(SEARCH_STEP), random() as u32 as usize);
+        let (mut open, mut steps) = (FuturesUnordered::new(), interval(SEARCH_STEP));
+        let mut turn = random() as usize % self.lock().routes.usable();
         steps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
@@ -38,7 +38,7 @@ impl Cluster {
                 },
                 _ = steps.tick() => {
                     let state = &mut *self.lock();
-                    turn = (turn + 1) % state.routes.usable();
+                    turn = state.routes.members().find(|&node| node > turn).unwrap_or(0);
                     let answer = timeout(SURVEY_EVERY, list_nodes(state.shared(turn)));
                     open.push(answer.map(move |answer| matches!(answer, Ok(Ok(_))).then_some(turn)));
                 }
@@ -71,8 +71,10 @@ impl Cluster {
         let (in_use, asked) = {
             let state = &mut *self.lock();
             state.routes.set_spread(self.now() < state.spread_until);
-            let (in_use, count) = (state.routes.for_sink(0), state.routes.usable());
-            let others = (0..count).map(|at| (at + turn * PROBES_MAX) % count).filter(|&node| node != in_use);
+            let (in_use, mut members) = (state.routes.for_sink(0), Vec::from_iter(state.routes.members()));
+            let first = turn * PROBES_MAX % members.len();
+            members.rotate_left(first);
+            let others = members.into_iter().filter(|&node| node != in_use);
             let blamed: Vec<_> = others.filter(|&node| state.routes.is_blamed(node)).take(PROBES_MAX).collect();
             (in_use, blamed.into_iter().chain([in_use]).map(|node| (node, state.shared(node))).collect::<Vec<_>>())
         };
