@@ -1,5 +1,6 @@
 //! A program made of the runtime and its author's reactors.
 
+use anstream::eprintln;
 use crate::commands::Cli;
 use anyhow::{Context, Result};
 use clap::Parser;

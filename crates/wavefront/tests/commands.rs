@@ -151,3 +151,26 @@ fn a_drained_node_ends_and_the_rest_go_on() {
         (cluster.node(3).get("/v1/status")["nodes"].as_array()?.len() == 3).then_some(())
     });
 }
+
+#[test]
+fn a_node_that_is_brought_back_by_hand_ends_with_up_and_no_other_is_taken_for_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, arguments) = (dir.path(), "up --nodes 1 --graph graph.json --dir cluster");
+    write_graph(dir, &diamond());
+    let up = Up::start(dir, arguments);
+    up.node(0).write(1, "in/a", 7);
+    let node = up.nodes[0].clone();
+    let by_hand = || {
+        eventually("the node to end", || TcpStream::connect(&node.http).err());
+        let running = common::shell::Running::start(&mut command_with(&node, "--name", "n0"));
+        eventually("the node to start", || TcpStream::connect(&node.http).ok());
+        running
+    };
+    kill_process(Pid::from_raw(node.pid as i32).unwrap(), Signal::KILL).unwrap();
+    let mut first = by_hand();
+    up.end_with(Signal::INT);
+    eventually("the node to end with `up`", || first.try_wait().unwrap());
+
+    let _second = by_hand();
+    assert_fails(&mut wavefront(dir, arguments), "address");
+}

@@ -5,6 +5,7 @@ mod common;
 use common::shell::{Running, Shell};
 use common::{Cluster, WAVEFRONT, diamond};
 use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::process::{Command, Stdio};
 
 /// Starts the command, gives it all of its input, and returns its first line.
@@ -63,4 +64,46 @@ fn a_cluster_is_founded_restored_and_explained_from_pipes() {
     let mut explain = Command::new(WAVEFRONT);
     let (_, said) = piped(explain.args(["explain", "total", "--json", "--archive", "/dev/stdin"]), &file("export"));
     assert!(said.contains("500"), "{said}");
+}
+
+#[test]
+fn an_archive_goes_through_a_link_and_into_a_pipe() {
+    let (cluster, dir) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let (shell, path) = (Shell::of(&cluster), |name: &str| dir.path().join(name));
+    shell.ok("write in/a 500");
+    for (link, target) in [("link", "real"), ("output", "/proc/self/fd/1")] {
+        std::os::unix::fs::symlink(target, path(link)).unwrap();
+        let done = shell.command(&format!("backup {}", path(link).display())).output().unwrap();
+        assert!(done.status.success() && path(link).is_symlink(), "{done:?}");
+        let archive = if link == "output" { done.stdout } else { std::fs::read(path("real")).unwrap() };
+        wavefront_core::history::Archive::open(std::io::Cursor::new(archive)).unwrap().check().unwrap();
+    }
+}
+
+#[test]
+fn a_reader_that_has_left_fails_no_backup() {
+    let (cluster, dir) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    for command in ["backup", "export"] {
+        let (arguments, (_, closed)) = (format!("{command} {}/file", dir.path().display()), std::io::pipe().unwrap());
+        assert!(Shell::of(&cluster).command(&arguments).stdout(closed).status().unwrap().success());
+    }
+}
+
+#[test]
+fn a_backup_that_breaks_off_begins_again_on_another_node() {
+    let (cluster, dir) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let (dying, status) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.node(0).get("/v1/status").to_string());
+    let (address, file) = (dying.local_addr().unwrap().to_string(), dir.path().join("file"));
+    std::thread::spawn(move || {
+        let last = dying.incoming().flatten().find(|mut stream| {
+            let head =
+                Vec::from_iter(BufReader::new(stream).lines().map(Result::unwrap).take_while(|it| !it.is_empty()));
+            let is_backup = head[0].contains("backup");
+            let length = status.len() + usize::from(is_backup);
+            write!(stream, "HTTP/1.1 200 OK\r\ncontent-length: {length}\r\n\r\n{status}").unwrap();
+            is_backup
+        });
+        drop((dying, last));
+    });
+    assert!(Command::new(WAVEFRONT).args(["backup", "--http", &address]).arg(file).status().unwrap().success());
 }

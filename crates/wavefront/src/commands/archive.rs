@@ -1,18 +1,23 @@
 //! `wavefront backup` and `wavefront export`, and how other commands get at an archive.
 
+use super::orders::Courier;
 use super::target::Target;
 use crate::whole_file::{self, Readers};
+use anstream::{eprintln, println};
 use anyhow::{Context, Result};
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader, Read, Seek};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use wavefront_core::history::{Archive, ArchiveError, Moment};
 use wavefront_node::{Time, WaveOrTime};
 
+/// A download that breaks off begins again, on whichever node is ready then.
+const DOWNLOADS_MAX: usize = 3;
+
 #[derive(clap::Args)]
 pub struct BackupArgs {
-    /// Where to write it; a file that is there is replaced only by a whole new one
+    /// Where to write it; a file that is there is replaced only by a whole new one, and a pipe gets it once it is whole
     file: PathBuf,
     #[command(flatten)]
     target: Target,
@@ -40,34 +45,51 @@ pub struct Stretch {
 }
 
 impl Stretch {
-    pub fn download(&self, target: Target) -> Result<impl Read + use<>> {
+    pub fn download(&self, courier: &mut Courier) -> Result<impl Read + use<>> {
         let bounds = [("after", self.after), ("to", self.to), ("at", self.at.map(WaveOrTime::Time))].into_iter();
-        download(target, "export", bounds.filter_map(|(key, wave)| Some((key, wave?.to_string()))).collect())
+        download(courier, "export", &Vec::from_iter(bounds.filter_map(|(key, wave)| Some((key, wave?.to_string())))))
     }
 }
 
-fn download(target: Target, route: &str, query: Vec<(&str, String)>) -> Result<impl Read + use<>> {
-    let (node, _) = target.find()?;
-    Ok(node.body(node.get(route).query_pairs(query).call())?.into_reader())
+fn download(courier: &mut Courier, route: &str, query: &[(&str, String)]) -> Result<impl Read + use<>> {
+    let (node, response) = courier.send(|node| node.get(route).query_pairs(query.to_vec()).call())?;
+    Ok(node.body(response)?.into_reader())
 }
 
 pub fn backup(BackupArgs { file, target }: BackupArgs) -> Result<ExitCode> {
-    let (_, last, bytes) = save(&file, || download(target, "backup", vec![]))?;
-    println!("{} holds the cluster as of {}, in {bytes} bytes", file.display(), describe(last));
+    let (_, last, bytes) = save(&file, &target, |courier| download(courier, "backup", &[]))?;
+    report(&file, &format!("the cluster as of {}, in {bytes} bytes", describe(last)));
     Ok(ExitCode::SUCCESS)
 }
 
 pub fn export(ExportArgs { output: BackupArgs { file, target }, stretch }: ExportArgs) -> Result<ExitCode> {
-    let (first, last, bytes) = save(&file, || stretch.download(target))?;
-    println!("{} holds all after {} up to {}, in {bytes} bytes", file.display(), describe(first), describe(last));
+    let (first, last, bytes) = save(&file, &target, |courier| stretch.download(courier))?;
+    report(&file, &format!("all after {} up to {}, in {bytes} bytes", describe(first), describe(last)));
     Ok(ExitCode::SUCCESS)
 }
 
+/// A pipe may be the standard output, where nothing must follow the archive.
+fn report(path: &Path, content: &str) {
+    let line = format!("{} holds {content}", path.display());
+    if whole_file::is_stream(path) { eprintln!("{line}") } else { println!("{line}") }
+}
+
 /// The file gets its name once it is synced and has been read back.
-fn save<R: Read>(path: &Path, fetch: impl FnOnce() -> Result<R>) -> Result<(Moment, Moment, u64)> {
+fn save<R: Read>(
+    path: &Path,
+    target: &Target,
+    fetch: impl Fn(&mut Courier) -> Result<R>,
+) -> Result<(Moment, Moment, u64)> {
     whole_file::write_with(path, Readers::Owner, |draft| {
-        let bytes = io::copy(&mut fetch()?, draft)
-            .with_context(|| format!("the archive broke off, and {} is as it was", path.display()))?;
+        let mut courier = Courier::new(target)?;
+        let mut copied = io::copy(&mut fetch(&mut courier)?, draft);
+        for _ in 1..DOWNLOADS_MAX {
+            if copied.is_err() {
+                draft.rewind().and_then(|()| draft.as_file().set_len(0))?;
+                copied = io::copy(&mut fetch(&mut courier)?, draft);
+            }
+        }
+        let bytes = copied.with_context(|| format!("the archive broke off, and {} is as it was", path.display()))?;
         read(draft.path(), |archive| {
             let outcome = (archive.first(), archive.last(), bytes);
             archive.check().map(|()| outcome)

@@ -2,6 +2,7 @@
 
 use super::orders::Courier;
 use super::target::Target;
+use anstream::println;
 use anyhow::Result;
 use std::process::ExitCode;
 

@@ -1,5 +1,6 @@
 //! `wavefront generate`.
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use std::fs;

@@ -81,12 +81,17 @@ pub struct Args {
     /// The parent process, which this node must not outlive
     #[arg(long, hide = true)]
     parent: Option<i32>,
+    /// The folder of an `up`. If that is running, this node ends with it
+    #[arg(long, hide = true)]
+    ends_with: Option<PathBuf>,
 }
 
 pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     if let Some(parent) = args.parent {
         rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(rustix::process::getppid() == Pid::from_raw(parent), "the process that started this node has ended");
+    } else if let Some(dir) = &args.ends_with {
+        crate::local::end_with_cluster_in(dir);
     }
     take_signals()?;
     args.log.capture(|| serve(&args, app))

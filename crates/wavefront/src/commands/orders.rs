@@ -53,11 +53,19 @@ impl Courier {
     }
 
     fn post(&mut self, route: &str, body: &Value) -> Result<(Remote, Result<Response<Body>, ureq::Error>)> {
-        let (body, mut failing_since) = (body.to_string(), None);
+        let body = body.to_string();
+        self.send(|node| node.post(route, body.as_bytes()))
+    }
+
+    pub fn send(
+        &mut self,
+        request: impl Fn(&Remote) -> Result<Response<Body>, ureq::Error>,
+    ) -> Result<(Remote, Result<Response<Body>, ureq::Error>)> {
+        let mut failing_since = None;
         loop {
             let (node, _) = operator::find(&self.nodes)?;
             let sent = Instant::now();
-            let response = node.post(route, body.as_bytes());
+            let response = request(&node);
             let is_answered = response.as_ref().is_ok_and(|response| !response.status().is_server_error());
             // A node may work on a command for long before it fails.
             failing_since.take_if(|_| sent.elapsed() > RETRY_FOR && response.is_err());

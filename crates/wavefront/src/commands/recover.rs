@@ -2,6 +2,7 @@
 
 use super::target::Target;
 use crate::operator::Remote;
+use anstream::println;
 use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use std::process::ExitCode;

@@ -53,7 +53,7 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     }
     let verdict = match &args.archive {
         Some(file) => archive::read(file, |archive| archive.replay(app.kinds(), what_if))?,
-        None => Archive::open(BufReader::new(args.stretch.download(args.target)?))
+        None => Archive::open(BufReader::new(args.stretch.download(&mut super::orders::Courier::new(&args.target)?)?))
             .and_then(|archive| archive.replay(app.kinds(), what_if))
             .context("cannot use the cluster's archive")?,
     };

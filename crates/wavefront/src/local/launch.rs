@@ -65,6 +65,7 @@ impl Launch {
         flag("name", &name);
         flag("zone", &zone);
         flag("dir", &text(&dir)?);
+        flag("ends-with", &text(root)?);
         if machine.is_some_and(|machine| machine.listens_everywhere) {
             flag("listen", &everywhere(&peer));
             flag("http", &everywhere(&http));

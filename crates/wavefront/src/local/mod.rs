@@ -14,6 +14,7 @@ use files::write_json;
 use layout::Layout;
 pub(crate) use process::Process;
 use std::fs::{self, File};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use wavefront_client::Credentials;
@@ -26,6 +27,8 @@ pub use ports::Ports;
 pub use wavefront_node::LinkDelay;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(600);
+/// For the nodes of a cluster that has just been stopped.
+const LEAVING_TIMEOUT: Duration = Duration::from_secs(5);
 const READY_POLL: Duration = Duration::from_millis(20);
 
 /// Dropping it stops its nodes, and leaves their data.
@@ -87,6 +90,7 @@ impl LocalCluster {
         let founders = machine.map_or(Some(launch.nodes), |machine| machine.found);
         for index in 0..launch.nodes {
             let entry = launch.entry(&cluster.dir, &cluster.layout, &protection, index)?;
+            wait_until_free(&entry)?;
             let mut command = entry.command.clone();
             if let Some(founders) = founders.filter(|_| index == 0 && may_found) {
                 command.extend(launch.founding_flags(founders)?);
@@ -187,6 +191,32 @@ fn lock(dir: &Path) -> Result<(PathBuf, File)> {
         bail!("a cluster is already running in {}: stop it, or use another folder", dir.display());
     }
     Ok((absolute, file))
+}
+
+/// Ends this process when the cluster that now runs in the folder is stopped, if there is one.
+pub(crate) fn end_with_cluster_in(dir: &Path) {
+    let Ok(folder) = File::open(dir) else { return };
+    if matches!(folder.try_lock_shared(), Err(fs::TryLockError::WouldBlock)) {
+        std::thread::spawn(move || {
+            if folder.lock_shared().is_ok() {
+                drop(folder);
+                std::process::exit(0);
+            }
+        });
+    }
+}
+
+/// Whatever else answered at a node's address would be taken for that node.
+fn wait_until_free(NodeEntry { name, http, .. }: &NodeEntry) -> Result<()> {
+    let started = Instant::now();
+    while TcpStream::connect(http).is_ok() {
+        ensure!(
+            started.elapsed() < LEAVING_TIMEOUT,
+            "{name} did not start: its address {http} is already in use. Stop what listens there"
+        );
+        std::thread::sleep(READY_POLL);
+    }
+    Ok(())
 }
 
 fn has_anchors(dir: &Path, nodes: usize) -> bool {
