@@ -21,4 +21,5 @@ That is the same in every engine, and shows only in one that uses `previous()`.
 
 **Tests.** `alone.rs`, whose seeded test runs a reactor alone, in the whole graph and in a replay. In `tests/finds/changes`:
 `new_initial_gives_a_wave_two_values.py`, `is_missing_stays_true.py`, `split_sum_differs_in_replays.py` and `another_reader_makes_a_reactor_run.py`.
-`edit_fuzz.py` is stricter now: it changes `initial`, uses short names, and its probe hashes every run, where it skipped those without news.
+`edit_fuzz.py` is stricter now: it changes `initial`, uses short names, and has a reader of values that counts its runs. To have its probe count
+every run was wrong: a reader of updates also runs for a total's growth, which goes on while the total is an error.

@@ -21,6 +21,7 @@ KINDS = [
     "probe",
     "probe_v2",
     "running",
+    "stirred",
     "tallied",
     "book",
     "book_v2",
@@ -86,6 +87,11 @@ class Model:
         number = lambda it, other: other if is_error(it) else it
         if kind.startswith("probe"):
             factor, hashed = 31 if kind == "probe" else 37, state.get("hash", 0)
+            # It skips a run whose only news is growth, which a total passes on while it is an error too.
+            if not (
+                is_new or amounts or state.get("due", 1e18) <= time_ms or any(value[i] != previous[i] for i in inputs)
+            ):
+                return value[name]
             counts = state["counts"] = {i: state.get("counts", {}).get(i, 0) for i in inputs}
             terms = [spec["params"]["salt"] + is_new]
             if state.get("due", 1e18) <= time_ms:
@@ -109,6 +115,9 @@ class Model:
             if cause:
                 state.setdefault("cause", cause)
             return {"error": f"{name}: {state['cause']}"} if "cause" in state else state["runs"]
+        if kind == "stirred":
+            state["runs"] = state.get("runs", 0) + 1
+            return state["runs"]
         if kind == "running":
             return sum(number(value[i], 0) for i in inputs)
         if kind in ("sum", "max"):

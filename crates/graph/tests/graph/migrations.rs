@@ -195,3 +195,25 @@ fn a_source_behind_a_bills_price_keeps_its_type() {
     let refusal = Graph::new(&spec, &kinds()).unwrap().edited(&edit).err().unwrap().to_string();
     assert!(refusal.contains("\"bill\": it keeps the past of \"rate\""), "{refusal}");
 }
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(tag = "sort", bound = "T: Serialize + serde::de::DeserializeOwned")]
+enum Tagged<T> {
+    #[default]
+    Free,
+    Flat {
+        rate: Option<Vec<T>>,
+    },
+}
+
+impl<T: Data + Serialize + serde::de::DeserializeOwned> Custom for Tagged<T> {
+    const NAME: &str = "tagged";
+}
+
+#[test]
+#[should_panic(expected = "the change goes unnoticed")]
+fn a_changed_optional_part_of_a_tagged_type_is_noticed() {
+    let signals = [json!({"name": "rate", "type": "tagged"})];
+    let needed = graph(&Kinds::standard().value_type::<Tagged<i64>>(), &signals).unwrap().code_ids();
+    assert!(Kinds::standard().value_type::<Tagged<bool>>().check_stored(&needed).is_err(), "the change goes unnoticed");
+}

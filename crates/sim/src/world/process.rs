@@ -395,7 +395,9 @@ impl World<'_> {
     fn work(&mut self, node: usize, job: Job) {
         let (now, id, run) = (self.stage.now, job.id(), self.machines[node].run);
         let (patience, started) = (job.patience(), self.process(node).started);
-        let started_ms = (now < started + STARTING).then(|| unix_ms(started));
+        // Waves are timed by clocks that may be behind, so a new one can bear a time before the start.
+        let started_ms =
+            (now < started + STARTING).then(|| unix_ms(started) - u64::from(self.scenario.machines.skew_ms));
         let setting = hostile::Setting { progress: job.progress(), node, started_ms, patience };
         let (mut done, hang) = hostile::watch_for_hangs(setting, || job.run());
         let took = self.machines[node].condition.stretch(JOB_US + done.work_ns() / 1_000);

@@ -33,6 +33,11 @@ impl<const F: i64> Reactor for Probe<F> {
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Salt>) -> Result<i64> {
         let counts = self.counts.of(&inputs, wave);
         let is_due = self.due.is_some_and(|due| due <= wave.time_ms());
+        let has_news = |it: wavefront::InputView<i64>| it.changes().count() > 0 || it.value() != it.previous();
+        if !(wave.inputs_are_new() || is_due || inputs.changed().any(has_news)) {
+            assert!(self.hash % 29 != 0, "unlucky");
+            return Ok(self.hash % 1000);
+        }
         let mut hash = self.hash;
         let mut mix = |x: i64| hash = (hash * F + x.rem_euclid(P)) % P;
         mix(wave.params().salt + i64::from(wave.inputs_are_new()));
@@ -64,6 +69,21 @@ impl<const F: i64> Reactor for Probe<F> {
 
     fn cost_ns(_: &Salt, _: usize) -> u64 {
         20_000
+    }
+}
+
+/// Counts its runs, as a reader of values.
+#[derive(Default, Serialize, Deserialize)]
+struct Stirred(i64);
+
+impl Reactor for Stirred {
+    type Inputs = Levels<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, _: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        self.0 += 1;
+        Ok(self.0)
     }
 }
 
@@ -681,6 +701,7 @@ fn main() -> std::process::ExitCode {
         .migration::<Probe<31>, Probe<37>>(|Probe { hash, counts, due }| Ok(Probe { hash, counts, due }))
         .migration::<Probe<37>, Probe<31>>(|Probe { hash, counts, due }| Ok(Probe { hash, counts, due }))
         .kind::<Running>("running")
+        .kind::<Stirred>("stirred")
         .kind::<Tallied>("tallied")
         .kind::<Book<31>>("book")
         .kind::<Book<37>>("book_v2")
