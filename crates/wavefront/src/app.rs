@@ -1,7 +1,7 @@
 //! A program made of the runtime and its author's reactors.
 
-use anstream::eprintln;
 use crate::commands::Cli;
+use anstream::eprintln;
 use anyhow::{Context, Result};
 use clap::Parser;
 use std::path::Path;
