@@ -168,6 +168,12 @@ def test_a_topic_that_is_deleted_stops_it_with_the_cause(lab: Lab) -> None:
     connector.fails('cannot use the topic "meters"')
 
 
+def test_records_count_though_the_broker_reports_too_early_an_end(lab: Lab) -> None:
+    broker, cluster = Tansu(lab, TOPICS, storage="memory://tansu/"), Cluster(lab, GRAPH)
+    publish(broker, *["1"] * 100)
+    cluster.connect("kafka", head(broker.address) + IN).while_running(lambda: cluster.read("m/1") == {"m/1": 100})
+
+
 def test_a_compacted_topic_is_read_only_for_levels(lab: Lab) -> None:
     broker, cluster = Tansu(lab, {}), Cluster(lab, GRAPH)
     broker.ask("topic", "create", "meters", "--partitions", "1", "--config", "cleanup.policy=compact")

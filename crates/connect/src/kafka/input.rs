@@ -37,10 +37,11 @@ const SETTLE_EVERY: Duration = Duration::from_millis(250);
 /// A topic can be replaced unseen while its reader stands still.
 const STANDSTILL_MAX: Duration = Duration::from_secs(1);
 /// Compaction can leave a log without its last records. A fetch that finds one returns long before this.
-const EMPTY_TAIL_AFTER: Duration = Duration::from_secs(5);
+const EMPTY_TAIL_AFTER: Duration = Duration::from_secs(30);
 /// Records that wait are saved together, up to about this many, or this size.
 const RUN_RECORDS: usize = 20_000;
 const RUN_BYTES: usize = 16 << 20;
+const PAST_END_MAX: usize = 2_000;
 /// What is fetched ahead of all partitions together, and at least of each.
 const AHEAD_KIB: usize = 64 << 10;
 const AHEAD_KIB_MIN: usize = 1 << 10;
@@ -182,7 +183,14 @@ impl Session {
                 }
             }
             let ends = self.log.offsets(&self.all, Offset::End).await?;
-            self.readers.iter_mut().zip(ends).for_each(|(reader, end)| reader.partition.set_end(end));
+            for (reader, end) in self.readers.iter_mut().zip(ends) {
+                // Some brokers report too early an end. What has been fetched then makes the round.
+                let mut more = if end < reader.partition.read_to() { PAST_END_MAX } else { 0 };
+                while more > 0 && reader.try_receive()? {
+                    more -= 1;
+                }
+                reader.partition.set_end(end);
+            }
         }
     }
 
@@ -220,7 +228,7 @@ impl Session {
                 return Ok(reader.partition.turn_ms());
             }
             if waited >= EMPTY_TAIL_AFTER {
-                reader.partition.pass_end()?;
+                reader.partition.give_up_on_tail();
             } else if let Ok(outcome) = timeout(LOOK_FOR_MARKERS_EVERY, reader.receive()).await {
                 outcome?;
                 waited = Duration::ZERO;
@@ -283,8 +291,12 @@ impl Session {
 
 impl Reader {
     fn fill(&mut self) -> Result<()> {
-        while self.partition.has_room() && unconstrained(self.receive()).now_or_never().transpose()?.is_some() {}
+        while self.partition.has_room() && self.try_receive()? {}
         Ok(())
+    }
+
+    fn try_receive(&mut self) -> Result<bool> {
+        Ok(unconstrained(self.receive()).now_or_never().transpose()?.is_some())
     }
 
     /// Dropping this future loses nothing.

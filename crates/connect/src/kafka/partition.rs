@@ -23,6 +23,7 @@ pub struct Partition {
     is_compacted: bool,
     /// Records before this offset take their turns now.
     end: i64,
+    empty_to: i64,
     waiting: VecDeque<(i64, Message)>,
 }
 
@@ -33,8 +34,17 @@ impl Partition {
         let awaited = last.filter(|last| last.offset >= log.start);
         // A bare offset gets its fingerprint from the record before it.
         let read_to = awaited.map_or((next - 1).max(log.start), |last| last.offset);
-        let partition =
-            Self { source, saved, position, read_to, awaited, is_compacted, end: log.end, waiting: VecDeque::new() };
+        let partition = Self {
+            source,
+            saved,
+            position,
+            read_to,
+            awaited,
+            is_compacted,
+            end: log.end,
+            empty_to: 0,
+            waiting: VecDeque::new(),
+        };
         ensure!(
             next >= log.start,
             "{0} should go on at offset {next}, but Kafka has deleted the records before {1} unread. \
@@ -62,13 +72,14 @@ impl Partition {
         self.read_to
     }
 
+    /// What has come is in the log, whatever the broker says.
     pub fn set_end(&mut self, end: i64) {
-        self.end = end;
+        self.end = end.max(self.read_to);
     }
 
     /// Whether its turn cannot be told before more of it has come.
     pub fn is_behind(&self) -> bool {
-        self.has_room() && self.read_to < self.end
+        self.has_room() && self.read_to.max(self.empty_to) < self.end
     }
 
     pub fn has_room(&self) -> bool {
@@ -102,8 +113,9 @@ impl Partition {
         }
     }
 
-    pub fn pass_end(&mut self) -> Result<()> {
-        self.pass(self.end)
+    /// Waits no longer for what lies before the end. If records are there after all, they still count when they come.
+    pub fn give_up_on_tail(&mut self) {
+        self.empty_to = self.end;
     }
 
     /// When its next record was produced, at the latest. None if it has none before its end.
@@ -161,6 +173,19 @@ mod tests {
             if stop < log.len() {
                 assert!(read(saved, stop + 1, &log).unwrap_err().to_string().contains("deleted"));
             }
+        }
+    }
+
+    #[test]
+    fn records_count_though_they_were_given_up_on_or_lie_past_the_reported_end() {
+        let mut partition = Partition::resume("p".into(), 0, 0..1, false).unwrap();
+        partition.give_up_on_tail();
+        partition.settle().unwrap();
+        assert!(!partition.is_behind() && Position::decode(partition.saved).unwrap().next == 0);
+        for offset in 0..2 {
+            partition.receive(offset, Message::default()).unwrap();
+            partition.set_end(1);
+            assert!(partition.turn_ms().is_some() && partition.take().is_ok());
         }
     }
 
