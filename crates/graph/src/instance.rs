@@ -116,6 +116,12 @@ impl Instance {
         &self.value
     }
 
+    /// Before the first step after a change of the graph: the last few updates of each key of an input that is a source.
+    #[doc(hidden)]
+    pub fn offer_recent(&mut self, input: usize, changes: Vec<Change<Value>>) {
+        self.board.recent.insert(input as u32, Box::new(move || changes.clone()));
+    }
+
     /// Gives the inputs that have news.
     fn load<'a>(&mut self, inputs: impl IntoIterator<Item = Seen<'a>>, has_old_rules: bool) -> Vec<u32> {
         let (mut changed, mut inputs) = (Vec::new(), inputs.into_iter());
@@ -155,6 +161,7 @@ impl Instance {
     fn end_wave(&mut self) {
         self.board.signals.iter_mut().for_each(Live::end_wave);
         self.board.log.clear();
+        self.board.recent.clear();
     }
 
     pub fn value(&self) -> &Value {

@@ -25,12 +25,16 @@ pub struct Board {
     pub(crate) tuner: Option<Tuner>,
     /// In a graph's first wave, by the hash of its name, what a source remembers that may be new to an author's `History`.
     pub(crate) recalled: BTreeMap<u64, Vec<Change<Value>>>,
+    /// In a graph's first wave, by slot: see [`InputView::recent`](crate::InputView::recent).
+    pub(crate) recent: BTreeMap<u32, Recent>,
     /// See [`Wave::room`](crate::Wave::room).
     pub room: usize,
     pub rule_set: crate::RuleSet,
     /// Set when a reactor asks what is new in the wave, or what was before it.
     pub(crate) has_looked_back: std::cell::Cell<bool>,
 }
+
+type Recent = Box<dyn Fn() -> Vec<Change<Value>> + Send + Sync>;
 
 pub struct Logged {
     change: Change<Value>,

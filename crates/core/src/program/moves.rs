@@ -77,6 +77,10 @@ impl Moves {
         for &reactor in &bridge.repriced {
             repriced[new.cell_of(reactor) as usize].extend(new.graph.formula_sources(reactor));
         }
+        for (reactor, was) in new.graph.ids().zip(&bridge.predecessors).skip(new.graph.source_count()) {
+            let joined = was.iter().flat_map(|&was| new.graph.joined_sources(reactor, &old.graph, was));
+            joined.for_each(|source| _ = repriced[new.cell_of(reactor) as usize].insert(source));
+        }
         let (mut had, mut lacking) = (vec![Use::NONE; old.graph.len()], vec![]);
         for (cell, formula_sources) in (0..).zip(repriced) {
             let (origin, mut lacks) = (bridge.origins.get(cell as usize), BTreeMap::<SignalId, bool>::new());

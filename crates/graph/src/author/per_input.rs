@@ -2,9 +2,9 @@
 
 use super::ports::reads::EachInput;
 use crate::formula::name_hash;
-use crate::{Data, InputsView, Wave};
+use crate::{Data, InputView, InputsView, Wave};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A field for a reactor that keeps something for each input. It follows inputs by name when the graph changes.
 #[derive(Default, Serialize, Deserialize)]
@@ -29,6 +29,19 @@ impl<S: Clone + Default> PerInput<S> {
             }
         }
         &mut self.states
+    }
+
+    /// The inputs that a change of the graph has added since the last call of [`of`](Self::of).
+    pub(crate) fn joined<'a, T: Data, R: EachInput, P>(
+        &self,
+        inputs: &InputsView<'a, T, R>,
+        wave: &Wave<P>,
+    ) -> Vec<InputView<'a, T, R>> {
+        if !wave.inputs_are_new() || wave.is_start() {
+            return Vec::new();
+        }
+        let known: BTreeSet<_> = self.name_hashes.iter().collect();
+        inputs.iter().filter(|input| !known.contains(&name_hash(input.name()).to_le_bytes())).collect()
     }
 
     pub(crate) fn map<U>(self, convert: impl FnMut(S) -> U) -> PerInput<U> {

@@ -128,6 +128,12 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         own().take_while(move |_| is_told).cloned().flat_map(Change::amounts).flat_map(|it| read_back(Growth::read(it)))
     }
 
+    /// The last few updates of each key that its source had before this wave, by key and time, if a change of the graph
+    /// has just made it an input. An undated one has its time as its `final_ms`.
+    pub(crate) fn recent(&self) -> Vec<Change<T>> {
+        self.board.recent.get(&self.slot).map_or(Vec::new(), |recent| recent().iter().map(typed).collect())
+    }
+
     /// What a `sum` source that had no value has begun to add to.
     pub(crate) fn start_of_events(&self) -> Option<T> {
         let is_first = self.signal.role == Role::Events && Error::is_missing(self.signal.previous());

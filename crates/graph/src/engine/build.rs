@@ -40,6 +40,7 @@ impl Engine {
         let priced = engine.board.formulas.values().flat_map(Formula::sources);
         let held = priced.filter_map(|(id, _)| Some((id, states[engine.ids.get_index_of(&id)?].clone())));
         let mut behind_formulas: BTreeMap<_, _> = held.collect();
+        let metered = engine.metered_states(&states);
         engine.evaluate_unsaved_imports(&owned, &mut states, saved)?;
         let mut wirings = Wirings::new(&graph);
         for (slot, state) in states.into_iter().enumerate() {
@@ -55,6 +56,7 @@ impl Engine {
             engine.board.signals[slot].end_wave();
         }
         engine.complete_histories(&mut |id| behind_formulas.entry(id).or_insert_with(|| saved(id)).clone())?;
+        engine.offer_recent(metered);
         engine.mark_all_unsaved();
         Ok(engine)
     }

@@ -9,6 +9,7 @@
 
 mod build;
 mod dates;
+mod joining;
 mod marks;
 mod outputs;
 mod save;
@@ -205,6 +206,7 @@ impl Engine {
         self.tallied.drain(..).for_each(|tally| self.board.tallies[tally as usize] = Tallied::default());
         self.board.log.clear();
         self.board.recalled.clear();
+        self.board.recent.clear();
     }
 
     #[inline(never)]

@@ -10,6 +10,9 @@ use crate::series::time_of;
 use crate::{Change, Chunk, Error, ExactSum, FloatSum, IntSum, Merge, Result, Table, Value};
 use serde::{Deserialize, Serialize};
 
+/// Where among its dates a `last` source notes the last undated update whose key was not 0.
+const KEYED: usize = 1;
+
 /// The latest int of a key below this is held in an array, if it fits 32 bits.
 const FLAT_KEYS: usize = 8;
 /// Stands in that array for an int that does not fit.
@@ -178,7 +181,7 @@ impl Source {
     #[inline]
     pub fn set_date(&mut self, key: u64, stamp: u64) {
         if self.merge != Some(Merge::SumByKey) {
-            self.undated_keys |= u8::from(self.merge == Some(Merge::Last));
+            self.undated_keys |= u8::from(self.merge == Some(Merge::Last)) * (1 | u8::from(key != 0) << KEYED);
         } else if key < LOW_KEYS as u64 {
             self.undated_keys |= 1 << key;
         } else {
@@ -189,6 +192,9 @@ impl Source {
     /// Notes an update's date. False if it would replace one with a later date.
     #[inline]
     pub fn takes(&mut self, key: u64, date: u64, dates: &mut Dates) -> bool {
+        if self.merge == Some(Merge::Last) && key != 0 {
+            dates.0[KEYED] = date;
+        }
         let Some(key) = self.date_key(key) else { return true };
         let newest = match flat_entry(&mut dates.0, key) {
             Some(newest) => std::mem::replace(newest, date.max(*newest)),
@@ -205,6 +211,11 @@ impl Source {
             return true;
         }
         self.merge != Some(Merge::Last) && self.takes(key, date, dates)
+    }
+
+    /// Whether it cannot tell which key an undated update had.
+    pub fn has_lost_keys(&self, dates: Dates) -> bool {
+        self.merge == Some(Merge::Last) && dates.0[KEYED] > 0
     }
 
     pub fn forget_high_dates(&mut self) {

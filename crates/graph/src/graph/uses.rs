@@ -95,6 +95,22 @@ impl Graph {
         })
     }
 
+    /// Whether it is of a kind that goes on from what a source knows when that becomes its input.
+    pub(crate) fn follows_meters(&self, id: SignalId) -> bool {
+        let kinds = ["register", "energy", "fresh", "fresh_sum", "fresh_keys", "stale_keys"];
+        self.rule_set() > crate::RuleSet::Two && kinds.contains(&self.kind(id)) && self.kinds.is_standard(self.kind(id))
+    }
+
+    /// The sources that are new to such a reactor. The first engine that takes its state must be given theirs.
+    #[doc(hidden)]
+    pub fn joined_sources(&self, id: SignalId, old: &Graph, was: SignalId) -> Vec<SignalId> {
+        if !self.follows_meters(id) {
+            return Vec::new();
+        }
+        let before: std::collections::BTreeSet<_> = old.inputs(was).iter().map(|&input| old.name(input)).collect();
+        self.inputs(id).iter().copied().filter(|&it| self.is_source(it) && !before.contains(self.name(it))).collect()
+    }
+
     /// The sources of the formulas that a signal reads over time.
     #[doc(hidden)]
     pub fn formula_sources(&self, id: SignalId) -> Vec<SignalId> {

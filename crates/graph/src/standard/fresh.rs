@@ -92,11 +92,17 @@ impl<T: Data> Reactor for Fresh<T> {
     const VERSION: u32 = 1;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<i64> {
+        let joined = self.heard_ms.joined(&inputs, wave);
         let heard_ms = self.heard_ms.of(&inputs, wave);
         let fresh = self.cache.get_or_insert_with(|| {
             heard_ms.iter().enumerate().filter_map(|(input, heard_ms)| Some(((*heard_ms)?, input))).collect()
         });
         self.uptime.advance(wave, fresh.is_empty());
+        for input in joined {
+            let newest_ms = input.recent().iter().map(|it| it.at_ms.unwrap_or(it.final_ms)).max();
+            heard_ms[input.index()] = newest_ms.and_then(|at_ms| self.uptime.at(Some(at_ms), wave));
+            fresh.extend(heard_ms[input.index()].map(|heard_ms| (heard_ms, input.index())));
+        }
         for input in inputs.changed() {
             let newest_ms = input.readings().filter_map(|new| self.uptime.at(new.at_ms, wave)).max();
             let heard_ms = &mut heard_ms[input.index()];

@@ -2,7 +2,7 @@
 
 use super::fresh::{FreshParams, Uptime};
 use crate::series::stamp;
-use crate::{Custom, Error, ExactSum, Number, PerInput, Reactor, Result, RuleSet, Table, Updates, View, Wave};
+use crate::{Change, Custom, Error, ExactSum, Number, PerInput, Reactor, Result, RuleSet, Table, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -87,9 +87,19 @@ impl<N: Number> Sorted<N> {
 
 impl<N: Number> Keys<N> {
     fn follow(&mut self, inputs: &View<Updates<N>>, wave: &mut Wave<FreshParams>) -> &Sorted<N> {
+        let joined = self.inputs.joined(inputs, wave);
         let all = self.inputs.of(inputs, wave);
         let sorted = self.cache.get_or_insert_with(|| Sorted::of(all));
         self.uptime.advance(wave, sorted.fresh.is_empty());
+        for input in joined {
+            for recent in input.recent().chunk_by(|one, next| one.key == next.key) {
+                let Some(&Change { key, at_ms, new: Some(value), final_ms, .. }) = recent.last() else { continue };
+                let heard_ms = self.uptime.at(at_ms.or(Some(final_ms)), wave);
+                let newest = Newest { stamp: stamp(at_ms, final_ms), value, heard_ms };
+                all[input.index()].newest.insert(key, newest);
+                sorted.insert((input.index(), key, key), newest);
+            }
+        }
         for input in inputs.changed() {
             for change in input.changes() {
                 let (heard, id) = (&mut all[input.index()], change.meter());

@@ -230,3 +230,51 @@ fn the_stale_meters_of_a_register_are_listed_by_their_keys() {
     (1..=12).for_each(|step| _ = rig.wave(NOW + step * 250));
     assert_eq!(rig.get("stale_keys")["meters"], json!([["used", 0], ["used", 1], ["used", 2], ["used", 3]]));
 }
+
+#[test]
+fn a_meter_that_is_moved_goes_on_where_it_was() {
+    let kinds = [
+        ("register", json!({})),
+        ("energy", json!({})),
+        ("fresh_sum", json!({"ms": HOUR})),
+        ("fresh", json!({"ms": HOUR})),
+    ];
+    for seed in 0..60 {
+        let (random, merge) = (&mut Random::seed_from_u64(seed), ["last", "sum_by_key"][seed as usize % 2]);
+        let signals = |is_moved: bool| {
+            let mut signals = vec![source("tx", merge), source("a", "last"), source("b", "last")];
+            for (kind, params) in &kinds {
+                let [with, without] = if is_moved { ["b", "a"] } else { ["a", "b"] };
+                signals.push(reactor(&format!("{with}/{kind}"), kind, &[with, "tx"], params.clone()));
+                signals.push(reactor(&format!("{without}/{kind}"), kind, &[without], params.clone()));
+                signals.push(reactor(kind, "sum_known", &[&format!("a/{kind}"), &format!("b/{kind}")], json!({})));
+            }
+            signals
+        };
+        let ([mut moving, mut still], mut is_moved) = ([(); 2].map(|()| Rig::new(&signals(false))), false);
+        for step in 0..40 {
+            if random.random_ratio(1, 5) {
+                is_moved = !is_moved;
+                moving.switch_to(graph(&Kinds::standard(), &signals(is_moved)).unwrap().into());
+            }
+            let (now_ms, key) = (NOW + step * 250, random.random_range(0..3) * (seed % 2) * 5);
+            for rig in [&mut moving, &mut still] {
+                rig.reading("tx", key, 20 * step, (seed % 4 < 2).then_some(now_ms - 1000)).wave(now_ms);
+            }
+            for (kind, _) in &kinds {
+                let [moved, kept] = [&moving, &still].map(|rig| rig.get(kind).as_f64().unwrap());
+                assert!((moved - kept).abs() < 1e-6, "seed {seed}, step {step}: {kind} is {moved}, not {kept}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_moved_source_that_cannot_tell_its_keys_apart_starts_afresh() {
+    let signals = |input| {
+        [source("tx", "last"), source("other", "last"), reactor("load", "fresh_sum", &[input], json!({"ms": HOUR}))]
+    };
+    let mut rig = Rig::new(&signals("other"));
+    rig.reading("tx", 5, 900, None).wave(NOW).switch_to(graph(&Kinds::standard(), &signals("tx")).unwrap().into());
+    assert_eq!(rig.reading("tx", 5, 800, None).wave(NOW).get("load"), 800);
+}

@@ -69,6 +69,18 @@ impl Oracle {
                 }
                 _ => return Err(format!("the oracle cannot carry the state of {:?} across", spec.name)),
             }
+            let is_joined = |&(_, &input): &(usize, &SignalId)| {
+                graph.is_source(input)
+                    && !spec_of(&before, &old.graph, was).inputs.iter().any(|it| it == graph.name(input))
+            };
+            for (place, input) in graph.inputs(id).iter().enumerate().filter(|_| !is_untouched).filter(is_joined) {
+                let recent = || self.mergers[input.index()].recent();
+                match self.reactors.last_mut().expect("it was added above") {
+                    Reactor::Modelled(Model::Register { register, .. }) => register.join(graph.name(*input), recent()),
+                    Reactor::Foreign(instance) => instance.offer_recent(place, recent()),
+                    _ => {}
+                }
+            }
             self.set(id, old.signals.values[was.index()].clone());
             if is_untouched { untouched.push((id, was)) } else { stirred.push(id) }
         }

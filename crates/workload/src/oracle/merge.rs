@@ -4,6 +4,7 @@ use super::identity::Known;
 use super::kinds::number;
 use super::price::Moment;
 use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 use wavefront_graph::{Change, ExactSum, FloatSum, Graph, Merge, Reading, SignalId, Update, Value, WaveTime};
 
 /// Keys below this index a vector, which is quicker than a map.
@@ -34,6 +35,8 @@ struct Rare {
     known: Known,
     /// Of the reading that gives a `last` source its value.
     last_key: u64,
+    /// It is a `last` source, and has had an undated update whose key is not 0.
+    mixes_keys: bool,
 }
 
 enum Total {
@@ -85,6 +88,9 @@ impl Merger {
         }
         *news.count += 1;
         *news.sum += i128::from(number(&update.value));
+        if self.merge == Merge::Last && update.key != 0 {
+            self.rare.get_or_insert_default().mixes_keys = true;
+        }
         // An undated update ranks just above a reading of its wave's time.
         self.apply(update.key, &update.value, 2 * time.time_ms + 1);
         if self.is_watched {
@@ -111,6 +117,31 @@ impl Merger {
         let readings = self.known().into_iter().flat_map(Known::readings);
         let all = readings.map(|(key, at_ms, value)| (2 * at_ms, key, number(value))).chain(keys).chain(last);
         all.filter(|&(rank, ..)| rank > 0).map(|(rank, key, value)| (((rank / 2, rank % 2), key), value)).collect()
+    }
+
+    /// What a new reader of meters goes on from: the last eight updates of each key that are known, by key and time.
+    pub fn recent(&self) -> Vec<Change<Value>> {
+        let value = |bits| match self.total {
+            Total::Float(_) => Value::Float(f64::from_bits(bits)),
+            _ => Value::Int(bits as i64),
+        };
+        let large_keys = self.rare.iter().flat_map(|rare| rare.large_keys.iter().map(|(&key, latest)| (key, latest)));
+        let keys = (0..).zip(&self.small_keys).chain(large_keys).map(|(key, it)| ((key, it.rank), value(it.bits)));
+        let last = match &self.total {
+            Total::Last(last) if self.rare.as_ref().is_none_or(|it| !it.mixes_keys) => {
+                Some(((0, self.rank), last.clone()))
+            }
+            _ => None,
+        };
+        let readings = self.known().into_iter().flat_map(Known::readings).filter(|_| self.merge != Merge::Sum);
+        let readings = readings.map(|(key, at_ms, value)| ((key, 2 * at_ms), value.clone()));
+        let all: BTreeMap<_, _> = keys.chain(last).filter(|((_, rank), _)| rank % 2 == 1).chain(readings).collect();
+        let recent = all.iter().filter(|&(&(key, rank), _)| all.range((key, rank)..=(key, u64::MAX)).nth(8).is_none());
+        let change = |(&(key, rank), value): (&(u64, u64), &Value)| {
+            let reading = Reading { value: value.clone(), key, at_ms: (rank % 2 == 0).then_some(rank / 2) };
+            Change { final_ms: rank / 2, ..reading.into() }
+        };
+        recent.map(change).collect()
     }
 
     fn take(&mut self, change: Change<Value>, news: &mut News) {

@@ -24,6 +24,8 @@ pub struct Register {
     dials: Vec<(u64, Option<i128>)>,
     /// The time of the first reading that came before one which was final.
     pub left_out_ms: Option<u64>,
+    /// By name, the sources that are new in the next wave, with their last updates.
+    joining: BTreeMap<String, Vec<Change<Value>>>,
 }
 
 #[derive(Default)]
@@ -31,6 +33,8 @@ struct Series {
     steps: BTreeMap<Place, Step>,
     /// The place of the last update that is final.
     forgotten: Place,
+    /// Readings up to this time are another register's business.
+    joined_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -54,6 +58,31 @@ struct Meter {
 }
 
 impl Register {
+    pub fn join(&mut self, source: &str, recent: Vec<Change<Value>>) {
+        self.joining.insert(source.to_owned(), recent);
+    }
+
+    fn dial_at(&self, at_ms: Option<u64>) -> Option<i128> {
+        let then = self.dials.iter().rfind(|&&(from_ms, _)| at_ms.is_none_or(|at_ms| from_ms <= at_ms));
+        then.unwrap_or(&self.dials[0]).1
+    }
+
+    fn take_over(&mut self, source: String, recent: &[Change<Value>], now_ms: u64) {
+        let mut series = Series::default();
+        for change in recent {
+            let (date_ms, has_identity) = (change.at_ms.unwrap_or(change.final_ms), change.at_ms.is_some());
+            let (value, dial) = (change.new.as_ref().map_or(0, number), self.dial_at(Some(date_ms)));
+            series
+                .steps
+                .insert((date_ms, !has_identity, 0), Step { value, has_identity, date_ms, dial, ..Step::default() });
+            if !has_identity || (date_ms <= now_ms && Some(change) != recent.last()) {
+                series.joined_ms = Some(date_ms);
+            }
+        }
+        series.redo((0, false, 0));
+        self.meters.insert((source, recent[0].key), series);
+    }
+
     pub fn step(
         &mut self,
         dial: Option<i128>,
@@ -66,6 +95,9 @@ impl Register {
         if self.dials.last().is_none_or(|&(_, last)| last != dial) {
             self.dials.push((clock_ms, dial));
         }
+        for (source, recent) in std::mem::take(&mut self.joining) {
+            recent.chunk_by(|one, next| one.key == next.key).for_each(|it| self.take_over(source.clone(), it, now_ms));
+        }
         let mut seen = BTreeSet::new();
         self.meters.retain(|(name, _), _| inputs.iter().any(|&input| graph.name(input) == name));
         for input in inputs.iter().copied().filter(|&input| seen.insert(input)) {
@@ -74,7 +106,11 @@ impl Register {
             let mut stirred = BTreeMap::new();
             for change in signals.changes_of(graph, input) {
                 let (key, Change { key: own_key, at_ms, old, new, final_ms, .. }) = (change.meter(), change);
+                let dial = self.dial_at(at_ms);
                 let series = self.meters.entry(meter(key)).or_default();
+                if at_ms.is_some() && at_ms <= series.joined_ms {
+                    continue;
+                }
                 let has_identity = final_ms != u64::MAX && at_ms.is_some();
                 self.serial += 1;
                 let new_place = (at_ms.unwrap_or(now_ms), at_ms.is_none(), self.serial);
@@ -86,8 +122,7 @@ impl Register {
                     self.left_out_ms = self.left_out_ms.or(at_ms);
                     continue;
                 };
-                let then = self.dials.iter().rfind(|&&(from_ms, _)| at_ms.is_none_or(|at_ms| from_ms <= at_ms));
-                let (date_ms, dial) = (at_ms.unwrap_or(clock_ms), then.unwrap_or(&self.dials[0]).1);
+                let date_ms = at_ms.unwrap_or(clock_ms);
                 let step = series.steps.entry(place).or_insert(Step { date_ms, dial, ..Step::default() });
                 (step.value, step.has_identity) = (number(&new), has_identity);
                 let (from, has_dates, first_ms) = stirred.entry((key, own_key)).or_insert((place, false, 0));

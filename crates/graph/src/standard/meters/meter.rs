@@ -38,6 +38,8 @@ pub(in crate::standard) struct Meter<N: Number, R: Rule<N>> {
     pub(super) has_had_dates: bool,
     /// The stamp of the last mark, and how many samples have come after it.
     pub(super) tail: (u64, usize),
+    /// The samples before this stamp came before its source was an input, and it keeps none of them.
+    pub(super) joined_stamp: u64,
 }
 
 /// What one wave does to one meter.
@@ -59,6 +61,30 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
     /// One that has forgotten all its readings.
     pub fn at(state: R) -> Self {
         Self { base: state.clone(), head: state, ..Self::default() }
+    }
+
+    /// One that goes on from these updates, and counts none of them. Only a reading that is the last, or is dated ahead,
+    /// can still be corrected.
+    pub(super) fn joining(recent: &[Change<N>], by: &Tunings<R::Tuning>, now_ms: u64) -> Self {
+        let mut meter = Self::default();
+        for (place, change) in recent.iter().enumerate() {
+            let stamp = stamp(change.at_ms, change.final_ms);
+            let era = by.era_at(time_of(stamp));
+            let origin = change.at_ms.map_or(Origin::Loose { era, behind_ms: 0 }, |_| Origin::Reading { era });
+            let sample = Sample { origin, value: change.new.unwrap_or_default() };
+            meter.head.step(by.step(stamp, sample), &mut |_, _| {});
+            meter.has_had_dates |= change.at_ms.is_some();
+            if change.at_ms.is_some_and(|at_ms| at_ms > now_ms || place + 1 == recent.len()) {
+                meter.samples.push(stamp, sample);
+            } else {
+                (meter.base, meter.base_stamp, meter.joined_stamp) = (meter.head.clone(), stamp | 1, stamp | 1);
+            }
+        }
+        meter
+    }
+
+    pub(super) fn was_counted_elsewhere(&self, at_ms: u64) -> bool {
+        stamp(Some(at_ms), 0) < self.joined_stamp
     }
 
     pub fn state(&self) -> &R {

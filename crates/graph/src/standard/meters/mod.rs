@@ -20,6 +20,8 @@ pub(super) trait Rule<N>: Clone + Default + PartialEq + Serialize + DeserializeO
     /// The params that decide the increments.
     type Tuning: Copy + Default + PartialEq + Serialize + DeserializeOwned;
     type Increment: Number;
+    /// Whether a reading between two others only moves a part of their increment.
+    const IS_CUMULATIVE: bool = false;
 
     /// Gives each increment with its time.
     fn step(&mut self, step: Step<N, Self::Tuning>, add: &mut dyn FnMut(u64, Self::Increment));
@@ -100,7 +102,13 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
     }
 
     fn take<P>(&mut self, inputs: &View<Updates<N>>, wave: &mut Wave<P>) {
+        let joined = self.inputs.joined(inputs, wave);
         let all = self.inputs.of(inputs, wave);
+        for input in joined {
+            for recent in input.recent().chunk_by(|one, next| one.key == next.key) {
+                all[input.index()].meters.insert(recent[0].key, Meter::joining(recent, &self.tunings, wave.time_ms()));
+            }
+        }
         if wave.inputs_are_new() || self.count == 0 {
             self.count = all.iter().map(|input| input.meters.len()).sum();
         }
@@ -111,6 +119,9 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
                     self.count += 1;
                     Meter::default()
                 });
+                if R::IS_CUMULATIVE && change.at_ms.is_some_and(|at_ms| meter.was_counted_elsewhere(at_ms)) {
+                    continue;
+                }
                 let visit = visits.entry((change.meter(), change.key)).or_insert_with(Visit::default);
                 visit.has_dates |= change.at_ms.is_some();
                 let Some(at_ms) = change.at_ms.filter(|_| stamp(change.at_ms, 0) < meter.base_stamp) else {

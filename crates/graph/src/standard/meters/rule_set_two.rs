@@ -25,7 +25,18 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
     pub fn of_format_2<F: Clone>(saved: Format2<N, <R::Increment as Number>::Sum, F>, rule: fn(F) -> R) -> Self {
         let Format2(total, meters, aside) = saved;
         let meter = |(id, (base, base_stamp, samples, head, loose, has_had_dates))| {
-            (id, Meter { base: rule(base), base_stamp, samples, head: rule(head), loose, has_had_dates, tail: (0, 0) })
+            (
+                id,
+                Meter {
+                    base: rule(base),
+                    base_stamp,
+                    samples,
+                    head: rule(head),
+                    loose,
+                    has_had_dates,
+                    ..Meter::default()
+                },
+            )
         };
         Self { aside, ..Self::of(total, meters.map(|meters| meters.into_iter().map(meter).collect())) }
     }

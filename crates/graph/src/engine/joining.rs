@@ -1,0 +1,48 @@
+//! Tells the kinds that follow meters what the sources know which a change of the graph has given them.
+
+use super::source::Restored;
+use super::{Engine, SignalState, Source};
+use crate::chunk::scoped;
+use crate::graph::SourceSetup;
+use crate::series::stamp;
+use crate::{Change, Merge, Value};
+use std::collections::{BTreeMap, VecDeque};
+
+/// Of each key.
+const RECENT_MAX: usize = 8;
+
+impl Engine {
+    /// By slot, the states of the sources that such kinds read.
+    pub(super) fn metered_states(&self, states: &[Option<SignalState>]) -> BTreeMap<u32, SignalState> {
+        let readers = self.reactors.iter().filter(|owned| self.graph.follows_meters(owned.id));
+        let inputs = readers.flat_map(|owned| &self.edge_slots[owned.wake_edge as usize + 1..owned.end_edge as usize]);
+        let sources = inputs.filter(|&&slot| (slot as usize) < self.sources.len());
+        sources.filter_map(|&slot| Some((slot, states[slot as usize].clone()?))).collect()
+    }
+
+    /// Only a reactor knows which of its inputs are new to it, so a state is read when one asks.
+    pub(super) fn offer_recent(&mut self, states: BTreeMap<u32, SignalState>) {
+        if self.reactors.iter().any(|owned| owned.runner.is_outdated()) {
+            for (slot, state) in states {
+                let (graph, id) = (self.graph.clone(), self.ids[slot as usize]);
+                self.board
+                    .recent
+                    .insert(slot, Box::new(move || recent(graph.source_setup(id), &state).unwrap_or_default()));
+            }
+        }
+    }
+}
+
+fn recent(setup: &SourceSetup, saved: &SignalState) -> Option<Vec<Change<Value>>> {
+    let restore = || Source::restore(setup, true, &saved.value, &saved.state).ok();
+    let Restored { source, dates, memory, .. } =
+        (setup.merge != Merge::Sum).then(|| scoped(&saved.chunks, restore).0)??;
+    let (dates, mut keys) = (dates.unwrap_or_default(), BTreeMap::<u64, VecDeque<Change<Value>>>::new());
+    let undated = if source.has_lost_keys(dates) { Vec::new() } else { source.recall(dates) };
+    for change in memory.iter().flat_map(|memory| memory.recall()).chain(undated) {
+        let (kept, order) = (keys.entry(change.key).or_default(), |it: &Change<Value>| stamp(it.at_ms, it.final_ms));
+        kept.insert(kept.partition_point(|other| order(other) < order(&change)), change);
+        kept.drain(..kept.len().saturating_sub(RECENT_MAX));
+    }
+    Some(keys.into_values().flatten().collect())
+}
