@@ -9,8 +9,9 @@
 **Fix.** Totals and bills always pass on their growth. A `sum` or `linear` does so whenever an input is or was an error, or an edit has moved its value, and then also says that it has jumped.
 Float statements are now exact sums of the growth, so their last digits no longer depend on the order of arrival.
 
-A `sum` showed only its first error, which could hide an unknown bill from `close`. It now shows that one first.
+A `sum` showed only its first error, which could hide an unknown bill from `close`. A model tester of the operator's tools got a statement of 0 for 1,005 that way. It now shows that one first.
 
 **Cost.** The states of `so_far` and `close` have a new version.
 
-**Tests.** `growth_counts_that_came_before_a_totals_first_value` and `a_total_that_jumps_with_an_edit_has_not_grown`, and `tests/finds/readings/float_sum_of_bills_loses_growth.py`.
+**Tests.** `growth_counts_that_came_before_a_totals_first_value` and `a_total_that_jumps_with_an_edit_has_not_grown`, and `tests/finds/readings/float_sum_of_bills_loses_growth.py` and
+`tests/finds/operator/close_misses_an_unknown_bill.py`.

@@ -1,10 +1,10 @@
 //! Bills at the edges of their room and of their formulas.
 
 use crate::growth::plain;
-use crate::meters::by_both_rules;
+use crate::meters::{by_both_rules, retune};
 use crate::rig::{Rig, graph, reactor, source};
 use serde_json::json;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::cell::Cell;
 use wavefront_graph::{Input, Kinds, Reactor, Result, RuleSet, View, Wave, WaveTime};
 
 const MINUTE: u64 = 60_000;
@@ -66,25 +66,25 @@ fn a_formula_counts_each_signal_once_and_passes_each_change_once() {
     assert_eq!(ends, [0, 90]);
 }
 
+thread_local!(static RUNS: Cell<u64> = const { Cell::new(0) });
+
+/// It goes by the second, which no standard kind does.
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct Ticking;
+
+impl Reactor for Ticking {
+    type Inputs = Input<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, fee: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
+        RUNS.set(RUNS.get() + 1);
+        Ok(fee.value()? + (wave.clock_ms() / 1000 % 60) as i64)
+    }
+}
+
 #[test]
 fn a_corrected_price_is_worked_out_once_for_the_amounts_that_share_a_time() {
-    static RUNS: AtomicU64 = AtomicU64::new(0);
-
-    /// It goes by the second, which no standard kind does.
-    #[derive(Default, serde::Serialize, serde::Deserialize)]
-    struct Ticking;
-
-    impl Reactor for Ticking {
-        type Inputs = Input<i64>;
-        type Output = i64;
-        type Params = ();
-
-        fn react(&mut self, fee: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
-            RUNS.fetch_add(1, Relaxed);
-            Ok(fee.value()? + (wave.clock_ms() / 1000 % 60) as i64)
-        }
-    }
-
     let signals = [
         json!({"name": "fee", "type": "int"}),
         json!({"name": "m", "type": "float", "merge": "sum_by_key"}),
@@ -96,10 +96,10 @@ fn a_corrected_price_is_worked_out_once_for_the_amounts_that_share_a_time() {
     let mut rig = Rig::of(graph(&Kinds::standard().kind::<Ticking>("ticking"), &signals).unwrap());
     (0..1000).for_each(|count| _ = rig.reading("m", count % 100, 1, Some(NOW + count / 100 * 1000)));
     rig.wave(NOW + HOUR);
-    RUNS.store(0, Relaxed);
+    RUNS.set(0);
     rig.reading("fee", 0, 100, Some(NOW + 5000)).reading("fee", 0, 1, Some(NOW)).wave(NOW + HOUR);
     assert_eq!([rig.get("bill"), rig.get("standard")], [4500.0 + 50_500.0, 101_000.0]);
-    assert!(RUNS.load(Relaxed) < 20);
+    assert!(RUNS.get() < 20);
 }
 
 #[test]
@@ -130,4 +130,44 @@ fn a_bill_from_format_1_learns_its_prices_when_the_rules_are_raised() {
             assert_eq!([rig.get("by_sum"), rig.get("by_key")], [1000 * (price + 2); 2]);
         }
     }
+}
+
+#[test]
+fn a_bill_that_waits_for_a_price_does_not_go_through_its_past_at_each_change() {
+    let signals = [
+        source("spot", "last"),
+        json!({"name": "fee", "starts_empty": true}),
+        source("m", "sum"),
+        plain("ticking", "ticking", &["spot"]),
+        plain("price", "sum", &["ticking", "fee"]),
+        plain("bill", "bill", &["price", "m"]),
+    ];
+    let mut rig = Rig::of(graph(&Kinds::standard().kind::<Ticking>("ticking"), &signals).unwrap());
+    RUNS.set(0);
+    (0..200).for_each(|step| _ = rig.write("spot", step).write("m", 1).wave_without_failover(NOW + step * MINUTE));
+    assert!(RUNS.get() < 10 * 200, "{} runs", RUNS.get());
+    assert_eq!(rig.write("fee", 1).wave(NOW + 200 * MINUTE).get("bill"), 200 * 200);
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_reading_that_is_seconds_late_finds_its_price_on_a_large_graph() {
+    let mut signals = vec![source("p", "sum"), source("m", "last"), source("other", "last")];
+    signals.extend([plain("price", "total", &["p"]), plain("bill", "bill", &["price", "m"])]);
+    signals.extend((0..6000).map(|number| plain(&format!("r{number}"), "max", &["other"])));
+    let mut rig = Rig::new(&signals);
+    (0..1000).for_each(|step| _ = rig.write("p", 1).wave_without_failover(NOW + step * 10));
+    assert_eq!(rig.reading("m", 0, 5, Some(NOW + 10)).wave(NOW + 10_000).get("bill"), 10, "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_bill_that_is_added_after_a_retune_prices_by_the_params_of_the_time() {
+    let price = |weight| reactor("price", "linear", &["spot"], json!({"weights": [weight]}));
+    let mut signals = vec![json!({"name": "spot", "initial": 10}), source("m", "last"), price(1)];
+    let mut rig = Rig::new(&signals);
+    retune(rig.wave(NOW), "price", json!({"weights": [2]})).wave(NOW + HOUR);
+    signals.splice(2.., [price(2), plain("bill", "bill", &["price", "m"])]);
+    rig.switch_to(graph(&Kinds::standard(), &signals).unwrap().into());
+    assert_eq!(rig.reading("m", 0, 5, Some(NOW)).wave(NOW + 2 * HOUR).get("bill"), 50, "a known issue");
 }

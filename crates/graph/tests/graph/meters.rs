@@ -278,3 +278,12 @@ fn a_moved_source_that_cannot_tell_its_keys_apart_starts_afresh() {
     rig.reading("tx", 5, 900, None).wave(NOW).switch_to(graph(&Kinds::standard(), &signals("tx")).unwrap().into());
     assert_eq!(rig.reading("tx", 5, 800, None).wave(NOW).get("load"), 800);
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_rise_beyond_64_bits_is_one_update() {
+    let over = |name, kind, input| reactor(name, kind, &[input], json!({}));
+    let mut rig = Rig::new(&[source("m", "last"), over("used", "register", "m"), over("count", "count", "used")]);
+    [i64::MIN, 5, 7].into_iter().for_each(|shows| _ = rig.write("m", shows).wave(NOW));
+    assert_eq!(rig.get("count"), 2, "a known issue");
+}

@@ -132,8 +132,18 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
             last: None,
         };
         if let Some(ledger) = ledger {
+            // An error that only gives way to another leaves the amounts that wait as they are, however many.
+            let stays_an_error = wave.rule_set() > RuleSet::Two
+                && shift == Shift { dated: None, is_from_now: true }
+                && !wave.inputs_are_new()
+                && (price.previous().is_err() && price.check().is_err())
+                && pricing.is_error_at(wave.time_ms());
             let dated = shift.dated.clone();
-            ledger.reprice(shift, &mut pricing);
+            if stays_an_error {
+                ledger.price_anew(wave.time_ms()..=u64::MAX, wave.time_ms(), |_| true, &mut pricing);
+            } else {
+                ledger.reprice(shift, &mut pricing);
+            }
             dated.into_iter().for_each(|times| pools.check(times, ledger, &mut pricing));
         }
         let mut dated = Vec::new();
