@@ -359,6 +359,10 @@ impl Runner {
         self.wiring != self.wiring_seen
     }
 
+    pub fn frozen_keys(&self, shown: &Value) -> Option<crate::FrozenKeys> {
+        Some(crate::FrozenKeys(self.body.as_ref().ok()?.keys()?.clone(), shown.clone()))
+    }
+
     /// With whether its inputs or params are other than those of its last run.
     pub fn history(&mut self) -> Option<(&mut History, bool)> {
         Some((self.body.as_mut().ok()?.history()?, self.wiring != self.wiring_seen))

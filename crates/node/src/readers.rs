@@ -251,7 +251,10 @@ impl Buffer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use wavefront_core::{Frame, Genesis};
+    use crate::Handle;
+    use crate::mailbox::testing::Reader;
+    use crate::selecting::Patterns;
+    use wavefront_core::{Frame, Genesis, Start};
     use wavefront_graph::{Graph, GraphSpec, Kinds, SignalId, Value};
 
     /// Sends a hundred frames of these values to a sink that does not read. Gives the waves that it has, and where it was dropped.
@@ -279,6 +282,18 @@ mod tests {
     fn a_sink_that_does_not_read_is_cancelled_and_told_where() {
         let (waves, last) = flood(vec![Value::Int(1); 20_000]);
         assert!(last < 100 && waves == (1..=last).collect::<Vec<_>>());
+    }
+
+    #[tokio::test]
+    async fn an_open_subscription_lets_go_of_the_graph_of_its_start() {
+        let spec = GraphSpec::from_json(r#"{"sources": [{"name": "a"}]}"#).unwrap();
+        let program = || Genesis::new(Graph::new(&spec, &Kinds::standard()).unwrap(), 1).unwrap().program().clone();
+        let (handle, first) = (Handle::new(Reader::new().mailbox, Arc::default()), program());
+        handle.set_program(first.clone());
+        let _open = handle.subscribe(Patterns::split("a").unwrap(), vec![], Start::Snapshot, 0).await.unwrap().0;
+        handle.readers.unread.lock().0.clear();
+        handle.set_program(program());
+        assert_eq!(Arc::strong_count(&first), 1);
     }
 
     #[test]

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::LazyLock;
 use std::time::Duration;
 use tokio::time::Instant;
-use wavefront_core::{Program, Reading, Refusal, Renumbering, Selection, Start, Wave};
+use wavefront_core::{Frame, Program, Reading, Refusal, Renumbering, Selection, Wave};
 use wavefront_graph::{Graph, GraphError, PatternSet, SignalId};
 
 const PATTERNS_MAX: usize = 4096;
@@ -28,6 +28,7 @@ const TURN_MAX: Duration = Duration::from_secs(5);
 type ByPatterns = FxHashMap<Arc<[String]>, Selection>;
 
 /// A request's patterns, within their limit. Nothing here takes any others.
+#[derive(Clone)]
 pub struct Patterns(Arc<[String]>);
 
 impl Patterns {
@@ -126,27 +127,40 @@ impl Handle {
 }
 
 /// A request that reaches into the past may also name signals that a change of the graph has removed.
-pub async fn select(handle: &Handle, Patterns(patterns): Patterns, is_past: bool) -> Result<Selection, Refusal> {
+pub async fn select(handle: &Handle, patterns: Patterns, is_past: bool) -> Result<Selection, Refusal> {
+    select_or_doubt(handle, patterns, is_past).await.map(|(selection, _)| selection)
+}
+
+/// Also tells whether some pattern matches nothing in the graph in force.
+pub async fn select_or_doubt(
+    handle: &Handle,
+    Patterns(patterns): Patterns,
+    is_past: bool,
+) -> Result<(Selection, bool), Refusal> {
     let program = handle.program()?;
     let is_long = is_long(&program, &patterns);
     if is_long && let Some(known) = handle.selector.recall(&program, &patterns) {
-        return Ok(known);
+        return Ok((known, false));
     }
     let (selector, searched) = (handle.selector.clone(), program.clone());
     let search = move || match selector.resolve(&searched, &borrow(&patterns)) {
-        Err(_) if is_past && searched.generation() > 0 => Ok(Selection::lenient(searched, patterns)),
-        found => found.map_err(|error| Refusal::Invalid(error.to_string())),
+        Err(_) if is_past && searched.generation() > 0 => Ok((Selection::lenient(searched, patterns), true)),
+        found => found.map(|selection| (selection, false)).map_err(|error| Refusal::Invalid(error.to_string())),
     };
     handle.stand_by(&program, aside_if(is_long, search).await).await
 }
 
-/// A sink that resumes is not held up by signals that were removed meanwhile, unless all were.
-pub async fn for_sink(handle: &Handle, patterns: Patterns, start: &Start) -> Result<Selection, Refusal> {
-    let selection = select(handle, patterns, *start != Start::Snapshot).await?;
-    if !selection.signals.is_empty() {
-        return Ok(selection);
+/// Judges a sink with such a pattern by the graph of its first frame. To begin, each pattern must match. To resume, one
+/// will do, then or now, since a sink outlives the signals that are removed.
+pub async fn judge_sink(handle: &Handle, selection: &Selection, first: &Frame) -> Result<(), Refusal> {
+    if first.snapshot {
+        return strict(selection, &first.program).await.map(drop);
     }
-    handle.stand_by(&selection.program, strict(&selection, &selection.program).await).await
+    let has_any = !selection.signals.is_empty() || !first.is_empty();
+    if has_any || !moved(handle, selection, &first.program).await.signals.is_empty() {
+        return Ok(());
+    }
+    handle.stand_by(&selection.program, strict(selection, &selection.program).await).await.map(drop)
 }
 
 /// The snapshot, and the selection in the graph of its wave. With `numbers`, only the signals that have those in the

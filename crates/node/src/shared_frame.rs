@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use wavefront_core::{Frame, Snapshot, Wave};
 
+const FEW_BYTES_MAX: usize = 256 << 10;
+
 static ALL_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 pub struct SharedFrame {
@@ -65,6 +67,11 @@ impl SharedFrame {
             self
         })
         .await
+    }
+
+    /// Whether encoding it would hold up other clients.
+    pub(crate) fn is_long(&self) -> bool {
+        self.values.len() > FEW_SIGNALS_MAX || self.frame().weight_bytes() > FEW_BYTES_MAX
     }
 
     fn frame(&self) -> &Frame {

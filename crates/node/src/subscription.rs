@@ -5,6 +5,7 @@ use crate::access::Grant;
 use crate::budget::Budget;
 use crate::handle::{Handle, halted};
 use crate::readers::{BACKED_UP_BYTES, Buffer, Item, Recipient, Ticket};
+use crate::selecting::{Patterns, judge_sink, select_or_doubt};
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -41,35 +42,52 @@ pub fn start(caller: &Grant, sink: Option<String>, after: Option<Wave>) -> Resul
 
 impl Handle {
     /// An empty frame comes only as the first, or after `quiet_ms` of wave time without any. With 0, every wave has a frame.
-    pub fn subscribe(&self, signals: Selection, start: Start, quiet_ms: u64) -> Subscription {
-        let (items, receiver) = mpsc::unbounded_channel();
+    pub(crate) async fn subscribe(
+        &self,
+        patterns: Patterns,
+        keys: Vec<u64>,
+        start: Start,
+        quiet_ms: u64,
+    ) -> Result<(Subscription, Selection), Refusal> {
+        let (selection, is_doubted) = select_or_doubt(self, patterns.clone(), start != Start::Snapshot).await?;
+        let (selection, (items, receiver)) = (selection.with_keys(keys.clone()), mpsc::unbounded_channel());
         let unread_bytes = Arc::<AtomicUsize>::default();
         let recipient = Recipient::Stream(Buffer { items, unread_bytes: unread_bytes.clone() });
-        let ticket = self.readers.open(Reading::Subscribe { signals: signals.clone(), start, quiet_ms }, recipient);
+        let ticket = self.readers.open(Reading::Subscribe { signals: selection.clone(), start, quiet_ms }, recipient);
         self.sinks.fetch_add(1, Relaxed);
-        Subscription {
+        let subscription = Subscription {
             handle: self.clone(),
-            signals,
+            patterns,
+            keys,
+            doubted: is_doubted.then(|| selection.clone()),
             quiet_ms,
             ticket,
             items: receiver,
             unread_bytes,
             next: None,
+            lagged: None,
             has_written: false,
-        }
+        };
+        Ok((subscription, selection))
     }
 }
 
 /// A stream of frames. While its reader is too far behind, the node does no work for it.
 pub struct Subscription {
     handle: Handle,
-    signals: Selection,
+    /// Not a selection, which would keep its graph in memory through all later edits.
+    patterns: Patterns,
+    keys: Vec<u64>,
+    /// Until its first frame has been judged.
+    doubted: Option<Selection>,
     quiet_ms: u64,
     ticket: Ticket,
     items: mpsc::UnboundedReceiver<Item>,
     unread_bytes: Arc<AtomicUsize>,
     /// It has left the queue, and may take a while to unpack.
     next: Option<Arc<SharedFrame>>,
+    /// The wave after which it must subscribe again.
+    lagged: Option<Wave>,
     /// Whether it has given a frame since it last waited.
     has_written: bool,
 }
@@ -95,8 +113,16 @@ impl Subscription {
         loop {
             if let Some(frame) = self.next.clone() {
                 let frame = frame.unpacked().await;
-                self.next = None;
+                if let Some(selection) = &self.doubted {
+                    judge_sink(&self.handle, selection, &frame).await?;
+                }
+                (self.next, self.doubted) = (None, None);
                 return Ok(frame);
+            }
+            if let Some(wave) = self.lagged {
+                let (patterns, keys) = (self.patterns.clone(), self.keys.clone());
+                *self = self.handle.subscribe(patterns, keys, Start::After(wave), self.quiet_ms).await?.0;
+                self.doubted = None;
             }
             match self.items.recv().await.ok_or_else(halted)? {
                 Item::Frame(frame) => {
@@ -106,9 +132,7 @@ impl Subscription {
                     }
                     (self.next, self.has_written) = (Some(frame), true);
                 }
-                Item::Lagged(wave) => {
-                    *self = self.handle.subscribe(self.signals.clone(), Start::After(wave), self.quiet_ms);
-                }
+                Item::Lagged(wave) => self.lagged = Some(wave),
                 Item::Refused(refusal) => return Err(refusal),
             }
         }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use wavefront_graph::{Engine, SavedState, SignalId, Slot, Unsaved, Value};
+use wavefront_graph::{Engine, FrozenKeys, SavedState, SignalId, Slot, Unsaved, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 const WORK_NS_PER_BYTE: u64 = 6;
@@ -78,6 +78,10 @@ impl Cell {
 
     pub fn snapshot(&self, signal: SignalId, keys: Option<&[u64]>) -> Option<Value> {
         self.engine.snapshot(signal, keys)
+    }
+
+    pub fn frozen_keys(&self, signal: SignalId) -> Option<FrozenKeys> {
+        self.engine.frozen_keys(signal)
     }
 
     pub fn is_keyed(&self, signal: SignalId) -> bool {

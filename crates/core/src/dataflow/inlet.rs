@@ -21,12 +21,20 @@ pub struct Inlet {
     pub keys: Option<Arc<[u64]>>,
     /// The latest wave here. `None` until the values come that a snapshot starts from.
     received: Option<Wave>,
+    parts: Option<Parts>,
     queue: VecDeque<Slice>,
     bytes: usize,
     feeds: Vec<Feed>,
     is_due: bool,
     /// Whether the consumer has so many producers that it is reached through relays.
     is_crowded: bool,
+}
+
+/// The large values of a snapshot. One runner sends them all, and no other is pulled meanwhile.
+struct Parts {
+    node: NodeId,
+    wave: Wave,
+    slices: Vec<Slice>,
 }
 
 /// One runner of the producer.
@@ -62,6 +70,7 @@ impl Inlet {
             signals,
             keys: None,
             received: after,
+            parts: None,
             queue: VecDeque::new(),
             bytes: 0,
             feeds: vec![],
@@ -73,6 +82,7 @@ impl Inlet {
     /// Follows the producer's runners: all of them, or at first only the one in `lane`.
     pub fn aim(&mut self, nodes: &[NodeId], lane: Option<usize>) {
         self.feeds.retain(|feed| nodes.contains(&feed.node));
+        self.parts.take_if(|parts| self.received.is_none() && !nodes.contains(&parts.node));
         for (assignment, &node) in nodes.iter().enumerate() {
             let is_own_lane = lane.is_none_or(|lane| lane % nodes.len() == assignment);
             let state = if is_own_lane { FeedState::Due } else { FeedState::Spare };
@@ -96,7 +106,22 @@ impl Inlet {
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.parts().iter().map(|part| part.bytes.len()).sum::<usize>()
+    }
+
+    pub fn parts(&self) -> &[Slice] {
+        self.parts.as_ref().map_or(&[], |parts| &parts.slices)
+    }
+
+    /// They belong to the first frame.
+    pub fn take_parts(&mut self) -> Vec<Slice> {
+        self.parts.take().map_or(vec![], |parts| parts.slices)
+    }
+
+    /// Says whether all before this place are here. The first begins anew, unless another runner is sending.
+    fn reaches(&mut self, from: NodeId, wave: Wave, place: usize) -> bool {
+        self.parts.take_if(|parts| place == 0 && parts.node == from);
+        self.parts.as_ref().map_or(place == 0, |parts| (parts.wave, parts.slices.len()) == (wave, place))
     }
 
     /// The wave of the frame that [`Self::pop`] gives next.
@@ -138,11 +163,22 @@ impl Inlet {
         let is_full = self.is_full();
         let feed = &mut self.feeds[position];
         let state = match (flow, self.received) {
-            (Flow::Values { wave, values }, None) => {
-                self.received = Some(wave);
-                self.push(values);
-                FeedState::Flowing
+            (Flow::Part { wave, place, values }, None) => {
+                if self.reaches(from, wave, place) {
+                    self.parts.get_or_insert(Parts { node: from, wave, slices: vec![] }).slices.push(values);
+                }
+                FeedState::Due
             }
+            (Flow::Values { wave, parts, values }, None) => {
+                if parts == 0 || self.reaches(from, wave, parts) {
+                    self.is_due |= self.parts.is_some();
+                    self.parts.take_if(|_| parts == 0);
+                    self.received = Some(wave);
+                    self.push(values);
+                }
+                if self.received.is_some() { FeedState::Flowing } else { FeedState::Due }
+            }
+            (Flow::Part { .. }, Some(_)) => FeedState::Due,
             (Flow::Values { .. }, Some(_)) => FeedState::Flowing,
             (Flow::Gone { after }, received) if Some(after) == received => FeedState::Gone,
             (Flow::Gone { .. }, _) => FeedState::Due,
@@ -245,7 +281,8 @@ impl Inlet {
         }
         (self.is_due, self.is_crowded) = (false, is_crowded);
         let route = self.route();
-        for feed in &mut self.feeds {
+        let parts = self.parts.as_ref().filter(|_| self.received.is_none());
+        for feed in self.feeds.iter_mut().filter(|feed| parts.is_none_or(|parts| parts.node == feed.node)) {
             match feed.state {
                 FeedState::Due => (feed.pull, feed.pulled_us) = (cx.token() as u16, cx.mono_us()),
                 FeedState::Doubted => {}
@@ -253,8 +290,8 @@ impl Inlet {
             }
             (feed.state, feed.since_us) = (FeedState::Pulled, cx.mono_us());
             let keys = self.keys.clone().filter(|_| self.received.is_none());
-            let pull =
-                Pull { number: feed.pull, after: self.received, signals: self.signals.clone(), keys, is_crowded };
+            let (signals, parts) = (self.signals.clone(), parts.map(|parts| (parts.wave, parts.slices.len())));
+            let pull = Pull { number: feed.pull, after: self.received, signals, keys, parts, is_crowded };
             cx.bus.send_by(route, feed.node, Message::Pull(self.stream, pull));
         }
     }

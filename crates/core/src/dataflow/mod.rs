@@ -10,7 +10,7 @@ pub mod record;
 pub mod run;
 mod runner;
 pub mod shares;
-mod snapshots;
+pub mod snapshots;
 pub mod spread;
 pub mod transfers;
 mod twins;
@@ -246,6 +246,10 @@ impl Cells {
         if let Some(runner) = self.runners.values_mut().find(|runner| runner.handover.is_packing(job)) {
             runner.handover.on_packed(cx, packed);
         }
+    }
+
+    pub fn on_encoded(&mut self, job: JobId, part: &bytes::Bytes) {
+        self.runners.values_mut().for_each(|runner| runner.snapshots.on_encoded(job, part));
     }
 
     pub fn on_kept(&mut self, cx: &mut Context, cluster_state: &ClusterState, from: NodeId, kept: Kept) {

@@ -7,7 +7,7 @@ use crate::net::LINKS_MAX;
 use crate::program::plan::CellId;
 use crate::program::{Program, codec};
 use crate::protocol::message::{Consumer, Flow, Message, Pull, Slice, Stream};
-use crate::types::timeout::LASTING_US;
+use crate::types::timeout::{GIVE_UP_US, LASTING_US};
 use crate::types::{Invariant, Micros, NodeId, Wave, holds};
 use fixedbitset::FixedBitSet;
 use std::collections::{BTreeMap, VecDeque};
@@ -42,6 +42,8 @@ struct Puller {
     /// The number of the pull that was granted, and when that last came.
     pull: u16,
     pulled_us: Micros,
+    /// When it was last sent anything.
+    told_us: Micros,
 }
 
 /// What of each record a consumer gets.
@@ -73,6 +75,10 @@ fn route(lane: Option<usize>, is_hub: bool, is_crowded: bool) -> Route {
         Some(lane) if is_crowded => Route::FanIn(lane),
         Some(_) => Route::Direct,
     }
+}
+
+fn none_after(pull: u16, sent: Wave, more: bool) -> Flow {
+    Flow::Frames { pull, first: sent.saturating_add(1), frames: vec![], more }
 }
 
 impl Outlet {
@@ -112,22 +118,28 @@ impl Outlet {
 
     /// Always answers, so that the consumer knows that the link works.
     pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, want: Want, after: Wave, pull: &Pull) {
-        let none_after =
-            |sent: Wave, more| Flow::Frames { pull: pull.number, first: sent.saturating_add(1), frames: vec![], more };
-        let old = self.pullers.get_mut(&(from, stream.consumer));
-        if let Some(old) = old.filter(|old| (old.stream, old.pull) == (stream, pull.number)) {
-            cx.debug("feed_probed", String::new());
-            old.pulled_us = cx.mono_us();
-            let position = none_after(old.sent, old.is_paused);
-            return self.answer(cx, from, stream, pull, position);
+        if self.answer_repeat(cx, from, stream, pull) {
+            return;
         }
-        let (is_crowded, pulled_us) = (pull.is_crowded, cx.mono_us());
-        let puller = Puller { stream, want, sent: after, is_crowded, is_paused: false, pull: pull.number, pulled_us };
+        let (is_crowded, pulled_us, told_us) = (pull.is_crowded, cx.mono_us(), cx.mono_us());
+        let puller =
+            Puller { stream, want, sent: after, is_crowded, is_paused: false, pull: pull.number, pulled_us, told_us };
         self.pullers.insert((from, stream.consumer), puller);
         (self.is_dirty, self.is_hub) = (true, self.is_hub || self.pullers.len() > LINKS_MAX);
         if after >= self.last() {
-            self.answer(cx, from, stream, pull, none_after(after, false));
+            self.answer(cx, from, stream, pull, none_after(pull.number, after, false));
         }
+    }
+
+    /// Says whether the pull was granted before.
+    pub fn answer_repeat(&mut self, cx: &mut Context, from: NodeId, stream: Stream, pull: &Pull) -> bool {
+        let old = self.pullers.get_mut(&(from, stream.consumer));
+        let Some(old) = old.filter(|old| (old.stream, old.pull) == (stream, pull.number)) else { return false };
+        cx.debug("feed_probed", String::new());
+        (old.pulled_us, old.told_us) = (cx.mono_us(), cx.mono_us());
+        let position = none_after(pull.number, old.sent, old.is_paused);
+        self.answer(cx, from, stream, pull, position);
+        true
     }
 
     /// It takes the way of the frames, and so overtakes none.
@@ -159,7 +171,13 @@ impl Outlet {
         let behind = self.pullers.values().filter(|puller| last.saturating_sub(puller.sent) > BURST_WAVES_MIN as Wave);
         let share = BURST_BYTES_MAX / behind.count().max(1);
         self.pullers.retain(|&(node, _), puller| {
-            let Puller { stream, want, sent, is_crowded, is_paused, .. } = puller;
+            let Puller { stream, want, sent, is_crowded, is_paused, told_us, .. } = puller;
+            // A watch that has ended says so only in answer to a message, and the next frame may never come.
+            if *sent >= last && matches!(want, Want::Signals { .. }) && cx.since(*told_us) > GIVE_UP_US {
+                let message = Message::Flow(*stream, none_after(puller.pull, *sent, *is_paused));
+                cx.bus.send_by(route(self.lane, self.is_hub, *is_crowded), node, message);
+                *told_us = cx.mono_us();
+            }
             if *sent >= last || *is_paused {
                 // A consumer that does not ask for the rest may be gone.
                 return !*is_paused || cx.since(puller.pulled_us) < LASTING_US;
@@ -180,7 +198,7 @@ impl Outlet {
             }
             *sent += frames.len() as Wave;
             let more = *sent < last;
-            *is_paused = more;
+            (*is_paused, *told_us) = (more, cx.mono_us());
             let flow = Flow::Frames { pull: puller.pull, first, frames, more };
             cx.bus.send_by(route(self.lane, self.is_hub, *is_crowded), node, Message::Flow(*stream, flow));
             true
@@ -210,7 +228,7 @@ mod tests {
     /// How many frames these consumers get together.
     fn pull(cx: &mut Context, outlet: &mut Outlet, consumers: u32, number: u16, after: Wave) -> usize {
         let course = Course { term: Default::default(), generation: 0, rewinds: 0 };
-        let pull = Pull { number, after: Some(after), signals: None, keys: None, is_crowded: false };
+        let pull = Pull { number, after: Some(after), signals: None, keys: None, parts: None, is_crowded: false };
         for consumer in (0..consumers).map(Consumer::Cell) {
             let stream = Stream { course, producer: Producer::Log, consumer };
             outlet.on_pull(cx, cx.me, stream, Want::Part(0), after, &pull);
@@ -226,6 +244,23 @@ mod tests {
         let (mut cx, mut outlet) = long_backlog();
         let frames = pull(&mut cx, &mut outlet, 10, 1, 0);
         assert!(frames.abs_diff(BURST_BYTES_MAX / FRAME_BYTES) <= 10, "{frames}");
+    }
+
+    #[test]
+    fn a_watch_that_waits_for_a_far_wave_is_asked_whether_it_is_still_there() {
+        let (mut cx, mut outlet) = long_backlog();
+        let course = Course { term: Default::default(), generation: 0, rewinds: 0 };
+        let stream = Stream { course, producer: Producer::Cell(0), consumer: Consumer::Watch(1) };
+        let pull = Pull { number: 1, after: Some(9999), signals: None, keys: None, parts: None, is_crowded: false };
+        let (me, want) = (cx.me, Want::Signals { set: FixedBitSet::new(), has_sources: false });
+        outlet.on_pull(&mut cx, me, stream, want, 9999, &pull);
+        cx.bus.local.clear();
+        for now_s in 1..=10 {
+            cx.now.mono_us = now_s * 1_000_000;
+            outlet.push(Record::of_parts(0.into(), &mut [vec![]]));
+            outlet.flush(&mut cx);
+        }
+        assert_eq!(cx.bus.local.len(), 2);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use super::cell::Cell;
 use super::deduplicator::{Answers, Deduplicator};
 use super::record::Record;
 use super::shares;
-use super::snapshots::{self, Signals};
+use super::snapshots::{self, Signals, Values};
 use crate::context::job::Task;
 use crate::program::Program;
 use crate::program::plan::CellId;
@@ -45,7 +45,7 @@ pub struct Ran {
     /// Why a state is missing from those. It must not be saved without them, as it would then replay otherwise.
     pub unsaved: Unsaved,
     pub answers: Vec<(Wave, Key, Answers)>,
-    pub snapshots: Vec<(Signals, Bytes)>,
+    pub snapshots: Vec<(Signals, Values)>,
 }
 
 impl Task for Run {

@@ -54,7 +54,7 @@ pub struct Runner {
     inlets: Vec<Inlet>,
     pub outlet: Outlet,
     pub twins: Twins,
-    snapshots: Snapshots,
+    pub snapshots: Snapshots,
     readings_set_aside: Option<u64>,
     pub sizes: Arc<Sizes>,
     /// Its place among the cell's runners.
@@ -150,6 +150,7 @@ impl Runner {
     }
 
     pub fn on_stop(&mut self, from: NodeId, stopped: Stream) {
+        self.snapshots.forget(from, stopped);
         for outlet in [&mut self.outlet, &mut self.twins.outlet] {
             outlet.retain_pullers(|node, stream| (node, stream) != (from, stopped));
         }
@@ -184,9 +185,10 @@ impl Runner {
                 }
             }
             (_, Some(after), Some(signals)) => {
+                self.snapshots.forget(from, stream);
                 self.outlet.on_pull(cx, from, stream, Want::signals(&cluster_state.program, &signals), after, &pull);
             }
-            (_, None, Some(signals)) => self.snapshots.push(from, stream, signals, pull),
+            (_, None, Some(signals)) => self.snapshots.on_pull(cx, &mut self.outlet, (from, stream), signals, pull),
             _ => {}
         }
     }

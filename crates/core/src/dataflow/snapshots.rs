@@ -1,55 +1,139 @@
 //! Gives a new watch the present values of its signals, and then the frames after them.
+//!
+//! Keyed values may be large. The cell only sets those aside. They are encoded where no wave waits for it, and sent in
+//! *parts*, each when the watch asks for it, so that no link is ever full of them.
 
 use super::cell::Cell;
 use super::outlet::{Outlet, Want};
 use crate::context::Context;
+use crate::context::job::{JobId, Task};
 use crate::program::{Program, codec};
-use crate::protocol::message::{Flow, Pull, Slice, Stream};
-use crate::types::{NodeId, Wave};
+use crate::protocol::message::{Consumer, Flow, Pull, Slice, Stream};
+use crate::types::timeout::LASTING_US;
+use crate::types::{Micros, NodeId, Progress, Wave};
 use bytes::Bytes;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use wavefront_graph::{SignalId, WaveTime};
+use wavefront_graph::{FrozenKeys, SignalId, WaveTime};
 
 const WAITING_MAX: usize = 4096;
 /// Keyed values, and more values than this, are left to the cell's next job.
 const FEW_SIGNALS_MAX: usize = 512;
+/// What that job encodes for one watch, and what a part holds unless it is a single signal.
+const PART_KEYS_MAX: usize = 10_000;
+const WORK_NS_PER_BYTE: u64 = 20;
 
 /// With the keys that are wanted of those that are keyed.
 pub type Signals = (Arc<[SignalId]>, Option<Arc<[u64]>>);
+type Part = Vec<(SignalId, FrozenKeys)>;
 
 /// Each waits for the cell to come back from a job, and then for the wave of its values to be released.
 #[derive(Default)]
-pub struct Snapshots(Vec<Snapshot>);
+pub struct Snapshots(BTreeMap<(NodeId, Consumer), Snapshot>);
 
 struct Snapshot {
-    node: NodeId,
     stream: Stream,
     signals: Arc<[SignalId]>,
     pull: Pull,
-    values: Option<(Wave, Slice)>,
+    pulled_us: Micros,
+    values: Option<(Wave, WaveTime, Values)>,
+    stage: Stage,
 }
 
-pub fn pack(cell: &Cell, wanted: Vec<Signals>) -> Vec<(Signals, Bytes)> {
-    let pack_one = |(signals, keys): Signals| {
-        let mut bytes = vec![];
-        let values = signals.iter().filter_map(|&signal| Some((signal, cell.snapshot(signal, keys.as_deref())?)));
-        values.for_each(|(signal, value)| codec::put_change(&mut bytes, signal, &value));
-        ((signals, keys), bytes.into())
-    };
-    wanted.into_iter().map(pack_one).collect()
+/// Of the answer to the last pull.
+#[derive(PartialEq)]
+enum Stage {
+    Due,
+    Encoding(JobId),
+    Encoded(Bytes),
+    Sent,
+}
+
+pub struct Values {
+    parts: Vec<Part>,
+    rest: Bytes,
+}
+
+pub struct EncodePart(Part, Option<Arc<[u64]>>);
+
+impl Task for EncodePart {
+    type Outcome = Bytes;
+
+    const IS_BACKGROUND: bool = true;
+
+    fn run(self, _: &Progress, work_ns: &mut u64) -> Bytes {
+        let (Self(part, wanted), mut bytes) = (self, vec![]);
+        part.iter()
+            .for_each(|(signal, keys)| codec::put_change(&mut bytes, *signal, &keys.snapshot(wanted.as_deref())));
+        *work_ns += bytes.len() as u64 * WORK_NS_PER_BYTE;
+        bytes.into()
+    }
+}
+
+pub fn pack(cell: &Cell, wanted: Vec<Signals>) -> Vec<(Signals, Values)> {
+    wanted.into_iter().map(|wanted| (wanted.clone(), pack_one(cell, &wanted.0, wanted.1.as_deref()))).collect()
+}
+
+fn pack_one(cell: &Cell, signals: &[SignalId], wanted: Option<&[u64]>) -> Values {
+    let (mut parts, mut rest, mut rest_keys, mut part_keys) = (Vec::<Part>::new(), vec![], 0, 0);
+    for &signal in signals {
+        let keys = cell.frozen_keys(signal);
+        let cost = keys.as_ref().map_or(0, |keys| keys.cost(wanted));
+        let Some(keys) = keys.filter(|_| rest_keys + cost > PART_KEYS_MAX) else {
+            rest_keys += cost;
+            cell.snapshot(signal, wanted).iter().for_each(|value| codec::put_change(&mut rest, signal, value));
+            continue;
+        };
+        part_keys += cost;
+        match parts.last_mut().filter(|_| part_keys <= PART_KEYS_MAX) {
+            Some(part) => part.push((signal, keys)),
+            None => {
+                parts.push(vec![(signal, keys)]);
+                part_keys = cost;
+            }
+        }
+    }
+    Values { parts, rest: rest.into() }
 }
 
 impl Snapshots {
-    pub fn push(&mut self, node: NodeId, stream: Stream, signals: Arc<[SignalId]>, pull: Pull) {
-        if self.0.len() < WAITING_MAX {
-            self.0.push(Snapshot { node, stream, signals, pull, values: None });
+    /// As with frames, a pull that is repeated only learns that something was sent.
+    pub fn on_pull(
+        &mut self,
+        cx: &mut Context,
+        outlet: &mut Outlet,
+        (node, stream): (NodeId, Stream),
+        signals: Arc<[SignalId]>,
+        pull: Pull,
+    ) {
+        if outlet.answer_repeat(cx, node, stream, &pull) {
+            return;
+        }
+        let (key, pulled_us) = ((node, stream.consumer), cx.mono_us());
+        if let Some(known) = self.0.get_mut(&key).filter(|known| known.stream == stream) {
+            known.pulled_us = pulled_us;
+            if known.pull.number != pull.number {
+                (known.pull, known.stage) = (pull, Stage::Due);
+            } else if known.stage == Stage::Sent {
+                let flow = Flow::Frames { pull: pull.number, first: 0, frames: vec![], more: true };
+                outlet.answer(cx, node, stream, &pull, flow);
+            }
+        } else if self.0.len() < WAITING_MAX {
+            self.0.insert(key, Snapshot { stream, signals, pull, pulled_us, values: None, stage: Stage::Due });
+        }
+    }
+
+    /// Its watch has ended, or has the values from a twin.
+    pub fn forget(&mut self, node: NodeId, stream: Stream) {
+        if self.0.get(&(node, stream.consumer)).is_some_and(|known| known.stream == stream) {
+            self.0.remove(&(node, stream.consumer));
         }
     }
 
     /// The signals of those that have no values yet.
     pub fn wanted(&self) -> Vec<Signals> {
         self.0
-            .iter()
+            .values()
             .filter(|snapshot| snapshot.values.is_none())
             .map(|snapshot| (snapshot.signals.clone(), snapshot.pull.keys.clone()))
             .collect()
@@ -64,22 +148,126 @@ impl Snapshots {
         }
     }
 
-    pub fn put(&mut self, packed: Vec<(Signals, Bytes)>, wave: Wave, time: WaveTime) {
-        for ((signals, keys), bytes) in packed {
+    pub fn put(&mut self, packed: Vec<(Signals, Values)>, wave: Wave, time: WaveTime) {
+        for ((signals, keys), values) in packed {
             let is_owed =
                 |it: &&mut Snapshot| it.values.is_none() && Arc::ptr_eq(&it.signals, &signals) && it.pull.keys == keys;
-            if let Some(snapshot) = self.0.iter_mut().find(is_owed) {
-                snapshot.values = Some((wave, Slice { time, checkpoint: false, bytes }));
+            if let Some(snapshot) = self.0.values_mut().find(is_owed) {
+                snapshot.values = Some((wave, time, values));
             }
         }
     }
 
+    pub fn on_encoded(&mut self, job: JobId, bytes: &Bytes) {
+        if let Some(snapshot) = self.0.values_mut().find(|snapshot| snapshot.stage == Stage::Encoding(job)) {
+            snapshot.stage = Stage::Encoded(bytes.clone());
+        }
+    }
+
     pub fn send(&mut self, cx: &mut Context, program: &Program, outlet: &mut Outlet) {
-        self.0.retain_mut(|Snapshot { node, stream, signals, pull, values }| {
-            let Some((wave, values)) = values.take_if(|(wave, _)| *wave <= outlet.last()) else { return true };
-            outlet.answer(cx, *node, *stream, pull, Flow::Values { wave, values });
-            outlet.on_pull(cx, *node, *stream, Want::signals(program, signals), wave, pull);
-            false
+        self.0.retain(|&(node, _), Snapshot { stream, signals, pull, pulled_us, values, stage }| {
+            let is_wanted = cx.since(*pulled_us) < LASTING_US;
+            let Some((wave, time, Values { parts, rest })) = values.as_ref().filter(|it| it.0 <= outlet.last()) else {
+                return is_wanted;
+            };
+            let (wave, slice) = (*wave, |bytes: &Bytes| Slice { time: *time, checkpoint: false, bytes: bytes.clone() });
+            let place = pull.parts.filter(|&(of, _)| of == wave).map_or(0, |(_, had)| had);
+            match (parts.get(place), &stage) {
+                (None, _) => {
+                    let flow = Flow::Values { wave, parts: parts.len(), values: slice(rest) };
+                    outlet.answer(cx, node, *stream, pull, flow);
+                    outlet.on_pull(cx, node, *stream, Want::signals(program, signals), wave, pull);
+                    return false;
+                }
+                (Some(part), Stage::Due) => {
+                    *stage = Stage::Encoding(cx.work(EncodePart(part.clone(), pull.keys.clone())))
+                }
+                (_, Stage::Encoded(bytes)) => {
+                    outlet.answer(cx, node, *stream, pull, Flow::Part { wave, place, values: slice(bytes) });
+                    *stage = Stage::Sent;
+                }
+                (_, Stage::Encoding(_) | Stage::Sent) => {}
+            }
+            is_wanted
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::context::Output;
+    use crate::dataflow::inlet::Inlet;
+    use crate::dataflow::shares;
+    use crate::program::{Genesis, batch, cell_state};
+    use crate::protocol::message::{Message, Producer};
+    use crate::protocol::view::Course;
+    use rand::Rng;
+    use wavefront_graph::{Graph, GraphSpec, Kinds, Update, Value};
+
+    /// Three signals, each too large to share a part.
+    fn keyed_cell() -> (Arc<Program>, Cell) {
+        let reactor = |name| serde_json::json!({"name": name, "kind": "total_by_key", "inputs": ["m"]});
+        let spec = serde_json::json!({"sources": [{"name": "m"}], "reactors": (["a", "b", "c"].map(reactor))});
+        let graph = Graph::new(&GraphSpec::from_json(&spec.to_string()).unwrap(), &Kinds::standard()).unwrap();
+        let Genesis { program, cells, .. } = Genesis::new(graph, 1).unwrap();
+        let progress = Progress::default();
+        let mut cell = Cell::restore(&program, 0, cell_state::open(&cells[0]).unwrap(), &progress).unwrap();
+        let update = |key| Update { source: SignalId(0), key, value: Value::Int(7), at_ms: None, revision: 0 };
+        let batch = program.batch("w", 1, &Vec::from_iter((0..=PART_KEYS_MAX as u64).map(update)));
+        let record = shares::deal_batches(&program, 1.into(), batch::entries(&batch.entry).collect());
+        cell.step(1, &Want::Part(0).cut(&record), &[], &progress, &mut 0);
+        (program, cell)
+    }
+
+    /// Over a link that takes a second each way. Gives the values that arrive, and the number of parts that were sent.
+    fn fetch(program: &Program, cell: &Cell, mut is_lost: impl FnMut() -> bool) -> (Vec<(SignalId, Value)>, usize) {
+        let (mut cx, mut snapshots, mut outlet) = (Context::for_tests(), Snapshots::default(), Outlet::new(1, false));
+        let course = Course { term: Default::default(), generation: 0, rewinds: 0 };
+        let stream = Stream { course, producer: Producer::Cell(0), consumer: Consumer::Watch(1) };
+        let (me, mut inlet) = (cx.me, Inlet::new(stream, None, Some(program.graph().ids().collect())));
+        let (mut link, mut parts) = (std::collections::VecDeque::from([vec![], vec![], vec![]]), 0);
+        inlet.aim(&[me], None);
+        while inlet.received().is_none() {
+            cx.now.mono_us += 300_000;
+            assert!(cx.now.mono_us < 600_000_000, "it never ends");
+            for message in link.pop_front().unwrap().into_iter().filter(|_| !is_lost()) {
+                match message {
+                    Message::Pull(_, pull) => {
+                        snapshots.on_pull(&mut cx, &mut outlet, (me, stream), pull.signals.clone().unwrap(), pull)
+                    }
+                    Message::Flow(_, flow) => {
+                        parts += usize::from(matches!(flow, Flow::Part { .. }));
+                        inlet.on_flow(&mut cx, me, flow);
+                    }
+                    _ => unreachable!(),
+                }
+            }
+            let packed = pack(cell, snapshots.wanted());
+            assert!(packed.iter().all(|(_, values)| values.rest.len() < 100), "the cell's job has encoded keys");
+            snapshots.put(packed, 1, 1.into());
+            snapshots.send(&mut cx, program, &mut outlet);
+            for output in cx.outputs.drain(..) {
+                if let Output::Work(job) = output {
+                    snapshots.on_encoded(job.id(), &job.run().take::<EncodePart>().unwrap());
+                }
+            }
+            inlet.tick(&mut cx, false);
+            Inlet::flush_all(&mut cx, std::slice::from_mut(&mut inlet));
+            link.push_back(cx.bus.local.drain(..).collect());
+        }
+        let slices = inlet.take_parts().into_iter().chain(inlet.pop());
+        let mut values: Vec<_> = slices.flat_map(|slice| Vec::from_iter(codec::changes(&slice.bytes))).collect();
+        values.sort_by_key(|&(signal, _)| signal);
+        (values, parts)
+    }
+
+    #[test]
+    fn large_values_are_sent_once_in_parts_and_arrive_whole_whatever_is_lost() {
+        let (program, cell) = keyed_cell();
+        let whole = Vec::from_iter(program.graph().ids().map(|signal| (signal, cell.snapshot(signal, None).unwrap())));
+        assert!(fetch(&program, &cell, || false) == (whole.clone(), 3));
+        let mut rng = Context::for_tests().rng;
+        (0..10).for_each(|_| assert!(fetch(&program, &cell, || rng.random_bool(0.3)).0 == whole));
     }
 }

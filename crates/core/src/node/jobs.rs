@@ -8,6 +8,7 @@ use crate::control::assembly::Assemble;
 use crate::control::jobs::{CarryOver, Pack};
 use crate::control::recode::Recode;
 use crate::dataflow::run::Run;
+use crate::dataflow::snapshots::EncodePart;
 use crate::dataflow::transfers::FillTransfer;
 use crate::history::replay::ReplayStep;
 use crate::log::follower::Unpack;
@@ -32,6 +33,8 @@ impl Node {
             self.store.on_scrubbed(cx, job, verdicts);
         } else if let Some(packed) = done.take::<PackState>() {
             self.cells.on_packed(cx, job, packed);
+        } else if let Some(part) = done.take::<EncodePart>() {
+            self.cells.on_encoded(job, &part);
         } else if let Some(filled) = done.take::<FillTransfer>() {
             self.cells.transfers.on_filled(cx, job, filled);
         } else if let Some(replayed) = done.take::<ReplayStep>() {

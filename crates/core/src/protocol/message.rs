@@ -514,6 +514,8 @@ pub struct Pull {
     pub signals: Option<Arc<[SignalId]>>,
     /// Of keyed signals, the present values need have only these keys.
     pub keys: Option<Arc<[u64]>>,
+    /// It has so many parts of the present values in this wave, and asks for what follows.
+    pub parts: Option<(Wave, usize)>,
     /// Whether the consumer has so many producers that their frames should come through relays.
     pub is_crowded: bool,
 }
@@ -522,8 +524,10 @@ pub struct Pull {
 pub enum Flow {
     /// Frames of `first` and the waves after it, for the pull of that number. With `more`, the rest wait for another.
     Frames { pull: u16, first: Wave, frames: Vec<Slice>, more: bool },
-    /// All the wanted values at one wave.
-    Values { wave: Wave, values: Slice },
+    /// Some large values at one wave. What follows waits for another pull.
+    Part { wave: Wave, place: usize, values: Slice },
+    /// The wanted values at one wave, but for those that were in so many parts.
+    Values { wave: Wave, parts: usize, values: Slice },
     /// The producer no longer holds the frames after this wave.
     Gone { after: Wave },
 }

@@ -62,6 +62,11 @@ impl Selection {
         }
     }
 
+    pub(crate) fn wants_all_keys(&self) -> bool {
+        let graph = self.program.graph();
+        self.keys.is_none() && self.signals.iter().any(|&signal| graph.value_type(signal).is_keyed())
+    }
+
     /// With no signal left, any cell can tell that the waves go on.
     pub(crate) fn by_cell(&self) -> ByCell {
         let mut by_cell = BTreeMap::<CellId, Vec<SignalId>>::from_iter(self.signals.is_empty().then_some((0, vec![])));

@@ -118,7 +118,13 @@ impl Watch {
 
     pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, stream: Stream, flow: Flow) {
         match self.inlets.binary_search_by_key(&stream.producer, |inlet| inlet.stream.producer) {
-            Ok(place) if self.inlets[place].stream == stream => self.inlets[place].on_flow(cx, from, flow),
+            Ok(place) if self.inlets[place].stream == stream => {
+                let (had, inlet) = (self.inlets[place].parts().len(), &mut self.inlets[place]);
+                inlet.on_flow(cx, from, flow);
+                if inlet.parts().len() > had {
+                    self.moved_us = cx.mono_us();
+                }
+            }
             _ => cx.send(from, Message::Stop(stream)),
         }
     }
@@ -201,6 +207,7 @@ impl Watch {
         }
         let mut slices = Vec::with_capacity(self.inlets.len());
         for inlet in &mut self.inlets {
+            slices.extend(inlet.take_parts());
             while inlet.front() <= Some(wave) {
                 slices.push(inlet.pop()?);
             }

@@ -8,7 +8,7 @@ use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 
-/// A snapshot of more keys than this would hold up the waves of their cell.
+/// A signal's snapshot travels in one piece, and a larger one would hold up the waves on its way.
 const SNAPSHOT_KEYS_MAX: usize = 250_000;
 
 /// The output of a reactor that has a value for each key, such as a bill for each meter. Clients can read or follow
@@ -218,6 +218,22 @@ impl Keys {
         let keys = values.map(|(key, value)| (*key, Some(value.as_json()))).collect();
         let error = if let Value::Error(cause) = shown { Some(Some(cause.to_string())) } else { None };
         Json { error, keys: Some(keys), changed: None }.into_value()
+    }
+}
+
+/// A keyed signal's keys and value in one wave. It costs little to take, and can be made a snapshot on any thread.
+#[doc(hidden)]
+#[derive(Clone)]
+pub struct FrozenKeys(pub(crate) Keys, pub(crate) Value);
+
+impl FrozenKeys {
+    /// How many keys its snapshot goes through.
+    pub fn cost(&self, wanted: Option<&[u64]>) -> usize {
+        wanted.map_or(self.0.0.len(), <[u64]>::len)
+    }
+
+    pub fn snapshot(&self, wanted: Option<&[u64]>) -> Value {
+        self.0.snapshot(&self.1, wanted)
     }
 }
 

@@ -380,6 +380,13 @@ impl Engine {
         Some(self.reactors[self.place(self.slot(id)?.0)?].runner.keys()?.table())
     }
 
+    /// What [`Self::snapshot`] would be made from. `None` if that is the signal's plain value.
+    #[doc(hidden)]
+    pub fn frozen_keys(&self, id: SignalId) -> Option<crate::FrozenKeys> {
+        let Slot(slot) = self.slot(id).filter(|_| self.graph.value_type(id).is_keyed())?;
+        self.reactors[self.place(slot)?].runner.frozen_keys(self.value(id)?)
+    }
+
     /// From the next wave on, the reactor's value is this error and its code is never called again.
     /// Does nothing if it is not owned here, or is in quarantine already. See also [`faulty_price`].
     pub fn quarantine(&mut self, reactor: SignalId, cause: &str) {

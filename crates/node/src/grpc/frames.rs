@@ -51,7 +51,7 @@ pub async fn read(
     let (selection, frame) = selecting::read(handle, patterns, keys, wave, numbers).await?;
     let is_known = known_graph == Some(selection.program.graph_id());
     let signals = if is_known { None } else { Some(describe(&selection).await) };
-    Ok(proto::ReadResponse { signals, frame: Some(pack(&frame)) })
+    Ok(proto::ReadResponse { signals, frame: Some(aside_if(frame.is_long(), move || pack(&frame)).await) })
 }
 
 pub fn subscribe(
@@ -86,9 +86,9 @@ async fn open(
     start: Start,
     SubscribeRequest { every_wave, known_graph, keys, .. }: SubscribeRequest,
 ) -> Result<impl Stream<Item = Result<SubscribeResponse, Refusal>>, Refusal> {
-    let selection = selecting::for_sink(&handle, patterns, &start).await?.with_keys(keys);
     let quiet_ms = if handle.sinks.load(Relaxed) < CROWD { QUIET_MS_MAX.0 } else { QUIET_MS_MAX.1 };
-    let subscription = handle.subscribe(selection.clone(), start, if every_wave { 0 } else { quiet_ms });
+    let (subscription, selection) =
+        handle.subscribe(patterns, keys, start, if every_wave { 0 } else { quiet_ms }).await?;
     let is_known = known_graph == Some(selection.program.graph_id());
     let signals = if is_known { None } else { Some(describe(&selection).await) };
     let frames = stream::try_unfold(Feed { handle, subscription, selection }, move |mut feed| async move {
@@ -113,10 +113,9 @@ impl Feed {
             self.selection = selecting::moved(&self.handle, &self.selection, &frame.program).await;
             signals = Some(describe(&self.selection).await);
         }
-        Ok(SubscribeResponse {
-            signals,
-            frame: frame.protobuf.get_or_init(|| pack(&frame).encode_to_vec().into()).clone(),
-        })
+        let is_long = frame.protobuf.get().is_none() && frame.is_long();
+        let encode = move || frame.protobuf.get_or_init(|| pack(&frame).encode_to_vec().into()).clone();
+        Ok(SubscribeResponse { signals, frame: aside_if(is_long, encode).await })
     }
 }
 

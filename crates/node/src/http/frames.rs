@@ -4,7 +4,7 @@ use super::{ApiError, ApiResult, event_source, shared_json_response, to_json};
 use crate::access::Caller;
 use crate::past::{self, Time, WaveOrTime};
 use crate::selecting::Patterns;
-use crate::serving::{FEW_SIGNALS_MAX, aside_if};
+use crate::serving::aside_if;
 use crate::{Handle, SharedFrame};
 use axum::Extension;
 use axum::body::Body;
@@ -56,7 +56,7 @@ pub async fn read(
     caller.check_read(patterns.iter())?;
     let wave = past::wave(&handle, WaveOrTime::either(wave, at)?).await?;
     let (_, frame) = crate::selecting::read(&handle, patterns, parse_keys(keys)?, wave, None).await?;
-    let is_long = frame.json.get().is_none() && frame.values.len() > FEW_SIGNALS_MAX;
+    let is_long = frame.json.get().is_none() && frame.is_long();
     Ok(shared_json_response(
         aside_if(is_long, move || frame.json.get_or_init(|| frame_json(&frame).into()).clone()).await,
     ))
@@ -72,8 +72,8 @@ pub async fn subscribe(
     let start = crate::subscription::start(&caller, sink, last_event_id(&headers)?.or(after))?;
     let patterns = Patterns::split(&signals)?;
     caller.check_read(patterns.iter())?;
-    let selection = crate::selecting::for_sink(&handle, patterns, &start).await?.with_keys(parse_keys(keys)?);
-    let mut subscription = handle.subscribe(selection, start, if empty { 0 } else { QUIET_MS_MAX });
+    let quiet_ms = if empty { 0 } else { QUIET_MS_MAX };
+    let (mut subscription, _) = handle.subscribe(patterns, parse_keys(keys)?, start, quiet_ms).await?;
     let first = tokio::time::timeout(FIRST_FRAME_PATIENCE, subscription.next()).await.ok().transpose()?;
 
     let is_event_source = event_source::is_asking(&headers);
@@ -107,7 +107,7 @@ async fn event(frame: Arc<SharedFrame>) -> Bytes {
     if let Some(event) = frame.server_sent_event.get() {
         return event.clone();
     }
-    aside_if(frame.values.len() > FEW_SIGNALS_MAX, move || {
+    aside_if(frame.is_long(), move || {
         let encode = || [format!("id: {}\ndata: ", frame.wave).as_bytes(), &frame_json(&frame), b"\n\n"].concat();
         frame.server_sent_event.get_or_init(|| encode().into()).clone()
     })

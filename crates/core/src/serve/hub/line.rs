@@ -19,14 +19,14 @@ const CELLS_PER_S: u64 = 20_000;
 const VALUES_PER_S: u64 = 1_000_000;
 /// Snapshots of more signals have a line of their own.
 const NARROW_SIGNALS_MAX: usize = 4_096;
-/// In each line. Each replay holds a copy of the cells that it depends on.
-const REPLAYS_MAX: usize = 4;
+/// In each such line. A replay holds a copy of the cells that it depends on, and a snapshot all their keys.
+const FEW_FEEDS_MAX: usize = 4;
 /// A sink that is fewer waves behind than one of these neither shares a replay with those that are more, nor waits for them.
 const DISTANCES: [Wave; 3] = [1 << 12, 1 << 15, 1 << 18];
 
 pub const FOLLOWERS: usize = 3;
-/// This line and all after it open replays.
-const PAST: usize = 4;
+/// This line and all after it open only a few feeds at a time.
+const FEW: usize = 4;
 
 /// The cells that a feed's readers all read. `None` if they differ.
 pub type Span = Option<Arc<[CellId]>>;
@@ -50,6 +50,8 @@ pub enum Purpose {
         has_keys: bool,
     },
     Follow(Span),
+    /// A snapshot of all keys of keyed signals. Its size is not known beforehand, so only a few are made at a time.
+    AllKeys,
     ReadAt(Wave),
     /// With the [`distance`].
     Replay(usize),
@@ -61,8 +63,9 @@ impl Purpose {
             Self::Snapshot { is_wide: true, .. } => 0,
             Self::Snapshot { is_read, .. } => 1 + usize::from(is_read),
             Self::Follow(_) => FOLLOWERS,
-            Self::ReadAt(_) => PAST,
-            Self::Replay(distance) => PAST + 1 + distance,
+            Self::AllKeys => FEW,
+            Self::ReadAt(_) => FEW + 1,
+            Self::Replay(distance) => FEW + 2 + distance,
         }
     }
 }
@@ -77,7 +80,7 @@ pub fn distance(waves: Wave) -> usize {
 
 #[derive(Default)]
 pub struct Lines {
-    lines: [Line; PAST + 2 + DISTANCES.len()],
+    lines: [Line; FEW + 3 + DISTANCES.len()],
     waiting: BTreeMap<Plan, Audience>,
 }
 
@@ -86,12 +89,12 @@ struct Line {
     plans: VecDeque<Plan>,
     /// Until when its feeds so far have used up the budget.
     spent_us: Micros,
-    replays: usize,
+    open: usize,
 }
 
 impl Line {
     fn opens_at_us(&self) -> Micros {
-        let is_ready = !self.plans.is_empty() && self.replays < REPLAYS_MAX;
+        let is_ready = !self.plans.is_empty() && self.open < FEW_FEEDS_MAX;
         if is_ready { self.spent_us.saturating_sub(BURST_US) } else { Micros::MAX }
     }
 }
@@ -127,13 +130,13 @@ impl Lines {
         let span_us = |count: usize, per_s: u64| count as u64 * 1_000_000 / per_s;
         let cost_us = span_us(1, FEEDS_PER_S).max(span_us(cells, CELLS_PER_S)) + span_us(values, VALUES_PER_S);
         let own = &mut self.lines[line];
-        (own.spent_us, own.replays) = (own.spent_us.max(now_us) + cost_us, own.replays + usize::from(line >= PAST));
+        (own.spent_us, own.open) = (own.spent_us.max(now_us) + cost_us, own.open + usize::from(line >= FEW));
     }
 
     /// A feed with this plan has ended.
     pub fn release(&mut self, plan: &Plan) {
         let line = plan.purpose.line();
-        self.lines[line].replays -= usize::from(line >= PAST);
+        self.lines[line].open -= usize::from(line >= FEW);
     }
 
     pub fn is_waited_in(&self, plan: &Plan) -> bool {
@@ -158,11 +161,11 @@ impl Lines {
         self.lines.iter_mut().for_each(|line| line.plans.retain(|plan| self.waiting.contains_key(plan)));
     }
 
-    pub fn invariant<'a>(&self, open: impl Iterator<Item = &'a Plan>) -> Invariant {
+    pub fn invariant<'a>(&self, feeds: impl Iterator<Item = &'a Plan>) -> Invariant {
         let lines = self.lines.iter();
         holds!(lines.clone().map(|line| line.plans.len()).sum::<usize>() == self.waiting.len());
-        holds!(lines.clone().all(|line| line.replays <= REPLAYS_MAX));
-        holds!(lines.map(|line| line.replays).sum::<usize>() == open.filter(|it| it.purpose.line() >= PAST).count());
+        holds!(lines.clone().all(|line| line.open <= FEW_FEEDS_MAX));
+        holds!(lines.map(|line| line.open).sum::<usize>() == feeds.filter(|it| it.purpose.line() >= FEW).count());
         Ok(())
     }
 }

@@ -237,6 +237,7 @@ impl Hub {
         }
         let purpose = match group.readers[0].after {
             Some(_) => Purpose::Follow(self.span(&group)),
+            None if self.readers.wants_all_keys(group.interest) => Purpose::AllKeys,
             None => Purpose::Snapshot {
                 is_read: group.quiet_ms.is_none(),
                 is_wide: line::is_wide(&group.selection),
@@ -341,7 +342,7 @@ impl Hub {
             FeedReply::Ended(end) => return self.on_ended(id, end),
             FeedReply::Position(_) => unreachable!("the node answers in kind"),
         }
-        if matches!(feed.plan.purpose, Purpose::Snapshot { .. } | Purpose::ReadAt(_)) {
+        if matches!(feed.plan.purpose, Purpose::Snapshot { .. } | Purpose::AllKeys | Purpose::ReadAt(_)) {
             for group in self.remove(id).into_iter().flat_map(Feed::into_groups) {
                 match group.quiet_ms {
                     None => group.readers.iter().for_each(|reader| _ = self.readers.close(reader.id)),

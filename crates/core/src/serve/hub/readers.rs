@@ -51,6 +51,7 @@ struct Interest {
     key: Key,
     selection: Selection,
     cells: Option<Arc<[CellId]>>,
+    wants_all_keys: Option<bool>,
     readers: usize,
 }
 
@@ -84,7 +85,7 @@ impl Readers {
             self.ids.insert(key.clone(), self.last_id);
             self.last_id
         });
-        let new = || Interest { key, selection: selection.clone(), cells: None, readers: 0 };
+        let new = || Interest { key, selection: selection.clone(), cells: None, wants_all_keys: None, readers: 0 };
         self.interests.entry(interest).or_insert_with(new).readers += 1;
         load.readers += 1;
         self.open.insert(id, (interest, sink));
@@ -120,7 +121,8 @@ impl Readers {
     pub fn selection(&mut self, id: InterestId, program: &Arc<Program>) -> Selection {
         let interest = self.interests.get_mut(&id).expect("it has an open reader");
         if interest.selection.program != *program {
-            (interest.selection, interest.cells) = (self.renumbering.on(&interest.selection, program), None);
+            interest.selection = self.renumbering.on(&interest.selection, program);
+            (interest.cells, interest.wants_all_keys) = (None, None);
         }
         interest.selection.clone()
     }
@@ -130,6 +132,12 @@ impl Readers {
         let Interest { selection, cells, .. } = self.interests.get_mut(&id).expect("it has an open reader");
         let find = || selection.by_cell().into_iter().map(|(cell, _)| cell).collect();
         cells.get_or_insert_with(find).clone()
+    }
+
+    /// In that same program.
+    pub fn wants_all_keys(&mut self, id: InterestId) -> bool {
+        let Interest { selection, wants_all_keys, .. } = self.interests.get_mut(&id).expect("it has an open reader");
+        *wants_all_keys.get_or_insert_with(|| selection.wants_all_keys())
     }
 
     pub fn invariant(&self) -> Invariant {

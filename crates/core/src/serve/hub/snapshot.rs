@@ -14,7 +14,7 @@ type Unpacked = LazyLock<Arc<Frame>, Box<dyn FnOnce() -> Arc<Frame> + Send>>;
 pub struct Snapshot {
     pub wave: Wave,
     pub time_ms: u64,
-    /// How many values must be unpacked for it.
+    /// About how many values and keys must be unpacked for it.
     pub values: usize,
     /// Roughly the memory of its frame.
     pub weight_bytes: usize,
@@ -45,8 +45,8 @@ pub fn unpack(selection: &Selection, wave: Wave, since: Wave, is_snapshot: bool,
 impl Snapshot {
     pub(super) fn packed(selection: Selection, wave: Wave, since: Wave, slices: Vec<Slice>) -> Self {
         let (time_ms, bytes) = (time(&slices).time_ms, slices.iter().map(|slice| slice.bytes.len()).sum::<usize>());
-        let values = selection.signals.len();
-        let weight_bytes = bytes + Frame::VALUE_BYTES * values;
+        let weight_bytes = bytes + Frame::VALUE_BYTES * selection.signals.len();
+        let values = selection.signals.len().max(bytes / Frame::VALUE_BYTES);
         let whole = Unpacked::new(Box::new(move || unpack(&selection, wave, since, true, &slices).into()));
         Self { wave, time_ms, values, weight_bytes, whole: whole.into(), part: None }
     }
@@ -64,7 +64,9 @@ impl Snapshot {
     }
 
     pub(super) fn cut(&self, part: &Selection) -> Self {
-        Self { weight_bytes: Frame::VALUE_BYTES * part.signals.len(), part: Some(part.clone()), ..self.clone() }
+        let weight_bytes =
+            if part.wants_all_keys() { self.weight_bytes } else { Frame::VALUE_BYTES * part.signals.len() };
+        Self { weight_bytes, part: Some(part.clone()), ..self.clone() }
     }
 
     pub fn frame(&self) -> Arc<Frame> {
