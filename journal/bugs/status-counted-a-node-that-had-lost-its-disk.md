@@ -10,7 +10,7 @@ Only the node's own row looked at its run, its disk and its history.
 
 **Fix.** Each node reports its *footing*: without a vote, refilling, or whole. The leader puts that in the view, from the same report that makes the node up.
 `replica`, `can_lose`, `health`, `/readyz` and the metrics all follow from it, and a node can only lower its own row. A new leader starts from the
-last view for the runs that have not changed, so an election alone makes no node "catch up".
+last view for the runs that have not changed and have promised.
 
 **Cost.** A node is a replica up to one tick later, and its return takes up to two more views. The wire has new fields.
 

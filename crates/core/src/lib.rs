@@ -41,5 +41,5 @@ pub use types::chain::{Chain, Era};
 pub use types::{
     Class, ClusterId, Config, EvictedStatus, Health, Memory, Micros, NodeId, NodeStatus, Now, Profile, Progress,
     QuarantineStatus, Receipt, Refusal, Remedy, Settings, SinkStatus, Stall, StartError, StateStatus, Status, Usage,
-    Wave, rules,
+    Wave, is_within_share, rules,
 };

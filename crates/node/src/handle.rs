@@ -30,6 +30,8 @@ pub struct Handle {
     pub(crate) has_left: watch::Sender<bool>,
     /// How many subscriptions are open.
     pub(crate) sinks: Arc<AtomicU32>,
+    /// Whose share of the limits its readers use.
+    pub(crate) holder: Option<Arc<str>>,
 }
 
 impl Handle {
@@ -43,7 +45,12 @@ impl Handle {
             has_leader: Arc::default(),
             has_left: watch::Sender::default(),
             sinks: Arc::default(),
+            holder: None,
         }
+    }
+
+    pub(crate) fn on_behalf_of(&self, caller: &crate::access::Grant) -> Self {
+        Self { holder: caller.sharer().map(Into::into), ..self.clone() }
     }
 
     pub(crate) fn set_program(&self, program: Arc<Program>) {

@@ -38,7 +38,7 @@ pub enum Item {
 }
 
 enum Letter {
-    Open(RequestId, Reading, Recipient),
+    Open(RequestId, Reading, Option<Arc<str>>, Recipient),
     Cancel(RequestId),
     FromNode(ToHub),
     /// A sink is no longer backed up.
@@ -80,11 +80,11 @@ impl Readers {
         Ok(readers)
     }
 
-    pub fn open(self: &Arc<Self>, reading: Reading, recipient: Recipient) -> Ticket {
+    pub fn open(self: &Arc<Self>, reading: Reading, holder: Option<Arc<str>>, recipient: Recipient) -> Ticket {
         let mut unread = self.unread.lock();
         unread.1 += 1;
         let id = unread.1;
-        unread.0.push(Letter::Open(id, reading, recipient));
+        unread.0.push(Letter::Open(id, reading, holder, recipient));
         drop(unread);
         self.arrived.notify_one();
         Ticket { readers: self.clone(), id: Some(id) }
@@ -143,9 +143,9 @@ struct Desk<'a> {
 impl Desk<'_> {
     fn handle(&mut self, letter: Letter, now: Instant) {
         self.hub.handle(match letter {
-            Letter::Open(id, reading, recipient) => {
+            Letter::Open(id, reading, holder, recipient) => {
                 self.recipients.open(id, recipient, matches!(reading, Reading::Read { at: None, .. }).then_some(now));
-                HubInput::Request { id, reading }
+                HubInput::Request { id, reading, holder }
             }
             Letter::Cancel(id) => {
                 self.recipients.close(id);

@@ -119,7 +119,7 @@ impl Handle {
     pub async fn read(&self, signals: Selection, at: Option<Wave>) -> Result<Arc<SharedFrame>, Refusal> {
         self.selector.await_turn(signals.signals.len()).await?;
         let (asker, answer) = tokio::sync::oneshot::channel();
-        let mut ticket = self.readers.open(Reading::Read { signals, at }, Recipient::Once(asker));
+        let mut ticket = self.readers.open(Reading::Read { signals, at }, self.holder.clone(), Recipient::Once(asker));
         let answer = answer.await;
         ticket.id = None;
         Ok(answer.map_err(|_| halted())??.unpacked().await)

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
-use wavefront_core::{Reading, Refusal, Selection, Start, Wave};
+use wavefront_core::{Command, Reading, Refusal, Selection, Start, Wave};
 
 const SINK_NAME_BYTES_MAX: usize = 256;
 /// A thread's sinks cost it at most 40,000 writes a second. Past that they rest in turn, and their frames share a write.
@@ -30,6 +30,11 @@ pub fn sink_name(caller: &Grant, name: String) -> Result<String, Refusal> {
         return Err(Refusal::Invalid(cause));
     }
     Ok(name)
+}
+
+pub fn commit(caller: &Grant, name: String, wave: Wave) -> Result<Command, Refusal> {
+    let holder = caller.sharer().map(|holder| format!("{holder}:"));
+    Ok(Command::CommitSink { sink: sink_name(caller, name)?, wave, holder })
 }
 
 pub fn start(caller: &Grant, sink: Option<String>, after: Option<Wave>) -> Result<Start, Refusal> {
@@ -53,7 +58,11 @@ impl Handle {
         let (selection, (items, receiver)) = (selection.with_keys(keys.clone()), mpsc::unbounded_channel());
         let unread_bytes = Arc::<AtomicUsize>::default();
         let recipient = Recipient::Stream(Buffer { items, unread_bytes: unread_bytes.clone() });
-        let ticket = self.readers.open(Reading::Subscribe { signals: selection.clone(), start, quiet_ms }, recipient);
+        let ticket = self.readers.open(
+            Reading::Subscribe { signals: selection.clone(), start, quiet_ms },
+            self.holder.clone(),
+            recipient,
+        );
         self.sinks.fetch_add(1, Relaxed);
         let subscription = Subscription {
             handle: self.clone(),

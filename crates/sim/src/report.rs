@@ -99,6 +99,8 @@ pub enum Promise {
     Recovers,
     /// Queues, memory and disk stay within their bounds.
     Bounded,
+    /// A status agrees with itself, and calls no node a replica that has long stopped.
+    Truthful,
     /// A node does not panic, halt, spin or misuse its driver.
     Running,
     /// One of the user's own.

@@ -198,4 +198,12 @@ fn a_stranger_at_an_address_to_join_ends_only_a_node_that_has_no_other_way() {
     [&mut returned, &mut joiner].into_iter().for_each(await_warning);
     (1..3).for_each(|node| own.restart(node).unwrap());
     assert_eq!([total(&own.node(0)), total(&Http(http))], [7, 7]);
+
+    // Only its anchor tells it from a new node.
+    drop((returned, joiner));
+    (1..3).for_each(|node| own.kill(node));
+    std::fs::remove_dir_all(&own.nodes()[0].dir).unwrap();
+    let mut emptied = with(&[("--join", &foreign)]);
+    await_warning(&mut emptied);
+    assert_eq!(stranger.node(0).get("/v1/status")["nodes"].as_array().unwrap().len(), 1);
 }

@@ -194,6 +194,7 @@ fn one_command_settles_a_power_cut_that_left_one_of_three_dead() {
     cluster.restart_all(0..2);
     (0..2).for_each(|node| drop(cluster.node(node).get("/v1/status")));
     shell.fails("recover", "add --vouch");
+    shell.fails("recover --vouch --except N1", "no node is called");
     shell.fails("recover --vouch --except n1", "still waits");
     assert!(shell.ok("recover --vouch").contains("Silent: n2\nRestarted, and not verified: n1\nAt risk: nothing"));
     cluster.node(1).write(2, "in/a", 1);

@@ -404,3 +404,21 @@ fn the_commands_work_over_tls() {
     assert!(String::from_utf8_lossy(&status("wf_guess", None).stderr).contains("only TLS"));
     shell.ok("drain n2");
 }
+
+#[test]
+fn one_holder_leaves_named_sinks_for_the_others() {
+    let closed = Closed::start(1);
+    let (kiosk, billing) = (closed.token("kiosk --read total"), closed.token("billing --read total"));
+    run(async {
+        let client = closed.client(Some(&kiosk)).await.unwrap();
+        let mut taken = 0;
+        for first in (0..10_000).step_by(100) {
+            let commits =
+                (first..first + 100).map(|number| client.sink(["total"]).named(&format!("{number}")).commit(1));
+            taken += futures_util::future::join_all(commits).await.iter().flatten().count();
+        }
+        assert_eq!(taken, 8750);
+    });
+    assert_eq!(closed.call(&billing, "POST /v1/sinks/daily/commit", r#"{"wave": 1}"#).0, 200);
+    assert_eq!(closed.call(&kiosk, "POST /v1/sinks/0/commit", r#"{"wave": 1}"#).0, 200);
+}

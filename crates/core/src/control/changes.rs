@@ -154,9 +154,13 @@ impl Leader {
 
     /// With many writers it is one at least. A shard's table is saved like a cell, and no new leader has to read it.
     fn shards_for(&self, cx: &Context, program: &Program) -> usize {
-        let shards_bytes = self.checkpoints.latest.deduplicators.iter().map(|state| state.bytes).sum();
-        let needs_one = cx.settings.ingest_shards.is_none() && self.dedup_table.needs_a_shard(shards_bytes);
-        sharding::shard_count(&cx.settings, program.graph(), program.nodes).max(needs_one.into())
+        sharding::shard_count(&cx.settings, program.graph(), program.nodes).max(self.needs_a_shard(cx).into())
+    }
+
+    fn needs_a_shard(&self, cx: &Context) -> bool {
+        let latest = &self.checkpoints.latest;
+        let shards_bytes = latest.deduplicators.iter().map(|state| state.bytes).sum();
+        cx.settings.ingest_shards.is_none() && self.dedup_table.needs_a_shard(latest.dedup_table.len(), shards_bytes)
     }
 
     pub fn on_prepared(&mut self, cx: &mut Context, job: JobId, bridge: Result<Arc<Bridge>, String>, took_us: Micros) {
@@ -349,8 +353,7 @@ impl Leader {
         let cells = || (0..).zip(&self.placement.assignments);
         let is_unnamed = || self.checkpoints.is_collecting() && self.seeding.wants_wave() && cells().any(lacks_runner);
         let needs_wave = self.changes.is_holding() && (cells().any(hangs) || is_unnamed());
-        let lacks_a_shard =
-            self.shards() == 0 && cx.settings.ingest_shards.is_none() && self.dedup_table.needs_a_shard(0);
+        let lacks_a_shard = self.shards() == 0 && self.needs_a_shard(cx);
         let has_earlier_rules = self.program.graph().rule_set() < RuleSet::NEWEST;
         match &mut self.changes.stage {
             Stage::Idle if has_earlier_rules && cx.mono_us() >= self.changes.rules_due_us => {

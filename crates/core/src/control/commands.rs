@@ -5,7 +5,7 @@ use crate::protocol::Command;
 use crate::protocol::block::LogCommand;
 use crate::protocol::dedup_table::SINKS_MAX;
 use crate::protocol::message::AsOf;
-use crate::types::{Refusal, Wave};
+use crate::types::{Refusal, Wave, is_within_share};
 
 impl Leader {
     /// Gives what `wave` must log. The answer waits until that wave is saved, and with it the present roster.
@@ -24,12 +24,9 @@ impl Leader {
             Command::CommitSink { wave, .. } if wave > self.sequencer.last => {
                 Err(format!("wave {wave} is yet to come: commit a wave that the sink has received"))
             }
-            Command::CommitSink { sink, .. }
-                if self.dedup_table.sinks.len() >= SINKS_MAX && !self.dedup_table.sinks.contains_key(&sink) =>
-            {
-                Err(format!("there are {SINKS_MAX} named sinks, which is the limit: drop one"))
+            Command::CommitSink { sink, wave, holder } => {
+                self.check_room(&sink, holder).map(|()| Some(LogCommand::CommitSink { sink, wave }))
             }
-            Command::CommitSink { sink, wave } => Ok(Some(LogCommand::CommitSink { sink, wave })),
             Command::DropSink { sink } => Ok(Some(LogCommand::DropSink { sink })),
             Command::Drain { node, id } => self.membership.drain(&self.peers, (&node, id), wave).map(|()| None),
             Command::ConfirmLeft { node } if self.membership.is_draining(&node) => {
@@ -40,5 +37,23 @@ impl Leader {
             Command::Vouch { .. } | Command::Recover { .. } => Ok(None),
         };
         outcome.map_err(Refusal::Invalid)
+    }
+
+    fn check_room(&self, sink: &str, holder: Option<String>) -> Result<(), String> {
+        let sinks = &self.dedup_table.sinks;
+        if sinks.contains_key(sink) {
+            return Ok(());
+        }
+        if sinks.len() >= SINKS_MAX {
+            return Err(format!("there are {SINKS_MAX} named sinks, which is the limit: drop one"));
+        }
+        let count =
+            |start: String| sinks.range(start.clone()..).take_while(|(name, _)| name.starts_with(&start)).count();
+        match holder.map(count) {
+            Some(own) if !is_within_share(own + 1, sinks.len() + 1, SINKS_MAX) => {
+                Err(format!("this token's holder has {own} named sinks, which is its share of {SINKS_MAX}: drop one"))
+            }
+            _ => Ok(()),
+        }
     }
 }

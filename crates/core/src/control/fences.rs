@@ -71,7 +71,7 @@ mod tests {
     #[test]
     fn a_fence_stops_the_earlier_commands_of_its_subject_however_many_follow() {
         let drop = |number: usize| Command::DropSink { sink: number.to_string() };
-        let commit = |number: usize| Command::CommitSink { sink: number.to_string(), wave: 1 };
+        let commit = |number: usize| Command::CommitSink { sink: number.to_string(), wave: 1, holder: None };
         let mut fences = Fences::new(5);
         assert!(!fences.pass(&commit(0), 4, 10) && !fences.pass(&commit(0), 10, 10));
         assert!(fences.pass(&commit(0), 5, 10) && fences.pass(&drop(0), 5, 10) && fences.pass(&commit(1), 5, 11));

@@ -94,8 +94,9 @@ impl Leader {
             let peer = peers.get_mut(member.id).expect("it was inserted just now");
             peer.symptoms = tally.symptoms.get(&member.id).copied().unwrap_or_default();
             let is_same_run = last_roster.member(member.id).is_some_and(|last| last.incarnation == member.incarnation);
-            peer.footing =
-                view.as_ref().filter(|_| is_same_run).map(|view| view.footing(member.id)).unwrap_or_default();
+            // One that has not promised is given a moment to answer, but nobody may count on it.
+            let known = view.as_ref().filter(|_| is_same_run && has_promised);
+            peer.footing = known.map(|view| view.footing(member.id)).unwrap_or_default();
             if !has_promised {
                 // One that has not answered the probe either has been silent since that began.
                 let left_us = cx.allow(LAG).saturating_sub(cx.since(campaign.began_us));

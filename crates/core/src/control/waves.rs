@@ -106,7 +106,7 @@ impl Leader {
         }
 
         let Receipt { wave, time_ms, .. } = receipt;
-        self.checkpoints.count(bytes, self.pace.work_us);
+        self.checkpoints.count(bytes, self.pace.work_us + std::mem::take(&mut self.dedup_table.work_us));
         let is_mending = self.checkpoints.latest.wave < quarantine::last_disagreement(&self.dedup_table.quarantines);
         if self.is_change_due(cx) {
             self.hold_waves(cx);

@@ -205,14 +205,15 @@ mod tests {
     use rand::Rng;
     use wavefront_graph::{Graph, GraphSpec, Kinds, Update, Value};
 
-    /// Three signals, each too large to share a part.
+    /// With several signals, each too large to share a part.
     fn keyed_cell() -> (Arc<Program>, Cell) {
-        let reactor = |name| serde_json::json!({"name": name, "kind": "total_by_key", "inputs": ["m"]});
-        let spec = serde_json::json!({"sources": [{"name": "m"}], "reactors": (["a", "b", "c"].map(reactor))});
+        let reactor =
+            |name: usize| serde_json::json!({"name": name.to_string(), "kind": "total_by_key", "inputs": ["m"]});
+        let spec = serde_json::json!({"sources": [{"name": "m"}], "reactors": Vec::from_iter((0..12).map(reactor))});
         let graph = Graph::new(&GraphSpec::from_json(&spec.to_string()).unwrap(), &Kinds::standard()).unwrap();
         let Genesis { program, cells, .. } = Genesis::new(graph, 1).unwrap();
         let progress = Progress::default();
-        let mut cell = Cell::restore(&program, 0, cell_state::open(&cells[0]).unwrap(), &progress).unwrap();
+        let mut cell = Cell::restore(&program, 0, cell_state::open(&cells[0]).unwrap()).unwrap();
         let update = |key| Update { source: SignalId(0), key, value: Value::Int(7), at_ms: None, revision: 0 };
         let batch = program.batch("w", 1, &Vec::from_iter((0..=PART_KEYS_MAX as u64).map(update)));
         let record = shares::deal_batches(&program, 1.into(), batch::entries(&batch.entry).collect());
@@ -220,12 +221,16 @@ mod tests {
         (program, cell)
     }
 
+    fn own(program: &Program) -> impl Iterator<Item = SignalId> {
+        program.graph().ids().filter(|&signal| program.cell_of(signal) == 0)
+    }
+
     /// Over a link that takes a second each way. Gives the values that arrive, and the number of parts that were sent.
     fn fetch(program: &Program, cell: &Cell, mut is_lost: impl FnMut() -> bool) -> (Vec<(SignalId, Value)>, usize) {
         let (mut cx, mut snapshots, mut outlet) = (Context::for_tests(), Snapshots::default(), Outlet::new(1, false));
         let course = Course { term: Default::default(), generation: 0, rewinds: 0 };
         let stream = Stream { course, producer: Producer::Cell(0), consumer: Consumer::Watch(1) };
-        let (me, mut inlet) = (cx.me, Inlet::new(stream, None, Some(program.graph().ids().collect())));
+        let (me, mut inlet) = (cx.me, Inlet::new(stream, None, Some(own(program).collect())));
         let (mut link, mut parts) = (std::collections::VecDeque::from([vec![], vec![], vec![]]), 0);
         inlet.aim(&[me], None);
         while inlet.received().is_none() {
@@ -265,8 +270,9 @@ mod tests {
     #[test]
     fn large_values_are_sent_once_in_parts_and_arrive_whole_whatever_is_lost() {
         let (program, cell) = keyed_cell();
-        let whole = Vec::from_iter(program.graph().ids().map(|signal| (signal, cell.snapshot(signal, None).unwrap())));
-        assert!(fetch(&program, &cell, || false) == (whole.clone(), 3));
+        let whole = Vec::from_iter(own(&program).map(|signal| (signal, cell.snapshot(signal, None).unwrap())));
+        let keyed = own(&program).filter(|&signal| cell.is_keyed(signal)).count();
+        assert!(keyed > 1 && fetch(&program, &cell, || false) == (whole.clone(), keyed), "{keyed}");
         let mut rng = Context::for_tests().rng;
         (0..10).for_each(|_| assert!(fetch(&program, &cell, || rng.random_bool(0.3)).0 == whole));
     }

@@ -65,8 +65,18 @@ impl Node {
         let is_leaving = me.is_some_and(|me| me.draining);
         let (profile, incarnation, code) = (self.cx.profile.clone(), self.cx.incarnation, self.cx.kinds.code_ids());
         let (has_roster, had_roster) = (self.store.roster().is_some(), self.store.lost_tie().is_some());
-        let wall_ms = self.cx.now.wall_ms;
-        Hello { profile, incarnation, code, has_roster, had_roster, is_leaving, is_forwarded: false, wall_ms }
+        let (wall_ms, lost_cluster) = (self.cx.now.wall_ms, self.lost_cluster());
+        Hello {
+            profile,
+            incarnation,
+            code,
+            has_roster,
+            had_roster,
+            lost_cluster,
+            is_leaving,
+            is_forwarded: false,
+            wall_ms,
+        }
     }
 
     pub(super) fn on_hello(&mut self, hello: Hello) {

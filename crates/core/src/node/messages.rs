@@ -20,14 +20,15 @@ impl Node {
         let (is_foreign, is_ahead) = (self.cx.bus.is_foreign(origin), self.cx.bus.is_outgrown_by(origin));
         let is_behind = self.cx.bus.has_outgrown(origin)
             || self.store.lost_tie().is_some_and(|it| it.has_outgrown(origin.cluster, origin.era));
+        let is_not_its_own = origin.cluster != 0 && self.lost_cluster().is_some_and(|own| own != origin.cluster);
         let mut is_unheard = !is_foreign && (is_behind || is_ahead) && entrusted.len() + relayed.len() > 0;
         for message in messages {
             match message {
-                Message::Hello(_) if is_foreign => {
+                Message::Hello(hello) if is_foreign || self.is_stray(&hello) => {
                     let node = format!("the node at {}", self.cx.profile.address);
                     self.cx.send(from, Message::Reject(super::identity::other_cluster(&node)));
                 }
-                Message::Reject(cause) if is_foreign => self.on_other_cluster(from, cause),
+                Message::Reject(cause) if is_foreign || is_not_its_own => self.on_other_cluster(from, cause),
                 Message::Reject(_) => self.on_message(from, message),
                 _ if is_foreign => {}
                 // It learns of the members first, or that it is of a fork.

@@ -6,7 +6,7 @@ use super::message::Answer;
 use super::writers::{Busy, Kept, Writers, has_ended};
 use crate::program::batch::{self, Entry};
 use crate::program::change::Bridge;
-use crate::types::{Receipt, Refusal, Wave};
+use crate::types::{Micros, Receipt, Refusal, Wave};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use wavefront_graph::{SavedState, WaveTime, scoped};
@@ -17,6 +17,8 @@ const WRITERS_MAX: usize = 1_000_000;
 const LEADER_TIMES: usize = 16;
 /// No writer takes less in a saved table.
 const WRITER_BYTES_MIN: usize = 16;
+/// About what it takes to put a writer to rest, and to wake it again.
+const REST_US: Micros = 15;
 pub const SINKS_MAX: usize = 10_000;
 
 #[derive(Clone, Default)]
@@ -26,6 +28,8 @@ pub struct DedupTable {
     pub quarantines: Vec<Quarantine>,
     /// Whether the wave in hand is of format 1, and must let in what it did then.
     has_old_rules: bool,
+    /// What replaying the batches would cost that were let in since this was last taken. It is not stored.
+    pub work_us: Micros,
 }
 
 pub enum Verdict {
@@ -85,14 +89,18 @@ impl DedupTable {
         }
         self.writers.push(entry.writer, place.flatten(), Kept { receipt, digest: entry.digest });
         if !self.has_old_rules {
-            self.writers.thin_out(entry.writer, receipt.time_ms);
+            self.work_us += REST_US * self.writers.thin_out(entry.writer, receipt.time_ms);
         }
         Verdict::New
     }
 
-    /// Whether the writers are too many for the leader, given the bytes of those that shards have.
-    pub fn needs_a_shard(&self, shards_bytes: usize) -> bool {
-        self.writers.len() + shards_bytes / WRITER_BYTES_MIN > LEADER_TIMES * self.writers.busy_max()
+    /// Whether the writers are too many for the leader, given the bytes that it and the shards last saved of them.
+    ///
+    /// Resting writers are slow to replay, so they need frequent checkpoints, and those are of a small table only.
+    pub fn needs_a_shard(&self, own_bytes: usize, shards_bytes: usize) -> bool {
+        let (writers, busy_max) = (self.writers.len(), self.writers.busy_max());
+        let own = if writers > busy_max { writers.max(own_bytes / WRITER_BYTES_MIN) } else { writers };
+        own + shards_bytes / WRITER_BYTES_MIN > LEADER_TIMES * busy_max
     }
 
     /// Answers a batch that cannot be let in. It may have been saved when it could.
@@ -115,7 +123,7 @@ impl DedupTable {
             postcard::take_from_bytes(bytes).map_err(unreadable)?;
         let resting = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose().map_err(unreadable)?;
         let writers = Writers { busy, resting: resting.unwrap_or_default() };
-        Ok(Self { writers, sinks, quarantines, has_old_rules: false })
+        Ok(Self { writers, sinks, quarantines, has_old_rules: false, work_us: 0 })
     }
 
     /// As a deduplicator's state, with the resting writers in chunks.
@@ -222,13 +230,26 @@ mod tests {
         let (mut dedup_table, name) = (DedupTable::default(), |number: u64| format!("job-{number}"));
         let is_new = |table: &mut DedupTable, n| matches!(first_batch(table, &name(n), n), Verdict::New);
         assert!((0..1_050_000).all(|number| is_new(&mut dedup_table, number)));
-        assert!(dedup_table.needs_a_shard(0));
+        assert!(dedup_table.needs_a_shard(0, 0));
 
         let shards = dedup_table.share_out(3);
         dedup_table.absorb(&shards).unwrap();
         for number in (0..1_050_000).step_by(997) {
             let verdict = first_batch(&mut dedup_table, &name(number), 2_000_000);
             assert!(matches!(verdict, Verdict::Repeat(receipt) if receipt.time_ms == number));
+        }
+    }
+
+    #[test]
+    fn writers_that_take_turns_count_as_work_and_get_a_shard_for_their_receipts() {
+        for (writers, is_crowd) in [(100, false), (1000, true)] {
+            let mut dedup_table = DedupTable::new(100);
+            for (seq, name) in (1..=10).flat_map(|seq| (0..writers).map(move |number| (seq, number.to_string()))) {
+                let entry = Entry { writer: name.as_bytes(), seq, digest: seq, runs: &[], whole: &[] };
+                dedup_table.admit(&entry, Receipt { wave: seq, time_ms: seq, index: 0 }, true);
+            }
+            let needs_a_shard = dedup_table.needs_a_shard(dedup_table.encode().len(), 0);
+            assert_eq!((dedup_table.work_us > 100_000, needs_a_shard), (is_crowd, is_crowd));
         }
     }
 

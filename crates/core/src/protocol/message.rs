@@ -278,6 +278,8 @@ pub struct Hello {
     pub has_roster: bool,
     /// Its folder has none, but its anchor says that it was a member.
     pub had_roster: bool,
+    /// The cluster that this was of, if it had other members.
+    pub lost_cluster: Option<u64>,
     /// Its roster says that it is draining. With that disk it never joins again.
     pub is_leaving: bool,
     pub is_forwarded: bool,

@@ -53,6 +53,8 @@ pub enum Command {
     CommitSink {
         sink: String,
         wave: Wave,
+        /// How its name begins, and those of all that count towards the same [share](crate::is_within_share).
+        holder: Option<String>,
     },
     DropSink {
         sink: String,

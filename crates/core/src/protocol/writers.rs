@@ -124,10 +124,11 @@ impl Writers {
         xxh3_64_with_seed(name, seed).checked_rem(self.busy.len() as u64).unwrap_or(0) as usize
     }
 
-    /// Puts some to rest while too many are busy: each time the one of two that wrote less lately.
+    /// Puts some to rest while too many are busy: each time the one of two that wrote less lately. Gives their number.
     #[inline]
-    pub fn thin_out(&mut self, latest: &[u8], time_ms: u64) {
-        for step in 0..self.busy.len().saturating_sub(self.resting.busy_max).min(STEPS) as u64 {
+    pub fn thin_out(&mut self, latest: &[u8], time_ms: u64) -> u64 {
+        let steps = self.busy.len().saturating_sub(self.resting.busy_max).min(STEPS) as u64;
+        for step in 0..steps {
             let drawn = [0, 1].map(|which| self.draw(latest, time_ms << 8 | step << 1 | which));
             let place = drawn.into_iter().min_by_key(|&place| self.busy[place].last_ms()).expect("there are two");
             let (name, writer) = self.busy.swap_remove_index(place).expect("it was drawn from them");
@@ -135,6 +136,7 @@ impl Writers {
             self.resting.table.insert(hash(&name), (end_ms(&name), Arc::unwrap_or_clone(writer)));
             self.resting.sweep(time_ms);
         }
+        steps
     }
 
     /// Takes over writers of which it knows none.

@@ -53,7 +53,7 @@ pub struct Settings {
     /// By default it follows the size of the graph and of the cluster.
     pub ingest_shards: Option<usize>,
     /// How many writers the leader, or a shard, keeps at hand. Others take a few microseconds longer for a batch. With
-    /// 16 times as many writers, a cluster without shards gets one. It is fixed at the founding.
+    /// 16 times as many writers, or fewer that have many receipts, a cluster without shards gets one. It is fixed at the founding.
     pub busy_writers: usize,
     /// A block with this many bytes of batches is cut into pieces for the keepers too. That halves what five nodes
     /// write, and makes the next leader collect the pieces.

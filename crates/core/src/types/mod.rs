@@ -12,6 +12,7 @@ mod receipt;
 pub mod recent;
 pub mod roster;
 pub mod rules;
+mod share;
 mod status;
 mod term;
 pub mod tie;
@@ -26,6 +27,7 @@ pub use ids::*;
 pub(crate) use invariant::{Invariant, holds};
 pub use progress::Progress;
 pub use receipt::*;
+pub use share::is_within_share;
 pub use status::*;
 pub(crate) use term::Term;
 

@@ -7,7 +7,7 @@ pub fn pattern_matches(pattern: &str, name: &str) -> bool {
     Glob::new(pattern).map_or(pattern == name, |glob| glob.matches(name))
 }
 
-pub(super) struct Glob<'a> {
+struct Glob<'a> {
     prefix: &'a str,
     middle: Vec<&'a str>,
     suffix: &'a str,
@@ -29,66 +29,89 @@ impl<'a> Glob<'a> {
             .is_some()
     }
 
-    /// Every name that it matches has all of these.
-    fn pieces(&self) -> impl Iterator<Item = Piece<'a>> {
+    /// In the order in which they are matched.
+    fn pieces(&self) -> impl Iterator<Item = (Place, &'a [u8])> {
         let ends = [(Place::Start, self.prefix), (Place::End, self.suffix)];
         let all = ends.into_iter().chain(self.middle.iter().map(|&part| (Place::Anywhere, part)));
         all.filter(|(_, text)| !text.is_empty()).map(|(place, text)| (place, text.as_bytes()))
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Place {
     Start,
     End,
     Anywhere,
 }
 
-type Piece<'a> = (Place, &'a [u8]);
-
-/// Many patterns, of which a name is tried on only a few: each glob is filed under the piece that fewest others have.
+/// Many patterns, which a name meets all at once. The globs form a tree of their pieces, so what they share is matched
+/// once, and a piece that the name lacks rules out all below it.
 pub struct PatternSet<'a> {
     /// The patterns without a `*`.
     pub(super) names: BTreeSet<&'a str>,
-    pub(super) globs: Vec<(&'a str, Glob<'a>)>,
-    filed: FxHashMap<Piece<'a>, Vec<usize>>,
-    /// Of the pieces that something is filed under.
+    /// Each with the fork at which it ends.
+    pub(super) globs: Vec<(&'a str, usize)>,
+    /// The first is the root.
+    pub(super) forks: Vec<Fork>,
+    branches: FxHashMap<(usize, Place, &'a [u8]), usize>,
+}
+
+#[derive(Default)]
+pub(super) struct Fork {
+    pub ends_a_glob: bool,
+    /// Of the pieces that lead on.
     lengths: Vec<(Place, usize)>,
 }
 
 impl<'a> PatternSet<'a> {
     pub fn new(patterns: &'a [impl AsRef<str>]) -> Self {
         let (globs, names): (BTreeSet<_>, _) = patterns.iter().map(AsRef::as_ref).partition(|it| it.contains('*'));
-        let globs = Vec::from_iter(globs.into_iter().filter_map(|pattern| Some((pattern, Glob::new(pattern)?))));
-        let mut counts = FxHashMap::<Piece, usize>::default();
-        globs.iter().flat_map(|(_, glob)| glob.pieces()).for_each(|piece| *counts.entry(piece).or_default() += 1);
-        let (mut filed, mut lengths) = (FxHashMap::<Piece, Vec<usize>>::default(), BTreeSet::new());
-        for (number, (_, glob)) in globs.iter().enumerate() {
-            let rarest = glob.pieces().min_by_key(|piece| counts[piece]).unwrap_or((Place::Start, b""));
-            filed.entry(rarest).or_default().push(number);
-            lengths.insert((rarest.0, rarest.1.len()));
+        let mut set = Self { names, globs: vec![], forks: vec![Fork::default()], branches: FxHashMap::default() };
+        for (pattern, glob) in globs.into_iter().filter_map(|pattern| Some((pattern, Glob::new(pattern)?))) {
+            let end = glob.pieces().fold(0, |fork, (place, text)| set.branch(fork, place, text));
+            set.forks[end].ends_a_glob = true;
+            set.globs.push((pattern, end));
         }
-        Self { names, globs, filed, lengths: Vec::from_iter(lengths) }
+        set
+    }
+
+    fn branch(&mut self, fork: usize, place: Place, text: &'a [u8]) -> usize {
+        *self.branches.entry((fork, place, text)).or_insert_with(|| {
+            if !self.forks[fork].lengths.contains(&(place, text.len())) {
+                self.forks[fork].lengths.push((place, text.len()));
+            }
+            self.forks.push(Fork::default());
+            self.forks.len() - 1
+        })
     }
 
     /// Whether any of the patterns does.
     pub fn matches(&self, name: &str) -> bool {
-        self.names.contains(name) || self.candidates(name).any(|number| self.globs[number].1.matches(name))
+        let mut matches = self.names.contains(name);
+        self.walk(0, name.as_bytes(), &mut |fork| matches |= self.forks[fork].ends_a_glob);
+        matches
     }
 
-    /// The numbers of the globs that may match.
-    pub(super) fn candidates<'b>(&'b self, name: &'b str) -> impl Iterator<Item = usize> + 'b {
-        let (name, filed): (_, &FxHashMap<Piece<'b>, _>) = (name.as_bytes(), &self.filed);
-        let pieces = self.lengths.iter().filter(move |(_, len)| *len <= name.len()).flat_map(move |&(place, len)| {
-            let last = name.len() - len;
+    /// Visits each fork once that the rest of a name leads to, beginning with this one.
+    pub(super) fn walk(&self, fork: usize, rest: &[u8], visit: &mut impl FnMut(usize)) {
+        visit(fork);
+        let branches: &FxHashMap<(usize, Place, &[u8]), _> = &self.branches;
+        for &(place, len) in self.forks[fork].lengths.iter().filter(|(_, len)| *len <= rest.len()) {
+            let last = rest.len() - len;
             let starts = match place {
                 Place::Start => 0..1,
                 Place::End => last..last + 1,
                 Place::Anywhere => 0..last + 1,
             };
-            starts.map(move |start| (place, &name[start..start + len]))
-        });
-        pieces.filter_map(|piece| filed.get(&piece)).flatten().copied()
+            for start in starts.clone() {
+                let piece = &rest[start..start + len];
+                if let Some(&next) = branches.get(&(fork, place, piece))
+                    && !(starts.start..start).any(|earlier| rest[earlier..].starts_with(piece))
+                {
+                    self.walk(next, if place == Place::End { &rest[..start] } else { &rest[start + len..] }, visit);
+                }
+            }
+        }
     }
 }
 
@@ -98,11 +121,15 @@ mod tests {
 
     #[test]
     fn a_name_is_tried_on_few_of_many_patterns() {
-        for shape in ["m/N/*", "*/N/kwh", "m/*/N/kwh", "*/N/*", "m/*/N/*h", "*"] {
-            let patterns = Vec::from_iter((0..4096).map(|number| shape.replace('N', &number.to_string())));
+        let spelt = |number: usize| format!("{number:012b}").replace('0', "a*").replace('1', "b*");
+        for shape in ["m/N/*", "*/N/kwh", "m/*/N/kwh", "*/N/*", "m/*/N/*h", "*", "*0*S", "m/*S/kwh"] {
+            let fill = |number: usize| shape.replace('N', &number.to_string()).replace('S', &spelt(number));
+            let patterns = Vec::from_iter((0..4096).map(fill));
             let set = PatternSet::new(&patterns);
-            for name in ["m/7/kwh", "m/7/4095/kwh", "other"] {
-                assert!(set.candidates(name).count() <= 2, "{shape} on {name}");
+            for name in ["m/7/kwh", "m/7/4095/kwh", "m/000000012345/kwh", "other"] {
+                let mut forks = 0;
+                set.walk(0, name.as_bytes(), &mut |_| forks += 1);
+                assert!(forks <= 5, "{forks} for {shape} on {name}");
             }
         }
     }

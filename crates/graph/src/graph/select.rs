@@ -28,25 +28,22 @@ impl Graph {
                 None => unmatched = unmatched.or(Some(name)),
             }
         }
-        let mut has_matched = vec![false; patterns.globs.len()];
-        if !has_matched.is_empty() {
+        let (mut has_matched, mut ends) = (vec![false; patterns.forks.len()], vec![]);
+        if !patterns.globs.is_empty() {
             self.each_name(|id, name| {
-                let mut is_selected = false;
-                for place in patterns.candidates(name) {
-                    if !(is_selected && has_matched[place]) && patterns.globs[place].1.matches(name) {
-                        if !is_selected && !is_visible((id, name)) {
-                            return;
-                        }
-                        (is_selected, has_matched[place]) = (true, true);
-                    }
+                ends.clear();
+                patterns.walk(0, name.as_bytes(), &mut |fork| {
+                    ends.extend(patterns.forks[fork].ends_a_glob.then_some(fork))
+                });
+                if !ends.is_empty() && is_visible((id, name)) {
+                    ends.iter().for_each(|&end| has_matched[end] = true);
+                    selected.push(id);
                 }
-                selected.extend(is_selected.then_some(id));
             });
         }
         selected.sort();
         selected.dedup();
-        let globs = patterns.globs.iter().zip(has_matched);
-        (selected, unmatched.or_else(|| globs.filter(|(_, has_matched)| !has_matched).map(|(it, _)| it.0).next()))
+        (selected, unmatched.or_else(|| Some(patterns.globs.iter().find(|&&(_, end)| !has_matched[end])?.0)))
     }
 }
 

@@ -122,6 +122,11 @@ impl Grant {
         if self.admin || name.is_empty() { name } else { format!("{}:{name}", self.holder) }
     }
 
+    /// Whose share of the limits it uses. An admin may use them whole.
+    pub fn sharer(&self) -> Option<&str> {
+        (!self.admin).then_some(&self.holder)
+    }
+
     fn require(&self, is_met: bool, lack: impl FnOnce() -> String) -> Result<(), Denial> {
         if is_met { Ok(()) } else { Err(Denial::Forbidden(format!("the token of {} {}", self.holder, lack()))) }
     }

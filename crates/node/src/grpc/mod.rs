@@ -83,19 +83,19 @@ impl Wavefront for Service {
         let patterns = Patterns::new(take(&mut request.patterns)).map_err(status)?;
         caller.check_read(patterns.iter())?;
         let start = subscription::start(&caller, request.sink.take(), request.after).map_err(status)?;
-        Ok(Response::new(frames::subscribe(self.handle.clone(), patterns, start, request)))
+        Ok(Response::new(frames::subscribe(self.handle.on_behalf_of(&caller), patterns, start, request)))
     }
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::ReadResponse> {
         let (caller, mut request) = open(request);
         let patterns = Patterns::new(take(&mut request.patterns)).map_err(status)?;
         caller.check_read(patterns.iter())?;
-        frames::read(&self.handle, patterns, request).await.map(Response::new).map_err(status)
+        frames::read(&self.handle.on_behalf_of(&caller), patterns, request).await.map(Response::new).map_err(status)
     }
 
     async fn commit_sink(&self, request: Request<proto::CommitSinkRequest>) -> Reply<proto::Done> {
         let (caller, proto::CommitSinkRequest { sink, wave, as_of }) = open(request);
-        self.command(Command::CommitSink { sink: sink_name(&caller, sink).map_err(status)?, wave }, as_of).await
+        self.command(crate::subscription::commit(&caller, sink, wave).map_err(status)?, as_of).await
     }
 
     async fn drop_sink(&self, request: Request<proto::DropSinkRequest>) -> Reply<proto::Done> {

@@ -3,7 +3,7 @@
 use super::{ApiResult, json_response, parse_body, read_body, to_json};
 use crate::access::Caller;
 use crate::serving::in_time;
-use crate::subscription::sink_name;
+use crate::subscription::{commit, sink_name};
 use crate::{Handle, process};
 use axum::Extension;
 use axum::body::Body;
@@ -64,8 +64,7 @@ pub async fn commit_sink(
     body: Body,
 ) -> ApiResult {
     let (as_of, CommitJson { wave }) = (query?.as_of, parse_body(&read_body(body).await?)?);
-    let sink = sink_name(&caller, name?.0)?;
-    done(in_time(handle.command_as_of(Command::CommitSink { sink, wave }, as_of)).await)
+    done(in_time(handle.command_as_of(commit(&caller, name?.0, wave)?, as_of)).await)
 }
 
 pub async fn drop_sink(

@@ -55,7 +55,8 @@ pub async fn read(
     let patterns = Patterns::split(&signals)?;
     caller.check_read(patterns.iter())?;
     let wave = past::wave(&handle, WaveOrTime::either(wave, at)?).await?;
-    let (_, frame) = crate::selecting::read(&handle, patterns, parse_keys(keys)?, wave, None).await?;
+    let (_, frame) =
+        crate::selecting::read(&handle.on_behalf_of(&caller), patterns, parse_keys(keys)?, wave, None).await?;
     let is_long = frame.json.get().is_none() && frame.is_long();
     Ok(shared_json_response(
         aside_if(is_long, move || frame.json.get_or_init(|| frame_json(&frame).into()).clone()).await,
@@ -73,7 +74,8 @@ pub async fn subscribe(
     let patterns = Patterns::split(&signals)?;
     caller.check_read(patterns.iter())?;
     let quiet_ms = if empty { 0 } else { QUIET_MS_MAX };
-    let (mut subscription, _) = handle.subscribe(patterns, parse_keys(keys)?, start, quiet_ms).await?;
+    let (mut subscription, _) =
+        handle.on_behalf_of(&caller).subscribe(patterns, parse_keys(keys)?, start, quiet_ms).await?;
     let first = tokio::time::timeout(FIRST_FRAME_PATIENCE, subscription.next()).await.ok().transpose()?;
 
     let is_event_source = event_source::is_asking(&headers);

@@ -3,6 +3,7 @@
 //! Each thread has a runtime of its own, so no request wakes a second thread. A connection begins on a writers' thread,
 //! and moves with all its tasks when its requests show what it is for.
 
+use super::shares::{Place, Pool};
 use crate::process::{lower_priority, named, spawn_vital};
 use parking_lot::Mutex;
 use std::cell::Cell;
@@ -14,6 +15,7 @@ use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime;
+use tokio::sync::Notify;
 
 /// A node with this many subscriptions gives further ones a low priority. The first few are as urgent as the waves.
 const CROWD: u32 = 256;
@@ -54,17 +56,17 @@ pub struct Lane {
 pub struct Lanes {
     by_use: Mutex<[Vec<Arc<Lane>>; 4]>,
     threads_max: usize,
-    /// The connections that are used only to read or to subscribe, and the most that may be.
-    readers: AtomicUsize,
-    readers_max: usize,
+    /// The connections of holders other than admins, and those that are used only to read or to subscribe.
+    callers: Arc<Pool>,
+    readers: Arc<Pool>,
     seats: AtomicUsize,
 }
 
 impl Lanes {
     /// Each use gets up to `threads_max`.
-    pub fn new(threads_max: usize, readers_max: usize) -> Arc<Self> {
-        let (by_use, readers, seats) = Default::default();
-        Arc::new(Self { by_use, threads_max, readers, readers_max, seats })
+    pub fn new(threads_max: usize, connections_max: usize, readers_max: usize) -> Arc<Self> {
+        let ((by_use, seats), [callers, readers]) = (Default::default(), [connections_max, readers_max].map(Pool::new));
+        Arc::new(Self { by_use, threads_max, callers, readers, seats })
     }
 
     pub fn connections(&self) -> usize {
@@ -96,6 +98,8 @@ impl Lanes {
             lanes: self.clone(),
             number: lane.number.into(),
             place: Mutex::new((None, lane)),
+            shares: Mutex::default(),
+            unseated: Notify::new(),
         })))
     }
 }
@@ -131,6 +135,9 @@ struct SeatState {
     place: Mutex<(Option<Use>, Arc<Lane>)>,
     /// That lane's, which each poll compares with its thread's.
     number: AtomicUsize,
+    /// Among the callers, and among the readers.
+    shares: Mutex<[Option<Place>; 2]>,
+    unseated: Notify,
 }
 
 fn is_reader(purpose: Option<Use>) -> bool {
@@ -139,22 +146,26 @@ fn is_reader(purpose: Option<Use>) -> bool {
 
 impl Drop for SeatState {
     fn drop(&mut self) {
-        self.lanes.readers.fetch_sub(is_reader(self.place.get_mut().0).into(), Relaxed);
         self.lanes.seats.fetch_sub(1, Relaxed);
     }
 }
 
 impl Seat {
-    /// Notes a request. Returns false if it is a reader's, and readers have all the connections that they may.
-    pub fn note(&self, purpose: Option<Use>) -> bool {
-        let SeatState { lanes, place, number } = &*self.0;
-        let mut place = place.lock();
+    /// Notes a request. Returns false if its holder, or readers like it, have all the connections that they may.
+    pub fn note(&self, purpose: Option<Use>, holder: Option<&str>) -> bool {
+        let SeatState { lanes, place, number, shares, unseated } = &*self.0;
+        let (mut place, [caller, reader]) = (place.lock(), &mut *shares.lock());
+        if caller.is_none() && holder.is_some() {
+            *caller = lanes.callers.take(holder);
+            if caller.is_none() {
+                unseated.notify_one();
+                return false;
+            }
+        }
         let Some(new) = purpose.filter(|_| purpose > place.0) else { return true };
-        match (is_reader(place.0), is_reader(purpose)) {
-            (false, true) if lanes.readers.load(Relaxed) >= lanes.readers_max => return false,
-            (false, true) => _ = lanes.readers.fetch_add(1, Relaxed),
-            (true, false) => _ = lanes.readers.fetch_sub(1, Relaxed),
-            _ => {}
+        *reader = if is_reader(purpose) { reader.take().or_else(|| lanes.readers.take(holder)) } else { None };
+        if is_reader(purpose) && reader.is_none() {
+            return false;
         }
         let stays = place.0.is_none() && new == Use::Writes;
         place.0 = purpose;
@@ -163,6 +174,11 @@ impl Seat {
             place.1 = lane;
         }
         true
+    }
+
+    /// Returns once its holder was found to have too many connections.
+    pub async fn unseated(&self) {
+        self.0.unseated.notified().await;
     }
 
     fn is_here(&self) -> bool {
@@ -247,21 +263,33 @@ mod tests {
 
     #[test]
     fn readers_leave_connections_for_writers() {
-        let lanes = Lanes::new(1, 1);
+        let lanes = Lanes::new(1, 9, 1);
         let [first, second] = [(); 2].map(|()| lanes.seat().unwrap());
-        assert!(first.note(Use::of("/v1/read", 0)) && first.note(Use::of("/v1/subscribe", 0)));
-        assert!(!second.note(Use::of("/v1/read", 0)));
-        assert!(second.note(Use::of("/v1/write", 0)) && second.note(Use::of("/v1/read", 0)));
+        assert!(first.note(Use::of("/v1/read", 0), None) && first.note(Use::of("/v1/subscribe", 0), None));
+        assert!(!second.note(Use::of("/v1/read", 0), None));
+        assert!(second.note(Use::of("/v1/write", 0), None) && second.note(Use::of("/v1/read", 0), None));
         drop(first);
-        assert!(lanes.seat().unwrap().note(Use::of("/v1/read", 0)));
+        assert!(lanes.seat().unwrap().note(Use::of("/v1/read", 0), None));
+    }
+
+    #[test]
+    fn one_holder_leaves_connections_for_the_others() {
+        for (path, share) in [("/v1/status", 70), ("/v1/read", 35)] {
+            let lanes = Lanes::new(1, 80, 40);
+            let connect = |holder| Some(lanes.seat().unwrap()).filter(|it| it.note(Use::of(path, 0), Some(holder)));
+            let mut taken = Vec::from_iter((0..80).filter_map(|_| connect("kiosk")));
+            assert!(taken.len() == share && connect("billing").is_some(), "{}", taken.len());
+            taken.pop();
+            assert!(connect("kiosk").is_some());
+        }
     }
 
     #[test]
     fn a_connection_s_tasks_move_with_it() {
-        let (seat, (names, heard)) = (Lanes::new(1, 1).seat().unwrap(), std::sync::mpsc::channel());
+        let (seat, (names, heard)) = (Lanes::new(1, 9, 1).seat().unwrap(), std::sync::mpsc::channel());
         seat.clone().run(Box::pin(async move {
             for purpose in [Use::Reads, Use::Sinks, Use::Reads, Use::Writes] {
-                seat.note(Some(purpose));
+                seat.note(Some(purpose), None);
                 tokio::task::yield_now().await;
                 names.send(std::thread::current().name().unwrap().to_owned()).unwrap();
             }

@@ -15,6 +15,7 @@ mod monitor;
 mod pinning;
 mod routes;
 mod server;
+mod shares;
 mod write;
 
 pub use admin::NodeReport;

@@ -16,10 +16,10 @@ use wavefront_core::Refusal;
 pub struct Routes(Router<Handle>);
 
 impl Routes {
-    /// It refuses every query parameter.
+    /// It refuses every query parameter, unless it is public: links and probes often have some, and change nothing.
     pub fn route(self, path: &str, role: Role, handlers: MethodRouter<Handle>) -> Self {
         let guard = map_request(|request: Request| std::future::ready(refuse_query(request)));
-        self.route_with_query(path, role, handlers.route_layer(guard))
+        self.route_with_query(path, role, if role == Role::Public { handlers } else { handlers.route_layer(guard) })
     }
 
     /// Its handlers parse the query, and refuse the parameters that they do not know.

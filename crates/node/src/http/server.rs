@@ -5,12 +5,13 @@ use super::lanes::{Lanes, Roaming, Seat, Use};
 use super::routes::{deny, refuse};
 use super::{ApiError, pinning, router};
 use crate::Handle;
-use crate::access::Denial;
+use crate::access::{Caller, Denial};
 use crate::process::open_file_limit;
 use axum::Router;
 use axum::extract::Request;
 use axum::http::HeaderValue;
 use axum::http::header::CONNECTION;
+use futures_util::FutureExt;
 use futures_util::future::Either;
 use hyper::rt::Executor;
 use hyper::service::{Service, service_fn};
@@ -43,7 +44,7 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 pub fn serve(listener: std::net::TcpListener, handle: Handle, gate: Gate, threads_max: usize) -> io::Result<()> {
     // The rest of the open files are for peers and the disk.
     let connections_max = CONNECTIONS_MAX.min(open_file_limit() / 4 * 3);
-    let lanes = Lanes::new(threads_max, connections_max - connections_max / 8);
+    let lanes = Lanes::new(threads_max, connections_max, connections_max - connections_max / 8);
     let runtime = lanes.pick(Use::Writes)?.runtime.clone();
     let listener = {
         let _context = runtime.enter();
@@ -125,6 +126,7 @@ async fn converse(
         // So that nothing more is sent once a token is revoked.
         biased;
         () = visit.overstayed() => Err("it has no valid token".into()),
+        () = host.1.unseated().then(|()| tokio::time::sleep(REFUSAL_TIMEOUT)) => Err("its holder has too many".into()),
         outcome = talk => outcome,
     }
 }
@@ -140,7 +142,8 @@ async fn speak_http(
         let purpose = Use::of(request.uri().path(), handle.sinks.load(Relaxed));
         let refusal = pinning::refusal(handle, &request);
         let refusal = refusal.or_else(|| admit(&mut request).err().map(|denial| deny(&request, denial)));
-        match refusal.or_else(|| (!seat.note(purpose)).then(|| turn_away(&request))) {
+        let holder = request.extensions().get::<Caller>().and_then(|caller| caller.sharer());
+        match refusal.or_else(|| (!seat.note(purpose, holder)).then(|| turn_away(&request))) {
             None => Either::Left(router.call(request)),
             Some(refusal) => Either::Right(std::future::ready(Ok(refusal))),
         }
@@ -155,7 +158,7 @@ async fn speak_http(
     builder.serve_connection(TokioIo::new(stream), service).await
 }
 
-/// For a reader that would take a connection which is kept for writers.
+/// For a request that would take a connection which is kept for writers, or for other holders.
 fn turn_away<B>(request: &Request<B>) -> axum::response::Response {
     let mut response = refuse(request, Refusal::Overloaded);
     if request.version() < axum::http::Version::HTTP_2 {

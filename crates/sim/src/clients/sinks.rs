@@ -271,7 +271,7 @@ impl Clients<'_> {
             }
             (Habit::Named, Some(wave)) if self.random.random_ratio(2, 3) => {
                 sink.offered = sink.offered.max(Some(wave));
-                let call = Call::Command(Command::CommitSink { sink: sink.name(), wave });
+                let call = Call::Command(Command::CommitSink { sink: sink.name(), wave, holder: None });
                 let (client, node) = (sink.client, sink.node);
                 self.call(desk, client, node, call, Purpose::Visit(Visit::Commit { sink: index, wave }));
             }

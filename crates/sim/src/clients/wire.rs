@@ -30,7 +30,7 @@ impl Call {
         program: Option<&Arc<Program>>,
         editions: &Editions,
     ) -> Option<(Option<Input>, Option<HubInput>)> {
-        let for_hub = |reading| Some((None, Some(HubInput::Request { id, reading })));
+        let for_hub = |reading| Some((None, Some(HubInput::Request { id, reading, holder: None })));
         let select = |signals: Arc<[SignalId]>| {
             let names = signals.iter().map(|&signal| editions.name(signal).to_string());
             let patterns = names.chain(editions.later_names.iter().cloned()).collect();

@@ -67,6 +67,7 @@ pub(crate) struct Health {
     evict_after: Micros,
     /// The status of the leader that had saved the most when it was asked.
     pub view: Status,
+    pub(super) truth: super::truth::Truth,
     /// Whether more disks were lost than the promises cover.
     pub doomed: bool,
     /// Whether most clocks within reach have been right all along.
@@ -83,6 +84,7 @@ impl Health {
             history: History::default(),
             evict_after: scenario.settings.evict_after_s.saturating_mul(SECOND),
             view: Status::default(),
+            truth: Default::default(),
             doomed: false,
             clocks_trusted: true,
             latest_members: Vec::new(),

@@ -32,7 +32,7 @@ impl HubDriver {
     pub fn turn(&mut self, now: Micros, has_leader: bool, to_node: &mut Vec<Input>) -> Micros {
         for input in self.inbox.drain(..) {
             match input {
-                HubInput::Request { id, reading: Reading::Subscribe { .. } } => _ = self.waiting.insert(id, now),
+                HubInput::Request { id, reading: Reading::Subscribe { .. }, .. } => _ = self.waiting.insert(id, now),
                 HubInput::Cancel(id) => _ = self.waiting.remove(&id),
                 _ => {}
             }

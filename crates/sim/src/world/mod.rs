@@ -14,6 +14,7 @@ mod network;
 mod phases;
 mod process;
 mod targets;
+mod truth;
 
 pub(crate) use health::Health;
 pub(crate) use phases::POLL_INTERVAL;

@@ -207,7 +207,13 @@ impl World<'_> {
         for (_, status) in statuses.iter().filter(|(_, status)| status.leader.as_ref() == Some(&status.name)) {
             self.health.on_leader_status(self.stage.now, status);
         }
+        self.health.truth.look(self.stage.now, &self.machines);
         for (node, status) in &statuses {
+            if self.machines[*node].condition == Condition::default()
+                && let Err(untruth) = self.health.truth.check(self.stage.now, status)
+            {
+                self.stage.violate(Promise::Truthful, format!("the status of n{node} {untruth}"));
+            }
             self.health.on_own_status(*node, status);
             self.ledger.on_quarantines(&status.quarantined);
             if let Err(excess) = self.scenario.bounds.check(&self.scenario.settings, &status.usage) {

@@ -46,6 +46,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     };
     print!("{}", describe(&stall));
+    let members = node.status()?.status.nodes;
+    if let Some(name) = args.except.iter().find(|&name| members.iter().all(|member| member.name != *name)) {
+        bail!("no node is called {name:?}, so nothing was vouched for: `wavefront status` lists their names");
+    }
     match stall.remedy {
         Remedy::None => bail!("bring a majority of the nodes back, or restore a backup"),
         Remedy::AcceptLoss if !args.accept_loss => bail!("to go on nevertheless, add --vouch --accept-loss"),

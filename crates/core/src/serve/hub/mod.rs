@@ -44,6 +44,8 @@ pub enum HubInput {
     Request {
         id: RequestId,
         reading: Reading,
+        /// Whose [share](crate::is_within_share) of the limits it counts towards.
+        holder: Option<Arc<str>>,
     },
     /// The reader is gone, or reads too slowly. The driver drops what still comes for it.
     Cancel(RequestId),
@@ -124,7 +126,7 @@ impl Hub {
 
     pub fn handle(&mut self, input: HubInput) {
         match input {
-            HubInput::Request { id, reading } => self.on_request(id, reading),
+            HubInput::Request { id, reading, holder } => self.on_request(id, reading, holder),
             HubInput::Cancel(id) => self.chores.has_cancelled |= self.readers.close(id).is_some(),
             HubInput::FromNode(ToHub(Notice::Program(program))) => self.on_program(program),
             HubInput::FromNode(ToHub(Notice::Feed(id, reply))) => match self.asked.remove(&id) {
@@ -176,7 +178,7 @@ impl Hub {
         self.last_feed
     }
 
-    fn on_request(&mut self, id: RequestId, reading: Reading) {
+    fn on_request(&mut self, id: RequestId, reading: Reading, holder: Option<Arc<str>>) {
         let (selection, quiet_ms, start, at) = match reading {
             Reading::Read { signals, at } => (signals, None, Start::Snapshot, at),
             Reading::Subscribe { signals, start, quiet_ms } => (signals, Some(quiet_ms), start, None),
@@ -187,7 +189,7 @@ impl Hub {
             Start::Named { sink, at_least } => (at_least, Some(sink)),
         };
         self.program.get_or_insert_with(|| selection.program.clone());
-        let interest = match self.readers.open(id, &selection, quiet_ms.is_none(), sink.clone()) {
+        let interest = match self.readers.open(id, &selection, quiet_ms.is_none(), sink.clone(), holder) {
             Ok(interest) => interest,
             Err(refusal) => return self.outputs.push(HubOutput::Refused { id, refusal }),
         };

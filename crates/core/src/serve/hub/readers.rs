@@ -4,7 +4,7 @@ use super::renumbering::Renumbering;
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::{RequestId, Selection};
-use crate::types::{Invariant, Refusal, holds};
+use crate::types::{Invariant, Refusal, holds, is_within_share};
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
 use wavefront_graph::SignalId;
@@ -17,17 +17,19 @@ const GRAPHS_MAX: usize = 4;
 const KEYS_MAX: usize = 1000;
 
 pub type InterestId = u64;
+type Holder = Option<Arc<str>>;
 
 #[derive(Default)]
 pub struct Readers {
     /// Each with its name, if it is a named sink.
-    open: FxHashMap<RequestId, (InterestId, Option<String>)>,
+    open: FxHashMap<RequestId, (InterestId, Option<String>, Holder)>,
     interests: FxHashMap<InterestId, Interest>,
     ids: FxHashMap<Key, InterestId>,
     last_id: InterestId,
     renumbering: Renumbering,
     /// Of the subscriptions, and of the reads.
     loads: [Load; 2],
+    shares: FxHashMap<(Holder, bool), Load>,
 }
 
 #[derive(Default)]
@@ -50,6 +52,8 @@ struct Key {
 struct Interest {
     key: Key,
     selection: Selection,
+    /// That of its first reader, who is charged for its signals.
+    holder: Holder,
     cells: Option<Arc<[CellId]>>,
     wants_all_keys: Option<bool>,
     readers: usize,
@@ -62,6 +66,7 @@ impl Readers {
         selection: &Selection,
         is_read: bool,
         sink: Option<String>,
+        holder: Holder,
     ) -> Result<InterestId, Refusal> {
         let Selection { program, patterns, signals, keys } = selection;
         if patterns.is_empty() {
@@ -73,35 +78,51 @@ impl Readers {
         let (patterns, first) = (patterns.clone(), signals.first().copied());
         let key =
             Key { is_read, patterns, keys: keys.clone(), graph_id: program.graph_id(), first, signals: signals.len() };
-        let (load, known) = (&mut self.loads[usize::from(is_read)], self.ids.get(&key).copied());
-        let has_room =
-            known.is_some() || load.signals + key.signals <= SIGNALS_MAX + GRAPHS_MAX * program.graph().len();
-        if !has_room || load.readers >= READERS_MAX {
+        let known = self.ids.get(&key).copied();
+        let (added, signals_max) = (known.map_or(key.signals, |_| 0), SIGNALS_MAX + GRAPHS_MAX * program.graph().len());
+        let (load, own) = (&self.loads[usize::from(is_read)], self.shares.get(&(holder.clone(), is_read)));
+        let fits = |part: fn(&Load) -> usize, added, limit| match holder {
+            _ if added == 0 => true,
+            Some(_) => is_within_share(own.map_or(0, part) + added, part(load) + added, limit),
+            None => part(load) + added <= limit,
+        };
+        if !fits(|load| load.readers, 1, READERS_MAX) || !fits(|load| load.signals, added, signals_max) {
             return Err(Refusal::Overloaded);
         }
+        self.count(&holder, is_read, |load| (load.readers, load.signals) = (load.readers + 1, load.signals + added));
         let interest = known.unwrap_or_else(|| {
             self.last_id += 1;
-            load.signals += key.signals;
             self.ids.insert(key.clone(), self.last_id);
             self.last_id
         });
-        let new = || Interest { key, selection: selection.clone(), cells: None, wants_all_keys: None, readers: 0 };
+        let (cells, wants_all_keys, readers) = Default::default();
+        let new =
+            || Interest { key, selection: selection.clone(), holder: holder.clone(), cells, wants_all_keys, readers };
         self.interests.entry(interest).or_insert_with(new).readers += 1;
-        load.readers += 1;
-        self.open.insert(id, (interest, sink));
+        self.open.insert(id, (interest, sink, holder));
         Ok(interest)
+    }
+
+    fn count(&mut self, holder: &Holder, is_read: bool, change: impl Fn(&mut Load)) {
+        let key = (holder.clone(), is_read);
+        let own = self.shares.entry(key.clone()).or_default();
+        [&mut *own, &mut self.loads[usize::from(is_read)]].into_iter().for_each(change);
+        if own.readers + own.signals == 0 {
+            self.shares.remove(&key);
+        }
     }
 
     /// Gives its interest, if it was open.
     pub fn close(&mut self, reader: RequestId) -> Option<InterestId> {
-        let (id, _) = self.open.remove(&reader)?;
+        let (id, _, holder) = self.open.remove(&reader)?;
         let interest = self.interests.get_mut(&id)?;
-        let load = &mut self.loads[usize::from(interest.key.is_read)];
-        (interest.readers, load.readers) = (interest.readers - 1, load.readers - 1);
-        if interest.readers == 0 {
-            load.signals -= interest.key.signals;
-            self.ids.remove(&interest.key);
-            self.interests.remove(&id);
+        interest.readers -= 1;
+        let (is_read, is_last) = (interest.key.is_read, interest.readers == 0);
+        self.count(&holder, is_read, |load| load.readers -= 1);
+        if is_last {
+            let Interest { key, holder, .. } = self.interests.remove(&id)?;
+            self.count(&holder, is_read, |load| load.signals -= key.signals);
+            self.ids.remove(&key);
         }
         Some(id)
     }
@@ -142,6 +163,7 @@ impl Readers {
 
     pub fn invariant(&self) -> Invariant {
         let (interests, loads) = (self.interests.values(), self.loads.iter());
+        holds!(self.shares.values().map(|it| it.readers).sum::<usize>() == self.open.len());
         holds!(self.ids.len() == self.interests.len());
         holds!(interests.clone().map(|it| it.readers).sum::<usize>() == self.open.len());
         holds!(loads.clone().map(|it| it.readers).sum::<usize>() == self.open.len());

@@ -48,11 +48,11 @@ impl Rig {
 
     fn subscribe(&mut self, id: RequestId, signals: &[u64], start: Start) {
         let reading = Reading::Subscribe { signals: self.select(signals), start, quiet_ms: 500 };
-        self.hub.handle(HubInput::Request { id, reading });
+        self.hub.handle(HubInput::Request { id, reading, holder: None });
     }
 
     fn read(&mut self, id: RequestId, signals: Selection) {
-        self.hub.handle(HubInput::Request { id, reading: Reading::Read { signals, at: None } });
+        self.hub.handle(HubInput::Request { id, reading: Reading::Read { signals, at: None }, holder: None });
     }
 
     fn flush(&mut self) {
@@ -209,6 +209,24 @@ fn one_subscription_too_many_is_refused() {
     (0..=65_536).for_each(|id| rig.subscribe(id, &[0], Start::Snapshot));
     rig.run(1);
     assert_eq!(rig.refused, [Refusal::Overloaded]);
+}
+
+#[test]
+fn one_holder_leaves_subscriptions_and_signals_for_the_others() {
+    let narrow = Rig::new().select(&[0]);
+    let wide = |id| Selection::lenient(narrow.program.clone(), ["*".to_owned(), format!("{id}")].into());
+    for (count, select) in [(65_536, &(|_| narrow.clone()) as &dyn Fn(u64) -> Selection), (40, &wide)] {
+        let mut rig = Rig::new();
+        let mut is_let_in = |id, holder: &str| {
+            let reading = Reading::Subscribe { signals: select(id), start: Start::Snapshot, quiet_ms: 500 };
+            rig.hub.handle(HubInput::Request { id, reading, holder: Some(holder.into()) });
+            rig.hub.outputs.drain(..).next().is_none()
+        };
+        let taken = (0..count).filter(|&id| is_let_in(id, "kiosk")).count() as u64;
+        assert!((count / 2..count).contains(&taken) && is_let_in(count, "billing"), "{taken} of {count}");
+        (0..=count).for_each(|id| rig.hub.handle(HubInput::Cancel(id)));
+        rig.flush();
+    }
 }
 
 proptest! {
