@@ -103,6 +103,14 @@ impl MessageBus {
         }
     }
 
+    /// Only a member's address is known to be the one that its node goes by.
+    pub fn send_to_address(&mut self, to: NodeId, message: Message) {
+        if self.net.members.contains(&to) {
+            return self.send(to, message);
+        }
+        self.net.send_lone(to, Bundle { origin: self.origin, messages: vec![message], ..Bundle::default() }.encode());
+    }
+
     pub fn send_by(&mut self, route: Route, to: NodeId, message: Message) {
         // Bulk is not held, so it gains nothing from a relay.
         match self.relay_for(route, to).filter(|_| message.class() != Class::Bulk) {

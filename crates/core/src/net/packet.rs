@@ -37,6 +37,8 @@ pub enum Kind {
         ahead: Vec<NodeId>,
         class: Class,
     },
+    /// Carries a whole message outside any session. It may be lost or overtaken.
+    Lone,
 }
 
 /// Where a segment belongs. One with `total` 0 is a probe: it only shows how many were sent.

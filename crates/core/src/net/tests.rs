@@ -241,3 +241,20 @@ fn a_session_gives_up_on_a_silent_peer_and_goes_on_once_it_is_back() {
     network.run_ms(100);
     assert_eq!((network.texts(), network.nodes[0].is_stalled(id(1))), (vec![&b"fresh"[..]], false));
 }
+
+#[test]
+fn a_message_to_another_name_of_a_peer_leaves_their_session_alone() {
+    let mut network = Network::new(2, broken_between(|_, _| false));
+    network.send(Class::Control, "first", None);
+    // A session that began now would number its segments far above those of the control class.
+    (0..10).for_each(|_| network.send(Class::Live, "other", None));
+    network.run_ms(20);
+    let alias = network.nodes[0].learn("another name");
+    network.nodes[0].send_lone(alias, vec!["hello".into()]);
+    let Network { nodes, under_way, now_us, .. } = &mut network;
+    nodes[0].flush(*now_us, |packet| under_way.push((*now_us, 1, packet.parts.concat().into())));
+    network.send(Class::Control, "second", None);
+    network.run_ms(20);
+    let control = network.received.iter().filter(|(class, _)| *class == Class::Control);
+    assert_eq!(Vec::from_iter(control.map(|(_, bytes)| bytes)), ["first", "hello", "second"]);
+}

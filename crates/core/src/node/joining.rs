@@ -56,7 +56,7 @@ impl Node {
         let members = roster.into_iter().flat_map(|roster| roster.members.choose_multiple(&mut self.cx.rng, 2));
         let contacts: Vec<NodeId> = members.map(|member| member.id).chain(self.join.iter().copied()).collect();
         for node in contacts.into_iter().filter(|&node| node != self.cx.me).collect::<Vec<_>>() {
-            self.cx.send(node, Message::Hello(self.hello()));
+            self.cx.bus.send_to_address(node, Message::Hello(self.hello()));
         }
     }
 

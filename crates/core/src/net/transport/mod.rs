@@ -106,6 +106,11 @@ impl Transport {
         if class == Class::Bulk { &mut self.bulky } else { &mut self.ready }.insert(to);
     }
 
+    /// For an address that may be another name of a peer, which would mix a session under that name into the true one.
+    pub fn send_lone(&mut self, to: NodeId, message: Vec<Bytes>) {
+        self.emit(to, &vec![], Class::Control, self.head(Kind::Lone).before(message));
+    }
+
     /// Gives a message with its sender and class, if the packet completes one.
     pub fn receive(&mut self, mut packet: Bytes, now_us: Micros) -> Result<Option<(NodeId, Class, Bytes)>, Unreadable> {
         let mut via = vec![];
@@ -124,6 +129,7 @@ impl Transport {
                     passed.insert(0, self.me);
                     self.pass_on(passed, ahead, class, vec![body]);
                 }
+                Kind::Lone => return Ok(Some((from, Class::Control, body))),
                 Kind::Ping(sent_us) => self.signal(from, &via, Kind::Pong(sent_us)),
                 Kind::Pong(sent_us) => self.on_pong(from, via, sent_us, now_us),
                 Kind::Seek(peers) => self.on_seek(from, &via, peers, now_us),
