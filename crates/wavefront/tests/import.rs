@@ -591,3 +591,32 @@ fn a_growing_file_undoes_no_correction_by_whichever_parts_and_paths_it_is_import
     import("jobs/../a.csv", "");
     assert_eq!(site.values()["used"], 10 + values.len());
 }
+
+#[test]
+fn only_the_rows_that_were_set_aside_are_sent_again() {
+    let graph = |ahead_ms: u64| {
+        json!({"sources": [{"name": "m", "ahead_ms": ahead_ms}],
+               "reactors": [{"name": "used", "kind": "total", "inputs": ["m"]}]})
+    };
+    let site = Site::of(graph(1000), 1, &[]);
+    site.save("a.csv", "time,m\n2021-01-05 00:00Z,900\n2198-01-01 00:00Z,50")
+        .fails("import a.csv", "1 row was set aside");
+    site.shell.ok("write m 9 --at 2021-01-05T00:00:00Z");
+    site.shell.fails("import a.csv", "line 3: further ahead");
+    assert_eq!(site.values()["used"], 9);
+
+    site.save("patient.json", graph(200 * 365 * 86_400_000).to_string()).ok("apply patient.json");
+    assert!(site.shell.ok("import a.csv").starts_with("imported 1 of 2 rows"));
+    site.shell.ok("write m 5 --at 2198-01-01T00:00:00Z");
+    assert!(site.shell.ok("import a.csv").starts_with("imported 0 of 2 rows"));
+}
+
+#[test]
+fn rows_that_were_set_aside_are_not_forgotten_when_they_leave_the_list() {
+    let site = Site::start(1);
+    site.save("a.csv", "source,time,value\ntx/17,2198-01-01 00:00Z,5").fails("import a.csv", "1 row was set aside");
+    let ahead = (0..1000).map(|key| json!({"source": "tx/17", "key": key, "value": 1, "at_ms": 7_000_000_000_000_u64}));
+    assert_eq!(site.cluster.node(0).try_write(1, ahead.collect()).0, 200);
+    site.shell.fails("import a.csv", "sends the whole file again");
+    site.shell.fails("import a.csv", "line 2: further ahead");
+}

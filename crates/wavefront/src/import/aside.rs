@@ -10,7 +10,7 @@ use wavefront_graph::{Cause, SetAside};
 
 const ROWS_SHOWN_MAX: usize = 5;
 
-/// Its writer has an odd number of batches from before rows are sent until their fate is told, even if a run is killed.
+/// Its writer has an odd number of batches from before rows are sent until no run need answer for them, even if one is killed.
 pub struct Check<'a> {
     client: &'a Client,
     sheet: &'a Sheet<'a>,
@@ -28,9 +28,9 @@ impl<'a> Check<'a> {
         Ok(Self { client, sheet, writer, batches, first_wave, before: Listing::now(client, sheet).await? })
     }
 
-    /// Says which rows do not count, if any. The batches may be from before the run began.
-    pub async fn complaint(&self, batches: &[Saved]) -> Result<Option<String>> {
-        Ok(Listing::now(self.client, self.sheet).await?.complaint(self, batches))
+    /// The batches may be from before the run began.
+    pub async fn findings(&self, batches: &[Saved]) -> Result<Findings> {
+        Ok(Listing::now(self.client, self.sheet).await?.findings(self, batches))
     }
 
     pub async fn end(self) -> Result<()> {
@@ -55,7 +55,7 @@ impl Listing {
         Ok(Self { wave, signals })
     }
 
-    fn complaint(&self, Check { sheet, first_wave, before, .. }: &Check, batches: &[Saved]) -> Option<String> {
+    fn findings(&self, Check { sheet, first_wave, before, .. }: &Check, batches: &[Saved]) -> Findings {
         // Without a receipt, a batch can be told from others' only within the waves of a run that was killed.
         let waves = |batch: &Saved| match batch.waves.clone().into_inner() {
             (first, last) if first < last => *first_wave..=last,
@@ -81,7 +81,7 @@ impl Listing {
                 }
             }
         }
-        let mut causes = BTreeMap::new();
+        let mut rows = BTreeMap::new();
         for (waves, row) in batches.iter().flat_map(|batch| batch.rows.clone().map(|row| (waves(batch), row))) {
             let update = &sheet.updates[row];
             let mut alike = update.at_ms.and_then(|at_ms| listed.get(&at_ms)).into_iter().flatten();
@@ -89,9 +89,49 @@ impl Listing {
                 waves.contains(&reading.wave)
                     && (*is_reactor || *name == sheet.source_of(update) && reading.key == update.key)
             });
-            causes.extend(own.map(|(name, _, reading)| ((sheet.lines[row], row), (name, reading.cause))));
+            rows.extend(own.map(|&(name, _, reading)| {
+                (row, Row { signal: name.clone(), cause: reading.cause, is_earlier: reading.wave <= before.wave })
+            }));
         }
-        let mut complaint = match (causes.len(), unlisted) {
+        Findings { rows, unlisted }
+    }
+}
+
+/// The rows that do not count.
+pub struct Findings {
+    rows: BTreeMap<usize, Row>,
+    /// How many readings have left the lists, and may be rows too.
+    unlisted: u64,
+}
+
+struct Row {
+    signal: String,
+    cause: Cause,
+    /// It was set aside before this run.
+    is_earlier: bool,
+}
+
+impl Findings {
+    pub fn is_whole(&self) -> bool {
+        self.unlisted == 0
+    }
+
+    pub fn has(&self, row: usize) -> bool {
+        self.rows.contains_key(&row)
+    }
+
+    pub fn take_earlier(&mut self) -> Vec<usize> {
+        self.rows.extract_if(.., |_, row| row.is_earlier).map(|(place, _)| place).collect()
+    }
+
+    pub fn add(&mut self, later: Self) {
+        self.rows.extend(later.rows);
+        self.unlisted = self.unlisted.max(later.unlisted);
+    }
+
+    pub fn complaint(&self, sheet: &Sheet) -> Option<String> {
+        let unlisted = self.unlisted;
+        let mut complaint = match (self.rows.len(), unlisted) {
             (0, 0) => return None,
             (0, _) => {
                 format!("up to {unlisted} readings were set aside meanwhile, and the lists are too short to tell whose")
@@ -100,7 +140,9 @@ impl Listing {
             (rows, 0) => format!("{rows} rows were set aside"),
             (rows, _) => format!("{rows} rows were set aside, and up to {unlisted} more that are not listed"),
         };
-        for ((line, _), (name, cause)) in causes.into_iter().take(ROWS_SHOWN_MAX) {
+        let by_line: BTreeMap<_, _> =
+            self.rows.iter().map(|(&place, row)| ((sheet.lines[place], place), row)).collect();
+        for ((line, _), Row { signal: name, cause, .. }) in by_line.into_iter().take(ROWS_SHOWN_MAX) {
             complaint += &match cause {
                 Cause::TooFarAhead => format!("\n  line {line}: further ahead than {name:?} takes; see its `ahead_ms`"),
                 Cause::Forgotten => format!("\n  line {line}: older than what {name:?} remembers"),

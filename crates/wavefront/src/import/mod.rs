@@ -13,6 +13,7 @@ mod nem12;
 mod numbers;
 mod once;
 mod options;
+mod resend;
 mod sheet;
 mod table;
 #[cfg(test)]

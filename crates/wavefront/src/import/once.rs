@@ -11,6 +11,7 @@ use super::aside::Check;
 use super::batches::{BATCH_ROWS_MAX, BATCHES_PER_WRITER, Batches, Saved};
 use super::editions::Editions;
 use super::marks::Marks;
+use super::resend::resend;
 use anyhow::{Result, bail, ensure};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -76,21 +77,27 @@ impl Import<'_> {
         let mut editions = if self.sheet.all_have_identity() { Some(Editions::of(self, first).await?) } else { None };
         let checks = editions.as_ref().map_or_else(|| self.writer("checks"), |editions| editions.writer("checks"));
         let check = Check::begin(self.client, self.sheet, checks).await?;
-        let tally = match &mut editions {
-            Some(editions) => self.send_as_edition(editions, &mut progress).await?,
-            None => self.send_unchanged(&mut progress).await?,
+        let Some(editions) = &mut editions else {
+            let tally = self.send_unchanged(&mut progress).await?;
+            let complaint = check.findings(&tally.batches).await?.complaint(self.sheet);
+            check.end().await?;
+            let Some(complaint) = complaint else { return Ok(tally) };
+            bail!("{complaint}\nTo send those rows again, put them in a file of their own.");
         };
-        let complaint = check.complaint(&tally.batches).await?;
-        if let Some(editions) = editions.as_mut().filter(|_| complaint.is_some()) {
-            // Otherwise the next run would find every batch saved, and send nothing.
-            editions.end().await?;
+        let mut tally = self.send_as_edition(editions, &mut progress).await?;
+        let mut findings = check.findings(&tally.batches).await?;
+        if findings.is_whole() {
+            let resent = resend(self, &editions.series().await?, &check, &mut findings).await?;
+            (tally.new, tally.earlier) = (tally.new + resent, tally.earlier.saturating_sub(resent));
         }
+        let Some(complaint) = findings.complaint(self.sheet) else { return check.end().await.map(|()| tally) };
+        if findings.is_whole() {
+            // The check stays open, in case they leave the lists before then.
+            bail!("{complaint}\nThe next run sends them again.");
+        }
+        editions.end().await?;
         check.end().await?;
-        match (complaint, editions) {
-            (None, _) => Ok(tally),
-            (Some(complaint), None) => bail!("{complaint}\nTo send those rows again, put them in a file of their own."),
-            (Some(complaint), Some(_)) => bail!("{complaint}\nThe next run sends them again."),
-        }
+        bail!("{complaint}\nThe next run sends the whole file again.")
     }
 
     async fn send_unchanged(&self, progress: &mut impl FnMut(usize)) -> Result<Tally> {

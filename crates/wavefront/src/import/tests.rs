@@ -406,3 +406,15 @@ fn a_second_column_for_an_hour_is_only_for_the_day_that_has_it_twice() {
     is_refused(&day("1,2"), UTC, "two columns");
     means("source,time,value\nlive,2026-10-25 02:00,", "--time-zone Europe/Oslo", &["1 gaps"]);
 }
+
+#[test]
+fn a_date_alone_is_the_start_of_its_day_where_the_clocks_change_at_midnight() {
+    for (date, flags, start) in [
+        ("2026-09-06", "--time-zone America/Santiago", "2026-09-06 04:00"),
+        ("2026-09-06", "--time-zone America/Santiago --interval-end 1d", "2026-09-05 04:00"),
+        ("2026-09-07", "--time-zone America/Santiago --interval-end 1d", "2026-09-06 04:00"),
+        ("20261101", "--time-zone America/Havana", "2026-11-01 04:00"),
+    ] {
+        means(&format!("source,date,value\nlive,{date},1"), flags, &[&format!("live 0 1 {start}")]);
+    }
+}

@@ -198,7 +198,11 @@ impl Times {
     fn start_ms(&self, moment: Timestamp) -> Result<u64> {
         reading_ms(match self.interval {
             Some(length) => {
-                moment.to_zoned_datetime(self.zone.clone().unwrap_or(TimeZone::UTC)).checked_sub(length)?.timestamp()
+                let end = moment.to_zoned_datetime(self.zone.clone().unwrap_or(TimeZone::UTC));
+                let start = end.checked_sub(length)?;
+                // Where the clocks skip midnight, a day begins at 01:00, and the day before does not.
+                let is_in_days = length.get_hours() == 0 && SignedDuration::try_from(length).is_err();
+                if is_in_days && end == end.start_of_day()? { start.start_of_day()? } else { start }.timestamp()
             }
             None => moment,
         })
@@ -224,7 +228,12 @@ impl Times {
             (None, Some(name)) => Ok(([self.abbreviated(local, &name.to_uppercase())?; 2], Clock::Showed)),
             (None, None) => {
                 let unknown = "has no time zone: name one, such as --time-zone Europe/Oslo or --time-zone UTC";
-                self.in_zone(local, self.zone.as_ref().context(unknown)?)
+                let zone = self.zone.as_ref().context(unknown)?;
+                match text.contains(':') {
+                    true => self.in_zone(local, zone),
+                    // A day has one beginning, even if its midnight was skipped or came twice.
+                    false => Ok(([zone.to_timestamp(local)?; 2], Clock::Showed)),
+                }
             }
         }
     }
