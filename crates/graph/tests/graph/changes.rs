@@ -125,15 +125,24 @@ fn code_ids_tell_which_programs_can_run_a_graph() {
 #[test]
 fn a_rewired_reactor_runs_whatever_its_inputs_are_called() {
     let sources = (0..10).map(|n| source(&format!("tx/{n}/kw"), ["last", "sum", "sum_by_key"][n % 3]));
-    let reading = |n| {
-        let load = reactor("load", "sum", &[&format!("tx/{n}/kw")], json!({}));
-        standard(&Vec::from_iter(sources.clone().chain([load])))
+    let missed = |rule_set| {
+        let reading = |n| {
+            let load =
+                |k| reactor(&format!("{k}"), "linear", &[&format!("tx/{n}/kw")], json!({"weights": [1], "offset": k}));
+            let signals = Vec::from_iter(sources.clone().chain((0..20).map(load)));
+            Arc::new(graph(&Kinds::standard(), &signals).unwrap().under(rule_set))
+        };
+        let (graphs, mut missed) = (Vec::from_iter((0..10).map(reading)), 0);
+        let mut rig = Rig::of(graphs[0].clone());
+        (0..10).for_each(|n| _ = rig.write(&format!("tx/{n}/kw"), n));
+        for n in (0..10).flat_map(|from| (0..10).flat_map(move |to| [from, to])) {
+            rig.switch_to(graphs[n].clone()).wave(1);
+            missed += (0..20).filter(|k| rig.get(&k.to_string()) != n + k).count();
+        }
+        missed
     };
-    let mut rig = Rig::of(reading(0));
-    (0..10).for_each(|n| _ = rig.write(&format!("tx/{n}/kw"), n));
-    for n in (0..10).flat_map(|from| (0..10).flat_map(move |to| [from, to])) {
-        assert_eq!(rig.switch_to(reading(n)).wave(1).get("load"), n);
-    }
+    assert!(missed(RuleSet::Two) > 0, "the waves of earlier releases keep their values");
+    assert_eq!(missed(RuleSet::Three), 0);
 }
 
 /// Counts its runs with new inputs or params.
