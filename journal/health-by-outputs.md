@@ -16,7 +16,7 @@ evidence. The page, the command line and the alerts each had a verdict of their 
 A node keeps the last that it heard and lets it age. A leader that did not close that wave itself says nothing, so silence, elections and stalls
 all make the figure grow. Reports ride on acknowledgements, so an idle cluster shows about 0.4 s. The limit is the promised 2 s.
 
-It does not see a node whose own links to the cells are broken while the leader's are not. That node's sinks get 503 after 4 s, as before.
+It does not see a node whose own links to the cells are broken while the leader's are not. That node's frames [take a detour](bugs/node-without-links-to-a-cell-may-seem-healthy.md).
 
 **Clients must not follow it.** Both clients pick a node by `ready`. In a stall of one cell every node is unready, and they would have
 left signals that still flow. So the node list of gRPC, and the Python client, go by whether the node is in touch.
