@@ -17,12 +17,12 @@ The Rust client stops at a refused batch, and its caller chooses the next number
 The client cannot do so itself, since later batches that are on their way would then be saved behind the refused one.
 
 **What is left.**
-- A first run by the client of 7880328 left no notes. If it had a refused batch, it must not be repeated from more than 64 back.
+- A first run by the client of 7880328 left no notes. If it left out an invalid batch, it must not be repeated from more than 64 back, and if a denied one, not at all.
 - A token that may write nothing can leave no note.
-- A refused batch, followed at once by an equal one that is saved, is a retry to the client. No client can tell it from two equal rows of which the first was left out.
+- Equal batches, of which one was refused and the next saved: see `python-repeat-missed-two-cases.md`.
 - A killed run's note could arrive after the next run has saved that batch. That takes a paused node and an edit between the two (reasoned, not seen).
 
-**Cost.** A named writer makes three more requests at its start, and two for each batch that it repeats. Each distinct batch that is refused leaves a name in the cluster.
+**Cost.** A named writer makes four more requests at its start, and three for each batch that it repeats. Each distinct batch that is refused leaves a name in the cluster.
 
 **Tests.** The tests of repeats in `clients/python/tests/test_exactly_once.py`, `tests/finds/clients/python_replay_counts_a_batch_twice.py` and
 `python_long_replay_counts_a_batch_twice.py`. One test had a mock call a saved batch invalid, and expected the client to take a number in use for its own.

@@ -187,6 +187,21 @@ def test_a_job_that_is_restarted_at_any_point_counts_each_row_once(start, seed):
     assert total(client) == len(rows) - len(skipped)
 
 
+@pytest.mark.parametrize("later", [2, 70])
+def test_a_repeat_counts_no_more_equal_rows_than_were_saved(start, later):
+    cluster = start(1)
+    client, rows = cluster.connect(), [{"in/a": 1000, "new": 1}] * 3 + [{"in/a": 1}] * later
+    writer = client.writer("gateway")
+    assert outcome(writer.write, rows[0]) is Invalid
+    edit(cluster, "--source", "new")
+    for row in rows[1:]:
+        writer.write(row)
+    for first in (0, 1):
+        writer = client.writer("gateway")
+        told = [outcome(writer.write, row) for row in rows[first:]]
+        assert (told.count(Invalid), writer.next_seq, total(client)) == (1 - first, 3 + later, 2000 + later)
+
+
 def test_forked_workers_get_their_own_answers(client):
     writer, sink, fork = client.writer(), client.sink("total"), multiprocessing.get_context("fork")
     writer.write({"in/a": 1})
@@ -249,7 +264,9 @@ def test_a_token_that_is_narrowed_neither_hides_a_saved_batch_nor_shifts_the_num
     writer = client.writer()
     with losing_answers(client, lambda: True), pytest.raises(Unsettled):
         writer.write({"in/a": 1}, timeout=0)
+    client.writer("job").write({"in/a": 0})
     tokens.pop()
+    assert outcome(client.writer("job").write, {"in/a": 0}) is AlreadySaved
     with pytest.raises(AlreadySaved):
         writer.settle()
     with suppress(Denied):

@@ -33,10 +33,14 @@ class Notes:
     def read(self, seq: int, updates: bytes | None, deadline: float) -> Says:
         return Says(count_saved(self._cluster, self._name(seq, updates), deadline) if seq <= self._left_to else 0)
 
-    def may_stand(self, seq: int, updates: bytes | None, deadline: float) -> bool:
+    def says(self, seq: int, updates: bytes | None, deadline: float) -> Says:
+        """Counts one that this run has begun to write, too."""
         if self._own and (own := self._own.get(self._name(seq, updates))) is not None:
-            return own < Says.WITHDRAWN
-        return Says.NOTHING < self.read(seq, updates, deadline) < Says.WITHDRAWN
+            return max(own, Says.REFUSED)
+        return self.read(seq, updates, deadline)
+
+    def may_stand(self, seq: int, updates: bytes | None, deadline: float) -> bool:
+        return Says.NOTHING < self.says(seq, updates, deadline) < Says.WITHDRAWN
 
     def write(self, seq: int, updates: bytes | None, says: Says, deadline: float) -> None:
         name = self._name(seq, updates)

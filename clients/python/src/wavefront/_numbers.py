@@ -28,6 +28,8 @@ class Numbers:
         """The first number that is not known to be used."""
         self._voids = range(0)
         """The last numbers that were seen to be void."""
+        self._saved_at_last = b""
+        """The last saved batch, if an equal one was refused before it."""
 
     def settle(self, batch: Sending, next_seq: int, deadline: float) -> tuple[Outcome, int]:
         """The batch's outcome, and the `next_seq` after it."""
@@ -45,6 +47,9 @@ class Numbers:
         seq = self._skip_voids(next_seq, notes, deadline)
         is_repeat = seq < self._free and not batch.was_new
         batch.was_new = not is_repeat
+        if self._saved_at_last not in (b"", batch.updates) and seq == self._free:
+            # That was a retry or another row, which only the program knows. If a repeat has one too many, it is here.
+            notes.write(next_seq, self._saved_at_last, Says.REFUSED, deadline)
         answer = send(self._cluster, self.name, seq, batch, deadline)
         if isinstance(answer, Invalid | Denied) and batch.is_in_doubt and seq == self._free:
             # An earlier attempt may be on its way still. The cluster saves only that or an empty batch.
@@ -53,8 +58,8 @@ class Numbers:
                 return self._settle(batch, next_seq, notes, deadline)
             seq, batch.is_in_doubt = seq + 1, False
         # The cluster compares any batch with the saved one, unless the token may not write it.
-        if isinstance(answer, Denied) and seq < self._free and (not is_repeat or self._is_old(seq, deadline)):
-            answer = AlreadySaved("the batch was saved by an earlier attempt, whose answer was lost")
+        if isinstance(answer, Denied) and seq < self._free:
+            answer = AlreadySaved("the batch was saved by an earlier attempt, or by an earlier run")
         if is_repeat and isinstance(answer, AlreadySaved | Rejected):
             match notes.read(next_seq, batch.updates, deadline):
                 case Says.REFUSED:
@@ -63,6 +68,8 @@ class Numbers:
                     return Denied("the batch was denied when it was first sent, and the writer went on"), next_seq
         if isinstance(answer, Receipt | AlreadySaved):
             self._free = max(self._free, seq + 1)
+            if batch.updates != self._saved_at_last:
+                self._saved_at_last = batch.updates if notes.says(next_seq, batch.updates, deadline) else b""
             notes.withdraw(next_seq, batch.updates, deadline)
             return answer, seq + 1
         if isinstance(answer, Invalid | Denied) and seq == self._free and not self._is_drawn:
@@ -84,6 +91,3 @@ class Numbers:
             seq += 1
             self._voids = range(next_seq, seq)
         return seq
-
-    def _is_old(self, used: int, deadline: float) -> bool:
-        return isinstance(send(self._cluster, self.name, used, Sending(EMPTY), deadline), AlreadySaved)

@@ -1,0 +1,40 @@
+"""A named Python job leaves out a refused row and goes on. An equal row follows once the graph has its source, and is saved.
+When the job repeats its batches, the refused row passes for the saved one, and all later rows are one number ahead.
+
+The last row then counts twice if the rows are alike, as a counter's are. Otherwise a saved row gets `Rejected`, as with --short.
+Needs the Python client. With --control the refused row has another value. With --between, a different row is refused between the equal ones.
+"""
+
+# Also: --short
+# Also: --between
+import sys
+
+import wavefront
+from lib import CONTROL, Cluster, run
+
+INPUT = [{"new": 2 if CONTROL else 1}, {"new": 1}] + [{"old": 1}] * (2 if "--short" in sys.argv else 70)
+INPUT[1:1] = [{"missing": 1}] * ("--between" in sys.argv)
+
+
+def job(cluster, after_refusal):
+    writer, refused = wavefront.Client(cluster.http).writer("gateway", next_seq=1), {}
+    for at, row in enumerate(INPUT):
+        try:
+            writer.write(row)
+        except wavefront.AlreadySaved:
+            pass
+        except (wavefront.Invalid, wavefront.Rejected) as error:
+            refused[at] = type(error).__name__
+            if "new" in row:
+                after_refusal()
+    client = wavefront.Client(cluster.http)
+    return {"errors": list(refused.values())} | {name: client.read(name).get(name, int) for name in ("old", "new")}
+
+
+def main():
+    with Cluster({"sources": [{"name": "old", "merge": "sum"}]}) as cluster:
+        first = job(cluster, lambda: cluster.edit({"sources": [{"name": "new", "merge": "sum"}]}))
+        return first, job(cluster, lambda: None)
+
+
+run(main)
