@@ -4,11 +4,13 @@ use super::clock::Clock;
 use crate::context::Context;
 use crate::context::job::Task;
 use crate::log::election::campaign::Clocks;
+use crate::log::store::Store;
 use crate::program::{Genesis, Past, Program};
 use crate::protocol::blob::{BlobRef, Kept, Key};
 use crate::protocol::block::{Blobs, Block, Chunk, Lineage, LogCommand};
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
+use crate::protocol::fragment::Fragment;
 use crate::protocol::sharding;
 use crate::protocol::state::CellState;
 use crate::protocol::view::View;
@@ -16,6 +18,7 @@ use crate::store::Deposits;
 use crate::store::packing::{Limits, PackState};
 use crate::store::quorum::COPIED_BYTES_MAX;
 use crate::types::roster::Roster;
+use crate::types::rules::{Incarnation, continues};
 use crate::types::{NodeId, Term};
 use bytes::Bytes;
 use rand::Rng;
@@ -29,10 +32,13 @@ pub struct Foundation {
     pub(super) clocks: Clocks,
     past: Option<Past>,
     checkpoint: Checkpoint,
+    blobs: Vec<(BlobRef, Vec<Bytes>)>,
     deposits: Deposits,
     unnamed: VecDeque<BlobRef>,
     /// With every member up.
     view: View,
+    /// The log's first blocks, once the blobs are saved.
+    pub(super) blocks: Vec<Block>,
 }
 
 impl Foundation {
@@ -73,22 +79,44 @@ impl Foundation {
         };
         let unnamed = blobs.iter().map(|(blob_ref, _)| blob_ref.clone()).collect();
         let view = View { term, leader: cx.me, up: roster.members.iter().map(|it| it.id).collect(), ..View::default() };
-        Self { program, roster: roster.into(), clocks, past, checkpoint, deposits: Deposits::new(blobs), unnamed, view }
+        let (roster, deposits) = (roster.into(), Deposits::new(blobs.clone()));
+        Self { program, roster, clocks, past, checkpoint, blobs, deposits, unnamed, view, blocks: vec![] }
     }
 
     pub fn on_kept(&mut self, cx: &Context, from: NodeId, kept: Kept) {
         self.deposits.on_kept(cx, from, kept);
     }
 
-    /// Returns whether all blobs are saved.
-    pub fn flush(&mut self, cx: &mut Context) -> bool {
-        let mut room = COPIED_BYTES_MAX.saturating_sub(self.deposits.bytes_under_way());
-        self.deposits.flush(cx, &self.view, &self.roster, &mut room);
-        self.deposits.is_done()
+    /// A run that its anchor has not verified may lack what the last one synced, so all is sent again.
+    pub fn on_hello(&mut self, node: NodeId, incarnation: Incarnation) {
+        let is_new = |&at: &usize| !continues(self.roster.members[at].incarnation, incarnation);
+        if let Some(at) = self.roster.position(node).filter(is_new).filter(|_| !self.is_laid()) {
+            Arc::make_mut(&mut self.roster).members[at].incarnation = incarnation;
+            self.deposits = Deposits::new(self.blobs.clone());
+        }
     }
 
-    /// The log's first blocks. The last holds the whole checkpoint, so whatever is saved after it can be recovered.
-    pub(super) fn blocks(&mut self, cx: &mut Context) -> Vec<Block> {
+    pub fn is_laid(&self) -> bool {
+        !self.blocks.is_empty()
+    }
+
+    /// Returns whether this node may lead. It first syncs the blocks itself, or else it could be stopped when others have
+    /// the roster and nobody has a log.
+    pub fn flush(&mut self, cx: &mut Context, store: &mut Store) -> bool {
+        let mut room = COPIED_BYTES_MAX.saturating_sub(self.deposits.bytes_under_way());
+        self.deposits.flush(cx, &self.view, &self.roster, &mut room);
+        if self.deposits.is_done() && !self.is_laid() {
+            self.blocks = self.first_blocks(cx);
+            store.adopt(cx, self.roster.clone(), self.checkpoint.wave);
+            for (attempt, block) in (0..).zip(&self.blocks) {
+                store.accept(Fragment::whole(block, block.origin), attempt);
+            }
+        }
+        store.synced.roster == self.roster.version
+    }
+
+    /// The last holds the whole checkpoint, so whatever is saved after it can be recovered.
+    fn first_blocks(&mut self, cx: &mut Context) -> Vec<Block> {
         let (clock_ms, checkpoint) = (Clock::first_ms(cx, &self.clocks, &self.roster), &mut self.checkpoint);
         let (first, origin) = (checkpoint.wave, self.roster.version.0);
         checkpoint.time_ms = self.past.as_ref().map_or(clock_ms, |past| past.restart(clock_ms).time_ms);

@@ -47,9 +47,8 @@ struct Estate {
 }
 
 impl Leader {
-    pub fn found(cx: &mut Context, mut foundation: Foundation) -> Self {
-        let blocks = foundation.blocks(cx);
-        let Foundation { program, roster, clocks, .. } = foundation;
+    pub fn found(cx: &mut Context, foundation: Foundation) -> Self {
+        let Foundation { blocks, program, roster, clocks, .. } = foundation;
         let (roster, wave, programs, mut peers) =
             (Roster::clone(&roster), blocks[0].saved, vec![program], Peers::default());
         roster.members.iter().for_each(|member| peers.insert(member.id, member.incarnation, true, cx.mono_us()));
@@ -130,7 +129,7 @@ impl Leader {
         blocks.retain(|block| block.wave > checkpoint);
         let found = Checkpoint::find(checkpoint, &blocks);
         let (mut latest, bookmark) = found.ok_or_else(|| match saved {
-            0 => "a new founding: the first never finished, so nothing was saved; empty the data folders".into(),
+            0 => "the founder, as nothing was saved yet; if its disk is lost, empty the data folders".into(),
             _ => format!("the disks that hold the checkpoint of wave {checkpoint}"),
         })?;
         let program = match programs.into_iter().find(|program| program.epoch() == latest.program.epoch) {

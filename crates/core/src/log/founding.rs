@@ -5,7 +5,8 @@ use super::election::campaign::Clocks;
 use crate::context::Context;
 use crate::program::Genesis;
 use crate::protocol::message::Hello;
-use crate::types::roster::{Member, Role, Roster, Standing};
+use crate::types::roster::{Member, Role, Roster, Standing, minority};
+use crate::types::timeout::BEHIND;
 use crate::types::{Micros, NodeId, Term};
 use rand::Rng;
 use std::collections::BTreeMap;
@@ -14,13 +15,14 @@ pub struct Founding {
     since_us: Micros,
     pub genesis: Genesis,
     members: BTreeMap<NodeId, Member>,
+    heard_us: BTreeMap<NodeId, Micros>,
     clocks: Clocks,
 }
 
 impl Founding {
     pub fn new(cx: &Context, genesis: Genesis, own: Hello) -> Self {
-        let mut founding =
-            Self { since_us: cx.mono_us(), genesis, members: BTreeMap::new(), clocks: Clocks::default() };
+        let (members, heard_us, clocks) = Default::default();
+        let mut founding = Self { since_us: cx.mono_us(), genesis, members, heard_us, clocks };
         founding.members.insert(NodeId::of(&own.profile.address), founder(own));
         founding
     }
@@ -35,6 +37,7 @@ impl Founding {
         }
         // The first cells are placed by distance.
         cx.bus.net.ping(member.id, cx.now.mono_us);
+        self.heard_us.insert(member.id, cx.mono_us());
         self.members.insert(member.id, member);
         Ok(())
     }
@@ -44,13 +47,15 @@ impl Founding {
         hello.has_roster || (hello.had_roster && self.genesis.past.is_none())
     }
 
-    pub fn missing(&self) -> usize {
-        self.genesis.nodes.saturating_sub(self.members.len())
+    /// Runs that have ended could elect nobody, so a majority must have said hello lately.
+    pub fn missing(&self, cx: &Context) -> usize {
+        let silent = self.heard_us.values().filter(|&&heard_us| cx.is_past(heard_us, BEHIND)).count();
+        self.genesis.nodes.saturating_sub(self.members.len()) + silent.saturating_sub(minority(self.genesis.nodes))
     }
 
     /// A founder that has lost its disk must not start afresh. If its cluster lives, it is called while it listens.
     pub fn is_ready(&self, cx: &Context) -> bool {
-        self.missing() == 0 && cx.since(self.since_us) >= LISTEN_US
+        cx.since(self.since_us) >= LISTEN_US && self.genesis.nodes <= self.members.len() && self.missing(cx) == 0
     }
 
     pub fn finish(mut self, cx: &mut Context) -> (Genesis, Roster, Clocks) {

@@ -239,6 +239,16 @@ impl Index {
         self.segments.range(..id).max_by_key(|(_, segment)| segment.last_wave).map(|(&id, _)| id)
     }
 
+    /// Whether there are segments, and none is empty or unreadable.
+    pub fn has_only_records(&self) -> bool {
+        !self.segments.is_empty() && self.segments.values().all(|segment| segment.has_record)
+    }
+
+    /// The last wave that anything on the disk is kept for.
+    pub fn last_wave(&self) -> Wave {
+        self.segments.values().map(|segment| segment.last_wave).max().unwrap_or(0)
+    }
+
     pub fn newest_segment(&self) -> Option<u64> {
         self.segments.iter().rev().find(|(_, segment)| segment.has_record).map(|(&id, _)| id)
     }

@@ -58,6 +58,8 @@ pub struct Store {
     state: Stored,
     cluster: String,
     vouched: bool,
+    /// Until the first append has ended.
+    pub awaits_anchor: bool,
     pub synced: Synced,
     /// What the last append took.
     pub sync_us: Micros,
@@ -81,6 +83,7 @@ impl Store {
         Ok(Self {
             cluster: config.cluster.clone(),
             vouched: false,
+            awaits_anchor: false,
             // What was read may have come from the page cache, so it is written again before it is relied on. But a
             // floor is of a saved checkpoint whatever this disk holds, and a full disk can write nothing without it.
             synced: Synced { floor: state.floor, ..Synced::default() },
@@ -193,6 +196,7 @@ impl Store {
 
     fn is_current(&self) -> bool {
         self.queue.is_empty()
+            && !self.awaits_anchor
             && self.state.blob_index.is_idle()
             && (self.synced.promised, self.synced.roster) == (self.promised(), self.roster_version())
     }
@@ -258,6 +262,7 @@ impl Store {
     /// Gives the attempts that are now synced, each with its term.
     pub fn on_appended(&mut self, cx: &mut Context, outcome: Result<(), DiskError>) -> Vec<(Term, u64)> {
         let Some(Appending { at, since_us, record, acks, synced }) = self.appending.take() else { return vec![] };
+        self.awaits_anchor = false;
         if let Err(error) = outcome {
             self.on_failure(cx, &error.text);
             self.state.blob_index.on_failed();
@@ -269,6 +274,7 @@ impl Store {
             self.shed(cx, error.fault);
             return vec![];
         }
+        self.budget.is_full &= record.fragments.is_empty();
         self.budget.on_synced(cx, at.len, record.fragments.len());
         (self.offset, self.synced) = (at.offset + at.len, synced);
         self.sync_us = cx.since(since_us);
@@ -318,6 +324,11 @@ impl Store {
 
     pub fn has_room(&self, cx: &Context) -> bool {
         !self.failed_within(cx, LASTING_US)
+    }
+
+    /// Whether it has lately had no room for what it was sent.
+    pub fn is_full(&self) -> bool {
+        self.budget.is_full
     }
 
     pub fn usage(&self) -> crate::types::Usage {

@@ -20,7 +20,7 @@ const RAN_BY_ITSELF: &str = "the data folder comes from an old copy of the clust
 pub(super) fn start(
     cx: &mut Context,
     config: &Config,
-    store: &Store,
+    store: &mut Store,
     genesis: Option<Genesis>,
 ) -> Result<(Vec<NodeId>, Option<Genesis>), StartError> {
     let old = store.old_addresses().filter(|&address| *address != *config.profile.address).take(OLD_CONTACTS_MAX);
@@ -34,7 +34,9 @@ pub(super) fn start(
         _ if restores && has_data => return Err(StartError::RestoreOverData),
         Some(roster) => cx.bus.learn_roster(roster),
         None if genesis.is_none() && is_stranded => return Err(StartError::NothingToJoin),
-        None if genesis.is_none() || restores || !store.has_files() => return Ok((join, genesis)),
+        // A founder may count on this run, and only an anchor lets the next one take its place.
+        None if genesis.is_none() => store.anchor_run(),
+        None if restores || !store.has_past() => return Ok((join, genesis)),
         None if is_stranded => return Err(StartError::FoundedBefore),
         None => cx.warn("not_founding", StartError::FoundedBefore.to_string()),
     }
@@ -47,7 +49,7 @@ impl Node {
         let roster = self.store.roster();
         let is_listed =
             roster.and_then(|roster| roster.member(self.cx.me)).is_some_and(|me| me.profile == self.cx.profile);
-        if (is_listed && self.election.has_leader()) || self.cx.mono_us() < self.hello_us {
+        if (is_listed && self.election.has_leader()) || self.cx.mono_us() < self.hello_us || self.store.awaits_anchor {
             return;
         }
         self.hello_us = self.cx.mono_us() + RETRY.base_us;
@@ -89,6 +91,7 @@ impl Node {
             );
             self.cx.warn("not_founding", text);
         }
+        self.foundation.iter_mut().for_each(|foundation| foundation.on_hello(node, hello.incarnation));
         let founded = self.founding.as_ref().map(|founding| &founding.genesis.program);
         let program = founded.or(self.leader.as_ref().map(|leader| leader.program()));
         let program = program.or(self.follower.current().map(|cluster_state| &cluster_state.program));

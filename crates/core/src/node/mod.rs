@@ -72,7 +72,7 @@ impl Node {
     ) -> Result<Self, StartError> {
         let mut cx = Context::new(&config, kinds, now);
         let mut store = Store::new(&mut cx, &config, stored)?;
-        let (join, genesis) = joining::start(&mut cx, &config, &store, genesis)?;
+        let (join, genesis) = joining::start(&mut cx, &config, &mut store, genesis)?;
         let follower = Follower::default();
         let election = Election::new(&mut Voter { cx: &mut cx, store: &mut store, follower: &follower });
         let (founding, leader, gateway, cells, primaries, sinks, inquiries) = Default::default();
@@ -174,7 +174,7 @@ impl Node {
         self.cx.bus.flush(now.mono_us, outputs);
         let wave_us = self.leader.as_ref().map_or(Micros::MAX, |leader| leader.deadline_us(&self.cx));
         self.tick_us
-            .min(self.election.deadline_us())
+            .min(if self.foundation.is_none() { self.election.deadline_us() } else { Micros::MAX })
             .min(wave_us)
             .min(self.cx.bus.deadline_us())
             .min(self.primaries.deadline_us.unwrap_or(Micros::MAX))
@@ -185,7 +185,8 @@ impl Node {
             let founders = founding.finish(&mut self.cx);
             self.foundation = Some(Foundation::new(&mut self.cx, founders).into());
         }
-        if let Some(foundation) = self.foundation.take_if(|foundation| foundation.flush(&mut self.cx)) {
+        if let Some(foundation) = self.foundation.take_if(|foundation| foundation.flush(&mut self.cx, &mut self.store))
+        {
             let leader = Leader::found(&mut self.cx, *foundation);
             self.lead(leader);
         }
@@ -195,7 +196,9 @@ impl Node {
         if !self.cx.bus.local.is_empty() {
             return;
         }
-        self.vote(Election::flush);
+        if self.foundation.is_none() {
+            self.vote(Election::flush);
+        }
         if let Some(cluster_state) = &self.follower.cluster_state {
             self.cells.flush(&mut self.cx, cluster_state);
         }
@@ -278,6 +281,8 @@ impl Node {
             return self.cx.reply(id, Reply::Done);
         }
         if let Some(refusal) = self.cut_off() {
+            let is_write = matches!(request, Request::Write(_) | Request::WriteMany(_));
+            let refusal = if is_write && self.lacks_disks() { Refusal::OutOfDisk } else { refusal };
             return self.cx.reply(id, Reply::Refused(refusal));
         }
         match request {

@@ -2,6 +2,7 @@
 
 use super::{Node, problems, status};
 use crate::log::footing::own_footing;
+use crate::types::roster::Member;
 use crate::types::timeout::PROMISE;
 use crate::types::{Micros, Now, Refusal, Status};
 
@@ -20,13 +21,23 @@ impl Node {
         (!is_useful).then(|| Refusal::Unavailable("this node is not in touch with a leader and a majority".into()))
     }
 
+    /// Whether this node's disk is full, and by the last leader's word too few others work to save a wave.
+    pub(super) fn lacks_disks(&self) -> bool {
+        let failing = self.follower.cluster_state.as_ref().map(|it| &it.view.warnings.failing_disks);
+        let works = |_, member: &Member| member.id != self.cx.me && failing.is_none_or(|it| !it.contains(&member.id));
+        self.store.is_full() && self.store.roster().is_some_and(|roster| roster.spare(works).is_none())
+    }
+
     fn waiting_for(&self, now: Now) -> Option<String> {
         Some(if let Some(founding) = &self.founding {
-            format!("{} more nodes to join before the cluster is founded", founding.missing())
-        } else if self.foundation.is_some() {
-            "the restored state to be saved".into()
+            format!("{} more nodes to join before the cluster is founded", founding.missing(&self.cx))
+        } else if let Some(foundation) = &self.foundation {
+            if foundation.is_laid() { "its disk to take the first wave" } else { "the restored state to be saved" }
+                .into()
         } else if self.store.roster().is_none() {
             "an answer from a leader, through the addresses to join".into()
+        } else if self.lacks_disks() && !self.is_flowing(now) {
+            "room on the disks, most of which are full".into()
         } else if !self.election.has_leader() {
             let candidate = self.election.candidate().and_then(|node| self.store.roster()?.member(node));
             match (&self.election.obstacle, candidate) {

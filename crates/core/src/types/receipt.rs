@@ -16,6 +16,8 @@ pub enum Refusal {
     Overloaded,
     #[error("the cluster is out of memory and saved nothing of this request: add nodes or memory, or drop state")]
     OutOfMemory,
+    #[error("the cluster's disks are full, and it saved nothing of this request: give them more room")]
+    OutOfDisk,
     #[error("this batch was saved too long ago to tell its place, and was not applied again")]
     AlreadySaved,
     #[error("this seq was saved with other updates: number each new batch with the next seq")]

@@ -64,7 +64,9 @@ impl From<Denial> for ApiError {
 
 pub fn status_and_code(refusal: &Refusal) -> (StatusCode, &'static str) {
     match refusal {
-        Refusal::Overloaded | Refusal::OutOfMemory => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+        Refusal::Overloaded | Refusal::OutOfMemory | Refusal::OutOfDisk => {
+            (StatusCode::TOO_MANY_REQUESTS, "overloaded")
+        }
         Refusal::AlreadySaved => (StatusCode::CONFLICT, "already_saved"),
         Refusal::SequenceReused => (StatusCode::CONFLICT, "sequence_reused"),
         Refusal::SequenceGap { .. } => (StatusCode::CONFLICT, "sequence_gap"),

@@ -243,8 +243,9 @@ impl Health {
         self.count(|node| node.member)
     }
 
-    pub fn history_is_owed(&self) -> bool {
-        self.clocks_trusted && !self.history.is_forfeit && !self.history.lacks_room()
+    pub fn history_is_owed(&self, from_ms: u64) -> bool {
+        let had_room = !self.history.lacks_room() && self.history.lacked_room_ms < from_ms;
+        self.clocks_trusted && !self.history.is_forfeit && had_room
     }
 
     /// Whether sinks and nodes may have to wait for history that only an absent member can still have.

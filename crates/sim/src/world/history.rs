@@ -13,6 +13,8 @@ pub(super) struct History {
     lost: BTreeSet<usize>,
     staying_min: usize,
     pub is_forfeit: bool,
+    /// When room last lacked, as Unix time. What went for that does not come back when more nodes join.
+    pub lacked_room_ms: u64,
     /// Those whose disks have been filling, and those of them that have said that they leave history to the others.
     pub crowded: BTreeSet<usize>,
     pub shed: BTreeSet<usize>,

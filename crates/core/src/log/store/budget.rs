@@ -32,6 +32,10 @@ pub(super) struct Budget {
     /// What is older than the latest checkpoint and kept for its blobs. That is state, and not history.
     state_bytes: u64,
     wants_renewal: bool,
+    /// Since it last found no room, it has synced no block.
+    pub is_full: bool,
+    /// The latest checkpoint, and the last wave that the disk kept anything for when it learned of that.
+    ripe: (Wave, Wave),
     crowded_through: Wave,
     doomed_through: Wave,
     /// The last wave that was deleted, and the room at that time.
@@ -107,6 +111,9 @@ impl Store {
                 (Micros::MAX, self.state.index.newest_segment());
             cx.output(Output::Disk(DiskOp::Measure));
         }
+        if self.budget.ripe.0 != self.checkpoint() {
+            self.budget.ripe = (self.checkpoint(), self.state.index.last_wave());
+        }
         let pinned = self.state.index.bytes_after(self.state.floor);
         self.budget.state_bytes = pinned - self.state.index.bytes_after(self.checkpoint());
         self.budget.wants_renewal = self.budget.room.is_some_and(|room| pinned > room / PINNED_PART);
@@ -139,7 +146,7 @@ impl Store {
         let bytes = self.queue_bytes as u64;
         self.budget.refused_bytes = if self.has_room_for(bytes) { 0 } else { bytes };
         if self.budget.refused_bytes > 0 {
-            self.budget.headroom += bytes;
+            (self.budget.headroom, self.budget.is_full) = (self.budget.headroom + bytes, true);
             self.on_failure(cx, "it has no room");
             (self.queue, self.queued_acks, self.queue_bytes) = (vec![], vec![], 0);
             self.state.blob_index.drop_queue();
@@ -169,6 +176,7 @@ impl Store {
         if fault != DiskFault::NoSpace {
             return self.budget.shed_due_us = Some(cx.mono_us() + LASTING_US);
         }
+        self.budget.is_full = true;
         // It may be full in a way that no measure shows.
         let due_us = *self.budget.shed_due_us.get_or_insert(cx.mono_us() + LASTING_US);
         if std::mem::take(&mut self.budget.shedding_helps) || cx.mono_us() >= due_us {
@@ -199,6 +207,7 @@ impl Store {
             dropped_through: self.budget.dropped_through(),
             expired_through: self.state.expired_through,
             wanted_checkpoint: self.budget.wanted_checkpoint,
+            ripe_wave: self.budget.ripe.1,
             wanted_floor: self.state.scrub.wanted_floor,
             wants_renewal: self.budget.wants_renewal,
             is_failing: is_frozen || !self.has_room(cx),

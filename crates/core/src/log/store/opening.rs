@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::log::anchor::Verdict;
 use crate::types::rules::successor;
 use crate::types::tie::Tie;
-use crate::types::{Config, StartError};
+use crate::types::{Config, StartError, Term};
 use rand::Rng;
 
 impl Stored {
@@ -51,8 +51,15 @@ impl Store {
         self.state.acquaintances.iter().flat_map(|old| &old.members).map(|member| &*member.profile.address)
     }
 
-    /// Whether there is a segment, be it empty or unreadable. Call it before the first append.
-    pub fn has_files(&self) -> bool {
-        self.state.segment > 0
+    /// Whether the node may have been a member. Call it before the first append.
+    pub fn has_past(&self) -> bool {
+        let Stored { segment, index, anchors, promised, damage_through, .. } = &self.state;
+        let has_only_waited = index.has_only_records() && *promised == Term::default() && *damage_through == 0;
+        *segment > 0 && !(has_only_waited && anchors.tie.is_none())
+    }
+
+    /// Has a record written, though there is nothing to keep yet.
+    pub fn anchor_run(&mut self) {
+        self.awaits_anchor = true;
     }
 }
