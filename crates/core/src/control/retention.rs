@@ -22,8 +22,6 @@ pub struct Retention {
     counted: Option<RosterVersion>,
     /// What more than a minority say: the waves that they would like to be rid of, and those that they have no room for.
     most: (Wave, Wave),
-    /// From here on, a checkpoint frees the last one on all but a minority.
-    ripe_wave: Wave,
     /// The last wave that no member had enough of, and the last that an earlier leader let go of.
     lost_through: Wave,
     expired_through: Wave,
@@ -69,7 +67,6 @@ impl Retention {
             waves.into_iter().nth_back(minority(roster.members.len())).unwrap_or(0)
         };
         self.most = (most(|disk| disk.crowded_through), most(|disk| disk.dropped_through));
-        self.ripe_wave = most(|disk| disk.ripe_wave);
         self.wants_renewal = self.disks.values().any(|disk| disk.wants_renewal);
         self.failing_disks = self.disks.iter().filter(|(_, disk)| disk.is_failing).map(|(&id, _)| id).collect();
     }
@@ -98,7 +95,7 @@ impl Retention {
         let latest = checkpoints.latest.wave;
         let is_floor_in_the_way = crowded.max(self.lost_through) > checkpoints.floor();
         if self.wanted_floor > checkpoints.floor()
-            || (is_floor_in_the_way || self.wanted_checkpoint > latest) && last > self.ripe_wave.max(latest + WAVES_MIN)
+            || (is_floor_in_the_way || self.wanted_checkpoint > latest) && last > latest + WAVES_MIN
         {
             checkpoints.seal(last);
         }

@@ -3,12 +3,12 @@
 mod budget;
 mod opening;
 mod reads;
-mod refills;
 mod scrub;
 mod stored;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 pub use scrub::CheckSegments;
 pub use stored::Stored;
@@ -25,10 +25,10 @@ use crate::types::{Config, Invariant, Micros, NodeId, StartError, Term, Wave, ho
 use budget::Budget;
 use bytes::Bytes;
 use reads::Reading;
-use refills::{Refills, Turn};
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
+use turns::{Bulk, Refills, Turn};
 
 /// Fragments that wait for the disk. Past this they are dropped, and the node counts as slow.
 const QUEUE_BYTES_MAX: usize = 128 << 20;
@@ -70,6 +70,8 @@ pub struct Store {
     queue_bytes: usize,
     queued_acks: Vec<(Term, u64)>,
     refills: Refills,
+    /// That of the last append.
+    turn: Turn,
     appending: Option<Appending>,
     failed_us: Option<Micros>,
     reads: BTreeMap<u64, Reading>,
@@ -95,6 +97,7 @@ impl Store {
             queue_bytes: 0,
             queued_acks: vec![],
             refills: Refills::default(),
+            turn: Turn::Live,
             appending: None,
             failed_us: None,
             reads: BTreeMap::new(),
@@ -212,10 +215,14 @@ impl Store {
         if self.appending.is_some() || self.failed_within(cx, 2 * TICK_US) {
             return;
         }
-        self.refills.last = self.next_turn(cx);
-        let (fragments, blob_fragments, acks) = match self.refills.last {
-            Turn::Opening => Default::default(),
-            Turn::Old => {
+        self.turn = self.next_turn(cx);
+        let (fragments, blob_fragments, acks) = match self.turn {
+            Turn::Opening(_) => Default::default(),
+            Turn::Bulk(Bulk::State) => {
+                self.queue_bytes -= self.state.blob_index.queued_state_bytes();
+                (vec![], self.state.blob_index.start_append_of_states(), vec![])
+            }
+            Turn::Bulk(Bulk::Old) => {
                 let (fragments, blob_fragments) = self.refills.take();
                 (fragments, blob_fragments, vec![])
             }

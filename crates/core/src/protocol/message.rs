@@ -376,8 +376,6 @@ pub struct DiskReport {
     pub expired_through: Wave,
     /// It has no room for old history before a checkpoint of this wave or a later one.
     pub wanted_checkpoint: Wave,
-    /// No checkpoint before this wave lets it delete the latest, which shares segments with blobs that may yet be named.
-    pub ripe_wave: Wave,
     /// Blobs from before this wave have rotted on it.
     pub wanted_floor: Wave,
     /// So much of it is kept for the latest checkpoint's blobs that those should be renewed sooner.

@@ -103,6 +103,16 @@ impl BlobIndex {
         take(&mut self.queue)
     }
 
+    pub fn queued_state_bytes(&self) -> usize {
+        self.queue.iter().filter(|it| it.key.is_of_state()).map(|it| it.bytes.len()).sum()
+    }
+
+    /// Leaves those of batches in the queue.
+    pub fn start_append_of_states(&mut self) -> Vec<BlobFragment> {
+        self.appending = self.queued.extract_if(.., |owed| owed.key.is_of_state()).collect();
+        self.queue.extract_if(.., |it| it.key.is_of_state()).collect()
+    }
+
     pub fn on_failed(&mut self) {
         self.appending.clear();
     }

@@ -34,8 +34,6 @@ pub(super) struct Budget {
     wants_renewal: bool,
     /// Since it last found no room, it has synced no block.
     pub is_full: bool,
-    /// The latest checkpoint, and the last wave that the disk kept anything for when it learned of that.
-    ripe: (Wave, Wave),
     crowded_through: Wave,
     doomed_through: Wave,
     /// The last wave that was deleted, and the room at that time.
@@ -110,9 +108,6 @@ impl Store {
             (self.budget.measure_due_us, self.budget.measured_segment) =
                 (Micros::MAX, self.state.index.newest_segment());
             cx.output(Output::Disk(DiskOp::Measure));
-        }
-        if self.budget.ripe.0 != self.checkpoint() {
-            self.budget.ripe = (self.checkpoint(), self.state.index.last_wave());
         }
         let pinned = self.state.index.bytes_after(self.state.floor);
         self.budget.state_bytes = pinned - self.state.index.bytes_after(self.checkpoint());
@@ -207,7 +202,6 @@ impl Store {
             dropped_through: self.budget.dropped_through(),
             expired_through: self.state.expired_through,
             wanted_checkpoint: self.budget.wanted_checkpoint,
-            ripe_wave: self.budget.ripe.1,
             wanted_floor: self.state.scrub.wanted_floor,
             wants_renewal: self.budget.wants_renewal,
             is_failing: is_frozen || !self.has_room(cx),

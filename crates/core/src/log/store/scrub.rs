@@ -244,7 +244,7 @@ impl Stored {
         if seal.last_wave > self.checkpoint {
             self.inventory.forget_blobs();
         }
-        let newest = self.tail.last_key_value().map_or(self.checkpoint, |(&wave, _)| wave);
+        let newest = self.newest_wave();
         self.scrub.doubted_through = newest;
         if seal.last_wave > self.floor {
             self.scrub.wanted_floor = newest + 1;

@@ -111,6 +111,10 @@ impl Stored {
         }
     }
 
+    pub(super) fn newest_wave(&self) -> Wave {
+        self.tail.last_key_value().map_or(self.checkpoint, |(&wave, _)| wave)
+    }
+
     pub(super) fn remember(&mut self, fragment: Fragment) {
         if fragment.wave > self.checkpoint {
             let fragments = self.tail.entry(fragment.wave).or_default();

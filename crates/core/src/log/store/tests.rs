@@ -328,3 +328,32 @@ fn refilled_history_can_be_deleted_oldest_first() {
     assert!(machine.bytes() < all * 2 / 3, "{} of {all}", machine.bytes());
     assert_eq!(machine.start(2).1.gap(2500), Some((5001, 5010)));
 }
+
+#[test]
+fn a_replaced_state_is_not_kept_for_batches_that_may_yet_be_named() {
+    let mut machine = Machine { tail_waves: Some(0), ..Machine::default() };
+    let (mut cx, mut store) = machine.start(1);
+    for wave in 1..=10 {
+        for (key, len) in [(Key { until: wave + 500, id: 1 }, 10), (Key::for_state(wave, 1), 100_000)] {
+            let (code, bytes) = (Code { k: 1, n: 1 }, vec![1; len].into());
+            store.accept_blob_fragment(cx.me, BlobFragment { key, code, index: None, bytes }, 0);
+        }
+        machine.write(&mut cx, &mut store, wave);
+    }
+    store.trim(&mut cx, Marks { history: 9, kept: 9, ..Marks::default() });
+    machine.serve(&mut cx, &mut store);
+    assert!(machine.bytes() < 350_000, "{}", machine.bytes());
+    assert_eq!(machine.fetch_blob(&mut cx, &mut store, Key::for_state(10, 1)), Some(1));
+}
+
+#[test]
+fn a_run_that_only_waited_to_join_is_verified_and_has_no_past() {
+    let mut machine = Machine::default();
+    let (mut cx, mut store) = machine.start(1);
+    store.anchor_run();
+    machine.serve(&mut cx, &mut store);
+    assert!(machine.is_verified_as(1) && !machine.start(2).1.has_past());
+    store.promise(Term::default().next(1));
+    machine.serve(&mut cx, &mut store);
+    assert!(machine.start(2).1.has_past());
+}

@@ -1,6 +1,9 @@
-//! Gathers old history for segments of its own. Beside new waves, it could be deleted no sooner than they are.
+//! Decides what shares a segment, since nothing in one can be deleted before all of it can.
+//!
+//! Old history is gathered and kept apart from new waves. A bulk of state is kept apart from the blobs of batches, which
+//! are dated far ahead.
 
-use super::{QUEUE_BYTES_MAX, Store};
+use super::{QUEUE_BYTES_MAX, Store, Stored};
 use crate::context::Context;
 use crate::protocol::blob::BlobFragment;
 use crate::protocol::fragment::Fragment;
@@ -19,7 +22,6 @@ pub(super) struct Refills {
     pub bytes: usize,
     /// When no more is waited for.
     due_us: Micros,
-    pub last: Turn,
 }
 
 /// What a record holds.
@@ -27,9 +29,15 @@ pub(super) struct Refills {
 pub(super) enum Turn {
     #[default]
     Live,
-    /// Nothing. It opens a segment for old history, since each start reads a segment's first record.
-    Opening,
+    /// Nothing. It opens a segment for a bulk, since each start reads a segment's first record.
+    Opening(Bulk),
+    Bulk(Bulk),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Bulk {
     Old,
+    State,
 }
 
 impl Refills {
@@ -72,12 +80,16 @@ impl Store {
     pub(super) fn next_turn(&mut self, cx: &Context) -> Turn {
         let (bytes, bytes_max) = (self.refills.bytes as u64, self.budget.segment_bytes(cx).min(GATHERED_BYTES_MAX));
         let is_due = !self.refills.fragments.is_empty() && (bytes >= bytes_max || cx.mono_us() >= self.refills.due_us);
-        match self.refills.last {
-            Turn::Opening if self.offset > 0 => return Turn::Old,
-            Turn::Old if self.offset > 0 => self.start_segment(),
+        match self.turn {
+            Turn::Opening(bulk) if self.offset > 0 => return Turn::Bulk(bulk),
+            Turn::Bulk(_) if self.offset > 0 => self.start_segment(),
+            Turn::Live if self.has_bulk_of_state(cx) => {
+                self.start_segment();
+                return Turn::Opening(Bulk::State);
+            }
             Turn::Live if is_due && bytes >= bytes_max / 4 && self.has_room_for(bytes) => {
                 self.start_segment();
-                return Turn::Opening;
+                return Turn::Opening(Bulk::Old);
             }
             Turn::Live if is_due => {
                 self.queue_bytes += self.refills.bytes;
@@ -88,5 +100,11 @@ impl Store {
             _ => {}
         }
         Turn::Live
+    }
+
+    fn has_bulk_of_state(&self, cx: &Context) -> bool {
+        let (Stored { blob_index, index, .. }, half) = (&self.state, self.budget.segment_bytes(cx) / 2);
+        let is_bulk = self.queue_bytes as u64 >= half && blob_index.queued_state_bytes() as u64 >= half;
+        is_bulk && index.last_wave() > self.state.newest_wave() && self.has_room_for(self.queue_bytes as u64)
     }
 }
