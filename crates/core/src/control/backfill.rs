@@ -12,9 +12,9 @@ use crate::context::Context;
 use crate::context::blob_cache::{BlobFetch, Lost};
 use crate::context::job::JobId;
 use crate::log::block_fetch::{BlockFetch, FetchState};
-use crate::protocol::fragment::Fragment;
+use crate::protocol::fragment::{Code, Fragment, NAMING_NODES_MAX};
 use crate::protocol::view::View;
-use crate::types::roster::{Member, Role, Roster};
+use crate::types::roster::{Member, Role, Roster, minority};
 use crate::types::rules::holders_needed;
 use crate::types::timeout::{BEHIND, RETRY, TICK_US};
 use crate::types::{Micros, NodeId, Wave};
@@ -56,6 +56,15 @@ enum Step {
 
 fn can_take(cx: &Context, peer: &Peer) -> bool {
     peer.is_up() && cx.since(peer.synced_attempt) < cx.allow(BEHIND)
+}
+
+/// Codes allow for one member that lacks its fragment. With more away, the history is cut again before a node leaves.
+/// Fragments that do not name their blobs cannot tell that it has been, so a large cluster waits for the absent.
+pub fn history_k(roster: &Roster, peers: &Peers) -> Option<usize> {
+    let is_drained = roster.members.iter().any(|member| member.draining && peers.is_up(member.id));
+    let staying = || roster.members.iter().filter(|member| member.is_staying());
+    let k = || staying().filter(|it| peers.is_up(it.id)).count().saturating_sub(minority(staying().count())).max(1);
+    (is_drained && roster.members.len() <= NAMING_NODES_MAX.into()).then(k).filter(|&k| k < roster.k_max())
 }
 
 impl Backfill {
@@ -211,6 +220,7 @@ fn plan(cx: &Context, audience: Audience) -> Plan {
         let peer = peers.get(id).filter(|peer| can_take(cx, peer))?;
         Some(Taker { id, position, is_keeper: keepers.contains(&id), gap: peer.gap })
     });
-    let (code, k_max, positions_since) = (audience.code(cx, usize::MAX), roster.k_max(), roster.positions_since);
-    Plan { takers: takers.collect(), code, k_max, positions_since }
+    let (code, k_max) = (audience.code(cx, usize::MAX), history_k(roster, peers).unwrap_or(roster.k_max()));
+    let code = Code { k: code.k.min(k_max as u16), ..code };
+    Plan { takers: takers.collect(), code, k_max, positions_since: roster.positions_since }
 }

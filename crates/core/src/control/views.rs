@@ -81,6 +81,7 @@ impl Leader {
             resync: if self.checkpoints.latest.wave >= disagreement { disagreement } else { 0 },
             first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
             awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up()),
+            history_k: super::backfill::history_k(roster, &self.peers),
             warnings: Warnings {
                 footings: self.peers.footings(),
                 wrong_clocks: self.clock.wrong.clone(),

@@ -15,8 +15,8 @@ pub use stored::Stored;
 
 use crate::context::{Context, DiskError, DiskOp, DiskRange, Output};
 use crate::protocol::blob::BlobFragment;
-use crate::protocol::block::Lineage;
 use crate::protocol::fragment::Fragment;
+use crate::protocol::view::View;
 use crate::store::BlobIndex;
 use crate::store::record::Record;
 use crate::types::roster::{Incarnation, Roster, RosterVersion, Testimony};
@@ -65,6 +65,7 @@ pub struct Store {
     pub sync_us: Micros,
     /// The first roster in which this run of the node was a voter.
     first_vote: Option<RosterVersion>,
+    history_k: Option<usize>,
     offset: u64,
     queue: Vec<Fragment>,
     queue_bytes: usize,
@@ -92,6 +93,7 @@ impl Store {
             state,
             sync_us: 0,
             first_vote: None,
+            history_k: None,
             offset: 0,
             queue: vec![],
             queue_bytes: 0,
@@ -135,9 +137,8 @@ impl Store {
         self.advance_checkpoint(checkpoint);
         // The roster's voters may have forgotten its term, so whoever believes it must remember for them.
         self.promise(roster.version.0);
-        self.state.index.limit_k(self.roster().filter(|own| own.version > roster.version).unwrap_or(&roster).k_max());
         if self.roster().is_some_and(|own| own.version >= roster.version) {
-            return;
+            return self.limit_k();
         }
         if roster.member(cx.me).is_some_and(|me| me.votes(cx.incarnation)) {
             (self.state.damaged, self.vouched) = (false, false);
@@ -145,6 +146,7 @@ impl Store {
         }
         cx.bus.learn_roster(&roster);
         self.state.identity = Some((self.cluster.clone(), roster));
+        self.limit_k();
     }
 
     /// Whether the disk knows the checkpoint on which this node's vote rests. Until then it may not be vouched for.
@@ -325,8 +327,16 @@ impl Store {
         self.state.index.widest_k
     }
 
-    pub fn follow(&mut self, lineage: &Lineage) {
-        self.state.index.follow(lineage);
+    pub fn follow(&mut self, view: &View) {
+        self.state.index.follow(&view.lineage);
+        self.history_k = view.history_k;
+        self.limit_k();
+    }
+
+    fn limit_k(&mut self) {
+        if let Some(k_max) = self.roster().map(|roster| roster.k_max()) {
+            self.state.index.limit_k(k_max.min(self.history_k.unwrap_or(k_max)));
+        }
     }
 
     pub fn has_room(&self, cx: &Context) -> bool {

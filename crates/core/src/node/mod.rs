@@ -361,7 +361,7 @@ impl Node {
         for &node in old.iter().flat_map(|old| &old.view.up).filter(|&&node| !new.view.is_up(node)) {
             self.cx.bus.net.on_down(node);
         }
-        self.store.follow(&new.view.lineage);
+        self.store.follow(&new.view);
         self.cells.on_cluster_state(&mut self.cx, old, &new);
         self.primaries.on_cluster_state(&self.cx, old, &new);
         self.gateway.on_cluster_state(&mut self.cx, &new);

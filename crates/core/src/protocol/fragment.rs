@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// In a larger cluster so many hold each blob that a few who missed it do not matter.
-const NAMING_NODES_MAX: u16 = 32;
+pub const NAMING_NODES_MAX: u16 = 32;
 
 /// Any `k` of `n` fragments rebuild a block. With `k` = 1 every fragment is the whole block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -40,6 +40,8 @@ pub struct View {
     pub first_checkpoint: Wave,
     /// Whether a member is down that may yet return with history that the others lack.
     pub awaits_absent: bool,
+    /// While a node is drained beside absent ones: the largest `k` with which history counts as held.
+    pub history_k: Option<usize>,
     pub warnings: Warnings,
 }
 

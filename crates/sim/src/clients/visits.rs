@@ -119,7 +119,10 @@ impl Clients<'_> {
             return desk.ledger.on_frame(desk.stage, VISITOR, node, signals.clone(), frame.clone());
         }
         let reply = match &response {
-            Response::Lost | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded)) => return,
+            Response::Lost
+            | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded | Refusal::OutOfDisk)) => {
+                return;
+            }
             Response::Reply(reply) => reply.clone(),
             Response::Frame(_) | Response::Working => return self.on_wrong_answer(desk, &visit, node, &response),
         };
