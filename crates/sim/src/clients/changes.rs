@@ -103,7 +103,10 @@ impl Clients<'_> {
         let (operator, editions) = (&mut self.operator, &self.setup.editions);
         operator.call.take_if(|_| matches!(step, Step::Apply { .. }));
         let reply = match &response {
-            Response::Lost | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded)) => return,
+            Response::Lost
+            | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded | Refusal::OutOfDisk)) => {
+                return;
+            }
             Response::Reply(reply) => reply,
             Response::Frame(_) | Response::Working => unreachable!("only readers get those"),
         };
