@@ -17,8 +17,7 @@ timestamp and content too.
 restored cluster. A topic's id does not change in a restore. That markers move the library's position was read in librdkafka 2.16,
 `rd_kafka_op_handle_std`.
 
-**Cost.** A program that reads the offset from its source must take it modulo 10^14. One replaced partition in 30,000 has the same fingerprint. A
-position more than two offsets past its last record, as after an aborted transaction, has none until the next record.
+**Cost.** A program that reads the offset from its source must take it modulo 10^14. One replaced partition in 10,000 has the same fingerprint.
 
 **Tests.** `crates/connect/src/kafka/partition.rs` and `position.rs`, `aside.rs`,
 `test_another_log_with_the_same_offsets_stops_it_and_the_remedy_counts_nothing`, and in `tests/finds/connectors/`:

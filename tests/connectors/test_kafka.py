@@ -106,7 +106,7 @@ def test_an_offset_without_a_home_or_outside_the_topic_stops_it(lab: Lab) -> Non
     cluster.connect("kafka", set_up).while_running(lambda: cluster.read("m/1") == {"m/1": 110})
 
 
-@pytest.mark.parametrize("stamps", ["rising", "equal", "a few far ahead"])
+@pytest.mark.parametrize("stamps", ["rising", "equal", "a few far ahead", "runs far ahead", "runs a little ahead"])
 def test_a_backlog_counts_whole_though_the_source_remembers_little(lab: Lab, stamps: str) -> None:
     sources = [source | {"merge": "last", "remember": 100} for source in GRAPH["sources"][:8]]
     broker, cluster = Tansu(lab, TOPICS), Cluster(lab, GRAPH | {"sources": sources + GRAPH["sources"][8:]})
@@ -115,7 +115,9 @@ def test_a_backlog_counts_whole_though_the_source_remembers_little(lab: Lab, sta
     def send(numbers: range) -> None:
         for number in numbers:
             is_ahead = stamps == "a few far ahead" and number % 500 == 7
-            stamp = start_ms + (0 if stamps == "equal" else number) + is_ahead * 10**9
+            is_ahead |= stamps.startswith("runs") and number % PARTITIONS == 0 and number % 3000 < 75
+            ahead_ms = 60_000 if stamps == "runs a little ahead" else 10**9
+            stamp = start_ms + (0 if stamps == "equal" else number) + is_ahead * ahead_ms
             payload = json.dumps({"at": start_ms + number, "wh": 1}).encode()
             device.produce("meters", payload, b"1", partition=number % PARTITIONS, timestamp=stamp)
         assert device.flush(PATIENCE_S) == 0

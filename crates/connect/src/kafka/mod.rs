@@ -5,6 +5,7 @@ mod log;
 mod output;
 mod partition;
 mod position;
+mod turns;
 
 pub use input::input;
 pub use output::output;

@@ -1,13 +1,16 @@
 //! One partition's records on their way to the cluster, once the log has proved to be the one that was read before.
 
 use super::position::{Fingerprint, Position};
+use super::turns::{NEIGHBOURS, turns_ms};
 use crate::message::Message;
 use anyhow::{Result, bail, ensure};
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::UNIX_EPOCH;
 
-/// A record's turn is judged by this many, so that a few with wrong timestamps do not hold up those behind them.
-const WINDOW: usize = 16;
+/// Turns are judged by up to this many records, or this size, so that right timestamps outweigh a run of wrong ones.
+const WINDOW: usize = 4096;
+const WINDOW_BYTES: usize = 1 << 20;
 
 pub struct Partition {
     /// The source that holds its position.
@@ -18,32 +21,43 @@ pub struct Partition {
     position: Position,
     /// Of the log: records before this have come, or never will.
     read_to: i64,
-    /// A record that was counted, and must come first.
-    awaited: Option<Fingerprint>,
+    /// Until the log has been read up to the position.
+    check: Option<Check>,
     is_compacted: bool,
     /// Records before this offset take their turns now.
     end: i64,
     empty_to: i64,
     waiting: VecDeque<(i64, Message)>,
+    waiting_bytes: usize,
+    /// Of the first records that wait.
+    turns_ms: VecDeque<i64>,
+}
+
+struct Check {
+    /// The latest record before the position, which must be the one that was counted last.
+    found: Option<Fingerprint>,
+    may_have_expired: bool,
 }
 
 impl Partition {
     pub fn resume(source: String, saved: i64, log: Range<i64>, is_compacted: bool) -> Result<Self> {
         let position = Position::decode(saved).unwrap_or(Position { next: log.start, last: None });
         let Position { next, last } = position;
-        let awaited = last.filter(|last| last.offset >= log.start);
+        let check = Some(Check { found: None, may_have_expired: last.is_none_or(|last| last.offset < log.start) });
         // A bare offset gets its fingerprint from the record before it.
-        let read_to = awaited.map_or((next - 1).max(log.start), |last| last.offset);
+        let read_to = last.map_or(next - 1, |last| last.offset).max(log.start);
         let partition = Self {
             source,
             saved,
             position,
             read_to,
-            awaited,
+            check,
             is_compacted,
             end: log.end,
             empty_to: 0,
             waiting: VecDeque::new(),
+            waiting_bytes: 0,
+            turns_ms: VecDeque::new(),
         };
         ensure!(
             next >= log.start,
@@ -79,11 +93,11 @@ impl Partition {
 
     /// Whether its turn cannot be told before more of it has come.
     pub fn is_behind(&self) -> bool {
-        self.has_room() && self.read_to.max(self.empty_to) < self.end
+        self.turns_ms.is_empty() && self.has_room() && self.read_to.max(self.empty_to) < self.end
     }
 
     pub fn has_room(&self) -> bool {
-        self.waiting.len() < WINDOW
+        self.waiting.len() < if self.waiting_bytes < WINDOW_BYTES { WINDOW } else { 2 * NEIGHBOURS }
     }
 
     pub fn receive(&mut self, offset: i64, record: Message) -> Result<()> {
@@ -91,25 +105,38 @@ impl Partition {
             return Ok(());
         }
         self.pass(offset)?;
-        if offset >= self.position.next {
-            self.waiting.push_back((offset, record));
+        if let Some(check) = &mut self.check {
+            check.found = Some(Fingerprint::of(offset, &record));
         } else {
-            let found = Fingerprint::of(offset, &record);
-            let is_counted = self.awaited.take().is_none_or(|awaited| awaited == found);
-            ensure!(is_counted, self.other_log(&format!("has another record at {offset} than was counted")));
-            self.position.last = Some(found);
+            self.waiting_bytes += record.payload.len();
+            self.waiting.push_back((offset, record));
         }
         self.pass(offset + 1)
     }
 
-    /// No further record will come from before this offset. One that is missing from a compacted log tells nothing.
+    /// No further record will come from before this offset.
     pub fn pass(&mut self, offset: i64) -> Result<()> {
         self.read_to = self.read_to.max(offset);
-        match self.awaited.take_if(|awaited| awaited.offset < self.read_to).filter(|_| !self.is_compacted) {
-            Some(lost) => {
-                bail!(self.other_log(&format!("no longer has the record that was counted at {}", lost.offset)))
+        let check = self.check.take_if(|_| self.read_to >= self.position.next);
+        check.map_or(Ok(()), |check| self.conclude(check))
+    }
+
+    fn conclude(&mut self, Check { found, may_have_expired }: Check) -> Result<()> {
+        let seen = Position { last: found, ..self.position };
+        let Some(counted) = self.position.last.filter(|_| seen.encode().ok() != self.position.encode().ok()) else {
+            self.position = seen;
+            return Ok(());
+        };
+        // Compaction may have taken the record, so there only another one in its very place tells anything.
+        let is_in_its_place = |found: Fingerprint| self.position.is_exact() && found.offset == counted.offset;
+        match found {
+            Some(found) if !self.is_compacted || is_in_its_place(found) => {
+                bail!(self.other_log(&format!("has another record at {} than was counted", found.offset)))
             }
-            None => Ok(()),
+            None if !self.is_compacted && !may_have_expired => {
+                bail!(self.other_log("no longer has the record that was counted last"))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -119,13 +146,21 @@ impl Partition {
     }
 
     /// When its next record was produced, at the latest. None if it has none before its end.
-    pub fn turn_ms(&self) -> Option<i64> {
+    pub fn turn_ms(&mut self) -> Option<i64> {
         self.waiting.front().filter(|(offset, _)| *offset < self.end)?;
-        self.waiting.iter().map(|(_, record)| record.timestamp_ms.unwrap_or(0)).min()
+        if self.turns_ms.is_empty() {
+            let stamps: Vec<_> = self.waiting.iter().map(|(_, record)| record.timestamp_ms.unwrap_or(0)).collect();
+            let now_ms = UNIX_EPOCH.elapsed().map_or(i64::MAX, |since| since.as_millis() as i64);
+            // The later half is judged again, with what follows it.
+            self.turns_ms.extend(&turns_ms(&stamps, now_ms)[..stamps.len().div_ceil(2)]);
+        }
+        self.turns_ms.front().copied()
     }
 
     pub fn take(&mut self) -> Result<Message> {
         let (offset, record) = self.waiting.pop_front().expect("it is this partition's turn");
+        self.turns_ms.pop_front();
+        self.waiting_bytes -= record.payload.len();
         self.position = Position::after(Fingerprint::of(offset, &record));
         self.saved = self.position.encode()?;
         Ok(Message { position: self.saved, ..record })
@@ -186,6 +221,21 @@ mod tests {
             partition.receive(offset, Message::default()).unwrap();
             partition.set_end(1);
             assert!(partition.turn_ms().is_some() && partition.take().is_ok());
+        }
+    }
+
+    #[test]
+    fn the_last_record_is_checked_behind_any_number_of_aborted_ones() {
+        for gap in [0, 1, 2, 3, 4, 15, 16, 300, 5000] {
+            let log = |records: &[&'static str], more| [records, &vec![""; gap], &[more]].concat();
+            let (_, saved) = read(0, 0, &log(&["a", "b"], "")).unwrap();
+            let grown = |records| [log(records, ""), vec!["c"]].concat();
+            for first in [0, 1, 2, gap + 3] {
+                assert_eq!(read(saved, first, &grown(&["a", "b"])).unwrap().0, "c");
+            }
+            for other in [grown(&["a", "x"]), grown(&["a", ""]), grown(&["", ""]), vec!["x"; gap + 9]] {
+                assert!(read(saved, 0, &other).unwrap_err().to_string().contains("made again"), "{gap}");
+            }
         }
     }
 
