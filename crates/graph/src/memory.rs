@@ -5,7 +5,7 @@
 mod readings;
 
 use crate::limits::DUE_LEAD_MS;
-use crate::{Aside, Cause, Change, Result, SetAside, Value};
+use crate::{Aside, Cause, Change, Result, RuleSet, SetAside, Value};
 use readings::Readings;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -26,6 +26,7 @@ pub(crate) struct Rules {
     /// False for a `sum` source, whose updates are events.
     pub has_identity: bool,
     pub ahead_ms: u64,
+    pub rule_set: RuleSet,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -74,7 +75,9 @@ impl Memory {
         if lead_ms > DUE_LEAD_MS.max(rules.ahead_ms) {
             return self.set_aside(reading, Cause::TooFarAhead, rules, wave);
         }
-        if reading.at_ms < self.first_ms {
+        // After the clocks fell, a reading can be both early and forgotten. Its writer must hear of that now.
+        let is_early = lead_ms > DUE_LEAD_MS && rules.has_identity && rules.rule_set > RuleSet::Two;
+        if reading.at_ms < self.first_ms || (is_early && reading.at_ms < self.readings.first_ms(reading.key)) {
             return self.set_aside(reading, Cause::Forgotten, rules, wave);
         }
         if rules.has_identity && self.rare.is_some() {

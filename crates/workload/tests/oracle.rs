@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use wavefront_graph::{Engine, Graph, GraphSpec, Kinds, SignalId, Update, Value};
+use wavefront_graph::{Engine, Graph, GraphSpec, Kinds, SignalId, Update, Value, WaveTime};
 use wavefront_workload::{Dater, Draw, Oracle, Schedule, Shape, Size, adds_a_forgetful_price, mesh, metering};
 
 struct Pair {
@@ -30,8 +30,9 @@ impl Pair {
     }
 
     /// Gives how many signals changed.
-    fn step(&mut self, case: &str, wave: u64, time_ms: u64, updates: &[Update]) -> usize {
-        self.engine.begin(wave, time_ms);
+    fn step(&mut self, case: &str, wave: u64, time: impl Into<WaveTime>, updates: &[Update]) -> usize {
+        let time = time.into();
+        self.engine.begin(wave, time);
         for update in updates {
             let slot = self.engine.slot(update.source).unwrap();
             self.engine.write(slot, update.key, update.value.clone(), update.at_ms, update.revision);
@@ -39,7 +40,7 @@ impl Pair {
         let mut changed = Vec::new();
         self.engine.run(&mut |id, _| changed.push(id));
         changed.sort();
-        let expected = self.oracle.step(wave, time_ms, updates).to_vec();
+        let expected = self.oracle.step(wave, time, updates).to_vec();
         for id in self.graph.ids() {
             let (name, kind) = (self.graph.name(id), self.graph.kind(id));
             assert_eq!(self.engine.value(id), Some(self.oracle.value(id)), "{case}, wave {wave}: {kind} {name}");
@@ -130,6 +131,19 @@ fn they_agree_on_readings_whose_price_is_redefined() {
         }
     };
     play_readings(redefine, |random| random.random_range(-50..100));
+}
+
+#[test]
+fn they_agree_on_readings_while_the_clocks_are_set_back_and_mended() {
+    let next = |time: WaveTime, gap_ms: u64, random: &mut Xoshiro256PlusPlus| {
+        let clock_ms = match random.random_range(0..40) {
+            0 => time.clock_ms() - [1, 200, 3_000, 21_600_000].choose(random).unwrap(),
+            1 => time.time_ms + gap_ms,
+            _ => time.clock_ms() + gap_ms,
+        };
+        time.then(clock_ms.max(time.time_ms + gap_ms / 2), clock_ms)
+    };
+    play_readings_by(next, |_, _| {}, |random| random.random_range(-50..100));
 }
 
 #[test]
@@ -235,23 +249,32 @@ fn play_readings(
     between_waves: impl Fn(&mut Pair, &mut Xoshiro256PlusPlus),
     value: impl Fn(&mut Xoshiro256PlusPlus) -> i64,
 ) {
+    play_readings_by(|time, gap_ms, _| (time.time_ms + gap_ms).into(), between_waves, value);
+}
+
+fn play_readings_by(
+    next_time: impl Fn(WaveTime, u64, &mut Xoshiro256PlusPlus) -> WaveTime,
+    between_waves: impl Fn(&mut Pair, &mut Xoshiro256PlusPlus),
+    value: impl Fn(&mut Xoshiro256PlusPlus) -> i64,
+) {
     let (mut set_aside, mut changes) = (0, 0);
     for seed in 0..400 {
         let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
         let mut pair = Pair::new(&metering(random.random_range(1..40), Size { seed, ..Size::default() }).graph);
-        let (mut dater, mut time_ms, sources) = (Dater::default(), 1_800_000_000_000, pair.graph.source_count() as u32);
+        let (mut dater, sources) = (Dater::default(), pair.graph.source_count() as u32);
+        let mut time = WaveTime::from(1_800_000_000_000);
         let (share, gap_ms_max) = ([1.0, 0.9, 0.3][seed as usize % 3], [3, 300, 3_000, 100_000][seed as usize % 4]);
         for wave in 1..150 {
             between_waves(&mut pair, random);
-            time_ms += random.random_range(0..gap_ms_max);
+            time = next_time(time, random.random_range(0..gap_ms_max), random);
             let mut updates = vec![];
             for _ in 0..random.random_range(0..6) {
                 let (source, key) = (SignalId(random.random_range(0..sources)), random.random_range(0..2));
                 let mut update = Draw { source, key, value: value(random) }.to_update(&pair.graph);
-                dater.date(&pair.graph, &mut update, share, time_ms, random);
+                dater.date(&pair.graph, &mut update, share, time.clock_ms(), random);
                 updates.push(update);
             }
-            changes += pair.step(&format!("seed {seed}"), wave, time_ms, &updates);
+            changes += pair.step(&format!("seed {seed}"), wave, time, &updates);
         }
         set_aside += (0..sources).map(|source| pair.oracle.set_aside(SignalId(source))).sum::<u64>();
     }

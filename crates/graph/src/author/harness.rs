@@ -61,7 +61,7 @@ impl Fed {
     }
 
     fn take_updates(&mut self, wave: u64, time: WaveTime) -> Vec<Change<Value>> {
-        let rules = Rules { remember: limits::readings_remembered(1), has_identity: true, ahead_ms: 0 };
+        let rules = Rules { remember: limits::readings_remembered(1), has_identity: true, ..Rules::default() };
         let mut changes = Vec::new();
         for update in std::mem::take(&mut self.updates) {
             let Reading { value, key, at_ms } = update.clone();

@@ -262,7 +262,7 @@ impl Graph {
 
     pub(crate) fn rules(&self, source: SignalId) -> Rules {
         let (has_identity, ahead_ms) = (self.merge(source) != Merge::Sum, self.options(source).ahead_ms);
-        Rules { remember: self.remember(source), has_identity, ahead_ms }
+        Rules { remember: self.remember(source), has_identity, ahead_ms, rule_set: self.rule_set() }
     }
 
     /// See [`Wave::room`](crate::Wave::room).

@@ -23,6 +23,10 @@ pub struct Peak<N: Number = i64> {
     ranks: Table<(u64, u64), (u32, N)>,
     /// Format 2 did not save it.
     ranked_ms: Option<u64>,
+    /// The times of the open readings that have yet to expire.
+    expiring: Table<u64, ()>,
+    /// What the clocks showed in the last run.
+    clock_ms: u64,
 }
 
 /// The updates that no later one has matched.
@@ -54,7 +58,19 @@ impl<N: Number> Reactor for Peak<N> {
         let (params, is_old) = (wave.params(), wave.rule_set() == RuleSet::Two);
         let span = Span::new(params.ms.unwrap_or(u64::MAX), wave);
         let ranked_ms = self.ranked_ms.replace(span.dated_from_ms());
-        self.rank_again(span.dated_from_ms()..ranked_ms.unwrap_or(if wave.inputs_are_new() { u64::MAX } else { 0 }));
+        if !is_old && std::mem::replace(&mut self.clock_ms, span.date_ms) > span.date_ms {
+            self.forget_before(ranked_ms.unwrap_or(0));
+        }
+        let revived = span.dated_from_ms()..ranked_ms.unwrap_or(if wave.inputs_are_new() { u64::MAX } else { 0 });
+        self.rank_again(revived.clone());
+        let sees_each_expire = !is_old && params.ms.is_some();
+        if !sees_each_expire {
+            self.expiring = Table::default();
+        } else if self.expiring.is_empty() && !self.ranks.is_empty() {
+            self.await_expiry(span.dated_from_ms()..u64::MAX);
+        } else {
+            self.await_expiry(revived);
+        }
         let mut finals = BTreeMap::new();
         for input in inputs.changed() {
             for change in input.changes() {
@@ -62,7 +78,11 @@ impl<N: Number> Reactor for Peak<N> {
                     Change { at_ms, final_ms, .. } if final_ms < u64::MAX => {
                         let series = (name_hash(input.name()), change.meter());
                         finals.insert(series, final_ms);
-                        self.revise(series, at_ms.unwrap_or(span.date_ms), change);
+                        let at_ms = at_ms.unwrap_or(span.date_ms);
+                        self.revise(series, at_ms, change);
+                        if sees_each_expire {
+                            self.expiring.insert(at_ms, ());
+                        }
                     }
                     Change { at_ms: Some(at_ms), new: Some(new), .. } if !is_old => self.dated.settle(at_ms, new),
                     Change { at_ms, new, .. } => {
@@ -88,6 +108,9 @@ impl<N: Number> Reactor for Peak<N> {
         while self.ranks.first_key().is_some_and(|(_, age)| !age < span.dated_from_ms()) {
             self.ranks.pop_first();
         }
+        while self.expiring.first_key().is_some_and(|at_ms| at_ms < span.dated_from_ms()) {
+            self.expiring.pop_first();
+        }
         let open = self.ranks.first().map(|((_, age), (_, value))| (!age, value));
         let highest =
             |peaks: &[Option<(u64, N)>]| peaks.iter().flatten().copied().min_by_key(|&(at_ms, it)| rank(at_ms, it));
@@ -98,7 +121,10 @@ impl<N: Number> Reactor for Peak<N> {
         if params.ms.is_some() {
             let times = |peaks: [Option<(u64, N)>; 2]| peaks.into_iter().flatten().map(|(at_ms, _)| at_ms).min();
             let [undated, dated] = [undated, dated].map(|own| own.filter(|_| own == peak));
-            span.wake(times([undated, dropped[0]]), times([dated, dropped[1]]), wave);
+            // Also for a reading that is not the peak: once the clocks have fallen, nothing tells that it had expired.
+            let hidden = [self.expiring.first_key(), times([self.dated.list.front().copied(), self.dated.dropped])];
+            let oldest = hidden.into_iter().flatten().filter(|_| sees_each_expire).chain(times([dated, dropped[1]]));
+            span.wake(times([undated, dropped[0]]), oldest.min(), wave);
         }
         inputs.check()?;
         if dropped.iter().any(Option::is_some) {
@@ -143,7 +169,26 @@ impl<N: Number> Candidates<N> {
 }
 
 impl<N: Number> Peak<N> {
-    /// Counts the open readings of these times anew, which had expired by a shorter `ms` or by clocks that were ahead.
+    /// Drops the open readings that had expired before the clocks fell, as the final ones have been.
+    fn forget_before(&mut self, from_ms: u64) {
+        for readings in self.open.values_mut() {
+            while readings.first_key().is_some_and(|(at_ms, _)| at_ms < from_ms)
+                && let Some(((at_ms, _), value)) = readings.pop_first()
+            {
+                count_out(&mut self.ranks, at_ms, value);
+            }
+        }
+    }
+
+    fn await_expiry(&mut self, times: Range<u64>) {
+        if times.is_empty() {
+            return;
+        }
+        let readings = self.open.values().flat_map(|series| series.range((times.start, 0)..(times.end, 0)));
+        readings.for_each(|((at_ms, _), _)| _ = self.expiring.insert(at_ms, ()));
+    }
+
+    /// Counts the open readings of these times anew, which had expired by a shorter `ms`.
     fn rank_again(&mut self, times: Range<u64>) {
         if times.is_empty() {
             return;

@@ -216,6 +216,16 @@ fn a_readings_age_is_judged_by_the_clocks() {
 }
 
 #[test]
+fn a_forgotten_reading_is_set_aside_at_once_though_the_clocks_have_fallen_behind_it() {
+    let lists = crate::meters::by_both_rules(&[json!({"name": "m", "ahead_ms": DAY, "remember": 2})], |rig| {
+        (0..3).for_each(|after_ms| _ = rig.reading("m", 0, 1, Some(NOON + after_ms)).wave(NOON + after_ms));
+        rig.reading("m", 0, 2, Some(NOON)).wave(WaveTime::from(NOON + 2).then(NOON + 3, NOON - HOUR));
+        set_aside(rig, "m")
+    });
+    assert_eq!(lists, [vec![], vec![(NOON, Cause::Forgotten)]]);
+}
+
+#[test]
 fn day_ahead_prices_wait_for_their_hour() {
     let spot = json!({"name": "spot", "ahead_ms": 2 * DAY, "initial": 1});
     let mut rig = Rig::new(&[

@@ -7,7 +7,7 @@ use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use wavefront_graph::{Kinds, PerInput, Reactor, Result, Updates, View, Wave};
+use wavefront_graph::{Kinds, PerInput, Reactor, Result, Updates, View, Wave, WaveTime};
 
 const NOW: u64 = 1_799_236_800_000;
 
@@ -106,4 +106,21 @@ fn an_edit_clones_only_the_state_of_an_input_that_is_listed_again() {
     assert_eq!(rig.write("a", 0).write("b", 0).write("b", 0).wave(NOW).get("heard"), 12);
     assert_eq!(rig.switch_to(reading(&["b", "a", "b"]).into()).wave(NOW).get("heard"), 212);
     assert_eq!(CLONES.load(Relaxed), 1);
+}
+
+#[test]
+fn a_reading_that_has_expired_stays_so_when_the_clocks_fall() {
+    let fallen = |after_ms| WaveTime::from(NOW + 1200).then(NOW + 1200 + after_ms, NOW - 5000 + after_ms);
+    for merge in ["last", "sum_by_key", "sum"] {
+        let over = |kind| reactor(kind, kind, &["m"], json!({"ms": 1000}));
+        let [_, ends] = by_both_rules(&[source("m", merge), over("window"), over("peak")], |rig| {
+            // The 9 expires as the peak, and the 5 beneath the undated 7.
+            rig.reading("m", 1, 9, Some(NOW)).reading("m", 2, 5, Some(NOW + 100)).wave(NOW + 100);
+            rig.write("m", 7).wave(NOW + 300).wave(NOW + 1000).wave(NOW + 1200);
+            let shown = |rig: &mut Rig| [rig.get("window"), rig.get("peak")];
+            let at_the_fall = shown(rig.reading("m", 3, 2, Some(NOW - 5000)).wave(fallen(1)));
+            [at_the_fall, shown(rig.wave(fallen(100))), shown(rig.wave(fallen(1000)))]
+        });
+        assert_eq!(ends, [[9, 7], [2, 2], [0, 0]], "{merge}");
+    }
 }

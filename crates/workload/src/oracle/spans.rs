@@ -48,11 +48,19 @@ type Updates = BTreeMap<(i64, u64, String, u64), u64>;
 pub struct Peak {
     /// Those that go by wave time, and those that go by the clocks.
     updates: [Updates; 2],
+    /// The clocks in the wave before, and the earliest date that had not expired by them.
+    before_ms: (u64, u64),
 }
 
 impl Peak {
     pub fn step(&mut self, ms: u64, graph: &Graph, inputs: &[SignalId], signals: &Signals) -> Option<i64> {
         let now_ms = [signals.time.time_ms, signals.time.clock_ms()];
+        let (clock_ms, from_ms) =
+            std::mem::replace(&mut self.before_ms, (now_ms[1], (now_ms[1] + 1).saturating_sub(ms)));
+        if now_ms[1] < clock_ms {
+            // What has expired stays so, also if it lay beneath the highest.
+            self.updates[1].retain(|&(_, at_ms, ..), _| at_ms >= from_ms);
+        }
         for (id, change) in inputs.iter().flat_map(|&id| signals.changes_of(graph, id).map(move |it| (id, it))) {
             let (key, time) = (change.meter(), usize::from(change.at_ms.is_some() || has_increments(graph, id)));
             for Amount { at_ms, value, is_taken_back } in amounts(change) {
