@@ -53,6 +53,8 @@ reactor!(Distinct { seen: HashMap<i64, ()> } |this, input| {
     this.seen.len() as i64
 });
 
+reactor!(Doubled {} | _this, input | input.value()?.saturating_mul(2));
+
 reactor!(Punctual {} | _this, _input | SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64);
 
 #[derive(Serialize, Deserialize)]
@@ -138,4 +140,24 @@ fn hash_order_that_shows_only_in_the_saved_state_is_named() {
 #[test]
 fn a_clock_is_named() {
     assert_is_named::<Punctual>("clock");
+}
+
+/// A graph with one reactor of this kind, named `mine`.
+fn graph_with(kind: &str) -> String {
+    format!(
+        r#"{{"sources": [{{"name": "meter"}}], "reactors": [{{"name": "mine", "kind": "{kind}", "inputs": ["meter"]}}]}}"#
+    )
+}
+
+fn violations_as<R: Reactor>(kind: &str, graph: &str, scenario: &str) -> Vec<Violation> {
+    let simulation = Simulation::new(Kinds::standard().kind::<R>(kind)).graph(GraphSpec::from_json(graph).unwrap());
+    simulation.scenario(Scenario::from_toml(scenario).unwrap()).run(1, Watch::default()).unwrap().violations
+}
+
+#[test]
+#[should_panic(expected = "it is judged as the standard kind")]
+fn a_sound_reactor_passes_under_the_name_of_a_standard_kind() {
+    let named = |kind| violations_as::<Doubled>(kind, &graph_with(kind), QUIET);
+    assert_eq!(named("my_peak"), []);
+    assert_eq!(named("peak"), [], "it is judged as the standard kind");
 }

@@ -1,4 +1,4 @@
-//! A user's program for the scripts in `changes`.
+//! A user's program for the scripts that name this file.
 //! With `RELEASE=2` in its environment it stands for a later build, in which the type `dues` has another field.
 
 use serde::{Deserialize, Serialize};
@@ -250,6 +250,44 @@ impl Reactor for Unruly {
             _ => {}
         }
         Ok(self.runs)
+    }
+}
+
+/// Gives its input's value, by way of 3 MB of stack.
+#[derive(Default, Serialize, Deserialize)]
+struct Deep;
+
+#[inline(never)]
+fn walk(depth: u32, value: i64) -> i64 {
+    let pad = std::hint::black_box([0_u8; 1024]);
+    if depth == 0 { value } else { walk(depth - 1, value) + i64::from(std::hint::black_box(&pad)[7]) }
+}
+
+impl Reactor for Deep {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        Ok(walk(3000, input.value()?))
+    }
+}
+
+/// Takes as many KiB for one run as its input says.
+#[derive(Default, Serialize, Deserialize)]
+struct Greedy;
+
+impl Reactor for Greedy {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        let mut taken = std::collections::LinkedList::new();
+        for _ in 0..input.value()? {
+            taken.push_back([1_u8; 1000]);
+        }
+        Ok(std::hint::black_box(taken).len() as i64)
     }
 }
 
@@ -722,6 +760,8 @@ fn main() -> std::process::ExitCode {
         .type_migration::<Rate<1>, Rate<2>>(|old| Ok(Rate { per_kwh: old.per_kwh * 100 }))
         .kind::<Mirror>("mirror")
         .kind::<Unruly>("unruly")
+        .kind::<Deep>("deep")
+        .kind::<Greedy>("greedy")
         .kind::<Overloaded>("overloaded")
         .kind::<Ratchet>("ratchet")
         .kind::<SparseRatchet>("sparse_ratchet")
