@@ -79,7 +79,7 @@ impl Instance {
             board,
             wants: vec![Wants::ALL; roles.len()],
             roles,
-            passing: Passing { own: true, sources: false, dates: true },
+            passing: Passing { own: true, sources: false, dates: true, reports: false },
             passed: Vec::new(),
             input_names,
             slots,

@@ -206,7 +206,7 @@ impl<R: Reactor> Body for Typed<R> {
                 value => call.give(Ok(value)),
             })
         });
-        outcome.unwrap_or_else(|error| call.give(Err(error)))
+        outcome.unwrap_or_else(|error| call.give(Err(call.wires.gravest(error))))
     }
 
     fn set_aside(&self) -> Option<&SetAside> {

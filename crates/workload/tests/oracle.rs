@@ -147,6 +147,20 @@ fn they_agree_on_readings_while_the_clocks_are_set_back_and_mended() {
 }
 
 #[test]
+fn they_agree_on_readings_of_retuned_registers() {
+    let retune = |pair: &mut Pair, random: &mut Xoshiro256PlusPlus| {
+        if random.random_ratio(1, 20) {
+            let mut spec = pair.graph.to_spec();
+            for register in spec.reactors.iter_mut().filter(|reactor| reactor.kind == "register") {
+                register.params = serde_json::json!({"rollover": random.random_range(6..10) * 10});
+            }
+            pair.change(Graph::new(&spec, pair.graph.kinds()).unwrap());
+        }
+    };
+    play_readings(retune, |random| random.random_range(-50..100));
+}
+
+#[test]
 fn they_agree_on_readings_whose_cost_is_beyond_64_bits() {
     let extremes = [i64::MIN, i64::MAX, 1 << 53, -1 << 53, 1 << 61];
     play_readings(

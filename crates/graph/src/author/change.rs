@@ -26,6 +26,11 @@ pub struct Change<T> {
     pub via: u64,
 }
 
+/// The `origin` of a report, in which a `register` or an `energy` tells the `fresh` kinds of a meter that had readings,
+/// whatever those add. `new` is the meter's newest increment, and `at_ms` the latest date among the readings. It has an
+/// `old` if they were all revisions.
+pub(crate) const REPORT: Option<u64> = Some(0);
+
 /// An update without identity.
 impl<T> From<Reading<T>> for Change<T> {
     fn from(Reading { value, key, at_ms }: Reading<T>) -> Self {

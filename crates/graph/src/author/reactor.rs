@@ -78,6 +78,8 @@ pub(crate) struct Moment {
     pub inputs_are_new: bool,
     /// Whether a reader of the reactor's growth may want more than the quarter hour of each term.
     pub dates_are_read: bool,
+    /// Whether a reader wants [reports](super::change::REPORT).
+    pub reports_are_read: bool,
 }
 
 impl Moment {
@@ -85,7 +87,7 @@ impl Moment {
         Self { is_start: true, inputs_are_new: true, ..Self::wave(0, WaveTime { time_ms: 0, clocks: None }) };
 
     pub const fn wave(number: u64, time: WaveTime) -> Self {
-        Self { number, time, is_start: false, inputs_are_new: false, dates_are_read: false }
+        Self { number, time, is_start: false, inputs_are_new: false, dates_are_read: false, reports_are_read: false }
     }
 }
 
@@ -235,6 +237,11 @@ impl Error {
 
     pub(crate) fn is_unknown(&self) -> bool {
         self.cause.ends_with(UNKNOWN) || self.cause.ends_with(LEFT_OUT)
+    }
+
+    /// Whether it is an input's error in whose place that of an unknown input should show.
+    pub(crate) fn gives_way(&self) -> bool {
+        self.is_passed_on && !self.is_unknown()
     }
 
     pub(crate) fn passed_on(cause: Arc<str>) -> Self {

@@ -1,5 +1,6 @@
 //! What a reactor sees of its inputs in one wave.
 
+use super::change::REPORT;
 use super::ports::reads::{self, Reads};
 use crate::formula::{Formula, Leaf, Tuner};
 use crate::live::{Board, Live, Role, SlotNames, Wires};
@@ -112,6 +113,28 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         own.into_iter().chain(self.board.changes(self.signal).map(typed))
     }
 
+    /// Its [reports](REPORT) if it makes any, and else these changes.
+    fn reports_or(&self, changes: impl Iterator<Item = Change<T>>) -> impl Iterator<Item = Change<T>> {
+        let is_metered = self.signal.role == Role::Increments;
+        let reports = self.logged().take_while(move |_| is_metered).filter(|change| change.origin == REPORT);
+        let mut reports = reports.map(typed).peekable();
+        let is_silent = reports.peek().is_none();
+        reports.chain(changes.take_while(move |_| is_silent))
+    }
+
+    /// What tells of its meters' newest updates.
+    pub(crate) fn news(&self) -> impl Iterator<Item = Change<T>>
+    where
+        R: reads::EachUpdate,
+    {
+        self.reports_or(self.changes())
+    }
+
+    /// What tells that its meters still report.
+    pub(crate) fn signs_of_life(&self) -> impl Iterator<Item = Reading<T>> {
+        self.reports_or(self.all_changes()).filter_map(Change::into_reading)
+    }
+
     /// What a running total has grown by in this wave, by date. It may be empty if the change of the value says it all.
     pub fn growth(&self) -> impl Iterator<Item = Growth<T>> + use<'a, T, R>
     where
@@ -198,6 +221,20 @@ fn check<R: Reads>(signal: &Live) -> Result<()> {
 #[cold]
 fn check_all<R: Reads>(board: &Board, slots: &[u32]) -> Result<()> {
     slots.iter().filter_map(|&slot| board.signals.get(slot as usize)).try_for_each(check::<R>)
+}
+
+impl Wires<'_> {
+    /// What a reactor shows that has given this error. No other input's error hides an unknown one, as a `close` must
+    /// wait for that.
+    #[cold]
+    pub(crate) fn gravest(&self, error: Error) -> Error {
+        if self.board.rule_set == RuleSet::Two || !error.gives_way() {
+            return error;
+        }
+        let signals = self.slots.iter().filter_map(|&slot| self.board.signals.get(slot as usize));
+        let reactors = signals.filter(|signal| !signal.role.is_source());
+        reactors.filter_map(|signal| check::<reads::All>(signal).err()).find(Error::is_unknown).unwrap_or(error)
+    }
 }
 
 /// A list of inputs in one wave. Everything but `iter` and `values` costs only what was updated.

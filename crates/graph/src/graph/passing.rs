@@ -20,11 +20,16 @@ pub(crate) struct Passing {
     pub sources: bool,
     /// Its own reach an author's kind. The standard ones need only the quarter hour of each term of growth.
     pub dates: bool,
+    /// Its [reports](crate::author::change::REPORT), if it makes any.
+    pub reports: bool,
 }
 
 impl Passing {
-    fn add(&mut self, Self { own, sources, dates }: Self) {
-        *self = Self { own: self.own || own, sources: self.sources || sources, dates: self.dates || dates };
+    fn add(&mut self, Self { own, sources, dates, reports }: Self) {
+        self.own |= own;
+        self.sources |= sources;
+        self.dates |= dates;
+        self.reports |= reports;
     }
 
     /// Passes on the sources' changes for a run, and lets the reactor add its own if they are wanted.
@@ -34,7 +39,7 @@ impl Passing {
             if self.sources {
                 call.wires.pass_sources(passed);
             }
-            call.moment.dates_are_read = self.dates;
+            (call.moment.dates_are_read, call.moment.reports_are_read) = (self.dates, self.reports);
             call.passed = self.own.then_some(passed);
         }
     }
@@ -55,6 +60,7 @@ impl Graph {
         }
         let is_stateless: Vec<_> = self.setups.iter().map(|setup| setup.is_stateless(self.rule_set())).collect();
         let is_authors: Vec<_> = self.setups.iter().map(|setup| !self.kinds.is_standard(&setup.kind.name)).collect();
+        let hears: Vec<_> = self.setups.iter().map(|setup| self.hears_reports(&setup.kind.name)).collect();
         // By reactor: how many signals its formula has along all paths, and the reactors that it reads if it is stateless.
         let (mut sizes, mut upstream) = (Vec::<u8>::new(), super::Lists::new());
         let place = |id: SignalId| id.index().checked_sub(self.source_count());
@@ -70,8 +76,9 @@ impl Graph {
             for (input, port) in inputs.iter().zip(ports).filter(|(input, _)| !self.is_source(**input)) {
                 let sources = port.reads_past && is_formula(*input, size_of(input));
                 if sources || port.reads_each_update {
-                    let own = port.reads_each_update;
-                    passing.entry(*input).or_default().add(Passing { own, sources, dates: own && is_authors[setup] });
+                    let (own, reports) = (port.reads_each_update, hears[setup]);
+                    let dates = own && is_authors[setup];
+                    passing.entry(*input).or_default().add(Passing { own, sources, dates, reports });
                 }
             }
             let is_pure = is_stateless[setup] && inputs.iter().all(|input| size_of(input) < STATEFUL);
@@ -82,7 +89,7 @@ impl Graph {
         let mut end = SignalId(u32::MAX);
         while let Some((&reactor, &wanted)) = passing.range(..end).next_back() {
             for &input in upstream.get(reactor.index() - self.source_count()) {
-                passing.entry(input).or_default().add(wanted);
+                passing.entry(input).or_default().add(Passing { reports: false, ..wanted });
             }
             end = reactor;
         }

@@ -1,5 +1,6 @@
 //! What an engine keeps of a signal, which follows from how its reactors read it.
 
+use crate::author::change::REPORT;
 use crate::author::ports::Port;
 use crate::{Change, Graph, RuleSet, SignalId, Value};
 use std::ops::BitOrAssign;
@@ -36,14 +37,19 @@ pub(crate) struct Wants(u8);
 impl Wants {
     /// A source's value that changes without an update, as with a new `initial`.
     pub const VALUE: Self = Self(1);
-    /// The two sorts of changes that a reactor [passes on](super::Passing).
+    /// The sorts of changes that a reactor [passes on](super::Passing).
     const OWN: Self = Self(2);
     const SOURCES: Self = Self(4);
-    pub const ALL: Self = Self(7);
+    const REPORTS: Self = Self(8);
+    pub const ALL: Self = Self(15);
 
     #[inline]
     pub fn sort_of(passed: &Change<Value>) -> Self {
-        if passed.origin.is_some() { Self::SOURCES } else { Self::OWN }
+        match passed.origin {
+            None => Self::OWN,
+            REPORT => Self::REPORTS,
+            Some(_) => Self::SOURCES,
+        }
     }
 
     #[inline]
@@ -80,6 +86,7 @@ impl Graph {
         Wants::VALUE
             .with(Wants::OWN, port.reads_each_update || relays || self.setup(input).kind.has_increments)
             .with(Wants::SOURCES, port.reads_past || passing.sources)
+            .with(Wants::REPORTS, self.hears_reports(self.kind(reactor)))
     }
 
     /// A signal's inputs, each with what its engine does with it.
@@ -97,8 +104,17 @@ impl Graph {
 
     /// Whether it is of a kind that goes on from what a source knows when that becomes its input.
     pub(crate) fn follows_meters(&self, id: SignalId) -> bool {
-        let kinds = ["register", "energy", "fresh", "fresh_sum", "fresh_keys", "stale_keys"];
-        self.rule_set() > crate::RuleSet::Two && kinds.contains(&self.kind(id)) && self.kinds.is_standard(self.kind(id))
+        self.hears_reports(self.kind(id)) || self.is_mended(self.kind(id), &["register", "energy"])
+    }
+
+    /// Whether the kind reads [reports](REPORT).
+    pub(super) fn hears_reports(&self, kind: &str) -> bool {
+        self.is_mended(kind, &["fresh", "fresh_sum", "fresh_keys", "stale_keys"])
+    }
+
+    /// Whether it is one of these standard kinds, and past rule set two.
+    fn is_mended(&self, kind: &str, among: &[&str]) -> bool {
+        self.rule_set() > RuleSet::Two && among.contains(&kind) && self.kinds.is_standard(kind)
     }
 
     /// The sources that are new to such a reactor. The first engine that takes its state must be given theirs.

@@ -33,7 +33,7 @@ impl<N: Number> Reactor for Sum<N> {
         } else {
             inputs.values().flatten().for_each(|value| sum.add(value));
         }
-        check(&inputs, wave)?;
+        inputs.check()?;
         sum.get()
     }
 }
@@ -79,16 +79,6 @@ fn each_growth<N: Number>(inputs: &View<Levels<N>>, mut each: impl FnMut(usize, 
             step(before, now).for_each(|term| each(input.index(), term));
         }
     }
-}
-
-/// Passes on the first input's error. One that makes a total unknown goes first, as a `close` must wait for that.
-#[inline]
-fn check<N: Number, P>(inputs: &View<Levels<N>>, wave: &Wave<P>) -> Result<()> {
-    inputs.check().map_err(|first| {
-        let reactors = inputs.iter().filter(|input| !input.signal().role.is_source());
-        let mut errors = reactors.take_while(|_| wave.rule_set() > RuleSet::Two).filter_map(|it| it.check().err());
-        errors.find(Error::is_unknown).unwrap_or(first)
-    })
 }
 
 /// `linear`: (offset + Σ weight × value) / divisor. Ints round toward zero.
@@ -145,7 +135,7 @@ impl<N: Number> Reactor for Linear<N> {
         if wave.is_passing_on() && wave.rule_set() > RuleSet::Two && must_tell(&inputs, wave) {
             pass_on_weighted_growth(&inputs, sum, wave);
         }
-        check(&inputs, wave)?;
+        inputs.check()?;
         sum.divided_by(*divisor)
     }
 

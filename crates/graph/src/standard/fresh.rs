@@ -9,7 +9,7 @@ use std::marker::PhantomData;
 const TICK_MS: u64 = 250;
 /// A working cluster makes a wave every 250 ms, so a longer gap between two runs is its own outage.
 const GAP_MS_MAX: u64 = 1000;
-/// Beyond this many, the two oldest count as one.
+/// Beyond this many, the two oldest count as one, unless no fresh reading can be older than the first.
 const OUTAGES_MAX: usize = 64;
 
 /// `fresh`: how many inputs have a reading under `ms` old. Time in which the cluster made no waves does not count.
@@ -17,7 +17,7 @@ const OUTAGES_MAX: usize = 64;
 #[serde(bound = "")]
 pub struct Fresh<T: Data = f64> {
     uptime: Uptime,
-    /// The uptime of each input's newest reading.
+    /// The uptime of each input's newest reading. Rule set two forgets it once it is stale.
     heard_ms: PerInput<Option<u64>>,
     /// The entries of `heard_ms` that are still fresh, each with its input.
     #[serde(skip)]
@@ -36,28 +36,38 @@ pub struct FreshParams {
 pub(super) struct Uptime {
     now_ms: u64,
     last_run_ms: u64,
-    /// Those that a fresh reading can be older than, oldest first: when each ended, and how long it was.
+    /// Oldest first: when each ended, and how long it was.
     outages: VecDeque<(u64, u64)>,
+    /// What was heard before this uptime was stale in the last run.
+    stale_before_ms: u64,
 }
 
 impl Uptime {
     pub fn of_format_2((now_ms, last_run_ms): (u64, u64)) -> Self {
-        Self { now_ms, last_run_ms, outages: VecDeque::new() }
+        Self { now_ms, last_run_ms, ..Self::default() }
     }
 
-    /// `was_idle` tells that nothing was fresh, so that the reactor asked for no runs.
-    pub fn advance(&mut self, wave: &Wave<FreshParams>, was_idle: bool) {
+    /// Before [`advance`](Self::advance): whether what was heard then was fresh in the last run, or may be by a longer `ms`.
+    pub fn may_be_fresh(&self, heard_ms: u64, wave: &Wave<FreshParams>) -> bool {
+        heard_ms >= self.stale_before_ms.min(self.fresh_from_ms(wave))
+    }
+
+    fn fresh_from_ms(&self, wave: &Wave<FreshParams>) -> u64 {
+        (self.now_ms + 1).saturating_sub(wave.params().ms)
+    }
+
+    /// If the newest of all that was heard was stale, the reactor asked for no runs, and a gap is no outage.
+    pub fn advance(&mut self, wave: &Wave<FreshParams>, newest_ms: Option<u64>) {
+        let was_idle = newest_ms < Some(self.stale_before_ms);
         let gap_ms = wave.time_ms().saturating_sub(std::mem::replace(&mut self.last_run_ms, wave.time_ms()));
         if gap_ms <= GAP_MS_MAX || was_idle {
             self.now_ms += gap_ms;
         } else if wave.rule_set() > RuleSet::Two {
             self.outages.push_back((wave.time_ms(), gap_ms));
         }
-        while let Some(&(end_ms, gap_ms)) = self.outages.front() {
+        self.stale_before_ms = self.fresh_from_ms(wave);
+        if let Some(&(end_ms, gap_ms)) = self.outages.front().filter(|_| self.outages.len() > OUTAGES_MAX) {
             let is_past = self.age_ms(wave.time_ms() - end_ms) >= wave.params().ms;
-            if !is_past && self.outages.len() <= OUTAGES_MAX {
-                break;
-            }
             self.outages.pop_front();
             self.outages.front_mut().filter(|_| !is_past).into_iter().for_each(|(_, next_ms)| *next_ms += gap_ms);
         }
@@ -66,7 +76,8 @@ impl Uptime {
     /// How much of the time before this wave was no outage.
     fn age_ms(&self, elapsed_ms: u64) -> u64 {
         let start_ms = self.last_run_ms.saturating_sub(elapsed_ms);
-        let down = self.outages.iter().map(|&(end_ms, gap_ms)| end_ms.saturating_sub(start_ms).min(gap_ms));
+        let since = self.outages.iter().rev().take_while(|&&(end_ms, _)| end_ms > start_ms);
+        let down = since.map(|&(end_ms, gap_ms)| (end_ms - start_ms).min(gap_ms));
         elapsed_ms.saturating_sub(down.sum())
     }
 
@@ -95,16 +106,17 @@ impl<T: Data> Reactor for Fresh<T> {
         let joined = self.heard_ms.joined(&inputs, wave);
         let heard_ms = self.heard_ms.of(&inputs, wave);
         let fresh = self.cache.get_or_insert_with(|| {
-            heard_ms.iter().enumerate().filter_map(|(input, heard_ms)| Some(((*heard_ms)?, input))).collect()
+            let heard = heard_ms.iter().enumerate().filter_map(|(input, heard_ms)| Some(((*heard_ms)?, input)));
+            heard.filter(|&(heard_ms, _)| self.uptime.may_be_fresh(heard_ms, wave)).collect()
         });
-        self.uptime.advance(wave, fresh.is_empty());
+        self.uptime.advance(wave, fresh.last().map(|&(heard_ms, _)| heard_ms));
         for input in joined {
             let newest_ms = input.recent().iter().map(|it| it.at_ms.unwrap_or(it.final_ms)).max();
             heard_ms[input.index()] = newest_ms.and_then(|at_ms| self.uptime.at(Some(at_ms), wave));
             fresh.extend(heard_ms[input.index()].map(|heard_ms| (heard_ms, input.index())));
         }
         for input in inputs.changed() {
-            let newest_ms = input.readings().filter_map(|new| self.uptime.at(new.at_ms, wave)).max();
+            let newest_ms = input.signs_of_life().filter_map(|new| self.uptime.at(new.at_ms, wave)).max();
             let heard_ms = &mut heard_ms[input.index()];
             if newest_ms > *heard_ms {
                 heard_ms.map(|old_ms| fresh.remove(&(old_ms, input.index())));
@@ -117,7 +129,7 @@ impl<T: Data> Reactor for Fresh<T> {
             && !self.uptime.wake_while_fresh(oldest_ms, wave)
         {
             fresh.pop_first();
-            heard_ms[input] = None;
+            heard_ms[input].take_if(|_| wave.rule_set() == RuleSet::Two);
         }
         Ok(fresh.len() as i64)
     }

@@ -1,6 +1,7 @@
 //! Tells the meters that still report from those that have gone silent. A meter is one key of one input.
 
 use super::fresh::{FreshParams, Uptime};
+use crate::author::change::REPORT;
 use crate::series::stamp;
 use crate::{Change, Custom, Error, ExactSum, Number, PerInput, Reactor, Result, RuleSet, Table, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
@@ -39,7 +40,7 @@ type Meter = (usize, u64, u64);
 struct Newest<N> {
     stamp: u64,
     value: N,
-    /// The uptime of the meter's last sign of life, until it is stale.
+    /// The uptime of the meter's last sign of life. Rule set two forgets it once it is stale.
     heard_ms: Option<u64>,
 }
 
@@ -52,11 +53,11 @@ struct Sorted<N: Number> {
 
 impl<N: Number> Sorted<N> {
     /// Sets are built at once, which takes a fraction of the time that inserting each meter would.
-    fn of(inputs: &[Heard<N>]) -> Self {
+    fn of(inputs: &[Heard<N>], may_be_fresh: impl Fn(u64) -> bool) -> Self {
         let (mut fresh, mut fresh_sum, mut stale) = (Vec::new(), N::Sum::default(), Vec::new());
         for (input, heard) in inputs.iter().enumerate() {
             for (id, newest) in heard.newest.iter() {
-                if let Some(heard_ms) = newest.heard_ms {
+                if let Some(heard_ms) = newest.heard_ms.filter(|&heard_ms| may_be_fresh(heard_ms)) {
                     fresh.push((heard_ms, heard.meter(input, id)));
                     fresh_sum.add(newest.value);
                 } else {
@@ -77,8 +78,7 @@ impl<N: Number> Sorted<N> {
     }
 
     fn remove(&mut self, meter: Meter, newest: Newest<N>) {
-        if let Some(heard_ms) = newest.heard_ms {
-            self.fresh.remove(&(heard_ms, meter));
+        if newest.heard_ms.is_some_and(|heard_ms| self.fresh.remove(&(heard_ms, meter))) {
             self.fresh_sum.remove(newest.value);
         }
         self.stale.remove(&meter);
@@ -89,8 +89,9 @@ impl<N: Number> Keys<N> {
     fn follow(&mut self, inputs: &View<Updates<N>>, wave: &mut Wave<FreshParams>) -> &Sorted<N> {
         let joined = self.inputs.joined(inputs, wave);
         let all = self.inputs.of(inputs, wave);
-        let sorted = self.cache.get_or_insert_with(|| Sorted::of(all));
-        self.uptime.advance(wave, sorted.fresh.is_empty());
+        let sorted =
+            self.cache.get_or_insert_with(|| Sorted::of(all, |heard_ms| self.uptime.may_be_fresh(heard_ms, wave)));
+        self.uptime.advance(wave, sorted.fresh.last().map(|&(heard_ms, _)| heard_ms));
         for input in joined {
             for recent in input.recent().chunk_by(|one, next| one.key == next.key) {
                 let Some(&Change { key, at_ms, new: Some(value), final_ms, .. }) = recent.last() else { continue };
@@ -101,14 +102,18 @@ impl<N: Number> Keys<N> {
             }
         }
         for input in inputs.changed() {
-            for change in input.changes() {
+            for change in input.news() {
                 let (heard, id) = (&mut all[input.index()], change.meter());
                 let (old, stamp) = (heard.newest.get(id), stamp(change.at_ms, wave.time_ms()));
-                let Some(value) = change.new else { continue };
+                // An update that is taken back leaves 0.
+                let is_withdrawn = wave.rule_set() > RuleSet::Two
+                    && old.is_some_and(|old| old.stamp == stamp && Some(old.value) == change.old);
+                let Some(value) = change.new.or(is_withdrawn.then(N::default)) else { continue };
                 // A revision is no sign of life.
                 let revised = old.filter(|_| change.old.is_some());
                 let heard_ms = revised.map_or_else(|| self.uptime.at(change.at_ms, wave), |old| old.heard_ms);
-                let mut new = old.filter(|old| old.stamp > stamp).unwrap_or(Newest { stamp, value, heard_ms });
+                let newer = old.filter(|old| old.stamp > stamp && change.origin != REPORT);
+                let mut new = newer.unwrap_or(Newest { stamp, value, heard_ms });
                 old.into_iter().for_each(|old| sorted.remove(heard.meter(input.index(), id), old));
                 if wave.rule_set() > RuleSet::Two {
                     // The reading with the latest date need not be the one that was taken last.
@@ -127,7 +132,9 @@ impl<N: Number> Keys<N> {
         {
             let fresh = all[input].newest.get(id).expect("it was sorted");
             let stale = Newest { heard_ms: None, ..fresh };
-            all[input].newest.insert(id, stale);
+            if wave.rule_set() == RuleSet::Two {
+                all[input].newest.insert(id, stale);
+            }
             sorted.remove(meter, fresh);
             sorted.insert(meter, stale);
         }

@@ -140,6 +140,22 @@ fn a_reading_that_a_register_cannot_count_makes_it_unknown_until_that_is_accepte
 }
 
 #[test]
+fn no_other_error_hides_an_unknown_register_from_a_close() {
+    let mut signals = vec![source("m", "last"), source("spot", "sum"), reactor("used", "register", &["m"], json!({}))];
+    signals.push(reactor("failed", "max", &["spot"], json!({})));
+    let kinds = ["bill", "total", "max", "sum_known", "sum"];
+    for kind in kinds {
+        signals.push(reactor(kind, kind, &["failed", "used"], json!({})));
+        signals.push(reactor(&format!("{kind}/close"), "close", &[kind], json!({"zone": "UTC", "period": "hour"})));
+    }
+    signals.extend((0..8000).map(|number| reactor(&format!("r{number}"), "max", &["spot"], json!({}))));
+    let mut rig = Rig::new(&signals);
+    (0..1100).for_each(|step| _ = rig.write("m", step));
+    rig.write("spot", i64::MAX).write("spot", 1).wave(NOW).reading("m", 0, 7, Some(NOW - 1)).wave(NOW + HOUR);
+    kinds.iter().for_each(|kind| assert_eq!(rig.get(&format!("{kind}/close")), rig.get("used"), "{kind}"));
+}
+
+#[test]
 fn a_reading_counts_by_the_params_of_its_time() {
     let energy = [source("kw", "last"), reactor("kwh", "energy", &["kw"], json!({"interval_ms": HOUR}))];
     let ends = by_both_rules(&energy, |rig| {
@@ -164,6 +180,32 @@ fn a_reading_counts_by_the_params_of_its_time() {
         rig.reading("m", 0, 7, Some(NOW - 1)).wave(NOW).get("used")
     });
     assert_eq!(ends, [15, 17]);
+}
+
+#[test]
+fn a_reading_that_came_before_a_retune_counts_by_the_params_of_its_date() {
+    for merge in ["last", "sum"] {
+        let mut rig = Rig::new(&[
+            source("m", merge),
+            reactor("kwh", "energy", &["m"], json!({"interval_ms": HOUR})),
+            reactor("used", "register", &["m"], json!({"rollover": 1000})),
+            reactor("all", "total", &["used"], json!({})),
+        ]);
+        rig.reading("m", 0, 990, Some(NOW + 999)).reading("m", 0, 1000, Some(NOW + 1000));
+        rig.reading("m", 0, 1020, Some(NOW + 50_000)).wave(NOW);
+        retune(&mut rig, "kwh", json!({"interval_ms": QUARTER}));
+        retune(&mut rig, "used", json!({"rollover": 10_000})).wave(NOW + 1000);
+        assert_eq!([rig.get("kwh"), rig.get("used"), rig.get("all")], [json!(1495.0), json!(30), json!(30)], "{merge}");
+    }
+}
+
+#[test]
+fn a_dial_that_is_made_smaller_than_its_reading_starts_anew() {
+    let ends = by_both_rules(&[source("m", "last"), reactor("used", "register", &["m"], json!({}))], |rig| {
+        retune(rig.write("m", 48_000).write("m", 48_010).wave(NOW), "used", json!({"rollover": 1000}));
+        rig.write("m", 15).write("m", 20).wave(NOW + 1).get("used")
+    });
+    assert_eq!(ends, [-46_980, 15]);
 }
 
 /// The clocks were six hours ahead, and wave time runs at half speed since they were set back.
@@ -229,6 +271,63 @@ fn the_stale_meters_of_a_register_are_listed_by_their_keys() {
     }
     (1..=12).for_each(|step| _ = rig.wave(NOW + step * 250));
     assert_eq!(rig.get("stale_keys")["meters"], json!([["used", 0], ["used", 1], ["used", 2], ["used", 3]]));
+}
+
+fn watched(rig: &Rig) -> Json {
+    json!([rig.get("fresh"), rig.get("fresh_sum").as_f64(), rig.get("stale_keys")["count"]])
+}
+
+#[test]
+fn a_dial_that_adds_nothing_is_fresh_and_makes_no_update() {
+    for (is_dated, shows) in [(true, 105), (false, 105), (true, 104), (true, 0), (false, 1_i64 << 40)] {
+        let signals = [watching("used"), vec![reactor("count", "count", &["used"], json!({}))]].concat();
+        let ends = by_both_rules(&signals, |rig| {
+            for (now_ms, shows) in (NOW..).step_by(1000).zip([100, 105, shows, shows, shows]) {
+                rig.reading("tx", 0, shows, is_dated.then_some(now_ms)).wave(now_ms);
+            }
+            (watched(rig), rig.get("count"))
+        });
+        assert_eq!(ends, [(json!([0, null, 1]), json!(1)), (json!([1, 0.0, 0]), json!(1))], "{shows}");
+    }
+}
+
+#[test]
+fn an_energy_is_as_fresh_as_its_last_sample() {
+    let mut signals = watching("kwh");
+    signals.push(reactor("kwh", "energy", &["tx"], json!({})));
+    let mut rig = Rig::new(&signals);
+    assert_eq!(watched(rig.reading("tx", 0, 8, Some(NOW - QUARTER)).wave(NOW)), json!([0, null, 1]));
+    assert_eq!(watched(rig.reading("tx", 0, 4, Some(NOW)).wave(NOW)), json!([1, 2.0, 0]));
+}
+
+#[test]
+fn fresh_sum_has_the_last_increment_of_a_dial_in_any_order_and_after_any_correction() {
+    for seed in 0..20 {
+        let (random, mut rig) = (&mut Random::seed_from_u64(seed), Rig::new(&watching("used")));
+        let mut dial = std::collections::BTreeMap::new();
+        for step in 0..300 {
+            let ago = [0, 1, 2, random.random_range(0..200)][random.random_range(0..4)];
+            let at_ms = NOW - 1000 + step - ago;
+            let shows = 1000 + (at_ms + 2000 - NOW) / 2 + random.random_range(0..3);
+            dial.insert(at_ms, shows);
+            let high = dial.values().rev().skip(1).max();
+            let rise = high.map_or(0, |&high| dial.values().next_back().unwrap().saturating_sub(high));
+            assert_eq!(rig.reading("tx", 0, shows, Some(at_ms)).wave(NOW).get("fresh_sum"), rise, "{seed}, {step}");
+        }
+    }
+}
+
+#[test]
+fn a_longer_ms_makes_a_stale_meter_fresh() {
+    let ends = by_both_rules(&watching("tx"), |rig| {
+        rig.write("tx", 7).wave(NOW);
+        (1..=4).for_each(|second| _ = rig.wave(NOW + second * 1000));
+        ["fresh", "fresh_sum", "stale_keys"].iter().for_each(|name| _ = retune(rig, name, json!({"ms": 10_000})));
+        // Nothing was fresh, so the gap before the first of these is no outage.
+        [8000, 9000, 10_000].map(|after_ms| watched(rig.wave(NOW + after_ms)))
+    });
+    let (fresh, stale) = (json!([1, 7.0, 0]), json!([0, null, 1]));
+    assert_eq!(ends.map(Json::from_iter), [json!([stale, stale, stale]), json!([fresh, fresh, stale])]);
 }
 
 #[test]

@@ -195,9 +195,8 @@ impl Model {
         };
         let exposed = inputs.iter().enumerate().filter(|&(place, &id)| place < values_needed || !graph.is_source(id));
         let mut errors = exposed.map(|(_, id)| &signals.values[id.index()]).filter(|value| value.is_error());
-        let is_total = matches!(self, Self::Stateless(Stateless::Sum | Stateless::Linear { .. }));
         let is_unknown = |value: &&Value| matches!(value, Value::Error(it) if it.contains("since something dated"));
-        errors.clone().take_while(|_| is_total).find(is_unknown).or_else(|| errors.next())
+        errors.clone().find(is_unknown).or_else(|| errors.next())
     }
 
     /// The first input that is an error shows in place of the result, though accumulators go on beneath it.

@@ -92,7 +92,8 @@ impl Register {
         passed: &mut Vec<Change<Value>>,
     ) -> i128 {
         let (now_ms, clock_ms) = (signals.time.time_ms, signals.time.clock_ms());
-        if self.dials.last().is_none_or(|&(_, last)| last != dial) {
+        let is_retuned = self.dials.last().is_none_or(|&(_, last)| last != dial);
+        if is_retuned {
             self.dials.push((clock_ms, dial));
         }
         for (source, recent) in std::mem::take(&mut self.joining) {
@@ -104,6 +105,9 @@ impl Register {
             let times_listed = inputs.iter().filter(|&&other| other == input).count();
             let meter = |key| (graph.name(input).to_owned(), key);
             let mut stirred = BTreeMap::new();
+            for ((_, key), series) in self.meters.range_mut(meter(0)..=meter(u64::MAX)).filter(|_| is_retuned) {
+                stirred.extend(series.retune(clock_ms, dial).map(|from| ((*key, *key), (from, true, 0))));
+            }
             for change in signals.changes_of(graph, input) {
                 let (key, Change { key: own_key, at_ms, old, new, final_ms, .. }) = (change.meter(), change);
                 let dial = self.dial_at(at_ms);
@@ -150,6 +154,13 @@ impl Register {
 }
 
 impl Series {
+    /// The readings that are dated from this time on get this rollover. Gives the first that had another.
+    fn retune(&mut self, from_ms: u64, dial: Option<i128>) -> Option<Place> {
+        let is_open = |place: Place| !place.1 && place > self.forgotten && Some(place.0) > self.joined_ms;
+        let steps = self.steps.range_mut((from_ms, false, 0)..).filter(|(place, _)| is_open(**place));
+        steps.filter_map(|(&place, step)| (std::mem::replace(&mut step.dial, dial) != dial).then_some(place)).min()
+    }
+
     /// Gives the increments of each time, as they were and as they are.
     fn redo(&mut self, from: Place) -> BTreeMap<u64, [Vec<i128>; 2]> {
         let mut meter = self.steps.range(..from).next_back().and_then(|(_, step)| step.after);
@@ -188,7 +199,9 @@ impl Meter {
             return vec![];
         }
         let (high, reach, doubted) = (self.high, reach(self.high, self.largest_rise), self.doubted.take());
-        let round = |distance: i128| dial.map_or(distance, |dial| distance.rem_euclid(dial));
+        // A high from before a retune may lie outside the dial, and then no way from it leads through 0.
+        let circle = dial.filter(|&dial| (0..dial).contains(&high));
+        let round = |distance: i128| circle.map_or(distance, |dial| distance.rem_euclid(dial));
         let is_ordinary = |rise| (0..=dial.map_or(reach, |dial| reach.min(dial / 2))).contains(&rise);
         let (rise, fall) = (round(value - high), round(high - value));
         let is_old_meter = self.old.is_some_and(|(old, old_rise, first)| {
@@ -199,7 +212,7 @@ impl Meter {
         if is_ordinary(rise) && (value >= high || value != 0) && !is_old_meter {
             return vec![self.advance(at_ms, value, rise)];
         }
-        let is_dip = match dial {
+        let is_dip = match circle {
             Some(dial) if value > high => fall <= reach.min(dial / 10),
             _ => value < high && 2 * fall < high.abs() && fall <= reach.max(high.abs() / 10),
         };

@@ -145,7 +145,7 @@ impl Signals {
         let (is_listed, value) = (graph.is_source(id) || has_increments(graph, id), &self.values[id.index()]);
         let is_new = !is_listed && self.counts[id.index()] > 0 && !value.is_error();
         let own = is_new.then(|| Reading { key: 0, at_ms: None, value: value.clone() }.into());
-        self.changes[id.index()].iter().filter(move |_| is_listed).cloned().chain(own)
+        self.changes[id.index()].iter().filter(move |change| is_listed && change.origin.is_none()).cloned().chain(own)
     }
 
     pub fn updates(&self, graph: &Graph, id: SignalId) -> impl Iterator<Item = Amount<i64>> {

@@ -5,6 +5,7 @@
 
 use super::Rule;
 use super::sample::{Origin, Sample, Tunings};
+use crate::author::change::REPORT;
 use crate::series::{stamp, time_of};
 use crate::{Change, Number, Table, Wave};
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,8 @@ pub(in crate::standard) struct Meter<N: Number, R: Rule<N>> {
     pub(super) tail: (u64, usize),
     /// The samples before this stamp came before its source was an input, and it keeps none of them.
     pub(super) joined_stamp: u64,
+    /// That of its changes, which with its number gives its key.
+    pub(super) via: u64,
 }
 
 /// What one wave does to one meter.
@@ -55,6 +58,10 @@ pub(super) struct Visit<N, R: Rule<N>> {
     pub is_late: bool,
     pub final_ms: u64,
     pub has_dates: bool,
+    /// Whether it has a reading that is no revision, and the latest date of those, or else of the revisions.
+    pub heard: (bool, u64),
+    /// The meter's last increment, if all samples came in order.
+    newest: Option<R::Increment>,
 }
 
 impl<N: Number, R: Rule<N>> Meter<N, R> {
@@ -104,7 +111,6 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         wave: &Wave<P>,
     ) {
         let stamp = stamp(change.at_ms, wave.time_ms());
-        let end_stamp = self.samples.last_key().map_or(0, |(last, _)| last).max(self.tail.0);
         let revised = change.old.and_then(|old| self.find(stamp, old));
         let era = revised.map_or_else(|| tunings.era_at(change.at_ms.unwrap_or(u64::MAX)), |(_, it)| it.origin.era());
         let origin = match change.at_ms {
@@ -118,13 +124,33 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         self.has_had_dates |= change.at_ms.is_some();
         let (old, new) = (revised.map(|(_, old)| old), change.new.map(|value| Sample { origin, value }));
         let place = revised.map_or_else(|| self.samples.next_place(stamp), |(place, _)| place);
+        self.edit(visit, place, old, new);
+    }
+
+    /// Gives the present params to the samples that came before them, and are dated in their time.
+    pub(super) fn retune(&mut self, visit: &mut Visit<N, R>, clock_ms: u64, by: &Tunings<R::Tuning>) {
+        let (era, tuning) = (by.era_at(clock_ms), by.as_of(clock_ms));
+        let is_dated = |when: u64| when == stamp(Some(time_of(when)), 0);
+        let later = self.samples.range((stamp(Some(clock_ms), 0), 0)..);
+        let due: Vec<_> =
+            later.filter(|&((when, _), it)| is_dated(when) && by.step(when, it).tuning != tuning).collect();
+        for (place, old) in due {
+            let origin =
+                if old.origin.has_identity() { Origin::Reading { era } } else { Origin::Loose { era, behind_ms: 0 } };
+            self.edit(visit, place, Some(old), Some(Sample { origin, ..old }));
+            visit.has_dates = true;
+        }
+    }
+
+    fn edit(&mut self, visit: &mut Visit<N, R>, place: Place, old: Option<Sample<N>>, new: Option<Sample<N>>) {
+        let end_stamp = self.samples.last_key().map_or(0, |(last, _)| last).max(self.tail.0);
         match new {
             Some(new) => self.samples.insert(place, new),
             None => self.samples.remove(place),
         };
         let is_loose = |sample: Option<Sample<N>>| usize::from(sample.is_some_and(|it| !it.origin.has_identity()));
         self.loose = self.loose + is_loose(new) - is_loose(old);
-        visit.is_late |= stamp < end_stamp || old.is_some();
+        visit.is_late |= place.0 < end_stamp || old.is_some();
         visit.end_stamp.get_or_insert(end_stamp);
         visit.edits.push((place, [old, new]));
     }
@@ -159,9 +185,38 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
                 mark(marks, (id, stamp), &mut self.head);
                 self.tail = (stamp, 0);
             }
-            self.head.step(by.step(stamp, sample), &mut |at_ms, increment| visit.new.push((at_ms, increment)));
+            self.head.step(by.step(stamp, sample), &mut |at_ms, increment| {
+                visit.new.push((at_ms, increment));
+                visit.newest = Some(increment);
+            });
             self.tail.1 += 1;
         }
+    }
+
+    /// The [report](REPORT) of a visit that it has followed, but for its key.
+    pub(super) fn report(
+        &self,
+        visit: &Visit<N, R>,
+        id: u64,
+        marks: &Marks<R>,
+        by: &Tunings<R::Tuning>,
+    ) -> Change<R::Increment> {
+        let newest = visit.newest.unwrap_or_else(|| {
+            let ((from, mut state), mut newest) = (self.mark_before(u64::MAX, id, marks), Default::default());
+            for ((stamp, _), sample) in self.samples.range((from, 0)..) {
+                state.step(by.step(stamp, sample), &mut |_, increment| newest = increment);
+            }
+            newest
+        });
+        let (is_new, at_ms) = visit.heard;
+        let (old, new) = ((!is_new).then_some(newest), Some(newest));
+        Change { key: 0, at_ms: Some(at_ms), old, new, final_ms: u64::MAX, origin: REPORT, via: 0 }
+    }
+
+    /// The last state that it keeps up to this stamp, with its own.
+    fn mark_before(&self, stamp: u64, id: u64, marks: &Marks<R>) -> (u64, R) {
+        let mark = marks.at_or_before((id, stamp)).filter(|&(key, _)| key > (id, self.base_stamp));
+        mark.map_or_else(|| (self.base_stamp, self.base.clone()), |((_, stamp), state)| (stamp, state))
     }
 
     fn drop_forgotten_marks(&self, id: u64, marks: &mut Marks<R>) {
@@ -180,8 +235,7 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         marks: &mut Marks<R>,
         by: &Tunings<R::Tuning>,
     ) {
-        let start = marks.at_or_before((id, stamp)).filter(|&(key, _)| key > (id, self.base_stamp));
-        let ((_, mut from), mut old) = start.unwrap_or_else(|| ((id, self.base_stamp), self.base.clone()));
+        let (mut from, mut old) = self.mark_before(stamp, id, marks);
         old.begin_stretch();
         let mut new = old.clone();
         loop {

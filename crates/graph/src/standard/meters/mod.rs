@@ -6,7 +6,7 @@ mod sample;
 
 use crate::formula::name_hash;
 use crate::series::stamp;
-use crate::{Error, ExactSum, Number, PerInput, Result, RuleSet, SetAside, Updates, View, Wave};
+use crate::{Change, Error, ExactSum, Number, PerInput, Result, RuleSet, SetAside, Updates, View, Wave};
 pub(super) use meter::Meter;
 use meter::{Marks, Visit};
 pub(super) use sample::Step;
@@ -23,7 +23,7 @@ pub(super) trait Rule<N>: Clone + Default + PartialEq + Serialize + DeserializeO
     /// Whether a reading between two others only moves a part of their increment.
     const IS_CUMULATIVE: bool = false;
 
-    /// Gives each increment with its time.
+    /// Gives each increment with its time, and 0 for a reading that adds nothing.
     fn step(&mut self, step: Step<N, Self::Tuning>, add: &mut dyn FnMut(u64, Self::Increment));
 
     /// The time of an earlier reading that a later one can still give an increment.
@@ -87,11 +87,11 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         inputs: &View<Updates<N>>,
         wave: &mut Wave<P>,
     ) -> Result<R::Increment> {
-        self.tunings.follow(wave.params().tuning(), wave);
+        let is_retuned = self.tunings.follow(wave.params().tuning(), wave);
         if wave.rule_set() == RuleSet::Two {
             self.take_by_rule_set_two(inputs, wave);
         } else {
-            self.take(inputs, wave);
+            self.take(inputs, is_retuned, wave);
         }
         self.unknown_ms.take_if(|_| wave.params().leaves_out_forgotten());
         if let Some(at_ms) = self.unknown_ms {
@@ -101,7 +101,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         self.total.get()
     }
 
-    fn take<P>(&mut self, inputs: &View<Updates<N>>, wave: &mut Wave<P>) {
+    fn take<P>(&mut self, inputs: &View<Updates<N>>, is_retuned: bool, wave: &mut Wave<P>) {
         let joined = self.inputs.joined(inputs, wave);
         let all = self.inputs.of(inputs, wave);
         for input in joined {
@@ -112,8 +112,13 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         if wave.inputs_are_new() || self.count == 0 {
             self.count = all.iter().map(|input| input.meters.len()).sum();
         }
-        for input in inputs.changed() {
+        for input in inputs.iter().take_while(|_| is_retuned).chain(inputs.changed().take_while(|_| !is_retuned)) {
             let (Metered { meters, marks }, mut visits) = (&mut all[input.index()], BTreeMap::new());
+            for (&id, meter) in meters.iter_mut().take_while(|_| is_retuned) {
+                let mut visit = Visit::default();
+                meter.retune(&mut visit, wave.clock_ms(), &self.tunings);
+                visits.extend(visit.is_late.then_some(((id, id ^ meter.via), visit)));
+            }
             for change in input.changes() {
                 let meter = meters.entry(change.meter()).or_insert_with(|| {
                     self.count += 1;
@@ -124,6 +129,8 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
                 }
                 let visit = visits.entry((change.meter(), change.key)).or_insert_with(Visit::default);
                 visit.has_dates |= change.at_ms.is_some();
+                visit.heard = visit.heard.max((change.old.is_none(), change.at_ms.unwrap_or(wave.clock_ms())));
+                meter.via = change.via;
                 let Some(at_ms) = change.at_ms.filter(|_| stamp(change.at_ms, 0) < meter.base_stamp) else {
                     meter.take(visit, change, &self.tunings, wave);
                     continue;
@@ -140,12 +147,14 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
             for ((id, key), mut visit) in visits {
                 let meter = meters.get_mut(&id).expect("it was visited");
                 meter.follow(&mut visit, id, marks, &self.tunings);
+                let report = wave.moment.reports_are_read.then(|| meter.report(&visit, id, marks, &self.tunings));
                 let loose_max = meter.loose_min().max(wave.room() / self.count);
                 let final_ms = meter.forget(visit.final_ms, wave.time_ms(), loose_max, &self.tunings);
                 let (final_ms, via) = (final_ms.min(wave.clock_ms()), id ^ key ^ name_hash(input.name()));
                 // Clocks that were set back make times fall.
                 [&mut visit.old, &mut visit.new].into_iter().for_each(|list| list.sort_by_key(|&(at_ms, _)| at_ms));
                 visit.pass_on(&mut self.total, wave.clock_ms(), (key, via), final_ms, wave);
+                report.into_iter().for_each(|report| wave.pass_on(Change { key, via, ..report }));
             }
         }
     }

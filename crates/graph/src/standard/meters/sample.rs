@@ -50,12 +50,14 @@ pub(in crate::standard) struct Step<N, T> {
 pub(super) struct Tunings<T>(Vec<(u64, T)>);
 
 impl<T: Copy + PartialEq> Tunings<T> {
-    /// Call it first in every run. By rule set two, the present params are those of all samples.
-    pub fn follow<P>(&mut self, tuning: T, wave: &Wave<P>) {
-        if self.0.last().is_none_or(|&(_, last)| last != tuning) {
+    /// Call it first in every run. Tells whether an era begins. By rule set two, the present params are those of all samples.
+    pub fn follow<P>(&mut self, tuning: T, wave: &Wave<P>) -> bool {
+        let is_new = self.0.last().is_none_or(|&(_, last)| last != tuning);
+        if is_new {
             self.0.retain(|_| wave.rule_set() > RuleSet::Two);
             self.0.push((if self.0.is_empty() { 0 } else { wave.clock_ms() }, tuning));
         }
+        is_new
     }
 
     pub fn era_at(&self, at_ms: u64) -> u32 {

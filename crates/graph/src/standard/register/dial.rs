@@ -89,10 +89,16 @@ impl<N: Number> Shown<N> {
         self.tuning.map_or(limit, |dial| limit.min(self.magnitude(N::from_int(dial)).part(parts)))
     }
 
+    fn is_on_dial(&self, shows: N) -> bool {
+        self.tuning.is_none_or(|dial| (N::default()..N::from_int(dial)).contains(&shows))
+    }
+
     /// How far the dial turns from one reading to another, through 0 if it has a rollover, if that is within the limit.
     fn turn(&self, from: N, to: N, limit: Size) -> Option<Rise<N>> {
         let turn = match to >= from {
             true => Rise { from, to },
+            // An earlier `rollover` may have left a reading that this dial cannot show.
+            false if self.rule_set > RuleSet::Two && !(self.is_on_dial(from) && self.is_on_dial(to)) => return None,
             false => Rise { from: N::from_int(-self.tuning?), to: to.minus(from)? },
         };
         (self.size(turn) <= limit).then_some(turn)
@@ -105,11 +111,10 @@ impl<N: Number> Rule<N> for Dial<N> {
     const IS_CUMULATIVE: bool = true;
 
     fn step(&mut self, shown: Shown<N>, add: &mut dyn FnMut(u64, N)) {
-        let (zero, Step { value: shows, at_ms, tuning: rollover, .. }) = (N::default(), shown);
-        let is_on_dial = rollover.is_none_or(|dial| (zero..N::from_int(dial)).contains(&shows));
+        let (zero, Step { value: shows, at_ms, .. }) = (N::default(), shown);
         // A code for "no value" comes again unchanged, so a repeat confirms nothing.
-        if !is_on_dial || self.doubt.is_some_and(|(_, doubted)| doubted == shows) {
-            return;
+        if !shown.is_on_dial(shows) || self.doubt.is_some_and(|(_, doubted)| doubted == shows) {
+            return add(at_ms, zero);
         }
         let high = *self.high.get_or_insert(shows);
         let (doubt, reach) = (self.doubt.take(), shown.reach(high, self.largest_rise));
@@ -124,7 +129,7 @@ impl<N: Number> Rule<N> for Dial<N> {
             (false, _) => shown.on_dial(reach, DIP_PARTS),
         };
         if rise.is_none() && shown.turn(shows, high, dip_max).is_some() {
-            return;
+            return add(at_ms, zero);
         }
         if let Some((old_high, largest_rise, start)) = self.former.filter(|_| self.is_near_former(shown, high)) {
             // The old meter is back, so it was a long dip, and what that added is taken back.
@@ -140,7 +145,10 @@ impl<N: Number> Rule<N> for Dial<N> {
             };
             goes_on.then_some((doubted_ms, doubted, (doubted > high).then_some(jump), rise))
         });
-        let Some((doubted_ms, doubted, jump, rise)) = confirmed else { return self.doubt = Some((at_ms, shows)) };
+        let Some((doubted_ms, doubted, jump, rise)) = confirmed else {
+            self.doubt = Some((at_ms, shows));
+            return add(at_ms, zero);
+        };
         match jump.or_else(|| rise_to(doubted)) {
             Some(jump) => jump.count(doubted_ms, add),
             None => self.former = Some((high, self.largest_rise, doubted)),
