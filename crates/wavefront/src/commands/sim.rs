@@ -84,7 +84,7 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     let seed = args.seed.or(scenario.as_ref().and_then(|scenario| scenario.seed)).unwrap_or(0);
     let simulation = args.simulation(app, scenario)?;
     if args.print_scenario {
-        print!("{}", Scenario { seed: Some(seed), ..simulation.scenario_for(seed) }.to_toml()?);
+        print!("{}", args.to_toml(Scenario { seed: Some(seed), ..simulation.scenario_for(seed) })?);
         return Ok(ExitCode::SUCCESS);
     }
     let passed = match args.seeds.clone() {
@@ -179,11 +179,21 @@ impl Args {
         let Some(path) = &self.shrink else { return Ok(()) };
         let shrunk = simulation.shrink(seed, violation)?;
         let comment: String = shrunk.violation.to_string().lines().map(|line| format!("# {line}\n")).collect();
-        std::fs::write(path, comment + &shrunk.scenario.to_toml()?)
+        std::fs::write(path, comment + &self.to_toml(shrunk.scenario.clone())?)
             .with_context(|| format!("cannot write {}", path.display()))?;
         let Scenario { nodes, faults, seconds, .. } = shrunk.scenario;
         println!("shrunk to {nodes} nodes, {} faults and {seconds} s: {}", faults.len(), path.display());
         Ok(())
+    }
+
+    /// Names the files that the flags gave, so that the scenario plays the same run without them.
+    fn to_toml(&self, mut scenario: Scenario) -> Result<String> {
+        for (given, file) in [(&self.graph, &mut scenario.graph.file), (&self.traffic, &mut scenario.traffic.file)] {
+            if let Some(given) = given {
+                *file = Some(std::path::absolute(given)?);
+            }
+        }
+        Ok(scenario.to_toml()?)
     }
 
     fn replay_command(&self, seed: u64) -> String {
