@@ -1,10 +1,11 @@
 //! Runs blocks through one engine, which holds only what the wanted signals depend on.
 
 use crate::dataflow::cell::write_run;
+use crate::program::moves::Parting;
 use crate::program::plan::CellId;
 use crate::program::{Program, batch, cell_state};
 use crate::protocol::block::{Block, Quarantine};
-use crate::protocol::checkpoint::{Checkpoint, Parting};
+use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::state::Found;
 use crate::types::Progress;
 use std::sync::Arc;

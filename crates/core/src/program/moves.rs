@@ -6,12 +6,20 @@
 use super::change::Bridge;
 use super::plan::CellId;
 use super::{Program, cell_state};
-use crate::protocol::checkpoint::Parting;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use wavefront_graph::{Engine, IdRuns, SavedState, SignalId, SignalState, Use};
+use wavefront_graph::{Engine, IdRuns, SavedState, SignalId, SignalState, Use, Value};
 
 const WORK_NS_PER_SIGNAL: u64 = 300;
+
+/// How an author's reactor ended that a change of the graph has removed, replaced or converted. Replays compare with it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Parting {
+    /// In the old graph.
+    pub reactor: SignalId,
+    pub value: Value,
+    pub outputs_hash: u32,
+}
 
 /// Some of the signals that an old cell owns.
 #[derive(Clone, Serialize, Deserialize)]

@@ -6,11 +6,12 @@ use super::carry::{Carry, StoredCell};
 use super::dedup_table::DedupTable;
 use super::state::{CellState, Found};
 use crate::program::PackedProgram;
+use crate::program::moves::Parting;
 use crate::program::plan::CellId;
 use crate::types::{Moment, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wavefront_graph::{SavedState, SignalId, Value};
+use wavefront_graph::SavedState;
 
 /// Format 1 begins with the checkpoint's wave, and format 2 with this, which no wave reaches.
 const FORMAT_2: Wave = Wave::MAX;
@@ -37,15 +38,6 @@ pub struct Checkpoint {
     /// The same. It is stored after all else, if there is any.
     #[serde(skip)]
     pub parting: Vec<Parting>,
-}
-
-/// How an author's reactor ended that a change of the graph has removed, replaced or converted. Replays compare with it.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Parting {
-    /// In the old graph.
-    pub reactor: SignalId,
-    pub value: Value,
-    pub outputs_hash: u32,
 }
 
 /// Where in the log a checkpoint lies.

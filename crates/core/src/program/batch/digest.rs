@@ -73,8 +73,8 @@ fn fold<'a>(updates: impl ExactSizeIterator<Item = (u64, &'a Update, u64)>) -> u
 
 #[cfg(test)]
 mod tests {
-    use crate::program::batch::entries;
-    use crate::{Batch, Genesis};
+    use crate::program::Genesis;
+    use crate::program::batch::{Batch, entries};
     use serde::{Deserialize, Serialize};
     use serde_json::json;
     use wavefront_graph::{Custom, Graph, Kinds, SignalId, Update, Value};
