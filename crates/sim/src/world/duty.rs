@@ -372,7 +372,11 @@ mod tests {
 
     /// After one letter a node: working (`w`), dead (`-`), back from a power loss (`p`), or with a lost disk (`x`).
     fn duty(nodes: &str, broken: &[[usize; 2]]) -> Duty {
-        let mut duty = Duty::new(&Settings::default());
+        duty_with(None, nodes, broken)
+    }
+
+    fn duty_with(old_images_max: Option<usize>, nodes: &str, broken: &[[usize; 2]]) -> Duty {
+        let mut duty = Duty::new(&Settings { old_images_max, ..Settings::default() });
         nodes.chars().for_each(|_| duty.add_node());
         let mut look = |now, facts: fn(char) -> Facts| {
             let is_broken = |a, b| broken.contains(&[a, b]) || broken.contains(&[b, a]);
@@ -406,17 +410,23 @@ mod tests {
     #[test]
     fn an_operator_is_needed_only_where_the_restart_rule_says_so() {
         for (nodes, is_needed) in [("pp-", true), ("ppp", false), ("ppppppppp-", false), ("pppppppp--", true)] {
-            let duty = duty(nodes, &[]);
+            let duty = duty_with(Some(3), nodes, &[]);
             assert_eq!((duty.needs_operator(), duty.owed_since().is_none()), (is_needed, is_needed), "{nodes}");
         }
     }
 
     #[test]
-    fn nine_of_ten_need_an_operator_unless_all_ten_are_known_to_be_members() {
-        for (unsettled, is_needed) in [(&[9][..], false), (&[8, 9], true)] {
-            let mut duty = duty("ppppppppp-", &[]);
-            let facts = |node| Facts { works: node != 9, is_leaving: unsettled.contains(&node), ..Facts::default() };
-            duty.reassess(4, &Vec::from_iter((0..10).map(facts)), false, None::<fn(usize, usize) -> bool>);
+    fn by_default_one_dead_machine_in_a_power_cut_needs_an_operator() {
+        assert!(duty("ppppppppp-", &[]).needs_operator());
+        assert!(!duty("pppppppppp", &[]).needs_operator());
+    }
+
+    #[test]
+    fn eight_of_nine_need_an_operator_unless_all_nine_are_known_to_be_members() {
+        for (unsettled, is_needed) in [(&[8][..], false), (&[7, 8], true)] {
+            let mut duty = duty_with(Some(3), "pppppppp-", &[]);
+            let facts = |node| Facts { works: node != 8, is_leaving: unsettled.contains(&node), ..Facts::default() };
+            duty.reassess(4, &Vec::from_iter((0..9).map(facts)), false, None::<fn(usize, usize) -> bool>);
             assert_eq!(duty.needs_operator(), is_needed);
         }
     }
