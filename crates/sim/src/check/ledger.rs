@@ -220,7 +220,7 @@ impl Ledger {
         if pinned && stage.counters.get("sink_history_gone") == 0 {
             stage.violate(Promise::InOrder, format!("n{node} has lost a named sink's history, and no leader said so"));
         }
-        if health.history_is_owed(time_ms)
+        if health.history_is_owed(wanted)
             && self.history_ms > 0
             && (pinned || age_ms + TIME_ERROR_MS_MAX < self.history_ms)
         {

@@ -42,7 +42,9 @@ pub(super) enum Visit {
     },
     Drain(usize),
     Inquire(Box<Errand>),
-    Vouch,
+    Vouch {
+        may_be_refused: bool,
+    },
 }
 
 /// The read of every signal with which a run ends.
@@ -151,9 +153,12 @@ impl Clients<'_> {
                 desk.health.set_draining(drained, false);
             }
             (Visit::Commit { .. }, Reply::Refused(Refusal::HistoryGone { .. })) => {}
-            (Visit::Vouch, Reply::Done) => desk.health.duty.on_vouched(node),
-            // A newcomer's folder is empty too.
-            (Visit::Vouch, Reply::Refused(Refusal::Invalid(_))) => desk.stage.counters.add("vouch_refused"),
+            (Visit::Vouch { .. }, Reply::Done) => desk.health.duty.on_vouched(node),
+            (Visit::Vouch { may_be_refused }, Reply::Refused(Refusal::Invalid(_)))
+                if may_be_refused || desk.health.may_refuse_vouch(node) =>
+            {
+                desk.stage.counters.add("vouch_refused");
+            }
             (visit, _) => self.on_wrong_answer(desk, &visit, node, &response),
         }
     }
@@ -180,7 +185,8 @@ impl Clients<'_> {
 
     pub fn vouch(&mut self, desk: &mut Desk, node: usize) {
         let call = Call::Command(Command::Vouch { accepts_loss: false });
-        self.call(desk, VISITOR, node, call, Purpose::Visit(Visit::Vouch));
+        let visit = Visit::Vouch { may_be_refused: desk.health.may_refuse_vouch(node) };
+        self.call(desk, VISITOR, node, call, Purpose::Visit(visit));
     }
 
     pub fn drain(&mut self, desk: &mut Desk, node: usize) {

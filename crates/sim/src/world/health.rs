@@ -134,6 +134,7 @@ impl Health {
                 self.history.on_lost(node);
             }
         }
+        self.history.on_floor(status.history_wave);
         self.view = status.clone();
     }
 
@@ -202,6 +203,11 @@ impl Health {
         self.nodes[node].damaged_in.is_none()
     }
 
+    /// Whether the node may know that its disk is not intact. A newcomer's folder is empty too.
+    pub fn may_refuse_vouch(&self, node: usize) -> bool {
+        !self.has_honest_disk(node) || !self.is_member(node)
+    }
+
     /// Whether the disks that are lost stay a minority of the smallest roster possible, if this one is lost too.
     pub(super) fn can_lose(&self, node: usize) -> bool {
         let own = &self.nodes[node];
@@ -243,9 +249,8 @@ impl Health {
         self.count(|node| node.member)
     }
 
-    pub fn history_is_owed(&self, from_ms: u64) -> bool {
-        let had_room = !self.history.lacks_room() && self.history.lacked_room_ms < from_ms;
-        self.clocks_trusted && !self.history.is_forfeit && had_room
+    pub fn history_is_owed(&self, after: Wave) -> bool {
+        self.clocks_trusted && self.history.is_owed_after(after)
     }
 
     /// Whether sinks and nodes may have to wait for history that only an absent member can still have.

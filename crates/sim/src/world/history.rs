@@ -4,6 +4,7 @@
 //! disks, counted from the last moment at which every member said that it lacked nothing.
 
 use std::collections::BTreeSet;
+use wavefront_core::Wave;
 
 #[derive(Default)]
 pub(super) struct History {
@@ -13,8 +14,9 @@ pub(super) struct History {
     lost: BTreeSet<usize>,
     staying_min: usize,
     pub is_forfeit: bool,
-    /// When room last lacked, as Unix time. What went for that does not come back when more nodes join.
-    pub lacked_room_ms: u64,
+    /// The leader's floor when it was first asked after room had lacked. What went does not come back when more nodes join.
+    given_up: Wave,
+    lacked_room: bool,
     /// Those whose disks have been filling, and those of them that have said that they leave history to the others.
     pub crowded: BTreeSet<usize>,
     pub shed: BTreeSet<usize>,
@@ -40,8 +42,20 @@ impl History {
     }
 
     /// Whether so many disks are short of room that the oldest history may go.
-    pub fn lacks_room(&self) -> bool {
+    fn lacks_room(&self) -> bool {
         !self.crowded.is_empty() && self.is_beyond_minority(self.lost.union(&self.crowded).count())
+    }
+
+    /// `floor` is the wave after which the leader says that it has history.
+    pub fn on_floor(&mut self, floor: Wave) {
+        if self.lacked_room {
+            self.given_up = self.given_up.max(floor);
+        }
+        self.lacked_room = self.lacks_room();
+    }
+
+    pub fn is_owed_after(&self, wave: Wave) -> bool {
+        !self.is_forfeit && !self.lacked_room && !self.lacks_room() && wave >= self.given_up
     }
 
     fn is_beyond_minority(&self, count: usize) -> bool {
@@ -51,6 +65,7 @@ impl History {
     pub fn reassess(&mut self, staying: impl Iterator<Item = usize> + Clone) {
         let count = staying.clone().count();
         self.staying_min = self.staying_min.min(count);
+        self.lacked_room |= self.lacks_room();
         self.is_forfeit |= self.is_beyond_minority(self.lost.len());
         if staying.into_iter().all(|node| self.whole.contains(&node)) {
             (self.lost, self.staying_min) = (BTreeSet::new(), count);

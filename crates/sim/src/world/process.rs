@@ -332,9 +332,6 @@ impl World<'_> {
                 if machine.disk.is_crowded_with(bytes.len()) {
                     self.health.history.crowded.insert(node);
                 }
-                if self.health.history.lacks_room() {
-                    self.health.history.lacked_room_ms = unix_ms(self.stage.now);
-                }
                 if machine.disk.grow_for(bytes.len()) {
                     self.stage.note("disk_enlarged", || node_name(node));
                 }
