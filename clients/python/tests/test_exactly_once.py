@@ -13,8 +13,10 @@ from conftest import PATIENCE_S
 from test_tls import keys, once_denial_is
 
 import wavefront
-from wavefront import AlreadySaved, Client, Denied, Invalid, Receipt, Unsettled, Update
+from wavefront import AlreadySaved, Client, Denied, Invalid, Receipt, Unsettled, Update, _notes
 from wavefront._transport import Failure
+
+OWN_FILES = ("_writer.py", "_numbers.py", "_leads.py", "_doubts.py", "_notes.py", "_sending.py")
 
 
 def total(client):
@@ -95,7 +97,7 @@ def is_interrupted(step, work, *arguments):
     moments = itertools.count()
 
     def interrupt(frame, event, _):
-        is_own = frame.f_code.co_filename.endswith(("_writer.py", "_numbers.py", "_notes.py", "_sending.py"))
+        is_own = frame.f_code.co_filename.endswith(OWN_FILES)
         # As `work` itself begins, it has not been called.
         is_moment = event == "c_return" or (event == "call" and frame.f_code is not work.__code__)
         if is_own and is_moment and next(moments) == step:
@@ -139,7 +141,7 @@ def test_a_repeat_counts_nothing_twice_whatever_answers_each_run_loses(client, s
         assert total(client) == batches.count({"in/a": 1})
         assert [told is Invalid for told in runs[0]] == ["in/c" in batch for batch in batches]
         assert [told is Invalid for told in runs[-1]] == ["in/c" in batch for batch in batches]
-        assert runs[-1][-32:] == runs[0][-32:]
+        assert runs[-1][-64:] == runs[0][-64:]
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -200,6 +202,76 @@ def test_a_repeat_counts_no_more_equal_rows_than_were_saved(start, later):
         writer = client.writer("gateway")
         told = [outcome(writer.write, row) for row in rows[first:]]
         assert (told.count(Invalid), writer.next_seq, total(client)) == (1 - first, 3 + later, 2000 + later)
+
+
+@pytest.mark.parametrize("later", [0, 70])
+@pytest.mark.parametrize("seed", range(8))
+def test_a_repeat_keeps_in_step_whichever_rows_were_refused_before_equal_ones(start, seed, later):
+    cluster, draws = start(1), random.Random(seed)
+    client = cluster.connect()
+    kinds = [{"in/a": 1000, "new": 1}, {"in/a": 1000, "new": 2}, {"in/a": 1000, "missing": 1}]
+    early, late = [kinds[0], *draws.choices(kinds, k=5)], [kinds[0], *draws.choices(kinds, [3, 1, 1], k=5)]
+    rows = early + late + [{"in/a": 1}] * later
+
+    def job(is_first):
+        writer = client.writer("gateway")
+        for place, row in enumerate(rows):
+            if is_first and place == len(early):
+                edit(cluster, "--source", "new")
+            for _ in range(1 + seed % 3):
+                if (told := outcome(writer.write, row)) is not Invalid:
+                    assert isinstance(told, Receipt) or told is AlreadySaved
+                    break
+        return writer.next_seq, total(client)
+
+    assert job(is_first=True) == job(is_first=False) == job(is_first=False)
+
+
+@pytest.mark.parametrize("stop", range(6))
+def test_a_repeat_that_is_ahead_and_is_restarted_counts_nothing_twice(start, stop):
+    cluster = start(1)
+    client, row = cluster.connect(), {"in/a": 1, "new": 1}
+
+    def job(next_seq, rows):
+        writer = client.writer("gateway", next_seq)
+        refused = [outcome(writer.write, row) for _ in range(rows)].count(Invalid)
+        return writer.next_seq, refused
+
+    writer = client.writer("gateway")
+    assert [outcome(writer.write, row) for _ in range(2)] == [Invalid] * 2
+    edit(cluster, "--source", "new")
+    for _ in range(3):
+        writer.write(row)
+    stored, refused = job(1, stop)
+    assert (job(stored, 5 - stop), total(client)) == ((4, 2 - refused), 3)
+    assert (job(4, 1), total(client)) == ((5, 0), 4)
+
+
+def test_a_job_that_retries_loses_no_equal_row_after_a_restart(start):
+    cluster = start(1)
+    client, row = cluster.connect(), {"in/a": 1, "new": 1}
+    writer = client.writer("gateway")
+    assert outcome(writer.write, row) is Invalid
+    edit(cluster, "--source", "new")
+    receipt = writer.write(row)
+    writer = client.writer("gateway")
+    assert writer.write(row) == receipt
+    with pytest.raises(Invalid, match="may be counted already"):
+        writer.write(row)
+    writer.write(row)
+    assert total(client) == 2
+
+
+def test_a_list_that_is_retried_leaves_notes_in_proportion(start, monkeypatch):
+    cluster, names = start(1), set()
+    writer, rows = cluster.connect().writer("gateway"), [{"new": row} for row in range(30)]
+    send = _notes.send
+    monkeypatch.setattr(_notes, "send", lambda *given: names.add(given[1]) or send(*given))
+    assert {outcome(writer.write, row) for row in rows for _ in range(2)} == {Invalid}
+    edit(cluster, "--source", "new")
+    for row in rows + [{"in/a": 1}] * 30:
+        writer.write(row)
+    assert len(rows) <= len(names) <= 5 * len(rows)
 
 
 def test_forked_workers_get_their_own_answers(client):

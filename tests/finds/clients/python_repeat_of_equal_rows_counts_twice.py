@@ -3,16 +3,19 @@ When the job repeats its batches, the refused row passes for the saved one, and 
 
 The last row then counts twice if the rows are alike, as a counter's are. Otherwise a saved row gets `Rejected`, as with --short.
 Needs the Python client. With --control the refused row has another value. With --between, a different row is refused between the equal ones.
+With --last, no other row follows them.
 """
 
 # Also: --short
 # Also: --between
+# Also: --last
 import sys
 
 import wavefront
 from lib import CONTROL, Cluster, run
 
 INPUT = [{"new": 2 if CONTROL else 1}, {"new": 1}] + [{"old": 1}] * (2 if "--short" in sys.argv else 70)
+INPUT = INPUT[:2] if "--last" in sys.argv else INPUT
 INPUT[1:1] = [{"missing": 1}] * ("--between" in sys.argv)
 
 
@@ -28,7 +31,12 @@ def job(cluster, after_refusal):
             if "new" in row:
                 after_refusal()
     client = wavefront.Client(cluster.http)
-    return {"errors": list(refused.values())} | {name: client.read(name).get(name, int) for name in ("old", "new")}
+    errors = [(INPUT[at], name) for at, name in refused.items()]
+    if "--between" in sys.argv:
+        errors.sort(
+            key=str
+        )  # A repeat may begin at either of the equal rows, so its first one counts as the saved one.
+    return {"errors": errors} | {name: client.read(name).get(name, int) for name in ("old", "new")}
 
 
 def main():

@@ -6,15 +6,28 @@ cluster compares only a writer's last 64 batches. So a run leaves notes for late
 Ctrl-C may interrupt this code anywhere, and each step can be repeated.
 """
 
+import hashlib
 from typing import TypeAlias
 
 from ._cluster import Cluster
+from ._doubts import Doubts
 from ._errors import AlreadySaved, Denied, Invalid, Rejected, Unsettled
+from ._leads import Lead
 from ._notes import Notes, Says
 from ._sending import EMPTY, Sending, count_saved, send
 from ._values import Receipt
 
 Outcome: TypeAlias = Receipt | Exception
+
+_LEFT_OUT = "the batch was {} when it was first sent, and the writer went on"
+_IN_DOUBT = (
+    "the batch was not sent: an earlier run was told that an equal one was {}, and then saved one, "
+    "so this one may be counted already. If it is a new one, write it again"
+)
+
+
+def _error(says: Says, message: str) -> Invalid | Denied:
+    return Denied(message.format("denied")) if says is Says.DENIED else Invalid(message.format("invalid"))
 
 
 class Numbers:
@@ -28,8 +41,8 @@ class Numbers:
         """The first number that is not known to be used."""
         self._voids = range(0)
         """The last numbers that were seen to be void."""
-        self._saved_at_last = b""
-        """The last saved batch, if an equal one was refused before it."""
+        self._lead = Lead()
+        self._doubts: Doubts | None = None
 
     def settle(self, batch: Sending, next_seq: int, deadline: float) -> tuple[Outcome, int]:
         """The batch's outcome, and the `next_seq` after it."""
@@ -37,43 +50,59 @@ class Numbers:
             if self._notes is None:
                 self._free = count_saved(self._cluster, self.name, deadline) + 1
                 self._notes = Notes(self._cluster, self.name, left_to=self._free)
-            return self._settle(batch, next_seq, self._notes, deadline)
+            self._doubts = self._doubts or Doubts(self._notes, next_seq, deadline)
+            return self._settle(batch, next_seq, self._notes, self._doubts, deadline)
         except (Invalid, Denied) as error:
             if batch.is_in_doubt:
                 raise Unsettled(f"the batch may or may not be saved, so call settle(): {error}") from error
             return error, next_seq
 
-    def _settle(self, batch: Sending, next_seq: int, notes: Notes, deadline: float) -> tuple[Outcome, int]:
+    def _settle(
+        self, batch: Sending, next_seq: int, notes: Notes, doubts: Doubts, deadline: float
+    ) -> tuple[Outcome, int]:
+        def refuse(error: Invalid | Denied, *, is_noted: bool = False) -> tuple[Outcome, int]:
+            says = Says.DENIED if isinstance(error, Denied) else Says.REFUSED
+            if not is_noted:
+                notes.write(next_seq, digest, says, deadline)
+            self._lead.add(digest, says)
+            doubts.after_refused(next_seq, batch, digest, says, deadline)
+            return error, next_seq
+
         seq = self._skip_voids(next_seq, notes, deadline)
         is_repeat = seq < self._free and not batch.was_new
         batch.was_new = not is_repeat
-        if self._saved_at_last not in (b"", batch.updates) and seq == self._free:
-            # That was a retry or another row, which only the program knows. If a repeat has one too many, it is here.
-            notes.write(next_seq, self._saved_at_last, Says.REFUSED, deadline)
+        digest = hashlib.sha256(batch.updates).digest()
+        if seq == self._free:
+            if says := doubts.owed(next_seq, batch, digest, deadline):
+                return refuse(_error(says, _IN_DOUBT))
+            doubts.before_new(next_seq, digest, deadline)
+            for other, says in self._lead.met_before(digest).items():
+                notes.write(next_seq, other, says, deadline)
         answer = send(self._cluster, self.name, seq, batch, deadline)
         if isinstance(answer, Invalid | Denied) and batch.is_in_doubt and seq == self._free:
             # An earlier attempt may be on its way still. The cluster saves only that or an empty batch.
             notes.write(seq, None, Says.REFUSED, deadline)
             if self._skip_voids(next_seq, notes, deadline) == seq:
-                return self._settle(batch, next_seq, notes, deadline)
+                return self._settle(batch, next_seq, notes, doubts, deadline)
             seq, batch.is_in_doubt = seq + 1, False
         # The cluster compares any batch with the saved one, unless the token may not write it.
         if isinstance(answer, Denied) and seq < self._free:
             answer = AlreadySaved("the batch was saved by an earlier attempt, or by an earlier run")
         if is_repeat and isinstance(answer, AlreadySaved | Rejected):
-            match notes.read(next_seq, batch.updates, deadline):
-                case Says.REFUSED:
-                    return Invalid("the batch was invalid when it was first sent, and the writer went on"), next_seq
-                case Says.DENIED:
-                    return Denied("the batch was denied when it was first sent, and the writer went on"), next_seq
+            says = notes.read(next_seq, digest, deadline)
+            if says in (Says.REFUSED, Says.DENIED):
+                return refuse(_error(says, _LEFT_OUT), is_noted=True)
         if isinstance(answer, Receipt | AlreadySaved):
             self._free = max(self._free, seq + 1)
-            if batch.updates != self._saved_at_last:
-                self._saved_at_last = batch.updates if notes.says(next_seq, batch.updates, deadline) else b""
-            notes.withdraw(next_seq, batch.updates, deadline)
+            has_note = bool(notes.says(next_seq, digest, deadline))
+            self._lead = self._lead.after_saved(seq, digest, has_note=has_note)
+            if is_repeat:
+                doubts.after_repeated(next_seq, digest, deadline, has_note=has_note)
+            doubts.after_saved(seq, digest, deadline)
+            notes.withdraw(next_seq, digest, deadline)
             return answer, seq + 1
         if isinstance(answer, Invalid | Denied) and seq == self._free and not self._is_drawn:
-            notes.write(next_seq, batch.updates, Says.DENIED if isinstance(answer, Denied) else Says.REFUSED, deadline)
+            return refuse(answer)
         return answer, next_seq
 
     def _skip_voids(self, next_seq: int, notes: Notes, deadline: float) -> int:
