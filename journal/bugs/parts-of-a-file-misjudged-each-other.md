@@ -18,10 +18,11 @@ with its links followed. Columns left out with `--ignore` make a part, as `--onl
 missed an edit that came a second time. So only a part's first run, a changed part and a file that was put back are noted.
 
 **What is left.** The cluster keeps only hashes for an import, and cannot be asked for a meter's reading at a time. So a run cannot learn which readings it shares with another.
-- An edit that was imported in part from a copy in another folder is not taken back by the unchanged file. To a run that looks exactly like `north/a.csv` and `south/a.csv`,
-  which must not be sent again. `--all-new` takes it back. See `tests/finds/import/put_back_in_another_folder_is_skipped.py`.
-- A file that was edited or renamed is sent whole, and undoes corrections that have no higher revision. So are the other parts, once, after a part's first run on a version that they never see.
+- A part of a copy in another folder is noticed only if it begins at one of this file's readings: see `put-back-in-another-folder-was-skipped.md`.
+- A file that was edited before its end, or renamed, is sent whole, and undoes corrections that have no higher revision. So are the other parts, once, after a part's first run on a version that they never see.
   Sending only the edited rows needs a hash for each row: as writers' names, 40 bytes for ever for each reading. Hashes of batches or times would narrow it and not end it.
+  Nor can a run get the old rows back to compare them: the log needs an admin's token, `explain` one that reads all, and both keep only recent waves.
+  Refusing each edited file until a flag is given would stop every job that follows the manual, as a run cannot learn whether there is a correction.
   A fix belongs in the source's memory of its readings, and changes the protocol. See `tests/finds/import/edited_file_undoes_a_correction.py`.
 
 **Cost.** About ten writers' names for a file, two to four for each change of it, and about 30 small requests for each run.

@@ -7,6 +7,7 @@ use common::{Cluster, WAVEFRONT, eventually};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -253,6 +254,75 @@ fn an_edited_file_revises_its_readings_and_an_unchanged_one_undoes_no_correction
         ("write tx/17 8 --at 2021-01-05T12:30:00Z --revision 1", 508),
         ("import a.csv --all-new", 508),
     ] {
+        site.shell.ok(command);
+        assert_eq!(site.values()["energy"], energy, "{command}");
+    }
+}
+
+#[test]
+fn rows_that_are_appended_in_any_order_undo_no_correction() {
+    for (seed, flag) in [(1, ""), (2, "--play")] {
+        let (site, mut draws) = (Site::start(1), Xoshiro256PlusPlus::seed_from_u64(seed));
+        let at_ms = |quarter: u64| 1_609_459_200_000 + quarter * 900_000;
+        let mut file = "source,key,value,at_ms\n".to_owned();
+        let (mut in_file, mut standing) = (BTreeMap::new(), BTreeMap::new());
+        for round in 0..12_u64 {
+            let mut appended = BTreeMap::new();
+            for _ in 0..[1, 3, 90][round as usize % 3] {
+                // Rows come late, before the first, again, and with other values.
+                let reading @ (key, quarter) = (draws.random_range(1..4), draws.random_range(12 - round..40));
+                let value = draws.random_range(1..3_u64);
+                file += &format!("tx/17,{key},{value},{}\n", at_ms(quarter));
+                appended.insert(reading, value);
+            }
+            standing.extend(appended.into_iter().filter(|&(reading, it)| in_file.insert(reading, it) != Some(it)));
+            site.save("a.csv", &file).ok(format!("import a.csv {flag}").trim());
+            assert_eq!(site.values()["energy"], standing.values().sum::<u64>(), "round {round}");
+            let (key, quarter) = *standing.keys().nth(draws.random_range(0..standing.len())).unwrap();
+            let at = jiff::Timestamp::from_millisecond(at_ms(quarter) as i64).unwrap();
+            site.shell.ok(&format!("write tx/17 1000 --key {key} --at {at}"));
+            standing.insert((key, quarter), 1000);
+        }
+        site.shell.ok("import a.csv --all-new");
+        assert_eq!(site.values()["energy"], in_file.values().sum::<u64>());
+    }
+}
+
+#[test]
+fn a_value_that_an_appended_row_revised_returns_only_if_that_row_is_removed() {
+    let graph = json!({"sources": [{"name": "a"}]});
+    let (site, file) = (Site::of(graph, 1, &[]), "source,time,value\na,2021-01-05 12:00Z,900\n");
+    site.save("a.csv", file).ok("import a.csv");
+    site.save("a.csv", file.to_owned() + "a,2021-01-05 11:00Z,1\na,2021-01-05 12:00Z,9\n").ok("import a.csv");
+    let wave = || serde_json::from_str::<Value>(&site.shell.ok("read a --json")).unwrap()["wave"].as_u64().unwrap();
+    let before = wave();
+    site.shell.ok("import a.csv --all-new --play");
+    for wave in before..=wave() {
+        assert!(site.shell.ok(&format!("read a --wave {wave}")).ends_with("\t9\n"));
+    }
+    let file = "source,time,value\na,2021-01-05 13:00Z,5\n";
+    for (more, value) in [("", 5), ("a,2021-01-05 13:00Z,6\n", 6), ("", 5)] {
+        site.save("b.csv", file.to_owned() + more).ok("import b.csv");
+        assert_eq!(site.values()["a"], value);
+    }
+}
+
+#[test]
+fn an_unchanged_file_says_so_if_a_part_of_a_copy_elsewhere_may_have_changed_its_readings() {
+    let site = Site::start(1);
+    std::fs::create_dir(site.shell.0.join("copy")).unwrap();
+    let file = |key: u32, value: u32| {
+        format!("source,key,time,value\ntx/17,1,2021-01-05 12:00Z,1\ntx/17,{key},2021-01-05 12:30Z,{value}")
+    };
+    site.save("a.csv", file(2, 20)).ok("import a.csv");
+    // Neither the same bytes nor another meter is a reason.
+    for (key, value) in [(2, 20), (3, 300)] {
+        site.save("copy/a.csv", file(key, value)).ok(&format!("import copy/a.csv --only {key}"));
+        site.shell.ok("import a.csv");
+    }
+    site.save("copy/a.csv", file(2, 50)).ok("import copy/a.csv --only 2");
+    site.shell.fails("import a.csv", "the reading of line 3 too");
+    for (command, energy) in [("import a.csv", 351), ("import a.csv --all-new", 321), ("import a.csv", 321)] {
         site.shell.ok(command);
         assert_eq!(site.values()["energy"], energy, "{command}");
     }

@@ -36,16 +36,18 @@ pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -
     let bytes = import::load(&file).with_context(|| format!("cannot read {}", file.display()))?;
     target.with_client(async |client: Client| {
         let (signals, graph) = client.signals(&["*"]).await?;
-        let sheet = import::read(&bytes, &options, &signals);
-        let sheet = sheet.with_context(|| format!("nothing of {} was imported", file.display()))?;
+        let rows = import::read(&bytes, &options, &signals);
+        let rows = rows.with_context(|| format!("nothing of {} was imported", file.display()))?;
         let content = xxh3_64(&bytes);
         drop(bytes);
         if dry_run {
+            let sheet = rows.arrange(&[]);
             let _ = writeln!(io::stderr(), "{} rows would be sent{}", sheet.updates.len(), left_out(&sheet));
             return super::print::finish(print_updates(&sheet));
         }
         let stem = file.file_stem().unwrap_or_default().to_string_lossy();
         let (is_name_given, name) = (name.is_some(), name.as_deref().unwrap_or(&stem));
+        let sheet = import::arrange(&client, name, &options.only(), rows).await?;
         let import = Import {
             client: &client,
             graph,

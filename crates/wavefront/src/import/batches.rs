@@ -109,26 +109,32 @@ impl<'a> Batches<'a> {
         let Import { client, graph, sheet, .. } = *self.import;
         let updates = &sheet.updates[rows.clone()];
         let mark = || {
-            let meanings: Vec<_> = updates.iter().map(|update| (row_hash(sheet, update), update.revision)).collect();
+            let unrevised = rows.clone().zip(updates).map(|(row, update)| sheet.revised.get(&row).unwrap_or(update));
+            let meanings: Vec<_> = unrevised.map(|update| (row_hash(sheet, update), update.revision)).collect();
             self.mark(seq, &hash(&meanings))
         };
+        let by_mark = async || match mark() {
+            mark if is_left(client, &mark).await? => {
+                Ok(Some(Saved { rows: rows.clone(), waves: 0..=count_past(client, &mark, 0).await?.wave }))
+            }
+            _ => Ok(None),
+        };
         let batch = Batch::of_updates(graph, updates.iter().cloned());
-        let waves = match client.named_writer(&self.writer, seq).write(batch).await {
+        match client.named_writer(&self.writer, seq).write(batch).await {
             Ok(receipt) => {
                 count_past(client, &mark(), 0).await?;
                 if seq == 1 {
                     count_past(client, &self.mark(1, "marked"), 0).await?;
                 }
-                receipt.wave..=receipt.wave
+                Ok(Some(Saved { rows, waves: receipt.wave..=receipt.wave }))
             }
-            Err(Error::AlreadySaved) => match mark() {
-                mark if is_left(client, &mark).await? => 0..=count_past(client, &mark, 0).await?.wave,
-                _ => return Ok(None),
-            },
-            Err(Error::Rejected(cause)) if cause == Refusal::SequenceReused.to_string() => return Ok(None),
-            Err(error) => return Err(error),
-        };
-        Ok(Some(Saved { rows, waves }))
+            Err(Error::AlreadySaved) => by_mark().await,
+            Err(Error::Rejected(cause)) if cause == Refusal::SequenceReused.to_string() => {
+                let is_revised = rows.clone().any(|row| sheet.revised.contains_key(&row));
+                if is_revised { by_mark().await } else { Ok(None) }
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// The sizes that the batch at this row may have, beginning with the one that a run of this kind gives it.

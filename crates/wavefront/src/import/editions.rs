@@ -6,6 +6,7 @@
 
 use super::Import;
 use super::batches::Batches;
+use super::copies::Copies;
 use super::marks::{count, count_past, hash, last_stamp, stamp};
 use super::versions::{Meanwhile, Versions};
 use futures_util::future::try_join_all;
@@ -18,6 +19,8 @@ pub struct Editions<'a> {
     part: String,
     latest: u64,
     versions: Vec<Versions<'a>>,
+    /// A row that one of the [`Copies`] may have changed. The run is not stamped until that is undone or told.
+    overwritten: Option<usize>,
 }
 
 impl<'a> Editions<'a> {
@@ -30,7 +33,7 @@ impl<'a> Editions<'a> {
             // Flags such as --time-zone make other readings of the same content.
             versions.push(Versions::of(import, (&path, meters), first.at_ms).await?);
         }
-        let mut editions = Self { import, part: hash(&(meters, first.at_ms)), latest: 0, versions };
+        let mut editions = Self { import, part: hash(&(meters, first.at_ms)), latest: 0, versions, overwritten: None };
         editions.latest = count(client, &editions.writer("editions")).await?;
 
         match last_stamp(client, &editions.writer("runs")).await? {
@@ -38,16 +41,29 @@ impl<'a> Editions<'a> {
                 editions.drop_forgotten().await?;
                 editions.replace().await?;
             }
-            None => editions.note_rewrite().await?,
+            None => {
+                editions.note_rewrite().await?;
+                Copies(import).note().await?;
+            }
             Some(last_run) => match editions.since(last_run).await? {
-                Meanwhile::Nothing => {}
+                Meanwhile::Nothing => editions.overwritten = Copies(import).since(last_run).await?,
                 // Were this noted too, two parts of a growing file would set each other off for ever.
                 Meanwhile::Rewritten => editions.end().await?,
                 Meanwhile::PutBack => editions.replace().await?,
             },
         }
-        stamp(client, &editions.writer("runs")).await?;
+        if editions.overwritten.is_none() {
+            stamp(client, &editions.writer("runs")).await?;
+        }
         Ok(editions)
+    }
+
+    /// A row that keeps what a copy of the file sent, if the user has not heard of that.
+    pub async fn take_overwritten(&mut self) -> Result<Option<usize>, Error> {
+        if self.overwritten.is_some() {
+            stamp(self.import.client, &self.writer("runs")).await?;
+        }
+        Ok(self.overwritten.take())
     }
 
     /// What the writers of the latest edition begin with.
@@ -65,9 +81,10 @@ impl<'a> Editions<'a> {
     }
 
     pub async fn end(&mut self) -> Result<(), Error> {
+        Copies(self.import).note().await?;
         count_past(self.import.client, &self.writer("editions"), self.latest).await?;
         self.latest = count(self.import.client, &self.writer("editions")).await?;
-        Ok(())
+        self.take_overwritten().await.map(drop)
     }
 
     /// The name of a writer that only this part uses.

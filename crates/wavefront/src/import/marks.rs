@@ -9,6 +9,11 @@ use wavefront_client::{Batch, Client, Error, Receipt};
 use wavefront_graph::Update;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
+/// The name of a writer that only the import of this name uses.
+pub fn writer_of(name: &str, part: &str) -> String {
+    format!("import/{:032x}/{part}", xxh3_128(name.to_lowercase().as_bytes()))
+}
+
 /// How many batches this writer has.
 pub async fn count(client: &Client, writer: &str) -> Result<u64, Error> {
     Ok(client.next_seq(writer).await? - 1)

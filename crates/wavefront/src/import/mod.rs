@@ -1,10 +1,12 @@
 //! Files of readings: [`read`] turns one into updates, and [`Import`] saves each of them once.
 //!
-//! A `table` or a `nem12` file is read into a `Draft`, which checks the rows against each other and puts them in order.
+//! A `table` or a `nem12` file is read into a `Draft`, which checks the rows against each other. [`arrange`] puts them in order.
 
 mod aside;
 mod batches;
+mod copies;
 mod editions;
+mod ends;
 mod folds;
 mod header;
 mod marks;
@@ -14,6 +16,7 @@ mod numbers;
 mod once;
 mod options;
 mod resend;
+mod rows;
 mod sheet;
 mod table;
 #[cfg(test)]
@@ -24,6 +27,7 @@ mod units;
 mod values;
 mod versions;
 
+pub use ends::arrange;
 pub use once::Import;
 pub use options::Options;
 pub use sheet::Sheet;
@@ -34,16 +38,16 @@ use wavefront_client::SignalInfo;
 
 const EXCERPT_CHARS_MAX: usize = 60;
 
-/// The updates that a file means, or what is wrong with it. `signals` are in rising order.
-pub fn read<'a>(bytes: &[u8], options: &Options, signals: &'a [SignalInfo]) -> Result<Sheet<'a>> {
+/// The rows that a file means, or what is wrong with it. `signals` are in rising order.
+pub fn read<'a>(bytes: &[u8], options: &Options, signals: &'a [SignalInfo]) -> Result<rows::Rows<'a>> {
     let text = text::decode(bytes, options.encoding)?;
     let (mut meters, mut draft) = (meters::Meters::new(options, signals), sheet::Draft::default());
     match nem12::separator(&text) {
         Some(separator) => nem12::read(&text, separator, options, &mut meters, &mut draft)?,
         None => table::read(&text, options, &mut meters, &mut draft)?,
     }
-    let sheet = draft.finish(signals)?;
-    meters.check_keys().map(|()| sheet)
+    let rows = draft.finish(signals)?;
+    meters.check_keys().map(|()| rows)
 }
 
 /// A cell as a message quotes it.

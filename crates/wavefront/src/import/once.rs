@@ -10,14 +10,13 @@ use super::Sheet;
 use super::aside::Check;
 use super::batches::{BATCH_ROWS_MAX, BATCHES_PER_WRITER, Batches, Saved};
 use super::editions::Editions;
-use super::marks::Marks;
+use super::marks::{Marks, count_past, is_left, writer_of};
 use super::resend::resend;
 use anyhow::{Result, bail, ensure};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
 use wavefront_client::Client;
-use xxhash_rust::xxh3::xxh3_128;
 
 pub struct Import<'a> {
     pub client: &'a Client,
@@ -90,7 +89,18 @@ impl Import<'_> {
             let resent = resend(self, &editions.series().await?, &check, &mut findings).await?;
             (tally.new, tally.earlier) = (tally.new + resent, tally.earlier.saturating_sub(resent));
         }
-        let Some(complaint) = findings.complaint(self.sheet) else { return check.end().await.map(|()| tally) };
+        let Some(complaint) = findings.complaint(self.sheet) else {
+            check.end().await?;
+            let Some(row) = editions.take_overwritten().await? else { return Ok(tally) };
+            bail!(
+                "since this file's last import, a different one was imported as {:?} from elsewhere, and it has \
+                 the reading of line {} too. Its values stand, and only this file's new rows were sent.\n\
+                 To put this file's values back, add --all-new. It undoes corrections that have no higher revision.\n\
+                 To keep the other's, do nothing: this is said only once.",
+                self.name,
+                self.sheet.lines[row]
+            );
+        };
         if findings.is_whole() {
             // The check stays open, in case they leave the lists before then.
             bail!("{complaint}\nThe next run sends them again.");
@@ -130,6 +140,11 @@ impl Import<'_> {
     ) -> Result<Outcome> {
         let (mut tally, all) = (Tally::default(), self.sheet.updates.len());
         let are_readings = marks.is_none();
+        // Removing a reading does not take it back, but removing a row that revised another does.
+        let revises = self.writer(&format!("{series}revises"));
+        if !self.sheet.revised.is_empty() {
+            count_past(self.client, &revises, 0).await?;
+        }
         for number in 0.. {
             let batches = Batches::of(self, series, number);
             let mut taken = batches.count().await?;
@@ -146,7 +161,8 @@ impl Import<'_> {
                          Put them back, or give this file a name of its own with --name.",
                         self.name
                     );
-                    return Ok(Outcome::Saved(tally));
+                    let is_changed = seq <= taken && is_left(self.client, &revises).await?;
+                    return Ok(if is_changed { Outcome::Changed(0..all) } else { Outcome::Saved(tally) });
                 }
                 if let Some(unleft) = marks.take_if(|_| seq > taken) {
                     let likeness = if self.is_all_new { None } else { unleft.likeness().await? };
@@ -177,6 +193,6 @@ impl Import<'_> {
 
     /// The name of a writer that only this import uses.
     pub(super) fn writer(&self, part: &str) -> String {
-        format!("import/{:032x}/{part}", xxh3_128(self.name.to_lowercase().as_bytes()))
+        writer_of(self.name, part)
     }
 }

@@ -1,6 +1,7 @@
-//! Checks a file's readings against each other, and puts them in order of time.
+//! Checks a file's readings against each other.
 
 use super::folds;
+use super::rows::Rows;
 use super::times::{COUNTED_HOURS, Clock, Stamp};
 use super::values::Quality;
 use anyhow::{Error, Result, anyhow, ensure};
@@ -10,6 +11,9 @@ use wavefront_client::SignalInfo;
 use wavefront_graph::{Merge, SignalId, Update, Value};
 
 const PROBLEMS_SHOWN_MAX: usize = 5;
+
+/// A meter and a time.
+pub type Identity = ((SignalId, u64), Option<u64>);
 
 /// A reading as the file has it.
 pub struct Entry {
@@ -24,12 +28,16 @@ pub struct Entry {
 }
 
 impl Entry {
-    fn meter(&self) -> (SignalId, u64) {
+    pub fn meter(&self) -> (SignalId, u64) {
         (self.source, self.key.unwrap_or(0))
     }
 
-    fn at_ms(&self) -> Option<u64> {
+    pub fn at_ms(&self) -> Option<u64> {
         self.stamp.map(|stamp| stamp.earlier)
+    }
+
+    pub fn says_the_same(&self, other: &Self) -> bool {
+        std::ptr::eq(self, other) || (&self.value, self.revision) == (&other.value, other.revision)
     }
 }
 
@@ -50,13 +58,15 @@ pub struct Sheet<'a> {
     pub updates: Vec<Update>,
     /// The line of each update.
     pub lines: Vec<u32>,
+    /// What updates were before an appended row revised them. They have its value now, so that the old one never shows again.
+    pub(super) revised: HashMap<usize, Update>,
     pub gaps: usize,
     pub unwanted: usize,
     pub ignored_meters: BTreeSet<String>,
     /// How many readings were left out, as another of the file has the same identity and stands.
     pub superseded: usize,
     /// Rising.
-    signals: &'a [SignalInfo],
+    pub(super) signals: &'a [SignalInfo],
 }
 
 impl Draft {
@@ -73,7 +83,7 @@ impl Draft {
         }
     }
 
-    pub fn finish(mut self, signals: &[SignalInfo]) -> Result<Sheet<'_>> {
+    pub fn finish(mut self, signals: &[SignalInfo]) -> Result<Rows<'_>> {
         if self.rows_refused == 0 {
             self.refuse_blanks(signals);
             self.refuse_skipped_times();
@@ -87,19 +97,9 @@ impl Draft {
         let Self { mut entries, unwanted, ignored_meters, .. } = self;
         let all = entries.len();
         entries.retain(|entry| entry.value.is_some());
-        let with_values = entries.len();
-        drop_superseded(&mut entries, signals);
-        // A row without a time keeps its place, since its order is all that it has.
-        for dated in entries.chunk_by_mut(|one, next| one.stamp.is_some() && next.stamp.is_some()) {
-            dated.sort_by_key(Entry::at_ms);
-        }
-        let (gaps, superseded) = (all - with_values, with_values - entries.len());
-        let update = |entry: Entry| {
-            let ((source, key), at_ms) = (entry.meter(), entry.at_ms());
-            Some((Update { source, key, value: entry.value?, at_ms, revision: entry.revision }, entry.line))
-        };
-        let (updates, lines) = entries.into_iter().filter_map(update).unzip();
-        Ok(Sheet { updates, lines, gaps, unwanted, ignored_meters, superseded, signals })
+        let (updates, lines, revised, gaps) = (Vec::new(), Vec::new(), HashMap::new(), all - entries.len());
+        let sheet = Sheet { updates, lines, revised, gaps, unwanted, ignored_meters, superseded: 0, signals };
+        Ok(Rows { entries, sheet })
     }
 
     /// A cell that is empty where others are filled was most likely meant to repeat the one above it.
@@ -166,27 +166,11 @@ impl Draft {
     }
 }
 
-/// Keeps one reading of each identity: the highest revision, then the best quality, then the last in the file.
-fn drop_superseded(entries: &mut Vec<Entry>, signals: &[SignalInfo]) {
-    let mut standing = HashMap::new();
-    let mut is_kept = vec![true; entries.len()];
-    for (place, entry) in entries.iter().enumerate() {
-        if has_identity(signal(signals, entry.source), entry.at_ms()) {
-            let rank = (entry.revision, entry.quality, place);
-            let best = standing.entry((entry.meter(), entry.at_ms())).or_insert(rank);
-            is_kept[rank.min(*best).2] = rank == *best;
-            *best = rank.max(*best);
-        }
-    }
-    let mut is_kept = is_kept.into_iter();
-    entries.retain(|_| is_kept.next() == Some(true));
-}
-
-fn has_identity(source: &SignalInfo, at_ms: Option<u64>) -> bool {
+pub(super) fn has_identity(source: &SignalInfo, at_ms: Option<u64>) -> bool {
     at_ms.is_some() && matches!(source.merge, Some(Merge::Last | Merge::SumByKey))
 }
 
-fn signal(signals: &[SignalInfo], id: SignalId) -> &SignalInfo {
+pub(super) fn signal(signals: &[SignalInfo], id: SignalId) -> &SignalInfo {
     &signals[signals.partition_point(|signal| signal.id < id)]
 }
 

@@ -1,0 +1,95 @@
+//! Puts a file's rows in the order in which they are sent.
+//!
+//! That is by time, within each *stretch*: what was appended between two imports. So a late row moves none that was sent.
+
+use super::sheet::{Entry, Identity, Sheet, has_identity, signal};
+use std::collections::HashMap;
+use std::io::Write;
+use wavefront_graph::Update;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Those with values, in the file's order.
+pub struct Rows<'a> {
+    pub(super) entries: Vec<Entry>,
+    /// It has no updates yet.
+    pub(super) sheet: Sheet<'a>,
+}
+
+/// Places of the rows of one reading.
+struct Standing {
+    best: usize,
+    /// The best of earlier stretches than that of `best`.
+    earlier: Option<usize>,
+}
+
+impl<'a> Rows<'a> {
+    pub(super) fn all_have_identity(&self) -> bool {
+        self.entries.iter().all(|entry| self.has_identity(entry))
+    }
+
+    /// For each number of rows, a hash of what that many mean.
+    pub(super) fn beginnings(&self) -> Vec<u64> {
+        let (mut hashes, mut text) = (vec![0], Vec::new());
+        for entry @ Entry { value, revision, quality, .. } in &self.entries {
+            let ((source, key), at_ms) = (entry.meter(), entry.at_ms().unwrap_or(0));
+            text.clear();
+            text.extend([key, at_ms, *revision, *quality as u64].iter().flat_map(|number| number.to_le_bytes()));
+            let name = &signal(self.sheet.signals, source).name;
+            value.iter().for_each(|value| _ = write!(text, "{name}\0{value}"));
+            hashes.push(xxh3_64_with_seed(&text, hashes[hashes.len() - 1]));
+        }
+        hashes
+    }
+
+    /// The stretches end after these numbers of rows, which rise.
+    pub fn arrange(self, ends: &[usize]) -> Sheet<'a> {
+        let stretch = |place: usize| ends.partition_point(|&end| end <= place);
+        let (mut order, standing) = self.sift(stretch);
+        let Self { entries, mut sheet } = self;
+        // A row without a time keeps its place, since its order is all that it has.
+        let is_dated = |place: usize| entries[place].stamp.is_some();
+        for dated in order.chunk_by_mut(|&one, &next| is_dated(one) && is_dated(next) && stretch(one) == stretch(next))
+        {
+            dated.sort_by_key(|&place| entries[place].at_ms());
+        }
+        let update = |entry: &Entry| {
+            let ((source, key), value) = (entry.meter(), entry.value.clone().expect("gaps are left out"));
+            Update { source, key, value, at_ms: entry.at_ms(), revision: entry.revision }
+        };
+        sheet.superseded = entries.len() - order.len();
+        for (row, entry) in order.into_iter().map(|place| &entries[place]).enumerate() {
+            let best = standing.get(&(entry.meter(), entry.at_ms())).map_or(entry, |it| &entries[it.best]);
+            sheet.revised.extend((!best.says_the_same(entry)).then(|| (row, update(entry))));
+            sheet.updates.push(update(best));
+            sheet.lines.push(entry.line);
+        }
+        sheet
+    }
+
+    /// Of each reading, a stretch keeps the row that stands at its end, if that says something new: the highest
+    /// revision, then the best quality, then the last in the file.
+    fn sift(&self, stretch: impl Fn(usize) -> usize) -> (Vec<usize>, HashMap<Identity, Standing>) {
+        let entries = &self.entries;
+        let rank = |place: usize| (entries[place].revision, entries[place].quality, place);
+        let (mut standing, mut is_kept) = (HashMap::new(), vec![true; entries.len()]);
+        for (place, entry) in entries.iter().enumerate().filter(|(_, entry)| self.has_identity(entry)) {
+            let it = standing.entry((entry.meter(), entry.at_ms())).or_insert(Standing { best: place, earlier: None });
+            if rank(place) < rank(it.best) {
+                is_kept[place] = false;
+                continue;
+            }
+            match stretch(it.best) == stretch(place) {
+                true => is_kept[it.best] = false,
+                false => it.earlier = Some(it.best),
+            }
+            it.best = place;
+            is_kept[place] = it.earlier.is_none_or(|earlier| !entries[earlier].says_the_same(entry));
+        }
+        standing.retain(|_, it| it.earlier.is_some());
+        ((0..entries.len()).filter(|&place| is_kept[place]).collect(), standing)
+    }
+
+    fn has_identity(&self, entry: &Entry) -> bool {
+        has_identity(signal(self.sheet.signals, entry.source), entry.at_ms())
+    }
+}
