@@ -14,6 +14,8 @@ use std::sync::{Arc, Mutex, Once, OnceLock, mpsc};
 
 /// Free stack for work that may nest. A node's watched threads have more, and a guard around it.
 const STACK_BYTES: usize = 24 << 20;
+/// What a node gives each call. It is address space, of which only the part in use takes memory.
+pub const RUN_STACK_BYTES: usize = 32 << 20;
 const NO_SIGNAL: u32 = u32::MAX;
 const PRICE_KIND: &str = "the price kind";
 
@@ -169,6 +171,11 @@ pub(crate) fn watched_if<T>(is_authors: bool, activity: Activity, work: impl FnO
 
 pub(crate) fn with_stack<T>(work: impl FnOnce() -> T) -> T {
     stacker::maybe_grow(STACK_BYTES, STACK_BYTES, work)
+}
+
+/// For running reactors outside a node, with as much stack as they have there. Nested calls share the spare part.
+pub fn with_run_stack<T>(work: impl FnOnce() -> T) -> T {
+    stacker::maybe_grow(RUN_STACK_BYTES, 2 * RUN_STACK_BYTES, work)
 }
 
 /// A reactor's panic prints nothing, as it may recur in every wave.

@@ -68,6 +68,9 @@ impl<'a> Setup<'a> {
                 (graph, Some([calm, storm, day]))
             }
         };
+        // A generated graph means the standard kinds, whose names a program may have given to its own.
+        let is_generated = weathers.is_some() && scenario.graph.changes.iter().all(|change| change.file.is_none());
+        let kinds = if is_generated { Kinds::standard() } else { simulation.kinds.clone() };
         let traffic = match (&simulation.traffic, &scenario.traffic.file, scenario.traffic.weather.zip(weathers)) {
             (Some(traffic), ..) => Some(traffic.clone()),
             (None, Some(file), _) => Some(Traffic::load(file)?),
@@ -76,7 +79,7 @@ impl<'a> Setup<'a> {
             (None, None, None) => None,
         };
         add_keyed(scenario.graph.keyed, &mut spec, &mut stream(seed, "keyed", 0));
-        let kinds = hostile::add(&scenario.graph, &mut spec, simulation.kinds.clone(), &mut random);
+        let kinds = hostile::add(&scenario.graph, &mut spec, kinds, &mut random);
         let kinds = scenario.graph.chunk_bytes.into_iter().fold(kinds, Kinds::with_chunk_bytes);
         let graph = Arc::new(Graph::new(&spec, &kinds)?);
         let (load, sink_signals, writers) = match traffic {

@@ -12,6 +12,7 @@ use crate::world::{POLL_INTERVAL, World};
 use crate::{Error, panics};
 use std::ops::{ControlFlow, Range};
 use wavefront_core::Settings;
+use wavefront_graph::guard::with_run_stack;
 use wavefront_graph::{GraphSpec, Kinds, Value};
 use wavefront_workload::Traffic;
 
@@ -94,7 +95,6 @@ impl Simulation {
                 let mut drawn = Scenario::draw(seed, self.nodes, self.traffic.as_ref().map(Traffic::seconds));
                 // Extreme values and drawn changes are meant to test the runtime. They would only trip the invariants of a user's graph.
                 drawn.traffic.odd *= f64::from(self.graph.is_none());
-                drawn.traffic.dated *= f64::from(self.graph.is_none());
                 drawn.graph.changes.retain(|_| self.graph.is_none());
                 drawn
             }
@@ -156,7 +156,7 @@ impl Simulation {
         self.tuning.iter().for_each(|tune| tune(&mut scenario.settings));
         scenario.check()?;
         let play = || self.play_in(seed, &scenario, &Setup::new(self, seed, &scenario)?, watch);
-        panics::catch(play).unwrap_or_else(|panic| Err(Error::Panic { seed, panic }))
+        with_run_stack(|| panics::catch(play)).unwrap_or_else(|panic| Err(Error::Panic { seed, panic }))
     }
 
     fn play_in(&self, seed: u64, scenario: &Scenario, setup: &Setup, watch: Watch) -> Result<Report, Error> {

@@ -155,9 +155,28 @@ fn violations_as<R: Reactor>(kind: &str, graph: &str, scenario: &str) -> Vec<Vio
 }
 
 #[test]
-#[should_panic(expected = "it is judged as the standard kind")]
 fn a_sound_reactor_passes_under_the_name_of_a_standard_kind() {
     let named = |kind| violations_as::<Doubled>(kind, &graph_with(kind), QUIET);
     assert_eq!(named("my_peak"), []);
     assert_eq!(named("peak"), [], "it is judged as the standard kind");
+}
+
+#[test]
+fn a_faulty_reactor_is_named_under_the_name_of_a_standard_kind() {
+    assert_eq!(violations_as::<Forgetful>("total", &graph_with("total"), QUIET)[0].promise, Promise::Deterministic);
+}
+
+#[test]
+fn a_generated_graph_gets_the_standard_kind_of_a_name() {
+    let simulation = Simulation::new(Kinds::standard().kind::<Doubled>("sum"));
+    simulation.scenario(Scenario::from_toml(QUIET).unwrap()).check(0..1);
+}
+
+#[test]
+fn a_faulty_reactor_that_an_edit_adds_is_named() {
+    let file = tempfile::Builder::new().suffix(".json").tempfile().unwrap();
+    std::fs::write(&file, graph_with("own")).unwrap();
+    let scenario = format!("{QUIET}\ngraph.changes = [{{ at = 1, file = {:?} }}]", file.path());
+    let violations = violations_as::<Forgetful>("own", r#"{"sources": [{"name": "meter"}]}"#, &scenario);
+    assert!(violations[0].message.contains("serde skips"), "{violations:?}");
 }

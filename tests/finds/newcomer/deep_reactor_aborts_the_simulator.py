@@ -1,5 +1,5 @@
-"""A reactor that uses 3 MB of its 32 MiB of stack runs on a cluster, but aborts `sim --seeds`. Needs reactors.rs.
-The control has a shallow reactor in its place."""
+"""A reactor that uses 3 MB of its 32 MiB of stack runs on a cluster, but aborts `sim`, `replay` and `explain`.
+Needs reactors.rs. The control has a shallow reactor in its place."""
 
 import resource
 
@@ -14,9 +14,20 @@ with cluster(GRAPH, 1):
     must("write", "m", 7)
     if (real := value("x")) != 7:
         cannot_run(f"a cluster gives {real}")
-quiet = file("quiet.toml", "nodes = 3\nseconds = 2")
-sweep = run("sim", "--graph", TOP / "graph.json", "--scenario", quiet, "--seeds", "0..2", "--jobs", 2)
-aborts = "overflowed its stack" in sweep.stderr
-if sweep.returncode and not aborts:
-    cannot_run(sweep.stdout + sweep.stderr)
-verdict(aborts, f"a cluster runs it, and the simulator ends with {sweep.returncode}: {sweep.stderr.strip()}")
+    must("export", TOP / "past.wfa")
+# So that 3 MB are too much for a main thread too.
+resource.setrlimit(resource.RLIMIT_STACK, (2 << 20, 2 << 20))
+sim = ["sim", "--graph", TOP / "graph.json", "--scenario", file("quiet.toml", "nodes = 3\nseconds = 2")]
+aborted = []
+for words in (
+    [*sim, "--seeds", "0..2", "--jobs", 2],
+    [*sim, "--seed", 0],
+    ["replay", TOP / "past.wfa"],
+    ["explain", "x", "--archive", TOP / "past.wfa"],
+):
+    done = run(*words)
+    if "overflowed its stack" in done.stderr:
+        aborted.append(words[0])
+    elif done.returncode:
+        cannot_run(done.stdout + done.stderr)
+verdict(bool(aborted), f"a cluster runs it, and these overflow: {aborted}")

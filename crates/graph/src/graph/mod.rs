@@ -323,6 +323,11 @@ impl Graph {
         self.kinds.code_ids_of(&kinds, &types.map(ValueType::name).collect())
     }
 
+    /// Whether it is a reactor whose kind did not come with Wavefront, whatever its name.
+    pub fn has_own_kind(&self, id: SignalId) -> bool {
+        !self.is_source(id) && !self.kinds.is_standard(self.kind(id))
+    }
+
     /// The kinds in use that did not come with Wavefront.
     pub fn own_kinds(&self) -> std::collections::BTreeSet<&str> {
         self.setups.iter().map(|setup| setup.kind.name.as_str()).filter(|kind| !self.kinds.is_standard(kind)).collect()

@@ -14,10 +14,9 @@ use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::{mem, ptr};
+pub use wavefront_graph::guard::RUN_STACK_BYTES as STACK_BYTES;
 use wavefront_graph::guard::Stop;
 
-/// Address space, of which only the part in use takes memory.
-pub const STACK_BYTES: usize = 32 << 20;
 /// How far below a stack's nominal end an overflow may strike.
 const STACK_SLACK_BYTES: usize = 1 << 20;
 const CRASH_SIGNALS: [c_int; 2] = [SIGSEGV, SIGABRT];

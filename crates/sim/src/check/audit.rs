@@ -127,7 +127,7 @@ impl Auditor<'_> {
 
         let mut oracle = Oracle::new(graph.clone());
         let mut shadows = Shadows::new(graph);
-        shadows.start(&oracle).map_err(|message| violation(Promise::Deterministic, 0, message))?;
+        shadows.start(graph.ids(), 0, &oracle).map_err(|message| violation(Promise::Deterministic, 0, message))?;
         self.trail.extend(shadows.reactors().map(|reactor| (0, reactor, oracle.value(reactor).clone())));
         let mut before = WaveTime::default();
         for (&wave, &(time_ms, at)) in ledger.times.range(..=last_known.min(last_certain)) {
@@ -150,6 +150,8 @@ impl Auditor<'_> {
                 let carried = oracle.change(self.graph.clone());
                 let carried = carried.map_err(|message| violation(Promise::Running, at, message))?;
                 shadows.change(self.graph, &carried.untouched);
+                let started = shadows.start(carried.fresh.iter().copied(), wave, &oracle);
+                started.map_err(|message| violation(Promise::Deterministic, at, message))?;
                 fresh = carried.fresh;
                 self.fresh.clone_from(&fresh);
             }

@@ -2,7 +2,7 @@
 
 use crate::hostile::{PANICS, STOPPABLE};
 use rustc_hash::FxHashMap;
-use wavefront_graph::{Graph, Instance, Kinds, SignalId, Value, WaveTime};
+use wavefront_graph::{Graph, Instance, SignalId, Value, WaveTime};
 use wavefront_workload::Oracle;
 
 /// Two copies of one reactor. They get what the oracle's copy gets, so they must give what it gives.
@@ -23,11 +23,7 @@ const OTHER_OUTPUTS: &str = "look for a clock, entropy, a static, or a hash map"
 
 impl<'a> Shadows<'a> {
     pub fn new(graph: &'a Graph) -> Self {
-        let standard = Kinds::standard();
-        let is_own = |kind: &str| !standard.names().chain([PANICS]).chain(STOPPABLE).any(|name| name == kind);
-        let reactors = graph.ids().filter(|&id| !graph.is_source(id) && is_own(graph.kind(id)));
-        let copies = |reactor| Copies { reactor, plain: graph.instance(reactor), restored: graph.instance(reactor) };
-        Self { graph, copies: reactors.map(copies).collect() }
+        Self { graph, copies: Vec::new() }
     }
 
     /// Goes on with those that a change of the graph leaves alone, each given by its new number and its old.
@@ -52,16 +48,21 @@ impl<'a> Shadows<'a> {
         ))
     }
 
-    pub fn start(&mut self, oracle: &Oracle) -> Result<(), String> {
-        let value = |signal| oracle.value(signal).clone();
-        for Copies { reactor, plain, restored } in &mut self.copies {
-            let inputs: Vec<Value> = self.graph.inputs(*reactor).iter().map(|&input| value(input)).collect();
-            for copy in [plain, restored] {
-                if *copy.start(&inputs) != value(*reactor) {
-                    return Err(differs(self.graph, *reactor, 0, &value(*reactor), copy.value()));
+    /// Copies those of these signals that are the user's reactors. The oracle has just started them, for this wave.
+    pub fn start(&mut self, fresh: impl Iterator<Item = SignalId>, wave: u64, oracle: &Oracle) -> Result<(), String> {
+        let (graph, value) = (self.graph, |signal| oracle.value(signal).clone());
+        let is_hostile = |kind| kind == PANICS || STOPPABLE.contains(&kind);
+        for reactor in fresh.filter(|&id| graph.has_own_kind(id) && !is_hostile(graph.kind(id))) {
+            let inputs: Vec<Value> = graph.inputs(reactor).iter().map(|&input| value(input)).collect();
+            let (mut plain, mut restored) = (graph.instance(reactor), graph.instance(reactor));
+            for copy in [&mut plain, &mut restored] {
+                if *copy.start(&inputs) != value(reactor) {
+                    return Err(differs(graph, reactor, wave, &value(reactor), copy.value()));
                 }
             }
+            self.copies.push(Copies { reactor, plain, restored });
         }
+        self.copies.sort_by_key(|copies| copies.reactor);
         Ok(())
     }
 

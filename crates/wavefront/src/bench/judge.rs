@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use std::collections::BTreeMap;
 use std::sync::mpsc::Receiver;
 use wavefront_client::Frame;
+use wavefront_graph::guard::with_run_stack;
 
 pub struct Judge<'a> {
     plan: &'a Plan,
@@ -133,7 +134,7 @@ impl<'a> Judge<'a> {
 
     /// The first problem ends the checking, and the measuring goes on.
     fn verify(&mut self, check: impl FnOnce(&mut Verifier<'a>) -> Result<()>) {
-        if let Some(Err(error)) = self.verifier.as_mut().map(check) {
+        if let Some(Err(error)) = self.verifier.as_mut().map(|verifier| with_run_stack(|| check(verifier))) {
             if self.plan.is_long() {
                 eprintln!("WRONG: {error:#}");
             }

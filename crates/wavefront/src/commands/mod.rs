@@ -32,6 +32,7 @@ use crate::App;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
+use wavefront_graph::guard::with_run_stack;
 
 /// A distributed runtime for glitch-free reactive programs.
 #[derive(Parser)]
@@ -107,14 +108,14 @@ impl Cli {
             Command::Apply(args) => apply::run(args, app),
             Command::Edit(args) => edit::run(args),
             Command::Keys(args) => keys::run(args),
-            Command::Explain(args) => explain::run(args, app),
+            Command::Explain(args) => with_run_stack(|| explain::run(args, app)),
             Command::SetAside(args) => aside::run(args),
-            Command::Replay(args) => replay::run(args, app),
+            Command::Replay(args) => with_run_stack(|| replay::run(args, app)),
             Command::Export(args) => archive::export(args),
             Command::Backup(args) => archive::backup(args),
             Command::Sim(args) => sim::run(args, app),
             #[cfg(feature = "bench")]
-            Command::Bench(args) => bench::run(args, app),
+            Command::Bench(args) => with_run_stack(|| bench::run(args, app)),
             Command::Generate(args) => generate::run(args),
             Command::Status(args) => status::run(args),
             Command::Dismiss(args) => dismiss::run(args),

@@ -52,7 +52,8 @@ impl Oracle {
             let inputs_keep_shape = graph.inputs(id).iter().all(|&input| keeps_shape(input));
             let price =
                 |graph: &Graph, spec: &GraphSpec, bill| Price::definition(graph, &spec.reactors, graph.inputs(bill)[0]);
-            let keeps_price = graph.kind(id) != "bill" || price(&graph, &after, id) == price(&old.graph, &before, was);
+            let keeps_price = super::standard_kind(&graph, id) != "bill"
+                || price(&graph, &after, id) == price(&old.graph, &before, was);
             let is_untouched = spec == spec_of(&before, &old.graph, was) && inputs_keep_shape && keeps_price;
             let earlier = reactors[was.index() - old.graph.source_count()].take().expect("a reactor has one heir");
             match (self.reactors.last_mut().expect("it was added above"), earlier) {
@@ -100,7 +101,7 @@ pub fn adds_a_forgetful_price(old: &Graph, new: &Graph) -> bool {
     let (before, after) = (old.to_spec().reactors, new.to_spec().reactors);
     let sources =
         |graph: &Graph, specs, bill| Price::new(graph, specs, graph.inputs(bill)[0]).map_or(vec![], |it| it.sources());
-    new.ids().filter(|&id| new.kind(id) == "bill").any(|id| {
+    new.ids().filter(|&id| super::standard_kind(new, id) == "bill").any(|id| {
         let Some(was) = new.predecessor(id, old) else { return false };
         let kept = sources(old, &before, was);
         let is_added = |source| new.predecessor(source, old).is_some_and(|was| !kept.contains(&was));

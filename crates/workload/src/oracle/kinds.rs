@@ -126,7 +126,7 @@ impl Model {
         let params = Self::is_whole(graph, id).then(|| super::params(graph, specs, id))?;
         let int_or = |name, default| int_or(params, name, default);
         let has_delays = || int_or("on_delay_ms", 0) != Some(0) || int_or("off_delay_ms", 0) != Some(0);
-        Some(match graph.kind(id) {
+        Some(match super::standard_kind(graph, id) {
             "threshold" if !has_delays() && params.get("on_below").is_none() => Self::Threshold {
                 on_above: params["on_above"].as_i64()?,
                 off_below: params["off_below"].as_i64()?,

@@ -21,6 +21,7 @@ use rayon::prelude::*;
 use signals::{Growth, Signals, has_increments};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use wavefront_graph::guard::with_run_stack;
 use wavefront_graph::{Change, Graph, Instance, ReactorSpec, Seen, SignalId, Update, Value, WaveTime};
 
 /// Fewer are not worth waking other threads for.
@@ -54,6 +55,11 @@ type Specs = [ReactorSpec];
 
 fn params<'a>(graph: &Graph, specs: &'a Specs, reactor: SignalId) -> &'a serde_json::Value {
     &specs[reactor.index() - graph.source_count()].params
+}
+
+/// Empty for a user's kind, which may have a standard one's name.
+fn standard_kind(graph: &Graph, id: SignalId) -> &str {
+    if graph.has_own_kind(id) { "" } else { graph.kind(id) }
 }
 
 enum Reactor {
@@ -119,7 +125,10 @@ impl Oracle {
                 Some(model) => model.watches(graph, id, self.signals.is_watched(id)),
                 None => graph.inputs(id).to_vec(),
             };
-            mark(&mut read_by_foreign, if model.is_none() && graph.kind(id) != "close" { &watched } else { &[] });
+            mark(
+                &mut read_by_foreign,
+                if model.is_none() && standard_kind(graph, id) != "close" { &watched } else { &[] },
+            );
             mark(&mut self.signals.watched, &watched);
             models.push((id, model));
         }
@@ -300,11 +309,13 @@ impl Oracle {
         let (first, sources_changed) = (self.graph.source_count(), self.changed.len());
         for level in 0..=top {
             let Self { graph, signals, reactors, levels, timed, .. } = self;
+            let has_own_kinds = !graph.own_kinds().is_empty();
             let all = reactors.par_iter_mut().zip(&*levels).enumerate().with_min_len(1024);
             let outputs = all.filter_map(|(place, (reactor, &own))| {
                 let id = SignalId((first + place) as u32);
                 let is_due = own == level && (signals.has_news(id) || is_marked(timed, id));
-                is_due.then(|| (id, reactor.work_out(graph, id, signals)))
+                let mut run = || (id, reactor.work_out(graph, id, signals));
+                is_due.then(|| if has_own_kinds && graph.has_own_kind(id) { with_run_stack(run) } else { run() })
             });
             outputs.collect_vec_list().into_iter().flatten().for_each(|(id, output)| self.settle(id, output));
         }

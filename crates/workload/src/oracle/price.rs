@@ -129,8 +129,9 @@ impl Price {
         seen: &mut BTreeSet<SignalId>,
     ) -> Result<Self, NoFormula> {
         seen.insert(id);
-        match graph.kind(id) {
-            kind if seen.len() > FORMULA_SIGNALS_MAX || STATEFUL.contains(&kind) => Err(NoFormula::Surely),
+        let kind = super::standard_kind(graph, id);
+        match kind {
+            _ if seen.len() > FORMULA_SIGNALS_MAX || STATEFUL.contains(&kind) => Err(NoFormula::Surely),
             _ if graph.is_source(id) && graph.merge(id) == Merge::Sum => Err(NoFormula::Surely),
             _ if graph.is_source(id) => {
                 let (unwritten, initial) = (good(&unwritten(graph, id)), number(graph.initial(id)));
@@ -151,7 +152,7 @@ impl Price {
             _ => {
                 let inputs = graph.inputs(id).iter().map(|&input| Self::formula(graph, specs, input, seen));
                 let inputs = inputs.collect::<Result<_, _>>()?;
-                let kind = Model::is_whole(graph, id).then(|| Stateless::new(graph.kind(id), params(graph, specs, id)));
+                let kind = Model::is_whole(graph, id).then(|| Stateless::new(kind, params(graph, specs, id)));
                 Ok(Self::Stateless(kind.flatten().ok_or(NoFormula::Unknown)?, inputs))
             }
         }

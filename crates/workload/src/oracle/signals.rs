@@ -80,7 +80,7 @@ impl Growth<'_> {
 
 /// Whether a reactor's updates are its increments, and not its values.
 pub fn has_increments(graph: &Graph, id: SignalId) -> bool {
-    matches!(graph.kind(id), "register" | "energy")
+    matches!(graph.kind(id), "register" | "energy") && !graph.has_own_kind(id)
 }
 
 impl Signals {
