@@ -143,7 +143,20 @@ fn they_agree_on_readings_while_the_clocks_are_set_back_and_mended() {
         };
         time.then(clock_ms.max(time.time_ms + gap_ms / 2), clock_ms)
     };
-    play_readings_by(next, |_, _| {}, |random| random.random_range(-50..100));
+    play_readings_by(next, WaveTime::clock_ms, |_, _| {}, |random| random.random_range(-50..100));
+}
+
+#[test]
+fn they_agree_on_readings_when_clocks_that_were_ahead_of_the_meters_are_mended() {
+    const AHEAD_MS: u64 = 21_600_000;
+    let next = |time: WaveTime, gap_ms: u64, random: &mut Xoshiro256PlusPlus| {
+        let clock_ms = time.clock_ms() + gap_ms;
+        let is_mended = time.time_ms == time.clock_ms() && random.random_ratio(1, 50);
+        let clock_ms = if is_mended { clock_ms - AHEAD_MS } else { clock_ms };
+        time.then(clock_ms.max(time.time_ms + gap_ms / 2), clock_ms)
+    };
+    let meters_ms = |time: WaveTime| time.clock_ms() - AHEAD_MS * u64::from(time.time_ms == time.clock_ms());
+    play_readings_by(next, meters_ms, |_, _| {}, |random| random.random_range(-50..100));
 }
 
 #[test]
@@ -263,11 +276,12 @@ fn play_readings(
     between_waves: impl Fn(&mut Pair, &mut Xoshiro256PlusPlus),
     value: impl Fn(&mut Xoshiro256PlusPlus) -> i64,
 ) {
-    play_readings_by(|time, gap_ms, _| (time.time_ms + gap_ms).into(), between_waves, value);
+    play_readings_by(|time, gap_ms, _| (time.time_ms + gap_ms).into(), WaveTime::clock_ms, between_waves, value);
 }
 
 fn play_readings_by(
     next_time: impl Fn(WaveTime, u64, &mut Xoshiro256PlusPlus) -> WaveTime,
+    meters_ms: impl Fn(WaveTime) -> u64,
     between_waves: impl Fn(&mut Pair, &mut Xoshiro256PlusPlus),
     value: impl Fn(&mut Xoshiro256PlusPlus) -> i64,
 ) {
@@ -285,7 +299,7 @@ fn play_readings_by(
             for _ in 0..random.random_range(0..6) {
                 let (source, key) = (SignalId(random.random_range(0..sources)), random.random_range(0..2));
                 let mut update = Draw { source, key, value: value(random) }.to_update(&pair.graph);
-                dater.date(&pair.graph, &mut update, share, time.clock_ms(), random);
+                dater.date(&pair.graph, &mut update, share, meters_ms(time), random);
                 updates.push(update);
             }
             changes += pair.step(&format!("seed {seed}"), wave, time, &updates);

@@ -16,14 +16,16 @@ pub struct Window<N: Number = i64, P = WindowParams> {
     undated: TimeSeries<N::Sum>,
     /// The same for readings. Those that are older than one that has left stay out if the window is made longer.
     dated: TimeSeries<N::Sum>,
+    /// The `ms` by which the last of those left. If it is younger than that now, the clocks have been set back.
+    left_by_ms: u64,
     #[serde(skip)]
     params: PhantomData<fn(P)>,
 }
 
 impl<N: Number, P> Default for Window<N, P> {
     fn default() -> Self {
-        let (total, undated, dated, params) = Default::default();
-        Self { total, undated, dated, params }
+        let (total, undated, dated, left_by_ms, params) = Default::default();
+        Self { total, undated, dated, left_by_ms, params }
     }
 }
 
@@ -71,18 +73,20 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
     type Inputs = Tally<N>;
     type Output = N;
     type Params = P;
-    const VERSION: u32 = 1;
+    const VERSION: u32 = 2;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<P>) -> Result<N> {
-        let Self { total, undated, dated, .. } = self;
+        let Self { total, undated, dated, left_by_ms, .. } = self;
         let (ms, step_ms) = (wave.params().ms(), wave.params().step_ms());
         let end_of_step = |time_ms: u64| time_ms - time_ms % step_ms + (step_ms - 1);
         let span = Span::new(ms, wave);
-        if wave.rule_set() > RuleSet::Two && dated.forgotten_before() > span.date_ms + 1 {
-            // The clocks were ahead when those readings left, and the ones to come are new.
-            dated.note_forgotten_only(span.dated_from_ms());
-        }
         let sum = inputs.split_sum(|amount| {
+            // Only when a reading comes, so that it does not matter in which other waves it runs.
+            let left_ms = dated.forgotten_before();
+            if wave.rule_set() > RuleSet::Two && left_ms.saturating_add(*left_by_ms) > span.date_ms + 1 {
+                dated.note_forgotten_only(left_ms.min(span.dated_from_ms()));
+                *left_by_ms = ms;
+            }
             if let Some(at_ms) = amount.at_ms.map(end_of_step).filter(|&at_ms| at_ms >= dated.forgotten_before()) {
                 dated.update(at_ms, |sum| amount.add_to(sum));
                 amount.add_to(total);
@@ -91,6 +95,9 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
         if sum != N::Sum::default() {
             undated.update(end_of_step(wave.time_ms()), |earlier| earlier.add_sum(&sum));
             total.add_sum(&sum);
+        }
+        if dated.oldest().is_some_and(|at_ms| at_ms < span.dated_from_ms()) {
+            *left_by_ms = ms;
         }
         let starts = [(undated, span.undated_from_ms()), (dated, span.dated_from_ms())];
         let [undated_ms, dated_ms] = starts.map(|(series, start_ms)| {
@@ -110,6 +117,10 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
+        let of_format_2 = |(total, undated, dated)| Self { total, undated, dated, ..Self::default() };
+        if let Some(window) = super::saved_as(1, version, state, of_format_2) {
+            return Some(window);
+        }
         let fields = super::saved_as(0, version, state, |fields: (N::Sum, Bytes, u64)| fields)?;
         Some(fields.and_then(|(total, waves, mut time_ms)| {
             // For each wave: the time since the one before, and its sum.

@@ -68,6 +68,28 @@ fn readings_age_by_the_clocks_and_undated_updates_by_wave_time() {
     }
 }
 
+#[test]
+fn late_readings_count_after_the_clocks_were_ahead_of_the_meters() {
+    let over = |kind| reactor(kind, kind, &["m"], json!({"ms": 60_000}));
+    for merge in ["last", "sum"] {
+        let mut rig = Rig::new(&[source("m", merge), over("window"), over("peak")]);
+        rig.reading("m", 0, 9, Some(NOW - 100)).wave(mended(0).time_ms);
+        rig.reading("m", 1, 5, Some(NOW - 200)).wave(mended(0));
+        assert_eq!([rig.get("window"), rig.get("peak")], [5, 5], "{merge}");
+    }
+}
+
+#[test]
+fn an_undated_rise_stays_open_to_correction_while_the_clocks_are_behind() {
+    let used = reactor("used", "register", &["m"], json!({}));
+    let mut rig = Rig::new(&[json!({"name": "m", "remember": 1}), used, reactor("peak", "peak", &["used"], json!({}))]);
+    rig.reading("m", 0, 100, Some(NOW - 1)).write("m", 200).wave(mended(0));
+    for step in 1..=5 {
+        rig.reading("m", 0, 100 + step, Some(NOW + step)).wave(mended(step));
+    }
+    assert_eq!(rig.get("peak"), 95, "the undated reading stands at wave time, and so is the last");
+}
+
 static CLONES: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Default, Serialize, Deserialize)]

@@ -12,16 +12,19 @@ pub struct Window {
     total: i128,
     /// After the last reading that has left, so that a longer window takes no revision of one that it does not have.
     from_ms: u64,
+    /// The time by the clocks at which that one was due to leave.
+    due_ms: u64,
 }
 
 impl Window {
     /// `sum` is that of all updates, the `dated` ones included.
     pub fn step(&mut self, ms: u64, time: WaveTime, sum: i128, dated: impl Iterator<Item = (u64, i128)>) -> i128 {
         let (mut undated, now_ms, dated_start_ms) = (sum, time.time_ms, (time.clock_ms() + 1).saturating_sub(ms));
-        if self.from_ms > time.clock_ms() + 1 {
-            self.from_ms = dated_start_ms;
-        }
         for (at_ms, amount) in dated {
+            if time.clock_ms() < self.due_ms {
+                self.from_ms = self.from_ms.min(dated_start_ms);
+                self.due_ms = (self.from_ms + ms).saturating_sub(1);
+            }
             undated -= amount;
             if at_ms >= self.from_ms {
                 *self.readings.entry(at_ms).or_default() += amount;
@@ -34,7 +37,7 @@ impl Window {
         let expired = self.waves.iter().take_while(|(time_ms, _)| *time_ms < start_ms).count();
         self.total -= self.waves.drain(..expired).map(|(_, sum)| sum).sum::<i128>();
         while let Some(oldest) = self.readings.first_entry().filter(|oldest| *oldest.key() < dated_start_ms) {
-            self.from_ms = oldest.key() + 1;
+            (self.from_ms, self.due_ms) = (oldest.key() + 1, oldest.key() + ms);
             self.total -= oldest.remove();
         }
         self.total

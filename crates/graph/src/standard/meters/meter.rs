@@ -43,6 +43,8 @@ pub(in crate::standard) struct Meter<N: Number, R: Rule<N>> {
     pub(super) joined_stamp: u64,
     /// That of its changes, which with its number gives its key.
     pub(super) via: u64,
+    /// Of the samples that it keeps and whose dates are before their stamps: the last stamp, and the largest difference.
+    pub(super) lag: Option<(u64, u64)>,
 }
 
 /// What one wave does to one meter.
@@ -122,6 +124,9 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
             visit.final_ms = change.final_ms;
         }
         self.has_had_dates |= change.at_ms.is_some();
+        if let Origin::Loose { behind_ms: behind_ms @ 1.., .. } = origin {
+            self.lag = Some((stamp, behind_ms.unsigned_abs().max(self.lag.map_or(0, |(_, ms)| ms))));
+        }
         let (old, new) = (revised.map(|(_, old)| old), change.new.map(|value| Sample { origin, value }));
         let place = revised.map_or_else(|| self.samples.next_place(stamp), |(place, _)| place);
         self.edit(visit, place, old, new);
@@ -305,7 +310,10 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
             self.base_stamp = stamp;
             self.loose -= usize::from(!sample.origin.has_identity());
         }
-        self.base.open_ms().unwrap_or(time_of(self.base_stamp))
+        self.lag.take_if(|&mut (last, _)| last < self.base_stamp);
+        let base_ms = time_of(self.base_stamp);
+        let lagging_ms = self.lag.map_or(u64::MAX, |(_, ms)| base_ms.saturating_sub(ms));
+        self.base.open_ms().unwrap_or(base_ms).min(lagging_ms)
     }
 }
 
