@@ -2,7 +2,7 @@
 
 **Found by** a model fixer in the simulator, where the oracle disagreed in 6 of 900 seeds. Those were lost. With all clocks six hours ahead from the founding and then mended, 12 of 3,000 new seeds failed.
 
-**How it showed.** On real nodes, a reading that was a minute old was in no `window` of an hour. A `peak` over a `register` was 100 for 95.
+**How it showed.** On real nodes, a reading that was a minute old was in no `window` of an hour. A `peak` over a `register` was 98 for 95.
 
 **Causes.** The engine was wrong in both.
 - A `window` takes nothing that is dated before a reading that has left, so that a longer `ms` brings in no stray corrections. It lifted that limit only if it lay ahead of the clocks in one of its runs.
